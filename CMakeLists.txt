@@ -1,0 +1,29 @@
+cmake_minimum_required(VERSION 3.25)
+
+# GCC 12, Debian 12's default, destroys aggregate temporaries twice in co_await expressions.
+if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
+  find_program(CMAKE_CXX_COMPILER NAMES clang++-19 c++)
+endif()
+
+project(mayfly VERSION 0.1.0 LANGUAGES CXX)
+
+if((CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13) OR
+   (CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 17))
+  message(FATAL_ERROR "Mayfly needs Clang 17 or GCC 13 at least, found ${CMAKE_CXX_COMPILER_ID} "
+                      "${CMAKE_CXX_COMPILER_VERSION}. On Debian 12, install clang-19.")
+endif()
+
+option(MAYFLY_BUILD_TESTS "Build the tests and the simulator" ON)
+set(MAYFLY_SANITIZE "" CACHE STRING "Value for -fsanitize=, or empty for none")
+
+include(cmake/compiler_options.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+mayfly_add_subdirectories(src)
+if(MAYFLY_BUILD_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  mayfly_add_subdirectories(tests)
+endif()

@@ -1,0 +1,19 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror=unused-result
+                    -Werror=return-type -g1 -fno-omit-frame-pointer)
+
+if(MAYFLY_SANITIZE)
+  add_compile_options(-O1 -fsanitize=${MAYFLY_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${MAYFLY_SANITIZE})
+endif()
+
+find_program(MAYFLY_CCACHE ccache)
+if(MAYFLY_CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${MAYFLY_CCACHE})
+endif()

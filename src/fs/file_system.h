@@ -1,0 +1,118 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/block.h"
+#include "base/credit_pool.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "metadata/attributes.h"
+#include "placement/layout.h"
+
+namespace mayfly {
+
+/// The largest length of one read, write or append.
+inline constexpr uint64_t kMaxIoSize = kMiB;
+
+/// An open file of this node.
+using FileHandle = Id<struct FileHandleTag, uint64_t>;
+
+struct OpenOptions {
+  bool is_writable = false;
+  bool truncates = false;     ///< O_TRUNC.
+  bool is_exclusive = false;  ///< O_EXCL; for `create_file` only.
+};
+
+struct OpenedFile {
+  FileHandle handle;
+  Attributes attributes;
+};
+
+struct ReadResult {
+  uint64_t length = 0;  ///< Less than requested only at the end of the file.
+  BlockList blocks;     ///< Verified. The rest of the `length` bytes are holes.
+  Credit credit;        ///< Other reads and writes wait for it: do not hold it across one.
+};
+
+/// The position of a listing. A new cursor has only `directory` set.
+struct DirectoryCursor {
+  struct ShardPosition {
+    ShardId shard;
+    std::string last_name;
+  };
+
+  FileId directory;
+  bool has_started = false;
+  std::vector<ShardPosition> remaining;
+};
+
+/// Bytes of file data as an application counts them: one copy.
+struct FileSystemUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+/// File semantics for all front ends of one node (see docs/semantics.md). Methods run on the
+/// executor and may overlap freely. They hide failover, and fail with POSIX errno values: ENOSPC,
+/// EROFS with too few nodes, EIO after the I/O timeout, and ESTALE for a `FileId` whose inode has
+/// been freed, after which the caller repeats its lookup. A mutation that fails with EIO may still
+/// take effect, and a failed write may have written a part of its range.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Task<Result<Attributes>> look_up(FileId directory, std::string name) = 0;
+  virtual Task<Result<Attributes>> get_attributes(FileId file) = 0;
+
+  /// As `get_attributes`, but first collects the size from every node that has the file open for
+  /// writing, and drops the registrations of those that have closed it.
+  virtual Task<Result<Attributes>> collect_attributes(FileId file) = 0;
+
+  virtual Task<Result<Attributes>> set_attributes(FileId file, AttributeChange change) = 0;
+
+  virtual Task<Result<Attributes>> make_directory(FileId directory, std::string name,
+                                                  uint32_t mode) = 0;
+  virtual Task<Result<Attributes>> make_symlink(FileId directory, std::string name,
+                                                std::string target) = 0;
+  virtual Task<Result<std::string>> read_symlink(FileId file) = 0;
+  virtual Task<Status> unlink_file(FileId directory, std::string name) = 0;
+  virtual Task<Status> remove_directory(FileId directory, std::string name) = 0;
+
+  /// Fails with EEXIST if the new name exists and `may_replace` is false.
+  virtual Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
+                                    std::string new_name, bool may_replace) = 0;
+
+  /// Returns the next entries, in no particular order and without "." and "..", and advances
+  /// `cursor`. An empty result is the end of the listing.
+  virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) = 0;
+
+  /// Creates and opens a regular file, or opens the existing one. Fails with EISDIR if the name is
+  /// a directory and with EEXIST if it is a symlink.
+  virtual Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
+                                               OpenOptions options) = 0;
+  virtual Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) = 0;
+
+  virtual Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset,
+                                             uint64_t length) = 0;
+
+  /// Succeeds once two nodes hold all of `bytes`, which must stay valid until then.
+  virtual Task<Status> write_file(FileHandle handle, uint64_t offset,
+                                  std::span<const std::byte> bytes) = 0;
+
+  /// Writes `bytes` at the end of the file, apart from all other appends. Returns their offset.
+  virtual Task<Result<uint64_t>> append_file(FileHandle handle,
+                                             std::span<const std::byte> bytes) = 0;
+
+  /// Publishes the size and mtime that result from this node's completed writes.
+  virtual Task<Status> flush_file(FileHandle handle) = 0;
+
+  /// Flushes and releases `handle`, which is invalid afterwards even if the flush fails.
+  virtual Task<Status> close_file(FileHandle handle) = 0;
+
+  /// Estimates the whole store's usage from this node's share.
+  virtual Task<Result<FileSystemUsage>> get_usage() = 0;
+};
+
+}  // namespace mayfly

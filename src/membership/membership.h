@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "base/condition.h"
+#include "placement/view.h"
+
+namespace mayfly {
+
+/// A node's knowledge of the agreed view and of its own lease. All methods run on the executor.
+///
+/// A view that evicts a node exists only after that node's lease has expired or its daemon has
+/// exited. An evicted node rejoins by itself, under a new lease id.
+class Membership {
+ public:
+  using ViewObserver = std::function<void(const ViewChange&, std::span<const ShardId> changed)>;
+
+  virtual ~Membership() = default;
+
+  /// Returns the latest view known here. The object is updated in place.
+  virtual const View& get_view() const = 0;
+
+  /// Returns this daemon's lease id in the view: 0 while it is evicted, and 0 in the views that
+  /// precede the first join of a restarted daemon.
+  virtual LeaseId get_lease_id() const = 0;
+
+  /// Returns whether the lease `get_lease_id()` is unexpired at this instant, which proves that no
+  /// view has ended it. Call it after reading the value that it protects.
+  virtual bool has_lease() const = 0;
+
+  /// Returns whether this node has no lease, but cannot be outvoted: the latest view that it has
+  /// accepted has two members, both voters. It may then serve reads from its in-sync copies.
+  virtual bool is_sole_survivor() const = 0;
+
+  /// Calls `observer` for every epoch, in order, as soon as `get_view()` has advanced to it.
+  /// Calls to evicted nodes have been failed by then.
+  virtual void add_observer(ViewObserver observer) = 0;
+
+  /// Is notified when the view advances, and when `has_lease` or `is_sole_survivor` becomes true.
+  virtual Condition& get_change_condition() = 0;
+
+  /// Fetches the views up to `epoch`, which `source` has. Returns false at `deadline`.
+  virtual Task<bool> wait_for_epoch(Epoch epoch, NodeId source, TimePoint deadline) = 0;
+
+  /// Propose the entries of `ViewChange`, and retry until the shard has changed in the view.
+  virtual void report_synced(ShardReport report) = 0;
+  virtual void report_merged(ShardReport report) = 0;
+};
+
+}  // namespace mayfly

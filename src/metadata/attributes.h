@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+
+namespace mayfly {
+
+inline constexpr size_t kMaxNameLength = 255;
+inline constexpr size_t kMaxSymlinkLength = 4095;
+inline constexpr uint64_t kMaxFileSize = std::numeric_limits<int64_t>::max();
+
+enum class FileType : uint8_t { kRegular, kDirectory, kSymlink };
+
+struct Attributes {
+  FileId id;
+  FileType type = FileType::kRegular;
+  uint32_t mode = 0;  ///< Permission bits, at most 07777.
+  uint64_t size = 0;
+  int64_t mtime_ns = 0;
+  int64_t ctime_ns = 0;
+  /// Increases with every change of the inode. If two readings are equal and have no writer, the
+  /// file's contents did not change between them.
+  uint64_t version = 0;
+  bool is_linked = true;    ///< False once the file has lost its name.
+  bool has_writer = false;  ///< Some node has the file open for writing.
+  bool is_damaged = false;  ///< A writeback of mapped pages failed; truncating to 0 clears it.
+};
+
+/// The fields to change; the others keep their values.
+struct AttributeChange {
+  std::optional<uint32_t> mode;
+  std::optional<uint64_t> size;
+  std::optional<int64_t> mtime_ns;
+  bool marks_damaged = false;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  FileId id;
+  FileType type = FileType::kRegular;
+};
+
+}  // namespace mayfly

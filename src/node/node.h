@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "fs/file_system.h"
+#include "membership/membership.h"
+#include "placement/layout.h"
+#include "rpc/endpoint.h"
+#include "storage/memory_budget.h"
+#include "storage/store.h"
+
+namespace mayfly {
+
+struct NodeOptions {
+  Layout layout;
+  MemoryBudget budget;
+  Duration io_timeout = 60s;
+};
+
+/// The protocol stack of one node above membership and storage: shard replicas, the metadata and
+/// data services, and the file system client. The daemon and the simulator both run it.
+///
+/// Construct it on the executor while `membership` is still at epoch 1. Stop the executor before
+/// destroying it.
+class Node {
+ public:
+  Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store& store,
+       const NodeOptions& options);
+  ~Node();
+
+  FileSystem& get_file_system();
+
+  /// Returns the contents of `copy` of `shard` for inspection, or null if it is not on this node.
+  ShardStore* find_copy(ShardId shard, CopyId copy);
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace mayfly

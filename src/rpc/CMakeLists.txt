@@ -1,0 +1,1 @@
+mayfly_add_library(rpc mayfly_base)

@@ -1,0 +1,186 @@
+#include "rpc/endpoint.h"
+
+namespace mayfly {
+namespace {
+
+// Silence is counted in ticks, not by the clock: a node that resumes from a pause must not
+// conclude that its peers were silent.
+constexpr Duration kTickInterval = 250ms;
+constexpr uint32_t kProbeIntervalTicks = 2;
+constexpr uint32_t kPingAfterTicks = 2;
+constexpr uint32_t kUnreachableAfterTicks = 10;
+constexpr Duration kUnreachableRetention = 2 * kUnreachableAfterTicks * kTickInterval;
+
+Error decode_error(std::string_view bytes) {
+  Decoder decoder(bytes);
+  const auto error = decoder.read_value<Error>();
+  return decoder.has_failed() || error.code <= 0 ? Error{EBADMSG} : error;
+}
+
+}  // namespace
+
+enum class Endpoint::FrameKind : uint8_t {
+  kMessage,
+  kRequest,
+  kReply,
+  kErrorReply,
+  kProbe,        ///< Asks whether `call_id` is being served. With call id 0 it is a ping.
+  kUnknownCall,  ///< Answers a probe for a call that is not being served.
+};
+
+Endpoint::Endpoint(Executor& executor, Transport& transport, NodeId self)
+    : executor_(executor),
+      transport_(transport),
+      self_(self),
+      // A random start keeps a restarted node from matching replies to its predecessor's calls.
+      next_call_id_(executor.get_random() / 2 + 1) {
+  transport_.set_receiver(
+      [this](Origin origin, Frame frame) { receive_frame(origin, std::move(frame)); });
+}
+
+Frame Endpoint::make_frame(FrameKind kind, uint64_t call_id, Encoded body, uint32_t message_type) {
+  return {{static_cast<uint8_t>(kind), message_type, call_id}, std::move(body)};
+}
+
+Task<Result<Encoded>> Endpoint::call_encoded(NodeId peer, uint32_t message_type, Channel channel,
+                                             Encoded body, CallOptions options) {
+  PendingCall call;
+  call.call_id = next_call_id_++;
+  call.peer = peer;
+  call.channel = channel;
+  call.flow = options.flow;
+  calls_in_order_.push_back(call);
+  calls_by_id_[call.call_id] = &call;
+  send_frame(peer, channel, options.flow,
+             make_frame(FrameKind::kRequest, call.call_id, std::move(body), message_type));
+  co_await call.completed.wait(options.deadline);
+  calls_by_id_.erase(call.call_id);
+  call.unlink();
+  if (!call.result) co_return Error{kOutcomeUnknown};
+  co_return std::move(*call.result);
+}
+
+void Endpoint::send_encoded(NodeId peer, uint32_t message_type, Channel channel, Encoded body) {
+  send_frame(peer, channel, 0, make_frame(FrameKind::kMessage, 0, std::move(body), message_type));
+}
+
+void Endpoint::register_handler(uint32_t message_type, EncodedHandler handler) {
+  const bool is_unique = handlers_.emplace(message_type, std::move(handler)).second;
+  MAYFLY_CHECK(is_unique);
+}
+
+void Endpoint::disconnect_peer(NodeId peer) {
+  if (peer == self_) return;
+  transport_.disconnect_peer(peer);
+  silent_ticks_.erase(peer);
+  for (PendingCall& call : calls_in_order_) {
+    if (call.peer == peer) call.completed.notify_one();
+  }
+}
+
+std::vector<NodeId> Endpoint::get_unreachable_peers() const {
+  std::vector<NodeId> peers;
+  for (const auto& [peer, expiry] : unreachable_until_) {
+    if (executor_.get_time() < expiry) peers.push_back(peer);
+  }
+  return peers;
+}
+
+void Endpoint::send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) {
+  if (peer == self_) return deliver_locally(std::move(frame));
+  transport_.send_frame(peer, channel, flow, std::move(frame));
+  silent_ticks_.try_emplace(peer, 0);
+  if (!std::exchange(is_monitoring_, true)) executor_.spawn(monitor_peers());
+}
+
+void Endpoint::send_reply(Origin origin, Frame frame) {
+  if (origin.node == self_) return deliver_locally(std::move(frame));
+  transport_.send_reply(origin, std::move(frame));
+}
+
+void Endpoint::deliver_locally(Frame frame) {
+  executor_.post([this, frame = std::move(frame)]() mutable {
+    receive_frame({.node = self_}, std::move(frame));
+  });
+}
+
+void Endpoint::receive_frame(Origin origin, Frame frame) {
+  const uint64_t call_id = frame.header.call_id;
+  switch (static_cast<FrameKind>(frame.header.kind)) {
+    case FrameKind::kRequest:
+      if (!served_calls_.emplace(origin.node, call_id).second) return;
+      [[fallthrough]];
+    case FrameKind::kMessage:
+      return executor_.spawn(serve_frame(origin, std::move(frame)));
+    case FrameKind::kReply:
+      return receive_answer(origin.node, call_id, std::move(frame.body));
+    case FrameKind::kErrorReply:
+      return receive_answer(origin.node, call_id, decode_error(frame.body.bytes));
+    case FrameKind::kProbe:
+      if (served_calls_.contains(std::pair(origin.node, call_id))) return;
+      return send_reply(origin, make_frame(FrameKind::kUnknownCall, call_id));
+    case FrameKind::kUnknownCall:
+      return receive_answer(origin.node, call_id, Error{kOutcomeUnknown});
+  }
+}
+
+void Endpoint::receive_answer(NodeId peer, uint64_t call_id, Result<Encoded> result) {
+  silent_ticks_.erase(peer);
+  unreachable_until_.erase(peer);
+  const auto found = calls_by_id_.find(call_id);
+  if (found == calls_by_id_.end()) return;
+  PendingCall& call = *found->second;
+  if (call.peer != peer || call.result) return;
+  call.result = std::move(result);
+  call.completed.notify_one();
+}
+
+Task<> Endpoint::serve_frame(Origin origin, Frame frame) {
+  const FrameHeader header = frame.header;
+  CallContext context{.sender = origin.node};
+  Result<Encoded> result = Error{ENOSYS};
+  if (const auto handler = handlers_.find(header.message_type); handler != handlers_.end()) {
+    result = co_await handler->second(context, std::move(frame.body));
+  }
+  if (static_cast<FrameKind>(header.kind) != FrameKind::kRequest) co_return;
+  served_calls_.erase(std::pair(origin.node, header.call_id));
+  Frame reply =
+      result ? make_frame(FrameKind::kReply, header.call_id, std::move(*result))
+             : make_frame(FrameKind::kErrorReply, header.call_id, encode(result.get_error()));
+  reply.credit = std::move(context.reply_credit);
+  send_reply(origin, std::move(reply));
+}
+
+Task<> Endpoint::monitor_peers() {
+  while (!calls_in_order_.empty() || !silent_ticks_.empty()) {
+    co_await sleep_for(kTickInterval);
+    probe_slow_calls();
+    ping_silent_peers();
+  }
+  is_monitoring_ = false;
+}
+
+void Endpoint::probe_slow_calls() {
+  for (PendingCall& call : calls_in_order_) {
+    if (call.peer != self_ && ++call.age_ticks % kProbeIntervalTicks == 0) {
+      send_frame(call.peer, call.channel, call.flow, make_frame(FrameKind::kProbe, call.call_id));
+    }
+  }
+}
+
+void Endpoint::ping_silent_peers() {
+  std::vector<NodeId> unreachable_peers;
+  for (auto& [peer, tick_count] : silent_ticks_) {
+    if (++tick_count >= kUnreachableAfterTicks) {
+      unreachable_peers.push_back(peer);
+    } else if (tick_count >= kPingAfterTicks) {
+      transport_.send_frame(peer, Channel::kControl, 0, make_frame(FrameKind::kProbe, 0));
+    }
+  }
+  for (const NodeId peer : unreachable_peers) {
+    unreachable_until_[peer] = executor_.get_time() + kUnreachableRetention;
+    disconnect_peer(peer);
+  }
+}
+
+}  // namespace mayfly

@@ -1,0 +1,162 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "base/condition.h"
+#include "rpc/transport.h"
+
+namespace mayfly {
+
+/// A wire message: an aggregate (see base/codec.h) with a unique name and a channel.
+/// A request also names its `Reply` type.
+template <typename T>
+concept Message = requires {
+  { T::kName } -> std::convertible_to<std::string_view>;
+  { T::kChannel } -> std::convertible_to<Channel>;
+};
+
+/// Returns the number that identifies `T` on the wire: the FNV-1a hash of its name.
+template <Message T>
+consteval uint32_t get_message_type() {
+  uint32_t hash = 2166136261U;
+  for (const char character : std::string_view(T::kName)) {
+    hash = (hash ^ static_cast<uint8_t>(character)) * 16777619U;
+  }
+  return hash;
+}
+
+struct CallOptions {
+  TimePoint deadline = kNoDeadline;
+  uint32_t flow = 0;  ///< Requests with equal flows use one connection.
+};
+
+/// What a handler knows about the call that it serves.
+struct CallContext {
+  NodeId sender;
+  Credit reply_credit;  ///< Set by the handler; held until the reply has left the node.
+};
+
+/// Typed calls and one-way messages over a `Transport`. A node may address itself.
+///
+/// A call may wait in its handler for any length of time, so loss is not detected by a timeout.
+/// A slow call is probed instead: a small frame follows it on its connection, and the receiver
+/// reports a call that it is not serving. A silent peer is pinged on the control channel and
+/// disconnected if it stays silent. Requests are never resent here, but the transport may
+/// duplicate one, so handlers must tolerate running twice.
+class Endpoint {
+ public:
+  using EncodedHandler = std::function<Task<Result<Encoded>>(CallContext&, Encoded)>;
+
+  Endpoint(Executor& executor, Transport& transport, NodeId self);
+
+  NodeId get_self() const { return self_; }
+
+  /// Returns the handler's result, or kOutcomeUnknown if the request or its reply was lost, the
+  /// peer is unreachable or the deadline has passed.
+  template <Message Request>
+  Task<Result<typename Request::Reply>> call(NodeId peer, const Request& request,
+                                             CallOptions options = {}) {
+    return decode_reply<typename Request::Reply>(call_encoded(
+        peer, get_message_type<Request>(), Request::kChannel, encode(request), options));
+  }
+
+  /// Sends a message that has no reply and may be lost.
+  template <Message T>
+  void send(NodeId peer, const T& message) {
+    send_encoded(peer, get_message_type<T>(), T::kChannel, encode(message));
+  }
+
+  /// Serves `Request` with `handler(CallContext&, Request) -> Task<Result<Request::Reply>>`.
+  /// The request's receive credit is held until the handler completes.
+  template <Message Request, typename Handler>
+  void handle_calls(Handler handler) {
+    register_handler(get_message_type<Request>(),
+                     [handler](CallContext& context, Encoded body) -> Task<Result<Encoded>> {
+                       CO_ASSIGN_OR_RETURN(auto request, decode<Request>(std::move(body)));
+                       CO_ASSIGN_OR_RETURN(const typename Request::Reply reply,
+                                           co_await handler(context, std::move(request)));
+                       co_return encode(reply);
+                     });
+  }
+
+  /// Passes each one-way `T` to `handler(NodeId sender, T)`.
+  template <Message T, typename Handler>
+  void handle_messages(Handler handler) {
+    register_handler(get_message_type<T>(),
+                     [handler](CallContext& context, Encoded body) -> Task<Result<Encoded>> {
+                       CO_ASSIGN_OR_RETURN(auto message, decode<T>(std::move(body)));
+                       handler(context.sender, std::move(message));
+                       co_return Encoded{};
+                     });
+  }
+
+  /// The untyped forms of the methods above.
+  Task<Result<Encoded>> call_encoded(NodeId peer, uint32_t message_type, Channel channel,
+                                     Encoded body, CallOptions options);
+  void send_encoded(NodeId peer, uint32_t message_type, Channel channel, Encoded body);
+  void register_handler(uint32_t message_type, EncodedHandler handler);
+
+  /// Closes the connections of `peer` and fails the calls to it with kOutcomeUnknown.
+  void disconnect_peer(NodeId peer);
+
+  /// Sets the address of `peer`, which has restarted.
+  void set_address(NodeId peer, const std::string& address) {
+    transport_.set_address(peer, address);
+  }
+
+  /// Returns the peers that were recently disconnected for silence and have not answered since.
+  std::vector<NodeId> get_unreachable_peers() const;
+
+ private:
+  enum class FrameKind : uint8_t;
+
+  struct PendingCall : ListHook {
+    uint64_t call_id = 0;
+    NodeId peer;
+    Channel channel = Channel::kControl;
+    uint32_t flow = 0;
+    uint32_t age_ticks = 0;
+    std::optional<Result<Encoded>> result;
+    Condition completed;
+  };
+
+  template <typename Reply>
+  static Task<Result<Reply>> decode_reply(Task<Result<Encoded>> call) {
+    CO_ASSIGN_OR_RETURN(Encoded body, co_await call);
+    co_return decode<Reply>(std::move(body));
+  }
+
+  static Frame make_frame(FrameKind kind, uint64_t call_id, Encoded body = {},
+                          uint32_t message_type = 0);
+  void send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame);
+  void send_reply(Origin origin, Frame frame);
+  void deliver_locally(Frame frame);
+  void receive_frame(Origin origin, Frame frame);
+  void receive_answer(NodeId peer, uint64_t call_id, Result<Encoded> result);
+  Task<> serve_frame(Origin origin, Frame frame);
+  Task<> monitor_peers();
+  void probe_slow_calls();
+  void ping_silent_peers();
+
+  Executor& executor_;
+  Transport& transport_;
+  const NodeId self_;
+  uint64_t next_call_id_;
+  bool is_monitoring_ = false;
+  std::map<uint32_t, EncodedHandler> handlers_;
+  IntrusiveList<PendingCall> calls_in_order_;
+  absl::flat_hash_map<uint64_t, PendingCall*> calls_by_id_;
+  absl::flat_hash_set<std::pair<NodeId, uint64_t>> served_calls_;
+  absl::btree_map<NodeId, uint32_t> silent_ticks_;  ///< Peers that owe an answer.
+  absl::btree_map<NodeId, TimePoint> unreachable_until_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/codec.h"
+#include "base/credit_pool.h"
+#include "base/ids.h"
+
+namespace mayfly {
+
+/// A class of traffic. Channels share no connection and no receive credit, so a full one never
+/// delays another: replication cannot deadlock behind requests, nor a lease wait behind data.
+enum class Channel : uint8_t {
+  kControl,      ///< Leases, consensus and pings. No payload.
+  kMetadata,     ///< Small requests. No payload.
+  kData,         ///< Reads and writes of file data.
+  kReplication,  ///< From a primary to its backup.
+};
+inline constexpr size_t kChannelCount = 4;
+
+/// Limits of one frame. A transport closes a connection that exceeds them.
+inline constexpr uint64_t kMaxFrameBytes = 4 * kMiB;
+inline constexpr uint64_t kMaxFramePayloadBytes = 16 * kMiB;
+inline constexpr uint64_t kMaxFrameBufferCount = 64 * kKiB;
+
+/// The fields of a frame that `Endpoint` interprets. A transport carries them unchanged.
+struct FrameHeader {
+  uint8_t kind = 0;
+  uint32_t message_type = 0;
+  uint64_t call_id = 0;
+};
+
+struct Frame {
+  FrameHeader header;
+  Encoded body;
+  /// Accounts for the payload's memory. A transport destroys the credit of an outgoing frame once
+  /// the frame is sent or dropped, and gives an incoming request the credit of its channel.
+  Credit credit;
+};
+
+/// Where a frame came from.
+struct Origin {
+  NodeId node;
+  uint64_t connection_id = 0;
+};
+
+/// Carries frames between authenticated nodes. Frames may be lost, delayed, duplicated or
+/// reordered; in the absence of faults, those with equal peer, channel and flow arrive in order.
+/// All methods and the receiver run on the executor, and the receiver never runs inside a method.
+class Transport {
+ public:
+  using Receiver = std::function<void(Origin, Frame)>;
+
+  virtual ~Transport() = default;
+
+  virtual void set_receiver(Receiver receiver) = 0;
+
+  /// Queues `frame` for another node, connecting if necessary. `flow` selects one of the
+  /// channel's connections.
+  virtual void send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) = 0;
+
+  /// Queues `frame` on the connection of `origin`, or drops it if that connection is closed.
+  /// It needs no receive credit: the requester has accounted for the reply.
+  virtual void send_reply(Origin origin, Frame frame) = 0;
+
+  /// Closes all connections to and from `peer` and drops their queued frames.
+  virtual void disconnect_peer(NodeId peer) = 0;
+
+  /// Sets the address for later connections to `peer`, which has restarted.
+  virtual void set_address(NodeId peer, const std::string& address) = 0;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+
+namespace mayfly {
+
+/// The alignment that direct I/O requires of offsets, lengths and addresses.
+inline constexpr uint64_t kDiskAlignment = 4096;
+
+/// The file of the SSD tier. Methods run on the executor, and many calls may be in flight.
+class Disk {
+ public:
+  using Segments = std::vector<std::span<std::byte>>;
+
+  virtual ~Disk() = default;
+
+  /// Transfer all of `segments`, starting at `offset`, or return the disk's error.
+  virtual Task<Status> read(uint64_t offset, Segments segments) = 0;
+  virtual Task<Status> write(uint64_t offset, Segments segments) = 0;
+};
+
+}  // namespace mayfly

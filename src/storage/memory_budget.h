@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+
+namespace mayfly {
+
+/// The division of `--memory` among a daemon's components. What the fields leave over covers the
+/// program's code, stacks, connections and allocator overhead.
+struct MemoryBudget {
+  uint64_t store_bytes = 0;           ///< Stored data and metadata.
+  uint64_t client_bytes = 0;          ///< Data of this node's reads and writes in flight.
+  uint64_t request_bytes = 0;         ///< Received payload on the data channel.
+  uint64_t replication_bytes = 0;     ///< Received payload on the replication channel.
+  uint64_t reply_bytes = 0;           ///< Payload of read replies that are not yet sent.
+  uint64_t backfill_bytes = 0;        ///< Payload of outgoing backfill.
+  uint64_t front_end_bytes = 0;       ///< Request buffers of the FUSE mount.
+  uint64_t staging_bytes = 0;         ///< Copy buffers of stage-in and stage-out.
+  uint64_t metadata_cache_bytes = 0;  ///< Cached entries and inodes, and their primaries' tables.
+};
+
+/// Divides `memory_bytes`, or returns EINVAL with the minimum if it is too small.
+Result<MemoryBudget> divide_memory(uint64_t memory_bytes, uint32_t node_count);
+
+}  // namespace mayfly

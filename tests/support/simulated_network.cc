@@ -1,0 +1,96 @@
+#include "support/simulated_network.h"
+
+namespace mayfly {
+
+class SimulatedNetwork::NodeTransport final : public Transport {
+ public:
+  NodeTransport(SimulatedNetwork& network, NodeId self, Executor& executor)
+      : network_(network), self_(self), executor_(executor) {
+    const bool is_unique = network_.transports_.emplace(self, this).second;
+    MAYFLY_CHECK(is_unique);
+  }
+  ~NodeTransport() override { network_.transports_.erase(self_); }
+
+  void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+
+  void send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) override {
+    const uint64_t lane = uint64_t{self_.value} * kConnectionCount + flow % kConnectionCount;
+    network_.transmit_frame({self_, peer}, lane * kChannelCount + static_cast<uint64_t>(channel),
+                            frame);
+  }
+
+  void send_reply(Origin origin, Frame frame) override {
+    network_.transmit_frame({self_, origin.node}, origin.connection_id, frame);
+  }
+
+  void disconnect_peer(NodeId peer) override { network_.reset_connections(self_, peer); }
+
+  // Simulated frames are routed by node id.
+  void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
+
+  void deliver_frame(Origin origin, Frame frame) {
+    executor_.post([this, origin, frame = std::move(frame)]() mutable {
+      if (receiver_) receiver_(origin, std::move(frame));
+    });
+  }
+
+ private:
+  static constexpr uint64_t kConnectionCount = 2;
+
+  SimulatedNetwork& network_;
+  const NodeId self_;
+  Executor& executor_;
+  Receiver receiver_;
+};
+
+std::unique_ptr<Transport> SimulatedNetwork::create_transport(NodeId node, Executor& executor) {
+  return std::make_unique<NodeTransport>(*this, node, executor);
+}
+
+void SimulatedNetwork::set_link_blocked(NodeId source, NodeId destination, bool is_blocked) {
+  if (is_blocked) {
+    blocked_links_.emplace(source, destination);
+  } else {
+    blocked_links_.erase({source, destination});
+  }
+}
+
+void SimulatedNetwork::reset_connections(NodeId first, NodeId second) {
+  ++reset_counts_[{first, second}];
+  ++reset_counts_[{second, first}];
+}
+
+void SimulatedNetwork::transmit_frame(Link link, uint64_t connection_id, const Frame& frame) {
+  MAYFLY_CHECK(frame.body.bytes.size() <= kMaxFrameBytes);
+  MAYFLY_CHECK(frame.body.payload.size() <= kMaxFrameBufferCount);
+  ++frame_count_;
+  if (blocked_links_.contains(link) || simulation_.draw_bool(conditions_.loss_probability)) return;
+  const Duration latency =
+      simulation_.get_random_duration(conditions_.minimum_latency, conditions_.maximum_latency);
+  const bool is_reordered = simulation_.draw_bool(conditions_.reorder_probability);
+  if (is_reordered || simulation_.draw_bool(conditions_.duplicate_probability)) {
+    // Halving the bound a random number of times makes short and long delays equally common.
+    const Duration bound =
+        conditions_.maximum_reorder_delay / (int64_t{1} << simulation_.get_random_below(12));
+    schedule_delivery(link, connection_id, frame,
+                      latency + simulation_.get_random_duration(0ns, bound), true);
+  }
+  if (is_reordered) return;
+  TimePoint& arrival = last_arrivals_[{link, connection_id}];
+  arrival = std::max(arrival, simulation_.get_time() + latency);
+  schedule_delivery(link, connection_id, frame, arrival - simulation_.get_time(), false);
+}
+
+void SimulatedNetwork::schedule_delivery(Link link, uint64_t connection_id, const Frame& frame,
+                                         Duration delay, bool survives_reset) {
+  simulation_.schedule_event(
+      delay, [this, link, connection_id, survives_reset, reset_count = reset_counts_[link],
+              copy = Frame{frame.header, frame.body}]() mutable {
+        const auto destination = transports_.find(link.second);
+        if (destination == transports_.end() || blocked_links_.contains(link)) return;
+        if (!survives_reset && reset_count != reset_counts_[link]) return;
+        destination->second->deliver_frame({link.first, connection_id}, std::move(copy));
+      });
+}
+
+}  // namespace mayfly

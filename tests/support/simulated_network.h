@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <tuple>
+
+#include "rpc/transport.h"
+#include "support/simulation.h"
+
+namespace mayfly {
+
+/// What happens to each frame. The defaults are a network without faults.
+struct NetworkConditions {
+  Duration minimum_latency = 50us;
+  Duration maximum_latency = 300us;
+  double loss_probability = 0;
+  double duplicate_probability = 0;
+  double reorder_probability = 0;       ///< Probability that later frames may overtake a frame.
+  Duration maximum_reorder_delay = 2s;  ///< Extra delay of a reordered or duplicated frame.
+};
+
+/// Connects simulated nodes. It must outlive its transports and the last run of the simulation.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(Simulation& simulation) : simulation_(simulation) {}
+
+  /// Attaches `node`. Frames for it are dropped once the returned transport is destroyed.
+  std::unique_ptr<Transport> create_transport(NodeId node, Executor& executor);
+
+  void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
+
+  /// Drops, or stops dropping, all frames from `source` to `destination`.
+  void set_link_blocked(NodeId source, NodeId destination, bool is_blocked);
+  void unblock_all_links() { blocked_links_.clear(); }
+
+  /// Drops the frames in flight between two nodes, apart from reordered and duplicated ones.
+  void reset_connections(NodeId first, NodeId second);
+
+  uint64_t get_frame_count() const { return frame_count_; }
+
+ private:
+  class NodeTransport;
+  using Link = std::pair<NodeId, NodeId>;
+
+  void transmit_frame(Link link, uint64_t connection_id, const Frame& frame);
+  void schedule_delivery(Link link, uint64_t connection_id, const Frame& frame, Duration delay,
+                         bool survives_reset);
+
+  Simulation& simulation_;
+  NetworkConditions conditions_;
+  uint64_t frame_count_ = 0;
+  std::map<NodeId, NodeTransport*> transports_;
+  std::set<Link> blocked_links_;
+  std::map<Link, uint64_t> reset_counts_;
+  std::map<std::pair<Link, uint64_t>, TimePoint> last_arrivals_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,136 @@
+#include "support/simulation.h"
+
+#include <algorithm>
+
+namespace mayfly {
+namespace {
+
+constexpr int64_t kMillion = 1'000'000;
+constexpr Duration kWallTimeAtStart = 1'800'000'000s;
+constexpr Duration kMaxUnlockedDelay = 100us;
+
+Duration scale_duration(Duration duration, int64_t numerator, int64_t denominator) {
+  return Duration(static_cast<int64_t>(__int128{duration.count()} * numerator / denominator));
+}
+
+}  // namespace
+
+Duration Simulation::get_random_duration(Duration minimum, Duration maximum) {
+  return minimum + Duration(get_random_below((maximum - minimum).count() + 1));
+}
+
+bool Simulation::draw_bool(double probability) {
+  return probability > 0 && static_cast<double>(random_() >> 11) * 0x1p-53 < probability;
+}
+
+TimerId Simulation::schedule_event(Duration delay, Callback callback) {
+  const TimerId event{time_ + delay, next_sequence_++};
+  events_.emplace(event, std::move(callback));
+  return event;
+}
+
+bool Simulation::run_until(absl::AnyInvocable<bool()> predicate, Duration timeout) {
+  const TimePoint deadline = time_ + timeout;
+  while (!predicate()) {
+    if (events_.empty() || events_.begin()->first.deadline > deadline) {
+      time_ = deadline;
+      return false;
+    }
+    auto event = events_.extract(events_.begin());
+    time_ = event.key().deadline;
+    event.mapped()();
+  }
+  return true;
+}
+
+void Simulation::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+SimulatedExecutor::SimulatedExecutor(Simulation& simulation, int64_t drift_ppm)
+    : simulation_(simulation),
+      drift_ppm_(drift_ppm),
+      clock_offset_(simulation.get_random_duration(1h, 1000h)) {}
+
+TimePoint SimulatedExecutor::get_time() const {
+  const Duration elapsed = simulation_.get_time().time_since_epoch();
+  return TimePoint(clock_offset_ + scale_duration(elapsed, kMillion + drift_ppm_, kMillion));
+}
+
+int64_t SimulatedExecutor::get_wall_time_ns() const {
+  return (kWallTimeAtStart + simulation_.get_time().time_since_epoch()).count();
+}
+
+void SimulatedExecutor::post(Callback callback) {
+  if (is_stopped_) return;
+  ready_.push_back(std::move(callback));
+  schedule_wakeup();
+}
+
+void SimulatedExecutor::post_unlocked(Callback callback) {
+  // The delay lets other events run meanwhile, as other threads do in the daemon.
+  start_timer(get_time() + get_random_duration(0us, kMaxUnlockedDelay), std::move(callback));
+}
+
+TimerId SimulatedExecutor::start_timer(TimePoint deadline, Callback callback) {
+  const TimerId timer{deadline, next_sequence_++};
+  if (is_stopped_) return timer;
+  timers_.emplace(timer, std::move(callback));
+  schedule_wakeup();
+  return timer;
+}
+
+void SimulatedExecutor::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  schedule_wakeup();
+}
+
+void SimulatedExecutor::stop() {
+  MAYFLY_CHECK(!is_running_);
+  is_stopped_ = true;
+  if (wakeup_) simulation_.cancel_event(*wakeup_);
+  wakeup_.reset();
+  ready_.clear();
+  std::exchange(timers_, {}).clear();
+  destroy_tasks();
+}
+
+Task<bool> SimulatedExecutor::return_true_after(Task<> task) {
+  co_await task;
+  co_return true;
+}
+
+void SimulatedExecutor::schedule_wakeup() {
+  if (is_running_ || is_paused_ || is_stopped_ || (ready_.empty() && timers_.empty())) return;
+  Duration delay = 0ns;
+  if (ready_.empty() && timers_.begin()->first.deadline > get_time()) {
+    const Duration local_delay =
+        std::min<Duration>(timers_.begin()->first.deadline - get_time(), 1h);
+    delay = std::max(1ns, scale_duration(local_delay, kMillion, kMillion + drift_ppm_));
+  }
+  if (wakeup_) {
+    if (wakeup_->deadline <= simulation_.get_time() + delay) return;
+    simulation_.cancel_event(*wakeup_);
+  }
+  wakeup_ = simulation_.schedule_event(delay, [this] { run_callbacks(); });
+}
+
+void SimulatedExecutor::run_callbacks() {
+  wakeup_.reset();
+  is_running_ = true;
+  while (!is_paused_) {
+    if (!ready_.empty()) {
+      Callback callback = std::move(ready_.front());
+      ready_.pop_front();
+      callback();
+    } else if (!timers_.empty() && timers_.begin()->first.deadline <= get_time()) {
+      timers_.extract(timers_.begin()).mapped()();
+    } else {
+      break;
+    }
+  }
+  is_running_ = false;
+  schedule_wakeup();
+}
+
+}  // namespace mayfly

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <random>
+
+#include "base/check.h"
+#include "base/executor.h"
+
+namespace mayfly {
+
+/// Virtual time and seeded randomness for a whole cluster in one thread. Equal seeds give equal
+/// runs, provided that no code depends on addresses or on the iteration order of a hash table.
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed = 1) : random_(seed) {}
+
+  /// Returns the true time, which no node can observe.
+  TimePoint get_time() const { return time_; }
+
+  uint64_t get_random() { return random_(); }
+  uint64_t get_random_below(uint64_t bound) { return random_() % bound; }
+  Duration get_random_duration(Duration minimum, Duration maximum);
+  bool draw_bool(double probability);
+
+  /// Runs `callback` after `delay`. Events with equal times run in scheduling order.
+  TimerId schedule_event(Duration delay, Callback callback);
+  void cancel_event(TimerId event) { events_.erase(event); }
+
+  /// Runs events until `predicate` holds (returns true) or `timeout` has passed.
+  bool run_until(absl::AnyInvocable<bool()> predicate, Duration timeout);
+  void run_for(Duration duration);
+
+ private:
+  std::mt19937_64 random_;
+  TimePoint time_;
+  uint64_t next_sequence_ = 0;
+  std::map<TimerId, Callback> events_;
+};
+
+/// One simulated process, which can be paused or stopped and has a clock of its own.
+class SimulatedExecutor final : public Executor {
+ public:
+  /// The clock starts at a random value and gains `drift_ppm` microseconds each second.
+  explicit SimulatedExecutor(Simulation& simulation, int64_t drift_ppm = 0);
+  ~SimulatedExecutor() override { stop(); }
+
+  TimePoint get_time() const override;
+  int64_t get_wall_time_ns() const override;
+  uint64_t get_random() override { return simulation_.get_random(); }
+  void post(Callback callback) override;
+  void post_unlocked(Callback callback) override;
+  TimerId start_timer(TimePoint deadline, Callback callback) override;
+  void cancel_timer(TimerId timer) override { timers_.erase(timer); }
+
+  /// While paused, the clock advances and callbacks accumulate.
+  void set_paused(bool is_paused);
+  bool is_paused() const { return is_paused_; }
+
+  /// Crashes the process: drops all callbacks and destroys all tasks. Call it from outside the
+  /// executor, before destroying the objects that run on it.
+  void stop();
+
+  /// Runs the simulation until `task` completes. Aborts if that takes more than `timeout`.
+  template <typename T>
+  T run_task(Task<T> task, Duration timeout = 1h) {
+    if constexpr (std::is_void_v<T>) {
+      run_task(return_true_after(std::move(task)), timeout);
+    } else {
+      std::optional<T> result;
+      post([&] { spawn(store_result(std::move(task), result)); });
+      const bool has_completed = simulation_.run_until([&] { return result.has_value(); }, timeout);
+      MAYFLY_CHECK(has_completed);
+      return std::move(*result);
+    }
+  }
+
+ private:
+  template <typename T>
+  static Task<> store_result(Task<T> task, std::optional<T>& result) {
+    result.emplace(co_await task);
+  }
+  static Task<bool> return_true_after(Task<> task);
+
+  void schedule_wakeup();
+  void run_callbacks();
+
+  Simulation& simulation_;
+  const int64_t drift_ppm_;
+  const Duration clock_offset_;
+  bool is_paused_ = false;
+  bool is_stopped_ = false;
+  bool is_running_ = false;
+  uint64_t next_sequence_ = 0;
+  std::optional<TimerId> wakeup_;
+  std::deque<Callback> ready_;
+  std::map<TimerId, Callback> timers_;
+};
+
+}  // namespace mayfly
