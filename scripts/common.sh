@@ -1,0 +1,29 @@
+# shellcheck shell=bash
+# Functions shared by the scripts in this directory. Sourcing it changes to the repository's root.
+
+cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
+
+# Debian's interpreter, which sees the python3-* packages whatever else is on PATH.
+# shellcheck disable=SC2034 # The sourcing scripts use it.
+readonly python=/usr/bin/python3
+
+print_step() {
+  printf '\n== [%d s] %s\n' "$SECONDS" "$*"
+}
+
+# Usage: get_job_count CORES_PER_JOB MEMORY_GIB_PER_JOB
+# Prints how many such jobs this machine can run at once, at least 1.
+get_job_count() {
+  local memory_gib core_limit memory_limit job_count
+  memory_gib=$(awk '/^MemAvailable:/ { print int($2 / 1048576) }' /proc/meminfo)
+  core_limit=$(($(nproc) / $1))
+  memory_limit=$((memory_gib / $2))
+  job_count=$((core_limit < memory_limit ? core_limit : memory_limit))
+  echo $((job_count > 1 ? job_count : 1))
+}
+
+# Usage: build_preset PRESET [CMAKE_OPTION]...
+build_preset() {
+  cmake --preset "$@" --log-level=WARNING
+  cmake --build --preset "$1" --parallel "$(get_job_count 1 2)"
+}
