@@ -14,13 +14,15 @@ class SimulatedNetwork::NodeTransport final : public Transport {
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
 
   void send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) override {
-    const uint64_t lane = uint64_t{self_.value} * kConnectionCount + flow % kConnectionCount;
-    network_.transmit_frame({self_, peer}, lane * kChannelCount + static_cast<uint64_t>(channel),
-                            frame);
+    const uint32_t lane = self_.value * kConnectionCount + flow % kConnectionCount;
+    network_.filter_frame({self_, peer, frame.header.message_type},
+                          lane * kChannelCount + static_cast<uint32_t>(channel), frame);
   }
 
   void send_reply(Origin origin, Frame frame) override {
-    network_.transmit_frame({self_, origin.node}, origin.connection_id, frame);
+    const auto request_type = static_cast<uint32_t>(origin.connection_id >> 32);
+    network_.filter_frame({self_, origin.node, request_type, true},
+                          static_cast<uint32_t>(origin.connection_id), frame);
   }
 
   void disconnect_peer(NodeId peer) override { network_.reset_connections(self_, peer); }
@@ -29,13 +31,15 @@ class SimulatedNetwork::NodeTransport final : public Transport {
   void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
 
   void deliver_frame(Origin origin, Frame frame) {
+    // A reply's header has no message type, so the origin carries the request's to the filter.
+    origin.connection_id |= uint64_t{frame.header.message_type} << 32;
     executor_.post([this, origin, frame = std::move(frame)]() mutable {
       if (receiver_) receiver_(origin, std::move(frame));
     });
   }
 
  private:
-  static constexpr uint64_t kConnectionCount = 2;
+  static constexpr uint32_t kConnectionCount = 2;
 
   SimulatedNetwork& network_;
   const NodeId self_;
@@ -60,7 +64,23 @@ void SimulatedNetwork::reset_connections(NodeId first, NodeId second) {
   ++reset_counts_[{second, first}];
 }
 
-void SimulatedNetwork::transmit_frame(Link link, uint64_t connection_id, const Frame& frame) {
+void SimulatedNetwork::release_held_frames() {
+  for (const HeldFrame& held : std::exchange(held_frames_, {})) {
+    transmit_frame(held.link, held.connection_id, held.frame);
+  }
+}
+
+void SimulatedNetwork::filter_frame(const FrameSummary& summary, uint32_t connection_id,
+                                    const Frame& frame) {
+  const Link link{summary.source, summary.destination};
+  const FrameAction action = filter_ ? filter_(summary) : FrameAction::kDeliver;
+  if (action == FrameAction::kDeliver) transmit_frame(link, connection_id, frame);
+  if (action == FrameAction::kHold) {
+    held_frames_.push_back({link, connection_id, {frame.header, frame.body}});
+  }
+}
+
+void SimulatedNetwork::transmit_frame(Link link, uint32_t connection_id, const Frame& frame) {
   MAYFLY_CHECK(frame.body.bytes.size() <= kMaxFrameBytes);
   MAYFLY_CHECK(frame.body.payload.size() <= kMaxFrameBufferCount);
   ++frame_count_;
@@ -81,7 +101,7 @@ void SimulatedNetwork::transmit_frame(Link link, uint64_t connection_id, const F
   schedule_delivery(link, connection_id, frame, arrival - simulation_.get_time(), false);
 }
 
-void SimulatedNetwork::schedule_delivery(Link link, uint64_t connection_id, const Frame& frame,
+void SimulatedNetwork::schedule_delivery(Link link, uint32_t connection_id, const Frame& frame,
                                          Duration delay, bool survives_reset) {
   simulation_.schedule_event(
       delay, [this, link, connection_id, survives_reset, reset_count = reset_counts_[link],

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
-#include <tuple>
+#include <vector>
 
 #include "rpc/transport.h"
 #include "support/simulation.h"
@@ -19,6 +20,20 @@ struct NetworkConditions {
   double reorder_probability = 0;       ///< Probability that later frames may overtake a frame.
   Duration maximum_reorder_delay = 2s;  ///< Extra delay of a reordered or duplicated frame.
 };
+
+/// What a `FrameFilter` knows about a frame.
+struct FrameSummary {
+  NodeId source;
+  NodeId destination;
+  /// `get_message_type<T>()` of the message, or of the request that a reply answers. 0 for probes.
+  uint32_t message_type = 0;
+  bool is_reply = false;
+};
+
+enum class FrameAction : uint8_t { kDeliver, kDrop, kHold };
+
+/// Is called when a frame is sent. A node's frames to itself do not reach the network.
+using FrameFilter = std::function<FrameAction(const FrameSummary&)>;
 
 /// Connects simulated nodes. It must outlive its transports and the last run of the simulation.
 class SimulatedNetwork {
@@ -37,23 +52,40 @@ class SimulatedNetwork {
   /// Drops the frames in flight between two nodes, apart from reordered and duplicated ones.
   void reset_connections(NodeId first, NodeId second);
 
+  /// Replaces the filter; null delivers every frame. The probe that follows a held request or reply
+  /// fails its call within 500 ms, unless the filter holds probes too.
+  void set_frame_filter(FrameFilter filter) { filter_ = std::move(filter); }
+
+  /// Transmits the held frames, in sending order and without filtering them again.
+  void release_held_frames();
+  size_t get_held_frame_count() const { return held_frames_.size(); }
+
   uint64_t get_frame_count() const { return frame_count_; }
 
  private:
   class NodeTransport;
   using Link = std::pair<NodeId, NodeId>;
 
-  void transmit_frame(Link link, uint64_t connection_id, const Frame& frame);
-  void schedule_delivery(Link link, uint64_t connection_id, const Frame& frame, Duration delay,
+  struct HeldFrame {
+    Link link;
+    uint32_t connection_id = 0;
+    Frame frame;
+  };
+
+  void filter_frame(const FrameSummary& summary, uint32_t connection_id, const Frame& frame);
+  void transmit_frame(Link link, uint32_t connection_id, const Frame& frame);
+  void schedule_delivery(Link link, uint32_t connection_id, const Frame& frame, Duration delay,
                          bool survives_reset);
 
   Simulation& simulation_;
   NetworkConditions conditions_;
+  FrameFilter filter_;
+  std::vector<HeldFrame> held_frames_;
   uint64_t frame_count_ = 0;
   std::map<NodeId, NodeTransport*> transports_;
   std::set<Link> blocked_links_;
   std::map<Link, uint64_t> reset_counts_;
-  std::map<std::pair<Link, uint64_t>, TimePoint> last_arrivals_;
+  std::map<std::pair<Link, uint32_t>, TimePoint> last_arrivals_;
 };
 
 }  // namespace mayfly
