@@ -1,0 +1,79 @@
+#include "support/simulated_disk.h"
+
+#include <algorithm>
+
+namespace mayfly {
+namespace {
+
+Disk::Segments split_into_sectors(uint64_t offset, const Disk::Segments& segments) {
+  MAYFLY_CHECK(offset % kDiskAlignment == 0 && !segments.empty());
+  Disk::Segments sectors;
+  for (const std::span<std::byte> segment : segments) {
+    MAYFLY_CHECK(reinterpret_cast<uintptr_t>(segment.data()) % kDiskAlignment == 0);
+    MAYFLY_CHECK(!segment.empty() && segment.size() % kDiskAlignment == 0);
+    for (size_t start = 0; start < segment.size(); start += kDiskAlignment) {
+      sectors.push_back(segment.subspan(start, kDiskAlignment));
+    }
+  }
+  return sectors;
+}
+
+}  // namespace
+
+Task<Status> SimulatedDisk::read(uint64_t offset, Segments segments) {
+  const Segments targets = split_into_sectors(offset, segments);
+  ++statistics_.read_count;
+  statistics_.read_bytes += targets.size() * kDiskAlignment;
+  co_await wait_for_completion();
+  if (simulation_.draw_bool(faults_.read_error_probability)) co_return Error{EIO};
+  for (const std::span<std::byte> target : targets) {
+    const auto sector = sectors_.find(offset);
+    std::ranges::copy(sector == sectors_.end() ? Sector{} : sector->second, target.begin());
+    offset += kDiskAlignment;
+  }
+  if (simulation_.draw_bool(faults_.read_bit_flip_probability)) {
+    flip_random_bit(targets[simulation_.get_random_below(targets.size())]);
+  }
+  co_return Status();
+}
+
+Task<Status> SimulatedDisk::write(uint64_t offset, Segments segments) {
+  const Segments sources = split_into_sectors(offset, segments);
+  ++statistics_.write_count;
+  statistics_.written_bytes += sources.size() * kDiskAlignment;
+  co_await wait_for_completion();
+  const bool has_failed = simulation_.draw_bool(faults_.write_error_probability);
+  for (const std::span<std::byte> source : sources) {
+    if (sectors_.size() >= faults_.available_bytes / kDiskAlignment && !sectors_.contains(offset)) {
+      co_return Error{ENOSPC};
+    }
+    if (!has_failed || simulation_.draw_bool(0.5)) {
+      std::ranges::copy(source, sectors_[offset].begin());
+    }
+    offset += kDiskAlignment;
+  }
+  co_return has_failed ? Status(Error{EIO}) : Status();
+}
+
+void SimulatedDisk::set_faults(const DiskFaults& faults) {
+  faults_ = faults;
+  faults_changed_.notify_all();
+}
+
+void SimulatedDisk::flip_stored_bit() {
+  if (sectors_.empty()) return;
+  const uint64_t offset = simulation_.get_random_below(sectors_.rbegin()->first + 1);
+  flip_random_bit(sectors_.lower_bound(offset)->second);
+}
+
+Task<> SimulatedDisk::wait_for_completion() {
+  co_await sleep_for(simulation_.get_random_duration(faults_.min_latency, faults_.max_latency));
+  while (faults_.is_hung) co_await faults_changed_.wait();
+}
+
+void SimulatedDisk::flip_random_bit(std::span<std::byte> bytes) {
+  const uint64_t bit_index = simulation_.get_random_below(bytes.size() * 8);
+  bytes[bit_index / 8] ^= std::byte{1} << (bit_index % 8);
+}
+
+}  // namespace mayfly
