@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+
+#include "base/executor.h"
+#include "base/file_descriptor.h"
+#include "base/result.h"
+
+namespace mayfly {
+
+/// A thread that runs an event loop. Its callbacks run outside the executor and must not block.
+/// All methods are thread-safe.
+class IoThread {
+ public:
+  /// Starts a thread that polls for `poll_duration` after each event before it sleeps. The thread
+  /// inherits the caller's signal mask.
+  static Result<std::unique_ptr<IoThread>> create(Duration poll_duration);
+  ~IoThread();
+
+  /// Returns the calling thread's object, or null if the caller is no I/O thread.
+  static IoThread* get_current();
+
+  /// Runs `callback` on this thread, never inside the call. Drops it if the thread has stopped.
+  void post(Callback callback);
+  void post_after(Duration delay, Callback callback);
+
+  /// Runs the callbacks posted so far, joins the thread and destroys all waiting callbacks.
+  /// Only one other thread may call it.
+  void stop();
+
+ private:
+  friend class PolledDescriptor;
+  struct State;
+
+  explicit IoThread(Duration poll_duration);
+  void run_loop(Duration poll_duration);
+
+  std::unique_ptr<State> state_;
+};
+
+/// A descriptor that is registered with an I/O thread. Only that thread may start waits. Any thread
+/// may create or destroy it, while the `IoThread` exists; destruction drops waiting callbacks.
+class PolledDescriptor {
+ public:
+  static Result<std::unique_ptr<PolledDescriptor>> create(IoThread& thread,
+                                                          FileDescriptor descriptor);
+  ~PolledDescriptor();
+
+  int get() const;
+
+  /// Run `callback` once, when the descriptor is ready (it may be already) or has an error.
+  void wait_readable(Callback callback);
+  void wait_writable(Callback callback);
+
+ private:
+  struct State;
+
+  explicit PolledDescriptor(IoThread& thread);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/ids.h"
+#include "base/units.h"
+#include "runtime/address.h"
+#include "runtime/secret.h"
+
+namespace mayfly {
+
+struct RendezvousOptions {
+  Address address;  ///< Where rank 0 listens.
+  NodeId rank;
+  uint32_t node_count = 1;
+  Duration timeout = 30s;         ///< For both phases together, counted from `create`.
+  int interrupt_descriptor = -1;  ///< A wait fails with EINTR once this is readable. Never read.
+};
+
+/// What a rank tells the others about itself.
+struct Registration {
+  std::string listen_address;  ///< The numeric HOST:PORT of the rank's transport.
+  std::string host_name;
+  std::string fingerprint;  ///< The options that must agree, as text for an error message.
+};
+
+/// All registrations, indexed by rank.
+struct Roster {
+  std::vector<std::string> addresses;
+  std::vector<uint32_t> host_indexes;  ///< Hosts are numbered from 0, by their lowest rank.
+};
+
+/// One rank's part in bring-up: `register_rank`, then `report_ready`. `report_failure` may replace
+/// either call. After an error no call may follow.
+///
+/// The calls block and start no thread, so the process may fork between them. Rank 0 serves the
+/// others only during its own calls. An error's message names the ranks and the cause, and is the
+/// same on all ranks that reach rank 0. Not thread-safe.
+class Rendezvous {
+ public:
+  /// Rank 0 serves on `listener`, or binds `options.address` if there is none.
+  static Result<std::unique_ptr<Rendezvous>> create(const RendezvousOptions& options,
+                                                    const Secret& secret,
+                                                    FileDescriptor listener = {});
+  virtual ~Rendezvous() = default;
+
+  /// Waits until all ranks have registered.
+  virtual Result<Roster> register_rank(const Registration& registration) = 0;
+
+  /// Waits until all ranks are ready.
+  virtual Status report_ready() = 0;
+
+  /// Fails bring-up on all ranks, and returns the common verdict: "rank R: `cause`", unless
+  /// another failure came first.
+  virtual Error report_failure(const Error& cause) = 0;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "base/executor.h"
+#include "runtime/descriptor_watch.h"
+#include "runtime/io_thread.h"
+#include "runtime/spinning_mutex.h"
+
+namespace mayfly {
+
+struct ExecutorOptions {
+  size_t thread_count = 1;
+  /// How long an I/O thread polls after an event before it sleeps. Polling saves a wake-up for each
+  /// message that arrives meanwhile, but takes processor time from the application, so it is off
+  /// unless the caller knows that each I/O thread has a core. See journal/threading.md.
+  Duration poll_duration = 0us;
+};
+
+/// The executor of a daemon. It has no thread of its own: a thread that posts a callback takes the
+/// executor's mutex and runs the callback itself, because waking another would cost more than most
+/// callbacks do. The I/O threads wait for descriptors and timers.
+///
+/// To shut down: call `stop`, destroy the objects that use the executor, then the executor.
+class ThreadedExecutor final : public Executor {
+ public:
+  /// Starts the I/O threads, which inherit the caller's signal mask.
+  static Result<std::unique_ptr<ThreadedExecutor>> create(const ExecutorOptions& options = {});
+  ~ThreadedExecutor() override;
+
+  TimePoint get_time() const override;
+  int64_t get_wall_time_ns() const override;
+  uint64_t get_random() override { return random_(); }
+  void post(Callback callback) override;
+  void post_unlocked(Callback callback) override;
+  TimerId start_timer(TimePoint deadline, Callback callback) override;
+  void cancel_timer(TimerId timer) override;
+
+  /// Thread-safe. `index` is taken modulo the thread count.
+  IoThread& get_thread(size_t index) const { return *threads_[index % threads_.size()]; }
+  size_t get_thread_count() const { return threads_.size(); }
+
+  /// Runs `callback` on the executor before returning, for example to construct protocol objects.
+  /// Returns false if the executor has stopped. Call it from outside every executor.
+  bool run_callback(Callback callback);
+
+  /// Blocks until `task` completes. Returns ECANCELED if the executor stops first. Call it from
+  /// outside the executor, and not on an I/O thread.
+  template <typename T>
+  Result<T> run_task(Task<Result<T>> task) {
+    Result<T> result = Error{ECANCELED};
+    std::promise<void> lifetime;
+    const std::future<void> destroyed = lifetime.get_future();
+    post([&, lifetime = std::move(lifetime)]() mutable {
+      spawn(store_result(std::move(task), result, std::move(lifetime)));
+    });
+    destroyed.wait();
+    return result;
+  }
+
+  /// Waits for running callbacks, joins the I/O threads, and destroys all tasks and pending
+  /// callbacks. Later posts are dropped. Call it from outside the executor, and not on an I/O
+  /// thread. First join other threads that use the memory of a task, such as disk workers.
+  void stop();
+
+ private:
+  ThreadedExecutor();
+
+  /// Destroying the coroutine abandons the promise, which makes its future ready.
+  template <typename T>
+  static Task<> store_result(Task<T> task, T& result, std::promise<void> /*lifetime*/) {
+    result = co_await Task<T>(std::move(task));
+  }
+
+  void run_ready_callbacks();
+  void run_due_timers();
+  void request_wakeup(TimePoint deadline);
+  void arm_system_timer();
+
+  std::vector<std::unique_ptr<IoThread>> threads_;
+  FileDescriptor system_timer_;
+  std::unique_ptr<DescriptorWatch> system_timer_watch_;
+  std::mutex system_timer_mutex_;
+  std::atomic<TimePoint> wakeup_time_ = kNoDeadline;  ///< No later than the earliest timer.
+  std::atomic<size_t> unlocked_callback_count_ = 0;   ///< Queued or running, on all threads.
+
+  SpinningMutex mutex_;  ///< Guards the members below, and all protocol state.
+  bool is_stopped_ = false;
+  std::deque<Callback> ready_callbacks_;
+  absl::btree_map<TimerId, Callback> timers_;
+  uint64_t next_timer_sequence_ = 1;
+  std::mt19937_64 random_;
+};
+
+}  // namespace mayfly
