@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+
+namespace mayfly {
+
+class MountWatchdog;
+
+/// Checks that this user can open /dev/fuse and run fusermount3. The error explains the fix.
+Status check_fuse_access();
+
+/// A mount of type fuse.mayfly that only the current user can enter. It belongs to a node's
+/// supervisor, which must have no threads. The supervisor forks the daemon; the child then calls
+/// `take_device` and the parent `close_device`.
+///
+/// Calls on the mount wait until the daemon serves them, and fail with ENOTCONN once it has died.
+/// If the supervisor is killed, a child process of it unmounts, and the directory keeps mode 0 so
+/// that surviving programs cannot write into it.
+class Mount {
+ public:
+  /// Calls `check_fuse_access`, creates `directory` if it is missing, and mounts over it.
+  static Result<std::unique_ptr<Mount>> create(const std::filesystem::path& directory);
+
+  /// Unmounts without waiting for the daemon or for open files. Then removes the directory if
+  /// `create` made it, and otherwise restores its mode.
+  ~Mount();
+
+  /// Returns the device for `FuseServer`. This process's destructor does nothing afterwards.
+  FileDescriptor take_device();
+
+  /// Closes the supervisor's copy of the device, which would make a dead daemon's mount hang.
+  void close_device();
+
+ private:
+  explicit Mount(std::filesystem::path directory);
+
+  Status prepare_directory();
+  Status attach_device();
+
+  std::filesystem::path directory_;
+  bool has_created_directory_ = false;
+  FileDescriptor covered_directory_;
+  mode_t covered_mode_ = 0;
+  FileDescriptor device_;
+  std::unique_ptr<MountWatchdog> watchdog_;
+};
+
+}  // namespace mayfly
