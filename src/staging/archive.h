@@ -1,0 +1,111 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace mayfly {
+
+/// `kOther` is a device, a FIFO or a socket.
+enum class EntryType : uint8_t { kRegular, kDirectory, kSymlink, kOther };
+
+struct Entry {
+  std::string name;
+  EntryType type = EntryType::kRegular;
+  uint64_t inode = 0;
+
+  bool is_valid() const { return type <= EntryType::kOther; }
+};
+
+/// The attributes that staging copies.
+struct PreservedAttributes {
+  uint32_t mode = 0;
+  int64_t mtime_ns = 0;
+
+  friend bool operator==(const PreservedAttributes&, const PreservedAttributes&) = default;
+};
+
+struct ArchiveAttributes {
+  EntryType type = EntryType::kRegular;
+  PreservedAttributes preserved;
+  uint64_t size = 0;
+  int64_t ctime_ns = 0;
+
+  friend bool operator==(const ArchiveAttributes&, const ArchiveAttributes&) = default;
+};
+
+/// The file offsets from `begin` up to but excluding `end`.
+struct ByteRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  uint64_t get_length() const { return end - begin; }
+  bool is_valid() const { return begin <= end; }
+};
+
+/// An open regular file of an `Archive`. Its destructor closes it, and may block.
+class ArchiveFile {
+ public:
+  virtual ~ArchiveFile() = default;
+
+  virtual Result<ArchiveAttributes> get_attributes() = 0;
+  virtual Status set_attributes(PreservedAttributes attributes) = 0;
+  virtual Status set_size(uint64_t size) = 0;
+
+  /// Returns the first part of `range` that is not a hole, or an empty range at `range.end`.
+  virtual Result<ByteRange> find_data(ByteRange range) = 0;
+
+  /// Fills `output`. Fails with kConflict if the file ends first.
+  virtual Status read_bytes(uint64_t offset, std::span<std::byte> output) = 0;
+  virtual Status write_bytes(uint64_t offset, std::span<const std::byte> bytes) = 0;
+
+  /// Makes the file's attributes, and the data written through this object, durable.
+  virtual Status sync_data() = 0;
+
+  /// Makes the next read of each byte of `range` reach the storage, not this node's page cache.
+  virtual Status drop_cache(ByteRange range) = 0;
+};
+
+/// An open directory of an `Archive`.
+class ArchiveListing {
+ public:
+  virtual ~ArchiveListing() = default;
+
+  /// Returns up to `max_count` entries, without "." and "..". An empty result is the end.
+  virtual Result<std::vector<Entry>> read_entries(size_t max_count) = 0;
+};
+
+enum class OpenMode : uint8_t { kRead, kUpdate, kCreateExclusive };
+
+/// The durable file system that all nodes share. Every method blocks, so protocol code calls them
+/// through a `BlockingRunner`. Errors are errno values, with a message that names the operation.
+/// Thread-safe; each file and listing is for one thread at a time.
+class Archive {
+ public:
+  virtual ~Archive() = default;
+
+  /// Does not follow a symlink in the last component of `path`.
+  virtual Result<ArchiveAttributes> get_attributes(const std::string& path) = 0;
+  virtual Status set_mtime(const std::string& path, int64_t mtime_ns) = 0;
+  virtual Result<std::unique_ptr<ArchiveFile>> open_file(const std::string& path,
+                                                         OpenMode mode) = 0;
+
+  virtual Status set_mode(const std::string& path, uint32_t mode) = 0;
+  virtual Result<std::string> read_symlink(const std::string& path) = 0;
+  virtual Status make_symlink(const std::string& path, const std::string& target) = 0;
+  virtual Status rename_file(const std::string& path, const std::string& new_path) = 0;
+  virtual Status unlink_file(const std::string& path) = 0;
+
+  /// The process's umask applies to `mode`.
+  virtual Status make_directory(const std::string& path, uint32_t mode) = 0;
+  virtual Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) = 0;
+
+  /// Makes the directory's entries and attributes durable.
+  virtual Status sync_directory(const std::string& path) = 0;
+};
+
+}  // namespace mayfly

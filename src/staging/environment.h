@@ -1,0 +1,37 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+
+#include "fs/file_system.h"
+#include "membership/membership.h"
+#include "rpc/endpoint.h"
+#include "staging/archive.h"
+#include "staging/blocking_runner.h"
+
+namespace mayfly {
+
+/// What staging uses of its node. The referenced objects must outlive the `StagingService`.
+struct StagingEnvironment {
+  Executor& executor;
+  Endpoint& endpoint;
+  Membership& membership;
+  FileSystem& file_system;
+  /// Returns a file system whose mutations take effect only under the given lease id.
+  std::function<std::unique_ptr<FileSystem>(LeaseId)> create_fenced_file_system;
+  Archive& archive;
+  BlockingRunner& runner;
+  Layout layout;
+  uint64_t memory_bytes = 0;  ///< `MemoryBudget::staging_bytes`.
+  /// Is called on the executor of every reachable node, at most once, after the daemons have run
+  /// the plan of an owner that disappeared.
+  std::function<void()> on_plan_finished;
+};
+
+/// Returns the number of files that a node copies at once, which is also a suitable thread count.
+constexpr size_t get_staging_concurrency(uint64_t memory_bytes) {
+  return std::clamp<uint64_t>(memory_bytes / (512 * kKiB), 2, 32);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "staging/daemon_channel.h"
+#include "staging/transfer.h"
+
+namespace mayfly {
+
+/// Tells the daemons from a background thread, through any one that answers, that this process is
+/// alive. If the heartbeats end before the destructor has withdrawn the plan, the daemons run the
+/// plan, write its report and call `StagingEnvironment::on_plan_finished`.
+class PlanHeartbeat {
+ public:
+  virtual ~PlanHeartbeat() = default;
+};
+
+/// Returns once the daemons have `plan`. Relative paths start at the working directory.
+Result<std::unique_ptr<PlanHeartbeat>> start_plan_heartbeat(DaemonConnector connector,
+                                                            StageOutPlan plan);
+
+}  // namespace mayfly

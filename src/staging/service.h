@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "staging/environment.h"
+
+namespace mayfly {
+
+/// The daemon's end of one `DaemonChannel` (see staging/client.h). Destroying it cancels the job
+/// that it coordinates. Use and destroy it on the executor.
+class StagingSession {
+ public:
+  virtual ~StagingSession() = default;
+
+  /// Returns the reply to `request` within about a second. Both are opaque and at most
+  /// `kMaxFrameBytes` long; errors are encoded in the reply. Await one call at a time.
+  virtual Task<std::string> handle_request(std::string request) = 0;
+};
+
+/// One node's part in stage-in and stage-out: it works for every job and coordinates those of its
+/// sessions. Construct it on the executor. Stop the executor before destroying it.
+class StagingService {
+ public:
+  explicit StagingService(StagingEnvironment environment);
+  ~StagingService();
+
+  std::unique_ptr<StagingSession> open_session();
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace mayfly
