@@ -36,9 +36,16 @@ Task<Credit> CreditPool::acquire(uint64_t amount) {
   co_return std::move(*state.credit);
 }
 
+bool CreditPool::has_waiters() const {
+  const std::lock_guard lock(mutex_);
+  return !waiters_.empty();
+}
+
 void CreditPool::release(uint64_t amount) {
   std::unique_lock lock(mutex_);
   available_ += amount;
+  // A waiter may drop its credit at once. Granting from that call would recurse once per waiter.
+  if (std::exchange(is_granting_, true)) return;
   while (!waiters_.empty() && waiters_.front().amount <= available_) {
     {
       Waiter waiter = std::move(waiters_.front());
@@ -49,6 +56,7 @@ void CreditPool::release(uint64_t amount) {
     }
     lock.lock();
   }
+  is_granting_ = false;
 }
 
 }  // namespace mayfly

@@ -39,14 +39,15 @@ class CreditPool {
 
   explicit CreditPool(uint64_t capacity) : capacity_(capacity), available_(capacity) {}
 
-  /// Returns the credit if it is available now. Otherwise returns nothing, and the thread that
-  /// later frees enough calls `on_grant`.
+  /// Returns the credit if it is available now. Otherwise returns nothing, and a thread that
+  /// later returns credit calls `on_grant`.
   std::optional<Credit> acquire_or_enqueue(uint64_t amount, GrantCallback on_grant);
 
   /// Suspends the calling task until `amount` is available.
   Task<Credit> acquire(uint64_t amount);
 
   uint64_t get_capacity() const { return capacity_; }
+  bool has_waiters() const;
 
  private:
   friend class Credit;
@@ -59,8 +60,9 @@ class CreditPool {
   void release(uint64_t amount);
 
   const uint64_t capacity_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   uint64_t available_;
+  bool is_granting_ = false;
   std::deque<Waiter> waiters_;
 };
 

@@ -27,10 +27,9 @@ class DescriptorWatch {
  private:
   struct State;
 
-  DescriptorWatch(IoThread& thread, std::shared_ptr<State> state);
-  static void wait_for_event(std::shared_ptr<State> state);
+  explicit DescriptorWatch(std::shared_ptr<State> state);
+  static void continue_watching(const std::shared_ptr<State>& state, bool is_readable);
 
-  IoThread& thread_;
   std::shared_ptr<State> state_;
 };
 

@@ -36,9 +36,10 @@ struct Roster {
 /// One rank's part in bring-up: `register_rank`, then `report_ready`. `report_failure` may replace
 /// either call. After an error no call may follow.
 ///
-/// The calls block and start no thread, so the process may fork between them. Rank 0 serves the
-/// others only during its own calls. An error's message names the ranks and the cause, and is the
-/// same on all ranks that reach rank 0. Not thread-safe.
+/// The calls block and start no thread, so the process may fork between them; the child must
+/// destroy its copy or call exec. Rank 0 serves the others only during its own calls. An error's
+/// message names the ranks and the cause, and is the same on all ranks that reach rank 0. Not
+/// thread-safe.
 class Rendezvous {
  public:
   /// Rank 0 serves on `listener`, or binds `options.address` if there is none.

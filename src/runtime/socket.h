@@ -15,6 +15,9 @@ namespace mayfly {
 /// Returns a socket that listens on `address`. Port 0 selects a free port.
 Result<FileDescriptor> bind_listener(const Address& address);
 
+/// Makes `listener`, which may be inherited, non-blocking and close-on-exec.
+Status adopt_listener(int listener);
+
 /// Returns the numeric address to which `socket` is bound.
 Result<Address> get_local_address(int socket);
 

@@ -30,6 +30,7 @@ struct ExecutorOptions {
 /// executor's mutex and runs the callback itself, because waking another would cost more than most
 /// callbacks do. The I/O threads wait for descriptors and timers.
 ///
+/// Code on one executor must reach another executor of the process through `post_unlocked`.
 /// To shut down: call `stop`, destroy the objects that use the executor, then the executor.
 class ThreadedExecutor final : public Executor {
  public:
@@ -82,6 +83,7 @@ class ThreadedExecutor final : public Executor {
   }
 
   void run_ready_callbacks();
+  Status create_system_timer();
   void run_due_timers();
   void request_wakeup(TimePoint deadline);
   void arm_system_timer();

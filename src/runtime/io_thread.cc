@@ -1,0 +1,135 @@
+#include "runtime/io_thread.h"
+
+#include <pthread.h>
+
+#include <mutex>
+#include <system_error>
+#include <thread>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/basic_stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+namespace mayfly {
+namespace {
+
+namespace asio = boost::asio;
+using AsioDescriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
+
+thread_local IoThread* current_thread = nullptr;
+
+/// Exposes `shutdown`, which destroys waiting handlers but leaves descriptors safe to destroy.
+class EventLoop : public asio::io_context {
+ public:
+  EventLoop() : asio::io_context(/*concurrency_hint=*/1) {}
+  using asio::io_context::shutdown;
+};
+
+auto make_wait_handler(Callback callback) {
+  return [callback = std::move(callback)](const boost::system::error_code& error) mutable {
+    if (error != asio::error::operation_aborted) callback();
+  };
+}
+
+}  // namespace
+
+struct IoThread::State {
+  EventLoop loop;
+  std::thread thread;
+  std::mutex mutex;
+  bool is_stopped = false;
+};
+
+Result<std::unique_ptr<IoThread>> IoThread::create(Duration poll_duration) {
+  try {
+    return std::unique_ptr<IoThread>(new IoThread(poll_duration));
+  } catch (const std::runtime_error& error) {
+    return make_error(EAGAIN, "Cannot start an I/O thread: {}", error.what());
+  }
+}
+
+IoThread::IoThread(Duration poll_duration) : state_(std::make_unique<State>()) {
+  // Asio opens its descriptors with the first I/O object. Do that here, where it may throw.
+  const asio::steady_timer first_object(state_->loop);
+  state_->thread = std::thread([this, poll_duration] { run_loop(poll_duration); });
+}
+
+IoThread::~IoThread() { stop(); }
+
+IoThread* IoThread::get_current() { return current_thread; }
+
+void IoThread::post(Callback callback) {
+  const std::lock_guard lock(state_->mutex);
+  if (!state_->is_stopped) asio::post(state_->loop, std::move(callback));
+}
+
+void IoThread::post_after(Duration delay, Callback callback) {
+  post([this, delay, callback = std::move(callback)]() mutable {
+    const auto timer = std::make_shared<asio::steady_timer>(state_->loop, delay);
+    timer->async_wait(
+        make_wait_handler([timer, callback = std::move(callback)]() mutable { callback(); }));
+  });
+}
+
+void IoThread::stop() {
+  {
+    const std::lock_guard lock(state_->mutex);
+    if (std::exchange(state_->is_stopped, true)) return;
+  }
+  asio::post(state_->loop, [this] { state_->loop.stop(); });
+  state_->thread.join();
+  state_->loop.shutdown();
+}
+
+void IoThread::run_loop(Duration poll_duration) {
+  using Clock = std::chrono::steady_clock;
+  current_thread = this;
+  pthread_setname_np(pthread_self(), "mayfly-io");
+  EventLoop& loop = state_->loop;
+  const auto work_guard = asio::make_work_guard(loop.get_executor());
+  while (loop.run_one() > 0) {
+    if (poll_duration == 0ns) continue;
+    auto deadline = Clock::now() + poll_duration;
+    while (Clock::now() < deadline) {
+      if (loop.poll() > 0) {
+        deadline = Clock::now() + poll_duration;
+      } else {
+        std::this_thread::yield();
+      }
+    }
+  }
+}
+
+struct PolledDescriptor::State : AsioDescriptor {
+  using AsioDescriptor::AsioDescriptor;
+};
+
+Result<std::unique_ptr<PolledDescriptor>> PolledDescriptor::create(IoThread& thread,
+                                                                   FileDescriptor descriptor) {
+  std::unique_ptr<PolledDescriptor> polled(new PolledDescriptor(thread));
+  boost::system::error_code error;
+  if (polled->state_->assign(descriptor.get(), error)) {
+    return make_system_error(error.value(), "Cannot watch a descriptor");
+  }
+  descriptor.release();
+  return polled;
+}
+
+PolledDescriptor::PolledDescriptor(IoThread& thread)
+    : state_(std::make_unique<State>(thread.state_->loop.get_executor())) {}
+
+PolledDescriptor::~PolledDescriptor() = default;
+
+int PolledDescriptor::get() const { return state_->native_handle(); }
+
+void PolledDescriptor::wait_readable(Callback callback) {
+  state_->async_wait(AsioDescriptor::wait_read, make_wait_handler(std::move(callback)));
+}
+
+void PolledDescriptor::wait_writable(Callback callback) {
+  state_->async_wait(AsioDescriptor::wait_write, make_wait_handler(std::move(callback)));
+}
+
+}  // namespace mayfly

@@ -1,0 +1,102 @@
+#include "runtime/rendezvous_state.h"
+
+#include <algorithm>
+#include <map>
+
+namespace mayfly {
+namespace {
+
+/// Formats ascending ranks as "rank 3" or "ranks 1, 4-7".
+std::string format_ranks(const std::vector<size_t>& ranks) {
+  std::vector<std::string> ranges;
+  for (size_t first = 0, last = 0; first < ranks.size(); first = ++last) {
+    while (last + 1 < ranks.size() && ranks[last + 1] == ranks[last] + 1) ++last;
+    ranges.push_back(first == last ? fmt::to_string(ranks[first])
+                                   : fmt::format("{}-{}", ranks[first], ranks[last]));
+  }
+  return fmt::format("{} {}", ranks.size() == 1 ? "rank" : "ranks", fmt::join(ranges, ", "));
+}
+
+}  // namespace
+
+void RendezvousState::apply_report(NodeId rank, const RankReport& report) {
+  if (const auto* registration = std::get_if<RegistrationReport>(&report)) {
+    const Status status = register_rank(rank, *registration);
+    if (!status) record_failure(status.get_error());
+  } else if (const auto* cause = std::get_if<Error>(&report)) {
+    record_failure(make_rank_failure(rank, *cause));
+  } else if (rank.value < ranks_.size() && ranks_[rank.value].progress == Progress::kRegistered) {
+    ranks_[rank.value].progress = Progress::kReady;
+  } else {
+    record_failure(make_error(EPROTO, "rank {} reported ready out of order", rank));
+  }
+}
+
+Status RendezvousState::register_rank(NodeId rank, const RegistrationReport& report) {
+  const Registration& registration = report.registration;
+  if (report.node_count != ranks_.size()) {
+    return make_error(EINVAL, "rank {} on {} has a node count of {}, but rank 0 has {}", rank,
+                      registration.host_name, report.node_count, ranks_.size());
+  }
+  if (rank.value >= ranks_.size()) {
+    return make_error(EINVAL, "rank {} on {} is not below the node count {}", rank,
+                      registration.host_name, ranks_.size());
+  }
+  Rank& entry = ranks_[rank.value];
+  if (entry.progress != Progress::kMissing) {
+    return make_error(EEXIST, "duplicate rank {}: it registered from {} and from {}", rank,
+                      entry.registration.host_name, registration.host_name);
+  }
+  entry = {.progress = Progress::kRegistered, .registration = registration};
+  if (registration.fingerprint != ranks_[0].registration.fingerprint) {
+    return make_error(EINVAL, "rank {} on {} has the options '{}', but rank 0 has '{}'", rank,
+                      registration.host_name, registration.fingerprint,
+                      ranks_[0].registration.fingerprint);
+  }
+  return {};
+}
+
+void RendezvousState::record_wrong_secret(NodeId rank) {
+  if (rank.value < ranks_.size()) ranks_[rank.value].had_wrong_secret = true;
+}
+
+void RendezvousState::record_failure(Error error) {
+  if (!failure_) failure_ = std::move(error);
+}
+
+bool RendezvousState::have_all_reached(Progress progress) const {
+  return std::ranges::all_of(ranks_, [&](const Rank& rank) { return rank.progress >= progress; });
+}
+
+Error RendezvousState::make_timeout_error() const {
+  const Progress progress =
+      have_all_reached(Progress::kRegistered) ? Progress::kReady : Progress::kRegistered;
+  std::vector<size_t> late_ranks;
+  std::vector<size_t> refused_ranks;
+  for (size_t index = 0; index < ranks_.size(); ++index) {
+    const Rank& rank = ranks_[index];
+    if (rank.progress < progress) late_ranks.push_back(index);
+    if (rank.progress == Progress::kMissing && rank.had_wrong_secret)
+      refused_ranks.push_back(index);
+  }
+  Error error = make_error(ETIMEDOUT, "{} at the deadline: {}",
+                           progress == Progress::kRegistered ? "missing" : "not ready",
+                           format_ranks(late_ranks));
+  if (!refused_ranks.empty()) {
+    error.message += "; a wrong secret was presented for " + format_ranks(refused_ranks);
+  }
+  return error;
+}
+
+Roster RendezvousState::make_roster() const {
+  Roster roster;
+  std::map<std::string_view, uint32_t> host_indexes;
+  for (const Rank& rank : ranks_) {
+    const auto host = host_indexes.emplace(rank.registration.host_name, host_indexes.size()).first;
+    roster.addresses.push_back(rank.registration.listen_address);
+    roster.host_indexes.push_back(host->second);
+  }
+  return roster;
+}
+
+}  // namespace mayfly

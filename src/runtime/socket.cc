@@ -1,0 +1,117 @@
+#include "runtime/socket.h"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+
+#include <limits>
+
+#include "runtime/socket_address.h"
+
+namespace mayfly {
+namespace {
+
+constexpr int kBacklog = std::numeric_limits<int>::max();  // Reduced to net.core.somaxconn.
+
+bool enable_option(int socket, int level, int option) {
+  const int value = 1;
+  return ::setsockopt(socket, level, option, &value, sizeof(value)) == 0;
+}
+
+Result<FileDescriptor> create_socket(const SocketAddress& address) {
+  FileDescriptor socket(
+      ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket || !enable_option(socket.get(), IPPROTO_TCP, TCP_NODELAY)) {
+    return make_system_error(errno, "Cannot create a socket");
+  }
+  return socket;
+}
+
+msghdr make_message(std::span<const iovec> segments) {
+  return {.msg_iov = const_cast<iovec*>(segments.data()), .msg_iovlen = segments.size()};
+}
+
+Result<size_t> to_byte_count(ssize_t result) {
+  if (result > 0) return static_cast<size_t>(result);
+  if (result == 0) return Error{ECONNRESET};
+  if (errno == EAGAIN || errno == EINTR) return size_t{0};
+  return Error{errno};
+}
+
+}  // namespace
+
+Result<FileDescriptor> bind_listener(const Address& address) {
+  ASSIGN_OR_RETURN(const Address numeric_address, resolve_address(address));
+  ASSIGN_OR_RETURN(SocketAddress local, to_socket_address(numeric_address));
+  ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(local));
+  const std::string context = "Cannot listen on " + address.to_string();
+  // With port 0, SO_REUSEADDR could give two processes the same port before either listens.
+  if ((address.port != 0 && !enable_option(socket.get(), SOL_SOCKET, SO_REUSEADDR)) ||
+      ::bind(socket.get(), local.get(), local.size) != 0 || ::listen(socket.get(), kBacklog) != 0) {
+    return make_system_error(errno, context);
+  }
+  return socket;
+}
+
+Status adopt_listener(int listener) {
+  if (::fcntl(listener, F_SETFL, O_NONBLOCK) != 0 || ::fcntl(listener, F_SETFD, FD_CLOEXEC) != 0) {
+    return make_system_error(errno, "Cannot configure the listening socket");
+  }
+  return {};
+}
+
+Result<Address> get_local_address(int socket) {
+  SocketAddress local;
+  if (::getsockname(socket, local.get(), &local.size) != 0) {
+    return make_system_error(errno, "Cannot get the address of a socket");
+  }
+  return to_address(*local.get());
+}
+
+Result<FileDescriptor> start_connecting(const Address& address) {
+  ASSIGN_OR_RETURN(SocketAddress remote, to_socket_address(address));
+  ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(remote));
+  if (::connect(socket.get(), remote.get(), remote.size) != 0 && errno != EINPROGRESS) {
+    return Error{errno};
+  }
+  return socket;
+}
+
+Result<FileDescriptor> accept_connection(int listener) {
+  FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket) {
+    enable_option(socket.get(), IPPROTO_TCP, TCP_NODELAY);
+  } else if (errno != EAGAIN && errno != EINTR && errno != ECONNABORTED) {
+    return make_system_error(errno, "Cannot accept a connection");
+  }
+  return socket;
+}
+
+Result<size_t> send_bytes(int socket, std::span<const iovec> segments) {
+  const msghdr message = make_message(segments);
+  return to_byte_count(::sendmsg(socket, &message, MSG_NOSIGNAL));
+}
+
+Result<size_t> receive_bytes(int socket, std::span<const iovec> segments) {
+  msghdr message = make_message(segments);
+  return to_byte_count(::recvmsg(socket, &message, 0));
+}
+
+Status raise_descriptor_limit(uint64_t required_count) {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) {
+    return make_system_error(errno, "Cannot read the limit on open files");
+  }
+  if (limit.rlim_max < required_count) {
+    return make_error(EMFILE, "The hard limit on open files (ulimit -Hn) is {}, but {} are needed",
+                      limit.rlim_max, required_count);
+  }
+  limit.rlim_cur = limit.rlim_max;
+  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) {
+    return make_system_error(errno, "Cannot raise the limit on open files");
+  }
+  return {};
+}
+
+}  // namespace mayfly
