@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <span>
+#include <vector>
 
 #include "base/condition.h"
 #include "placement/view.h"
@@ -20,6 +21,10 @@ class Membership {
 
   /// Returns the latest view known here. The object is updated in place.
   virtual const View& get_view() const = 0;
+
+  /// Returns the members that decide the next view. Progress needs a majority of them, in the
+  /// incarnations that they have in `get_view()`.
+  virtual std::vector<NodeId> get_voters() const = 0;
 
   /// Returns this daemon's lease id in the view: 0 while it is evicted, and 0 in the views that
   /// precede the first join of a restarted daemon.

@@ -1,13 +1,20 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string>
 #include <vector>
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include "base/ids.h"
+#include "base/result.h"
 
 namespace mayfly {
+
+inline constexpr uint32_t kMinMemberCount = 2;
 
 /// One copy of a shard. A node that is assigned a shard again starts a new, empty copy.
 struct CopyId {
@@ -33,6 +40,8 @@ struct ShardAssignment {
   ShardState state = ShardState::kProtected;
 
   bool is_served() const { return state <= ShardState::kSyncing; }
+
+  friend bool operator==(const ShardAssignment&, const ShardAssignment&) = default;
 };
 
 /// A statement about `shard` that holds for the assignment that it had in `epoch`.
@@ -53,30 +62,47 @@ struct ViewChange {
   std::vector<JoinedNode> joined;
   std::vector<ShardReport> synced;  ///< The backfill is complete: kSyncing becomes kProtected.
   std::vector<ShardReport> merged;  ///< The first fallback copy is complete and becomes primary.
+
+  bool changes_members() const { return !evicted.empty() || !joined.empty(); }
+  bool is_empty() const { return !changes_members() && synced.empty() && merged.empty(); }
 };
 
 /// The members and the shard table of one epoch: a pure function of the membership history.
+///
+/// Invariant: the primary copy of a shard holds every acknowledged mutation. Only a copy that does
+/// too replaces it, so a shard waits for its last in-sync copy. Copies move only after an eviction.
 class View {
  public:
   /// Builds the view of epoch 1. Nodes with equal `host_indexes[rank]` share a host.
   View(std::vector<uint32_t> host_indexes, uint32_t shard_count);
 
+  /// Returns EINVAL if `change` names an unknown node or shard, evicts a non-member, joins a member
+  /// or an old incarnation, or leaves fewer than `kMinMemberCount` members.
+  Status validate_change(const ViewChange& change) const;
+
   /// Advances to the next epoch, and returns the shards whose assignment, state or fallback copies
-  /// changed. Ignores a report if its shard has changed since the report's epoch.
+  /// changed, in ascending order. `change` must be valid. Applies `synced`, `evicted`, `joined` and
+  /// `merged` in this order, and ignores a report if its shard has changed since its epoch.
   std::vector<ShardId> apply_change(const ViewChange& change);
 
-  Epoch get_epoch() const;
-  uint32_t get_node_count() const;    ///< Members and evicted nodes.
-  uint32_t get_member_count() const;  ///< At least 2.
-  uint32_t get_shard_count() const;
+  Epoch get_epoch() const { return epoch_; }
+  uint32_t get_node_count() const { return nodes_.size(); }    ///< Members and evicted nodes.
+  uint32_t get_member_count() const { return member_count_; }  ///< At least 2.
+  uint32_t get_shard_count() const { return assignments_.size(); }
   std::vector<NodeId> get_members() const;
-  bool is_member(NodeId node) const;
-  Incarnation get_incarnation(NodeId node) const;
+  bool is_member(NodeId node) const { return get_lease_id(node) != LeaseId{}; }
+  Incarnation get_incarnation(NodeId node) const { return get_node(node).incarnation; }
+  uint32_t get_host_index(NodeId node) const { return get_node(node).host_index; }
 
   /// Returns the lease id of `node`, or 0 if it is evicted or out of range.
-  LeaseId get_lease_id(NodeId node) const;
+  LeaseId get_lease_id(NodeId node) const {
+    return node.value < nodes_.size() ? nodes_[node.value].lease_id : LeaseId{};
+  }
 
-  const ShardAssignment& get_assignment(ShardId shard) const;
+  const ShardAssignment& get_assignment(ShardId shard) const {
+    MAYFLY_CHECK(shard.value < assignments_.size());
+    return assignments_[shard.value];
+  }
 
   /// Returns the copies that together hold every acknowledged mutation of an unprotected shard
   /// without its primary, oldest first: the in-sync copy that was evicted last, then each syncing
@@ -84,11 +110,67 @@ class View {
   /// destroyed one of them.
   std::vector<CopyId> get_fallback_copies(ShardId shard) const;
 
+  /// Returns whether the node of `copy` has joined with a new incarnation since it was created.
+  bool is_destroyed(CopyId copy) const { return copy.created < get_node(copy.node).first_epoch; }
+
+  /// Returns whether the report's shard is unprotected and unchanged since the report's epoch.
+  bool is_current(ShardReport report) const;
+
+  /// Return whether `report` would take effect as an entry of `synced` or `merged`.
+  bool can_apply_synced(ShardReport report) const;
+  bool can_apply_merged(ShardReport report) const;
+
+  /// Returns whether `node` holds the primary or a fallback copy of a kWaiting shard.
+  bool is_awaited(NodeId node) const;
+
   /// Returns the number of shards in `state`.
-  uint32_t count_shards(ShardState state) const;
+  uint32_t count_shards(ShardState state) const {
+    return state_counts_[static_cast<size_t>(state)];
+  }
 
   /// Returns the number of shards whose primary or backup is on `node`.
-  uint32_t count_copies(NodeId node) const;
+  uint32_t count_copies(NodeId node) const { return get_node(node).copy_count; }
+
+ private:
+  struct NodeRecord {
+    uint32_t host_index = 0;
+    uint32_t copy_count = 0;
+    LeaseId lease_id{1};
+    Epoch first_epoch{1};  ///< The epoch in which `incarnation` first joined.
+    Incarnation incarnation;
+  };
+
+  struct UnprotectedShard {
+    Epoch last_changed;
+    std::vector<CopyId> fallback_copies;
+  };
+
+  /// The shards that the steps of one `apply_change` have modified so far.
+  struct Transition {
+    absl::btree_set<ShardId> changed;
+    absl::btree_set<ShardId> needing_backup;
+  };
+
+  const NodeRecord& get_node(NodeId node) const {
+    MAYFLY_CHECK(node.value < nodes_.size());
+    return nodes_[node.value];
+  }
+
+  void evict_nodes(const ViewChange& change, Transition& transition);
+  void fail_over_shard(ShardId shard, Transition& transition);
+  void join_nodes(std::span<const JoinedNode> joined, Transition& transition);
+  void update_shard_after_joins(ShardId shard, Transition& transition);
+  void promote_fallback_copy(ShardId shard, Transition& transition);
+  void assign_backups(const absl::btree_set<ShardId>& shards);
+  void replace_copy(CopyId& copy, CopyId replacement);
+  void set_state(ShardId shard, ShardState state, Transition& transition);
+
+  Epoch epoch_{1};
+  uint32_t member_count_;
+  std::vector<NodeRecord> nodes_;
+  std::vector<ShardAssignment> assignments_;
+  absl::btree_map<ShardId, UnprotectedShard> unprotected_;
+  std::array<uint32_t, static_cast<size_t>(ShardState::kLost) + 1> state_counts_{};
 };
 
 }  // namespace mayfly

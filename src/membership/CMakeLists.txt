@@ -1,0 +1,1 @@
+mayfly_add_library(membership mayfly_placement mayfly_rpc)

@@ -1,0 +1,105 @@
+#include "membership/change_planner.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include <spdlog/spdlog.h>
+
+namespace mayfly {
+
+ChangePlanner::Term::Term(const MembershipContext& context)
+    : leases(context.view.get_node_count(), context.options.lease_duration,
+             context.executor.get_time()),
+      links(context.view, leases) {}
+
+ChangePlanner::ChangePlanner(MembershipContext& context)
+    : context_(context),
+      startup_deadline_(context.executor.get_time() + context.options.startup_grace) {
+  context_.log.add_observer(
+      [this](const ViewChange& change, std::span<const ShardId>) { record_change(change); });
+}
+
+void ChangePlanner::start_term() { term_.emplace(context_); }
+
+GrantedLeases ChangePlanner::grant_leases(const RenewalRequests& requests) {
+  const TimePoint now = context_.executor.get_time();
+  LeaseTable& leases = term_->leases;
+  leases.advance_time(now);
+  if (now < startup_deadline_) {
+    for (const NodeId node : context_.processes.get_unstarted_nodes()) leases.reset_lease(node);
+  }
+  GrantedLeases granted;
+  for (const auto& [node, request] : requests) {
+    const bool is_current =
+        context_.view.is_member(node) && request.lease_id == context_.view.get_lease_id(node);
+    if (!is_current || !leases.renew_lease(node)) continue;
+    granted.emplace(node, request.lease_id);
+    term_->links.record_report(node, request.unreachable_peers);
+  }
+  return granted;
+}
+
+ViewChange ChangePlanner::plan_change(const RenewalRequests& requests) {
+  const View& view = context_.view;
+  if (view.get_member_count() > kMinMemberCount) revoke_leases(requests);
+  ViewChange change;
+  for (const auto& [node, request] : requests) {
+    if (can_join(node, request)) {
+      change.joined.push_back({node, request.incarnation, request.address});
+    }
+    std::ranges::copy_if(request.synced, std::back_inserter(change.synced),
+                         [&](ShardReport report) { return view.can_apply_synced(report); });
+    std::ranges::copy_if(request.merged, std::back_inserter(change.merged),
+                         [&](ShardReport report) { return view.can_apply_merged(report); });
+  }
+  change.evicted = select_evictions(view.get_member_count() - kMinMemberCount);
+  return change;
+}
+
+void ChangePlanner::record_change(const ViewChange& change) {
+  for (const NodeId node : change.evicted) {
+    backoff_.record_eviction(node, context_.executor.get_time());
+  }
+  if (!term_) return;
+  for (const JoinedNode& joined : change.joined) {
+    term_->leases.reset_lease(joined.node);
+    term_->links.record_report(joined.node, {});
+  }
+  // The last members cannot be evicted, so a revocation would never end.
+  if (context_.view.get_member_count() == kMinMemberCount) {
+    for (const NodeId node : context_.view.get_members()) term_->leases.reset_lease(node);
+  }
+}
+
+void ChangePlanner::revoke_leases(const RenewalRequests& requests) {
+  // A new incarnation does not prove that the old one has exited, so its lease has to expire.
+  for (const auto& [node, request] : requests) {
+    if (request.incarnation > context_.view.get_incarnation(node)) term_->leases.revoke_lease(node);
+  }
+  if (const std::optional<NodeId> node = term_->links.select_node_to_evict(context_.self)) {
+    spdlog::warn("revoking the lease of node {}, which has the most failed links", *node);
+    term_->leases.revoke_lease(*node);
+  }
+}
+
+std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {
+  std::vector<NodeId> nodes = context_.view.get_members();
+  std::erase_if(nodes, [&](NodeId node) {
+    return !context_.processes.has_exited(node) && !term_->leases.is_expired(node);
+  });
+  nodes.resize(std::min(nodes.size(), max_count));
+  return nodes;
+}
+
+bool ChangePlanner::can_join(NodeId node, const RenewalRequest& request) const {
+  const View& view = context_.view;
+  if (view.is_member(node) || request.epoch != view.get_epoch()) return false;
+  if (request.incarnation < view.get_incarnation(node)) return false;
+  const bool has_failed_link = std::ranges::any_of(request.unreachable_peers, [&](NodeId peer) {
+    return view.is_member(peer) && term_->leases.is_renewing(peer);
+  });
+  return (!has_failed_link && backoff_.can_rejoin(node, context_.executor.get_time())) ||
+         view.is_awaited(node);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "membership/context.h"
+#include "membership/link_monitor.h"
+#include "membership/messages.h"
+#include "membership/rejoin_backoff.h"
+
+namespace mayfly {
+
+using RenewalRequests = absl::btree_map<NodeId, RenewalRequest>;
+using GrantedLeases = absl::btree_set<std::pair<NodeId, LeaseId>>;
+
+/// The leader's policy: which leases to renew, and which change to propose. It sends no message.
+///
+/// Invariant: a planned change is valid, and evicts only nodes whose lease has expired or whose
+/// daemon has exited, provided that no other node has renewed a lease since `start_term`.
+class ChangePlanner {
+ public:
+  explicit ChangePlanner(MembershipContext& context);
+
+  /// Treats every lease as just renewed. It must precede the other methods.
+  void start_term();
+
+  /// Renews leases. A quorum must just have confirmed the leader, after `requests` arrived.
+  GrantedLeases grant_leases(const RenewalRequests& requests);
+
+  /// Returns the next change, which may be empty. Call it after `grant_leases`.
+  ViewChange plan_change(const RenewalRequests& requests);
+
+ private:
+  /// The state of one uninterrupted leadership.
+  struct Term {
+    explicit Term(const MembershipContext& context);
+
+    LeaseTable leases;
+    LinkMonitor links;
+  };
+
+  void record_change(const ViewChange& change);
+  void revoke_leases(const RenewalRequests& requests);
+  std::vector<NodeId> select_evictions(size_t max_count) const;
+  bool can_join(NodeId node, const RenewalRequest& request) const;
+
+  MembershipContext& context_;
+  const TimePoint startup_deadline_;
+  RejoinBackoff backoff_;
+  std::optional<Term> term_;
+};
+
+}  // namespace mayfly

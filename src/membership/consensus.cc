@@ -1,0 +1,142 @@
+#include "membership/consensus.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kResendInterval = 50ms;
+constexpr Duration kRoundTimeout = 1s;
+
+}  // namespace
+
+void Consensus::Round::merge_accepted(const std::optional<Proposal>& accepted) {
+  if (accepted && (!newest_accepted || newest_accepted->is_older_than(*accepted))) {
+    newest_accepted = accepted;
+  }
+}
+
+Consensus::Consensus(MembershipContext& context)
+    // A random start keeps a restarted node from counting the votes for its predecessor.
+    : context_(context), round_{.id = context.executor.get_random()} {
+  context_.endpoint.handle_messages<VoteRequest>(
+      [this](NodeId sender, const VoteRequest& request) { receive_request(sender, request); });
+  context_.endpoint.handle_messages<Vote>(
+      [this](NodeId sender, const Vote& vote) { receive_vote(sender, vote); });
+  context_.log.add_observer([this](const ViewChange&, std::span<const ShardId>) {
+    state_ = {};
+    round_changed_.notify_all();
+  });
+}
+
+Task<Result<std::optional<Proposal>>> Consensus::prepare_ballot() {
+  const Ballot ballot{state_.highest_ballot.number + 1, context_.self};
+  state_.highest_ballot = ballot;
+  // The own promise comes last: after a failed election, this node still accepts the old leader.
+  const bool has_quorum = co_await collect_votes({.is_prepare = true, .proposal = {ballot}});
+  if (!has_quorum || !state_.acceptor.promise_ballot(ballot) || state_.highest_ballot != ballot) {
+    co_return Error{kConflict};
+  }
+  round_.merge_accepted(state_.acceptor.get_accepted());
+  state_.prepared_ballot = ballot;
+  co_return round_.newest_accepted;
+}
+
+Task<bool> Consensus::confirm_quorum() { return run_accept_phase(std::nullopt); }
+
+Task<bool> Consensus::decide_change(const ViewChange& change) {
+  if (!co_await run_accept_phase(change)) co_return false;
+  context_.log.append_change({context_.log.get_epoch().value + 1}, change);
+  co_return true;
+}
+
+bool Consensus::has_accepted_member_change() const {
+  const std::optional<Proposal>& accepted = state_.acceptor.get_accepted();
+  return accepted && accepted->change && accepted->change->changes_members();
+}
+
+Task<bool> Consensus::run_accept_phase(std::optional<ViewChange> change) {
+  MAYFLY_CHECK(is_prepared());
+  const Epoch epoch = context_.log.get_epoch();
+  // With two voters every later ballot needs this node's promise, and so adopts `change`. If the
+  // members stay the same, a decision without the peer's vote cannot outvote the peer. It keeps
+  // the survivor from missing a `synced` report that only the peer knew to be decided.
+  const bool is_own_vote_sufficient =
+      context_.log.get_voters().size() == 2 && change && !change->changes_members();
+  const Proposal proposal{*state_.prepared_ballot, std::move(change)};
+  // The own vote comes first, so that a receiver of the request can count it.
+  const bool is_accepted = state_.acceptor.accept_proposal(proposal);
+  MAYFLY_CHECK(is_accepted);
+  context_.leader_tracker.record_contact(context_.self);
+  if (co_await collect_votes({.proposal = proposal})) co_return true;
+  state_.prepared_ballot.reset();
+  co_return context_.log.get_epoch() == epoch&& is_own_vote_sufficient;
+}
+
+/// Returns true once the granted votes and this node's form a quorum in the unchanged epoch.
+Task<bool> Consensus::collect_votes(VoteRequest request) {
+  MAYFLY_CHECK(context_.log.can_vote());
+  round_ = {.id = round_.id + 1};
+  request.round_id = round_.id;
+  request.epoch = context_.log.get_epoch();
+  request.unstarted_nodes = context_.processes.get_unstarted_nodes();
+  TimePoint send_time = context_.executor.get_time();
+  const TimePoint deadline = send_time + kRoundTimeout;
+  while (context_.log.get_epoch() == request.epoch) {
+    if (round_.granted.size() + 1 >= get_quorum_size()) co_return true;
+    const TimePoint now = context_.executor.get_time();
+    if (now >= deadline || state_.highest_ballot != request.proposal.ballot ||
+        context_.leader_tracker.has_other_active_leader(context_.self)) {
+      break;
+    }
+    if (now >= send_time) {
+      for (const NodeId voter : context_.log.get_voters()) {
+        if (voter == context_.self || round_.granted.contains(voter)) continue;
+        context_.endpoint.send(voter, request);
+      }
+      send_time = now + kResendInterval;
+    }
+    co_await round_changed_.wait(send_time);
+  }
+  co_return false;
+}
+
+void Consensus::receive_request(NodeId sender, const VoteRequest& request) {
+  ViewLog& log = context_.log;
+  context_.processes.merge_unstarted_nodes(request.unstarted_nodes);
+  log.request_changes(request.epoch, sender);
+  const bool is_granted =
+      request.epoch == log.get_epoch() && log.can_vote() && grant_request(sender, request);
+  Vote vote{request.round_id, log.get_epoch(), is_granted, state_.acceptor.get_promised()};
+  if (is_granted && request.is_prepare) vote.accepted = state_.acceptor.get_accepted();
+  context_.endpoint.send(sender, vote);
+}
+
+bool Consensus::grant_request(NodeId sender, const VoteRequest& request) {
+  const auto& [ballot, change] = request.proposal;
+  // A voter that has lost only its own link to the leader must not depose it.
+  if (request.is_prepare && context_.leader_tracker.has_other_active_leader(sender)) return false;
+  if (change && !context_.view.validate_change(*change)) return false;
+  state_.highest_ballot = std::max(state_.highest_ballot, ballot);
+  if (request.is_prepare) return state_.acceptor.promise_ballot(ballot);
+  if (!state_.acceptor.accept_proposal(request.proposal)) return false;
+  context_.leader_tracker.record_contact(sender);
+  // The sender's vote and this one are a quorum, so this node learns the view of two members even
+  // if the sender dies now.
+  if (change && get_quorum_size() == 2) {
+    context_.log.append_change({request.epoch.value + 1}, *change);
+  }
+  return true;
+}
+
+void Consensus::receive_vote(NodeId sender, const Vote& vote) {
+  if (!vote.is_granted) {
+    context_.log.request_changes(vote.epoch, sender);
+    if (vote.epoch != context_.log.get_epoch()) return;
+    state_.highest_ballot = std::max(state_.highest_ballot, vote.promised);
+  } else if (vote.round_id == round_.id) {
+    round_.granted.insert(sender);
+    round_.merge_accepted(vote.accepted);
+  }
+  round_changed_.notify_all();
+}
+
+}  // namespace mayfly

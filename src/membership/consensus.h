@@ -1,0 +1,65 @@
+#pragma once
+
+#include "membership/acceptor.h"
+#include "membership/context.h"
+
+namespace mayfly {
+
+/// Single-decree Paxos for each epoch: the voters of a view decide the change that follows it.
+///
+/// Invariants: at most one change is decided in an epoch. A confirmation succeeds only if none was
+/// decided when it began, and it supersedes every change that a minority accepted in a lower
+/// ballot. So no lease is renewed between the first proposal of a change and its decision.
+///
+/// Only one call of `prepare_ballot`, `confirm_quorum` or `decide_change` may run at a time. Each
+/// fails on a timeout, a higher ballot or a new epoch, and the ballot is then no longer prepared.
+class Consensus {
+ public:
+  explicit Consensus(MembershipContext& context);
+
+  /// Obtains a quorum's promises for a new ballot. Returns the newest proposal that the quorum has
+  /// accepted; if that has a change, the caller must pass it to `decide_change` next.
+  Task<Result<std::optional<Proposal>>> prepare_ballot();
+
+  /// Returns whether `confirm_quorum` and `decide_change` may be called.
+  bool is_prepared() const { return state_.prepared_ballot == state_.highest_ballot; }
+
+  /// Returns whether a quorum has accepted a confirmation that was sent after this call began.
+  Task<bool> confirm_quorum();
+
+  /// Returns whether this call has decided `change` and appended it to the log.
+  Task<bool> decide_change(const ViewChange& change);
+
+  /// Returns whether this node has accepted a change of the members that may have been decided.
+  bool has_accepted_member_change() const;
+
+ private:
+  /// The votes that peers have granted to one request.
+  struct Round {
+    uint64_t id = 0;
+    absl::btree_set<NodeId> granted;
+    std::optional<Proposal> newest_accepted;
+
+    void merge_accepted(const std::optional<Proposal>& accepted);
+  };
+
+  struct EpochState {
+    Acceptor acceptor;
+    Ballot highest_ballot;
+    std::optional<Ballot> prepared_ballot;
+  };
+
+  size_t get_quorum_size() const { return context_.log.get_voters().size() / 2 + 1; }
+  Task<bool> run_accept_phase(std::optional<ViewChange> change);
+  Task<bool> collect_votes(VoteRequest request);
+  void receive_request(NodeId sender, const VoteRequest& request);
+  bool grant_request(NodeId sender, const VoteRequest& request);
+  void receive_vote(NodeId sender, const Vote& vote);
+
+  MembershipContext& context_;
+  EpochState state_;
+  Round round_;
+  Condition round_changed_;
+};
+
+}  // namespace mayfly

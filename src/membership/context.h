@@ -1,0 +1,19 @@
+#pragma once
+
+#include "membership/leader_tracker.h"
+
+namespace mayfly {
+
+/// The state that the membership components of one node share.
+struct MembershipContext {
+  Executor& executor;
+  Endpoint& endpoint;
+  const MembershipOptions options;
+  const NodeId self = endpoint.get_self();
+  ViewLog log{executor, endpoint, options};
+  const View& view = log.get_view();
+  ProcessTable processes{view, self};
+  LeaderTracker leader_tracker{executor, log, processes};
+};
+
+}  // namespace mayfly

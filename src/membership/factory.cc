@@ -1,0 +1,68 @@
+#include "membership/factory.h"
+
+#include "membership/leader.h"
+#include "membership/lease_holder.h"
+
+namespace mayfly {
+namespace {
+
+/// Connects the membership components of one node.
+class MembershipService final : public Membership {
+ public:
+  MembershipService(Executor& executor, Endpoint& endpoint, MembershipOptions options)
+      : context_{executor, endpoint, std::move(options)} {
+    endpoint.handle_calls<ExitNotice>([this](CallContext& call, ExitNotice notice) {
+      return forward_exit_notice({call.sender, notice.incarnation});
+    });
+    endpoint.handle_messages<ForwardedExitNotice>([this](NodeId, ForwardedExitNotice notice) {
+      context_.processes.record_exit(notice.node, notice.incarnation);
+      leader_.request_round();
+    });
+  }
+
+  const View& get_view() const override { return context_.view; }
+  std::vector<NodeId> get_voters() const override { return context_.log.get_voters(); }
+  LeaseId get_lease_id() const override { return context_.log.get_lease_id(); }
+  bool has_lease() const override { return holder_.has_lease(); }
+
+  // The members of a view of two are both voters, so a change of the members needs both votes.
+  bool is_sole_survivor() const override {
+    return context_.view.get_member_count() == 2 && get_lease_id() != LeaseId{} && !has_lease() &&
+           !consensus_.has_accepted_member_change();
+  }
+
+  void add_observer(ViewObserver observer) override {
+    context_.log.add_observer(std::move(observer));
+  }
+
+  Condition& get_change_condition() override { return context_.log.get_change_condition(); }
+
+  Task<bool> wait_for_epoch(Epoch epoch, NodeId source, TimePoint deadline) override {
+    return context_.log.wait_for_epoch(epoch, source, deadline);
+  }
+
+  void report_synced(ShardReport report) override { holder_.report_synced(report); }
+  void report_merged(ShardReport report) override { holder_.report_merged(report); }
+
+ private:
+  Task<Result<ExitNotice::Reply>> forward_exit_notice(ForwardedExitNotice notice) {
+    for (const NodeId voter : context_.log.get_voters()) {
+      if (voter != notice.node) context_.endpoint.send(voter, notice);
+    }
+    co_return ExitNotice::Reply{.has_current_view = has_lease() || is_sole_survivor()};
+  }
+
+  MembershipContext context_;
+  Consensus consensus_{context_};
+  Leader leader_{context_, consensus_};
+  LeaseHolder holder_{context_};
+};
+
+}  // namespace
+
+std::unique_ptr<Membership> create_membership(Executor& executor, Endpoint& endpoint,
+                                              MembershipOptions options) {
+  return std::make_unique<MembershipService>(executor, endpoint, std::move(options));
+}
+
+}  // namespace mayfly

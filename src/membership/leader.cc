@@ -1,0 +1,113 @@
+#include "membership/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+namespace {
+
+// Bounds the rate of changes, each of which costs a message to every member. The pause is random
+// so that competing candidates separate.
+constexpr Duration kMinRoundPause = 10ms;
+constexpr Duration kMaxRoundPause = 30ms;
+
+}  // namespace
+
+Leader::Leader(MembershipContext& context, Consensus& consensus)
+    : context_(context), consensus_(consensus), planner_(context) {
+  context_.endpoint.handle_calls<RenewalRequest>([this](CallContext& call, RenewalRequest request) {
+    return serve_renewal(call.sender, std::move(request));
+  });
+  context_.log.add_observer([this](const ViewChange& change, std::span<const ShardId>) {
+    if (change.changes_members()) request_round();
+  });
+  context_.executor.spawn(run_rounds());
+}
+
+void Leader::request_round() {
+  is_round_requested_ = true;
+  round_requested_.notify_all();
+}
+
+Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, RenewalRequest request) {
+  if (sender.value >= context_.view.get_node_count()) co_return Error{EINVAL};
+  context_.processes.record_start(sender);
+  context_.log.request_changes(request.epoch, sender);
+  bool is_granted = false;
+  if (context_.log.can_vote() && context_.leader_tracker.get_leader() == context_.self) {
+    if (request.is_urgent) request_round();
+    const std::pair lease(sender, request.lease_id);
+    const std::shared_ptr<Batch> batch = open_batch_;
+    batch->requests[sender] = std::move(request);
+    co_await batch->completed.wait(context_.executor.get_time() + context_.options.lease_duration);
+    is_granted = batch->granted.contains(lease);
+  }
+  co_return RenewalRequest::Reply{context_.log.get_epoch(), is_granted,
+                                  context_.leader_tracker.get_active_leader()};
+}
+
+Task<> Leader::run_rounds() {
+  Executor& executor = context_.executor;
+  while (true) {
+    while (!context_.log.can_vote()) co_await round_requested_.wait();
+    const TimePoint election_time = context_.leader_tracker.get_election_time(context_.self);
+    if (executor.get_time() < election_time) {
+      co_await round_requested_.wait(election_time);
+      continue;
+    }
+    is_round_requested_ = false;
+    const TimePoint next_heartbeat = executor.get_time() + kHeartbeatInterval;
+    if (!consensus_.is_prepared()) co_await run_election();
+    if (consensus_.is_prepared()) co_await serve_batch();
+    co_await sleep_for(executor.get_random_duration(kMinRoundPause, kMaxRoundPause));
+    if (!is_round_requested_) co_await round_requested_.wait(next_heartbeat);
+  }
+}
+
+Task<> Leader::run_election() {
+  const Result<std::optional<Proposal>> result = co_await consensus_.prepare_ballot();
+  if (!result) co_return;
+  const std::optional<Proposal>& accepted = *result;
+  const Epoch epoch = context_.log.get_epoch();
+  if (term_epoch_ != epoch || (accepted && accepted->ballot.proposer != context_.self)) {
+    spdlog::debug("node {} is the leader in epoch {}", context_.self, epoch);
+    if (term_epoch_ == Epoch{} || !is_bug_planted("keep_old_lease_table")) planner_.start_term();
+    term_epoch_ = epoch;
+    send_to_members({.epoch = epoch});
+  }
+  if (accepted && accepted->change && !is_bug_planted("ignore_accepted_change")) {
+    co_await publish_change(*accepted->change);
+  }
+}
+
+Task<> Leader::serve_batch() {
+  const std::shared_ptr<Batch> batch = std::exchange(open_batch_, std::make_shared<Batch>());
+  ViewChange change;
+  if (co_await consensus_.confirm_quorum() || is_bug_planted("renew_without_quorum")) {
+    batch->granted = planner_.grant_leases(batch->requests);
+    change = planner_.plan_change(batch->requests);
+  }
+  batch->completed.notify_all();
+  if (!change.is_empty() && consensus_.is_prepared()) co_await publish_change(change);
+}
+
+Task<> Leader::publish_change(const ViewChange& change) {
+  if (!co_await consensus_.decide_change(change)) co_return;
+  term_epoch_ = context_.log.get_epoch();
+  send_to_members({term_epoch_, change});
+  for (const NodeId node : change.evicted) {
+    spdlog::info("node {} is evicted in epoch {}", node, term_epoch_);
+  }
+  for (const JoinedNode& joined : change.joined) {
+    spdlog::info("node {} joins in epoch {}", joined.node, term_epoch_);
+  }
+}
+
+void Leader::send_to_members(const LeaderUpdate& update) {
+  for (const NodeId member : context_.view.get_members()) {
+    if (member != context_.self) context_.endpoint.send(member, update);
+  }
+}
+
+}  // namespace mayfly

@@ -1,0 +1,158 @@
+#include "membership/lease_holder.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kReportDelay = 20ms;
+constexpr size_t kMaxReportedPeers = 32;
+
+// Asking arbitrary nodes for the leader opens many connections, so the voters are asked first.
+constexpr uint32_t kVoterOnlyAttempts = 8;
+
+}  // namespace
+
+LeaseHolder::LeaseHolder(MembershipContext& context)
+    : context_(context), search_rank_(context.self.value) {
+  context_.endpoint.handle_messages<LeaderUpdate>(
+      [this](NodeId sender, const LeaderUpdate& update) { receive_update(sender, update); });
+  context_.endpoint.handle_calls<LinkProbe>(
+      [](CallContext&, LinkProbe) -> Task<Status> { co_return Status(); });
+  context_.leader_tracker.set_observer([this] { schedule_request(0ms); });
+  context_.log.add_observer([this](const ViewChange&, std::span<const ShardId>) {
+    if (!has_lease()) schedule_request(0ms);
+  });
+  context_.executor.post([this] { context_.executor.spawn(run_requests()); });
+}
+
+bool LeaseHolder::has_lease() const {
+  return granted_lease_id_ == context_.log.get_lease_id() && context_.executor.get_time() < expiry_;
+}
+
+void LeaseHolder::add_report(PendingReports& reports, ShardReport report) {
+  Epoch& epoch = reports[report.shard];
+  epoch = std::max(epoch, report.epoch);
+  schedule_request(kReportDelay);
+}
+
+/// Removes the reports whose shard has changed, and returns the others.
+std::vector<ShardReport> LeaseHolder::prune_reports(PendingReports& reports) const {
+  absl::erase_if(reports, [&](const auto& entry) {
+    return !context_.view.is_current({entry.first, entry.second});
+  });
+  std::vector<ShardReport> remaining;
+  for (const auto& [shard, epoch] : reports) remaining.push_back({shard, epoch});
+  return remaining;
+}
+
+void LeaseHolder::receive_update(NodeId sender, const LeaderUpdate& update) {
+  ViewLog& log = context_.log;
+  if (update.epoch < log.get_epoch()) return;
+  // A voter follows only the ballots that it accepts, so a delayed update cannot depose a leader.
+  if (!log.can_vote()) context_.leader_tracker.record_contact(sender);
+  if (update.change) log.append_change(update.epoch, *update.change);
+  log.request_changes(update.epoch, sender);
+}
+
+void LeaseHolder::schedule_request(Duration delay) {
+  early_request_time_ = std::min(early_request_time_, context_.executor.get_time() + delay);
+  schedule_changed_.notify_all();
+}
+
+TimePoint LeaseHolder::get_request_time() const {
+  return std::min(periodic_request_time_, early_request_time_);
+}
+
+Task<> LeaseHolder::run_requests() {
+  TimePoint notified_expiry;
+  while (true) {
+    const TimePoint now = context_.executor.get_time();
+    if (now >= get_request_time()) {
+      early_request_time_ = kNoDeadline;
+      if (now >= periodic_request_time_) {
+        periodic_request_time_ = now + kRetryInterval;
+        ++attempt_count_;
+      }
+      if (context_.options.is_healthy()) send_requests();
+    }
+    // The expiry of the lease can make this node the sole survivor.
+    if (now >= expiry_ && std::exchange(notified_expiry, expiry_) != expiry_) {
+      context_.log.get_change_condition().notify_all();
+    }
+    co_await schedule_changed_.wait(
+        std::min(get_request_time(), now < expiry_ ? expiry_ : kNoDeadline));
+  }
+}
+
+void LeaseHolder::send_requests() {
+  const RenewalRequest request{.epoch = context_.log.get_epoch(),
+                               .lease_id = context_.log.get_lease_id(),
+                               .is_urgent = !has_lease(),
+                               .incarnation = context_.options.incarnation,
+                               .address = context_.options.address,
+                               .unreachable_peers = probe_unreachable_members(),
+                               .synced = prune_reports(synced_),
+                               .merged = prune_reports(merged_)};
+  const NodeId leader = context_.leader_tracker.get_leader();
+  context_.executor.spawn(request_lease(leader, request));
+  if (attempt_count_ <= 1) return;
+  const NodeId alternative = select_alternative_target();
+  if (alternative != leader) context_.executor.spawn(request_lease(alternative, request));
+}
+
+NodeId LeaseHolder::select_alternative_target() {
+  if (attempt_count_ > kVoterOnlyAttempts && attempt_count_ % 2 == 0) {
+    search_rank_ = (search_rank_ + 1) % context_.view.get_node_count();
+    return {search_rank_};
+  }
+  const std::vector<NodeId>& voters = context_.log.get_voters();
+  return voters[context_.executor.get_random() % voters.size()];
+}
+
+/// Returns the unreachable members. The probes keep that list current without other traffic.
+std::vector<NodeId> LeaseHolder::probe_unreachable_members() {
+  std::vector<NodeId> peers = context_.endpoint.get_unreachable_peers();
+  std::erase_if(peers, [&](NodeId peer) { return !context_.view.is_member(peer); });
+  peers.resize(std::min(peers.size(), kMaxReportedPeers));
+  for (const NodeId peer : peers) context_.executor.spawn(probe_link(peer));
+  return peers;
+}
+
+Task<> LeaseHolder::probe_link(NodeId peer) {
+  const TimePoint deadline = context_.executor.get_time() + kRetryInterval;
+  std::ignore = co_await context_.endpoint.call(peer, LinkProbe{}, {.deadline = deadline});
+}
+
+Task<> LeaseHolder::request_lease(NodeId target, RenewalRequest request) {
+  ViewLog& log = context_.log;
+  TimePoint request_time = context_.executor.get_time();
+  const TimePoint deadline = request_time + context_.options.lease_duration;
+  const auto reply = co_await context_.endpoint.call(target, request, {.deadline = deadline});
+  if (!reply || !co_await log.wait_for_epoch(reply->epoch, target, deadline)) co_return;
+  if (is_bug_planted("count_lease_from_reply")) request_time = context_.executor.get_time();
+  if (reply->is_granted) extend_lease(request.lease_id, request_time);
+  if (log.can_vote() || !reply->leader || !log.is_voter(*reply->leader)) co_return;
+  if (reply->is_granted) {
+    context_.leader_tracker.record_contact(*reply->leader);
+  } else {
+    context_.leader_tracker.set_leader(*reply->leader);
+  }
+}
+
+void LeaseHolder::extend_lease(LeaseId lease_id, TimePoint request_time) {
+  const Duration duration = context_.options.lease_duration;
+  if (lease_id != context_.log.get_lease_id() || request_time + duration <= expiry_) return;
+  if (!has_lease()) context_.log.get_change_condition().notify_all();
+  granted_lease_id_ = lease_id;
+  expiry_ = request_time + duration;
+  attempt_count_ = 0;
+  periodic_request_time_ =
+      request_time + context_.executor.get_random_duration(duration / 5, duration / 4);
+  schedule_changed_.notify_all();
+}
+
+}  // namespace mayfly

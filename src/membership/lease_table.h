@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace mayfly {
+
+/// The leader's record of the leases.
+///
+/// Invariant: `is_expired` implies that the holder's own clock has ended the lease. Ages are
+/// measured in service time, which advances only while the leader runs and has a quorum, and never
+/// faster than its clock. So a time in which nobody could renew counts against nobody.
+class LeaseTable {
+ public:
+  /// Treats every lease as renewed at `now`, since an earlier leader may have done so.
+  LeaseTable(uint32_t node_count, Duration lease_duration, TimePoint now);
+
+  /// Advances the service time. Call it after each confirmation of the quorum.
+  void advance_time(TimePoint now);
+  Duration get_service_time() const { return service_time_; }
+
+  /// Records a renewal that was requested before the last `advance_time`. Returns false if the
+  /// lease is revoked.
+  bool renew_lease(NodeId node);
+
+  /// Refuses further renewals, so that the lease expires.
+  void revoke_lease(NodeId node) { leases_[node.value].is_revoked = true; }
+
+  /// Ends a revocation and counts the lease as just renewed.
+  void reset_lease(NodeId node) { leases_[node.value] = {.renewed_at = service_time_}; }
+
+  /// Returns whether the lease is not revoked and was renewed within half of its duration.
+  bool is_renewing(NodeId node) const;
+  bool is_expired(NodeId node) const;
+
+ private:
+  struct Lease {
+    Duration renewed_at{};
+    bool is_revoked = false;
+  };
+
+  Duration get_age(NodeId node) const { return service_time_ - leases_[node.value].renewed_at; }
+
+  Duration lease_duration_;
+  TimePoint last_advance_;
+  Duration service_time_{};
+  std::vector<Lease> leases_;
+};
+
+}  // namespace mayfly

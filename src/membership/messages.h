@@ -1,0 +1,132 @@
+#pragma once
+
+// The wire messages of membership. An `epoch` is the latest one that the sender knows.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "placement/view.h"
+#include "rpc/transport.h"
+
+namespace mayfly {
+
+/// A Paxos ballot within one epoch.
+struct Ballot {
+  uint64_t number = 0;
+  NodeId proposer;
+
+  friend auto operator<=>(const Ballot&, const Ballot&) = default;
+};
+
+/// A proposal without a change is a confirmation: it states that no lower ballot decides a change.
+struct Proposal {
+  Ballot ballot;
+  std::optional<ViewChange> change;
+
+  /// Within one ballot, all confirmations precede the change.
+  bool is_older_than(const Proposal& other) const {
+    return ballot != other.ballot ? ballot < other.ballot : !change && other.change;
+  }
+};
+
+struct VoteRequest {
+  static constexpr std::string_view kName = "membership.vote_request";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  uint64_t round_id = 0;
+  Epoch epoch;
+  bool is_prepare = false;  ///< Asks to promise the proposal's ballot, not to accept the proposal.
+  Proposal proposal;
+  std::vector<NodeId> unstarted_nodes;  ///< Lets the next leader continue the start-up grace.
+};
+
+struct Vote {
+  static constexpr std::string_view kName = "membership.vote";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  uint64_t round_id = 0;
+  Epoch epoch;
+  bool is_granted = false;
+  Ballot promised;
+  std::optional<Proposal> accepted;  ///< Only in the answer to a prepare request.
+};
+
+/// From the leader to every member, after its election and after each decision.
+struct LeaderUpdate {
+  static constexpr std::string_view kName = "membership.leader_update";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  Epoch epoch;
+  std::optional<ViewChange> change;  ///< The change that led to `epoch`.
+};
+
+/// Renews `lease_id`, or asks to join if that is 0.
+struct RenewalRequest {
+  static constexpr std::string_view kName = "membership.renewal";
+  static constexpr Channel kChannel = Channel::kControl;
+  static constexpr size_t kMaxAddressSize = 1024;
+
+  struct Reply {
+    Epoch epoch;
+    bool is_granted = false;
+    std::optional<NodeId> leader;
+  };
+
+  Epoch epoch;
+  LeaseId lease_id;
+  bool is_urgent = false;  ///< The sender has no lease.
+  Incarnation incarnation;
+  std::string address;
+  std::vector<NodeId> unreachable_peers;
+  std::vector<ShardReport> synced;
+  std::vector<ShardReport> merged;
+
+  bool is_valid() const { return address.size() <= kMaxAddressSize; }
+};
+
+/// Asks for one page of the changes that follow `epoch`.
+struct HistoryRequest {
+  static constexpr std::string_view kName = "membership.history";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  struct Reply {
+    Epoch epoch;
+    std::vector<ViewChange> changes;
+  };
+
+  Epoch epoch;
+
+  bool is_valid() const { return epoch.value > 0; }
+};
+
+/// Its reply removes the receiver from the sender's unreachable peers.
+struct LinkProbe {
+  static constexpr std::string_view kName = "membership.link_probe";
+  static constexpr Channel kChannel = Channel::kControl;
+  using Reply = Empty;
+};
+
+/// From the supervisor of an exited daemon to any node.
+struct ExitNotice {
+  static constexpr std::string_view kName = "membership.exit_notice";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  struct Reply {
+    bool has_current_view = false;  ///< If false, the notice may have missed the current voters.
+  };
+
+  Incarnation incarnation;
+};
+
+/// From the receiver of an `ExitNotice` to the voters.
+struct ForwardedExitNotice {
+  static constexpr std::string_view kName = "membership.forwarded_exit_notice";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  NodeId node;
+  Incarnation incarnation;
+};
+
+}  // namespace mayfly

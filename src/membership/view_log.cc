@@ -1,0 +1,121 @@
+#include "membership/view_log.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/planted_bug.h"
+#include "membership/messages.h"
+
+namespace mayfly {
+namespace {
+
+constexpr size_t kPageBytes = 64 * kKiB;
+constexpr size_t kMaxConcurrentFetches = 4;
+constexpr Duration kFetchTimeout = 2s;
+constexpr Duration kFetchRetryInterval = 100ms;
+
+}  // namespace
+
+void update_voters(const View& view, std::vector<NodeId>& voters) {
+  std::erase_if(voters, [&](NodeId voter) { return !view.is_member(voter); });
+  const auto get_sort_key = [&](NodeId node) {
+    const auto host_voter_count = std::ranges::count_if(voters, [&](NodeId voter) {
+      return view.get_host_index(voter) == view.get_host_index(node);
+    });
+    return std::tuple(std::ranges::count(voters, node), host_voter_count, view.get_lease_id(node));
+  };
+  while (voters.size() < std::min<size_t>(kMaxVoterCount, view.get_member_count())) {
+    voters.push_back(std::ranges::min(view.get_members(), {}, get_sort_key));
+  }
+}
+
+ViewLog::ViewLog(Executor& executor, Endpoint& endpoint, const MembershipOptions& options)
+    : executor_(executor),
+      endpoint_(endpoint),
+      incarnation_(options.incarnation),
+      view_(options.host_indexes, options.shard_count) {
+  update_voters(view_, voters_);
+  endpoint_.handle_calls<HistoryRequest>(
+      [this](CallContext&, HistoryRequest request) -> Task<Result<HistoryRequest::Reply>> {
+        co_return HistoryRequest::Reply{get_epoch(), read_page(request.epoch)};
+      });
+}
+
+bool ViewLog::is_voter(NodeId node) const { return std::ranges::count(voters_, node) > 0; }
+
+bool ViewLog::can_vote() const {
+  return is_voter(endpoint_.get_self()) &&
+         (get_lease_id() != LeaseId{} || is_bug_planted("vote_after_restart"));
+}
+
+void ViewLog::append_change(Epoch epoch, const ViewChange& change) {
+  if (epoch.value != get_epoch().value + 1) return;
+  if (const Status status = view_.validate_change(change); !status) {
+    spdlog::error("ignoring the change of epoch {}: {}", epoch, status.get_error().to_string());
+    return;
+  }
+  update_connections(change);
+  changes_.push_back(change);
+  const std::vector<ShardId> changed_shards = view_.apply_change(change);
+  update_voters(view_, voters_);
+  for (const auto& observer : observers_) observer(change, changed_shards);
+  changed_.notify_all();
+}
+
+void ViewLog::request_changes(Epoch epoch, NodeId source) {
+  if (epoch <= get_epoch() || fetch_sources_.size() >= kMaxConcurrentFetches) return;
+  if (fetch_sources_.insert(source).second) executor_.spawn(fetch_changes(source));
+}
+
+LeaseId ViewLog::get_lease_id() const {
+  const NodeId self = endpoint_.get_self();
+  return view_.get_incarnation(self) == incarnation_ ? view_.get_lease_id(self) : LeaseId{};
+}
+
+void ViewLog::add_observer(Membership::ViewObserver observer) {
+  observers_.push_back(std::move(observer));
+}
+
+Task<bool> ViewLog::wait_for_epoch(Epoch epoch, NodeId source, TimePoint deadline) {
+  while (get_epoch() < epoch && executor_.get_time() < deadline) {
+    request_changes(epoch, source);
+    co_await changed_.wait(std::min(deadline, executor_.get_time() + kFetchRetryInterval));
+  }
+  co_return get_epoch() >= epoch;
+}
+
+std::vector<ViewChange> ViewLog::read_page(Epoch known_epoch) const {
+  std::vector<ViewChange> page;
+  size_t byte_count = 0;
+  for (size_t index = known_epoch.value - 1; index < changes_.size() && byte_count < kPageBytes;
+       ++index) {
+    page.push_back(changes_[index]);
+    byte_count += encode(page.back()).bytes.size();
+  }
+  return page;
+}
+
+Task<> ViewLog::fetch_changes(NodeId source) {
+  while (true) {
+    Epoch epoch = get_epoch();
+    const auto reply = co_await endpoint_.call(source, HistoryRequest{epoch},
+                                               {.deadline = executor_.get_time() + kFetchTimeout});
+    if (!reply || reply->changes.empty()) break;
+    for (const ViewChange& change : reply->changes) append_change({++epoch.value}, change);
+    const bool was_page_valid = get_epoch() >= epoch;
+    if (!was_page_valid || get_epoch() >= reply->epoch) break;
+  }
+  fetch_sources_.erase(source);
+}
+
+void ViewLog::update_connections(const ViewChange& change) {
+  for (const NodeId node : change.evicted) endpoint_.disconnect_peer(node);
+  for (const auto& [node, incarnation, address] : change.joined) {
+    if (node == endpoint_.get_self() || incarnation == view_.get_incarnation(node)) continue;
+    endpoint_.disconnect_peer(node);
+    endpoint_.set_address(node, address);
+  }
+}
+
+}  // namespace mayfly

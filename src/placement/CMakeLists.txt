@@ -1,0 +1,1 @@
+mayfly_add_library(placement mayfly_base PkgConfig::xxhash)

@@ -1,0 +1,214 @@
+#include "placement/view.h"
+
+#include <algorithm>
+
+#include "placement/backup_selector.h"
+#include "placement/initial_pairing.h"
+
+namespace mayfly {
+
+View::View(std::vector<uint32_t> host_indexes, uint32_t shard_count)
+    : member_count_(host_indexes.size()) {
+  MAYFLY_CHECK(member_count_ >= kMinMemberCount);
+  nodes_.reserve(member_count_);
+  for (const uint32_t host_index : host_indexes) nodes_.push_back({.host_index = host_index});
+  const InitialPairing pairing(host_indexes);
+  assignments_.reserve(shard_count);
+  for (uint32_t index = 0; index < shard_count; ++index) {
+    const NodeId primary{index % member_count_};
+    const NodeId backup = pairing.get_backup(primary, index / member_count_);
+    assignments_.push_back({{primary, epoch_}, {backup, epoch_}, epoch_});
+    ++nodes_[primary.value].copy_count;
+    ++nodes_[backup.value].copy_count;
+  }
+  state_counts_[static_cast<size_t>(ShardState::kProtected)] = shard_count;
+}
+
+Status View::validate_change(const ViewChange& change) const {
+  absl::btree_set<NodeId> evicted;
+  for (const NodeId node : change.evicted) {
+    if (!is_member(node) || !evicted.insert(node).second) {
+      return make_error(EINVAL, "evicted node {} is not a member", node);
+    }
+  }
+  absl::btree_set<NodeId> joined;
+  for (const auto& [node, incarnation, address] : change.joined) {
+    if (node.value >= get_node_count() || !joined.insert(node).second) {
+      return make_error(EINVAL, "joined node {} is out of range or repeated", node);
+    }
+    if (is_member(node) && incarnation > get_incarnation(node)) evicted.insert(node);
+    if (incarnation < get_incarnation(node) || (is_member(node) && !evicted.contains(node))) {
+      return make_error(EINVAL, "incarnation {} of joined node {} is obsolete or already a member",
+                        incarnation, node);
+    }
+  }
+  if (member_count_ - evicted.size() + joined.size() < kMinMemberCount) {
+    return make_error(EINVAL, "the change leaves fewer than {} members", kMinMemberCount);
+  }
+  for (const auto* reports : {&change.synced, &change.merged}) {
+    for (const ShardReport& report : *reports) {
+      if (report.shard.value >= get_shard_count()) {
+        return make_error(EINVAL, "reported shard {} is out of range", report.shard);
+      }
+    }
+  }
+  return {};
+}
+
+std::vector<ShardId> View::apply_change(const ViewChange& change) {
+  MAYFLY_CHECK(validate_change(change).is_ok());
+  ++epoch_.value;
+  Transition transition;
+  for (const ShardReport& report : change.synced) {
+    if (can_apply_synced(report)) set_state(report.shard, ShardState::kProtected, transition);
+  }
+  if (change.changes_members()) {
+    evict_nodes(change, transition);
+    join_nodes(change.joined, transition);
+  }
+  for (const ShardReport& report : change.merged) {
+    if (can_apply_merged(report)) promote_fallback_copy(report.shard, transition);
+  }
+  assign_backups(transition.needing_backup);
+  return {transition.changed.begin(), transition.changed.end()};
+}
+
+std::vector<NodeId> View::get_members() const {
+  std::vector<NodeId> members;
+  members.reserve(member_count_);
+  for (uint32_t rank = 0; rank < get_node_count(); ++rank) {
+    if (is_member({rank})) members.push_back({rank});
+  }
+  return members;
+}
+
+std::vector<CopyId> View::get_fallback_copies(ShardId shard) const {
+  const auto found = unprotected_.find(shard);
+  return found == unprotected_.end() ? std::vector<CopyId>() : found->second.fallback_copies;
+}
+
+bool View::is_current(ShardReport report) const {
+  const auto found = unprotected_.find(report.shard);
+  return found != unprotected_.end() && found->second.last_changed <= report.epoch;
+}
+
+bool View::can_apply_synced(ShardReport report) const {
+  return is_current(report) && get_assignment(report.shard).state == ShardState::kSyncing;
+}
+
+bool View::can_apply_merged(ShardReport report) const {
+  if (!is_current(report) || get_assignment(report.shard).state != ShardState::kWaiting) {
+    return false;
+  }
+  const std::vector<CopyId>& copies = unprotected_.at(report.shard).fallback_copies;
+  return !copies.empty() && is_member(copies.front().node);
+}
+
+bool View::is_awaited(NodeId node) const {
+  return std::ranges::any_of(unprotected_, [&](const auto& entry) {
+    const ShardAssignment& assignment = get_assignment(entry.first);
+    return assignment.state == ShardState::kWaiting &&
+           ((assignment.primary.node == node && !is_destroyed(assignment.primary)) ||
+            std::ranges::count(entry.second.fallback_copies, node, &CopyId::node) > 0);
+  });
+}
+
+void View::evict_nodes(const ViewChange& change, Transition& transition) {
+  const auto evict_node = [&](NodeId node) {
+    if (is_member(node)) --member_count_;
+    nodes_[node.value].lease_id = {};
+  };
+  for (const NodeId node : change.evicted) evict_node(node);
+  for (const JoinedNode& joined : change.joined) evict_node(joined.node);
+  for (uint32_t index = 0; index < get_shard_count(); ++index) fail_over_shard({index}, transition);
+}
+
+void View::fail_over_shard(ShardId shard, Transition& transition) {
+  ShardAssignment& assignment = assignments_[shard.value];
+  if (!assignment.is_served()) return;
+  if (is_member(assignment.primary.node) && is_member(assignment.backup.node)) return;
+  if (assignment.state == ShardState::kProtected) {
+    if (is_member(assignment.backup.node)) {
+      std::swap(assignment.primary, assignment.backup);
+      assignment.primary_since = epoch_;
+    }
+    // If both holders are evicted, this list lets the backup take over without the primary.
+    unprotected_[shard].fallback_copies = {assignment.backup};
+  }
+  const bool is_served = is_member(assignment.primary.node);
+  set_state(shard, is_served ? ShardState::kSyncing : ShardState::kWaiting, transition);
+  if (is_served) transition.needing_backup.insert(shard);
+}
+
+void View::join_nodes(std::span<const JoinedNode> joined, Transition& transition) {
+  for (const JoinedNode& join : joined) {
+    NodeRecord& node = nodes_[join.node.value];
+    if (join.incarnation != node.incarnation) node.first_epoch = epoch_;
+    node.incarnation = join.incarnation;
+    node.lease_id = {epoch_.value};
+    ++member_count_;
+  }
+  for (const auto& [shard, unprotected] : unprotected_) update_shard_after_joins(shard, transition);
+}
+
+void View::update_shard_after_joins(ShardId shard, Transition& transition) {
+  const ShardAssignment& assignment = assignments_[shard.value];
+  std::vector<CopyId>& fallback_copies = unprotected_.at(shard).fallback_copies;
+  if (std::ranges::any_of(fallback_copies, [&](CopyId copy) { return is_destroyed(copy); })) {
+    fallback_copies.clear();
+    set_state(shard, assignment.state, transition);
+  }
+  if (assignment.state != ShardState::kWaiting) return;
+  if (is_destroyed(assignment.primary)) {
+    if (fallback_copies.empty()) set_state(shard, ShardState::kLost, transition);
+  } else if (is_member(assignment.primary.node)) {
+    set_state(shard, ShardState::kSyncing, transition);
+    if (!is_member(assignment.backup.node) || is_destroyed(assignment.backup)) {
+      transition.needing_backup.insert(shard);
+    }
+  }
+}
+
+void View::promote_fallback_copy(ShardId shard, Transition& transition) {
+  ShardAssignment& assignment = assignments_[shard.value];
+  std::vector<CopyId>& fallback_copies = unprotected_.at(shard).fallback_copies;
+  const CopyId old_primary = assignment.primary;
+  replace_copy(assignment.primary, fallback_copies.front());
+  assignment.primary_since = epoch_;
+  fallback_copies.clear();
+  if (!is_destroyed(old_primary)) fallback_copies.push_back(old_primary);
+  set_state(shard, ShardState::kSyncing, transition);
+  transition.needing_backup.insert(shard);
+}
+
+void View::assign_backups(const absl::btree_set<ShardId>& shards) {
+  if (shards.empty()) return;
+  BackupSelector selector(*this, shards.size());
+  for (const ShardId shard : shards) {
+    ShardAssignment& assignment = assignments_[shard.value];
+    std::vector<CopyId>& fallback_copies = unprotected_.at(shard).fallback_copies;
+    const NodeId node = selector.select_node(assignment.primary.node, fallback_copies);
+    replace_copy(assignment.backup, {node, epoch_});
+    if (!fallback_copies.empty()) fallback_copies.push_back(assignment.backup);
+  }
+}
+
+void View::replace_copy(CopyId& copy, CopyId replacement) {
+  --nodes_[copy.node.value].copy_count;
+  ++nodes_[replacement.node.value].copy_count;
+  copy = replacement;
+}
+
+void View::set_state(ShardId shard, ShardState state, Transition& transition) {
+  const ShardState old_state = std::exchange(assignments_[shard.value].state, state);
+  --state_counts_[static_cast<size_t>(old_state)];
+  ++state_counts_[static_cast<size_t>(state)];
+  transition.changed.insert(shard);
+  if (state == ShardState::kProtected) {
+    unprotected_.erase(shard);
+  } else {
+    unprotected_[shard].last_changed = epoch_;
+  }
+}
+
+}  // namespace mayfly
