@@ -6,8 +6,7 @@
 
 namespace mayfly {
 
-/// The division of `--memory` among a daemon's components. What the fields leave over covers the
-/// program's code, stacks, connections and allocator overhead.
+/// The division of `--memory` among a daemon's components.
 struct MemoryBudget {
   uint64_t store_bytes = 0;           ///< Stored data and metadata.
   uint64_t client_bytes = 0;          ///< Data of this node's reads and writes in flight.
@@ -18,9 +17,14 @@ struct MemoryBudget {
   uint64_t front_end_bytes = 0;       ///< Request buffers of the FUSE mount.
   uint64_t staging_bytes = 0;         ///< Copy buffers of stage-in and stage-out.
   uint64_t metadata_cache_bytes = 0;  ///< Cached entries and inodes, and their primaries' tables.
+  uint64_t overhead_bytes = 0;        ///< Code, stacks, connections and allocator overhead.
 };
 
 /// Divides `memory_bytes`, or returns EINVAL with the minimum if it is too small.
 Result<MemoryBudget> divide_memory(uint64_t memory_bytes, uint32_t node_count);
+
+/// Declares that this process is one daemon with `budget`. Freed memory then stays resident up to
+/// the budget, and the store's RAM tier shrinks by whatever the rest of the process uses too much.
+void enforce_memory_budget(const MemoryBudget& budget);
 
 }  // namespace mayfly

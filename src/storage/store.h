@@ -97,6 +97,9 @@ class Store {
   /// Waits until the RAM tier has room for what was written before the call, or no more data can
   /// move to the disk. A writer awaits it before releasing the credit of the written buffers.
   virtual Task<> wait_for_memory() = 0;
+
+  /// Returns whether a disk operation has been outstanding for longer than `timeout`.
+  virtual bool is_disk_hung(Duration timeout) const = 0;
 };
 
 struct StoreOptions {
@@ -104,7 +107,8 @@ struct StoreOptions {
   uint64_t disk_bytes = 0;
 };
 
-/// `disk` may be null if `options.disk_bytes` is 0.
+/// `disk` may be null if `options.disk_bytes` is 0. The store has background tasks, so destroy the
+/// executor's tasks first.
 std::unique_ptr<Store> create_store(Executor& executor, Disk* disk, const StoreOptions& options);
 
 }  // namespace mayfly

@@ -1,0 +1,111 @@
+#include "storage/disk_allocator.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/check.h"
+
+namespace mayfly {
+namespace {
+
+/// A copy-on-write file system also refuses overwrites, which would quarantine every page in turn.
+constexpr size_t kMaxQuarantinedPages = 4096;
+
+}  // namespace
+
+uint64_t DiskAllocator::get_max_footprint(uint64_t disk_bytes) {
+  constexpr uint64_t kContainerBytesPerGroup = 32;
+  return divide_rounding_up(disk_bytes, kPagesPerGroup * kBlockSize) *
+         (sizeof(PageGroup) + kContainerBytesPerGroup);
+}
+
+std::optional<DiskPage> DiskAllocator::allocate_page() {
+  if (!has_free_page()) return std::nullopt;
+  while (true) {
+    if (cursor_ == cursor_end_) select_next_group();
+    const auto page = static_cast<DiskPage>(cursor_++);
+    if (get_reference_count(page) > 0) continue;
+    get_reference_count(page) = 1;
+    add_free_pages(page / kPagesPerGroup, -1);
+    ++pending_count_;
+    return page;
+  }
+}
+
+void DiskAllocator::finish_write(std::span<const DiskPage> pages) {
+  pending_count_ -= pages.size();
+  used_count_ += pages.size();
+  for (const DiskPage page : pages) release_page(page);
+}
+
+void DiskAllocator::retain_slot(const DiskSlot& slot) {
+  ++get_reference_count(slot.first_page);
+  ++get_reference_count(slot.last_page);
+}
+
+void DiskAllocator::release_slot(const DiskSlot& slot) {
+  release_page(slot.first_page);
+  release_page(slot.last_page);
+}
+
+void DiskAllocator::quarantine_pages(std::span<const DiskPage> pages, int error_code) {
+  pending_count_ -= pages.size();
+  quarantined_pages_.insert(quarantined_pages_.end(), pages.begin(), pages.end());
+  const bool is_out_of_space = error_code == ENOSPC || error_code == EDQUOT || error_code == EFBIG;
+  const bool can_overwrite = is_out_of_space && quarantined_pages_.size() <= kMaxQuarantinedPages;
+  health_ = std::max(health_, can_overwrite ? Health::kCannotGrow : Health::kCannotWrite);
+}
+
+void DiskAllocator::end_quarantine() {
+  health_ = Health::kHealthy;
+  pending_count_ += quarantined_pages_.size();
+  finish_write(std::exchange(quarantined_pages_, {}));
+}
+
+uint64_t DiskAllocator::get_file_page_count() const {
+  return std::min(page_count_, groups_.size() * kPagesPerGroup);
+}
+
+uint64_t DiskAllocator::get_usable_page_count() const {
+  if (health_ == Health::kHealthy) return page_count_;
+  if (health_ == Health::kCannotWrite) return used_count_;
+  return get_file_page_count() - quarantined_pages_.size();
+}
+
+uint32_t& DiskAllocator::get_reference_count(DiskPage page) {
+  return groups_[page / kPagesPerGroup].reference_counts[page % kPagesPerGroup];
+}
+
+void DiskAllocator::release_page(DiskPage page) {
+  uint32_t& reference_count = get_reference_count(page);
+  MAYFLY_CHECK(reference_count > 0);
+  if (--reference_count > 0) return;
+  add_free_pages(page / kPagesPerGroup, 1);
+  --used_count_;
+}
+
+void DiskAllocator::add_free_pages(uint32_t group_index, int delta) {
+  uint32_t& free_count = groups_[group_index].free_count;
+  const auto old_width = std::bit_width(free_count);
+  free_count += delta;
+  const auto new_width = std::bit_width(free_count);
+  if (old_width == new_width) return;
+  if (old_width > 0) groups_by_free_count_[old_width - 1].erase(group_index);
+  if (new_width > 0) groups_by_free_count_[new_width - 1].insert(group_index);
+}
+
+void DiskAllocator::select_next_group() {
+  const uint64_t file_page_count = get_file_page_count();
+  const bool has_empty_group = !groups_by_free_count_.back().empty();
+  if (!has_empty_group && health_ == Health::kHealthy && file_page_count < page_count_) {
+    groups_.emplace_back();
+    add_free_pages(groups_.size() - 1, static_cast<int>(get_file_page_count() - file_page_count));
+  }
+  const auto emptiest = std::find_if(groups_by_free_count_.rbegin(), groups_by_free_count_.rend(),
+                                     [](const auto& groups) { return !groups.empty(); });
+  MAYFLY_CHECK(emptiest != groups_by_free_count_.rend());
+  cursor_ = uint64_t{*emptiest->begin()} * kPagesPerGroup;
+  cursor_end_ = std::min(cursor_ + kPagesPerGroup, page_count_);
+}
+
+}  // namespace mayfly

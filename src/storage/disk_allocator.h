@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+
+#include "base/buffer.h"
+
+namespace mayfly {
+
+/// The number of a `kBlockSize` piece of the disk file.
+using DiskPage = uint32_t;
+
+/// The location of one buffer on the disk. A full block has a page of its own. Smaller buffers are
+/// packed without gaps, and one that does not fit continues at the start of any other page. So
+/// every free page is usable, however the free space is fragmented.
+struct DiskSlot {
+  DiskPage first_page = 0;
+  DiskPage last_page = 0;
+  uint16_t start = 0;  ///< The offset in `first_page`.
+  uint16_t size = 0;
+
+  bool is_packed() const { return size < kBlockSize; }
+  size_t get_size_in_first_page() const { return std::min<size_t>(size, kBlockSize - start); }
+
+  friend bool operator==(const DiskSlot&, const DiskSlot&) = default;
+};
+
+/// Allocates reference-counted disk pages, in long runs where it can.
+class DiskAllocator {
+ public:
+  explicit DiskAllocator(uint64_t disk_bytes) : page_count_(disk_bytes / kBlockSize) {}
+
+  /// Returns the memory that the allocator of a full disk occupies.
+  static uint64_t get_max_footprint(uint64_t disk_bytes);
+
+  /// Returns a free page to write, which is pending until `finish_write` or `quarantine_pages`.
+  std::optional<DiskPage> allocate_page();
+  bool has_free_page() const { return used_count_ + pending_count_ < get_usable_page_count(); }
+
+  /// Frees those of the pending `pages` that no slot has retained.
+  void finish_write(std::span<const DiskPage> pages);
+
+  void retain_slot(const DiskSlot& slot);
+  void release_slot(const DiskSlot& slot);
+
+  /// Withdraws pending `pages` that could not be written, and reduces the capacity: after ENOSPC
+  /// to the file's current size, and after any other error to the pages in use.
+  void quarantine_pages(std::span<const DiskPage> pages, int error_code);
+  const std::vector<DiskPage>& get_quarantined_pages() const { return quarantined_pages_; }
+
+  /// Frees the quarantined pages and restores the capacity.
+  void end_quarantine();
+
+  uint64_t get_used_bytes() const { return used_count_ * kBlockSize; }
+  uint64_t get_capacity_bytes() const { return get_usable_page_count() * kBlockSize; }
+
+ private:
+  static constexpr uint32_t kPagesPerGroup = 64;
+
+  enum class Health : uint8_t { kHealthy, kCannotGrow, kCannotWrite };
+
+  struct PageGroup {
+    std::array<uint32_t, kPagesPerGroup> reference_counts{};
+    uint32_t free_count = 0;
+  };
+
+  uint64_t get_file_page_count() const;
+  uint64_t get_usable_page_count() const;
+  uint32_t& get_reference_count(DiskPage page);
+  void release_page(DiskPage page);
+  void add_free_pages(uint32_t group_index, int delta);
+  void select_next_group();
+
+  const uint64_t page_count_;
+  uint64_t used_count_ = 0;
+  uint64_t pending_count_ = 0;
+  std::deque<PageGroup> groups_;
+  /// The indexes of the groups that have free pages, by the binary logarithm of their number.
+  std::array<absl::btree_set<uint32_t>, std::bit_width(kPagesPerGroup)> groups_by_free_count_;
+  /// The part of the selected group that has not been searched yet.
+  uint64_t cursor_ = 0;
+  uint64_t cursor_end_ = 0;
+  Health health_ = Health::kHealthy;
+  std::vector<DiskPage> quarantined_pages_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,140 @@
+#include "storage/extent_index.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace mayfly {
+namespace {
+
+constexpr uint64_t kSegmentFootprint = kTreeSlotBytes + get_heap_footprint(sizeof(QueuedSegment));
+constexpr uint64_t kMaxOffset = std::numeric_limits<uint64_t>::max();
+
+/// Returns how many of the first `blocks` are adjacent and lie in one segment.
+size_t count_run_blocks(std::span<const Block> blocks) {
+  size_t count = 1;
+  while (count < blocks.size() && blocks[count].offset == blocks[count - 1].get_end() &&
+         blocks[count].offset % kSegmentSize != 0) {
+    ++count;
+  }
+  return count;
+}
+
+}  // namespace
+
+ExtentIndex::~ExtentIndex() {
+  for (const auto& segment : segments_) segment->replace_range(tiers_, 0, kMaxOffset, {});
+  tiers_.resize_metadata(segments_.size() * kSegmentFootprint, 0);
+}
+
+uint64_t ExtentIndex::estimate_growth(std::span<const Block> blocks) {
+  // A run either creates a segment, or at worst splits one extent of an existing segment.
+  static_assert(kSegmentFootprint >= sizeof(Extent));
+  uint64_t growth = 0;
+  while (!blocks.empty()) {
+    const size_t count = count_run_blocks(blocks);
+    growth += kSegmentFootprint + Segment::estimate_growth(count);
+    blocks = blocks.subspan(count);
+  }
+  return growth;
+}
+
+void ExtentIndex::write_blocks(FileId file, std::span<Block> blocks) {
+  while (!blocks.empty()) {
+    const std::span<Block> run = blocks.first(count_run_blocks(blocks));
+    const uint64_t begin = run.front().offset;
+    const uint64_t end = run.back().get_end();
+    QueuedSegment& segment = find_or_create_segment(SegmentKey::from_offset(file, begin));
+    segment.replace_range(tiers_, begin, end, run);
+    spill_queue_.advance_clock(end - begin);
+    spill_queue_.push_as_hottest(segment, is_primary_);
+    blocks = blocks.subspan(run.size());
+  }
+}
+
+void ExtentIndex::erase_range(FileRange range) {
+  auto position = segments_.lower_bound(SegmentKey::from_offset(range.file, range.begin));
+  while (is_segment_in_range(position, range)) {
+    Segment& segment = **position;
+    segment.replace_range(tiers_, range.begin, range.end, {});
+    if (segment.get_extents().empty()) {
+      position = segments_.erase(position);
+      tiers_.resize_metadata(kSegmentFootprint, 0);
+    } else {
+      ++position;
+    }
+  }
+}
+
+std::optional<FileRange> ExtentIndex::find_next_range(FileId file, uint64_t offset,
+                                                      uint64_t max_length) const {
+  MAYFLY_CHECK(max_length > 0);
+  auto position = segments_.lower_bound(SegmentKey::from_offset(file, offset));
+  for (; position != segments_.end(); ++position) {
+    const SegmentKey key = (*position)->get_key();
+    const uint64_t min_offset = key.file == file ? offset : 0;
+    const std::span<const Extent> extents = (*position)->find_extents(min_offset, kMaxOffset);
+    if (extents.empty()) continue;
+    const uint64_t begin = std::max(min_offset, key.offset + extents.front().offset);
+    const uint64_t limit = begin + std::min(max_length, kMaxOffset - begin);
+    return FileRange{key.file, begin, find_data_end(key.file, limit)};
+  }
+  return std::nullopt;
+}
+
+void ExtentIndex::set_primary(bool is_primary) {
+  if (std::exchange(is_primary_, is_primary) == is_primary) return;
+  for (auto position = segments_.rbegin(); position != segments_.rend(); ++position) {
+    if ((*position)->is_linked()) spill_queue_.push_as_coldest(**position, is_primary);
+  }
+}
+
+Snapshot ExtentIndex::take_snapshot(FileRange range) {
+  Snapshot snapshot(tiers_.get_disk_allocator());
+  auto position = segments_.lower_bound(SegmentKey::from_offset(range.file, range.begin));
+  for (; is_segment_in_range(position, range); ++position) {
+    QueuedSegment& segment = **position;
+    const std::span<const Extent> extents = segment.find_extents(range.begin, range.end);
+    snapshot.get_blocks().reserve(extents.size());
+    for (const Extent& extent : extents) {
+      snapshot.append_block(segment.make_block(extent, range.begin, range.end), extent.slot);
+    }
+    if (segment.is_linked()) spill_queue_.push_as_hottest(segment, is_primary_);
+  }
+  return snapshot;
+}
+
+uint64_t ExtentIndex::find_data_end(FileId file, uint64_t limit) const {
+  auto position = std::make_reverse_iterator(segments_.lower_bound(SegmentKey{file, limit}));
+  for (; position != segments_.rend() && (*position)->get_key().file == file; ++position) {
+    const std::span<const Extent> extents = (*position)->find_extents(0, limit);
+    if (extents.empty()) continue;
+    return std::min(limit, (*position)->get_key().offset + extents.back().get_end());
+  }
+  return 0;
+}
+
+QueuedSegment* ExtentIndex::find_segment(SegmentKey key) const {
+  const auto position = segments_.find(key);
+  return position == segments_.end() ? nullptr : position->get();
+}
+
+void ExtentIndex::requeue_segment(SegmentKey key) {
+  QueuedSegment* segment = find_segment(key);
+  if (segment == nullptr || segment->is_linked()) return;
+  if (std::ranges::all_of(segment->get_extents(), &Extent::is_on_disk)) return;
+  spill_queue_.push_as_coldest(*segment, is_primary_);
+}
+
+QueuedSegment& ExtentIndex::find_or_create_segment(SegmentKey key) {
+  const auto position = segments_.lower_bound(key);
+  if (position != segments_.end() && (*position)->get_key() == key) return **position;
+  tiers_.resize_metadata(0, kSegmentFootprint);
+  return **segments_.insert(position, std::make_unique<QueuedSegment>(key, *this));
+}
+
+bool ExtentIndex::is_segment_in_range(SegmentSet::const_iterator segment, FileRange range) const {
+  return range.begin < range.end && segment != segments_.end() &&
+         (*segment)->get_key() < SegmentKey{range.file, range.end};
+}
+
+}  // namespace mayfly

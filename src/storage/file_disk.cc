@@ -1,0 +1,221 @@
+#include "storage/file_disk.h"
+
+#include <fcntl.h>
+#include <sys/uio.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <cstdlib>
+#include <mutex>
+#include <system_error>
+#include <thread>
+#include <vector>
+
+#include <spdlog/spdlog.h>
+
+namespace mayfly {
+namespace {
+
+/// The queue depth. See journal/storage-tiers.md for the comparison with Linux AIO.
+constexpr size_t kMaxThreadCount = 32;
+
+using TransferFunction = ssize_t (*)(int, const iovec*, int, off_t);
+
+/// Calls `function`, which is `preadv` or `pwritev`, until it has transferred all of `segments`.
+/// Returns the offset after the last byte.
+Result<off_t> transfer_all(TransferFunction function, int descriptor, off_t offset,
+                           std::span<std::span<std::byte>> segments) {
+  while (!segments.empty()) {
+    std::vector<iovec> vectors;
+    for (const auto segment : segments.first(std::min<size_t>(segments.size(), UIO_MAXIOV))) {
+      vectors.push_back({segment.data(), segment.size()});
+    }
+    ssize_t size = function(descriptor, vectors.data(), static_cast<int>(vectors.size()), offset);
+    if (size < 0 && errno == EINTR) continue;
+    if (size < 0) return Error{errno};
+    if (size == 0) return make_error(EIO, "The file ends before offset {}", offset);
+    offset += size;
+    while (!segments.empty() && size >= std::ssize(segments.front())) {
+      size -= std::ssize(segments.front());
+      segments = segments.subspan(1);
+    }
+    if (size > 0) segments.front() = segments.front().subspan(size);
+  }
+  return offset;
+}
+
+/// Cached pages would count against the job's memory.
+Status evict_from_page_cache(int descriptor, off_t offset, off_t length) {
+  constexpr unsigned kWriteAndWait =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  if (sync_file_range(descriptor, offset, length, kWriteAndWait) != 0) return Error{errno};
+  posix_fadvise(descriptor, offset, length, POSIX_FADV_DONTNEED);
+  return {};
+}
+
+class FileDisk final : public Disk {
+ public:
+  FileDisk(Executor& executor, FileDescriptor file)
+      : executor_(executor),
+        file_(std::move(file)),
+        is_direct_((fcntl(file_.get(), F_GETFL) & O_DIRECT) != 0) {}
+
+  ~FileDisk() override {
+    {
+      const std::lock_guard lock(mutex_);
+      is_stopping_ = true;
+    }
+    operation_queued_.notify_all();
+    for (std::thread& thread : threads_) thread.join();
+  }
+
+  Task<Status> read(uint64_t offset, Segments segments) override {
+    co_return co_await Operation(*this, preadv, offset, segments);
+  }
+
+  Task<Status> write(uint64_t offset, Segments segments) override {
+    co_return co_await Operation(*this, pwritev, offset, segments);
+  }
+
+ private:
+  /// An awaiter. If its task is destroyed, it waits until the kernel no longer uses the segments.
+  struct Operation : ListHook, std::suspend_always {
+    Operation(FileDisk& disk, TransferFunction function, uint64_t offset, Segments& segments)
+        : disk(disk), function(function), offset(static_cast<off_t>(offset)), segments(segments) {}
+
+    ~Operation() {
+      std::unique_lock lock(disk.mutex_);
+      unlink();
+      disk.operation_finished_.wait(lock, [this] { return !is_running; });
+    }
+
+    void await_suspend(std::coroutine_handle<> awaiter) {
+      handle = awaiter;
+      disk.enqueue_operation(*this);
+    }
+    Status await_resume() { return std::move(status); }
+
+    FileDisk& disk;
+    TransferFunction function;
+    off_t offset;
+    Segments& segments;
+    std::coroutine_handle<> handle;
+    Status status;
+    bool is_running = false;
+  };
+
+  void enqueue_operation(Operation& operation) {
+    {
+      const std::lock_guard lock(mutex_);
+      queue_.push_back(operation);
+    }
+    executor_.post_unlocked([this] { wake_worker(); });
+  }
+
+  void wake_worker() {
+    std::unique_lock lock(mutex_);
+    if (queue_.empty()) return;
+    if (idle_thread_count_ > 0) {
+      --idle_thread_count_;
+      ++wakeup_count_;
+      lock.unlock();
+      operation_queued_.notify_one();
+    } else if (threads_.size() < kMaxThreadCount) {
+      try {
+        threads_.emplace_back([this] { run_worker(); });
+      } catch (const std::system_error& error) {
+        // The operation waits for another thread. If none ever starts, the disk counts as hung.
+        if (threads_.empty()) spdlog::error("Cannot start a disk thread: {}", error.what());
+      }
+    }
+  }
+
+  void run_worker() {
+    pthread_setname_np(pthread_self(), "mayfly-disk");
+    // A write beyond RLIMIT_FSIZE must fail with EFBIG instead of ending the process.
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGXFSZ);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+    while (Operation* operation = wait_for_operation()) {
+      const std::coroutine_handle<> handle = operation->handle;
+      operation->status = execute_operation(*operation);
+      {
+        const std::lock_guard lock(mutex_);
+        operation->is_running = false;
+      }
+      operation_finished_.notify_all();
+      executor_.post([handle] { handle.resume(); });
+    }
+  }
+
+  /// Returns null when the disk is being destroyed.
+  Operation* wait_for_operation() {
+    std::unique_lock lock(mutex_);
+    while (queue_.empty()) {
+      ++idle_thread_count_;
+      operation_queued_.wait(lock, [this] { return wakeup_count_ > 0 || is_stopping_; });
+      if (is_stopping_) return nullptr;
+      --wakeup_count_;
+    }
+    Operation& operation = queue_.front();
+    queue_.pop_front();
+    operation.is_running = true;
+    return &operation;
+  }
+
+  Status execute_operation(const Operation& operation) {
+    // The kernel reports a writeback error to only one caller, which must be the failed write.
+    std::unique_lock lock(page_cache_mutex_, std::defer_lock);
+    if (!is_direct_) lock.lock();
+    ASSIGN_OR_RETURN(const off_t end, transfer_all(operation.function, file_.get(),
+                                                   operation.offset, operation.segments));
+    if (is_direct_) return {};
+    return evict_from_page_cache(file_.get(), operation.offset, end - operation.offset);
+  }
+
+  Executor& executor_;
+  const FileDescriptor file_;
+  const bool is_direct_;
+  std::mutex page_cache_mutex_;
+
+  std::mutex mutex_;  ///< Guards the members below, and each operation's `is_running`.
+  std::condition_variable operation_queued_;
+  std::condition_variable operation_finished_;
+  IntrusiveList<Operation> queue_;
+  std::vector<std::thread> threads_;
+  size_t idle_thread_count_ = 0;  ///< Waiting threads for which no wake-up is pending.
+  size_t wakeup_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+/// Returns an invalid descriptor and sets errno on failure.
+FileDescriptor create_unnamed_file(const std::filesystem::path& directory) {
+  FileDescriptor file(open(directory.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
+  if (file || errno != EOPNOTSUPP) return file;
+  std::string path = directory / ".mayfly-XXXXXX";
+  file.reset(mkostemp(path.data(), O_CLOEXEC));
+  if (file && unlink(path.c_str()) != 0) file.reset();
+  return file;
+}
+
+}  // namespace
+
+Result<FileDescriptor> open_disk_file(const std::filesystem::path& directory) {
+  FileDescriptor file = create_unnamed_file(directory);
+  if (!file) {
+    const int code = errno;
+    return make_system_error(
+        code, fmt::format("Cannot create a file in the disk directory '{}'", directory.string()));
+  }
+  // Passing O_DIRECT to open would fail the whole call on a file system that lacks it.
+  if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  return file;
+}
+
+std::unique_ptr<Disk> create_file_disk(Executor& executor, FileDescriptor file) {
+  return std::make_unique<FileDisk>(executor, std::move(file));
+}
+
+}  // namespace mayfly

@@ -1,0 +1,70 @@
+#include "storage/memory_budget.h"
+
+#include <algorithm>
+
+#include "base/page_arena.h"
+#include "base/units.h"
+
+namespace mayfly {
+namespace {
+
+constexpr uint64_t kProgramBytes = 12 * kMiB;
+/// Stacks, threads' page caches, the arena's last huge page, and free heap below the trim
+/// threshold.
+constexpr uint64_t kRuntimeBytes = 6 * kMiB;
+/// Connections, and the peer's part of the shard table.
+constexpr uint64_t kBytesPerPeer = 8 * kKiB;
+constexpr uint64_t kMinStoreBytes = 8 * kMiB;
+constexpr uint64_t kMinPoolBytes = 2 * kMiB;
+constexpr uint64_t kMaxPoolBytes = 256 * kMiB;
+
+/// A small node needs its memory for capacity, so the pools' share grows above 512 MiB.
+uint64_t compute_pool_bytes(uint64_t memory_bytes) {
+  const uint64_t small_node_bytes = std::min(memory_bytes, 512 * kMiB);
+  return std::clamp(small_node_bytes / 192 + (memory_bytes - small_node_bytes) / 64, kMinPoolBytes,
+                    kMaxPoolBytes);
+}
+
+/// Returns the total of the pools that hold `Buffer` objects.
+uint64_t sum_buffer_pools(const MemoryBudget& budget) {
+  return budget.client_bytes + budget.request_bytes + budget.replication_bytes +
+         budget.reply_bytes + budget.backfill_bytes;
+}
+
+uint64_t sum_untracked_bytes(const MemoryBudget& budget) {
+  return budget.front_end_bytes + budget.staging_bytes + budget.metadata_cache_bytes +
+         budget.overhead_bytes;
+}
+
+MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
+  const uint64_t pool_bytes = compute_pool_bytes(memory_bytes);
+  MemoryBudget budget{.client_bytes = pool_bytes,
+                      .request_bytes = pool_bytes,
+                      .replication_bytes = pool_bytes,
+                      .reply_bytes = pool_bytes,
+                      .backfill_bytes = std::max(kMinPoolBytes, pool_bytes / 4),
+                      .front_end_bytes = std::max(2 * kMinPoolBytes, pool_bytes),
+                      .staging_bytes = pool_bytes,
+                      .metadata_cache_bytes = std::clamp(memory_bytes / 256, kMiB, kGiB),
+                      .overhead_bytes = kProgramBytes + kRuntimeBytes + node_count * kBytesPerPeer +
+                                        memory_bytes / 64};
+  const uint64_t assigned_bytes = sum_buffer_pools(budget) + sum_untracked_bytes(budget);
+  budget.store_bytes = memory_bytes - std::min(memory_bytes, assigned_bytes);
+  return budget;
+}
+
+}  // namespace
+
+Result<MemoryBudget> divide_memory(uint64_t memory_bytes, uint32_t node_count) {
+  uint64_t min_bytes = kMinStoreBytes;
+  while (compute_budget(min_bytes, node_count).store_bytes < kMinStoreBytes) min_bytes += kMiB;
+  if (memory_bytes >= min_bytes) return compute_budget(memory_bytes, node_count);
+  return make_error(EINVAL, "--memory of {} bytes is too small: the minimum for {} nodes is {} MiB",
+                    memory_bytes, node_count, min_bytes / kMiB);
+}
+
+void enforce_memory_budget(const MemoryBudget& budget) {
+  set_resident_limits(budget.store_bytes + sum_buffer_pools(budget), sum_untracked_bytes(budget));
+}
+
+}  // namespace mayfly

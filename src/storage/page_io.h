@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "base/executor.h"
+#include "storage/disk.h"
+#include "storage/disk_allocator.h"
+
+namespace mayfly {
+
+/// The bytes from `begin` to `end` of a disk page, and a full block with the same layout.
+struct PageTransfer {
+  DiskPage page = 0;
+  Buffer buffer;
+  size_t begin = 0;
+  size_t end = kBlockSize;
+};
+
+/// Transfers pages with one vectored disk operation for each run of consecutive pages.
+class PageIo {
+ public:
+  enum class Direction : uint8_t { kRead, kWrite };
+
+  PageIo(Executor& executor, Disk* disk) : executor_(executor), disk_(disk) {}
+
+  /// May transfer more of each page than was asked for. Returns the disk's first error.
+  Task<Status> transfer_pages(Direction direction, std::span<const PageTransfer> pages);
+
+  /// Returns the age of the oldest outstanding operation, or 0 if there is none.
+  Duration get_oldest_operation_age() const;
+
+ private:
+  struct Operation : ListHook {
+    TimePoint start_time;
+  };
+
+  Task<Status> transfer_run(Direction direction, std::span<const PageTransfer> run);
+
+  Executor& executor_;
+  Disk* disk_;
+  IntrusiveList<Operation> operations_;
+};
+
+}  // namespace mayfly

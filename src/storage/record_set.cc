@@ -1,0 +1,69 @@
+#include "storage/record_set.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace mayfly {
+
+RecordSet::Record::Record(std::string_view key, std::string_view value)
+    : bytes_(std::make_unique_for_overwrite<char[]>(sizeof(Header) + key.size() + value.size())) {
+  const Header header{static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
+  std::memcpy(bytes_.get(), &header, sizeof(header));
+  std::ranges::copy(value, std::ranges::copy(key, bytes_.get() + sizeof(header)).out);
+}
+
+RecordSet::Record::Header RecordSet::Record::get_header() const {
+  Header header;
+  std::memcpy(&header, bytes_.get(), sizeof(header));
+  return header;
+}
+
+std::string_view RecordSet::Record::get_key() const {
+  return {bytes_.get() + sizeof(Header), get_header().key_size};
+}
+
+std::string_view RecordSet::Record::get_value() const {
+  const Header header = get_header();
+  return {bytes_.get() + sizeof(Header) + header.key_size, header.value_size};
+}
+
+RecordSet::~RecordSet() {
+  uint64_t footprint = 0;
+  for (const Record& record : records_) footprint += record.get_footprint();
+  tiers_.resize_metadata(footprint, 0);
+}
+
+uint64_t RecordSet::get_footprint(std::string_view key, std::string_view value) {
+  return kTreeSlotBytes + get_heap_footprint(sizeof(Record::Header) + key.size() + value.size());
+}
+
+std::optional<std::string_view> RecordSet::get_record(std::string_view key) const {
+  const auto record = records_.find(key);
+  if (record == records_.end()) return std::nullopt;
+  return record->get_value();
+}
+
+void RecordSet::put_record(std::string_view key, std::string_view value) {
+  const auto record = records_.lower_bound(key);
+  const bool exists = record != records_.end() && record->get_key() == key;
+  tiers_.resize_metadata(exists ? record->get_footprint() : 0, get_footprint(key, value));
+  if (exists) {
+    record->set_value(value);
+  } else {
+    records_.insert(record, Record(key, value));
+  }
+}
+
+void RecordSet::erase_record(std::string_view key) {
+  const auto record = records_.find(key);
+  if (record == records_.end()) return;
+  tiers_.resize_metadata(record->get_footprint(), 0);
+  records_.erase(record);
+}
+
+void RecordSet::scan_records(std::string_view first_key, ShardStore::RecordVisitor visitor) const {
+  auto record = records_.lower_bound(first_key);
+  while (record != records_.end() && visitor(record->get_key(), record->get_value())) ++record;
+}
+
+}  // namespace mayfly

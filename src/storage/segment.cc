@@ -1,0 +1,135 @@
+#include "storage/segment.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include <absl/container/inlined_vector.h>
+
+namespace mayfly {
+namespace {
+
+static_assert(sizeof(Extent) == 32);
+
+/// The array grows in small steps: doubling would waste a quarter of the index on average.
+constexpr size_t kCapacityStep = 4;
+
+size_t compute_capacity(size_t extent_count) {
+  if (extent_count < kCapacityStep) return extent_count;
+  return divide_rounding_up(extent_count, kCapacityStep) * kCapacityStep;
+}
+
+Extent narrow_extent(Extent extent, uint32_t begin, uint32_t end) {
+  const uint32_t first = std::max(extent.offset, begin);
+  extent.length = static_cast<uint16_t>(std::min(extent.get_end(), end) - first);
+  extent.skip = static_cast<uint16_t>(extent.skip + first - extent.offset);
+  extent.offset = first;
+  return extent;
+}
+
+}  // namespace
+
+uint64_t Segment::estimate_growth(size_t extent_count) {
+  return get_heap_footprint((extent_count + kCapacityStep - 1) * sizeof(Extent));
+}
+
+std::span<const Extent> Segment::find_extents(uint64_t begin, uint64_t end) const {
+  const auto first =
+      std::ranges::upper_bound(extents_, to_segment_offset(begin), {}, &Extent::get_end);
+  if (begin >= end) return {first, first};
+  return {first, std::ranges::lower_bound(first, extents_.end(), to_segment_offset(end), {},
+                                          &Extent::offset)};
+}
+
+Block Segment::make_block(const Extent& extent, uint64_t begin, uint64_t end) const {
+  Extent part = narrow_extent(extent, to_segment_offset(begin), to_segment_offset(end));
+  return {key_.offset + part.offset, part.skip, part.length, part.checksum, std::move(part.buffer)};
+}
+
+bool Segment::is_buffer_owner(const Extent& extent) const {
+  if (extent.is_on_disk()) return false;
+  // Other parts of the buffer can only lie in the `skip` bytes before the extent.
+  for (const Extent* earlier = &extent; earlier != extents_.data();) {
+    --earlier;
+    if (earlier->offset + extent.skip < extent.offset) break;
+    if (earlier->offset / kBlockSize != extent.offset / kBlockSize) break;
+    if (earlier->buffer.data() == extent.buffer.data()) return false;
+  }
+  return true;
+}
+
+void Segment::replace_range(Tiers& tiers, uint64_t begin, uint64_t end, std::span<Block> blocks) {
+  const std::span<const Extent> old_extents = find_extents(begin, end);
+  absl::InlinedVector<Extent, kSegmentSize / kBlockSize + 2> new_extents;
+  if (!old_extents.empty() && old_extents.front().offset < to_segment_offset(begin)) {
+    new_extents.push_back(narrow_extent(old_extents.front(), 0, to_segment_offset(begin)));
+  }
+  for (Block& block : blocks) {
+    new_extents.push_back({std::move(block.buffer), DiskSlot(), block.checksum,
+                           to_segment_offset(block.offset), block.skip, block.length});
+  }
+  if (!old_extents.empty() && old_extents.back().get_end() > to_segment_offset(end)) {
+    new_extents.push_back(narrow_extent(old_extents.back(), to_segment_offset(end), kSegmentSize));
+  }
+
+  for (const Extent& extent : new_extents) {
+    if (extent.is_on_disk()) tiers.get_disk_allocator().retain_slot(extent.slot);
+  }
+  for (const Extent& extent : old_extents) {
+    if (extent.is_on_disk()) tiers.get_disk_allocator().release_slot(extent.slot);
+  }
+  const uint64_t old_array_bytes = get_array_footprint();
+  const uint64_t old_buffer_bytes = get_buffer_footprint(begin, end);
+  splice_extents(old_extents, new_extents);
+  tiers.resize_metadata(old_array_bytes, get_array_footprint());
+  tiers.resize_buffers(old_buffer_bytes, get_buffer_footprint(begin, end));
+}
+
+void Segment::move_to_disk(Tiers& tiers, uint64_t offset, const Buffer& buffer,
+                           const DiskSlot& slot) {
+  const uint64_t begin = offset - offset % kBlockSize;
+  const uint64_t end = begin + kBlockSize;
+  const uint64_t old_buffer_bytes = get_buffer_footprint(begin, end);
+  for (const Extent& candidate : find_extents(begin, end)) {
+    if (candidate.buffer.data() != buffer.data()) continue;
+    Extent& extent = extents_[&candidate - extents_.data()];
+    extent.buffer = Buffer();
+    extent.slot = slot;
+    tiers.get_disk_allocator().retain_slot(slot);
+  }
+  tiers.resize_buffers(old_buffer_bytes, get_buffer_footprint(begin, end));
+}
+
+uint32_t Segment::to_segment_offset(uint64_t offset) const {
+  return std::clamp(offset, key_.offset, key_.offset + kSegmentSize) - key_.offset;
+}
+
+uint64_t Segment::get_array_footprint() const {
+  return extents_.empty() ? 0 : get_heap_footprint(extents_.capacity() * sizeof(Extent));
+}
+
+/// Covers whole aligned blocks, since the extents of one block may share buffers.
+uint64_t Segment::get_buffer_footprint(uint64_t begin, uint64_t end) const {
+  const uint64_t aligned_end =
+      key_.offset + divide_rounding_up(to_segment_offset(end), kBlockSize) * kBlockSize;
+  uint64_t footprint = 0;
+  for (const Extent& extent : find_extents(begin - begin % kBlockSize, aligned_end)) {
+    if (is_buffer_owner(extent)) footprint += extent.buffer.get_footprint();
+  }
+  return footprint;
+}
+
+void Segment::splice_extents(std::span<const Extent> old_extents, std::span<Extent> new_extents) {
+  const ptrdiff_t index = old_extents.data() - extents_.data();
+  extents_.erase(extents_.begin() + index, extents_.begin() + index + std::ssize(old_extents));
+  const size_t capacity = compute_capacity(extents_.size() + new_extents.size());
+  if (capacity != extents_.capacity()) {
+    std::vector<Extent> resized;
+    resized.reserve(capacity);
+    std::ranges::move(extents_, std::back_inserter(resized));
+    extents_ = std::move(resized);
+  }
+  extents_.insert(extents_.begin() + index, std::make_move_iterator(new_extents.begin()),
+                  std::make_move_iterator(new_extents.end()));
+}
+
+}  // namespace mayfly

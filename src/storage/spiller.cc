@@ -1,0 +1,104 @@
+#include "storage/spiller.h"
+
+#include <array>
+
+#include <spdlog/spdlog.h>
+
+namespace mayfly {
+namespace {
+
+/// A lower capacity reaches applications as ENOSPC, so one transient error must not cause it.
+constexpr std::array<Duration, 3> kRetryDelays = {1ms, 10ms, 100ms};
+constexpr Duration kProbeInterval = 1s;
+
+}  // namespace
+
+void Spiller::start_batches() {
+  while (is_batch_due()) {
+    SpillBatch batch(tiers_);
+    while (batch.get_footprint() < tiers_.get_limits().batch_bytes) {
+      const QueuedSegment* segment = queue_.pop_segment();
+      if (segment == nullptr || !batch.add_segment(*segment)) break;
+    }
+    if (batch.get_footprint() == 0) return;
+    ++running_batch_count_;
+    spilling_bytes_ += batch.get_footprint();
+    executor_.spawn(run_batch(std::move(batch)));
+  }
+}
+
+Task<> Spiller::wait_for_memory() {
+  start_batches();
+  // Later writes do not raise the target, so writers proceed in order and none starves.
+  const uint64_t target_bytes = freed_bytes_ + get_overflow_bytes();
+  while (freed_bytes_ < target_bytes && get_overflow_bytes() > 0 && running_batch_count_ > 0) {
+    co_await batch_finished_.wait();
+  }
+}
+
+bool Spiller::is_batch_due() const {
+  const TierLimits& limits = tiers_.get_limits();
+  return running_batch_count_ < limits.max_concurrent_batches &&
+         tiers_.get_memory_used_bytes() + limits.headroom_bytes >
+             tiers_.get_memory_capacity_bytes() + spilling_bytes_ &&
+         tiers_.get_buffer_bytes() >= spilling_bytes_ + limits.batch_bytes &&
+         tiers_.get_disk_allocator().has_free_page();
+}
+
+uint64_t Spiller::get_overflow_bytes() const {
+  const uint64_t used_bytes = tiers_.get_memory_used_bytes();
+  return used_bytes - std::min(used_bytes, tiers_.get_memory_capacity_bytes());
+}
+
+Task<> Spiller::run_batch(SpillBatch batch) {
+  if (batch.has_packed_pages()) co_await RunUnlocked([&] { batch.fill_packed_pages(); });
+  if (const Status status = co_await write_with_retries(batch.get_transfers())) {
+    const uint64_t old_buffer_bytes = tiers_.get_buffer_bytes();
+    batch.commit();
+    freed_bytes_ += old_buffer_bytes - tiers_.get_buffer_bytes();
+  } else {
+    handle_write_failure(batch, status.get_error());
+  }
+  batch.requeue_segments();
+  --running_batch_count_;
+  spilling_bytes_ -= batch.get_footprint();
+  start_batches();
+  batch_finished_.notify_all();
+}
+
+Task<Status> Spiller::write_with_retries(std::span<const PageTransfer> transfers) {
+  for (size_t attempt = 0;; ++attempt) {
+    Status status = co_await page_io_.transfer_pages(PageIo::Direction::kWrite, transfers);
+    if (status || attempt == kRetryDelays.size()) co_return status;
+    co_await sleep_for(kRetryDelays[attempt]);
+  }
+}
+
+void Spiller::handle_write_failure(const SpillBatch& batch, const Error& error) {
+  DiskAllocator& allocator = tiers_.get_disk_allocator();
+  const bool is_probing = !allocator.get_quarantined_pages().empty();
+  allocator.quarantine_pages(batch.get_pages(), error.code);
+  if (is_probing) return;
+  spdlog::warn("Cannot write the disk file, reducing the capacity: {}", error.to_string());
+  executor_.spawn(probe_until_writable());
+}
+
+/// The capacity returns only after a successful write: data admitted against a disk that still
+/// fails would overflow RAM.
+Task<> Spiller::probe_until_writable() {
+  DiskAllocator& allocator = tiers_.get_disk_allocator();
+  const Buffer zeros = Buffer::allocate(kBlockSize);
+  std::ranges::fill(zeros.get_bytes(), std::byte{0});
+  while (true) {
+    co_await sleep_for(kProbeInterval);
+    std::vector<PageTransfer> transfers;
+    for (const DiskPage page : allocator.get_quarantined_pages())
+      transfers.push_back({page, zeros});
+    if (co_await page_io_.transfer_pages(PageIo::Direction::kWrite, transfers)) break;
+  }
+  allocator.end_quarantine();
+  spdlog::info("The disk file is writable again, restoring the capacity");
+  start_batches();
+}
+
+}  // namespace mayfly

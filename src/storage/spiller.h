@@ -1,0 +1,39 @@
+#pragma once
+
+#include "base/condition.h"
+#include "storage/spill_batch.h"
+
+namespace mayfly {
+
+/// Moves buffers to the disk while RAM is nearly full, and delays writers while it is overfull.
+/// A buffer leaves RAM only after its write has succeeded, so a failed write loses nothing.
+class Spiller {
+ public:
+  Spiller(Executor& executor, Tiers& tiers, SpillQueue& queue, PageIo& page_io)
+      : executor_(executor), tiers_(tiers), queue_(queue), page_io_(page_io) {}
+
+  /// Starts the batches that are due. Call it after the use of RAM has grown.
+  void start_batches();
+
+  /// See `Store::wait_for_memory`.
+  Task<> wait_for_memory();
+
+ private:
+  bool is_batch_due() const;
+  uint64_t get_overflow_bytes() const;
+  Task<> run_batch(SpillBatch batch);
+  Task<Status> write_with_retries(std::span<const PageTransfer> transfers);
+  void handle_write_failure(const SpillBatch& batch, const Error& error);
+  Task<> probe_until_writable();
+
+  Executor& executor_;
+  Tiers& tiers_;
+  SpillQueue& queue_;
+  PageIo& page_io_;
+  size_t running_batch_count_ = 0;
+  uint64_t spilling_bytes_ = 0;  ///< The footprint of the running batches.
+  uint64_t freed_bytes_ = 0;     ///< The RAM that all finished batches have freed.
+  Condition batch_finished_;
+};
+
+}  // namespace mayfly

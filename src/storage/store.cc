@@ -1,0 +1,139 @@
+#include "storage/store.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "storage/extent_index.h"
+#include "storage/extent_merger.h"
+#include "storage/record_set.h"
+#include "storage/spiller.h"
+
+namespace mayfly {
+namespace {
+
+/// The components that all shard copies of a store share.
+struct StoreComponents {
+  StoreComponents(Executor& executor, Disk* disk, const StoreOptions& options)
+      : tiers(executor, options),
+        page_io(executor, disk),
+        spill_queue(tiers.get_limits().headroom_bytes),
+        spiller(executor, tiers, spill_queue, page_io),
+        loader(page_io, tiers.get_limits().max_packed_pages_in_reads),
+        merger(executor, tiers, loader, spiller) {}
+
+  Tiers tiers;
+  PageIo page_io;
+  SpillQueue spill_queue;
+  Spiller spiller;
+  SnapshotLoader loader;
+  ExtentMerger merger;
+};
+
+Task<Result<BlockList>> read_snapshot(SnapshotLoader& loader, Snapshot snapshot) {
+  if (!snapshot.get_disk_blocks().empty())
+    CO_RETURN_IF_ERROR(co_await loader.load_blocks(snapshot));
+  co_return std::move(snapshot.get_blocks());
+}
+
+class TieredShardStore final : public ShardStore {
+ public:
+  explicit TieredShardStore(StoreComponents& components)
+      : components_(components),
+        records_(components.tiers),
+        index_(std::make_shared<ExtentIndex>(components.tiers, components.spill_queue)) {}
+
+  std::optional<std::string_view> get_record(std::string_view key) const override {
+    return records_.get_record(key);
+  }
+
+  void put_record(std::string_view key, std::string_view value) override {
+    records_.put_record(key, value);
+    components_.spiller.start_batches();
+  }
+
+  void erase_record(std::string_view key) override { records_.erase_record(key); }
+
+  void scan_records(std::string_view first_key, RecordVisitor visitor) const override {
+    records_.scan_records(first_key, visitor);
+  }
+
+  void write_blocks(FileId file, BlockList blocks) override {
+    if (blocks.empty()) return;
+    const uint64_t begin = blocks.front().offset;
+    const uint64_t end = blocks.back().get_end();
+    index_->write_blocks(file, blocks);
+    if (begin % kBlockSize != 0) components_.merger.schedule_merge(*index_, file, begin);
+    if (end % kBlockSize != 0) components_.merger.schedule_merge(*index_, file, end - 1);
+    components_.spiller.start_batches();
+  }
+
+  void erase_range(FileRange range) override { index_->erase_range(range); }
+
+  Task<Result<BlockList>> read_blocks(FileRange range) override {
+    return read_snapshot(components_.loader, index_->take_snapshot(range));
+  }
+
+  std::optional<FileRange> find_next_range(FileId file, uint64_t offset,
+                                           uint64_t max_length) const override {
+    return index_->find_next_range(file, offset, max_length);
+  }
+
+  uint64_t get_data_end(FileId file) const override {
+    return index_->find_data_end(file, std::numeric_limits<uint64_t>::max());
+  }
+
+  void set_primary(bool is_primary) override { index_->set_primary(is_primary); }
+
+ private:
+  StoreComponents& components_;
+  RecordSet records_;
+  std::shared_ptr<ExtentIndex> index_;
+};
+
+class TieredStore final : public Store {
+ public:
+  TieredStore(Executor& executor, Disk* disk, const StoreOptions& options)
+      : components_(executor, disk, options) {}
+
+  std::unique_ptr<ShardStore> create_shard_store() override {
+    return std::make_unique<TieredShardStore>(components_);
+  }
+
+  StoreUsage get_usage() const override { return components_.tiers.get_usage(); }
+
+  void charge_metadata(int64_t delta_bytes) override {
+    if (delta_bytes <= 0) return components_.tiers.resize_metadata(-delta_bytes, 0);
+    components_.tiers.resize_metadata(0, delta_bytes);
+    components_.spiller.start_batches();
+  }
+
+  Task<> wait_for_memory() override { return components_.spiller.wait_for_memory(); }
+
+  bool is_disk_hung(Duration timeout) const override {
+    return components_.page_io.get_oldest_operation_age() > timeout;
+  }
+
+ private:
+  StoreComponents components_;
+};
+
+}  // namespace
+
+Space estimate_record_space(std::string_view key, std::string_view value) {
+  const uint64_t footprint = RecordSet::get_footprint(key, value);
+  return {footprint, footprint};
+}
+
+Space estimate_block_space(std::span<const Block> blocks) {
+  const uint64_t index_bytes = ExtentIndex::estimate_growth(blocks);
+  Space space{index_bytes, index_bytes};
+  for (const Block& block : blocks) space.total_bytes += block.buffer.get_footprint();
+  return space;
+}
+
+std::unique_ptr<Store> create_store(Executor& executor, Disk* disk, const StoreOptions& options) {
+  MAYFLY_CHECK(disk != nullptr || options.disk_bytes == 0);
+  return std::make_unique<TieredStore>(executor, disk, options);
+}
+
+}  // namespace mayfly

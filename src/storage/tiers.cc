@@ -1,0 +1,84 @@
+#include "storage/tiers.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/page_arena.h"
+
+namespace mayfly {
+namespace {
+
+/// The index of a larger disk would not fit in RAM.
+constexpr uint64_t kMaxDiskToMemoryRatio = 320;
+constexpr uint64_t kMaxDiskBytes = std::numeric_limits<DiskPage>::max() * kBlockSize;
+constexpr Duration kHeapTrimInterval = 10s;
+
+}  // namespace
+
+TierLimits compute_tier_limits(const StoreOptions& options) {
+  const uint64_t memory_bytes = options.memory_bytes;
+  if (options.disk_bytes < kBlockSize) return {.memory_bytes = memory_bytes};
+
+  const uint64_t page_count = memory_bytes / kBlockSize;
+  TierLimits limits;
+  limits.disk_bytes =
+      std::min({options.disk_bytes, memory_bytes * kMaxDiskToMemoryRatio, kMaxDiskBytes});
+  limits.headroom_bytes = std::min(memory_bytes / 16, 4 * kGiB);
+  limits.batch_bytes = std::clamp(memory_bytes / 32, 2 * kBlockSize, kMiB);
+  limits.max_concurrent_batches = std::clamp<size_t>(memory_bytes / (8 * kMiB), 2, 8);
+  limits.max_packed_pages_per_batch =
+      std::clamp<size_t>(page_count / 32 / limits.max_concurrent_batches, 2, 64);
+  limits.max_packed_pages_in_reads = std::clamp<size_t>(page_count / 128, 2, 2048);
+
+  const uint64_t io_page_count = limits.max_concurrent_batches * limits.max_packed_pages_per_batch +
+                                 limits.max_packed_pages_in_reads;
+  const uint64_t overhead_bytes =
+      io_page_count * kBlockSize + DiskAllocator::get_max_footprint(limits.disk_bytes);
+  limits.memory_bytes = memory_bytes - std::min(overhead_bytes, memory_bytes / 2);
+  return limits;
+}
+
+Tiers::Tiers(Executor& executor, const StoreOptions& options)
+    : executor_(executor),
+      limits_(compute_tier_limits(options)),
+      disk_allocator_(limits_.disk_bytes) {}
+
+void Tiers::resize_metadata(uint64_t old_bytes, uint64_t new_bytes) {
+  if (old_bytes == new_bytes) return;
+  MAYFLY_CHECK(old_bytes <= metadata_bytes_);
+  metadata_bytes_ += new_bytes - old_bytes;
+  track_heap_bytes(static_cast<int64_t>(new_bytes - old_bytes));
+  record_turnover(old_bytes, new_bytes);
+}
+
+void Tiers::resize_buffers(uint64_t old_bytes, uint64_t new_bytes) {
+  MAYFLY_CHECK(old_bytes <= buffer_bytes_);
+  buffer_bytes_ += new_bytes - old_bytes;
+  record_turnover(old_bytes, new_bytes);
+}
+
+StoreUsage Tiers::get_usage() const {
+  const uint64_t memory_capacity = get_memory_capacity_bytes();
+  // Data needs some RAM to pass through on its way to the disk.
+  const uint64_t transit_bytes =
+      std::min(limits_.batch_bytes * limits_.max_concurrent_batches, memory_capacity / 16);
+  const uint64_t disk_used_bytes = disk_allocator_.get_used_bytes();
+  return {.used = {get_memory_used_bytes() + disk_used_bytes, metadata_bytes_},
+          .capacity = {memory_capacity + disk_allocator_.get_capacity_bytes(),
+                       memory_capacity - transit_bytes},
+          .memory_used_bytes = get_memory_used_bytes(),
+          .disk_used_bytes = disk_used_bytes};
+}
+
+void Tiers::record_turnover(uint64_t old_bytes, uint64_t new_bytes) {
+  turnover_bytes_ += std::max(old_bytes, new_bytes) - std::min(old_bytes, new_bytes);
+  if (turnover_bytes_ < std::max(kMiB, limits_.memory_bytes / 256)) return;
+  turnover_bytes_ = 0;
+  // Some capacity remains, so that there is turnover to trigger the next measurement.
+  excess_bytes_ = std::min(measure_excess_resident_bytes(), limits_.memory_bytes / 8 * 7);
+  if (excess_bytes_ == 0 || executor_.get_time() < next_trim_time_) return;
+  next_trim_time_ = executor_.get_time() + kHeapTrimInterval;
+  executor_.post_unlocked(trim_heap);
+}
+
+}  // namespace mayfly

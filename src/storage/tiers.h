@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+
+#include "storage/disk_allocator.h"
+#include "storage/store.h"
+
+namespace mayfly {
+
+/// The RAM that a pointer in a B-tree is charged: its share of nodes that are half full.
+inline constexpr uint64_t kTreeSlotBytes = 20;
+
+/// The sizes that follow from a store's options.
+struct TierLimits {
+  uint64_t memory_bytes = 0;  ///< For buffers and metadata.
+  uint64_t disk_bytes = 0;
+  uint64_t headroom_bytes = 0;  ///< The RAM that spilling keeps free.
+  uint64_t batch_bytes = 0;     ///< The least data that one spill should write.
+  size_t max_concurrent_batches = 0;
+  size_t max_packed_pages_per_batch = 0;
+  size_t max_packed_pages_in_reads = 0;
+};
+
+TierLimits compute_tier_limits(const StoreOptions& options);
+
+/// The space of the RAM and disk tiers, and how much of it is in use.
+class Tiers {
+ public:
+  Tiers(Executor& executor, const StoreOptions& options);
+
+  const TierLimits& get_limits() const { return limits_; }
+  DiskAllocator& get_disk_allocator() { return disk_allocator_; }
+
+  /// Record that some metadata, or some buffers, changed from `old_bytes` to `new_bytes` of RAM.
+  void resize_metadata(uint64_t old_bytes, uint64_t new_bytes);
+  void resize_buffers(uint64_t old_bytes, uint64_t new_bytes);
+
+  uint64_t get_buffer_bytes() const { return buffer_bytes_; }
+  uint64_t get_memory_used_bytes() const { return metadata_bytes_ + buffer_bytes_; }
+
+  /// Shrinks while heap fragmentation, or another component, takes the process over its budget.
+  uint64_t get_memory_capacity_bytes() const { return limits_.memory_bytes - excess_bytes_; }
+
+  StoreUsage get_usage() const;
+
+ private:
+  void record_turnover(uint64_t old_bytes, uint64_t new_bytes);
+
+  Executor& executor_;
+  const TierLimits limits_;
+  DiskAllocator disk_allocator_;
+  uint64_t metadata_bytes_ = 0;
+  uint64_t buffer_bytes_ = 0;
+  uint64_t excess_bytes_ = 0;
+  uint64_t turnover_bytes_ = 0;  ///< RAM allocated or freed since `excess_bytes_` was measured.
+  TimePoint next_trim_time_;
+};
+
+}  // namespace mayfly
