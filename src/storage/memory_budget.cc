@@ -64,7 +64,10 @@ Result<MemoryBudget> divide_memory(uint64_t memory_bytes, uint32_t node_count) {
 }
 
 void enforce_memory_budget(const MemoryBudget& budget) {
-  set_resident_limits(budget.store_bytes + sum_buffer_pools(budget), sum_untracked_bytes(budget));
+  // The store measures the resident set, and the arena trims the heap, only at intervals.
+  const uint64_t margin_bytes = 2 * kMiB + budget.store_bytes / 128;
+  set_resident_limits(budget.store_bytes + sum_buffer_pools(budget),
+                      sum_untracked_bytes(budget) - margin_bytes);
 }
 
 }  // namespace mayfly

@@ -1,0 +1,1 @@
+mayfly_add_test(storage mayfly_runtime mayfly_storage)

@@ -1,0 +1,200 @@
+#include "storage/store_fixture.h"
+
+namespace mayfly {
+namespace {
+
+constexpr size_t kProjectionSize = 3'750'000;
+constexpr StoreOptions kTieredOptions{16 * kMiB, 48 * kMiB};
+constexpr StoreOptions kSmallOptions{4 * kMiB, 12 * kMiB};
+constexpr FileId kFile{1'000'000};
+
+TEST(StoreTest, FileDataFillsTheCapacity) {
+  for (const StoreOptions& options : {kTieredOptions, StoreOptions{32 * kMiB, 0}}) {
+    StoreFixture fixture(options);
+    const uint64_t data_bytes = fixture.fill_store(kProjectionSize);
+    fixture.finish_background_work();
+    const StoreUsage usage = fixture.get_usage();
+    EXPECT_GE(data_bytes, (options.memory_bytes + options.disk_bytes) * 95 / 100);
+    EXPECT_LE(usage.memory_used_bytes, options.memory_bytes);
+    EXPECT_LE(usage.disk_used_bytes, options.disk_bytes);
+    EXPECT_LE(usage.used.metadata_bytes, data_bytes / kBlockSize * 36);
+    for (uint64_t index = 0; index < data_bytes / kProjectionSize; ++index) {
+      fixture.expect_file_contents(FileId{index}, kProjectionSize);
+    }
+    fixture.shard.reset();
+    EXPECT_EQ(fixture.get_usage().used.total_bytes, 0);
+  }
+}
+
+TEST(StoreTest, SmallBlocksArePackedOnDisk) {
+  StoreFixture fixture(kTieredOptions);
+  EXPECT_GE(fixture.fill_store(9000), fixture.get_usage().capacity.total_bytes * 92 / 100);
+  fixture.expect_file_contents(FileId{1}, 9000);
+  EXPECT_EQ(fixture.disk.get_statistics().read_bytes, 3 * kDiskAlignment);
+}
+
+TEST(StoreTest, DiskReadsAreFewAndSmall) {
+  StoreFixture fixture(kTieredOptions);
+  fixture.fill_store(kProjectionSize);
+  const DiskStatistics& statistics = fixture.disk.get_statistics();
+  EXPECT_GE(statistics.written_bytes / statistics.write_count, 800 * kKiB);
+  ASSERT_TRUE(fixture.read_range({FileId{1}, 100'000, 148'000}));
+  EXPECT_EQ(statistics.read_bytes, 4 * kBlockSize);
+  ASSERT_TRUE(fixture.read_range({FileId{1}, kMiB, 2 * kMiB}));
+  EXPECT_EQ(statistics.read_count, 2);
+}
+
+TEST(StoreTest, FragmentedFreeSpaceHoldsLargeFiles) {
+  StoreFixture fixture(kTieredOptions);
+  const uint64_t freed_bytes = fixture.fill_store(kBlockSize) / 2;
+  for (uint64_t index = 0; index < fixture.file_count; index += 2) fixture.erase_file({index});
+  const FileId first_large_file{fixture.file_count};
+  EXPECT_GE(fixture.fill_store(kMiB), freed_bytes - kMiB);
+  EXPECT_LE(fixture.get_usage().memory_used_bytes, kTieredOptions.memory_bytes);
+  fixture.expect_file_contents(first_large_file, kMiB);
+}
+
+TEST(StoreTest, BackupCopiesSpillFirst) {
+  StoreFixture fixture(kTieredOptions);
+  fixture.write_file(*fixture.shard, kFile, 8 * kMiB);
+  fixture.shard->set_primary(true);
+  const auto backup = fixture.store->create_shard_store();
+  ASSERT_EQ(fixture.write_file(*backup, kFile, 24 * kMiB), 24 * kMiB);
+  fixture.expect_file_contents(kFile, 8 * kMiB);
+  EXPECT_EQ(fixture.disk.get_statistics().read_count, 0);
+}
+
+TEST(StoreTest, RecentlyReadDataStaysInMemory) {
+  StoreFixture fixture(kTieredOptions);
+  fixture.write_file(*fixture.shard, kFile, kMiB);
+  for (uint64_t index = 0; index < 32; ++index) {
+    fixture.write_file(*fixture.shard, FileId{index}, kMiB);
+    ASSERT_TRUE(fixture.read_range({kFile, 0, 1}));
+  }
+  EXPECT_GT(fixture.get_usage().disk_used_bytes, 0);
+  EXPECT_EQ(fixture.disk.get_statistics().read_count, 0);
+}
+
+TEST(StoreTest, MetadataPushesDataToDisk) {
+  StoreFixture fixture(kSmallOptions);
+  fixture.write_file(*fixture.shard, kFile, 3 * kMiB);
+  const std::string value(1000, 'v');
+  for (int index = 1000; fixture.has_space(estimate_record_space("1000", value)); ++index) {
+    fixture.shard->put_record(std::to_string(index), value);
+  }
+  fixture.finish_background_work();
+  EXPECT_GE(fixture.get_usage().used.metadata_bytes, kSmallOptions.memory_bytes * 85 / 100);
+  EXPECT_LE(fixture.get_usage().memory_used_bytes, kSmallOptions.memory_bytes);
+  fixture.expect_file_contents(kFile, 3 * kMiB);
+}
+
+TEST(StoreTest, SplitBlockIsChargedOnceUntilItsLastPartIsErased) {
+  StoreFixture fixture({kMiB, 0});
+  fixture.write_file(*fixture.shard, kFile, kBlockSize);
+  for (const FileRange range : {FileRange{kFile, 100, 200}, FileRange{kFile, 0, 100}}) {
+    fixture.shard->erase_range(range);
+    const Space used = fixture.get_usage().used;
+    EXPECT_EQ(used.total_bytes - used.metadata_bytes, kBlockSize);
+  }
+  fixture.erase_file(kFile);
+  EXPECT_EQ(fixture.get_usage().used.total_bytes, 0);
+}
+
+TEST(StoreTest, SmallAppendsAreMerged) {
+  StoreFixture fixture(kSmallOptions);
+  fixture.write_file(*fixture.shard, kFile, kMiB, 100);
+  fixture.finish_background_work();
+  EXPECT_LE(fixture.read_range({kFile, 0, kMiB})->size(), 2 * kMiB / kBlockSize);
+  EXPECT_LE(fixture.get_usage().used.total_bytes, kMiB * 102 / 100);
+  fixture.expect_file_contents(kFile, kMiB);
+}
+
+TEST(StoreTest, MergeDoesNotHideCorruption) {
+  StoreFixture fixture(kSmallOptions);
+  for (uint64_t offset = 0; offset < kBlockSize; offset += 128) {
+    BlockList blocks = make_blocks(offset, make_random_bytes(128, offset));
+    if (offset == 256) *blocks.front().buffer.data() ^= std::byte{1};
+    fixture.shard->write_blocks(kFile, std::move(blocks));
+    fixture.finish_background_work();
+  }
+  EXPECT_FALSE(verify_blocks(*fixture.read_range({kFile, 256, 257})));
+}
+
+TEST(StoreTest, RewriteRepairsUnreadableAndCorruptBlocks) {
+  StoreFixture fixture(kSmallOptions);
+  fixture.write_file(*fixture.shard, kFile, 6 * kMiB);
+  fixture.finish_background_work();
+  const FileRange range{kFile, 0, 6 * kMiB};
+  fixture.disk.set_faults({.read_error_probability = 1});
+  EXPECT_EQ(fixture.read_range(range).get_code(), EIO);
+  fixture.disk.set_faults({.read_bit_flip_probability = 1});
+  EXPECT_FALSE(verify_blocks(*fixture.read_range(range)));
+  fixture.disk.set_faults({});
+  fixture.expect_file_contents(kFile, 6 * kMiB);
+
+  fixture.disk.flip_stored_bit();
+  EXPECT_FALSE(verify_blocks(*fixture.read_range(range)));
+  fixture.write_file(*fixture.shard, kFile, 6 * kMiB);
+  fixture.expect_file_contents(kFile, 6 * kMiB);
+}
+
+TEST(StoreTest, FailingDiskShrinksTheCapacityUntilItRecovers) {
+  StoreFixture fixture(kSmallOptions);
+  const uint64_t full_capacity = fixture.get_usage().capacity.total_bytes;
+  fixture.disk.set_faults({.write_error_probability = 1});
+  const uint64_t size = fixture.write_file(*fixture.shard, kFile, 8 * kMiB, 64 * kKiB);
+  fixture.finish_background_work();
+  EXPECT_LE(fixture.get_usage().capacity.total_bytes, kSmallOptions.memory_bytes);
+  EXPECT_LE(fixture.get_usage().memory_used_bytes, kSmallOptions.memory_bytes);
+  fixture.expect_file_contents(kFile, size);
+
+  fixture.disk.set_faults({});
+  fixture.finish_background_work();
+  EXPECT_EQ(fixture.get_usage().capacity.total_bytes, full_capacity);
+  EXPECT_GE(fixture.fill_store(kMiB), 11 * kMiB);
+  fixture.expect_file_contents(kFile, size);
+}
+
+TEST(StoreTest, DiskThatFillsEarlyKeepsItsWrittenSpaceUsable) {
+  StoreFixture fixture(kSmallOptions);
+  fixture.disk.set_faults({.available_bytes = 5 * kMiB + 300 * kKiB});
+  for (int round = 0; round < 2; ++round) {
+    const uint64_t size = fixture.write_file(*fixture.shard, kFile, 12 * kMiB, 64 * kKiB);
+    fixture.finish_background_work();
+    EXPECT_GE(size, 8 * kMiB);
+    EXPECT_LT(fixture.get_usage().capacity.total_bytes, 10 * kMiB);
+    EXPECT_LE(fixture.get_usage().memory_used_bytes, kSmallOptions.memory_bytes);
+    fixture.expect_file_contents(kFile, size);
+    fixture.erase_file(kFile);
+  }
+}
+
+Task<> append_after_memory_wait(Store& store, uint64_t writer, std::vector<uint64_t>& finished) {
+  co_await store.wait_for_memory();
+  finished.push_back(writer);
+}
+
+TEST(StoreTest, HungDiskIsReportedAndWritersResumeInOrder) {
+  StoreFixture fixture(kSmallOptions);
+  fixture.write_file(*fixture.shard, kFile, 3 * kMiB);
+  fixture.disk.set_faults({.is_hung = true});
+  std::vector<uint64_t> finished;
+  for (uint64_t writer = 0; writer < 4; ++writer) {
+    fixture.shard->write_blocks(FileId{writer}, make_blocks(0, Bytes(kMiB)));
+    fixture.executor.spawn(append_after_memory_wait(*fixture.store, writer, finished));
+  }
+  EXPECT_FALSE(fixture.store->is_disk_hung(5s));
+  fixture.simulation.run_for(6s);
+  EXPECT_TRUE(fixture.store->is_disk_hung(5s));
+  EXPECT_TRUE(finished.empty());
+
+  fixture.disk.set_faults({});
+  ASSERT_TRUE(fixture.simulation.run_until([&] { return !finished.empty(); }, 1s));
+  EXPECT_GT(fixture.get_usage().memory_used_bytes, kSmallOptions.memory_bytes);
+  fixture.finish_background_work();
+  EXPECT_EQ(finished, (std::vector<uint64_t>{0, 1, 2, 3}));
+  EXPECT_FALSE(fixture.store->is_disk_hung(5s));
+}
+
+}  // namespace
+}  // namespace mayfly
