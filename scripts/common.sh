@@ -22,8 +22,8 @@ get_job_count() {
   echo $((job_count > 1 ? job_count : 1))
 }
 
-# Usage: build_preset PRESET [CMAKE_OPTION]...
+# Usage: build_preset PRESET [BUILD_OPTION]...
 build_preset() {
-  cmake --preset "$@" --log-level=WARNING
-  cmake --build --preset "$1" --parallel "$(get_job_count 1 2)"
+  cmake --preset "$1" --log-level=WARNING
+  cmake --build --preset "$@" --parallel "$(get_job_count 1 2)"
 }

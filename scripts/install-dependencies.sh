@@ -13,7 +13,10 @@ build_packages=(
   libcli11-dev
   libfmt-dev
   libfuse3-dev
+  libgmock-dev
+  libgtest-dev
   libisal-dev
+  librapidcheck-dev
   libsodium-dev
   libspdlog-dev
   libxxhash-dev
@@ -28,9 +31,6 @@ test_packages=(
   flake8
   iproute2
   libclang-rt-19-dev
-  libgmock-dev
-  libgtest-dev
-  librapidcheck-dev
   llvm-19
   munge
   mypy

@@ -33,7 +33,7 @@ run_shellcheck() {
 }
 
 scripts/install-dependencies.sh
-cmake --preset release -DMAYFLY_BUILD_TESTS=ON --log-level=WARNING
+cmake --preset release --log-level=WARNING
 
 failed_tools=()
 for tool in clang_format flake8 mypy shellcheck clang_tidy; do

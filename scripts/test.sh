@@ -9,7 +9,7 @@ test_preset() {
   local preset=$1
   shift
   print_step "$preset: build"
-  build_preset "$preset" -DMAYFLY_BUILD_TESTS=ON
+  build_preset "$preset"
 
   print_step "$preset: unit tests"
   ctest --test-dir "build/$preset" --parallel "$(get_job_count 1 2)" --timeout 600 \

@@ -99,7 +99,7 @@ std::vector<Phase> make_shared_suite(const std::string& directory,
 std::vector<Phase> make_cached_suite(const std::string& directory,
                                      const OperationsOptions& options) {
   const FileSpec file = {directory + "/projection", Dataset().mean_projection_size, options.seed};
-  const auto get_file = [=](const auto&...) { return file; };
+  const auto get_file = [=](const auto&...) -> const FileSpec& { return file; };
   return {make_write_phase("write-cached", make_single_file_set(file)),
           make_read_phase("load-cached", {make_fixed_count(1), get_file}),
           make_slab_phase("read-cached", options.cached_read_count, 1, get_file),

@@ -1,0 +1,58 @@
+# The design of mayfly-bench
+
+The benchmark must time Mayfly and its peers alike, fail on one wrong byte, run on separate machines,
+and survive the loss of a node. IOR and mdtest cover neither the slab pattern nor a node's loss.
+
+## Generating and checking bytes
+
+A check that is slower than the store hides the store's speed. Loopback TCP carries 2.5 GB/s a stream and
+a copy runs at 19 GB/s, so the goal was 10 GB/s a core with baseline x86-64 instructions.
+
+One core of a shared AMD EPYC VM with other builds running, Clang 19 `-O3`, range of three runs, GB/s:
+
+| Option | 47,008-byte buffer | 4 MiB buffer |
+|---|---|---|
+| SplitMix64 of each 8-byte word's offset: generate | 2.5 to 3.1 | 2.5 to 3.0 |
+| Fixed 4 KiB pattern XOR one hashed mask for each block: generate | 28 to 45 | 27 to 36 |
+| The same: check | 17 to 26 | 15 to 22 |
+
+Hashing each word is the obvious design and is ten times slower: SSE2 has no 64-bit multiplication. The
+second option hashes (seed, path, block index) once for each 4 KiB. It detects a block of another run,
+file or offset, a shift within a block, and zeros. The check generates each block on the stack and calls
+`memcmp`. A fused loop might be faster, but would state the content a second time; I did not build it.
+
+Its weakness: any two blocks differ by a repeating 8-byte mask, so a store with delta compression could
+shrink the data. None of the compared stores has that.
+
+## Sizes
+
+A bounded Pareto distribution of shape 2 needs only a square root, which IEEE 754 rounds exactly, so all
+machines agree on each size. A log-normal one would need `exp` and `log`, whose last bit depends on the
+C library (reasoned, not tried). Quantiles step by the golden ratio rather than at random, so that a
+small dataset's total varies less with the seed. It still varies: compare runs with equal seeds.
+
+## Recovering from a node's loss
+
+Only the last option was built; the others were rejected by reasoning.
+
+- *Each rank switches to another local mount.* Real machines have one mount, and their ranks die with it.
+- *A survivor runs the lost rank after its own.* Every later phase would take twice as long, which would
+  measure the benchmark and not the store.
+- *Always repeat the lost rank's whole phase.* That overwrites the files that the dying node had just
+  acknowledged, which are the ones that a faulty store would lose.
+- *The coordinator assigns (phase, rank, first step) to any worker, which runs it in a thread beside its
+  own.* Steps keep no state, so one mechanism serves both a dead mount and a dead machine. After a dead
+  mount the rank continues at the failed step, and a later phase checks the earlier files. After a dead
+  machine the progress is unknown and the phase is repeated; reporting each step would cost a message
+  for each operation.
+
+`EIO` alone must not count as a node's death: the first I/O error of a healthy mount would then be
+forgiven. So `statfs` on the mount must fail too, and the report names the lost node, which the tests
+compare with the one that they killed.
+
+## Coordination
+
+MPI would provide barriers, but a dead rank ends or hangs its collectives. The coordinator is a small
+TCP server with a connection for each rank. It detects silent machines with kernel keepalives, so a rank
+that is blocked in a paused mount is not mistaken for a dead one. It sends assignments one by one; that
+start skew has not been measured at thousands of ranks.

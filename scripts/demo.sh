@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Installs the dependencies, builds Mayfly and runs a scaled-down tomography job on 8 local nodes.
+# It needs about 2 GiB of memory, and 5 GB of disk space below build/.
+set -euo pipefail
+source "$(dirname "$0")/common.sh"
+
+print_step "Build"
+scripts/install-dependencies.sh --build-only
+build_preset release --target mayfly mayfly-bench
+PATH=$PWD/build/release/bin:$PATH
+
+work_directory=$(mktemp --directory "$PWD/build/demo.XXXXXX")
+trap 'rm -rf --one-file-system "$work_directory"' EXIT
+archive=$work_directory/archive
+dataset=(--seed "$RANDOM" --projections 128)
+
+print_step "Generate the projections in an archive directory"
+mayfly-bench generate "$archive" "${dataset[@]}"
+
+print_step "Start the store, stage in, run 16 workers, stage out and tear down"
+mayfly run --launcher local --nodes 8 --memory 256MiB --disk 1GiB --disk-dir "$work_directory" \
+  --stage-in "$archive/raw" /raw --stage-out /results "$archive/results" \
+  -- mayfly-bench run "${dataset[@]}"
+
+print_step "Check every byte of the staged-out results"
+mayfly-bench check "$archive" "${dataset[@]}"
+
+print_step "The results are correct"
