@@ -1,0 +1,37 @@
+#include "fuse/directory_stream.h"
+
+namespace mayfly {
+
+Task<Result<ListingReply>> DirectoryStream::read_entries(uint64_t offset, size_t max_size) {
+  if (!cursor_ || offset == 0 || offset < first_offset_) restart_listing();
+  ListingReply reply = {offset};
+  while (true) {
+    for (; first_offset_ < offset && !entries_.empty(); ++first_offset_) entries_.pop_front();
+    while (reply.entries.size() < entries_.size()) {
+      const DirectoryEntry& entry = entries_[reply.entries.size()];
+      const size_t size = get_encoded_size(entry);
+      if (size > max_size) co_return reply;
+      max_size -= size;
+      reply.entries.push_back(entry);
+    }
+    if (is_at_end_) co_return reply;
+
+    // A failed read must not advance the cursor, or a caller that tries again would skip entries.
+    DirectoryCursor next_cursor = *cursor_;
+    CO_ASSIGN_OR_RETURN(auto page, co_await file_system_.read_directory(next_cursor));
+    cursor_ = std::move(next_cursor);
+    is_at_end_ = page.empty();
+    std::ranges::move(page, std::back_inserter(entries_));
+  }
+}
+
+void DirectoryStream::restart_listing() {
+  cursor_ = DirectoryCursor{directory_};
+  is_at_end_ = false;
+  first_offset_ = 0;
+  // The parent's id is unknown here. The kernel resolves ".." itself, so only d_ino is affected.
+  entries_ = {{".", directory_, FileType::kDirectory},
+              {"..", kRootDirectory, FileType::kDirectory}};
+}
+
+}  // namespace mayfly

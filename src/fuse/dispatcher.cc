@@ -1,0 +1,183 @@
+#include "fuse/dispatcher.h"
+
+#include <concepts>
+
+namespace mayfly {
+namespace {
+
+/// The limit on readaheads, writebacks and releases in flight. With the default of 12, a few that
+/// wait for a failed node would hold up the rest.
+constexpr unsigned kMaxBackgroundRequests = 256;
+
+template <typename Reply>
+Task<> serve_request(Dispatcher& dispatcher, FuseRequest request, Caller caller,
+                     Task<Result<Reply>> operation) {
+  Result<Reply> result = co_await operation;
+  PathResolver& resolver = std::get<PathResolver&>(dispatcher.components);
+  constexpr bool kIsPathWalk = std::same_as<Reply, EntryReply> || std::same_as<Reply, SymlinkReply>;
+  if (result.get_code() == ESTALE) {
+    result = Error{resolver.begin_retry(caller)};
+  } else if (!kIsPathWalk) {
+    resolver.end_retry(caller);
+  }
+  dispatcher.executor.post_unlocked(
+      [request = std::move(request), result = std::move(result)]() mutable {
+        if (result) {
+          request.send_reply(*result);
+        } else {
+          request.send_error(result.get_error().to_errno());
+        }
+      });
+}
+
+Dispatcher& get_dispatcher(fuse_req_t request) {
+  return *static_cast<Dispatcher*>(::fuse_req_userdata(request));
+}
+
+/// Answers `request` with the result of `method`, which runs on the executor. It receives the
+/// `Caller`, if it takes one, and `arguments`, which must not point into the request's buffer.
+template <typename Method, typename Component, typename... Arguments>
+void post_request(fuse_req_t request, Method Component::* method, Arguments... arguments) {
+  Dispatcher& dispatcher = get_dispatcher(request);
+  const Caller caller = {::fuse_req_ctx(request)->uid, ::fuse_req_ctx(request)->pid};
+  dispatcher.executor.post([&dispatcher, method, caller, request = FuseRequest(request),
+                            ... arguments = std::move(arguments)]() mutable {
+    Component& component = std::get<Component&>(dispatcher.components);
+    const auto serve = [&](auto task) {
+      dispatcher.executor.spawn(
+          serve_request(dispatcher, std::move(request), caller, std::move(task)));
+    };
+    if constexpr (std::invocable<decltype(method), Component&, Caller, Arguments...>) {
+      serve((component.*method)(caller, std::move(arguments)...));
+    } else {
+      serve((component.*method)(std::move(arguments)...));
+    }
+  });
+}
+
+void configure_connection(void* /*dispatcher*/, fuse_conn_info* connection) {
+  constexpr unsigned kCapabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO |
+                                     FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+                                     FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS |
+                                     FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
+  connection->want = connection->capable & kCapabilities;
+  connection->max_write = std::min<unsigned>(connection->max_write, kMaxIoSize);
+  connection->max_background = kMaxBackgroundRequests;
+}
+
+void add_attribute_callbacks(fuse_lowlevel_ops& callbacks) {
+  callbacks.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    post_request(request, &NamespaceOperations::look_up, FileId{parent}, std::string(name));
+  };
+  callbacks.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
+    post_request(request, &PathResolver::get_attributes, FileId{inode});
+  };
+  callbacks.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
+                         fuse_file_info* info) {
+    post_request(request, &NamespaceOperations::set_attributes, FileId{inode}, *values, fields,
+                 info != nullptr);
+  };
+  callbacks.access = [](fuse_req_t request, fuse_ino_t inode, int access) {
+    post_request(request, &PathResolver::check_access, FileId{inode}, access);
+  };
+  callbacks.readlink = [](fuse_req_t request, fuse_ino_t inode) {
+    post_request(request, &NamespaceOperations::read_symlink, FileId{inode});
+  };
+  callbacks.statfs = [](fuse_req_t request, fuse_ino_t) {
+    post_request(request, &FileSystem::get_usage);
+  };
+}
+
+void add_directory_callbacks(fuse_lowlevel_ops& callbacks) {
+  callbacks.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                       dev_t) {
+    post_request(request, &NamespaceOperations::make_node, FileId{parent}, std::string(name), mode);
+  };
+  callbacks.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
+    post_request(request, &NamespaceOperations::make_directory, FileId{parent}, std::string(name),
+                 mode);
+  };
+  callbacks.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
+                         const char* name) {
+    post_request(request, &NamespaceOperations::make_symlink, FileId{parent}, std::string(name),
+                 std::string(target));
+  };
+  callbacks.link = [](fuse_req_t request, fuse_ino_t, fuse_ino_t, const char*) {
+    FuseRequest(request).send_error(EPERM);
+  };
+  callbacks.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    post_request(request, &NamespaceOperations::unlink_file, FileId{parent}, std::string(name));
+  };
+  callbacks.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    post_request(request, &NamespaceOperations::remove_directory, FileId{parent},
+                 std::string(name));
+  };
+  callbacks.rename = [](fuse_req_t request, fuse_ino_t parent, const char* name,
+                        fuse_ino_t new_parent, const char* new_name, unsigned flags) {
+    post_request(request, &NamespaceOperations::rename_entry, FileId{parent}, std::string(name),
+                 FileId{new_parent}, std::string(new_name), flags);
+  };
+  callbacks.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
+    post_request(request, &NamespaceOperations::open_directory, FileId{inode});
+  };
+  callbacks.readdir = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset,
+                         fuse_file_info* info) {
+    post_request(request, &NamespaceOperations::read_directory, info->fh, offset, size);
+  };
+  callbacks.releasedir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+    post_request(request, &NamespaceOperations::release_directory, info->fh);
+  };
+}
+
+void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
+  callbacks.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                        fuse_file_info* info) {
+    post_request(request, &FileOperations::create_file, FileId{parent}, std::string(name), mode,
+                 info->flags);
+  };
+  callbacks.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+    post_request(request, &FileOperations::open_file, FileId{inode}, info->flags);
+  };
+  callbacks.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset,
+                      fuse_file_info* info) {
+    post_request(request, &FileOperations::read_file, *info, offset, size);
+  };
+  callbacks.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t size, off_t offset,
+                       fuse_file_info* info) {
+    // `data` points into the channel's buffer, which is not constant.
+    const auto bytes = std::as_writable_bytes(std::span(const_cast<char*>(data), size));
+    post_request(request, &FileOperations::write_file, *info, offset,
+                 get_dispatcher(request).channel.retain_payload(bytes));
+  };
+  callbacks.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+    post_request(request, &FileOperations::sync_file, *info);
+  };
+  callbacks.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
+    post_request(request, &FileOperations::sync_file, *info);
+  };
+  callbacks.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
+    post_request(request, &FileOperations::release_file, *info);
+  };
+  callbacks.ioctl = [](fuse_req_t request, auto...) { FuseRequest(request).send_error(ENOTTY); };
+}
+
+/// Without these callbacks the kernel would grant locks that exclude nobody on other nodes.
+void add_lock_callbacks(fuse_lowlevel_ops& callbacks) {
+  const auto refuse = [](fuse_req_t request, auto...) { FuseRequest(request).send_error(ENOSYS); };
+  callbacks.getlk = refuse;
+  callbacks.setlk = refuse;
+  callbacks.flock = refuse;
+}
+
+}  // namespace
+
+fuse_lowlevel_ops make_fuse_callbacks() {
+  fuse_lowlevel_ops callbacks = {.init = configure_connection};
+  add_attribute_callbacks(callbacks);
+  add_directory_callbacks(callbacks);
+  add_file_callbacks(callbacks);
+  add_lock_callbacks(callbacks);
+  return callbacks;
+}
+
+}  // namespace mayfly

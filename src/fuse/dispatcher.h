@@ -1,0 +1,24 @@
+#pragma once
+
+#include <tuple>
+
+#include "fuse/channel.h"
+#include "fuse/file_operations.h"
+#include "fuse/namespace_operations.h"
+
+namespace mayfly {
+
+/// The user data of the libfuse session: what its callbacks need to turn a request into a task.
+struct Dispatcher {
+  Executor& executor;
+  FuseChannel& channel;
+  std::tuple<FileSystem&, PathResolver&, NamespaceOperations&, FileOperations&> components;
+};
+
+/// Returns the session's callbacks. Each copies its arguments and posts a task. For an operation
+/// without a callback libfuse replies ENOSYS, after which the kernel stops sending it and uses its
+/// generic code (copy_file_range, lseek, poll) or returns EOPNOTSUPP (xattrs, fallocate,
+/// O_TMPFILE).
+fuse_lowlevel_ops make_fuse_callbacks();
+
+}  // namespace mayfly

@@ -1,0 +1,95 @@
+#include "fuse/file_operations.h"
+
+#include <fcntl.h>
+
+namespace mayfly {
+namespace {
+
+OpenOptions make_open_options(int flags) {
+  const bool truncates = (flags & O_TRUNC) != 0;
+  return {.is_writable = (flags & O_ACCMODE) != O_RDONLY || truncates,
+          .truncates = truncates,
+          .is_exclusive = (flags & O_EXCL) != 0};
+}
+
+}  // namespace
+
+Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId directory,
+                                                      std::string name, mode_t mode, int flags) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  const OpenOptions options = make_open_options(flags);
+  const Result<OpenedFile> opened =
+      co_await file_system_.create_file(directory, std::move(name), mode & ALLPERMS, options);
+  // A symlink has appeared since the kernel's lookup. The repeated lookup follows it.
+  if (opened.get_code() == EEXIST && !options.is_exclusive) co_return Error{ESTALE};
+  CO_RETURN_IF_ERROR(opened);
+  co_return CreateReply{opened->attributes, register_file(*opened, flags)};
+}
+
+Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, int flags) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, file, get_required_access(flags)));
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
+                      co_await file_system_.open_file(file, make_open_options(flags)));
+  co_return register_file(opened, flags);
+}
+
+Task<Result<ReadReply>> FileOperations::read_file(fuse_file_info info, uint64_t offset,
+                                                  uint64_t length) {
+  const KernelFile file = files_.at(info.fh);
+  // Only a read into a process's own buffer names a lock owner.
+  auto read = info.lock_owner == 0 ? page_cache_.read_pages(file, offset, length)
+                                   : file_system_.read_file(file.handle, offset, length);
+  CO_ASSIGN_OR_RETURN(ReadResult data, co_await read);
+  co_return ReadReply{offset, std::move(data)};
+}
+
+Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t offset,
+                                                FuseChannel::Payload payload) {
+  const KernelFile file = files_.at(info.fh);
+  const size_t size = payload.bytes.size();
+  if (info.writepage) {
+    CO_RETURN_IF_ERROR(co_await page_cache_.write_back(file, offset, payload.bytes));
+    co_return size;
+  }
+  if (!file.is_direct) {
+    CO_RETURN_IF_ERROR(co_await page_cache_.record_write(file, offset, payload.bytes));
+  }
+  if ((info.flags & O_APPEND) != 0) {
+    CO_ASSIGN_OR_RETURN(offset, co_await file_system_.append_file(file.handle, payload.bytes));
+  } else {
+    CO_RETURN_IF_ERROR(co_await file_system_.write_file(file.handle, offset, payload.bytes));
+  }
+  payload = {};  // Dropping pages waits for other requests, which need the buffer.
+  // A kernel with direct mappings drops the overwritten pages itself.
+  if (file.is_direct && !has_direct_mappings_) {
+    CO_RETURN_IF_ERROR(co_await page_cache_.drop_pages(file.id, offset, size));
+  }
+  // The kernel sends no FSYNC after a direct write with O_SYNC or O_DSYNC.
+  if ((info.flags & O_DSYNC) != 0) CO_RETURN_IF_ERROR(co_await sync_file(info));
+  co_return size;
+}
+
+Task<Status> FileOperations::sync_file(fuse_file_info info) {
+  co_return co_await file_system_.flush_file({info.fh});
+}
+
+Task<Status> FileOperations::release_file(fuse_file_info info) {
+  page_cache_.remove_file(files_.at(info.fh));
+  files_.erase(info.fh);
+  co_return co_await file_system_.close_file({info.fh});
+}
+
+OpenReply FileOperations::register_file(const OpenedFile& opened, int flags) {
+  const int access_mode = flags & O_ACCMODE;
+  const KernelFile file = {
+      .id = opened.attributes.id,
+      .handle = opened.handle,
+      .is_read_write = access_mode == O_RDWR,
+      // The page cache would split an append at page boundaries.
+      .is_direct = has_direct_mappings_ || access_mode == O_WRONLY || (flags & O_APPEND) != 0};
+  files_.emplace(file.handle.value, file);
+  page_cache_.add_file(file);
+  return {file.handle.value, file.is_direct};
+}
+
+}  // namespace mayfly

@@ -1,0 +1,122 @@
+#include "fuse/namespace_operations.h"
+
+#include <unistd.h>
+
+#include <cstdio>
+
+#include <absl/time/time.h>
+
+namespace mayfly {
+namespace {
+
+Result<EntryReply> make_entry_reply(const Result<Attributes>& attributes) {
+  RETURN_IF_ERROR(attributes);
+  return EntryReply{*attributes};
+}
+
+}  // namespace
+
+Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId directory,
+                                                      std::string name) {
+  if (name.size() > kMaxNameLength) co_return Error{ENAMETOOLONG};
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, X_OK));
+  co_return make_entry_reply(co_await resolver_.look_up(caller, directory, std::move(name)));
+}
+
+Task<Result<SymlinkReply>> NamespaceOperations::read_symlink(Caller caller, FileId file) {
+  CO_ASSIGN_OR_RETURN(std::string target, co_await resolver_.read_symlink(caller, file));
+  co_return SymlinkReply{std::move(target)};
+}
+
+Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, FileId file,
+                                                             struct stat values, int fields,
+                                                             bool has_handle) {
+  const auto is_set = [fields](int field) { return (fields & field) != 0; };
+  if ((is_set(FUSE_SET_ATTR_UID) && values.st_uid != ::geteuid()) ||
+      (is_set(FUSE_SET_ATTR_GID) && values.st_gid != ::getegid())) {
+    co_return Error{EPERM};
+  }
+  AttributeChange change;
+  if (is_set(FUSE_SET_ATTR_MODE)) change.mode = values.st_mode & ALLPERMS;
+  if (is_set(FUSE_SET_ATTR_SIZE)) {
+    if (!has_handle) CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, file, W_OK));
+    change.size = values.st_size;
+  }
+  if (is_set(FUSE_SET_ATTR_MTIME_NOW)) {
+    change.mtime_ns = executor_.get_wall_time_ns();
+  } else if (is_set(FUSE_SET_ATTR_MTIME)) {
+    change.mtime_ns = absl::ToUnixNanos(absl::TimeFromTimespec(values.st_mtim));  // Saturates.
+  }
+  if (!change.mode && !change.size && !change.mtime_ns) {
+    co_return co_await resolver_.get_attributes(caller, file);
+  }
+  co_return co_await file_system_.set_attributes(file, change);
+}
+
+Task<Result<EntryReply>> NamespaceOperations::make_node(Caller caller, FileId directory,
+                                                        std::string name, mode_t mode) {
+  if (!S_ISREG(mode)) co_return Error{EPERM};
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  CO_ASSIGN_OR_RETURN(const OpenedFile file,
+                      co_await file_system_.create_file(directory, std::move(name), mode & ALLPERMS,
+                                                        {.is_exclusive = true}));
+  CO_RETURN_IF_ERROR(co_await file_system_.close_file(file.handle));
+  co_return EntryReply{file.attributes};
+}
+
+Task<Result<EntryReply>> NamespaceOperations::make_directory(Caller caller, FileId directory,
+                                                             std::string name, mode_t mode) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  co_return make_entry_reply(
+      co_await file_system_.make_directory(directory, std::move(name), mode & ALLPERMS));
+}
+
+Task<Result<EntryReply>> NamespaceOperations::make_symlink(Caller caller, FileId directory,
+                                                           std::string name, std::string target) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  co_return make_entry_reply(
+      co_await file_system_.make_symlink(directory, std::move(name), std::move(target)));
+}
+
+Task<Status> NamespaceOperations::unlink_file(Caller caller, FileId directory, std::string name) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  co_return co_await file_system_.unlink_file(directory, std::move(name));
+}
+
+Task<Status> NamespaceOperations::remove_directory(Caller caller, FileId directory,
+                                                   std::string name) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  co_return co_await file_system_.remove_directory(directory, std::move(name));
+}
+
+Task<Status> NamespaceOperations::rename_entry(Caller caller, FileId directory, std::string name,
+                                               FileId new_directory, std::string new_name,
+                                               unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) co_return Error{EINVAL};
+  for (const FileId parent : {directory, new_directory}) {
+    CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, parent, W_OK | X_OK));
+  }
+  co_return co_await file_system_.rename_entry(directory, std::move(name), new_directory,
+                                               std::move(new_name), /*may_replace=*/flags == 0);
+}
+
+Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileId directory) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, R_OK));
+  const uint64_t handle = next_stream_handle_++;
+  streams_.try_emplace(handle, file_system_, directory);
+  co_return OpenReply{handle};
+}
+
+Task<Result<ListingReply>> NamespaceOperations::read_directory(uint64_t handle, uint64_t offset,
+                                                               size_t max_size) {
+  auto listing = co_await streams_.at(handle).read_entries(offset, max_size);
+  if (listing.get_code() == ESTALE) co_return Error{ENOENT};  // As for any removed directory.
+  co_return listing;
+}
+
+Task<Status> NamespaceOperations::release_directory(uint64_t handle) {
+  streams_.erase(handle);
+  co_return {};
+}
+
+}  // namespace mayfly

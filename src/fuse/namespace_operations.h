@@ -1,0 +1,52 @@
+#pragma once
+
+#include <string>
+
+#include <absl/container/node_hash_map.h>
+
+#include "fuse/directory_stream.h"
+#include "fuse/path_resolver.h"
+#include "fuse/reply.h"
+
+namespace mayfly {
+
+/// The FUSE operations on names, attributes and directories: each checks permissions, translates
+/// its arguments and calls the file system. Methods run on the executor.
+class NamespaceOperations {
+ public:
+  NamespaceOperations(Executor& executor, FileSystem& file_system, PathResolver& resolver)
+      : executor_(executor), file_system_(file_system), resolver_(resolver) {}
+
+  Task<Result<EntryReply>> look_up(Caller caller, FileId directory, std::string name);
+  Task<Result<SymlinkReply>> read_symlink(Caller caller, FileId file);
+
+  /// Applies the `values` that the FUSE_SET_ATTR bits in `fields` select. `has_handle` is true for
+  /// ftruncate, which depends on the descriptor's access mode and not on the file's mode.
+  Task<Result<Attributes>> set_attributes(Caller caller, FileId file, struct stat values,
+                                          int fields, bool has_handle);
+
+  /// Creates a regular file; fails with EPERM for every other type in `mode`.
+  Task<Result<EntryReply>> make_node(Caller caller, FileId directory, std::string name,
+                                     mode_t mode);
+  Task<Result<EntryReply>> make_directory(Caller caller, FileId directory, std::string name,
+                                          mode_t mode);
+  Task<Result<EntryReply>> make_symlink(Caller caller, FileId directory, std::string name,
+                                        std::string target);
+  Task<Status> unlink_file(Caller caller, FileId directory, std::string name);
+  Task<Status> remove_directory(Caller caller, FileId directory, std::string name);
+  Task<Status> rename_entry(Caller caller, FileId directory, std::string name, FileId new_directory,
+                            std::string new_name, unsigned flags);
+
+  Task<Result<OpenReply>> open_directory(Caller caller, FileId directory);
+  Task<Result<ListingReply>> read_directory(uint64_t handle, uint64_t offset, size_t max_size);
+  Task<Status> release_directory(uint64_t handle);
+
+ private:
+  Executor& executor_;
+  FileSystem& file_system_;
+  PathResolver& resolver_;
+  absl::node_hash_map<uint64_t, DirectoryStream> streams_;
+  uint64_t next_stream_handle_ = 1;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/condition.h"
+#include "fs/file_system.h"
+#include "fuse/served_pages.h"
+
+namespace mayfly {
+
+/// One open file description of the kernel.
+struct KernelFile {
+  FileId id;
+  FileHandle handle;
+  bool is_read_write = false;  ///< Only such a file can have a writable shared mapping.
+  bool is_direct = false;      ///< `read` and `write` bypass the page cache.
+};
+
+/// The server's model of the kernel's page cache.
+///
+/// The kernel writes back whole pages, whose unmodified bytes may be older than what another node
+/// has stored since. So while a file is open for reading and writing, this class records each page
+/// that the kernel receives, and writes back only the difference. Pages from before that need no
+/// record, because every open drops them. Methods run on the executor.
+class PageCache {
+ public:
+  /// See `PageInvalidator::invalidate_pages`.
+  using InvalidateFunction = std::function<Task<Status>(FileId, uint64_t offset, uint64_t length)>;
+
+  PageCache(Executor& executor, FileSystem& file_system, uint64_t memory_bytes,
+            InvalidateFunction invalidate);
+
+  void add_file(const KernelFile& file);
+  void remove_file(const KernelFile& file);
+
+  /// Reads whole pages for the kernel.
+  Task<Result<ReadResult>> read_pages(KernelFile file, uint64_t offset, uint64_t length);
+
+  /// Records `bytes` that a `write` has put into the kernel's pages. Call it before storing them.
+  Task<Status> record_write(KernelFile file, uint64_t offset, std::span<const std::byte> bytes);
+
+  /// Stores the modified bytes of the dirty pages in `bytes`, which it uses as scratch space. On
+  /// failure, which is EIO if the modified bytes cannot be told, it marks the file as damaged.
+  Task<Status> write_back(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
+
+  /// As `InvalidateFunction`, but returns at once if the kernel has no page of the open `file`.
+  Task<Status> drop_pages(FileId file, uint64_t offset, uint64_t length);
+
+ private:
+  struct CachedFile {
+    size_t open_count = 0;
+    size_t read_write_count = 0;
+    bool has_pages = false;
+  };
+
+  Task<> wait_for_capacity(FileRange range);
+  Task<> evict_segment();
+  Task<Status> record_partial_write(KernelFile file, uint64_t offset,
+                                    std::span<const std::byte> bytes);
+  Task<Status> write_changes(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
+  Task<Result<ChangedRanges>> merge_pages(KernelFile file, uint64_t offset,
+                                          std::span<std::byte> bytes);
+
+  Executor& executor_;
+  FileSystem& file_system_;
+  const InvalidateFunction invalidate_;
+  absl::flat_hash_map<FileId, CachedFile> files_;
+  ServedPages served_pages_;
+  std::optional<FileRange> evicted_range_;  ///< Set while an eviction is in progress.
+  Condition eviction_finished_;
+};
+
+}  // namespace mayfly

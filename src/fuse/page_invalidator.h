@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "base/executor.h"
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace mayfly {
+
+/// Makes the kernel write back and drop cached pages, on a thread that starts at the first use.
+///
+/// An invalidation waits, immune even to SIGKILL, for the pending reads and writebacks of its
+/// pages. If the daemon dies meanwhile, the thread keeps the device open, and the mount would hang.
+/// So the thread has a descriptor table of its own and is never joined: the daemon's other
+/// descriptors close, and `MountWatchdog` aborts the connection, which frees the thread.
+class PageInvalidator {
+ public:
+  PageInvalidator(Executor& executor, int device);
+  ~PageInvalidator();
+
+  /// Invalidates `length` bytes from `offset`, or up to the end of the file if `length` is 0.
+  Task<Status> invalidate_pages(FileId file, uint64_t offset, uint64_t length);
+
+ private:
+  class Worker;
+
+  std::shared_ptr<Worker> worker_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,78 @@
+#include "fuse/path_resolver.h"
+
+#include <tuple>
+
+namespace mayfly {
+
+Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, std::string name) {
+  const bool should_pin = retries_.contains(caller.thread);
+  while (true) {
+    Result<Attributes> attributes = co_await file_system_.look_up(directory, name);
+    if (!attributes || !should_pin) co_return attributes;
+    Result<PinnedInode> pinned = co_await pin_inode(*attributes);
+    if (pinned.get_code() == ESTALE) continue;
+    CO_RETURN_IF_ERROR(pinned);
+    record_retry(caller, *std::move(pinned));
+    co_return attributes;
+  }
+}
+
+Task<Result<Attributes>> PathResolver::get_attributes(Caller caller, FileId file) {
+  Result<Attributes> attributes = co_await file_system_.get_attributes(file);
+  const PinnedInode* pinned = find_pinned_inode(caller, file);
+  if (pinned && attributes.get_code() == ESTALE) co_return pinned->attributes;
+  co_return attributes;
+}
+
+Task<Result<std::string>> PathResolver::read_symlink(Caller caller, FileId file) {
+  if (const PinnedInode* pinned = find_pinned_inode(caller, file)) co_return pinned->symlink_target;
+  co_return co_await file_system_.read_symlink(file);
+}
+
+Task<Status> PathResolver::check_access(Caller caller, FileId file, int access) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(caller, file));
+  co_return check_permission(caller, attributes, access);
+}
+
+int PathResolver::begin_retry(Caller caller) {
+  const bool is_retrying = retries_.contains(caller.thread);
+  record_retry(caller, {});
+  return is_retrying ? ENOENT : ESTALE;
+}
+
+void PathResolver::end_retry(Caller caller) {
+  const auto retry = retries_.extract(caller.thread);
+  if (!retry) return;
+  executor_.cancel_timer(retry.mapped().timer);
+  if (const auto handle = retry.mapped().pinned.handle) executor_.spawn(close_handle(*handle));
+}
+
+Task<Result<PathResolver::PinnedInode>> PathResolver::pin_inode(Attributes attributes) {
+  PinnedInode pinned = {attributes};
+  if (attributes.type == FileType::kRegular) {
+    CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await file_system_.open_file(attributes.id, {}));
+    pinned.handle = file.handle;
+  } else if (attributes.type == FileType::kSymlink) {
+    CO_ASSIGN_OR_RETURN(pinned.symlink_target, co_await file_system_.read_symlink(attributes.id));
+  }
+  co_return pinned;
+}
+
+Task<> PathResolver::close_handle(FileHandle handle) {
+  std::ignore = co_await file_system_.close_file(handle);  // It has no writes to lose.
+}
+
+void PathResolver::record_retry(Caller caller, PinnedInode pinned) {
+  end_retry(caller);
+  const TimerId timer = executor_.start_timer(executor_.get_time() + kRetryTimeout,
+                                              [this, caller] { end_retry(caller); });
+  retries_.emplace(caller.thread, Retry{timer, std::move(pinned)});
+}
+
+const PathResolver::PinnedInode* PathResolver::find_pinned_inode(Caller caller, FileId file) const {
+  const auto retry = retries_.find(caller.thread);
+  const bool is_pinned = retry != retries_.end() && retry->second.pinned.attributes.id == file;
+  return is_pinned ? &retry->second.pinned : nullptr;
+}
+
+}  // namespace mayfly

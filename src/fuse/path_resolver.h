@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fs/file_system.h"
+#include "fuse/caller.h"
+
+namespace mayfly {
+
+/// Answers the requests of a path walk so that a concurrent replacing rename never fails it.
+///
+/// The kernel looks up a name and uses its inode in separate requests. If the inode is freed in
+/// between, ESTALE makes the kernel repeat the system call, but only once. So after a thread has
+/// got ESTALE, each of its lookups pins its result until the repeated call ends. Other lookups pay
+/// nothing. Methods run on the executor.
+class PathResolver {
+ public:
+  /// Ends a retry whose last request never arrives, as after an open with O_PATH.
+  static constexpr Duration kRetryTimeout = 10s;
+
+  PathResolver(Executor& executor, FileSystem& file_system)
+      : executor_(executor), file_system_(file_system) {}
+
+  Task<Result<Attributes>> look_up(Caller caller, FileId directory, std::string name);
+  Task<Result<Attributes>> get_attributes(Caller caller, FileId file);
+  Task<Result<std::string>> read_symlink(Caller caller, FileId file);
+
+  /// Applies `check_permission` to the current mode of `file`.
+  Task<Status> check_access(Caller caller, FileId file, int access);
+
+  /// Records that a request of `caller` failed with ESTALE, and returns the errno to send. That is
+  /// ENOENT during a retry: the inode is then not reached by a name, like a removed working
+  /// directory.
+  int begin_retry(Caller caller);
+
+  /// Records that a request has completed a system call of `caller`.
+  void end_retry(Caller caller);
+
+ private:
+  struct PinnedInode {
+    Attributes attributes;
+    std::string symlink_target;
+    std::optional<FileHandle> handle;
+  };
+
+  struct Retry {
+    TimerId timer;
+    PinnedInode pinned;
+  };
+
+  Task<Result<PinnedInode>> pin_inode(Attributes attributes);
+  Task<> close_handle(FileHandle handle);
+  void record_retry(Caller caller, PinnedInode pinned);
+  const PinnedInode* find_pinned_inode(Caller caller, FileId file) const;
+
+  Executor& executor_;
+  FileSystem& file_system_;
+  absl::flat_hash_map<pid_t, Retry> retries_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,148 @@
+#include "fuse/reply.h"
+
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+
+#include <absl/time/time.h>
+
+namespace mayfly {
+namespace {
+
+// Kernel node ids are file ids, so the server needs no table of nodes and can ignore FORGET.
+static_assert(kRootDirectory.value == FUSE_ROOT_ID);
+
+/// FOPEN_PARALLEL_DIRECT_WRITES (Linux 6.2), for which libfuse 3.14 has no field.
+constexpr uint32_t kOpenParallelDirectWrites = 1 << 6;
+
+constexpr uint64_t kStatBlockSize = 512;
+constexpr uint64_t kUsageBlockSize = 4 * kKiB;
+
+mode_t get_type_bits(FileType type) {
+  if (type == FileType::kDirectory) return S_IFDIR;
+  return type == FileType::kSymlink ? S_IFLNK : S_IFREG;
+}
+
+struct stat make_stat(const Attributes& attributes) {
+  static const uid_t user = ::geteuid();
+  static const gid_t group = ::getegid();
+  struct stat status = {};
+  status.st_ino = attributes.id.value;
+  status.st_mode = get_type_bits(attributes.type) | attributes.mode;
+  // For a directory, 1 tells find that the number of subdirectories is unknown.
+  status.st_nlink = attributes.is_linked ? 1 : 0;
+  status.st_uid = user;
+  status.st_gid = group;
+  status.st_size = static_cast<off_t>(attributes.size);
+  status.st_blksize = kBlockSize;
+  // Holes count as allocated: tar --sparse stores a file with no blocks as zeros, unread.
+  status.st_blocks = static_cast<blkcnt_t>(divide_rounding_up(attributes.size, kStatBlockSize));
+  status.st_mtim = absl::ToTimespec(absl::FromUnixNanos(attributes.mtime_ns));
+  status.st_ctim = absl::ToTimespec(absl::FromUnixNanos(attributes.ctime_ns));
+  status.st_atim = status.st_mtim;
+  return status;
+}
+
+/// Both timeouts stay 0: the kernel would serve stale entries and attributes until they expire.
+fuse_entry_param make_entry(const Attributes& attributes) {
+  return {.ino = attributes.id.value, .attr = make_stat(attributes)};
+}
+
+std::vector<iovec> make_io_vector(const ReadReply& reply) {
+  static std::array<std::byte, kMaxIoSize> zeros;  // Never written, so never resident.
+  std::vector<iovec> parts;
+  parts.reserve(reply.data.blocks.size() + 1);
+  uint64_t position = reply.offset;
+  const auto add_hole = [&](uint64_t end) {
+    if (end > position) parts.push_back({zeros.data(), end - position});
+  };
+  for (const Block& block : reply.data.blocks) {
+    add_hole(block.offset);
+    parts.push_back({block.buffer.data() + block.skip, block.length});
+    position = block.get_end();
+  }
+  add_hole(reply.offset + reply.data.length);
+  return parts;
+}
+
+}  // namespace
+
+size_t get_encoded_size(const DirectoryEntry& entry) {
+  return ::fuse_add_direntry(nullptr, nullptr, 0, entry.name.c_str(), nullptr, 0);
+}
+
+void FuseRequest::send_error(int code) { ::fuse_reply_err(request_.release(), code); }
+
+void FuseRequest::send_reply(const Attributes& attributes) {
+  const struct stat status = make_stat(attributes);
+  ::fuse_reply_attr(request_.release(), &status, /*attr_timeout=*/0);
+}
+
+void FuseRequest::send_reply(const EntryReply& reply) {
+  const fuse_entry_param entry = make_entry(reply.attributes);
+  ::fuse_reply_entry(request_.release(), &entry);
+}
+
+void FuseRequest::send_reply(const SymlinkReply& reply) {
+  ::fuse_reply_readlink(request_.release(), reply.target.c_str());
+}
+
+void FuseRequest::send_reply(const OpenReply& reply) {
+  const fuse_open_out opened = {
+      .fh = reply.handle,
+      .open_flags = reply.is_direct ? FOPEN_DIRECT_IO | kOpenParallelDirectWrites : 0};
+  ::fuse_reply_buf(request_.release(), reinterpret_cast<const char*>(&opened), sizeof(opened));
+}
+
+void FuseRequest::send_reply(const CreateReply& reply) {
+  const fuse_entry_param entry = make_entry(reply.attributes);
+  const fuse_file_info file = {.direct_io = reply.opened.is_direct, .fh = reply.opened.handle};
+  ::fuse_reply_create(request_.release(), &entry, &file);
+}
+
+void FuseRequest::send_reply(const ReadReply& reply) {
+  std::vector<iovec> parts = make_io_vector(reply);
+  std::vector<std::byte> copy;
+  if (parts.size() >= IOV_MAX) {  // libfuse adds one part for the header.
+    copy.resize(reply.data.length);
+    copy_blocks(reply.data.blocks, reply.offset, copy);
+    parts = {{copy.data(), copy.size()}};
+  }
+  if (parts.empty()) {
+    send_reply(Empty());
+  } else {
+    ::fuse_reply_iov(request_.release(), parts.data(), static_cast<int>(parts.size()));
+  }
+}
+
+void FuseRequest::send_reply(const ListingReply& reply) {
+  std::vector<char> buffer;
+  auto next_offset = static_cast<off_t>(reply.offset);
+  for (const DirectoryEntry& entry : reply.entries) {
+    struct stat status = {};
+    status.st_ino = entry.id.value;
+    status.st_mode = get_type_bits(entry.type);
+    const size_t start = buffer.size();
+    buffer.resize(start + get_encoded_size(entry));
+    ::fuse_add_direntry(request_.get(), &buffer[start], buffer.size() - start, entry.name.c_str(),
+                        &status, ++next_offset);
+  }
+  ::fuse_reply_buf(request_.release(), buffer.data(), buffer.size());
+}
+
+void FuseRequest::send_reply(const FileSystemUsage& usage) {
+  struct statvfs status = {};
+  status.f_bsize = status.f_frsize = kUsageBlockSize;
+  status.f_blocks = usage.capacity_bytes / kUsageBlockSize;
+  status.f_bfree = status.f_bavail = usage.available_bytes / kUsageBlockSize;
+  status.f_namemax = kMaxNameLength;
+  ::fuse_reply_statfs(request_.release(), &status);
+}
+
+void FuseRequest::send_reply(size_t written_size) {
+  ::fuse_reply_write(request_.release(), written_size);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,102 @@
+#include "fuse/server.h"
+
+#include <sys/uio.h>
+
+#include <cstdlib>
+#include <functional>
+
+#include "fuse/dispatcher.h"
+#include "fuse/message.h"
+#include "fuse/page_invalidator.h"
+
+namespace mayfly {
+namespace {
+
+/// FUSE_DIRECT_IO_ALLOW_MMAP (Linux 6.6) in the `flags2` of INIT. libfuse 3.14 does not know it, so
+/// the server reads it from the request and adds it to the reply.
+constexpr uint32_t kDirectMappingsFlag = 1 << (36 - 32);
+
+/// The part of the memory, as a divisor, that holds the records of mapped pages.
+constexpr uint64_t kPageMemoryDivisor = 4;
+
+/// Whether the next reply of this thread is to an INIT that offered `kDirectMappingsFlag`.
+thread_local bool should_accept_direct_mappings = false;
+
+bool offers_direct_mappings(std::span<const std::byte> message) {
+  const auto init = parse_message<fuse_init_in>(message);
+  // The variable selects the slower mode of older kernels, so that tests can cover it on any.
+  return init.header.opcode == FUSE_INIT && (init.arguments.flags2 & kDirectMappingsFlag) != 0 &&
+         !std::getenv("MAYFLY_FUSE_PAGE_CACHE");
+}
+
+ssize_t write_reply(int device, iovec* parts, int part_count, void* /*dispatcher*/) {
+  if (std::exchange(should_accept_direct_mappings, false) && part_count == 2 &&
+      parts[1].iov_len == sizeof(fuse_init_out)) {
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectMappingsFlag;
+  }
+  return ::writev(device, parts, part_count);
+}
+
+class SessionServer final : public FuseServer {
+ public:
+  SessionServer(ThreadedExecutor& executor, FileSystem& file_system, int device,
+                uint64_t memory_bytes)
+      : channel_(executor, device, memory_bytes - memory_bytes / kPageMemoryDivisor,
+                 std::bind_front(&SessionServer::process_message, this)),
+        invalidator_(executor, device),
+        page_cache_(executor, file_system, memory_bytes / kPageMemoryDivisor,
+                    std::bind_front(&PageInvalidator::invalidate_pages, &invalidator_)),
+        resolver_(executor, file_system),
+        names_(executor, file_system, resolver_),
+        files_(file_system, resolver_, page_cache_),
+        dispatcher_{executor, channel_, {file_system, resolver_, names_, files_}} {}
+
+  Status start_session(FileDescriptor device) {
+    const fuse_lowlevel_ops callbacks = make_fuse_callbacks();
+    const fuse_custom_io io = {.writev = write_reply,
+                               .read = [](int descriptor, void* buffer, size_t size, void*) {
+                                 return ::read(descriptor, buffer, size);
+                               }};
+    fuse_args arguments = {};
+    ::fuse_opt_add_arg(&arguments, "mayfly");
+    session_.reset(::fuse_session_new(&arguments, &callbacks, sizeof(callbacks), &dispatcher_));
+    ::fuse_opt_free_args(&arguments);
+    if (!session_ || ::fuse_session_custom_io(session_.get(), &io, device.get()) != 0) {
+      return make_error(EIO, "cannot create the FUSE session");
+    }
+    device.release();  // The session closes it.
+    return channel_.start_reading();
+  }
+
+ private:
+  void process_message(std::span<std::byte> message) {
+    if (offers_direct_mappings(message)) {
+      files_.enable_direct_mappings();
+      should_accept_direct_mappings = true;
+    }
+    const fuse_buf buffer = {.size = message.size(), .mem = message.data()};
+    ::fuse_session_process_buf(session_.get(), &buffer);
+  }
+
+  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, ::fuse_session_destroy};
+  FuseChannel channel_;
+  PageInvalidator invalidator_;
+  PageCache page_cache_;
+  PathResolver resolver_;
+  NamespaceOperations names_;
+  FileOperations files_;
+  Dispatcher dispatcher_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<FuseServer>> FuseServer::create(ThreadedExecutor& executor,
+                                                       FileSystem& file_system,
+                                                       FileDescriptor device,
+                                                       uint64_t memory_bytes) {
+  auto server = std::make_unique<SessionServer>(executor, file_system, device.get(), memory_bytes);
+  RETURN_IF_ERROR(server->start_session(std::move(device)));
+  return server;
+}
+
+}  // namespace mayfly
