@@ -14,7 +14,11 @@ constexpr Duration kRetryDelay = 100ms;
 
 void Acceptor::start(Handler handler) {
   handler_ = std::move(handler);
-  thread_.post([this] { accept_connections(); });
+  thread_.post([this] { wait_for_connections(); });
+}
+
+void Acceptor::wait_for_connections() {
+  listener_->wait_readable([this] { accept_connections(); });
 }
 
 void Acceptor::accept_connections() {
@@ -28,7 +32,7 @@ void Acceptor::accept_connections() {
     if (!*socket) break;
     handler_(*std::move(socket));
   }
-  listener_->wait_readable([this] { accept_connections(); });
+  wait_for_connections();
 }
 
 }  // namespace mayfly

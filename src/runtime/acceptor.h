@@ -19,6 +19,7 @@ class Acceptor {
   void start(Handler handler);
 
  private:
+  void wait_for_connections();
   void accept_connections();
 
   IoThread& thread_;

@@ -43,6 +43,8 @@ class RendezvousServer final : public Rendezvous {
 
   Status report_ready() override {
     serve_all_clients();
+    // Past the deadline some ranks may have given up, so success would not be a common verdict.
+    if (Clock::now() >= deadline_) state_.record_failure(state_.make_timeout_error());
     state_.apply_report(options_.rank, ReadyReport{});
     wait_for_ranks(Progress::kReady);
     return announce_verdict();

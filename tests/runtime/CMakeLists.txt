@@ -1,0 +1,5 @@
+mayfly_add_library(runtime_support mayfly_runtime)
+mayfly_add_test(runtime mayfly_runtime_support)
+
+add_executable(transport_benchmark benchmark_main.cc)
+target_link_libraries(transport_benchmark PRIVATE mayfly_runtime_support)
