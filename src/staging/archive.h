@@ -44,7 +44,6 @@ struct ByteRange {
   uint64_t end = 0;
 
   uint64_t get_length() const { return end - begin; }
-  bool is_valid() const { return begin <= end; }
 };
 
 /// An open regular file of an `Archive`. Its destructor closes it, and may block.
@@ -59,15 +58,16 @@ class ArchiveFile {
   /// Returns the first part of `range` that is not a hole, or an empty range at `range.end`.
   virtual Result<ByteRange> find_data(ByteRange range) = 0;
 
-  /// Fills `output`. Fails with kConflict if the file ends first.
-  virtual Status read_bytes(uint64_t offset, std::span<std::byte> output) = 0;
+  /// Returns the number of bytes read, which is less than requested only at the end of the file.
+  virtual Result<size_t> read_bytes(uint64_t offset, std::span<std::byte> output) = 0;
   virtual Status write_bytes(uint64_t offset, std::span<const std::byte> bytes) = 0;
 
   /// Makes the file's attributes, and the data written through this object, durable.
   virtual Status sync_data() = 0;
 
   /// Makes the next read of each byte of `range` reach the storage, not this node's page cache.
-  virtual Status drop_cache(ByteRange range) = 0;
+  /// No write may follow.
+  virtual Status bypass_cache(ByteRange range) = 0;
 };
 
 /// An open directory of an `Archive`.
@@ -88,7 +88,7 @@ class Archive {
  public:
   virtual ~Archive() = default;
 
-  /// Does not follow a symlink in the last component of `path`.
+  /// These three do not follow a symlink in the last component of `path`.
   virtual Result<ArchiveAttributes> get_attributes(const std::string& path) = 0;
   virtual Status set_mtime(const std::string& path, int64_t mtime_ns) = 0;
   virtual Result<std::unique_ptr<ArchiveFile>> open_file(const std::string& path,
@@ -104,8 +104,9 @@ class Archive {
   virtual Status make_directory(const std::string& path, uint32_t mode) = 0;
   virtual Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) = 0;
 
-  /// Makes the directory's entries and attributes durable.
-  virtual Status sync_directory(const std::string& path) = 0;
+  /// Sets `attributes`, if present, and makes them and the directory's entries durable.
+  virtual Status sync_directory(const std::string& path,
+                                std::optional<PreservedAttributes> attributes) = 0;
 };
 
 }  // namespace mayfly

@@ -14,7 +14,8 @@ namespace mayfly {
 /// A connection to one daemon, which is closed when the channel is destroyed. A call passes
 /// `request` to the connection's `StagingSession` and blocks for the reply. It fails if the
 /// connection breaks or `timeout` passes, and the channel is not used again after that.
-using DaemonChannel = absl::AnyInvocable<Result<std::string>(std::string request, Duration timeout)>;
+using DaemonChannel =
+    absl::AnyInvocable<Result<std::string>(std::string request, Duration timeout)>;
 
 /// How a process reaches the daemons of one store.
 struct DaemonConnector {

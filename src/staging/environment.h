@@ -9,6 +9,7 @@
 #include "rpc/endpoint.h"
 #include "staging/archive.h"
 #include "staging/blocking_runner.h"
+#include "staging/paths.h"
 
 namespace mayfly {
 
@@ -27,6 +28,7 @@ struct StagingEnvironment {
   /// Is called on the executor of every reachable node, at most once, after the daemons have run
   /// the plan of an owner that disappeared.
   std::function<void()> on_plan_finished;
+  std::string host_name = get_local_host_name();
 };
 
 /// Returns the number of files that a node copies at once, which is also a suitable thread count.

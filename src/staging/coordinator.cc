@@ -1,0 +1,166 @@
+#include "staging/coordinator.h"
+
+#include "base/task_group.h"
+
+namespace mayfly::staging {
+namespace {
+
+/// With paths of PATH_MAX bytes, a full queue still fits into one frame.
+constexpr size_t kMaxQueuedEventCount = 512;
+constexpr Duration kUpdateInterval = 200ms;
+// Ticks, unlike the clock, stand still while the whole batch job is suspended.
+constexpr size_t kMaxUnpolledTickCount = 60s / kCancellationPollInterval;
+/// A job that ends sooner than this needs no estimate of the time left.
+constexpr size_t kSurveyStartTick = 1s / kCancellationPollInterval;
+constexpr size_t kMaxPassCount = 2;
+
+}  // namespace
+
+CoordinatedJob::CoordinatedJob(const StagingEnvironment& environment, Worker& worker,
+                               const OpenJob& request)
+    : environment_(environment),
+      worker_(worker),
+      root_(environment,
+            {request.job, request.transfer, environment.endpoint.get_self(),
+             environment.membership.get_lease_id()},
+            {request.root_attempt}),
+      earlier_root_attempts_(request.earlier_root_attempts) {}
+
+Task<Result<JobUpdate>> CoordinatedJob::poll_update() {
+  unpolled_tick_count_ = 0;
+  if (!std::exchange(is_polled_, true)) polled_.notify_all();
+  if (!outcome_ && events_.size() < kMaxQueuedEventCount / 2) {
+    co_await update_ready_.wait(environment_.executor.get_time() + kUpdateInterval);
+  }
+  JobUpdate update{std::exchange(events_, {}), progress_,
+                   is_node_available(environment_.membership)};
+  polled_.notify_all();
+  if (outcome_) {
+    CO_ASSIGN_OR_RETURN(update.totals, *outcome_);
+  }
+  co_return update;
+}
+
+Task<> CoordinatedJob::supervise_job() {
+  Scheduler& scheduler = worker_.get_scheduler();
+  const AttemptId survey_attempt{environment_.executor.get_random()};
+  TaskGroup tasks(environment_.executor);
+  scheduler.register_attempt(root_);
+  tasks.spawn(run_job());
+  size_t tick_count = 0;
+  while (!outcome_ && root_.check_active() && !is_cancellation_requested_ &&
+         ++unpolled_tick_count_ < kMaxUnpolledTickCount) {
+    if (is_polled_ && ++tick_count == kSurveyStartTick) tasks.spawn(count_files(survey_attempt));
+    co_await finished_.wait(environment_.executor.get_time() + kCancellationPollInterval);
+  }
+  if (!outcome_ || !*outcome_) {
+    root_.mark_revoked();
+    tasks.spawn(scheduler.revoke_attempt(root_, root_.get_id()));
+  } else if (tick_count >= kSurveyStartTick && !progress_.total_file_count) {
+    tasks.spawn(scheduler.revoke_attempt(root_, survey_attempt));
+  }
+  polled_.notify_all();
+  std::ignore = co_await tasks.join();
+}
+
+Task<Status> CoordinatedJob::run_job() {
+  while (!is_polled_ && root_.check_active()) co_await polled_.wait();
+  outcome_ = co_await copy_tree();
+  root_.unlink();
+  finished_.notify_all();
+  update_ready_.notify_all();
+  co_return {};
+}
+
+Task<Result<Totals>> CoordinatedJob::copy_tree() {
+  CO_RETURN_IF_ERROR(root_.check_active());
+  for (const AttemptId attempt : earlier_root_attempts_) {
+    CO_RETURN_IF_ERROR(co_await worker_.get_scheduler().revoke_attempt(root_, attempt));
+  }
+  for (size_t pass_count = 1;; ++pass_count) {
+    CO_ASSIGN_OR_RETURN(Totals totals, co_await worker_.walk_root_directory(root_));
+    if (root_.get_job().transfer.direction == Direction::kStageIn ||
+        totals.unlisted_directory_count != 0) {
+      co_return totals;
+    }
+    // A listing is no snapshot: the walk misses a file that is renamed into a part that it has
+    // passed. A second listing of the whole tree exposes that.
+    CO_ASSIGN_OR_RETURN(const Totals current,
+                        co_await survey_tree({environment_.executor.get_random()}));
+    if (current.tree_digest == totals.tree_digest) co_return totals;
+    if (pass_count == kMaxPassCount) {
+      events_.emplace_back(
+          make_unlisted_record("", "files were created, renamed or removed during the stage-out"));
+      ++totals.failure_count;
+      co_return totals;
+    }
+    events_.emplace_back(Retraction{});
+    progress_ = {.total_file_count = current.found_file_count};
+  }
+}
+
+Task<Result<Totals>> CoordinatedJob::survey_tree(AttemptId survey_attempt) {
+  CO_RETURN_IF_ERROR(root_.check_active());
+  Job job = root_.get_job();
+  job.is_survey = true;
+  Attempt attempt(environment_, std::move(job), {root_.get_id(), survey_attempt});
+  worker_.get_scheduler().register_attempt(attempt);
+  co_return co_await worker_.walk_root_directory(attempt);
+}
+
+// The copying walk lists only slightly ahead of the copies, so it learns the total too late.
+Task<Status> CoordinatedJob::count_files(AttemptId survey_attempt) {
+  CO_ASSIGN_OR_RETURN(const Totals totals, co_await survey_tree(survey_attempt));
+  progress_.total_file_count = totals.found_file_count;
+  co_return {};
+}
+
+Task<Status> CoordinatedJob::accept_events(NodeId sender, PublishEvents request) {
+  while (events_.size() >= kMaxQueuedEventCount && !outcome_ && root_.check_active()) {
+    co_await polled_.wait();
+  }
+  const auto is_revoked = [this](AttemptId attempt) { return revoked_attempts_.contains(attempt); };
+  if (outcome_ || std::ranges::any_of(request.lineage, is_revoked)) co_return Error{ECANCELED};
+  CO_RETURN_IF_ERROR(root_.check_active());
+  uint64_t& last_sequence = last_sequences_[{sender, request.sender_lease}];
+  if (request.sequence <= last_sequence) co_return {};
+  last_sequence = request.sequence;
+  if (request.revoked_attempt) revoked_attempts_.insert(*request.revoked_attempt);
+  std::ranges::move(request.events, std::back_inserter(events_));
+  if (events_.size() >= kMaxQueuedEventCount / 2) update_ready_.notify_all();
+  co_return {};
+}
+
+Coordinator::Coordinator(const StagingEnvironment& environment, Worker& worker)
+    : environment_(environment), worker_(worker) {
+  environment.endpoint.handle_calls<PublishEvents>(
+      [this](CallContext& context, PublishEvents request) {
+        return route_events(context.sender, std::move(request));
+      });
+  environment.endpoint.handle_messages<AddProgress>([this](NodeId, const AddProgress& message) {
+    const auto found = jobs_.find(message.root_attempt);
+    if (found != jobs_.end()) found->second->progress_.add_counters(message.increment);
+  });
+}
+
+Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_job(const OpenJob& request) {
+  if (!is_node_available(environment_.membership)) return Error{EAGAIN, "the node has no lease"};
+  auto job = std::make_shared<CoordinatedJob>(environment_, worker_, request);
+  if (!jobs_.emplace(request.root_attempt, job).second) return Error{EEXIST};
+  environment_.executor.spawn(run_and_remove_job(request.root_attempt));
+  return job;
+}
+
+Task<> Coordinator::run_and_remove_job(AttemptId root_attempt) {
+  co_await jobs_.at(root_attempt)->supervise_job();
+  jobs_.erase(root_attempt);
+}
+
+Task<Status> Coordinator::route_events(NodeId sender, PublishEvents request) {
+  const auto found = jobs_.find(request.lineage.front());
+  if (found == jobs_.end()) co_return Error{ECANCELED};
+  const std::shared_ptr<CoordinatedJob> job = found->second;
+  co_return co_await job->accept_events(sender, std::move(request));
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "staging/session_messages.h"
+#include "staging/worker.h"
+
+namespace mayfly::staging {
+
+/// The root attempt of a job, and the bounded queue of report events that await its client.
+class CoordinatedJob {
+ public:
+  CoordinatedJob(const StagingEnvironment& environment, Worker& worker, const OpenJob& request);
+
+  /// Starts the job if necessary, and returns within 200 ms. Fails once the job was cancelled.
+  Task<Result<JobUpdate>> poll_update();
+
+  /// Cancels the job soon. So does a minute without `poll_update`.
+  void request_cancellation() { is_cancellation_requested_ = true; }
+
+ private:
+  friend class Coordinator;
+
+  Task<> supervise_job();
+  Task<Status> run_job();
+  Task<Result<Totals>> copy_tree();
+  Task<Result<Totals>> survey_tree(AttemptId survey_attempt);
+  Task<Status> count_files(AttemptId survey_attempt);
+  Task<Status> accept_events(NodeId sender, PublishEvents request);
+
+  const StagingEnvironment& environment_;
+  Worker& worker_;
+  Attempt root_;
+  const std::vector<AttemptId> earlier_root_attempts_;
+  bool is_polled_ = false;
+  bool is_cancellation_requested_ = false;
+  size_t unpolled_tick_count_ = 0;
+  std::optional<Result<Totals>> outcome_;
+  Progress progress_;
+  std::vector<ReportEvent> events_;
+  std::map<std::pair<NodeId, LeaseId>, uint64_t> last_sequences_;
+  std::set<AttemptId> revoked_attempts_;
+  Condition polled_;
+  Condition update_ready_;
+  Condition finished_;
+};
+
+/// The jobs that this node coordinates.
+class Coordinator {
+ public:
+  Coordinator(const StagingEnvironment& environment, Worker& worker);
+
+  /// Fails with EAGAIN if the node is not available.
+  Result<std::shared_ptr<CoordinatedJob>> open_job(const OpenJob& request);
+
+ private:
+  Task<> run_and_remove_job(AttemptId root_attempt);
+  Task<Status> route_events(NodeId sender, PublishEvents request);
+
+  const StagingEnvironment& environment_;
+  Worker& worker_;
+  std::map<AttemptId, std::shared_ptr<CoordinatedJob>> jobs_;
+};
+
+}  // namespace mayfly::staging

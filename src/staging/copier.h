@@ -1,0 +1,92 @@
+#pragma once
+
+#include <memory>
+
+#include "staging/attempt.h"
+
+namespace mayfly::staging {
+
+/// The steps of one `DirectoryWork` that depend on the direction, in calling order.
+class DirectoryCopier {
+ public:
+  virtual ~DirectoryCopier() = default;
+
+  virtual Task<Status> open_source() = 0;
+
+  /// Creates the destination, or prepares the existing one for writing.
+  virtual Task<Status> create_destination() = 0;
+
+  virtual FileId get_store_directory() const = 0;
+
+  /// Returns the next entries of the source. An empty result is the end.
+  virtual Task<Result<std::vector<Entry>>> read_entries() = 0;
+
+  /// Ensures that the lost `attempt` to copy `entries` cannot take effect any more.
+  virtual Task<> discard_attempt(AttemptId attempt, const std::vector<Entry>& entries) = 0;
+
+  /// Copies the mode and the mtime, after all entries have been copied.
+  virtual Task<Status> finish_destination() = 0;
+};
+
+/// The steps of a job that depend on its direction, for one attempt.
+class Copier {
+ public:
+  virtual ~Copier() = default;
+
+  /// `work` must outlive the result.
+  virtual std::unique_ptr<DirectoryCopier> create_directory_copier(const DirectoryWork& work) = 0;
+
+  /// Tries once to copy `entry` of `batch`, and returns its record without the path. Fails with
+  /// kConflict if a later try may succeed, and with kOutcomeUnknown if another node was lost.
+  virtual Task<Result<FileRecord>> copy_file(const BatchWork& batch, const Entry& entry) = 0;
+
+  /// Makes the copied files of `batch` durable.
+  virtual Task<Status> finish_batch(const BatchWork& batch) = 0;
+
+  virtual Task<Result<FileChecksum>> copy_chunks(const ChunkWork& work) = 0;
+};
+
+/// Returns the names that lead from `work.store_parent` to the directory of `work`.
+inline std::vector<std::string> get_store_components(const Job& job, const DirectoryWork& work) {
+  return split_path(work.path.empty() ? job.transfer.store_path : get_last_component(work.path));
+}
+
+inline FileRecord make_symlink_record(std::string_view target) {
+  return {.type = EntryType::kSymlink, .size = target.size(), .checksum = compute_crc64(target)};
+}
+
+/// Awaits `operation` of the store's file system, and names it in the message of an error.
+template <typename T>
+Task<Result<T>> call_store(std::string_view name, Task<Result<T>> operation) {
+  Result<T> result = co_await operation;
+  if (result) co_return result;
+  co_return make_error(result.get_code(), "{} in the store: {}", name,
+                       result.get_error().to_string());
+}
+
+/// Opens an archive file, awaits `use(ArchiveFile&)`, and closes the file outside the executor.
+template <typename Use>
+std::invoke_result_t<Use, ArchiveFile&> use_archive_file(const StagingEnvironment& environment,
+                                                         const std::string& path, OpenMode mode,
+                                                         Use use) {
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<ArchiveFile> file,
+                      co_await environment.runner.run_function(
+                          [&] { return environment.archive.open_file(path, mode); }));
+  auto result = co_await use(*file);
+  co_await environment.runner.run_callback([&] { file.reset(); });
+  co_return result;
+}
+
+/// Awaits `open` and then `use(const OpenedFile&)`, and closes the store's file.
+template <typename Use>
+std::invoke_result_t<Use, const OpenedFile&> use_store_file(FileSystem& file_system,
+                                                            Task<Result<OpenedFile>> open,
+                                                            Use use) {
+  CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await call_store("open", std::move(open)));
+  auto result = co_await use(file);
+  const Status status = co_await call_store("close", file_system.close_file(file.handle));
+  if (result) CO_RETURN_IF_ERROR(status);
+  co_return result;
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,196 @@
+#include "staging/directory_walk.h"
+
+#include <climits>
+
+#include "base/task_group.h"
+#include "staging/temporary_name.h"
+
+namespace mayfly::staging {
+namespace {
+
+/// The files of one batch share a call and, in stage-out, an fsync of their directory.
+constexpr size_t kMaxBatchSize = 32;
+
+class DirectoryWalk {
+ public:
+  DirectoryWalk(WorkerContext& context, Attempt& attempt, Copier& copier, const DirectoryWork& work)
+      : context_(context),
+        attempt_(attempt),
+        copier_(copier),
+        path_(work.path),
+        is_survey_(attempt.get_job().is_survey),
+        directory_(copier.create_directory_copier(work)),
+        destination_status_(work.destination_status),
+        batches_(context.environment.executor),
+        subdirectories_(context.environment.executor) {}
+
+  Task<Result<Totals>> run_walk() {
+    const Status listing_status = co_await distribute_entries();
+    // The members of both groups fail only by cancellation, which `confirm_lease` reports.
+    std::ignore = co_await batches_.join();
+    std::ignore = co_await subdirectories_.join();
+    CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
+    if (has_destination_) destination_status_ = co_await directory_->finish_destination();
+    FileRecord record{.path = path_, .type = EntryType::kDirectory};
+    if (!listing_status) {
+      ++totals_.unlisted_directory_count;
+      record = make_unlisted_record(path_, listing_status.get_error().to_string());
+    } else if (!destination_status_) {
+      record.error = destination_status_.get_error().to_string();
+    }
+    if (record.error && !is_survey_) {
+      CO_RETURN_IF_ERROR(co_await publish_records(std::vector(1, record)));
+    }
+    co_return totals_;
+  }
+
+ private:
+  Task<Status> distribute_entries() {
+    if (path_.size() >= PATH_MAX) co_return Error{ENAMETOOLONG};
+    CO_RETURN_IF_ERROR(co_await directory_->open_source());
+    if (!is_survey_ && destination_status_) {
+      CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
+      destination_status_ = co_await directory_->create_destination();
+      has_destination_ = destination_status_.is_ok();
+    }
+    const Status status = co_await list_source();
+    co_await send_pending_files();
+    co_return status;
+  }
+
+  Task<Status> list_source() {
+    while (true) {
+      CO_RETURN_IF_ERROR(attempt_.check_active());
+      CO_ASSIGN_OR_RETURN(std::vector<Entry> entries, co_await directory_->read_entries());
+      if (entries.empty()) co_return {};
+      for (Entry& entry : entries) {
+        std::string path = join_path(path_, entry.name);
+        totals_.tree_digest += hash_name(path, entry.inode);
+        if (entry.type == EntryType::kDirectory) {
+          co_await start_subdirectory(std::move(path));
+          continue;
+        }
+        ++totals_.found_file_count;
+        if (!is_survey_) pending_files_.push_back(std::move(entry));
+      }
+      if (pending_files_.size() >= context_.page_size) co_await send_pending_files();
+    }
+  }
+
+  Task<> send_pending_files() {
+    if (pending_files_.empty()) co_return;
+    context_.publisher.add_progress(attempt_, {.found_file_count = pending_files_.size()});
+    const StagingEnvironment& environment = context_.environment;
+    const auto get_shard = [&](const Entry& entry) {
+      // A renamed file's inode and first chunk stay in the shard of its first name.
+      return attempt_.get_job().transfer.direction == Direction::kStageOut
+                 ? get_inode_shard({entry.inode})
+                 : environment.layout.get_entry_shard(directory_->get_store_directory(),
+                                                      entry.name);
+    };
+    for (auto& group :
+         group_by_primary(environment.membership.get_view(), std::exchange(pending_files_, {}),
+                          kMaxBatchSize, get_shard)) {
+      Credit window_slot = co_await context_.sent_batches.acquire(1);
+      batches_.spawn(copy_batch(std::move(group), std::move(window_slot)));
+    }
+  }
+
+  Task<Status> copy_batch(PrimaryGroup<Entry> group, Credit /*window_slot*/) {
+    if (!destination_status_) co_return co_await publish_records(make_failed_records(group.items));
+    const auto discard_attempt = [&](AttemptId lost_attempt) -> Task<Status> {
+      co_await directory_->discard_attempt(lost_attempt, group.items);
+      co_return {};
+    };
+    BatchWork work{path_, directory_->get_store_directory(), group.items};
+    CO_ASSIGN_OR_RETURN(WorkResult result,
+                        co_await context_.scheduler.run_work(attempt_, group.shard, std::move(work),
+                                                             discard_attempt));
+    co_return co_await publish_records(std::move(result.records));
+  }
+
+  std::vector<FileRecord> make_failed_records(const std::vector<Entry>& entries) const {
+    std::vector<FileRecord> records;
+    records.reserve(entries.size());
+    for (const Entry& entry : entries) {
+      records.push_back({.path = join_path(path_, entry.name),
+                         .type = entry.type,
+                         .error = destination_status_.get_error().to_string()});
+    }
+    return records;
+  }
+
+  Task<Status> publish_records(std::vector<FileRecord> records) {
+    std::vector<ReportEvent> events;
+    for (FileRecord& record : records) {
+      ++(record.error ? totals_.failure_count : totals_.copied_file_count);
+      totals_.copied_bytes += record.size;
+      events.emplace_back(std::move(record));
+    }
+    return context_.publisher.publish_events(attempt_, std::move(events));
+  }
+
+  // Each directory may have one subdirectory in progress whatever the node's count is, because the
+  // others that are counted may be its ancestors.
+  Task<> start_subdirectory(std::string path) {
+    while (subdirectory_count_ > 0 && context_.sent_directory_count >= context_.window_size) {
+      co_await subdirectories_.wait_for_capacity(subdirectory_count_);
+    }
+    subdirectories_.spawn(add_subdirectory(
+        {std::move(path), directory_->get_store_directory(), destination_status_}));
+  }
+
+  Task<Status> add_subdirectory(DirectoryWork work) {
+    ++subdirectory_count_;
+    ++context_.sent_directory_count;
+    const Result<Totals> totals = co_await copy_subdirectory(work);
+    --context_.sent_directory_count;
+    --subdirectory_count_;
+    CO_RETURN_IF_ERROR(totals);
+    totals_.add_totals(*totals);
+    co_return {};
+  }
+
+  Task<Result<Totals>> copy_subdirectory(const DirectoryWork& work) {
+    const auto retract_records = [&](AttemptId) -> Task<Status> {
+      if (is_survey_) co_return {};
+      co_return co_await context_.publisher.publish_events(
+          attempt_, std::vector<ReportEvent>(1, Retraction{work.path}));
+    };
+    const StagingEnvironment& environment = context_.environment;
+    const ShardId shard{
+        static_cast<uint32_t>(environment.executor.get_random() % environment.layout.shard_count)};
+    const auto result =
+        co_await context_.scheduler.run_work(attempt_, shard, work, retract_records);
+    if (result) co_return result->totals;
+    if (result.get_code() != EBUSY) co_return result.get_error();
+    // Refused subdirectories are walked here, one at a time, so memory grows only with the depth.
+    const Credit lock = co_await local_walk_mutex_.acquire(1);
+    co_return co_await walk_directory(context_, attempt_, copier_, work);
+  }
+
+  WorkerContext& context_;
+  Attempt& attempt_;
+  Copier& copier_;
+  const std::string& path_;
+  const bool is_survey_;
+  const std::unique_ptr<DirectoryCopier> directory_;
+  Status destination_status_;
+  bool has_destination_ = false;
+  std::vector<Entry> pending_files_;
+  TaskGroup batches_;
+  TaskGroup subdirectories_;
+  size_t subdirectory_count_ = 0;
+  CreditPool local_walk_mutex_{1};
+  Totals totals_;
+};
+
+}  // namespace
+
+Task<Result<Totals>> walk_directory(WorkerContext& context, Attempt& attempt, Copier& copier,
+                                    const DirectoryWork& work) {
+  DirectoryWalk walk(context, attempt, copier, work);
+  co_return co_await walk.run_walk();
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,149 @@
+#pragma once
+
+// The messages of a job between daemons. docs/staging.md describes the protocol.
+
+#include <optional>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "rpc/transport.h"
+#include "staging/checksum.h"
+#include "staging/progress.h"
+#include "staging/report_writer.h"
+#include "staging/transfer.h"
+
+namespace mayfly::staging {
+
+/// One transfer as its client sees it. It stays the same when the job is restarted.
+using JobId = Id<struct JobTag, uint64_t>;
+
+/// One execution of a piece of work on one node. Ids are random.
+using AttemptId = Id<struct AttemptTag, uint64_t>;
+
+/// An attempt and its ancestors, starting with the coordinator's root attempt.
+using Lineage = std::vector<AttemptId>;
+
+struct Job {
+  JobId id;
+  Transfer transfer;
+  NodeId coordinator;
+  LeaseId coordinator_lease;
+  bool is_survey = false;  ///< Lists and counts the source, but copies and reports nothing.
+};
+
+/// Copies a directory and everything below it.
+struct DirectoryWork {
+  std::string path;  ///< Relative to the staged directory.
+  FileId store_parent;
+  Status destination_status;  ///< The failure to create an ancestor, which fails every file.
+};
+
+/// Copies some entries of one directory, none of which is a directory.
+struct BatchWork {
+  std::string directory_path;
+  FileId store_directory;
+  std::vector<Entry> entries;
+};
+
+/// Copies some chunks between two existing files.
+struct ChunkWork {
+  std::string archive_path;
+  FileId store_file;
+  uint64_t file_size = 0;
+  std::vector<ByteRange> chunks;
+
+  bool is_valid() const {
+    return std::ranges::all_of(chunks, [this](ByteRange chunk) {
+      return chunk.begin <= chunk.end && chunk.end <= file_size;
+    });
+  }
+};
+
+using Work = std::variant<DirectoryWork, BatchWork, ChunkWork>;
+
+/// The exact outcome of a directory tree.
+struct Totals {
+  uint64_t found_file_count = 0;
+  uint64_t copied_file_count = 0;
+  uint64_t copied_bytes = 0;
+  uint64_t failure_count = 0;
+  uint64_t unlisted_directory_count = 0;
+  uint64_t tree_digest = 0;  ///< The sum of the hashes of all listed paths and their inodes.
+
+  void add_totals(const Totals& other) {
+    found_file_count += other.found_file_count;
+    copied_file_count += other.copied_file_count;
+    copied_bytes += other.copied_bytes;
+    failure_count += other.failure_count;
+    unlisted_directory_count += other.unlisted_directory_count;
+    tree_digest += other.tree_digest;
+  }
+};
+
+struct WorkResult {
+  Totals totals;                    ///< Of a `DirectoryWork`.
+  std::vector<FileRecord> records;  ///< Of a `BatchWork`.
+  Result<FileChecksum> checksum;    ///< Of a `ChunkWork`.
+};
+
+/// Runs the attempt `lineage.back()`. Fails with EBUSY if the node walks too many directories, and
+/// with ECANCELED only after all descendants of the attempt have ended.
+struct RunWork {
+  static constexpr std::string_view kName = "staging.RunWork";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = WorkResult;
+
+  Job job;
+  Lineage lineage;
+  LeaseId worker_lease;
+  Work work;
+
+  bool is_valid() const { return !lineage.empty(); }
+};
+
+/// Asks the sender of a `RunWork` for permission to start, which it gives once, while it waits.
+struct ClaimWork {
+  static constexpr std::string_view kName = "staging.ClaimWork";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  AttemptId attempt;
+};
+
+/// Cancels the receiver's attempts that have `attempt` in their lineage.
+struct RevokeAttempt {
+  static constexpr std::string_view kName = "staging.RevokeAttempt";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  struct Reply {
+    bool is_running = false;  ///< Some of them have not ended yet.
+    Epoch epoch;
+  };
+
+  AttemptId attempt;
+};
+
+/// Delivers report events to the coordinator. Fails with ECANCELED if `lineage` is revoked.
+struct PublishEvents {
+  static constexpr std::string_view kName = "staging.PublishEvents";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  Lineage lineage;
+  LeaseId sender_lease;
+  uint64_t sequence = 0;  ///< Increases with each message of the sender; exposes duplicates.
+  std::vector<ReportEvent> events;
+  std::optional<AttemptId> revoked_attempt;
+
+  bool is_valid() const { return !lineage.empty(); }
+};
+
+struct AddProgress {
+  static constexpr std::string_view kName = "staging.AddProgress";
+  static constexpr Channel kChannel = Channel::kMetadata;
+
+  AttemptId root_attempt;
+  Progress increment;
+};
+
+}  // namespace mayfly::staging

@@ -1,0 +1,63 @@
+#include "staging/paths.h"
+
+#include <sys/utsname.h>
+
+#include <algorithm>
+#include <filesystem>
+
+namespace mayfly {
+namespace {
+
+std::string make_rooted_path(std::string_view path) {
+  return fmt::format("/{}", fmt::join(split_path(path), "/"));
+}
+
+}  // namespace
+
+std::string join_path(std::string_view directory, std::string_view name) {
+  const bool needs_slash = !directory.empty() && !name.empty() && !directory.ends_with('/');
+  return fmt::format("{}{}{}", directory, needs_slash ? "/" : "", name);
+}
+
+std::string get_last_component(std::string_view path) {
+  return std::string(path.substr(path.rfind('/') + 1));
+}
+
+std::vector<std::string> split_path(std::string_view path) {
+  std::vector<std::string> components;
+  for (const auto& component : std::filesystem::path(path).relative_path()) {
+    if (!component.empty() && component != ".") components.push_back(component);
+  }
+  return components;
+}
+
+bool is_path_within(std::string_view path, std::string_view directory) {
+  return directory.empty() || path == directory ||
+         (path.starts_with(directory) && path[directory.size()] == '/');
+}
+
+Result<std::string> make_absolute_path(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
+  if (error) return make_system_error(error.value(), fmt::format("path {:?}", path));
+  return make_rooted_path(absolute_path.native());
+}
+
+Status normalize_transfers(std::vector<Transfer>& transfers) {
+  for (Transfer& transfer : transfers) {
+    if (std::ranges::count(split_path(transfer.store_path), "..") != 0) {
+      return make_error(EINVAL, "store path {:?} contains \"..\"", transfer.store_path);
+    }
+    transfer.store_path = make_rooted_path(transfer.store_path);
+    ASSIGN_OR_RETURN(transfer.archive_directory, make_absolute_path(transfer.archive_directory));
+  }
+  return {};
+}
+
+std::string get_local_host_name() {
+  utsname names{};
+  ::uname(&names);
+  return names.nodename;
+}
+
+}  // namespace mayfly

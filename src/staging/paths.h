@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "staging/transfer.h"
+
+namespace mayfly {
+
+/// Joins the parts with a slash. An empty part stands for the staged directory itself.
+std::string join_path(std::string_view directory, std::string_view name);
+
+std::string get_last_component(std::string_view path);
+
+/// Returns the components of `path`, without empty ones and ".".
+std::vector<std::string> split_path(std::string_view path);
+
+/// Returns whether the relative `path` is `directory` or lies below it.
+bool is_path_within(std::string_view path, std::string_view directory);
+
+/// Resolves `path` against the working directory, which the daemons do not share.
+Result<std::string> make_absolute_path(const std::string& path);
+
+/// Checks the paths of `transfers` and makes them absolute.
+Status normalize_transfers(std::vector<Transfer>& transfers);
+
+std::string get_local_host_name();
+
+}  // namespace mayfly

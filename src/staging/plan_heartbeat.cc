@@ -1,0 +1,95 @@
+#include "staging/plan_heartbeat.h"
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "staging/paths.h"
+#include "staging/session_messages.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 1s;
+/// Short enough to pass several paused daemons within the plan's timeout.
+constexpr Duration kReplyTimeout = 1500ms;
+constexpr Duration kStartTimeout = 30s;
+constexpr Duration kRetryDelay = 20ms;
+constexpr size_t kWithdrawalTryCount = 3;
+
+class HeartbeatThread final : public PlanHeartbeat {
+ public:
+  HeartbeatThread(DaemonConnector connector, StageOutPlan plan)
+      : connector_(std::move(connector)),
+        request_{.plan = std::move(plan), .host_name = get_local_host_name()},
+        node_(connector_.local_node) {}
+
+  ~HeartbeatThread() override {
+    thread_ = {};
+    request_.plan.reset();
+    for (size_t try_count = 0; try_count < kWithdrawalTryCount; ++try_count) {
+      if (send_heartbeat()) break;
+    }
+  }
+
+  Status start_thread() {
+    const TimePoint deadline = std::chrono::steady_clock::now() + kStartTimeout;
+    for (Status status = send_heartbeat(); !status; status = send_heartbeat()) {
+      if (std::chrono::steady_clock::now() > deadline) return status;
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+    thread_ = std::jthread([this](const std::stop_token& stop) { send_until_stopped(stop); });
+    return {};
+  }
+
+ private:
+  void send_until_stopped(const std::stop_token& stop) {
+    std::mutex mutex;
+    std::condition_variable_any stopped;
+    std::unique_lock lock(mutex);
+    Duration delay = kHeartbeatInterval;
+    while (!stopped.wait_for(lock, stop, delay, [&] { return stop.stop_requested(); })) {
+      delay = send_heartbeat() ? kHeartbeatInterval : kRetryDelay;
+    }
+  }
+
+  /// After a failure, the next heartbeat goes to the next rank.
+  Status send_heartbeat() {
+    Status status = call_daemon();
+    if (!status) {
+      channel_ = nullptr;
+      node_ = {(node_.value + 1) % connector_.node_count};
+    }
+    return status;
+  }
+
+  Status call_daemon() {
+    if (!channel_) {
+      ASSIGN_OR_RETURN(channel_, connector_.open_channel(node_, kReplyTimeout));
+    }
+    ++request_.sequence;
+    return call_session(channel_, request_, kReplyTimeout);
+  }
+
+  const DaemonConnector connector_;
+  staging::RenewPlan request_;
+  NodeId node_;
+  DaemonChannel channel_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<PlanHeartbeat>> start_plan_heartbeat(DaemonConnector connector,
+                                                            StageOutPlan plan) {
+  RETURN_IF_ERROR(normalize_transfers(plan.transfers));
+  RETURN_IF_ERROR(check_report_path(plan.report_path));
+  if (!plan.report_path.empty()) {
+    ASSIGN_OR_RETURN(plan.report_path, make_absolute_path(plan.report_path));
+  }
+  auto heartbeat = std::make_unique<HeartbeatThread>(std::move(connector), std::move(plan));
+  RETURN_IF_ERROR(heartbeat->start_thread());
+  return heartbeat;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,237 @@
+#include "staging/posix_archive.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+
+#include "base/file_descriptor.h"
+#include "base/units.h"
+
+namespace mayfly {
+namespace {
+
+constexpr uint64_t kStatBlockSize = 512;
+
+Status check_call(int64_t result, std::string_view operation) {
+  if (result >= 0) return {};
+  const int code = errno;
+  return make_system_error(code, fmt::format("{} in the archive", operation));
+}
+
+int64_t to_nanoseconds(const timespec& time) {
+  constexpr int64_t kMaxSeconds = INT64_MAX / std::nano::den - 1;
+  return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * std::nano::den + time.tv_nsec;
+}
+
+/// Returns the argument of `utimensat` that sets only the mtime.
+std::array<timespec, 2> make_file_times(int64_t mtime_ns) {
+  const Duration mtime(mtime_ns);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(mtime);
+  return {timespec{0, UTIME_OMIT}, timespec{seconds.count(), (mtime - seconds).count()}};
+}
+
+EntryType get_entry_type(mode_t mode) {
+  if (S_ISREG(mode)) return EntryType::kRegular;
+  if (S_ISDIR(mode)) return EntryType::kDirectory;
+  return S_ISLNK(mode) ? EntryType::kSymlink : EntryType::kOther;
+}
+
+ArchiveAttributes convert_attributes(const struct stat& status) {
+  return {.type = get_entry_type(status.st_mode),
+          .preserved = {status.st_mode & ALLPERMS, to_nanoseconds(status.st_mtim)},
+          .size = static_cast<uint64_t>(status.st_size),
+          .ctime_ns = to_nanoseconds(status.st_ctim)};
+}
+
+Status apply_attributes(int descriptor, PreservedAttributes attributes) {
+  RETURN_IF_ERROR(check_call(::fchmod(descriptor, attributes.mode), "chmod"));
+  return check_call(::futimens(descriptor, make_file_times(attributes.mtime_ns).data()), "utimens");
+}
+
+class PosixFile final : public ArchiveFile {
+ public:
+  explicit PosixFile(FileDescriptor file) : file_(std::move(file)) {}
+
+  Result<ArchiveAttributes> get_attributes() override {
+    struct stat status{};
+    RETURN_IF_ERROR(check_call(::fstat(file_.get(), &status), "stat"));
+    return convert_attributes(status);
+  }
+
+  Status set_attributes(PreservedAttributes attributes) override {
+    return apply_attributes(file_.get(), attributes);
+  }
+
+  Status set_size(uint64_t size) override {
+    return check_call(::ftruncate(file_.get(), static_cast<off_t>(size)), "truncate");
+  }
+
+  Result<ByteRange> find_data(ByteRange range) override {
+    // SEEK_HOLE may scan to the end of a dense file, and it would do so for every chunk.
+    struct stat status{};
+    RETURN_IF_ERROR(check_call(::fstat(file_.get(), &status), "stat"));
+    if (status.st_blocks * kStatBlockSize >= static_cast<uint64_t>(status.st_size)) return range;
+    const off_t begin = ::lseek(file_.get(), static_cast<off_t>(range.begin), SEEK_DATA);
+    if (begin < 0 && errno == ENXIO) return ByteRange{range.end, range.end};
+    RETURN_IF_ERROR(check_call(begin, "lseek"));
+    const off_t end = ::lseek(file_.get(), begin, SEEK_HOLE);
+    RETURN_IF_ERROR(check_call(end, "lseek"));
+    return ByteRange{std::min<uint64_t>(begin, range.end), std::min<uint64_t>(end, range.end)};
+  }
+
+  Result<size_t> read_bytes(uint64_t offset, std::span<std::byte> output) override {
+    size_t length = 0;
+    while (length < output.size()) {
+      const ssize_t count = ::pread(file_.get(), output.data() + length, output.size() - length,
+                                    static_cast<off_t>(offset + length));
+      if (count == 0) break;
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0 && errno == EINVAL && std::exchange(is_direct_, false)) {
+        // The file system requires a larger alignment. The cached pages were dropped as well.
+        RETURN_IF_ERROR(check_call(::fcntl(file_.get(), F_SETFL, 0), "fcntl"));
+        continue;
+      }
+      RETURN_IF_ERROR(check_call(count, "read"));
+      length += count;
+    }
+    return length;
+  }
+
+  Status write_bytes(uint64_t offset, std::span<const std::byte> bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      RETURN_IF_ERROR(check_call(count, "write"));
+      offset += count;
+      bytes = bytes.subspan(count);
+    }
+    return {};
+  }
+
+  Status sync_data() override { return check_call(::fsync(file_.get()), "fsync"); }
+
+  // A file system may ignore the advice or refuse O_DIRECT, so this uses both.
+  Status bypass_cache(ByteRange range) override {
+    is_direct_ = ::fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
+    errno = ::posix_fadvise(file_.get(), static_cast<off_t>(range.begin),
+                            static_cast<off_t>(range.get_length()), POSIX_FADV_DONTNEED);
+    return check_call(-errno, "fadvise");
+  }
+
+ private:
+  FileDescriptor file_;
+  bool is_direct_ = false;
+};
+
+class PosixListing final : public ArchiveListing {
+ public:
+  explicit PosixListing(DIR* directory) : directory_(directory, ::closedir) {}
+
+  Result<std::vector<Entry>> read_entries(size_t max_count) override {
+    std::vector<Entry> entries;
+    while (status_ && entries.size() < max_count) {
+      errno = 0;
+      const dirent* entry = ::readdir(directory_.get());
+      if (entry == nullptr) {
+        status_ = check_call(-errno, "readdir");
+        break;
+      }
+      const std::string_view name = entry->d_name;
+      if (name == "." || name == "..") continue;
+      entries.push_back({std::string(name), get_type(*entry), entry->d_ino});
+    }
+    if (entries.empty()) RETURN_IF_ERROR(status_);
+    return entries;
+  }
+
+ private:
+  /// An entry that cannot be examined counts as a regular file, whose copy reports the error.
+  EntryType get_type(const dirent& entry) const {
+    if (entry.d_type != DT_UNKNOWN) return get_entry_type(DTTOIF(entry.d_type));
+    struct stat status{};
+    const int result =
+        ::fstatat(::dirfd(directory_.get()), entry.d_name, &status, AT_SYMLINK_NOFOLLOW);
+    return result == 0 ? get_entry_type(status.st_mode) : EntryType::kRegular;
+  }
+
+  std::unique_ptr<DIR, int (*)(DIR*)> directory_;
+  Status status_;
+};
+
+class PosixArchive final : public Archive {
+ public:
+  Result<ArchiveAttributes> get_attributes(const std::string& path) override {
+    struct stat status{};
+    RETURN_IF_ERROR(check_call(::lstat(path.c_str(), &status), "stat"));
+    return convert_attributes(status);
+  }
+
+  Status set_mtime(const std::string& path, int64_t mtime_ns) override {
+    return check_call(
+        ::utimensat(AT_FDCWD, path.c_str(), make_file_times(mtime_ns).data(), AT_SYMLINK_NOFOLLOW),
+        "utimens");
+  }
+
+  Result<std::unique_ptr<ArchiveFile>> open_file(const std::string& path, OpenMode mode) override {
+    // O_NONBLOCK: the path may have become a FIFO since it was listed.
+    int flags = mode == OpenMode::kRead ? O_RDONLY | O_NONBLOCK : O_RDWR;
+    if (mode == OpenMode::kCreateExclusive) flags |= O_CREAT | O_EXCL;
+    FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR));
+    RETURN_IF_ERROR(check_call(file.get(), "open"));
+    return std::make_unique<PosixFile>(std::move(file));
+  }
+
+  Status set_mode(const std::string& path, uint32_t mode) override {
+    return check_call(::chmod(path.c_str(), mode), "chmod");
+  }
+
+  Result<std::string> read_symlink(const std::string& path) override {
+    std::array<char, PATH_MAX> target{};
+    const ssize_t length = ::readlink(path.c_str(), target.data(), target.size());
+    RETURN_IF_ERROR(check_call(length, "readlink"));
+    return std::string(target.data(), length);
+  }
+
+  Status make_symlink(const std::string& path, const std::string& target) override {
+    return check_call(::symlink(target.c_str(), path.c_str()), "symlink");
+  }
+
+  Status rename_file(const std::string& path, const std::string& new_path) override {
+    return check_call(::rename(path.c_str(), new_path.c_str()), "rename");
+  }
+
+  Status unlink_file(const std::string& path) override {
+    return check_call(::unlink(path.c_str()), "unlink");
+  }
+
+  Status make_directory(const std::string& path, uint32_t mode) override {
+    return check_call(::mkdir(path.c_str(), mode), "mkdir");
+  }
+
+  Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) override {
+    DIR* directory = ::opendir(path.c_str());
+    RETURN_IF_ERROR(check_call(directory == nullptr ? -1 : 0, "opendir"));
+    return std::make_unique<PosixListing>(directory);
+  }
+
+  Status sync_directory(const std::string& path,
+                        std::optional<PreservedAttributes> attributes) override {
+    const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    RETURN_IF_ERROR(check_call(directory.get(), "open"));
+    if (attributes) RETURN_IF_ERROR(apply_attributes(directory.get(), *attributes));
+    return check_call(::fsync(directory.get()), "fsync of the directory");
+  }
+};
+
+}  // namespace
+
+Archive& get_posix_archive() {
+  static PosixArchive archive;
+  return archive;
+}
+
+}  // namespace mayfly

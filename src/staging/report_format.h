@@ -1,0 +1,44 @@
+#pragma once
+
+// The stored format of a report. docs/staging.md defines it; every version must stay readable.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "staging/archive.h"
+
+namespace mayfly {
+
+/// The outcome for one file. A directory has a record only if it failed.
+struct FileRecord {
+  std::string path;  ///< Relative to the staged directory; empty for that directory.
+  EntryType type = EntryType::kRegular;
+  uint64_t size = 0;
+  uint64_t checksum = 0;  ///< CRC-64/XZ of the contents, or of a symlink's target.
+  std::optional<std::string> error;
+
+  bool is_valid() const { return type <= EntryType::kOther; }
+  friend bool operator==(const FileRecord&, const FileRecord&) = default;
+};
+
+/// Returns the record of a directory that may have entries that the report lacks.
+FileRecord make_unlisted_record(std::string path, std::string_view cause);
+
+struct ReportLine {
+  std::string archive_directory;
+  FileRecord record;
+
+  friend bool operator==(const ReportLine&, const ReportLine&) = default;
+};
+
+/// Returns one JSON object, without a line terminator.
+std::string format_report_line(const ReportLine& line);
+
+/// Fails with EINVAL and names the field if `text` is malformed.
+Result<ReportLine> parse_report_line(std::string_view text);
+
+/// Returns the archive path and the error of a failed `line`, escaped for a terminal or a log.
+std::string describe_failure(const ReportLine& line);
+
+}  // namespace mayfly

@@ -1,0 +1,135 @@
+#include "staging/scheduler.h"
+
+#include "base/planted_bug.h"
+#include "base/task_group.h"
+
+namespace mayfly::staging {
+namespace {
+
+constexpr size_t kMaxRemoteFailureCount = 3;
+constexpr size_t kBroadcastConcurrency = 16;
+constexpr Duration kRetryDelay = 50ms;
+
+}  // namespace
+
+Scheduler::Scheduler(const StagingEnvironment& environment, Publisher& publisher,
+                     WorkHandler work_handler)
+    : environment_(environment), publisher_(publisher), work_handler_(std::move(work_handler)) {
+  Endpoint& endpoint = environment.endpoint;
+  endpoint.handle_calls<RunWork>([this](CallContext& context, RunWork request) {
+    return serve_work(context.sender, std::move(request));
+  });
+  endpoint.handle_calls<ClaimWork>(
+      [this](CallContext&, ClaimWork request) { return serve_claim(request); });
+  endpoint.handle_calls<RevokeAttempt>(
+      [this](CallContext&, RevokeAttempt request) { return serve_revocation(request); });
+}
+
+NodeId Scheduler::choose_node(ShardId shard, size_t failure_count) const {
+  const View& view = environment_.membership.get_view();
+  const NodeId primary = view.get_assignment(shard).primary.node;
+  const bool is_usable = view.is_member(primary) && failure_count < kMaxRemoteFailureCount &&
+                         !environment_.membership.is_sole_survivor();
+  return is_usable ? primary : environment_.endpoint.get_self();
+}
+
+Task<Result<WorkResult>> Scheduler::run_work(Attempt& parent, ShardId shard, Work work,
+                                             LossHandler on_loss) {
+  RunWork request{
+      .job = parent.get_job(), .lineage = parent.get_lineage(), .work = std::move(work)};
+  AttemptId& attempt = request.lineage.emplace_back();
+  for (size_t failure_count = 0;; ++failure_count) {
+    CO_RETURN_IF_ERROR(co_await parent.confirm_lease());
+    const NodeId node = choose_node(shard, failure_count);
+    attempt = {environment_.executor.get_random()};
+    request.worker_lease = environment_.membership.get_view().get_lease_id(node);
+    unclaimed_attempts_[attempt] = &parent;
+    Result<WorkResult> result = co_await environment_.endpoint.call(node, request);
+    const bool was_claimed = unclaimed_attempts_.erase(attempt) == 0;
+    if (result || (!was_claimed && result.get_code() == EBUSY)) co_return result;
+    if (was_claimed) {
+      if (result.get_code() != ECANCELED)
+        CO_RETURN_IF_ERROR(co_await revoke_attempt(parent, attempt));
+      CO_RETURN_IF_ERROR(co_await publisher_.publish_events(parent, {}, attempt));
+      if (on_loss) CO_RETURN_IF_ERROR(co_await on_loss(attempt));
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+}
+
+Task<Status> Scheduler::revoke_attempt(const Attempt& caller, AttemptId attempt) {
+  if (is_bug_planted("staging_skips_revocation")) co_return {};
+  while (!caller.has_lease_ended()) {
+    if (co_await broadcast_revocation(attempt)) co_return {};
+    co_await sleep_for(kRetryDelay);
+  }
+  co_return Error{ECANCELED};
+}
+
+// A descendant that starts behind the broadcast has an ancestor that runs throughout it, and that
+// ancestor's node reports it. The exception is a node that has meanwhile been evicted or has
+// joined, which shows as a missing reply or as a newer epoch.
+Task<bool> Scheduler::broadcast_revocation(AttemptId attempt) {
+  const Epoch epoch = environment_.membership.get_view().get_epoch();
+  const std::vector<NodeId> nodes = get_participants(environment_);
+  bool has_ended = true;
+  std::ignore = co_await run_concurrently(
+      nodes.size(), kBroadcastConcurrency, [&](size_t index) -> Task<Status> {
+        const auto reply =
+            co_await environment_.endpoint.call(nodes[index], RevokeAttempt{attempt});
+        if (!reply || reply->is_running || reply->epoch > epoch) has_ended = false;
+        co_return {};
+      });
+  co_return has_ended;
+}
+
+Task<Result<WorkResult>> Scheduler::serve_work(NodeId sender, RunWork request) {
+  if (request.worker_lease != environment_.membership.get_lease_id()) co_return Error{kLeaseEnded};
+  if (!std::holds_alternative<DirectoryWork>(request.work)) {
+    co_return co_await claim_and_run_work(sender, request);
+  }
+  // A directory waits for its subdirectories, so queueing them could deadlock.
+  if (directory_attempt_count_ >= get_staging_concurrency(environment_.memory_bytes)) {
+    co_return Error{EBUSY};
+  }
+  ++directory_attempt_count_;
+  Result<WorkResult> result = co_await claim_and_run_work(sender, request);
+  --directory_attempt_count_;
+  co_return result;
+}
+
+Task<Result<WorkResult>> Scheduler::claim_and_run_work(NodeId sender, RunWork& request) {
+  Attempt attempt(environment_, std::move(request.job), std::move(request.lineage));
+  register_attempt(attempt);
+  // Without the claim, a delayed or duplicated request could run after its job has ended.
+  const Status claim = co_await environment_.endpoint.call(sender, ClaimWork{attempt.get_id()});
+  if (!is_bug_planted("staging_ignores_claim")) CO_RETURN_IF_ERROR(claim);
+  Result<WorkResult> result = co_await work_handler_(attempt, request.work);
+  // Errors that an eviction caused must lead to a successor, not to failed files.
+  const Status status = co_await attempt.confirm_lease();
+  if (attempt.has_lease_ended()) co_return Error{kLeaseEnded};
+  CO_RETURN_IF_ERROR(status);
+  co_return result;
+}
+
+Task<Status> Scheduler::serve_claim(ClaimWork request) {
+  const auto found = unclaimed_attempts_.find(request.attempt);
+  if (found == unclaimed_attempts_.end() || !is_node_available(environment_.membership)) {
+    co_return Error{ECANCELED};
+  }
+  CO_RETURN_IF_ERROR(found->second->check_active());
+  unclaimed_attempts_.erase(found);
+  co_return {};
+}
+
+Task<Result<RevokeAttempt::Reply>> Scheduler::serve_revocation(RevokeAttempt request) {
+  RevokeAttempt::Reply reply{.epoch = environment_.membership.get_view().get_epoch()};
+  for (Attempt& attempt : attempts_) {
+    if (std::ranges::count(attempt.get_lineage(), request.attempt) == 0) continue;
+    attempt.mark_revoked();
+    reply.is_running = true;
+  }
+  co_return reply;
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "staging/publisher.h"
+
+namespace mayfly::staging {
+
+/// Runs work on other nodes, and guarantees that two attempts of the same work never overlap.
+///
+/// A job is a tree of calls, and an attempt ends only after its children have ended, unless its
+/// node is evicted. When a call is lost, the parent revokes the child on all nodes and waits until
+/// each of its descendants has ended or has lost its lease. Only then does the successor start.
+class Scheduler {
+ public:
+  /// Executes work on this node. Fails only if the attempt is cancelled.
+  using WorkHandler = std::function<Task<Result<WorkResult>>(Attempt&, const Work&)>;
+
+  /// Undoes a lost attempt before its successor starts. An error prevents the successor.
+  using LossHandler = std::function<Task<Status>(AttemptId)>;
+
+  Scheduler(const StagingEnvironment& environment, Publisher& publisher, WorkHandler work_handler);
+
+  /// Makes a local `attempt` subject to revocation until it is destroyed.
+  void register_attempt(Attempt& attempt) { attempts_.push_back(attempt); }
+
+  /// Runs `work` on the primary of `shard`, or on this node if that fails, until an attempt
+  /// completes. Fails with EBUSY if the node refuses a `DirectoryWork`, with ECANCELED if `parent`
+  /// is cancelled, or with the error of `on_loss`, which may be null.
+  Task<Result<WorkResult>> run_work(Attempt& parent, ShardId shard, Work work, LossHandler on_loss);
+
+  /// Waits until neither `attempt` nor a descendant runs under a valid lease id. Fails with
+  /// ECANCELED if this node is evicted first: an ancestor of `caller` then repeats the revocation.
+  Task<Status> revoke_attempt(const Attempt& caller, AttemptId attempt);
+
+ private:
+  NodeId choose_node(ShardId shard, size_t failure_count) const;
+  Task<bool> broadcast_revocation(AttemptId attempt);
+  Task<Result<WorkResult>> serve_work(NodeId sender, RunWork request);
+  Task<Result<WorkResult>> claim_and_run_work(NodeId sender, RunWork& request);
+  Task<Status> serve_claim(ClaimWork request);
+  Task<Result<RevokeAttempt::Reply>> serve_revocation(RevokeAttempt request);
+
+  const StagingEnvironment& environment_;
+  Publisher& publisher_;
+  const WorkHandler work_handler_;
+  IntrusiveList<Attempt> attempts_;
+  std::map<AttemptId, const Attempt*> unclaimed_attempts_;  ///< The values are their parents.
+  size_t directory_attempt_count_ = 0;
+};
+
+}  // namespace mayfly::staging

@@ -1,0 +1,64 @@
+#include "staging/service.h"
+
+#include "staging/plan_guard.h"
+
+namespace mayfly {
+namespace staging {
+namespace {
+
+class Session final : public StagingSession {
+ public:
+  Session(const StagingEnvironment& environment, Coordinator& coordinator, PlanGuard& plan_guard)
+      : environment_(environment), coordinator_(coordinator), plan_guard_(plan_guard) {}
+  ~Session() override {
+    if (job_) job_->request_cancellation();
+  }
+
+  Task<std::string> handle_request(std::string request) override {
+    Result<SessionRequest> decoded = decode<SessionRequest>(request);
+    if (!decoded) co_return encode(Status(decoded.get_error())).bytes;
+    if (const auto* open = std::get_if<OpenJob>(&*decoded)) co_return encode(open_job(*open)).bytes;
+    if (auto* renewal = std::get_if<RenewPlan>(&*decoded)) {
+      if (renewal->host_name == environment_.host_name)
+        owner_token_ = plan_guard_.attach_local_owner();
+      co_return encode(co_await plan_guard_.renew_plan(std::move(*renewal))).bytes;
+    }
+    if (!job_) co_return encode(Status(Error{EINVAL, "the session has no job"})).bytes;
+    co_return encode(co_await job_->poll_update()).bytes;
+  }
+
+ private:
+  Status open_job(const OpenJob& request) {
+    if (job_) return Error{EINVAL, "the session already has a job"};
+    ASSIGN_OR_RETURN(job_, coordinator_.open_job(request));
+    return {};
+  }
+
+  const StagingEnvironment& environment_;
+  Coordinator& coordinator_;
+  PlanGuard& plan_guard_;
+  std::shared_ptr<CoordinatedJob> job_;
+  std::shared_ptr<void> owner_token_;
+};
+
+}  // namespace
+}  // namespace staging
+
+struct StagingService::Components {
+  const StagingEnvironment environment;
+  staging::Worker worker{environment};
+  staging::Coordinator coordinator{environment, worker};
+  staging::PlanGuard plan_guard{environment, coordinator};
+};
+
+StagingService::StagingService(StagingEnvironment environment)
+    : components_(std::make_unique<Components>(std::move(environment))) {}
+
+StagingService::~StagingService() = default;
+
+std::unique_ptr<StagingSession> StagingService::open_session() {
+  return std::make_unique<staging::Session>(components_->environment, components_->coordinator,
+                                            components_->plan_guard);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,54 @@
+#pragma once
+
+// The messages between a client process and its `StagingSession`. Each reply is a `Result`.
+
+#include "staging/daemon_channel.h"
+#include "staging/messages.h"
+
+namespace mayfly::staging {
+
+/// Makes the daemon the job's coordinator. The job starts only at the first `PollJob`, so a request
+/// that waited in the socket of a paused daemon starts nothing after its client has moved on.
+struct OpenJob {
+  using Reply = Empty;
+
+  JobId job;
+  Transfer transfer;
+  AttemptId root_attempt;
+  std::vector<AttemptId> earlier_root_attempts;
+};
+
+struct JobUpdate {
+  std::vector<ReportEvent> events;
+  Progress progress;
+  bool is_available = true;      ///< The coordinator has a lease or is the sole survivor.
+  std::optional<Totals> totals;  ///< Set in the last update.
+};
+
+/// Fails if the job was cancelled, after which the client may restart it.
+struct PollJob {
+  using Reply = JobUpdate;
+};
+
+struct RenewPlan {
+  using Reply = Empty;
+
+  uint64_t sequence = 0;
+  std::optional<StageOutPlan> plan;  ///< Absent to withdraw the plan.
+  std::string host_name;
+};
+
+using SessionRequest = std::variant<OpenJob, PollJob, RenewPlan>;
+
+template <typename Request>
+Result<typename Request::Reply> call_session(DaemonChannel& channel, const Request& request,
+                                             Duration timeout) {
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   channel(encode(SessionRequest(request)).bytes, timeout));
+  Decoder decoder(bytes);
+  auto reply = decoder.read_value<Result<typename Request::Reply>>();
+  if (decoder.has_failed()) return Error{EBADMSG};
+  return reply;
+}
+
+}  // namespace mayfly::staging

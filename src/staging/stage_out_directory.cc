@@ -1,0 +1,173 @@
+#include "staging/stage_out_directory.h"
+
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <map>
+
+#include "base/planted_bug.h"
+#include "staging/temporary_name.h"
+
+namespace mayfly::staging {
+namespace {
+
+constexpr size_t kScanPageSize = 256;
+constexpr size_t kMaxForeignTemporaryCount = 1024;
+
+/// Creates `path` with `mode`, and its missing ancestors, durably.
+Status create_directories(Archive& archive, const std::filesystem::path& path, uint32_t mode) {
+  Status status = archive.make_directory(path, mode);
+  if (status.get_code() == ENOENT && path.has_relative_path()) {
+    RETURN_IF_ERROR(create_directories(archive, path.parent_path(), ACCESSPERMS));
+    status = archive.make_directory(path, mode);
+  }
+  if (!status && status.get_code() != EEXIST) return status;
+  // An existing directory may come from a lost attempt, but may also have an unreadable parent.
+  const Status sync_status = archive.sync_directory(path.parent_path(), {});
+  return status ? sync_status : Status();
+}
+
+/// Creates `path`, or makes the existing directory writable until it gets its final mode.
+Status create_subdirectory(Archive& archive, const std::string& path) {
+  if (Status status = archive.make_directory(path, S_IRWXU); status.get_code() != EEXIST) {
+    return status;
+  }
+  ASSIGN_OR_RETURN(const ArchiveAttributes existing, archive.get_attributes(path));
+  if (existing.type != EntryType::kDirectory) {
+    return make_system_error(ENOTDIR, "mkdir in the archive");
+  }
+  const uint32_t mode = existing.preserved.mode;
+  return (mode & S_IRWXU) == S_IRWXU ? Status() : archive.set_mode(path, mode | S_IRWXU);
+}
+
+EntryType convert_type(FileType type) {
+  if (type == FileType::kDirectory) return EntryType::kDirectory;
+  return type == FileType::kSymlink ? EntryType::kSymlink : EntryType::kRegular;
+}
+
+class StageOutDirectory final : public DirectoryCopier {
+ public:
+  StageOutDirectory(const StagingEnvironment& environment, const Attempt& attempt,
+                    const DirectoryWork& work)
+      : environment_(environment),
+        attempt_(attempt),
+        work_(work),
+        archive_path_(attempt.get_archive_path(work.path)) {}
+
+  Task<Status> open_source() override {
+    CO_ASSIGN_OR_RETURN(const Attributes source, co_await call_store("lookup", look_up_source()));
+    cursor_.directory = source.id;
+    attributes_ = {source.mode, source.mtime_ns};
+    co_return {};
+  }
+
+  Task<Status> create_destination() override {
+    return environment_.runner.run_function([this]() -> Status {
+      Archive& archive = environment_.archive;
+      RETURN_IF_ERROR(work_.path.empty()
+                          ? create_directories(archive, archive_path_, attributes_.mode | S_IRWXU)
+                          : create_subdirectory(archive, archive_path_));
+      return scan_temporary_files();
+    });
+  }
+
+  FileId get_store_directory() const override { return cursor_.directory; }
+
+  Task<Result<std::vector<Entry>>> read_entries() override {
+    CO_ASSIGN_OR_RETURN(
+        std::vector<DirectoryEntry> page,
+        co_await call_store("readdir", environment_.file_system.read_directory(cursor_)));
+    std::vector<Entry> entries;
+    std::vector<TemporaryName> superseded;
+    for (DirectoryEntry& entry : page) {
+      while (auto element = foreign_temporaries_.extract(hash_name(entry.name))) {
+        superseded.push_back(element.mapped());
+      }
+      entries.push_back({std::move(entry.name), convert_type(entry.type), entry.id.value});
+    }
+    co_await unlink_temporary_files(std::move(superseded));
+    co_return entries;
+  }
+
+  Task<> discard_attempt(AttemptId attempt, const std::vector<Entry>& entries) override {
+    std::vector<TemporaryName> names;
+    names.reserve(entries.size());
+    for (const Entry& entry : entries) {
+      names.push_back({attempt_.get_job().id, attempt, hash_name(entry.name)});
+    }
+    return unlink_temporary_files(std::move(names));
+  }
+
+  Task<Status> finish_destination() override {
+    const auto attributes = work_.path.empty() ? std::nullopt : std::optional(attributes_);
+    CO_RETURN_IF_ERROR(co_await environment_.runner.run_function(
+        [&] { return environment_.archive.sync_directory(archive_path_, attributes); }));
+    co_return unlink_status_;
+  }
+
+ private:
+  Task<Result<Attributes>> look_up_source() {
+    FileSystem& file_system = environment_.file_system;
+    const std::vector<std::string> names = get_store_components(attempt_.get_job(), work_);
+    if (names.empty()) co_return co_await file_system.get_attributes(kRootDirectory);
+    Attributes source{.id = work_.store_parent};
+    for (const std::string& name : names) {
+      CO_ASSIGN_OR_RETURN(source, co_await file_system.look_up(source.id, name));
+      if (source.type != FileType::kDirectory) co_return Error{ENOTDIR};
+    }
+    co_return source;
+  }
+
+  /// Unlinks what this job's earlier attempts left. Another job may still be running, so its files
+  /// are unlinked only when this job reaches the same name.
+  Status scan_temporary_files() {
+    ASSIGN_OR_RETURN(const auto listing, environment_.archive.open_directory(archive_path_));
+    while (true) {
+      ASSIGN_OR_RETURN(const std::vector<Entry> entries, listing->read_entries(kScanPageSize));
+      if (entries.empty()) return {};
+      for (const Entry& entry : entries) {
+        const std::optional<TemporaryName> name = parse_temporary_name(entry.name);
+        if (!name) continue;
+        if (name->job == attempt_.get_job().id ||
+            foreign_temporaries_.size() == kMaxForeignTemporaryCount) {
+          RETURN_IF_ERROR(unlink_temporary_file(*name));
+        } else {
+          foreign_temporaries_.emplace(name->name_hash, *name);
+        }
+      }
+    }
+  }
+
+  Status unlink_temporary_file(const TemporaryName& name) const {
+    if (is_bug_planted("staging_keeps_temporary_files")) return {};
+    Status status = environment_.archive.unlink_file(join_path(archive_path_, name.to_string()));
+    return status.get_code() == ENOENT ? Status() : status;
+  }
+
+  Task<> unlink_temporary_files(std::vector<TemporaryName> names) {
+    for (const TemporaryName& name : names) {
+      Status status =
+          co_await environment_.runner.run_function([&] { return unlink_temporary_file(name); });
+      if (!status) unlink_status_ = std::move(status);
+    }
+  }
+
+  const StagingEnvironment& environment_;
+  const Attempt& attempt_;
+  const DirectoryWork& work_;
+  const std::string archive_path_;
+  DirectoryCursor cursor_;
+  PreservedAttributes attributes_;
+  std::multimap<uint64_t, TemporaryName> foreign_temporaries_;  ///< By name hash.
+  Status unlink_status_;  ///< A temporary file that remains could still be renamed.
+};
+
+}  // namespace
+
+std::unique_ptr<DirectoryCopier> create_stage_out_directory(const StagingEnvironment& environment,
+                                                            const Attempt& attempt,
+                                                            const DirectoryWork& work) {
+  return std::make_unique<StageOutDirectory>(environment, attempt, work);
+}
+
+}  // namespace mayfly::staging

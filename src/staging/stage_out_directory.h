@@ -1,0 +1,12 @@
+#pragma once
+
+#include "staging/copier.h"
+
+namespace mayfly::staging {
+
+/// Returns the directory steps of stage-out. The arguments must outlive the result.
+std::unique_ptr<DirectoryCopier> create_stage_out_directory(const StagingEnvironment& environment,
+                                                            const Attempt& attempt,
+                                                            const DirectoryWork& work);
+
+}  // namespace mayfly::staging

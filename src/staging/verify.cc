@@ -1,0 +1,206 @@
+#include "staging/verify.h"
+
+#include <filesystem>
+#include <fstream>
+#include <mutex>
+#include <thread>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+#include "staging/paths.h"
+#include "staging/posix_archive.h"
+#include "staging/progress.h"
+#include "staging/range_reader.h"
+#include "staging/report_format.h"
+
+namespace mayfly {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// The threads mostly wait for the archive, so their number does not depend on the core count.
+constexpr size_t kThreadCount = 32;
+constexpr uint64_t kBufferSize = kMiB;
+/// Threads share a larger file in segments of this size.
+constexpr uint64_t kSegmentSize = 64 * kMiB;
+constexpr std::streamsize kMaxLineLength = kMiB;
+
+/// Reads a report as users save it: with CRLF, blank lines and byte order marks.
+class ReportReader {
+ public:
+  explicit ReportReader(const std::string& path)
+      : path_(path), buffer_(kMaxLineLength), input_(path), open_error_code_(errno) {}
+
+  /// Returns nothing at the end of the report.
+  Result<std::optional<ReportLine>> read_line() {
+    if (!input_.is_open()) return make_read_error(open_error_code_);
+    while (input_.getline(buffer_.data(), kMaxLineLength)) {
+      ++line_number_;
+      const absl::string_view line(buffer_.data(), input_.gcount() - (input_.eof() ? 0 : 1));
+      const auto text = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF"));
+      if (text.empty()) continue;
+      Result<ReportLine> parsed = parse_report_line({text.data(), text.size()});
+      if (!parsed) return make_line_error(line_number_, parsed.get_error().message);
+      return *std::move(parsed);
+    }
+    if (input_.bad()) return make_read_error(errno);
+    if (input_.eof()) return std::nullopt;
+    return make_line_error(line_number_ + 1, fmt::format("longer than {} bytes", kMaxLineLength));
+  }
+
+ private:
+  Error make_read_error(int code) const {
+    return make_system_error(code, fmt::format("cannot read the report {:?}", path_));
+  }
+  Error make_line_error(uint64_t line_number, std::string_view message) const {
+    return make_error(EINVAL, "report {:?}, line {}: {}", path_, line_number, message);
+  }
+
+  const std::string path_;
+  std::vector<char> buffer_;
+  std::ifstream input_;
+  const int open_error_code_;
+  uint64_t line_number_ = 0;
+};
+
+/// Checks the type and the size of the file of `line`, and returns the checksum of `range`.
+Result<FileChecksum> read_segment(const ReportLine& line, ByteRange range,
+                                  const CopyBuffer& buffer) {
+  const FileRecord& record = line.record;
+  if (record.error) return make_error(EIO, "the report records a failure: {}", *record.error);
+  Archive& archive = get_posix_archive();
+  const std::string path = join_path(line.archive_directory, record.path);
+  ASSIGN_OR_RETURN(const ArchiveAttributes attributes, archive.get_attributes(path));
+  if (attributes.type != record.type) return Error{EIO, "the file type differs from the report"};
+  if (attributes.size != record.size) {
+    return make_error(EIO, "the size is {}, expected {}", attributes.size, record.size);
+  }
+  FileChecksum checksum{record.size};
+  if (record.type == EntryType::kSymlink) {
+    ASSIGN_OR_RETURN(const std::string target, archive.read_symlink(path));
+    checksum.file_size = target.size();
+    checksum.add_bytes(0, std::as_bytes(std::span(target)));
+    return checksum;
+  }
+  ASSIGN_OR_RETURN(const auto file, archive.open_file(path, OpenMode::kRead));
+  RETURN_IF_ERROR(file->bypass_cache(range));
+  RETURN_IF_ERROR(RangeReader(*file, range, buffer, checksum).read_remaining_pieces());
+  return checksum;
+}
+
+/// Returns the totals of the report, or empty counters if it is a pipe and can be read only once.
+Result<Progress> count_files(const std::string& report_path) {
+  Progress progress;
+  if (std::error_code error; !std::filesystem::is_regular_file(report_path, error)) return progress;
+  ReportReader reader(report_path);
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader.read_line());
+    if (!line) return progress;
+    progress.total_file_count = ++progress.opened_file_count;
+    progress.opened_bytes += line->record.size;
+  }
+}
+
+class Verifier {
+ public:
+  Verifier(const std::string& report_path, std::FILE* output, const Progress& totals)
+      : reader_(report_path), renderer_(output, "verify", Clock::now()), progress_(totals) {}
+
+  Status verify_files() {
+    {
+      std::vector<std::jthread> threads(kThreadCount);
+      for (std::jthread& thread : threads) thread = std::jthread([this] { verify_segments(); });
+    }
+    RETURN_IF_ERROR(reader_status_);
+    const uint64_t file_count = progress_.finished_file_count;
+    renderer_.show_summary(file_count - failure_count_, progress_.copied_bytes, Clock::now());
+    if (failure_count_ == 0) return {};
+    return make_error(EIO, "verification failed for {} of {} files", failure_count_, file_count);
+  }
+
+ private:
+  struct FileState {
+    ReportLine line;
+    FileChecksum checksum;
+    uint64_t next_offset = 0;
+    size_t running_segment_count = 0;
+    Status status;
+  };
+  struct Segment {
+    std::shared_ptr<FileState> file;
+    ByteRange range;
+  };
+
+  void verify_segments() {
+    const CopyBuffer buffer(kBufferSize);
+    while (const std::optional<Segment> segment = take_segment()) {
+      finish_segment(*segment, read_segment(segment->file->line, segment->range, buffer));
+    }
+  }
+
+  std::optional<Segment> take_segment() {
+    const std::lock_guard lock(mutex_);
+    if (!current_file_ && reader_status_) reader_status_ = start_next_file();
+    if (!current_file_) return std::nullopt;
+    FileState& file = *current_file_;
+    const uint64_t length = std::min(kSegmentSize, file.line.record.size - file.next_offset);
+    Segment segment{current_file_, {file.next_offset, file.next_offset + length}};
+    file.next_offset += length;
+    ++file.running_segment_count;
+    if (file.next_offset == file.line.record.size) current_file_.reset();
+    return segment;
+  }
+
+  Status start_next_file() {
+    ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader_.read_line());
+    if (!line) return {};
+    current_file_ = std::make_shared<FileState>(*line, FileChecksum{line->record.size});
+    ++progress_.found_file_count;
+    return {};
+  }
+
+  void finish_segment(const Segment& segment, const Result<FileChecksum>& checksum) {
+    const std::lock_guard lock(mutex_);
+    FileState& file = *segment.file;
+    if (checksum) {
+      file.checksum.add_ranges(*checksum);
+      progress_.copied_bytes += segment.range.get_length();
+    } else {
+      file.status = checksum.get_error();
+      if (current_file_ == segment.file) current_file_.reset();
+    }
+    if (--file.running_segment_count == 0 && current_file_ != segment.file) finish_file(file);
+    renderer_.show_progress(progress_, Clock::now());
+  }
+
+  void finish_file(FileState& file) {
+    ++progress_.finished_file_count;
+    FileRecord& record = file.line.record;
+    if (file.status && file.checksum.get_value() != record.checksum) {
+      file.status = make_error(EIO, "the checksum is {:016x}, expected {:016x}",
+                               file.checksum.get_value(), record.checksum);
+    }
+    if (file.status) return;
+    ++failure_count_;
+    record.error = file.status.get_error().to_string();
+    renderer_.show_message(describe_failure(file.line));
+  }
+
+  std::mutex mutex_;  ///< Guards the members below and the mutable fields of each `FileState`.
+  ReportReader reader_;
+  Status reader_status_;
+  ProgressRenderer renderer_;
+  Progress progress_;
+  std::shared_ptr<FileState> current_file_;  ///< The file that has unassigned segments.
+  uint64_t failure_count_ = 0;
+};
+
+}  // namespace
+
+Status verify_report(const std::string& report_path, std::FILE* output) {
+  ASSIGN_OR_RETURN(const Progress totals, count_files(report_path));
+  return Verifier(report_path, output, totals).verify_files();
+}
+
+}  // namespace mayfly

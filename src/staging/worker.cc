@@ -1,0 +1,115 @@
+#include "staging/worker.h"
+
+#include "base/task_group.h"
+#include "staging/directory_walk.h"
+#include "staging/stage_in.h"
+#include "staging/stage_out.h"
+
+namespace mayfly::staging {
+namespace {
+
+/// Decides whether, and after which delay, the failed copy of a file is tried again.
+class RetryPolicy {
+ public:
+  std::optional<Duration> get_next_delay(int error_code) {
+    if (error_code == kConflict) {
+      // The delays add up to 1.55 s, which covers the asynchronous release of a FUSE handle.
+      if (conflict_delay_ > kMaxConflictDelay) return std::nullopt;
+      return std::exchange(conflict_delay_, 2 * conflict_delay_);
+    }
+    size_t& remaining_count = error_code == kOutcomeUnknown ? node_loss_retries_ : other_retries_;
+    if (remaining_count == 0) return std::nullopt;
+    --remaining_count;
+    return Duration::zero();
+  }
+
+ private:
+  static constexpr Duration kMaxConflictDelay = 800ms;
+
+  Duration conflict_delay_ = 50ms;
+  size_t node_loss_retries_ = 16;
+  size_t other_retries_ = 1;
+};
+
+}  // namespace
+
+Worker::Worker(const StagingEnvironment& environment)
+    : context_(environment,
+               [this](Attempt& attempt, const Work& work) { return run_work(attempt, work); }) {}
+
+Task<Result<Totals>> Worker::walk_root_directory(Attempt& attempt) {
+  CO_ASSIGN_OR_RETURN(const WorkResult result,
+                      co_await run_work(attempt, DirectoryWork{.store_parent = kRootDirectory}));
+  co_return result.totals;
+}
+
+std::unique_ptr<Copier> Worker::create_copier(Attempt& attempt) {
+  if (attempt.get_job().transfer.direction == Direction::kStageOut) {
+    return create_stage_out_copier(context_, attempt);
+  }
+  if (!fenced_file_system_ || fenced_lease_ != attempt.get_lease()) {
+    fenced_lease_ = attempt.get_lease();
+    fenced_file_system_ = context_.environment.create_fenced_file_system(fenced_lease_);
+  }
+  return create_stage_in_copier(context_, attempt, fenced_file_system_);
+}
+
+Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
+  CO_RETURN_IF_ERROR(attempt.check_active());
+  const std::unique_ptr<Copier> copier = create_copier(attempt);
+  WorkResult result;
+  if (const auto* directory = std::get_if<DirectoryWork>(&work)) {
+    CO_ASSIGN_OR_RETURN(result.totals,
+                        co_await walk_directory(context_, attempt, *copier, *directory));
+  } else if (const auto* batch = std::get_if<BatchWork>(&work)) {
+    result.records = co_await copy_batch(attempt, *copier, *batch);
+  } else {
+    const Credit slot = co_await context_.running_chunk_work.acquire(1);
+    CO_RETURN_IF_ERROR(attempt.check_active());
+    result.checksum = co_await copier->copy_chunks(std::get<ChunkWork>(work));
+  }
+  co_return result;
+}
+
+Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier& copier,
+                                                 const BatchWork& batch) {
+  std::vector<FileRecord> records;
+  const auto record_copy = [&](const Entry& entry, Credit file_slot) -> Task<Status> {
+    const auto result =
+        co_await copy_with_retries(attempt, copier, batch, entry, std::move(file_slot));
+    records.push_back(
+        result ? *result : FileRecord{.type = entry.type, .error = result.get_error().to_string()});
+    records.back().path = join_path(batch.directory_path, entry.name);
+    context_.publisher.add_progress(attempt, {.finished_file_count = 1});
+    co_return attempt.check_active();
+  };
+  TaskGroup copies(context_.environment.executor);
+  for (const Entry& entry : batch.entries) {
+    copies.spawn(record_copy(entry, co_await context_.running_files.acquire(1)));
+  }
+  Status status = co_await copies.join();
+  if (status) status = co_await copier.finish_batch(batch);
+  for (FileRecord& record : records) {
+    if (status || record.error) continue;
+    record = {.path = record.path, .type = record.type, .error = status.get_error().to_string()};
+  }
+  co_return records;
+}
+
+Task<Result<FileRecord>> Worker::copy_with_retries(const Attempt& attempt, Copier& copier,
+                                                   const BatchWork& batch, const Entry& entry,
+                                                   Credit file_slot) {
+  RetryPolicy policy;
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
+    Result<FileRecord> result = co_await copier.copy_file(batch, entry);
+    if (result) co_return result;
+    const std::optional<Duration> delay = policy.get_next_delay(result.get_code());
+    if (!delay) co_return result;
+    file_slot = {};
+    co_await sleep_for(*delay);
+    file_slot = co_await context_.running_files.acquire(1);
+  }
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "staging/copier.h"
+#include "staging/worker_context.h"
+
+namespace mayfly::staging {
+
+/// Executes the work that any job sends to this node.
+class Worker {
+ public:
+  explicit Worker(const StagingEnvironment& environment);
+
+  Scheduler& get_scheduler() { return context_.scheduler; }
+
+  /// Walks the staged directory of a job. Fails only if `attempt` is cancelled.
+  Task<Result<Totals>> walk_root_directory(Attempt& attempt);
+
+ private:
+  std::unique_ptr<Copier> create_copier(Attempt& attempt);
+  Task<Result<WorkResult>> run_work(Attempt& attempt, const Work& work);
+  Task<std::vector<FileRecord>> copy_batch(const Attempt& attempt, Copier& copier,
+                                           const BatchWork& batch);
+  Task<Result<FileRecord>> copy_with_retries(const Attempt& attempt, Copier& copier,
+                                             const BatchWork& batch, const Entry& entry,
+                                             Credit file_slot);
+
+  WorkerContext context_;
+  LeaseId fenced_lease_;
+  std::shared_ptr<FileSystem> fenced_file_system_;
+};
+
+}  // namespace mayfly::staging

@@ -1,0 +1,78 @@
+#include "staging/worker_context.h"
+
+#include <bit>
+
+#include "base/task_group.h"
+
+namespace mayfly::staging {
+namespace {
+
+/// The chunks of one `ChunkWork` share an open and an fsync in the archive.
+constexpr size_t kChunksPerWork = 4;
+
+/// Returns `count_per_node` for each node, as far as the budget has `bytes_per_item` for each.
+size_t scale_limit(const StagingEnvironment& environment, size_t count_per_node,
+                   uint64_t bytes_per_item, size_t minimum) {
+  const size_t count = count_per_node * environment.membership.get_view().get_node_count();
+  return std::max(minimum, std::min(count, environment.memory_bytes / bytes_per_item));
+}
+
+Task<Status> add_chunk_checksum(Task<Result<WorkResult>> call, FileChecksum& checksum,
+                                Credit /*window_slot*/) {
+  CO_ASSIGN_OR_RETURN(const WorkResult result, co_await call);
+  CO_RETURN_IF_ERROR(result.checksum);
+  checksum.add_ranges(*result.checksum);
+  co_return {};
+}
+
+}  // namespace
+
+WorkerContext::WorkerContext(const StagingEnvironment& environment,
+                             Scheduler::WorkHandler work_handler)
+    : environment(environment),
+      publisher(environment),
+      scheduler(environment, publisher, std::move(work_handler)),
+      concurrency(get_staging_concurrency(environment.memory_bytes)),
+      window_size(scale_limit(environment, 8, 64 * kKiB, 16)),
+      page_size(scale_limit(environment, 16, 16 * kKiB, 256)),
+      sent_batches(window_size),
+      running_files(concurrency),
+      sent_chunk_work(window_size),
+      running_chunk_work(concurrency),
+      buffer_bytes(environment.memory_bytes / 2) {}
+
+Task<BudgetedBuffer> WorkerContext::acquire_buffer(uint64_t length) {
+  const uint64_t piece_size =
+      std::clamp(std::bit_floor(buffer_bytes.get_capacity() / concurrency), kBlockSize, kMaxIoSize);
+  const uint64_t size = std::min(length, piece_size);
+  Credit credit = co_await buffer_bytes.acquire(size);
+  co_return BudgetedBuffer{std::move(credit), CopyBuffer(size)};
+}
+
+Task<Result<FileChecksum>> WorkerContext::distribute_chunks(Attempt& attempt, ChunkWork work,
+                                                            Scheduler::LossHandler on_loss) {
+  const Layout& layout = environment.layout;
+  const auto get_shard = [&](ByteRange chunk) {
+    return layout.get_chunk_shard(work.store_file, chunk.begin / layout.chunk_size);
+  };
+  FileChecksum checksum{work.file_size};
+  TaskGroup calls(environment.executor);
+  for (uint64_t offset = layout.chunk_size; offset < work.file_size && !calls.has_failed();) {
+    std::vector<ByteRange> chunks;
+    for (; offset < work.file_size && chunks.size() < page_size; offset += layout.chunk_size) {
+      chunks.push_back({offset, std::min(offset + layout.chunk_size, work.file_size)});
+    }
+    for (auto& group : group_by_primary(environment.membership.get_view(), std::move(chunks),
+                                        kChunksPerWork, get_shard)) {
+      Credit window_slot = co_await sent_chunk_work.acquire(1);
+      if (calls.has_failed()) break;
+      work.chunks = std::move(group.items);
+      calls.spawn(add_chunk_checksum(scheduler.run_work(attempt, group.shard, work, on_loss),
+                                     checksum, std::move(window_slot)));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await calls.join());
+  co_return checksum;
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "staging/range_reader.h"
+#include "staging/scheduler.h"
+
+namespace mayfly::staging {
+
+/// A copy buffer that counts against the node's budget.
+struct BudgetedBuffer {
+  Credit credit;
+  CopyBuffer buffer;
+};
+
+/// What all attempts on a node share. Half of the memory budget is for copy buffers; the other
+/// limits keep the state of waiting work within the rest.
+///
+/// A holder of one pool's credit waits only for pools that are declared later, on any node, so the
+/// pools cannot deadlock.
+struct WorkerContext {
+  WorkerContext(const StagingEnvironment& environment, Scheduler::WorkHandler work_handler);
+
+  /// Returns a buffer for copying `length` bytes in one or more pieces.
+  Task<BudgetedBuffer> acquire_buffer(uint64_t length);
+
+  /// Returns the first chunk of a file, which is empty if the file is.
+  ByteRange get_first_chunk(uint64_t file_size) const {
+    return {0, std::min(file_size, environment.layout.chunk_size)};
+  }
+
+  /// Runs `work` for every chunk of its file but the first, each on its primary. Returns their
+  /// checksum, or the first error once no attempt is running.
+  Task<Result<FileChecksum>> distribute_chunks(Attempt& attempt, ChunkWork work,
+                                               Scheduler::LossHandler on_loss);
+
+  const StagingEnvironment& environment;
+  Publisher publisher;
+  Scheduler scheduler;
+  const size_t concurrency;
+  const size_t window_size;  ///< The limit on this node's outstanding calls of each kind of work.
+  const size_t page_size;    ///< The number of directory entries that are distributed together.
+  size_t sent_directory_count = 0;
+  CreditPool sent_batches;
+  CreditPool running_files;
+  CreditPool sent_chunk_work;
+  CreditPool running_chunk_work;
+  CreditPool buffer_bytes;
+};
+
+/// Items whose shards have the same primary.
+template <typename Item>
+struct PrimaryGroup {
+  ShardId shard;  ///< The shard of the first item.
+  std::vector<Item> items;
+};
+
+/// Divides `items` into groups of at most `max_group_size`, by the primary of `get_shard(item)`.
+template <typename Item, typename GetShard>
+std::vector<PrimaryGroup<Item>> group_by_primary(const View& view, std::vector<Item> items,
+                                                 size_t max_group_size, GetShard get_shard) {
+  std::vector<PrimaryGroup<Item>> groups;
+  std::map<NodeId, size_t> open_group_indexes;
+  for (Item& item : items) {
+    const ShardId shard = get_shard(item);
+    const auto [position, is_new] =
+        open_group_indexes.try_emplace(view.get_assignment(shard).primary.node, groups.size());
+    if (is_new) groups.push_back({shard});
+    std::vector<Item>& group_items = groups[position->second].items;
+    group_items.push_back(std::move(item));
+    if (group_items.size() == max_group_size) open_group_indexes.erase(position);
+  }
+  return groups;
+}
+
+}  // namespace mayfly::staging
