@@ -66,6 +66,20 @@ bool verify_blocks(std::span<const Block> blocks) {
   });
 }
 
+bool are_blocks_within(std::span<const Block> blocks, uint64_t begin, uint64_t end) {
+  for (const Block& block : blocks) {
+    if (block.offset < begin) return false;
+    begin = block.get_end();
+  }
+  return begin <= end;
+}
+
+uint64_t count_visible_bytes(std::span<const Block> blocks) {
+  uint64_t total = 0;
+  for (const Block& block : blocks) total += block.length;
+  return total;
+}
+
 uint64_t count_buffer_bytes(std::span<const Block> blocks) {
   uint64_t total = 0;
   for (const Block& block : blocks) total += block.buffer.size();

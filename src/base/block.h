@@ -44,6 +44,12 @@ void copy_blocks(std::span<const Block> blocks, uint64_t offset, std::span<std::
 /// Returns whether every block matches its checksum.
 bool verify_blocks(std::span<const Block> blocks);
 
+/// Returns whether `blocks` are disjoint, ascending, and between the offsets `begin` and `end`.
+bool are_blocks_within(std::span<const Block> blocks, uint64_t begin, uint64_t end);
+
+/// Returns the total length of the blocks.
+uint64_t count_visible_bytes(std::span<const Block> blocks);
+
 /// Returns the total size of the blocks' buffers.
 uint64_t count_buffer_bytes(std::span<const Block> blocks);
 

@@ -1,0 +1,1 @@
+mayfly_add_library(replication mayfly_membership mayfly_storage)

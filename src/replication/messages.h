@@ -1,0 +1,94 @@
+#pragma once
+
+// The messages between the holders of a shard's copies.
+
+#include "placement/view.h"
+#include "replication/page_export.h"
+#include "rpc/transport.h"
+
+namespace mayfly {
+
+/// Addresses the receiver's copy of `shard` that was created in epoch `created`.
+struct CopyAddress {
+  ShardId shard;
+  Epoch created;
+  Epoch sender_epoch;
+};
+
+/// An amount in the space account between two nodes. An account lasts as long as both their lease
+/// ids, and is named after the higher one.
+struct AccountedSpace {
+  LeaseId account;
+  Space amount;
+};
+
+/// Asks a backup to extend its grant by `missing`. The reply is the total that it has ever granted.
+struct GrantSpace {
+  static constexpr std::string_view kName = "replication.grant_space";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  struct Reply {
+    AccountedSpace granted;
+    bool is_full = false;
+  };
+
+  AccountedSpace missing;
+};
+
+/// A mutation's position in the stream from a primary to one backup copy.
+struct StreamPosition {
+  uint64_t sequence = 0;
+  uint64_t committed = 0;   ///< The primary has seen acknowledgements up to here.
+  uint64_t prefix_end = 0;  ///< The last mutation that was submitted before this stream began.
+};
+
+struct Replicate {
+  static constexpr std::string_view kName = "replication.replicate";
+  static constexpr Channel kChannel = Channel::kReplication;
+  struct Reply {
+    uint64_t applied_sequence = 0;
+    AccountedSpace granted;
+  };
+
+  CopyAddress copy;
+  StreamPosition position;
+  AccountedSpace spent;
+  Mutation mutation;
+};
+
+/// Carries a page of a shard's older contents to a syncing backup, which may refuse it with ENOSPC.
+struct Backfill {
+  static constexpr std::string_view kName = "replication.backfill";
+  static constexpr Channel kChannel = Channel::kReplication;
+  using Reply = Empty;
+
+  CopyAddress copy;
+  Mutation page;
+};
+
+/// Reads a page of the mutations that a syncing backup has received.
+struct ExportChanges {
+  static constexpr std::string_view kName = "replication.export_changes";
+  static constexpr Channel kChannel = Channel::kReplication;
+  struct Reply {
+    Mutation page;
+    ExportCursor cursor;
+    Footprint uncertain;  ///< Set with the last, empty page.
+  };
+
+  CopyAddress copy;
+  ExportCursor cursor;
+};
+
+/// Reads from an in-sync backup what the primary cannot read intact.
+struct ReadBackup {
+  static constexpr std::string_view kName = "replication.read_backup";
+  static constexpr Channel kChannel = Channel::kReplication;
+  using Reply = DataUpdate;
+
+  CopyAddress copy;
+  FileRange range;
+
+  bool is_valid() const { return range.end - range.begin <= kMaxFramePayloadBytes / 2; }
+};
+
+}  // namespace mayfly

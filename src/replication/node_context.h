@@ -1,0 +1,51 @@
+#pragma once
+
+#include "membership/membership.h"
+#include "placement/layout.h"
+#include "rpc/endpoint.h"
+#include "storage/memory_budget.h"
+#include "storage/store.h"
+
+namespace mayfly {
+
+/// The services and settings that all protocol components of one node share.
+struct NodeContext {
+  Executor& executor;
+  Endpoint& endpoint;
+  Membership& membership;
+  Store& store;
+  Layout layout;
+  MemoryBudget budget;
+
+  NodeId get_self() const { return endpoint.get_self(); }
+  const View& get_view() const { return membership.get_view(); }
+  Epoch get_epoch() const { return get_view().get_epoch(); }
+
+  /// Returns whether `lease` is the lease id of `node` in the view.
+  bool is_lease_current(NodeId node, LeaseId lease) const {
+    return lease != LeaseId{} && get_view().get_lease_id(node) == lease;
+  }
+
+  /// Prepares for a message about `shard` that `sender` sent in `epoch`: adopts the views up to
+  /// that epoch. Returns kNotServing if that takes too long, and EINVAL for an unknown shard.
+  Task<Status> catch_up(NodeId sender, Epoch epoch, ShardId shard) const;
+};
+
+/// Exponentially growing, jittered delays between attempts. A view change ends a delay early.
+class Backoff {
+ public:
+  explicit Backoff(const NodeContext& context, Duration maximum = 100ms)
+      : context_(context), maximum_(maximum) {}
+
+  Task<> wait();
+  void reset() { delay_ = kInitialDelay; }
+
+ private:
+  static constexpr Duration kInitialDelay = 1ms;
+
+  const NodeContext& context_;
+  const Duration maximum_;
+  Duration delay_ = kInitialDelay;
+};
+
+}  // namespace mayfly

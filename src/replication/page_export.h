@@ -1,0 +1,25 @@
+#pragma once
+
+// Reads a copy's contents as a sequence of bounded mutations, called pages.
+
+#include "replication/change_set.h"
+
+namespace mayfly {
+
+/// The most file data in one page.
+inline constexpr uint64_t kMaxPageBytes = kMiB;
+
+/// The position of an export. Records come before file data.
+struct ExportCursor {
+  std::optional<std::string> next_key = "";  ///< Nothing once all records are exported.
+  FileId file;
+  uint64_t offset = 0;
+};
+
+/// Returns the page at `cursor` and advances `cursor`; an empty page is the end. With `changes`,
+/// it exports only those keys and ranges, absent records and holes included. After a disk error
+/// `cursor` is unchanged.
+Task<Result<Mutation>> export_page(ShardStore& store, const ChangeSet* changes,
+                                   ExportCursor& cursor);
+
+}  // namespace mayfly

@@ -1,0 +1,182 @@
+#include "replication/primary_shard.h"
+
+#include <ranges>
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+
+PrimaryShard::PrimaryShard(const NodeContext& context, SpaceLedger& ledger, ShardId id,
+                           std::shared_ptr<Replica> replica)
+    : context_(context),
+      ledger_(ledger),
+      id_(id),
+      replica_(std::move(replica)),
+      backoff_(context),
+      attempts_charge_(context.store) {}
+
+Task<> PrimaryShard::activate(CreditPool& memory) {
+  const auto self = shared_from_this();
+  get_store().set_primary(true);
+  const size_t range_count = replica_->get_uncertain_changes().to_footprint().ranges.size();
+  const Credit credit = co_await memory.acquire(range_count * kMaxPageBytes);
+  for (Mutation& page : co_await export_uncertain_changes()) {
+    if (!submit_mutation(std::move(page))) co_return;
+  }
+  has_prefix_ = true;
+  prefix_end_ = get_last_sequence();
+  send_pending_mutations();
+  if (!co_await wait_for_commit()) co_return;
+  replica_->clear_uncertain_changes();
+  is_open_ = true;
+  progressed_.notify_all();
+}
+
+Task<std::vector<Mutation>> PrimaryShard::export_uncertain_changes() {
+  std::vector<Mutation> pages;
+  if (is_bug_planted("promotion_skips_uncertain_changes")) co_return pages;
+  const ChangeSet changes = replica_->get_uncertain_changes();
+  Backoff backoff(context_);
+  for (ExportCursor cursor; !is_deposed_;) {
+    Result<Mutation> page = co_await export_page(get_store(), &changes, cursor);
+    if (!page) {
+      co_await backoff.wait();
+    } else if (page->is_empty()) {
+      break;
+    } else {
+      pages.push_back(*std::move(page));
+    }
+  }
+  co_return pages;
+}
+
+void PrimaryShard::depose() {
+  is_deposed_ = true;
+  get_store().set_primary(false);
+  for (const PendingMutation& pending : std::views::reverse(pending_)) {
+    replica_->add_uncertain_footprint(get_footprint(pending.message.mutation));
+    for (const RecordUpdate& previous : std::views::reverse(pending.previous_records)) {
+      apply_record_update(get_store(), previous);
+    }
+  }
+  pending_.clear();
+  progressed_.notify_all();
+}
+
+void PrimaryShard::set_backup(CopyId backup) {
+  if (std::exchange(backup_, backup) == backup) return;
+  // The new backup takes these mutations out of its re-protection reserve.
+  for (PendingMutation& pending : pending_) pending.message.spent = {};
+  prefix_end_ = get_last_sequence();
+  sent_ = committed_;
+  ++round_;
+  is_backing_off_ = false;
+  send_pending_mutations();
+}
+
+Task<Status> PrimaryShard::wait_until_open() {
+  while (!is_open_ && !is_deposed_) co_await progressed_.wait();
+  co_return is_deposed_ ? Status(Error{kNotServing}) : Status();
+}
+
+Status PrimaryShard::submit_mutation(Mutation mutation, Reservation reservation) {
+  if (is_deposed_) return Error{kNotServing};
+  PendingMutation& pending = pending_.emplace_back();
+  pending.previous_records.reserve(mutation.records.size());
+  for (const RecordUpdate& update : mutation.records) {
+    pending.previous_records.push_back(
+        {update.key, std::optional<std::string>(get_store().get_record(update.key))});
+    apply_record_update(get_store(), update);
+  }
+  pending.message.spent = reservation.spend_on(backup_.node, estimate_mutation_space(mutation));
+  pending.message.mutation = std::move(mutation);
+  pending.reservation = std::move(reservation);
+  send_pending_mutations();
+  return {};
+}
+
+Task<Status> PrimaryShard::wait_for_commit() {
+  if (is_open_ && is_bug_planted("reply_before_backup")) {
+    expose_pending_data();
+    co_return {};
+  }
+  const uint64_t sequence = get_last_sequence();
+  while (committed_ < sequence && !is_deposed_) co_await progressed_.wait();
+  co_return is_deposed_ ? Status(Error{kNotServing}) : Status();
+}
+
+void PrimaryShard::expose_pending_data() {
+  for (PendingMutation& pending : pending_) {
+    if (std::exchange(pending.is_data_applied, true)) continue;
+    for (const DataUpdate& update : pending.message.mutation.data) {
+      apply_data_update(get_store(), update);
+    }
+  }
+}
+
+void PrimaryShard::repair_data(const DataUpdate& update) {
+  if (ledger_.has_repair_space(estimate_block_space(update.blocks))) {
+    apply_data_update(get_store(), update);
+  }
+}
+
+void PrimaryShard::send_pending_mutations() {
+  if (!has_prefix_ || is_backing_off_) return;
+  sent_ = std::max(sent_, committed_);
+  while (sent_ < get_last_sequence()) context_.executor.spawn(send_mutation(++sent_));
+}
+
+Task<> PrimaryShard::send_mutation(uint64_t sequence) {
+  const auto self = shared_from_this();
+  const CopyId backup = backup_;
+  uint64_t round = round_;
+  Replicate& message = pending_[sequence - committed_ - 1].message;
+  message.copy = get_backup_address();
+  message.position = {sequence, committed_, prefix_end_};
+  const auto reply = co_await context_.endpoint.call(backup.node, message, {.flow = get_flow(id_)});
+  if (is_deposed_ || backup != backup_) co_return;
+  if (reply) {
+    ledger_.record_grant(backup.node, reply->granted);
+    if (reply->applied_sequence >= prefix_end_) commit_through(reply->applied_sequence);
+    if (reply->applied_sequence >= sequence) co_return;
+  }
+  if (sequence <= committed_ || round != round_) co_return;
+
+  // The mutation or an earlier one was lost: go back to the first uncommitted one.
+  round = ++round_;
+  is_backing_off_ = true;
+  co_await backoff_.wait();
+  if (round != round_) co_return;
+  is_backing_off_ = false;
+  sent_ = reply ? reply->applied_sequence : committed_;
+  send_pending_mutations();
+}
+
+void PrimaryShard::commit_through(uint64_t sequence) {
+  for (; committed_ < sequence && !pending_.empty(); ++committed_) {
+    PendingMutation& pending = pending_.front();
+    if (!pending.is_data_applied) {
+      apply_mutation(get_store(), {.data = std::move(pending.message.mutation.data)});
+    }
+    pending_.pop_front();
+    backoff_.reset();
+  }
+  progressed_.notify_all();
+}
+
+bool PrimaryShard::begin_attempt(const RequestId& request, uint32_t attempt) {
+  AttemptOrder& latest = latest_attempts_[{request.node, request.slot}];
+  attempts_charge_.set_bytes(latest_attempts_.capacity() *
+                             sizeof(decltype(latest_attempts_)::value_type));
+  const AttemptOrder order{request.get_order(), attempt};
+  if (order <= latest && !is_bug_planted("delayed_duplicates_accepted")) return false;
+  latest = order;
+  return true;
+}
+
+bool PrimaryShard::is_latest_attempt(const RequestId& request, uint32_t attempt) const {
+  return latest_attempts_.at({request.node, request.slot}) ==
+         AttemptOrder{request.get_order(), attempt};
+}
+
+}  // namespace mayfly

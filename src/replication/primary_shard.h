@@ -1,0 +1,95 @@
+#pragma once
+
+#include <memory>
+
+#include <absl/container/flat_hash_map.h>
+#include <boost/container/deque.hpp>
+
+#include "replication/replica.h"
+#include "replication/request.h"
+#include "replication/space_ledger.h"
+
+namespace mayfly {
+
+/// One term of this node as a shard's primary: it orders mutations and streams them to the backup.
+///
+/// A submitted mutation never aborts while the term lasts; if the backup is replaced, it goes to
+/// the new one. It is *committed* once the backup has applied it. Records change at submission, so
+/// that later requests build on them without waiting, and a reply that depends on records must
+/// therefore await `wait_for_commit`. File data changes only at commit, so reads need not wait.
+class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
+ public:
+  PrimaryShard(const NodeContext& context, SpaceLedger& ledger, ShardId id,
+               std::shared_ptr<Replica> replica);
+
+  /// Replicates the copy's uncertain changes, with memory from `memory`, and then opens the shard.
+  /// A shard that is never activated can only be read, by a sole survivor.
+  Task<> activate(CreditPool& memory);
+
+  /// Ends the term, and reverts the mutations that are not committed.
+  void depose();
+
+  /// Streams all uncommitted and later mutations to `backup`, unless it is the backup already.
+  void set_backup(CopyId backup);
+
+  ShardId get_id() const { return id_; }
+  CopyId get_backup() const { return backup_; }
+  CopyAddress get_backup_address() const { return {id_, backup_.created, context_.get_epoch()}; }
+  ShardStore& get_store() { return replica_->get_store(); }
+  bool is_deposed() const { return is_deposed_; }
+  uint64_t get_last_sequence() const { return committed_ + pending_.size(); }
+  bool has_pending_mutations() const { return !pending_.empty(); }
+
+  /// These return kNotServing if the term ends first.
+  Task<Status> wait_until_open();
+  Status submit_mutation(Mutation mutation, Reservation reservation = {});
+  Task<Status> wait_for_commit();  ///< Of all mutations submitted so far.
+
+  /// Applies the file data of uncommitted mutations, so that it matches the records.
+  void expose_pending_data();
+
+  /// Replaces corrupt data in this copy alone, if the store has room for it.
+  void repair_data(const DataUpdate& update);
+
+  /// Notes an attempt, and returns false if it is a duplicate or a later one has used its slot.
+  bool begin_attempt(const RequestId& request, uint32_t attempt);
+  bool is_latest_attempt(const RequestId& request, uint32_t attempt) const;
+
+ private:
+  struct PendingMutation {
+    Replicate message;
+    std::vector<RecordUpdate> previous_records;
+    Reservation reservation;
+    bool is_data_applied = false;
+  };
+  using AttemptOrder = std::pair<RequestId::Order, uint32_t>;
+
+  Task<std::vector<Mutation>> export_uncertain_changes();
+  void send_pending_mutations();
+  Task<> send_mutation(uint64_t sequence);
+  void commit_through(uint64_t sequence);
+
+  const NodeContext& context_;
+  SpaceLedger& ledger_;
+  const ShardId id_;
+  const std::shared_ptr<Replica> replica_;
+  bool is_open_ = false;
+  bool is_deposed_ = false;
+  Condition progressed_;
+
+  uint64_t committed_ = 0;
+  boost::container::deque<PendingMutation> pending_;  ///< Unlike std::deque, free while empty.
+
+  CopyId backup_;
+  uint64_t prefix_end_ = 0;
+  uint64_t sent_ = 0;
+  uint64_t round_ = 0;  ///< Increases whenever sending starts again after `committed_`.
+  bool has_prefix_ = false;
+  bool is_backing_off_ = false;
+  Backoff backoff_;
+
+  absl::flat_hash_map<std::pair<NodeId, uint16_t>, AttemptOrder> latest_attempts_;
+  MetadataCharge attempts_charge_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,62 @@
+#include "replication/replica.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+
+Replica::Replica(Store& store, bool is_in_sync)
+    : store_(store.create_shard_store()), overlay_charge_(store) {
+  if (!is_in_sync) overlay_.emplace();
+}
+
+bool Replica::apply_in_order(const StreamPosition& position, Mutation mutation) {
+  // A stream starts after what the primary had committed with earlier backups.
+  applied_sequence_ = std::max(applied_sequence_, position.committed);
+  if (position.sequence <= applied_sequence_) return false;
+  if (position.sequence > applied_sequence_ + 1 && !is_bug_planted("backup_accepts_gaps")) {
+    return false;
+  }
+  applied_sequence_ = position.sequence;
+  has_prefix_ = applied_sequence_ >= position.prefix_end;
+
+  std::erase_if(uncertain_,
+                [&](const auto& entry) { return entry.sequence <= position.committed; });
+  uncertain_.push_back({position.sequence, get_footprint(mutation)});
+  if (overlay_) {
+    overlay_->add_footprint(uncertain_.back().footprint);
+    overlay_charge_.set_bytes(overlay_->estimate_memory_bytes());
+  }
+  apply_mutation(*store_, std::move(mutation));
+  return true;
+}
+
+bool Replica::apply_backfill(Mutation page) {
+  if (!overlay_) return false;
+  if (!is_bug_planted("backfill_overwrites_stream"))
+    page = overlay_->subtract_from(std::move(page));
+  apply_mutation(*store_, std::move(page));
+  return true;
+}
+
+void Replica::mark_in_sync() {
+  overlay_.reset();
+  overlay_charge_.set_bytes(0);
+}
+
+const ChangeSet* Replica::get_complete_overlay() const {
+  return overlay_ && has_prefix_ ? &*overlay_ : nullptr;
+}
+
+ChangeSet Replica::get_uncertain_changes() const {
+  ChangeSet changes;
+  for (const SequencedFootprint& entry : uncertain_) changes.add_footprint(entry.footprint);
+  return changes;
+}
+
+void Replica::add_uncertain_footprint(Footprint footprint) {
+  uncertain_.push_back({.footprint = std::move(footprint)});
+}
+
+}  // namespace mayfly

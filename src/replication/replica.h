@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/messages.h"
+#include "replication/metadata_charge.h"
+
+namespace mayfly {
+
+/// One copy of one shard, and the receiving end of its replication stream.
+///
+/// A copy differs from its former partner only by mutations that were in flight when the pair
+/// ended. It remembers their footprints as *uncertain*, and replicates those keys and ranges again
+/// before it serves as a primary: otherwise it would expose state that only one node holds.
+///
+/// A syncing copy also keeps the footprint of its whole stream, the *overlay*. Backfill never
+/// overwrites the overlay, so it needs no order with the stream. If the primary is lost, the
+/// overlay brings the previous in-sync copy up to date.
+class Replica {
+ public:
+  Replica(Store& store, bool is_in_sync);
+
+  ShardStore& get_store() { return *store_; }
+
+  /// Applies `mutation` if it is the next in the stream, and returns whether it was.
+  bool apply_in_order(const StreamPosition& position, Mutation mutation);
+  uint64_t get_applied_sequence() const { return applied_sequence_; }
+
+  /// Returns false if the copy is already in sync.
+  bool apply_backfill(Mutation page);
+
+  void mark_in_sync();
+
+  /// Returns null unless the overlay includes the stream's whole prefix. Until then it may be
+  /// older than the previous copy, and the primary has committed nothing on its account.
+  const ChangeSet* get_complete_overlay() const;
+
+  ChangeSet get_uncertain_changes() const;
+  void add_uncertain_footprint(Footprint footprint);
+  void clear_uncertain_changes() { uncertain_.clear(); }
+
+ private:
+  struct SequencedFootprint {
+    uint64_t sequence = 0;
+    Footprint footprint;
+  };
+
+  std::unique_ptr<ShardStore> store_;
+  uint64_t applied_sequence_ = 0;
+  bool has_prefix_ = false;
+  std::vector<SequencedFootprint> uncertain_;
+  std::optional<ChangeSet> overlay_;
+  MetadataCharge overlay_charge_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,173 @@
+#include "replication/replica_set.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+
+ReplicaSet::ReplicaSet(const NodeContext& context, SpaceLedger& ledger)
+    : context_(context),
+      ledger_(ledger),
+      reprotector_(context, ledger),
+      reply_memory_(context.budget.reply_bytes) {
+  const auto handler = [this](CallContext& call, auto request) {
+    return serve(call, std::move(request));
+  };
+  context.endpoint.handle_calls<Replicate>(handler);
+  context.endpoint.handle_calls<Backfill>(handler);
+  context.endpoint.handle_calls<ExportChanges>(handler);
+  context.endpoint.handle_calls<ReadBackup>(handler);
+}
+
+void ReplicaSet::start(PromotionObserver observer) {
+  promotion_observer_ = std::move(observer);
+  for (uint32_t index = 0; index < context_.layout.shard_count; ++index) update_shard({index});
+  context_.membership.add_observer([this](const ViewChange&, std::span<const ShardId> changed) {
+    for (const ShardId shard : changed) update_shard(shard);
+  });
+}
+
+std::shared_ptr<PrimaryShard> ReplicaSet::find_primary(ShardId shard) const {
+  const auto found = shards_.find(shard);
+  return found == shards_.end() ? nullptr : found->second.primary;
+}
+
+std::shared_ptr<PrimaryShard> ReplicaSet::open_read_only(ShardId shard) const {
+  if (auto primary = find_primary(shard)) {
+    primary->expose_pending_data();
+    return primary;
+  }
+  const ShardAssignment& assignment = context_.get_view().get_assignment(shard);
+  auto replica = find_replica(shard, assignment.backup.created);
+  if (assignment.state != ShardState::kProtected || !replica) return nullptr;
+  return std::make_shared<PrimaryShard>(context_, ledger_, shard, std::move(replica));
+}
+
+std::shared_ptr<Replica> ReplicaSet::find_replica(ShardId shard, Epoch created) const {
+  const auto found = shards_.find(shard);
+  if (found == shards_.end()) return nullptr;
+  const auto replica = found->second.replicas.find(created);
+  return replica == found->second.replicas.end() ? nullptr : replica->second;
+}
+
+void ReplicaSet::update_shard(ShardId id) {
+  const ShardAssignment& assignment = context_.get_view().get_assignment(id);
+  const CopyId new_copy{context_.get_self(), context_.get_epoch()};
+  // A restarted daemon has no lease id while it replays the assignments of its predecessor.
+  if ((assignment.primary == new_copy || assignment.backup == new_copy) &&
+      context_.membership.get_lease_id() != LeaseId{}) {
+    shards_[id].replicas[new_copy.created] =
+        std::make_shared<Replica>(context_.store, assignment.state == ShardState::kProtected);
+  }
+  const auto found = shards_.find(id);
+  if (found == shards_.end()) return;
+  LocalShard& shard = found->second;
+  update_replicas(id, shard);
+  update_primary(id, shard);
+  restart_reprotection(id, shard);
+  if (shard.replicas.empty()) shards_.erase(found);
+}
+
+void ReplicaSet::update_replicas(ShardId id, LocalShard& shard) {
+  const ShardAssignment& assignment = context_.get_view().get_assignment(id);
+  std::vector<CopyId> copies = context_.get_view().get_fallback_copies(id);
+  if (assignment.state != ShardState::kLost) {
+    copies.insert(copies.end(), {assignment.primary, assignment.backup});
+  }
+  std::erase_if(shard.replicas, [&](const auto& element) {
+    return std::ranges::count(copies, CopyId{context_.get_self(), element.first}) == 0;
+  });
+  if (assignment.state != ShardState::kProtected) return;
+  for (const auto& [created, replica] : shard.replicas) replica->mark_in_sync();
+}
+
+void ReplicaSet::update_primary(ShardId id, LocalShard& shard) {
+  const ShardAssignment& assignment = context_.get_view().get_assignment(id);
+  auto replica = find_replica(id, assignment.primary.created);
+  if (assignment.primary.node != context_.get_self() || !replica) {
+    if (shard.primary) std::exchange(shard.primary, nullptr)->depose();
+  } else if (assignment.primary_since < context_.get_epoch()) {
+    shard.primary->set_backup(assignment.backup);
+  } else {
+    if (shard.primary) shard.primary->depose();
+    replica->mark_in_sync();
+    shard.primary = std::make_shared<PrimaryShard>(context_, ledger_, id, std::move(replica));
+    shard.primary->set_backup(assignment.backup);
+    context_.executor.spawn(shard.primary->activate(reply_memory_));
+    promotion_observer_(shard.primary);
+  }
+}
+
+void ReplicaSet::restart_reprotection(ShardId id, LocalShard& shard) {
+  const ShardState state = context_.get_view().get_assignment(id).state;
+  std::exchange(shard.reprotection, std::stop_source()).request_stop();
+  const std::stop_token stop = shard.reprotection.get_token();
+  if (state == ShardState::kSyncing && shard.primary) {
+    context_.executor.spawn(reprotector_.backfill_shard(shard.primary, stop));
+  } else if (state == ShardState::kWaiting) {
+    const std::vector<CopyId> copies = context_.get_view().get_fallback_copies(id);
+    if (copies.empty() || copies.front().node != context_.get_self()) return;
+    if (auto replica = find_replica(id, copies.front().created)) {
+      context_.executor.spawn(reprotector_.merge_overlays(id, std::move(replica), stop));
+    }
+  }
+}
+
+Task<Result<std::shared_ptr<Replica>>> ReplicaSet::find_backup(NodeId sender, CopyAddress copy) {
+  CO_RETURN_IF_ERROR(co_await context_.catch_up(sender, copy.sender_epoch, copy.shard));
+  const ShardAssignment& assignment = context_.get_view().get_assignment(copy.shard);
+  const bool is_current_pair = assignment.is_served() && assignment.primary.node == sender &&
+                               assignment.backup == CopyId{context_.get_self(), copy.created};
+  auto replica = find_replica(copy.shard, copy.created);
+  if (!replica || (!is_current_pair && !is_bug_planted("backup_accepts_deposed_primary"))) {
+    co_return Error{kNotServing};
+  }
+  co_return replica;
+}
+
+Task<Result<Replicate::Reply>> ReplicaSet::serve(CallContext& call, Replicate request) {
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
+  note_application_request();
+  const bool has_blocks = request.mutation.has_blocks();
+  Replicate::Reply reply;
+  if (replica->apply_in_order(request.position, std::move(request.mutation))) {
+    reply.granted = ledger_.record_spending(call.sender, request.spent);
+  }
+  reply.applied_sequence = replica->get_applied_sequence();
+  if (has_blocks) co_await context_.store.wait_for_memory();
+  co_return reply;
+}
+
+Task<Status> ReplicaSet::serve(CallContext& call, Backfill request) {
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
+  if (!ledger_.has_repair_space(estimate_mutation_space(request.page))) co_return Error{ENOSPC};
+  if (!replica->apply_backfill(std::move(request.page))) co_return Error{kNotServing};
+  co_await context_.store.wait_for_memory();
+  co_return {};
+}
+
+Task<Result<ExportChanges::Reply>> ReplicaSet::serve(CallContext& call, ExportChanges request) {
+  const CopyAddress& copy = request.copy;
+  // Adopting the sender's view closes the stream, so the overlay stays constant between pages.
+  CO_RETURN_IF_ERROR(co_await context_.catch_up(call.sender, copy.sender_epoch, copy.shard));
+  call.reply_credit = co_await reply_memory_.acquire(kMaxPageBytes);
+  const auto replica = find_replica(copy.shard, copy.created);
+  if (!replica) co_return Error{kNotServing};
+  ExportChanges::Reply reply{.cursor = std::move(request.cursor)};
+  if (const ChangeSet* overlay = replica->get_complete_overlay()) {
+    CO_ASSIGN_OR_RETURN(reply.page,
+                        co_await export_page(replica->get_store(), overlay, reply.cursor));
+  }
+  if (reply.page.is_empty()) reply.uncertain = replica->get_uncertain_changes().to_footprint();
+  co_return reply;
+}
+
+Task<Result<DataUpdate>> ReplicaSet::serve(CallContext& call, ReadBackup request) {
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
+  // The sender holds reply memory while it waits, so taking it here too could deadlock.
+  CO_ASSIGN_OR_RETURN(BlockList blocks, co_await replica->get_store().read_blocks(request.range));
+  co_return DataUpdate{request.range, std::move(blocks)};
+}
+
+}  // namespace mayfly

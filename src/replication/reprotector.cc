@@ -1,0 +1,105 @@
+#include "replication/reprotector.h"
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+namespace {
+
+// While applications are active, a node sends one page at a time and then idles for a multiple of
+// the time that the page took. That adapts to any network and disk, and guarantees progress.
+constexpr int kIdleFactor = 4;
+constexpr Duration kMaxIdleTime = 250ms;
+constexpr Duration kActivityWindow = 50ms;
+
+}  // namespace
+
+Reprotector::Reprotector(const NodeContext& context, const SpaceLedger& ledger)
+    : context_(context), ledger_(ledger), window_(context.budget.backfill_bytes) {}
+
+Task<> Reprotector::backfill_shard(std::shared_ptr<PrimaryShard> shard, std::stop_token stop) {
+  const ShardReport report{shard->get_id(), context_.get_epoch()};
+  if (!co_await shard->wait_until_open()) co_return;
+  const auto transfer_page = [&](ExportCursor cursor) {
+    return send_page(*shard, std::move(cursor), stop);
+  };
+  if (!is_bug_planted("synced_without_backfill") && !co_await transfer_pages(transfer_page, stop)) {
+    co_return;
+  }
+  // Pages hold uncommitted records, so the backup is consistent only once those are committed.
+  if (co_await shard->wait_for_commit()) context_.membership.report_synced(report);
+}
+
+Task<> Reprotector::merge_overlays(ShardId shard, std::shared_ptr<Replica> replica,
+                                   std::stop_token stop) {
+  const ShardReport report{shard, context_.get_epoch()};
+  const std::vector<CopyId> copies = context_.get_view().get_fallback_copies(shard);
+  for (size_t index = 1; index < copies.size() && !is_bug_planted("merge_skips_overlays");
+       ++index) {
+    const auto transfer_page = [&](ExportCursor cursor) {
+      return merge_page(shard, copies[index], *replica, std::move(cursor), stop);
+    };
+    if (!co_await transfer_pages(transfer_page, stop)) co_return;
+  }
+  while (context_.membership.get_lease_id() == LeaseId{}) {
+    co_await context_.membership.get_change_condition().wait();
+  }
+  context_.membership.report_merged(report);
+}
+
+Task<bool> Reprotector::transfer_pages(std::function<Task<NextCursor>(ExportCursor)> transfer_page,
+                                       std::stop_token stop) {
+  Backoff backoff(context_, 1s);
+  for (std::optional cursor = ExportCursor{}; cursor && !stop.stop_requested();) {
+    if (NextCursor next = co_await transfer_page(*cursor)) {
+      cursor = *std::move(next);
+      backoff.reset();
+    } else {
+      co_await backoff.wait();
+    }
+  }
+  co_return !stop.stop_requested();
+}
+
+Task<Reprotector::NextCursor> Reprotector::send_page(PrimaryShard& shard, ExportCursor cursor,
+                                                     std::stop_token stop) {
+  const bool yields = is_application_active();
+  const Credit credit = co_await window_.acquire(yields ? window_.get_capacity() : kMaxPageBytes);
+  const TimePoint start_time = context_.executor.get_time();
+  CO_ASSIGN_OR_RETURN(Mutation page, co_await export_page(shard.get_store(), nullptr, cursor));
+  if (page.is_empty() || stop.stop_requested()) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(co_await context_.endpoint.call(
+      shard.get_backup().node, Backfill{shard.get_backup_address(), std::move(page)}));
+  if (yields) {
+    const Duration elapsed = context_.executor.get_time() - start_time;
+    co_await sleep_for(std::min(kIdleFactor * elapsed, kMaxIdleTime));
+  }
+  co_return cursor;
+}
+
+Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId source,
+                                                      Replica& replica, ExportCursor cursor,
+                                                      std::stop_token stop) {
+  if (!context_.get_view().is_member(source.node)) co_return Error{kNotServing};
+  const Credit credit = co_await window_.acquire(kMaxPageBytes);
+  const ExportChanges request{{shard, source.created, context_.get_epoch()}, std::move(cursor)};
+  CO_ASSIGN_OR_RETURN(auto reply, co_await context_.endpoint.call(source.node, request));
+  if (stop.stop_requested()) co_return std::nullopt;
+  if (reply.page.is_empty()) {
+    replica.add_uncertain_footprint(std::move(reply.uncertain));
+    co_return std::nullopt;
+  }
+  if (!ledger_.has_repair_space(estimate_mutation_space(reply.page))) co_return Error{ENOSPC};
+  apply_mutation(replica.get_store(), std::move(reply.page));
+  co_await context_.store.wait_for_memory();
+  co_return std::move(reply.cursor);
+}
+
+bool Reprotector::is_application_active() {
+  const TimePoint now = context_.executor.get_time();
+  if (std::exchange(has_application_request_, false)) {
+    application_active_until_ = now + kActivityWindow;
+  }
+  return now < application_active_until_;
+}
+
+}  // namespace mayfly

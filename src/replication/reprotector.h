@@ -1,0 +1,44 @@
+#pragma once
+
+#include <stop_token>
+
+#include "replication/primary_shard.h"
+
+namespace mayfly {
+
+/// Moves data between copies in the background, to give shards two in-sync copies again. The caller
+/// requests `stop` when the shard changes in the view.
+class Reprotector {
+ public:
+  Reprotector(const NodeContext& context, const SpaceLedger& ledger);
+
+  /// Copies the shard's contents to its syncing backup, and reports the backup in sync.
+  Task<> backfill_shard(std::shared_ptr<PrimaryShard> shard, std::stop_token stop);
+
+  /// Brings `replica`, the first fallback copy of a waiting shard, up to date from the overlays of
+  /// the later ones, and proposes it as the primary.
+  Task<> merge_overlays(ShardId shard, std::shared_ptr<Replica> replica, std::stop_token stop);
+
+  /// Makes backfill yield to application requests for a short while.
+  void note_application_request() { has_application_request_ = true; }
+
+ private:
+  /// The position after a transferred page, or nothing after the last.
+  using NextCursor = Result<std::optional<ExportCursor>>;
+
+  /// Calls `transfer_page` until the last page, repeating failed ones. Returns false if stopped.
+  Task<bool> transfer_pages(std::function<Task<NextCursor>(ExportCursor)> transfer_page,
+                            std::stop_token stop);
+  Task<NextCursor> send_page(PrimaryShard& shard, ExportCursor cursor, std::stop_token stop);
+  Task<NextCursor> merge_page(ShardId shard, CopyId source, Replica& replica, ExportCursor cursor,
+                              std::stop_token stop);
+  bool is_application_active();
+
+  const NodeContext& context_;
+  const SpaceLedger& ledger_;
+  CreditPool window_;
+  bool has_application_request_ = false;
+  TimePoint application_active_until_;
+};
+
+}  // namespace mayfly

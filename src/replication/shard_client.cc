@@ -1,0 +1,133 @@
+#include "replication/shard_client.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/task_group.h"
+
+namespace mayfly {
+namespace {
+
+/// How long the last node waits for the other one before it refuses mutations.
+constexpr Duration kReadOnlyDelay = 5s;
+
+/// A local read may wait for a peer that has died and left this node the sole survivor. No eviction
+/// ends that wait, so the read is repeated.
+constexpr Duration kLocalReadTimeout = 2s;
+
+constexpr size_t kBatchConcurrency = 16;
+
+bool is_retryable(int code) { return code == kOutcomeUnknown || code == kNotServing; }
+
+}  // namespace
+
+ShardClient::ShardClient(const NodeContext& context) : context_(context) {}
+
+RequestHeader ShardClient::make_header(ShardId shard, LeaseId lease) {
+  return {shard, context_.get_epoch(), {context_.get_self(), lease, next_serial_++}};
+}
+
+Task<Result<Encoded>> ShardClient::call_encoded(
+    ShardId shard, RequestTraits traits,
+    absl::FunctionRef<Encoded(const RequestHeader&)> encode_attempt, RequestScope scope) {
+  const bool is_mutation = traits.access == Access::kMutate;
+  if (is_mutation && scope.lease != context_.membership.get_lease_id())
+    co_return Error{kLeaseEnded};
+  RequestHeader header = make_header(shard, scope.lease);
+  while (is_mutation && !used_slots_.emplace(shard, header.id.slot).second) {
+    if (++header.id.slot == 0) co_return Error{kConflict};
+  }
+  const absl::Cleanup free_slot = [&] {
+    if (is_mutation) used_slots_.erase({shard, header.id.slot});
+  };
+
+  for (Backoff backoff(context_);; co_await backoff.wait()) {
+    if (context_.get_view().get_assignment(shard).state == ShardState::kLost) {
+      co_return make_error(ENODATA, "both copies of shard {} are lost", shard);
+    }
+    if (const std::optional<NodeId> server = find_server(shard, traits.access)) {
+      header.epoch = context_.get_epoch();
+      CallOptions options{scope.deadline, get_flow(shard)};
+      if (!is_mutation && *server == context_.get_self()) {
+        const Duration timeout = (header.attempt + 1) * kLocalReadTimeout;
+        options.deadline = std::min(scope.deadline, context_.executor.get_time() + timeout);
+      }
+      Result<Encoded> reply = co_await context_.endpoint.call_encoded(
+          *server, traits.message_type, traits.channel, encode_attempt(header), options);
+      if (!is_retryable(reply.get_code())) co_return reply;
+      ++header.attempt;
+    } else if (is_mutation && is_store_read_only() && header.attempt == 0) {
+      co_return Error{EROFS};
+    }
+    if (context_.executor.get_time() >= scope.deadline) {
+      co_return make_error(ETIMEDOUT, "shard {} did not answer within the I/O timeout", shard);
+    }
+  }
+}
+
+Task<Status> ShardClient::call_fanout(Fanout& fanout) {
+  fanout.replies.resize(fanout.shards.size());
+  std::vector<std::vector<size_t>> batches;
+  absl::flat_hash_map<NodeId, size_t> open_batches;
+  for (size_t index = 0; index < fanout.shards.size(); ++index) {
+    const NodeId primary = context_.get_view().get_assignment(fanout.shards[index]).primary.node;
+    const auto [open_batch, is_new] = open_batches.try_emplace(primary, batches.size());
+    std::vector<size_t>& batch = is_new ? batches.emplace_back() : batches[open_batch->second];
+    batch.push_back(index);
+    if (batch.size() == RequestBatch::kMaxSize) open_batches.erase(open_batch);
+  }
+  co_return co_await run_concurrently(batches.size(), kBatchConcurrency, [&](size_t index) {
+    return call_batch(fanout, batches[index]);
+  });
+}
+
+Task<Status> ShardClient::call_batch(Fanout& fanout, std::span<const size_t> indexes) {
+  Result<RequestBatch::Reply> replies = Error{kNotServing};
+  if (const auto server = find_server(fanout.shards[indexes.front()], fanout.traits.access)) {
+    RequestBatch batch{fanout.traits.message_type};
+    for (const size_t index : indexes) {
+      const RequestHeader header = make_header(fanout.shards[index], fanout.scope.lease);
+      batch.requests.push_back(fanout.encode_attempt(index, header).bytes);
+    }
+    replies = co_await context_.endpoint.call(*server, batch, {fanout.scope.deadline});
+  }
+  if (!replies || replies->size() != indexes.size()) {
+    replies = RequestBatch::Reply(indexes.size(), Error{kNotServing});
+  }
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    const size_t index = indexes[position];
+    Result<std::string>& reply = (*replies)[position];
+    if (is_retryable(reply.get_code())) {
+      const auto encode_attempt = std::bind_front(fanout.encode_attempt, index);
+      CO_ASSIGN_OR_RETURN(
+          Encoded retried,
+          co_await call_encoded(fanout.shards[index], fanout.traits, encode_attempt, fanout.scope));
+      reply = std::move(retried.bytes);
+    }
+    CO_ASSIGN_OR_RETURN(fanout.replies[index], std::move(reply));
+  }
+  co_return {};
+}
+
+std::optional<NodeId> ShardClient::find_server(ShardId shard, Access access) const {
+  if (context_.membership.is_sole_survivor()) {
+    return access == Access::kMutate ? std::nullopt : std::optional(context_.get_self());
+  }
+  const ShardAssignment& assignment = context_.get_view().get_assignment(shard);
+  return assignment.is_served() ? std::optional(assignment.primary.node) : std::nullopt;
+}
+
+bool ShardClient::is_store_read_only() {
+  if (!context_.membership.is_sole_survivor()) return false;
+  if (!sole_survivor_since_) context_.executor.spawn(watch_sole_survival());
+  return context_.executor.get_time() >= *sole_survivor_since_ + kReadOnlyDelay;
+}
+
+Task<> ShardClient::watch_sole_survival() {
+  sole_survivor_since_ = context_.executor.get_time();
+  do {
+    co_await context_.membership.get_change_condition().wait();
+  } while (context_.membership.is_sole_survivor());
+  sole_survivor_since_.reset();
+}
+
+}  // namespace mayfly

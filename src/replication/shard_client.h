@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
+#include "replication/node_context.h"
+#include "replication/request.h"
+
+namespace mayfly {
+
+/// The conditions under which a request is sent.
+struct RequestScope {
+  LeaseId lease;  ///< A mutation takes effect only under this lease id of the sender.
+  TimePoint deadline = kNoDeadline;
+};
+
+/// Sends requests to the primaries of shards, and repeats them across lost messages and failovers.
+///
+/// Besides the handler's errors a call returns: kLeaseEnded or EROFS for a mutation that had no
+/// effect, ETIMEDOUT at the deadline, when the outcome is unknown, and ENODATA if the shard is
+/// lost.
+class ShardClient {
+ public:
+  explicit ShardClient(const NodeContext& context);
+
+  /// The request gets its serial number before the task first suspends.
+  template <ShardRequest Request>
+  Task<Result<typename Request::Reply>> call(ShardId shard, const Request& request,
+                                             RequestScope scope) {
+    const auto encode_attempt = [&](const RequestHeader& header) {
+      return encode(header, request);
+    };
+    CO_ASSIGN_OR_RETURN(Encoded reply,
+                        co_await call_encoded(shard, get_traits<Request>(), encode_attempt, scope));
+    co_return decode<typename Request::Reply>(std::move(reply));
+  }
+
+  /// Sends the read request `make_request(index)` to each of `shards[index]`, with one message for
+  /// many shards of a node. Returns the replies in that order, or the first error.
+  template <typename MakeRequest, ShardRequest Request = std::invoke_result_t<MakeRequest, size_t>>
+  Task<Result<std::vector<typename Request::Reply>>> call_many(std::span<const ShardId> shards,
+                                                               MakeRequest make_request,
+                                                               RequestScope scope) {
+    static_assert(Request::kAccess == Access::kReadRecords);
+    const auto encode_attempt = [&](size_t index, const RequestHeader& header) {
+      return encode(header, make_request(index));
+    };
+    Fanout fanout{shards, get_traits<Request>(), encode_attempt, scope};
+    CO_RETURN_IF_ERROR(co_await call_fanout(fanout));
+    std::vector<typename Request::Reply> replies(shards.size());
+    for (size_t index = 0; index < shards.size(); ++index) {
+      CO_ASSIGN_OR_RETURN(replies[index], decode<typename Request::Reply>(fanout.replies[index]));
+    }
+    co_return replies;
+  }
+
+ private:
+  struct RequestTraits {
+    uint32_t message_type;
+    Channel channel;
+    Access access;
+  };
+
+  struct Fanout {
+    std::span<const ShardId> shards;
+    RequestTraits traits;
+    absl::FunctionRef<Encoded(size_t, const RequestHeader&)> encode_attempt;
+    RequestScope scope;
+    std::vector<std::string> replies;
+  };
+
+  template <ShardRequest Request>
+  static RequestTraits get_traits() {
+    return {get_message_type<Request>(), Request::kChannel, Request::kAccess};
+  }
+
+  RequestHeader make_header(ShardId shard, LeaseId lease);
+  Task<Result<Encoded>> call_encoded(
+      ShardId shard, RequestTraits traits,
+      absl::FunctionRef<Encoded(const RequestHeader&)> encode_attempt, RequestScope scope);
+  Task<Status> call_fanout(Fanout& fanout);
+  Task<Status> call_batch(Fanout& fanout, std::span<const size_t> indexes);
+  std::optional<NodeId> find_server(ShardId shard, Access access) const;
+  bool is_store_read_only();
+  Task<> watch_sole_survival();
+
+  const NodeContext& context_;
+  uint64_t next_serial_ = 1;
+  absl::flat_hash_set<std::pair<ShardId, uint16_t>> used_slots_;
+  std::optional<TimePoint> sole_survivor_since_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,109 @@
+#include "replication/shard_server.h"
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+
+Task<> ShardOperation::acquire_reply_memory(uint64_t bytes) {
+  call_.reply_credit = co_await replicas_.get_reply_memory().acquire(bytes);
+}
+
+Status ShardOperation::submit_mutation(Mutation mutation) {
+  const RequestId& id = header_.id;
+  if (!shard_->is_latest_attempt(id, header_.attempt) || find_stored_reply()) {
+    return Error{kNotServing};
+  }
+  if (!context_.is_lease_current(id.node, id.lease) && !is_bug_planted("ended_lease_accepted")) {
+    return Error{kLeaseEnded};
+  }
+  has_written_blocks_ = mutation.has_blocks();
+  return shard_->submit_mutation(std::move(mutation), std::exchange(reservation_, {}));
+}
+
+std::optional<Result<Encoded>> ShardOperation::find_stored_reply() const {
+  std::optional<Result<std::string>> stored = find_stored_result(shard_->get_store(), header_.id);
+  if (!stored) return std::nullopt;
+  if (!*stored) return stored->get_error();
+  return Encoded{**std::move(stored)};
+}
+
+ShardServer::ShardServer(const NodeContext& context, ReplicaSet& replicas, SpaceLedger& ledger)
+    : context_(context), replicas_(replicas), ledger_(ledger) {
+  context.endpoint.handle_calls<RequestBatch>(std::bind_front(&ShardServer::serve_batch, this));
+}
+
+void ShardServer::register_handler(uint32_t message_type, Endpoint::EncodedHandler handler) {
+  handlers_[message_type] = handler;
+  context_.endpoint.register_handler(message_type, std::move(handler));
+}
+
+Task<Result<Encoded>> ShardServer::serve_request(ShardOperation& operation, Access access,
+                                                 Space space, Execute execute) {
+  CO_RETURN_IF_ERROR(co_await open_shard(operation, access));
+  Result<Encoded> result =
+      co_await (access == Access::kMutate ? execute_once(operation, space, execute) : execute());
+  if (operation.is_read_only_) {
+    co_return context_.membership.is_sole_survivor() ? std::move(result) : Error{kNotServing};
+  }
+  PrimaryShard& shard = *operation.shard_;
+  if (access != Access::kReadData) CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());
+  if (operation.has_written_blocks_) co_await context_.store.wait_for_memory();
+
+  // The backup's acknowledgement proves that a mutation met no successor. Any other result needs
+  // the lease as that proof, now that its values have been read.
+  const bool is_proven = operation.has_stored_reply_ ||
+                         is_bug_planted("primary_skips_lease_check") ||
+                         (context_.membership.has_lease() && !shard.is_deposed());
+  co_return is_proven ? std::move(result) : Error{kNotServing};
+}
+
+Task<Status> ShardServer::open_shard(ShardOperation& operation, Access access) {
+  const RequestHeader& header = operation.header_;
+  if (header.id.node != operation.call_.sender) co_return Error{EBADMSG};
+  CO_RETURN_IF_ERROR(co_await context_.catch_up(header.id.node, header.epoch, header.shard));
+  replicas_.note_application_request();
+  operation.is_read_only_ = access != Access::kMutate && header.id.node == context_.get_self() &&
+                            context_.membership.is_sole_survivor();
+  operation.shard_ = operation.is_read_only_ ? replicas_.open_read_only(header.shard)
+                                             : replicas_.find_primary(header.shard);
+  // An attempt from before the term may be a duplicate that only an earlier term would recognize.
+  if (!operation.shard_ ||
+      header.epoch < context_.get_view().get_assignment(header.shard).primary_since) {
+    co_return Error{kNotServing};
+  }
+  if (operation.is_read_only_) co_return {};
+  co_return co_await operation.shard_->wait_until_open();
+}
+
+Task<Result<Encoded>> ShardServer::execute_once(ShardOperation& operation, Space space,
+                                                Execute execute) {
+  PrimaryShard& shard = *operation.shard_;
+  const RequestHeader& header = operation.header_;
+  if (!shard.begin_attempt(header.id, header.attempt)) co_return Error{kNotServing};
+  if (header.attempt > 0) {
+    if (auto stored = operation.find_stored_reply()) co_return *std::move(stored);
+  }
+  if (space.total_bytes > 0) {
+    CO_ASSIGN_OR_RETURN(operation.reservation_,
+                        co_await ledger_.reserve_space(shard.get_backup().node, space));
+  }
+  Result<Encoded> result = co_await execute();
+  operation.reservation_ = {};
+  if (operation.has_stored_reply_) co_return result;
+  // A transaction that this or an earlier attempt began may have stored the result meanwhile.
+  co_return operation.find_stored_reply().value_or(std::move(result));
+}
+
+Task<Result<RequestBatch::Reply>> ShardServer::serve_batch(CallContext& call, RequestBatch batch) {
+  const auto handler = handlers_.find(batch.message_type);
+  if (handler == handlers_.end()) co_return Error{ENOSYS};
+  RequestBatch::Reply replies;
+  for (std::string& request : batch.requests) {
+    Result<Encoded> reply = co_await handler->second(call, {std::move(request)});
+    call.reply_credit = {};
+    replies.push_back(reply ? Result<std::string>(std::move(reply->bytes)) : reply.get_error());
+  }
+  co_return replies;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,95 @@
+#pragma once
+
+#include "replication/replica_set.h"
+
+namespace mayfly {
+
+/// One attempt of one request at a shard's primary.
+class ShardOperation {
+ public:
+  PrimaryShard& get_shard() const { return *shard_; }
+  const RequestId& get_request_id() const { return header_.id; }
+
+  /// Returns whether a sole survivor serves the request. The handler must then change nothing and
+  /// wait for no other request.
+  bool is_read_only() const { return is_read_only_; }
+
+  /// Accounts for `bytes` of reply payload until the reply is sent.
+  Task<> acquire_reply_memory(uint64_t bytes);
+
+  /// Submits `mutation` together with `reply`, which every later attempt receives. Fails if a later
+  /// attempt has arrived, the request was executed meanwhile, or the sender's lease id has ended.
+  template <typename Reply = Empty>
+  Result<Reply> submit_with_reply(Mutation mutation, Reply reply = {}) {
+    store_result(shard_->get_store(), mutation, header_.id, encode(reply).bytes);
+    RETURN_IF_ERROR(submit_mutation(std::move(mutation)));
+    has_stored_reply_ = true;
+    return reply;
+  }
+
+  /// As above, for a request that is idempotent or whose result a later mutation stores.
+  Status submit_mutation(Mutation mutation);
+
+ private:
+  friend class ShardServer;
+
+  ShardOperation(const NodeContext& context, ReplicaSet& replicas, CallContext& call,
+                 const RequestHeader& header)
+      : context_(context), replicas_(replicas), call_(call), header_(header) {}
+
+  std::optional<Result<Encoded>> find_stored_reply() const;
+
+  const NodeContext& context_;
+  ReplicaSet& replicas_;
+  CallContext& call_;
+  const RequestHeader header_;
+  std::shared_ptr<PrimaryShard> shard_;
+  Reservation reservation_;
+  bool is_read_only_ = false;
+  bool has_stored_reply_ = false;
+  bool has_written_blocks_ = false;
+};
+
+/// Admits requests to this node's shards and releases their replies. It applies the rules that all
+/// requests share: epoch checks, exactly-once execution, space, commit before reply, and the lease.
+class ShardServer {
+ public:
+  ShardServer(const NodeContext& context, ReplicaSet& replicas, SpaceLedger& ledger);
+
+  /// Serves `Request` with `handler(ShardOperation&, Request&) -> Task<Result<Request::Reply>>`.
+  template <ShardRequest Request, typename Handler>
+  void handle_requests(Handler handler) {
+    register_handler(
+        get_message_type<Request>(),
+        [this, handler](CallContext& call, Encoded body) -> Task<Result<Encoded>> {
+          Decoder decoder(body.bytes, body.payload);
+          ShardOperation operation(context_, replicas_, call, decoder.read_value<RequestHeader>());
+          CO_ASSIGN_OR_RETURN(auto request, decoder.read_last<Request>());
+          Space space;
+          if constexpr (requires { request.estimate_space(); }) space = request.estimate_space();
+          const auto execute = [&]() -> Task<Result<Encoded>> {
+            CO_ASSIGN_OR_RETURN(const typename Request::Reply reply,
+                                co_await handler(operation, request));
+            co_return encode(reply);
+          };
+          co_return co_await serve_request(operation, Request::kAccess, space, execute);
+        });
+  }
+
+ private:
+  using Execute = absl::FunctionRef<Task<Result<Encoded>>()>;
+
+  void register_handler(uint32_t message_type, Endpoint::EncodedHandler handler);
+  Task<Result<Encoded>> serve_request(ShardOperation& operation, Access access, Space space,
+                                      Execute execute);
+  Task<Status> open_shard(ShardOperation& operation, Access access);
+  Task<Result<Encoded>> execute_once(ShardOperation& operation, Space space, Execute execute);
+  Task<Result<RequestBatch::Reply>> serve_batch(CallContext& call, RequestBatch batch);
+
+  const NodeContext& context_;
+  ReplicaSet& replicas_;
+  SpaceLedger& ledger_;
+  std::map<uint32_t, Endpoint::EncodedHandler> handlers_;
+};
+
+}  // namespace mayfly

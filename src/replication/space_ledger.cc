@@ -1,0 +1,149 @@
+#include "replication/space_ledger.h"
+
+#include <cmath>
+
+#include "base/planted_bug.h"
+#include "replication/space.h"
+
+namespace mayfly {
+namespace {
+
+/// The rest is for mutations that need no reservation, such as deletes and size updates.
+constexpr double kRepairFraction = 0.995;
+
+/// Unspent grants to all peers together stay below this fraction of the free space.
+constexpr double kGrantFraction = 0.125;
+constexpr Space kMaxGrant = {64 * kMiB, kMiB};
+
+/// The margin, in standard deviations, for shards that are larger than the mean.
+constexpr double kShardSizeDeviations = 3;
+
+/// Returns the fraction of `capacity_bytes` that a node needs for its part of a failed node's
+/// copies when all nodes are full.
+double get_reprotection_fraction(const View& view, uint64_t capacity_bytes, uint64_t chunk_size) {
+  const uint32_t member_count = view.get_member_count();
+  if (member_count <= 2 || is_bug_planted("no_reprotection_reserve")) return 0;
+  const double held_copies = 2.0 * view.get_shard_count() / member_count;
+  const double new_copies = std::ceil(held_copies / (member_count - 1));
+  const double mean = new_copies / (held_copies + new_copies);
+  // The number of chunks in the new copies has a Poisson distribution.
+  const double deviation =
+      std::sqrt(mean * static_cast<double>(chunk_size) / static_cast<double>(capacity_bytes + 1));
+  return std::min(mean + kShardSizeDeviations * deviation, 0.5);
+}
+
+}  // namespace
+
+AccountedSpace Reservation::spend_on(NodeId backup, Space amount) {
+  if (ledger_.get_deleter().backup != backup) return {};
+  AccountedSpace& remote = ledger_.get_deleter().remote;
+  amount = get_minimum(amount, remote.amount);
+  remote.amount -= amount;
+  return {remote.account, amount};
+}
+
+void Reservation::Holding::operator()(SpaceLedger* ledger) const {
+  ledger->promised_ -= local;
+  if (SpaceLedger::Account* account = ledger->find_account(backup, remote.account)) {
+    account->available_on_peer += remote.amount;
+  }
+}
+
+SpaceLedger::SpaceLedger(const NodeContext& context) : context_(context) {
+  context.membership.add_observer([this](const auto&, auto) { close_ended_accounts(); });
+  context.endpoint.handle_calls<GrantSpace>(
+      [this](CallContext& call, GrantSpace request) -> Task<Result<GrantSpace::Reply>> {
+        co_return grant_space(call.sender, request);
+      });
+}
+
+Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount) {
+  const LeaseId id = get_account_id(backup);
+  for (bool is_backup_full = false;;) {
+    Account* account = find_account(backup, id);
+    if (account == nullptr) co_return Error{kNotServing};
+    if (!fits_in(amount, get_free_space())) co_return Error{ENOSPC};
+    if (fits_in(amount, account->available_on_peer)) {
+      account->available_on_peer -= amount;
+      promised_ += amount;
+      Reservation reservation;
+      reservation.ledger_ = {this, Reservation::Holding{amount, backup, {id, amount}}};
+      co_return reservation;
+    }
+    if (is_backup_full) co_return Error{ENOSPC};
+    const auto reply = co_await context_.endpoint.call(backup, GrantSpace{{id, amount}});
+    if (!reply || reply->granted.account != id) co_return Error{kNotServing};
+    record_grant(backup, reply->granted);
+    is_backup_full = reply->is_full;
+  }
+}
+
+void SpaceLedger::record_grant(NodeId backup, const AccountedSpace& granted) {
+  Account* account = find_account(backup, granted.account);
+  if (account == nullptr) return;
+  const Space increase = granted.amount - account->granted_by_peer;
+  account->granted_by_peer += increase;
+  account->available_on_peer += increase;
+}
+
+AccountedSpace SpaceLedger::record_spending(NodeId primary, const AccountedSpace& spent) {
+  Account* account = find_account(primary, spent.account);
+  if (account == nullptr) return {};
+  promised_ -= get_minimum(spent.amount, account->unspent_by_peer);
+  account->unspent_by_peer -= spent.amount;
+  const uint32_t peer_count = std::min(context_.get_view().get_member_count() - 1, kShardsPerNode);
+  const Space share = get_free_space() * (kGrantFraction / peer_count);
+  extend_grant(*account, get_minimum(share, kMaxGrant) - account->unspent_by_peer);
+  return {account->id, account->granted_to_peer};
+}
+
+GrantSpace::Reply SpaceLedger::grant_space(NodeId primary, const GrantSpace& request) {
+  Account* account = find_account(primary, request.missing.account);
+  if (account == nullptr) return {};
+  const bool is_full = !fits_in(request.missing.amount, get_free_space());
+  if (!is_full) extend_grant(*account, request.missing.amount);
+  return {record_spending(primary, {account->id}), is_full};
+}
+
+void SpaceLedger::extend_grant(Account& account, Space amount) {
+  account.granted_to_peer += amount;
+  account.unspent_by_peer += amount;
+  promised_ += amount;
+}
+
+Space SpaceLedger::get_application_limit() const {
+  const Space limit = context_.store.get_usage().capacity * kRepairFraction;
+  return limit * (1 - get_reprotection_fraction(context_.get_view(), limit.total_bytes,
+                                                context_.layout.chunk_size));
+}
+
+bool SpaceLedger::has_repair_space(Space amount) const {
+  const StoreUsage usage = context_.store.get_usage();
+  return fits_in(amount, usage.capacity * kRepairFraction - usage.used - promised_);
+}
+
+Space SpaceLedger::get_free_space() const {
+  return get_application_limit() - context_.store.get_usage().used - promised_;
+}
+
+LeaseId SpaceLedger::get_account_id(NodeId peer) const {
+  const LeaseId own = context_.membership.get_lease_id();
+  const LeaseId other = context_.get_view().get_lease_id(peer);
+  return std::min(own, other) == LeaseId{} ? LeaseId{} : std::max(own, other);
+}
+
+SpaceLedger::Account* SpaceLedger::find_account(NodeId peer, LeaseId id) {
+  if (id == LeaseId{} || id != get_account_id(peer)) return nullptr;
+  return &accounts_.try_emplace(peer, Account{id}).first->second;
+}
+
+void SpaceLedger::close_ended_accounts() {
+  absl::erase_if(accounts_, [this](const auto& element) {
+    const auto& [peer, account] = element;
+    const bool has_ended = account.id != get_account_id(peer);
+    if (has_ended) promised_ -= account.unspent_by_peer;
+    return has_ended;
+  });
+}
+
+}  // namespace mayfly

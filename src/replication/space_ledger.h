@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "replication/messages.h"
+#include "replication/node_context.h"
+
+namespace mayfly {
+
+class SpaceLedger;
+
+/// Space that is secured on this node and on a backup. Destroying it returns what was not spent.
+class Reservation {
+ public:
+  Reservation() = default;
+
+  /// Spends up to `amount` of the part that is on `backup`. The result must accompany the mutation.
+  AccountedSpace spend_on(NodeId backup, Space amount);
+
+ private:
+  friend class SpaceLedger;
+
+  struct Holding {
+    Space local;
+    NodeId backup;
+    AccountedSpace remote;
+
+    void operator()(SpaceLedger* ledger) const;
+  };
+
+  std::unique_ptr<SpaceLedger, Holding> ledger_;
+};
+
+/// Admission control. A mutation cannot fail once it has a sequence number, so its space is
+/// secured on both nodes first. A backup grants space to each primary ahead of need and renews
+/// the grant with its acknowledgements, so that securing space rarely costs a message.
+///
+/// Grants and spending are running totals, which lost and duplicated replies cannot distort.
+class SpaceLedger {
+ public:
+  explicit SpaceLedger(const NodeContext& context);
+
+  /// Secures `amount` on this node and on `backup`. Returns ENOSPC, or kNotServing if `backup` does
+  /// not answer.
+  Task<Result<Reservation>> reserve_space(NodeId backup, Space amount);
+
+  /// On a primary: notes the total that `backup` has granted.
+  void record_grant(NodeId backup, const AccountedSpace& granted);
+
+  /// On a backup: notes that a mutation was applied, and returns the renewed total grant.
+  AccountedSpace record_spending(NodeId primary, const AccountedSpace& spent);
+
+  /// Returns how much of this node's store applications may fill. The rest is for re-protection.
+  Space get_application_limit() const;
+
+  /// Returns whether re-protection may add `amount` to this node's store.
+  bool has_repair_space(Space amount) const;
+
+ private:
+  friend class Reservation;
+
+  struct Account {
+    LeaseId id;
+    Space granted_to_peer;  ///< Running total.
+    Space unspent_by_peer;
+    Space granted_by_peer;    ///< Running total.
+    Space available_on_peer;  ///< Neither spent nor reserved.
+  };
+
+  LeaseId get_account_id(NodeId peer) const;
+  Account* find_account(NodeId peer, LeaseId id);
+  void close_ended_accounts();
+  Space get_free_space() const;
+  void extend_grant(Account& account, Space amount);
+  GrantSpace::Reply grant_space(NodeId primary, const GrantSpace& request);
+
+  const NodeContext& context_;
+  Space promised_;  ///< Local reservations and unspent grants.
+  absl::btree_map<NodeId, Account> accounts_;
+};
+
+}  // namespace mayfly
