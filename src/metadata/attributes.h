@@ -6,19 +6,24 @@
 #include <string>
 
 #include "base/ids.h"
+#include "base/units.h"
 
 namespace mayfly {
 
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
+inline constexpr uint32_t kModeMask = 07777;
 inline constexpr uint64_t kMaxFileSize = std::numeric_limits<int64_t>::max();
+
+/// The largest length of one read, write or append.
+inline constexpr uint64_t kMaxIoSize = kMiB;
 
 enum class FileType : uint8_t { kRegular, kDirectory, kSymlink };
 
 struct Attributes {
   FileId id;
   FileType type = FileType::kRegular;
-  uint32_t mode = 0;  ///< Permission bits, at most 07777.
+  uint32_t mode = 0;  ///< Permission bits, within `kModeMask`.
   uint64_t size = 0;
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;

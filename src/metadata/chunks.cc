@@ -1,0 +1,91 @@
+#include "metadata/chunks.h"
+
+#include <algorithm>
+
+#include "base/task_group.h"
+#include "metadata/inodes.h"
+#include "metadata/writers.h"
+#include "replication/read_repair.h"
+
+namespace mayfly {
+namespace {
+
+constexpr size_t kTrimConcurrency = 32;
+
+/// Returns, once each, the shards of the chunks from `offset` up to `chunk_limit`.
+std::vector<ShardId> list_chunk_shards(const Layout& layout, FileId file, uint64_t offset,
+                                       uint64_t chunk_limit) {
+  std::vector<ShardId> shards;
+  for (uint64_t index = offset / layout.chunk_size;
+       index < chunk_limit && shards.size() < layout.shard_count; ++index) {
+    shards.push_back(layout.get_chunk_shard(file, index));
+  }
+  return shards;
+}
+
+}  // namespace
+
+Task<Result<WriteData::Reply>> serve_request(MetadataOperation operation, WriteData& request) {
+  const FileId file = request.update.range.file;
+  Mutation mutation;
+  WriteData::Reply reply;
+  if (request.progress) {
+    CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(file));
+    if (!apply_write_progress(operation, inode, *request.progress)) co_return Error{kLeaseEnded};
+    put_inode(mutation, file, inode);
+    reply = make_inode_state(file, inode);
+  }
+  mutation.data.push_back(std::move(request.update));
+  co_return operation.attempt.submit_with_reply(std::move(mutation), std::move(reply));
+}
+
+Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadData& request) {
+  const FileRange& range = request.range;
+  co_await operation.attempt.acquire_reply_memory(
+      (divide_rounding_up(range.end, kBlockSize) - range.begin / kBlockSize) * kBlockSize);
+  if (!request.repairs) {
+    Result<BlockList> blocks = co_await operation.shard.get_store().read_blocks(range);
+    if (blocks) co_return blocks;
+  }
+  co_return co_await read_with_repair(operation.shard.get_context(), operation.shard.get_primary(),
+                                      range);
+}
+
+Task<Result<uint64_t>> serve_request(MetadataOperation operation, const GetDataEnd& request) {
+  if (!operation.attempt.is_read_only()) {
+    CO_RETURN_IF_ERROR(co_await operation.shard.get_primary().wait_for_commit());
+  }
+  co_return operation.shard.get_store().get_data_end(request.file);
+}
+
+Task<Status> serve_request(MetadataOperation operation, const TrimData& request) {
+  if (!operation.shard.get_primary().has_pending_mutations() &&
+      operation.shard.get_store().get_data_end(request.file) <= request.offset) {
+    co_return {};
+  }
+  Mutation mutation;
+  add_trim(mutation, request.file, request.offset);
+  co_return operation.attempt.submit_with_reply(std::move(mutation));
+}
+
+void add_trim(Mutation& mutation, FileId file, uint64_t offset) {
+  mutation.data.push_back({{file, offset, kMaxFileSize}});
+}
+
+Task<Status> trim_chunks(MetadataShard& shard, FileId file, uint64_t offset, uint64_t chunk_limit) {
+  const auto shards = list_chunk_shards(shard.get_context().layout, file, offset, chunk_limit);
+  co_return co_await run_concurrently(shards.size(), kTrimConcurrency, [&](size_t index) {
+    return shard.update_shard(shards[index], TrimData{file, offset});
+  });
+}
+
+Task<Result<uint64_t>> measure_size(MetadataShard& shard, FileId file, const Inode& inode) {
+  const auto shards =
+      list_chunk_shards(shard.get_context().layout, file, inode.size, inode.chunk_limit);
+  CO_ASSIGN_OR_RETURN(std::vector<uint64_t> ends,
+                      co_await shard.call_shards(shards, GetDataEnd{file}));
+  ends.push_back(inode.size);
+  co_return std::ranges::max(ends);
+}
+
+}  // namespace mayfly

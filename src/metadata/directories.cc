@@ -1,0 +1,104 @@
+#include "metadata/directories.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "metadata/entries.h"
+#include "metadata/inodes.h"
+
+namespace mayfly {
+namespace {
+
+/// Returns how many entry shards a directory lists before it counts as spread over all. Listing
+/// all costs a message to each node, so a longer list pays off in a larger cluster.
+size_t get_entry_shard_limit(const Layout& layout) {
+  return std::min(std::clamp(layout.shard_count / kShardsPerNode, 16U, 64U),
+                  layout.shard_count / 2);
+}
+
+}  // namespace
+
+Task<Result<GetDirectory::Reply>> serve_request(MetadataOperation operation,
+                                                const GetDirectory& request) {
+  CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.directory));
+  if (inode.type != FileType::kDirectory) co_return Error{ENOTDIR};
+  co_return GetDirectory::Reply{inode.parent, std::move(inode.entry_shards)};
+}
+
+Task<Result<AddEntryShard::Reply>> serve_request(MetadataOperation operation,
+                                                 const AddEntryShard& request) {
+  const FileId directory = request.directory;
+  const FileLatch latch = co_await operation.shard.latch_file(directory);
+  CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(directory));
+  if (inode.type != FileType::kDirectory) co_return Error{ENOTDIR};
+  EntryShards& entry_shards = inode.entry_shards;
+  if (!entry_shards.contains(request.shard)) {
+    entry_shards.shards.push_back(request.shard);
+    if (entry_shards.shards.size() > get_entry_shard_limit(operation.shard.get_context().layout)) {
+      entry_shards = {.is_all = true};
+    }
+    Mutation mutation;
+    put_inode(mutation, directory, inode);
+    CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
+  }
+  co_return AddEntryShard::Reply{
+      {make_inode_state(directory, inode), grant_hold(operation, directory, inode)}, entry_shards};
+}
+
+Task<Status> serve_request(MetadataOperation operation, const SetParent& request) {
+  Result<Inode> inode = operation.shard.load_inode(request.directory);
+  if (!inode) co_return {};  // It has already been removed under its new name.
+  inode->parent = request.parent;
+  Mutation mutation;
+  put_inode(mutation, request.directory, *inode);
+  co_return operation.attempt.submit_mutation(std::move(mutation));
+}
+
+Task<Status> serve_request(MetadataOperation operation, const CheckEmpty& request) {
+  Status status;
+  scan_prefix(operation.shard.get_store(), make_entry_key({request.directory}).bytes, {},
+              [&](std::string_view, std::string_view) {
+                status = Error{ENOTEMPTY};
+                return false;
+              });
+  co_return status;
+}
+
+Task<Status> serve_request(MetadataOperation operation, const FreeDirectory& request) {
+  MetadataShard& shard = operation.shard;
+  const FileLatch latch = co_await shard.latch_file(request.directory);
+  const Result<Inode> inode = shard.load_inode(request.directory);
+  if (!inode) co_return {};
+  if (!is_bug_planted("rmdir_skips_drain")) {
+    CO_RETURN_IF_ERROR(co_await shard.get_holders().drain_file(request.directory, {}));
+  }
+  const auto entry_shards = inode->entry_shards.to_list(shard.get_context().layout.shard_count);
+  CO_RETURN_IF_ERROR(co_await shard.call_shards(entry_shards, CheckEmpty{request.directory}));
+  Mutation mutation;
+  erase_record(mutation, make_inode_key(request.directory));
+  co_return operation.attempt.submit_mutation(std::move(mutation));
+}
+
+Task<Status> run_intent(MetadataShard& shard, TransactionId id,
+                        const RemoveDirectoryIntent& intent) {
+  const Entry entry = *shard.load_entry(intent.name);
+  const Status outcome =
+      co_await shard.call_shard(get_inode_shard(entry.file), FreeDirectory{entry.file});
+  const auto* replacement = std::get_if<Entry>(&intent.purpose);
+
+  Mutation mutation;
+  if (outcome && replacement != nullptr) {
+    put_record(mutation, make_entry_key(intent.name), *replacement);
+  } else {
+    resolve_entry(mutation, intent.name, entry, outcome);
+  }
+  if (replacement != nullptr) {
+    put_record(mutation, make_decision_key(*entry.prepared_by), outcome);
+  } else {
+    store_outcome(shard, mutation, std::get<RequestId>(intent.purpose), outcome);
+  }
+  erase_record(mutation, make_intent_key(id));
+  co_return shard.get_primary().submit_mutation(std::move(mutation));
+}
+
+}  // namespace mayfly

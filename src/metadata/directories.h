@@ -1,0 +1,22 @@
+#pragma once
+
+// Directory inodes. A create touches no shared record, so `rmdir` cannot see it there. Instead a
+// node must hold the directory to create in it, and `rmdir` drains the holders before it checks
+// the entry shards.
+
+#include "metadata/metadata_shard.h"
+
+namespace mayfly {
+
+Task<Result<GetDirectory::Reply>> serve_request(MetadataOperation operation,
+                                                const GetDirectory& request);
+Task<Result<AddEntryShard::Reply>> serve_request(MetadataOperation operation,
+                                                 const AddEntryShard& request);
+Task<Status> serve_request(MetadataOperation operation, const SetParent& request);
+Task<Status> serve_request(MetadataOperation operation, const CheckEmpty& request);
+Task<Status> serve_request(MetadataOperation operation, const FreeDirectory& request);
+
+Task<Status> run_intent(MetadataShard& shard, TransactionId id,
+                        const RemoveDirectoryIntent& intent);
+
+}  // namespace mayfly

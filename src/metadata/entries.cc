@@ -1,0 +1,183 @@
+#include "metadata/entries.h"
+
+#include "base/planted_bug.h"
+#include "metadata/inodes.h"
+#include "metadata/intents.h"
+#include "metadata/orphans.h"
+
+namespace mayfly {
+namespace {
+
+/// Keeps a `RequestBatch` of listings small.
+constexpr uint64_t kMaxListingBytes = 2 * kKiB;
+
+/// A sole survivor cannot finish a transaction. It derives from the other shard's records whether
+/// the transaction has removed the prepared `entry`.
+Task<Result<bool>> is_removed_by_transaction(MetadataShard& shard, const Entry& entry) {
+  const auto intent = load_record(shard.get_store(), make_intent_key(*entry.prepared_by));
+  if (const auto* rename = intent ? std::get_if<RenameIntent>(&*intent) : nullptr) {
+    const ShardId target_shard = get_entry_shard(shard.get_context().layout, rename->target);
+    co_return co_await shard.call_shard(target_shard, IsRenameCommitted{*entry.prepared_by});
+  }
+  const auto directory =
+      co_await shard.call_shard(get_inode_shard(entry.file), GetDirectory{entry.file});
+  if (!directory && directory.get_code() != ESTALE) co_return directory.get_error();
+  co_return !directory;
+}
+
+/// Returns the entry as no transaction can change it retroactively.
+Task<Result<LatchedEntry>> read_entry(MetadataOperation operation, const EntryName& name) {
+  if (!operation.attempt.is_read_only()) co_return co_await latch_entry(operation.shard, name);
+  std::optional<Entry> entry = operation.shard.load_entry(name);
+  if (entry && entry->prepared_by) {
+    CO_ASSIGN_OR_RETURN(const bool is_removed,
+                        co_await is_removed_by_transaction(operation.shard, *entry));
+    if (is_removed) entry.reset();
+  }
+  co_return LatchedEntry{entry};
+}
+
+}  // namespace
+
+Task<Result<LatchedEntry>> latch_entry(MetadataShard& shard, const EntryName& name,
+                                       std::optional<TransactionId> transaction) {
+  while (!shard.get_primary().is_deposed()) {
+    const std::optional<Entry> entry = shard.load_entry(name);
+    if (!entry) co_return LatchedEntry{};
+    if (!entry->prepared_by) {
+      if (auto latch = shard.try_latch_file(entry->file)) {
+        co_return LatchedEntry{entry, *std::move(latch)};
+      }
+    } else if (transaction && entry->prepared_by != transaction) {
+      co_return Error{kConflict};
+    }
+    co_await shard.get_release_condition().wait();
+  }
+  co_return Error{kNotServing};
+}
+
+Task<Status> run_transaction(MetadataOperation operation, const EntryName& name,
+                             LatchedEntry latched, const Intent& intent,
+                             std::optional<TransactionId> on_behalf_of) {
+  MetadataShard& shard = operation.shard;
+  Entry& entry = *latched.entry;
+  CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(entry.file, RecallScope::kName));
+  Mutation mutation;
+  const TransactionId transaction = add_intent(shard, mutation, intent);
+  entry.prepared_by = on_behalf_of.value_or(transaction);
+  put_record(mutation, make_entry_key(name), entry);
+  CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
+  latched.latch = {};
+  start_intent(shard, transaction);
+  while (shard.load_entry(name).value_or(Entry{}).prepared_by == entry.prepared_by &&
+         !shard.get_primary().is_deposed()) {
+    co_await shard.get_release_condition().wait();
+  }
+  co_return co_await shard.get_primary().wait_until_open();
+}
+
+void resolve_entry(Mutation& mutation, const EntryName& name, const Entry& entry,
+                   const Status& outcome) {
+  if (outcome) return erase_record(mutation, make_entry_key(name));
+  put_record(mutation, make_entry_key(name), {entry.file, entry.type});
+}
+
+void store_outcome(const MetadataShard& shard, Mutation& mutation, const RequestId& request,
+                   const Status& outcome) {
+  store_result(shard.get_store(), mutation, request,
+               outcome ? Result<std::string>() : outcome.get_error());
+}
+
+Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp& request) {
+  if (is_bug_planted("lookup_ignores_prepared_entry")) {
+    const std::optional<Entry> entry = operation.shard.load_entry(request.name);
+    if (entry && entry->prepared_by) co_return EntryGrant{entry->file, entry->type};
+  }
+  CO_ASSIGN_OR_RETURN(const LatchedEntry latched, co_await read_entry(operation, request.name));
+  if (!latched.entry) co_return Error{ENOENT};
+  EntryGrant grant{latched.entry->file, latched.entry->type};
+  if (operation.shard.has_inode_of(grant.file)) {
+    CO_ASSIGN_OR_RETURN(grant.inode, co_await grant_inode(operation, grant.file));
+  }
+  grant.is_delegated =
+      !operation.attempt.is_read_only() &&
+      operation.shard.get_holders().add_holder(grant.file, operation.get_request_id(), true, false);
+  co_return grant;
+}
+
+Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const CreateEntry& request) {
+  MetadataShard& shard = operation.shard;
+  CO_ASSIGN_OR_RETURN(const LatchedEntry existing, co_await latch_entry(shard, request.name));
+  if (existing.entry) co_return Error{EEXIST};
+
+  const int64_t now_ns = shard.get_context().executor.get_wall_time_ns();
+  Inode inode{.type = request.type,
+              .mode = request.mode & kModeMask,
+              .size = request.symlink_target.size(),
+              .mtime_ns = now_ns,
+              .ctime_ns = now_ns,
+              .symlink_target = request.symlink_target};
+  if (request.type == FileType::kRegular) inode.writers.push_back(operation.get_sender());
+  if (request.type == FileType::kDirectory) inode.parent = request.name.directory;
+
+  Mutation mutation;
+  const FileId file{shard.allocate_id(mutation)};
+  put_inode(mutation, file, inode);
+  put_record(mutation, make_entry_key(request.name), {file, request.type});
+  CO_ASSIGN_OR_RETURN(InodeGrant grant,
+                      operation.attempt.submit_with_reply(
+                          std::move(mutation), InodeGrant{make_inode_state(file, inode)}));
+  if (shard.get_holders().add_holder(file, operation.get_request_id(), true, true)) {
+    grant.hold = Hold::kDelegated;
+  }
+  co_return grant;
+}
+
+Task<Status> serve_request(MetadataOperation operation, const RemoveEntry& request) {
+  MetadataShard& shard = operation.shard;
+  shard.get_holders().remove_holder(request.released, operation.get_request_id());
+  CO_ASSIGN_OR_RETURN(LatchedEntry latched, co_await latch_entry(shard, request.name));
+  if (!latched.entry) co_return Error{ENOENT};
+  CO_RETURN_IF_ERROR(check_removable(latched.entry->type, request.is_directory));
+  if (request.is_directory) {
+    co_return co_await run_transaction(
+        operation, request.name, std::move(latched),
+        RemoveDirectoryIntent{request.name, operation.get_request_id()});
+  }
+  Mutation mutation;
+  CO_ASSIGN_OR_RETURN(const auto intent,
+                      co_await unlink_inode(shard, mutation, latched.entry->file));
+  erase_record(mutation, make_entry_key(request.name));
+  CO_RETURN_IF_ERROR(operation.attempt.submit_with_reply(std::move(mutation)));
+  start_intent(shard, intent);
+  co_return {};
+}
+
+Task<Result<ListEntries::Reply>> serve_request(MetadataOperation operation,
+                                               const ListEntries& request) {
+  ListEntries::Reply reply;
+  std::optional<EntryName> prepared;
+  uint64_t byte_count = 0;
+  const auto add_entry = [&](std::string_view name, std::string_view value) {
+    const auto entry = Decoder(value).read_value<Entry>();
+    byte_count += name.size() + value.size();
+    if (entry.prepared_by) {
+      prepared = {request.directory, std::string(name)};
+    } else {
+      reply.entries.push_back({std::string(name), entry.file, entry.type});
+    }
+    if (prepared || byte_count >= kMaxListingBytes) reply.resume_after = name;
+    return !reply.resume_after;
+  };
+  scan_prefix(operation.shard.get_store(), make_entry_key({request.directory}).bytes,
+              request.after_name + '\0', add_entry);
+  if (prepared) {
+    CO_ASSIGN_OR_RETURN(const LatchedEntry resolved, co_await read_entry(operation, *prepared));
+    if (const auto& entry = resolved.entry) {
+      reply.entries.push_back({prepared->name, entry->file, entry->type});
+    }
+  }
+  co_return reply;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,39 @@
+#pragma once
+
+// Looking up, creating, removing and listing directory entries.
+
+#include "metadata/metadata_shard.h"
+
+namespace mayfly {
+
+Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp& request);
+Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const CreateEntry& request);
+Task<Status> serve_request(MetadataOperation operation, const RemoveEntry& request);
+Task<Result<ListEntries::Reply>> serve_request(MetadataOperation operation,
+                                               const ListEntries& request);
+
+struct LatchedEntry {
+  std::optional<Entry> entry;  ///< If it is absent, it stays so only until the task suspends.
+  FileLatch latch;
+};
+
+/// Waits until the entry is not prepared, and latches its file. If `transaction` is given, fails
+/// with kConflict instead of waiting for another one, so that transactions cannot deadlock.
+Task<Result<LatchedEntry>> latch_entry(MetadataShard& shard, const EntryName& name,
+                                       std::optional<TransactionId> transaction = {});
+
+/// Prepares the entry, and waits until `intent` has resolved it. `on_behalf_of` names the rename
+/// that the intent is a part of, if any.
+Task<Status> run_transaction(MetadataOperation operation, const EntryName& name,
+                             LatchedEntry latched, const Intent& intent,
+                             std::optional<TransactionId> on_behalf_of = {});
+
+/// Makes `mutation` erase the prepared `entry` if `outcome` is a success, and else restore it.
+void resolve_entry(Mutation& mutation, const EntryName& name, const Entry& entry,
+                   const Status& outcome);
+
+/// Makes `mutation` store `outcome` as the reply to the request that began a transaction.
+void store_outcome(const MetadataShard& shard, Mutation& mutation, const RequestId& request,
+                   const Status& outcome);
+
+}  // namespace mayfly

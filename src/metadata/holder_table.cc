@@ -1,0 +1,169 @@
+#include "metadata/holder_table.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "base/task_group.h"
+
+namespace mayfly {
+namespace {
+
+constexpr size_t kCallConcurrency = 64;
+constexpr size_t kShrinkBatchSize = 256;
+
+/// The tables take a quarter of the metadata cache budget.
+constexpr uint64_t kBudgetBytesPerRow = uint64_t{4} * 56;
+
+}  // namespace
+
+HolderTable::HolderTable(const NodeContext& context, std::shared_ptr<PrimaryShard> shard,
+                         size_t& node_total)
+    : context_(context), shard_(std::move(shard)), node_total_(node_total) {}
+
+template <typename Request>
+Task<Result<typename Request::Reply>> HolderTable::call_holder(LeasedNode holder,
+                                                               const Request& request) {
+  for (Backoff backoff(context_); !shard_->is_deposed(); co_await backoff.wait()) {
+    if (!context_.is_lease_current(holder.node, holder.lease)) co_return {};
+    if (auto reply = co_await context_.endpoint.call(holder.node, request)) co_return reply;
+  }
+  co_return Error{kNotServing};
+}
+
+Task<> HolderTable::recover_holders() {
+  const auto self = shared_from_this();
+  const ReportHolds request{shard_->get_id(), context_.get_epoch()};
+  std::vector<NodeId> members;
+  if (request.epoch > Epoch{1} && !is_bug_planted("new_primary_skips_recovery")) {
+    members = context_.get_view().get_members();
+  }
+  const auto ask_member = [&](size_t index) -> Task<Status> {
+    const LeasedNode member{members[index], context_.get_view().get_lease_id(members[index])};
+    CO_ASSIGN_OR_RETURN(const auto files, co_await call_holder(member, request));
+    for (const FileId file : files) add_holder(file, {member.node, member.lease}, false, false);
+    co_return {};
+  };
+  // It fails only if the term has ended, which `wait_for_recovery` reports.
+  std::ignore = co_await run_concurrently(members.size(), kCallConcurrency, ask_member);
+  is_recovered_ = true;
+  recovered_.notify_all();
+}
+
+Task<Status> HolderTable::wait_for_recovery() {
+  while (!is_recovered_) co_await recovered_.wait();
+  co_return shard_->is_deposed() ? Status(Error{kNotServing}) : Status();
+}
+
+bool HolderTable::add_holder(FileId file, const RequestId& request, bool has_name,
+                             bool has_attributes) {
+  if (!context_.is_lease_current(request.node, request.lease)) return false;
+  if (node_total_ * kBudgetBytesPerRow > context_.budget.metadata_cache_bytes && !is_shrinking_) {
+    context_.executor.spawn(shrink_table());
+  }
+  const auto [position, is_new] = rows_.try_emplace({file, request.node});
+  node_total_ += is_new ? 1 : 0;
+  Row& row = position->second;
+  row = {std::max(row.added_by, request.get_order()), row.has_name || has_name,
+         row.has_attributes || has_attributes};
+  return true;
+}
+
+void HolderTable::remove_holder(FileId file, const RequestId& request) {
+  const auto row = rows_.find({file, request.node});
+  if (row == rows_.end() || row->second.added_by > request.get_order()) return;
+  rows_.erase(row);
+  --node_total_;
+}
+
+bool HolderTable::has_holders(FileId file) const {
+  const auto row = rows_.lower_bound({file, {}});
+  return row != rows_.end() && row->first.first == file;
+}
+
+std::vector<LeasedNode> HolderTable::select_holders(FileId file, RecallScope scope) const {
+  std::vector<LeasedNode> holders;
+  for (auto next = rows_.lower_bound({file, {}}); next != rows_.end(); ++next) {
+    const auto& [key, row] = *next;
+    if (key.first != file) break;
+    if (scope == RecallScope::kAll ||
+        (scope == RecallScope::kName ? row.has_name : row.has_attributes)) {
+      holders.push_back({key.second, row.added_by.first});
+    }
+  }
+  return holders;
+}
+
+Task<Status> HolderTable::recall_file(FileId file, RecallScope scope,
+                                      std::optional<NodeId> exempt) {
+  CO_RETURN_IF_ERROR(co_await wait_for_recovery());
+  if (scope != RecallScope::kAll && is_bug_planted("mutation_skips_recall")) co_return {};
+  std::vector<LeasedNode> holders = select_holders(file, scope);
+  std::erase_if(holders, [&](LeasedNode holder) { return holder.node == exempt; });
+  const auto recall_holder = [&](size_t index) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await send_recall(holders[index], {shard_->get_id(), {file}}));
+    co_return {};
+  };
+  co_return co_await run_concurrently(holders.size(), kCallConcurrency, recall_holder);
+}
+
+Task<Result<std::vector<LeasedNode>>> HolderTable::drain_file(FileId file,
+                                                              std::vector<LeasedNode> writers) {
+  CO_RETURN_IF_ERROR(co_await wait_for_recovery());
+  std::ranges::sort(writers);
+  std::vector<LeasedNode> nodes;
+  std::ranges::set_union(select_holders(file, RecallScope::kAll), writers,
+                         std::back_inserter(nodes));
+  std::vector<LeasedNode> active_writers;
+  const auto drain_node = [&](size_t index) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const Recall::Reply reply,
+                        co_await send_recall(nodes[index], {shard_->get_id(), {file}, true}));
+    if (reply.may_be_writing) active_writers.push_back(nodes[index]);
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(nodes.size(), kCallConcurrency, drain_node));
+  co_return active_writers;
+}
+
+Task<Result<Recall::Reply>> HolderTable::send_recall(LeasedNode holder, Recall recall) {
+  // The node discards the grants of all requests that it began before the recall reached it.
+  RequestId::Order latest_grant;
+  for (const FileId file : recall.files) {
+    const auto row = rows_.find({file, holder.node});
+    if (row != rows_.end()) latest_grant = std::max(latest_grant, row->second.added_by);
+  }
+  latest_grant = std::min(latest_grant, {holder.lease, UINT64_MAX});
+  CO_ASSIGN_OR_RETURN(Recall::Reply reply, co_await call_holder(holder, recall));
+  for (const FileId file : recall.files) {
+    const auto row = rows_.find({file, holder.node});
+    if (row == rows_.end() || row->second.added_by > latest_grant) continue;
+    if (std::ranges::count(reply.files_in_use, file) > 0) {
+      row->second = {row->second.added_by};
+    } else {
+      remove_holder(file, {holder.node, latest_grant.first, latest_grant.second});
+    }
+  }
+  co_return reply;
+}
+
+Task<> HolderTable::shrink_table() {
+  const auto self = shared_from_this();
+  is_shrinking_ = true;
+  absl::btree_map<LeasedNode, std::vector<FileId>> files_by_holder;
+  auto row = rows_.upper_bound(shrink_cursor_);
+  if (row == rows_.end()) row = rows_.begin();
+  const size_t batch_size = std::min(kShrinkBatchSize, divide_rounding_up(rows_.size(), 4));
+  for (size_t count = 0; count < batch_size && row != rows_.end(); ++count, ++row) {
+    shrink_cursor_ = row->first;
+    files_by_holder[{row->first.second, row->second.added_by.first}].push_back(row->first.first);
+  }
+  TaskGroup recalls(context_.executor);
+  const auto recall_files = [&](LeasedNode holder, std::vector<FileId> files) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await send_recall(holder, {shard_->get_id(), std::move(files)}));
+    co_return {};
+  };
+  for (auto& [holder, files] : files_by_holder)
+    recalls.spawn(recall_files(holder, std::move(files)));
+  if (co_await recalls.join()) is_shrinking_ = false;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "metadata/messages.h"
+#include "replication/primary_shard.h"
+
+namespace mayfly {
+
+/// Selects the nodes that a recall reaches.
+enum class RecallScope : uint8_t {
+  kName,        ///< Those that cache the file's entry.
+  kAttributes,  ///< Those that cache its attributes.
+  kAll,
+};
+
+/// The nodes that cache, or may have open, the files of one shard.
+///
+/// The table is not replicated, so that a lookup costs no mutation. A new primary rebuilds it by
+/// asking every member, and recalls wait for that. Nodes forget files silently; when the tables of
+/// a node grow too large, it recalls files to learn which are still in use.
+class HolderTable : public std::enable_shared_from_this<HolderTable> {
+ public:
+  /// `node_total` counts the rows of all tables of this node.
+  HolderTable(const NodeContext& context, std::shared_ptr<PrimaryShard> shard, size_t& node_total);
+  ~HolderTable() { node_total_ -= rows_.size(); }
+
+  Task<> recover_holders();
+
+  /// Records the sender of `request`. Returns false if its lease id has ended.
+  bool add_holder(FileId file, const RequestId& request, bool has_name, bool has_attributes);
+
+  /// Removes the sender of `request`, unless a later request has added it.
+  void remove_holder(FileId file, const RequestId& request);
+
+  bool has_holders(FileId file) const;
+
+  /// Waits until the selected holders, apart from `exempt`, have dropped `file` from their caches
+  /// or are evicted. The caller must keep new holders out meanwhile.
+  Task<Status> recall_file(FileId file, RecallScope scope, std::optional<NodeId> exempt = {});
+
+  /// As above for all holders and `writers`, and also drains their mutations. Returns the nodes
+  /// that may still have the file open for writing.
+  Task<Result<std::vector<LeasedNode>>> drain_file(FileId file, std::vector<LeasedNode> writers);
+
+ private:
+  struct Row {
+    RequestId::Order added_by;
+    bool has_name = false;
+    bool has_attributes = false;
+  };
+  using Rows = absl::btree_map<std::pair<FileId, NodeId>, Row>;
+
+  Task<Status> wait_for_recovery();
+  std::vector<LeasedNode> select_holders(FileId file, RecallScope scope) const;
+  Task<Result<Recall::Reply>> send_recall(LeasedNode holder, Recall recall);
+  Task<> shrink_table();
+
+  /// Repeats the call until it succeeds. An evicted holder yields an empty reply.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_holder(LeasedNode holder, const Request& request);
+
+  const NodeContext& context_;
+  const std::shared_ptr<PrimaryShard> shard_;
+  size_t& node_total_;
+  Rows rows_;
+  bool is_recovered_ = false;
+  Condition recovered_;
+  bool is_shrinking_ = false;
+  Rows::key_type shrink_cursor_;
+};
+
+}  // namespace mayfly

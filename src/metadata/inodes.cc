@@ -1,0 +1,125 @@
+#include "metadata/inodes.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "metadata/chunks.h"
+#include "metadata/writers.h"
+
+namespace mayfly {
+namespace {
+
+Task<Status> finish_truncate(MetadataShard& shard, FileId file, Inode& inode) {
+  CO_RETURN_IF_ERROR(co_await shard.get_primary().wait_for_commit());
+  CO_RETURN_IF_ERROR(co_await trim_chunks(shard, file, inode.size, inode.chunk_limit));
+  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
+  inode.needs_trim = false;
+  const uint64_t chunk_count =
+      divide_rounding_up(inode.size, shard.get_context().layout.chunk_size);
+  inode.chunk_limit = std::clamp<uint64_t>(chunk_count, 1, inode.chunk_limit);
+  Mutation mutation;
+  put_inode(mutation, file, inode);
+  co_return shard.get_primary().submit_mutation(std::move(mutation));
+}
+
+/// Sets the size at once. Data in other shards is erased afterwards, under `needs_trim`.
+void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size) {
+  inode.size = size;
+  inode.append_end = 0;
+  inode.mtime_ns = inode.ctime_ns;
+  inode.is_damaged = inode.is_damaged && size > 0;
+  inode.needs_trim = inode.chunk_limit > 1;
+  ++inode.generation;
+  add_trim(mutation, file, size);
+}
+
+/// A sole survivor cannot record that the other node's registrations have ended.
+Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId file) {
+  CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
+  if (!inode.writers.empty() && !inode.needs_trim) {
+    CO_ASSIGN_OR_RETURN(inode.size, co_await measure_size(shard, file, inode));
+  }
+  inode.writers.clear();
+  co_return InodeGrant{make_inode_state(file, inode)};
+}
+
+}  // namespace
+
+InodeState make_inode_state(FileId file, const Inode& inode) {
+  const Attributes attributes{.id = file,
+                              .type = inode.type,
+                              .mode = inode.mode,
+                              .size = inode.size,
+                              .mtime_ns = inode.mtime_ns,
+                              .ctime_ns = inode.ctime_ns,
+                              .version = inode.version,
+                              .is_linked = inode.is_linked,
+                              .has_writer = !inode.writers.empty(),
+                              .is_damaged = inode.is_damaged};
+  return {attributes, inode.generation, inode.chunk_limit, inode.symlink_target};
+}
+
+Task<Result<Inode>> settle_inode(MetadataShard& shard, FileId file) {
+  CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
+  if (inode.needs_trim) CO_RETURN_IF_ERROR(co_await finish_truncate(shard, file, inode));
+  if (!inode.writers.empty())
+    CO_RETURN_IF_ERROR(co_await remove_evicted_writers(shard, file, inode));
+  co_return inode;
+}
+
+Hold grant_hold(MetadataOperation operation, FileId file, const Inode& inode) {
+  const bool is_delegated = std::ranges::all_of(
+      inode.writers, [&](LeasedNode writer) { return writer == operation.get_sender(); });
+  HolderTable& holders = operation.shard.get_holders();
+  if (!holders.add_holder(file, operation.get_request_id(), false, is_delegated))
+    return Hold::kNone;
+  return is_delegated ? Hold::kDelegated : Hold::kHeld;
+}
+
+Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file) {
+  if (operation.attempt.is_read_only()) {
+    co_return co_await read_inode_as_survivor(operation.shard, file);
+  }
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await settle_inode(operation.shard, file));
+  co_return InodeGrant{make_inode_state(file, inode), grant_hold(operation, file, inode)};
+}
+
+Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetInode& request) {
+  FileLatch latch;
+  if (!operation.attempt.is_read_only()) {
+    latch = co_await operation.shard.latch_file(request.file);
+    if (request.polls_writers) {
+      CO_RETURN_IF_ERROR(co_await poll_writers(operation.shard, request.file));
+    }
+  }
+  co_return co_await grant_inode(operation, request.file);
+}
+
+Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAttributes& request) {
+  MetadataShard& shard = operation.shard;
+  const auto& [file, change] = request;
+  const FileLatch latch = co_await shard.latch_file(file);
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
+  if (change.size) CO_RETURN_IF_ERROR(check_regular_file(inode.type));
+  if (change.size > kMaxFileSize) co_return Error{EFBIG};
+  if (change.size && !is_bug_planted("truncate_skips_drain")) {
+    CO_RETURN_IF_ERROR(co_await shard.get_holders().drain_file(file, inode.writers));
+  } else {
+    CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kAttributes));
+  }
+
+  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
+  Mutation mutation;
+  inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
+  if (change.size) begin_truncate(mutation, file, inode, *change.size);
+  inode.mode = change.mode.value_or(inode.mode) & kModeMask;
+  inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);
+  inode.is_damaged = inode.is_damaged || change.marks_damaged;
+  put_inode(mutation, file, inode);
+  CO_ASSIGN_OR_RETURN(InodeState reply, operation.attempt.submit_with_reply(
+                                            std::move(mutation), make_inode_state(file, inode)));
+  if (inode.needs_trim) CO_RETURN_IF_ERROR(co_await finish_truncate(shard, file, inode));
+  co_return reply;
+}
+
+}  // namespace mayfly

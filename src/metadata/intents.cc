@@ -1,0 +1,59 @@
+#include "metadata/intents.h"
+
+#include "metadata/directories.h"
+#include "metadata/orphans.h"
+#include "metadata/rename.h"
+
+namespace mayfly {
+namespace {
+
+Task<> run_stages(std::shared_ptr<MetadataShard> shard, TransactionId transaction) {
+  PrimaryShard& primary = shard->get_primary();
+  Backoff backoff(shard->get_context(), 1s);
+  while (co_await primary.wait_until_open() && co_await primary.wait_for_commit()) {
+    const std::optional<Intent> intent =
+        load_record(shard->get_store(), make_intent_key(transaction));
+    if (!intent) co_return;
+    const auto run_stage = [&](const auto& stage) {
+      return run_intent(*shard, transaction, stage);
+    };
+    if (co_await std::visit(run_stage, *intent)) {
+      shard->get_release_condition().notify_all();
+    } else {
+      co_await backoff.wait();
+    }
+  }
+  shard->get_release_condition().notify_all();
+}
+
+}  // namespace
+
+TransactionId add_intent(MetadataShard& shard, Mutation& mutation, const Intent& intent) {
+  const TransactionId transaction{shard.allocate_id(mutation)};
+  put_record(mutation, make_intent_key(transaction), intent);
+  return transaction;
+}
+
+void start_intent(MetadataShard& shard, std::optional<TransactionId> transaction) {
+  if (!transaction) return;
+  shard.get_context().executor.spawn(run_stages(shard.shared_from_this(), *transaction));
+}
+
+void resume_intents(MetadataShard& shard) {
+  std::vector<TransactionId> transactions;
+  const std::string first_key = make_intent_key({}).bytes;
+  shard.get_store().scan_records(first_key, [&](std::string_view key, std::string_view) {
+    if (key.front() != first_key.front()) return false;
+    transactions.push_back({get_key_id(key)});
+    return true;
+  });
+  for (const TransactionId transaction : transactions) start_intent(shard, transaction);
+}
+
+Status erase_intent(MetadataShard& shard, TransactionId transaction) {
+  Mutation mutation;
+  erase_record(mutation, make_intent_key(transaction));
+  return shard.get_primary().submit_mutation(std::move(mutation));
+}
+
+}  // namespace mayfly

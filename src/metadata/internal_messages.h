@@ -1,0 +1,95 @@
+#pragma once
+
+// The requests that one shard's primary sends to another. All are idempotent.
+
+#include "metadata/messages.h"
+
+namespace mayfly {
+
+/// Returns the end of the data that a shard holds of `file`.
+struct GetDataEnd {
+  MAYFLY_SHARD_REQUEST("metadata.get_data_end", kMetadata, kReadRecords);
+  using Reply = uint64_t;
+
+  FileId file;
+};
+
+/// Erases a shard's data of `file` from `offset` on.
+struct TrimData {
+  MAYFLY_SHARD_REQUEST("metadata.trim_data", kMetadata, kMutate);
+  using Reply = Empty;
+
+  FileId file;
+  uint64_t offset = 0;
+
+  bool is_valid() const { return offset <= kMaxFileSize; }
+};
+
+struct DropLink {
+  MAYFLY_SHARD_REQUEST("metadata.drop_link", kMetadata, kMutate);
+  using Reply = Empty;
+
+  FileId file;
+};
+
+/// Fails with ENOTEMPTY if the shard holds an entry of `directory`, even a prepared one.
+struct CheckEmpty {
+  MAYFLY_SHARD_REQUEST("metadata.check_empty", kMetadata, kReadRecords);
+  using Reply = Empty;
+
+  FileId directory;
+};
+
+/// Frees the inode of `directory`, or fails with ENOTEMPTY.
+struct FreeDirectory {
+  MAYFLY_SHARD_REQUEST("metadata.free_directory", kMetadata, kMutate);
+  using Reply = Empty;
+
+  FileId directory;
+};
+
+/// Takes the lock that serializes moves of directories, or fails with kConflict.
+struct LockRenames {
+  MAYFLY_SHARD_REQUEST("metadata.lock_renames", kMetadata, kMutate);
+  using Reply = Empty;
+
+  TransactionId transaction;
+};
+
+/// Decides a rename: creates or replaces its target entry, or returns the earlier decision.
+struct LinkEntry {
+  MAYFLY_SHARD_REQUEST("metadata.link_entry", kMetadata, kMutate);
+  using Reply = Empty;
+
+  TransactionId transaction;
+  LeasedNode requester;  ///< Keeps the target directory alive, but only while its lease id lasts.
+  EntryName target;
+  Entry entry;
+  bool may_replace = true;
+  Status vote;  ///< The source's verdict. An error is the result unless a decision exists.
+};
+
+struct IsRenameCommitted {
+  MAYFLY_SHARD_REQUEST("metadata.is_rename_committed", kMetadata, kReadRecords);
+  using Reply = bool;
+
+  TransactionId transaction;
+};
+
+struct SetParent {
+  MAYFLY_SHARD_REQUEST("metadata.set_parent", kMetadata, kMutate);
+  using Reply = Empty;
+
+  FileId directory;
+  FileId parent;
+};
+
+/// Erases the decision of `transaction`, and releases the rename lock if it holds it.
+struct ForgetRename {
+  MAYFLY_SHARD_REQUEST("metadata.forget_rename", kMetadata, kMutate);
+  using Reply = Empty;
+
+  TransactionId transaction;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,122 @@
+#include "metadata/locks.h"
+
+#include <algorithm>
+
+namespace mayfly {
+namespace {
+
+/// The sender checks for an interruption this often.
+constexpr Duration kMaxWait = 100ms;
+constexpr size_t kMaxRangesPerOwner = 4096;
+
+struct OwnerLocks {
+  LeasedNode holder;
+  LockOwner owner;
+  uint32_t process_id = 0;
+  std::vector<LockRange> ranges;
+};
+
+/// Owners with an exclusive range have their own prefix, so a shared request skips the others.
+std::string make_group_prefix(FileId file, LockKind kind, bool has_exclusive) {
+  return make_lock_prefix(file) + encode(kind, has_exclusive).bytes;
+}
+
+RecordKey<OwnerLocks> make_owner_key(FileId file, NodeId node, LockOwner owner,
+                                     bool has_exclusive) {
+  return {make_group_prefix(file, owner.kind, has_exclusive) + encode(node, owner.id).bytes};
+}
+
+bool is_exclusive(const LockRange& range) { return range.type == LockType::kExclusive; }
+
+std::optional<SetLock::Conflict> find_conflict(MetadataOperation operation,
+                                               const SetLock& request) {
+  const FileLock& lock = request.lock;
+  std::optional<SetLock::Conflict> conflict;
+  const auto check_owner = [&](std::string_view, std::string_view value) {
+    const auto other = Decoder(value).read_value<OwnerLocks>();
+    const bool is_requester = other.holder == operation.get_sender() && other.owner == lock.owner;
+    if (is_requester ||
+        !operation.shard.get_context().is_lease_current(other.holder.node, other.holder.lease)) {
+      return true;
+    }
+    const auto range = std::ranges::find_if(other.ranges, [&](const LockRange& held) {
+      return held.begin < lock.range.end && lock.range.begin < held.end &&
+             (is_exclusive(held) || is_exclusive(lock.range));
+    });
+    if (range == other.ranges.end()) return true;
+    conflict = {other.holder.node, {other.owner, *range, other.process_id}};
+    return false;
+  };
+  const auto check_group = [&](bool has_exclusive) {
+    scan_prefix(operation.shard.get_store(),
+                make_group_prefix(request.file, lock.owner.kind, has_exclusive), {}, check_owner);
+  };
+  if (lock.range.type != LockType::kUnlocked) check_group(true);
+  if (!conflict && is_exclusive(lock.range)) check_group(false);
+  return conflict;
+}
+
+/// Returns the ranges of the request's owner, and makes `mutation` erase their record.
+std::vector<LockRange> take_ranges(MetadataOperation operation, const SetLock& request,
+                                   Mutation& mutation) {
+  const LeasedNode sender = operation.get_sender();
+  for (const bool has_exclusive : {false, true}) {
+    const auto key = make_owner_key(request.file, sender.node, request.lock.owner, has_exclusive);
+    if (std::optional<OwnerLocks> locks = load_record(operation.shard.get_store(), key)) {
+      erase_record(mutation, key);
+      if (locks->holder == sender) return std::move(locks->ranges);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<LockRange> overlay_lock_range(std::span<const LockRange> ranges, LockRange change) {
+  std::vector<LockRange> result;
+  const auto append_range = [&](LockRange range) {
+    if (range.type == LockType::kUnlocked || range.begin >= range.end) return;
+    if (!result.empty() && result.back().type == range.type && result.back().end == range.begin) {
+      result.back().end = range.end;
+    } else {
+      result.push_back(range);
+    }
+  };
+  for (const auto& [type, begin, end] : ranges)
+    append_range({type, begin, std::min(end, change.begin)});
+  append_range(change);
+  for (const auto& [type, begin, end] : ranges)
+    append_range({type, std::max(begin, change.end), end});
+  return result;
+}
+
+Task<Result<SetLock::Reply>> serve_request(MetadataOperation operation, const SetLock& request) {
+  const NodeContext& context = operation.shard.get_context();
+  const TimePoint deadline = context.executor.get_time() + kMaxWait;
+  SetLock::Reply reply{find_conflict(operation, request)};
+  while (reply.conflict && request.mode == LockMode::kWait &&
+         context.executor.get_time() < deadline) {
+    co_await operation.shard.get_release_condition().wait(deadline);
+    reply.conflict = find_conflict(operation, request);
+  }
+  CO_RETURN_IF_ERROR(operation.shard.load_inode(request.file));
+
+  Mutation mutation;
+  OwnerLocks locks{operation.get_sender(), request.lock.owner, request.lock.process_id,
+                   take_ranges(operation, request, mutation)};
+  const bool takes_effect = !reply.conflict && request.mode != LockMode::kTest;
+  if (takes_effect) locks.ranges = overlay_lock_range(locks.ranges, request.lock.range);
+  reply.owner_has_locks = !locks.ranges.empty();
+  reply.epoch = context.get_epoch();
+  if (!takes_effect) co_return reply;
+  if (locks.ranges.size() > kMaxRangesPerOwner) co_return Error{ENOLCK};
+  if (reply.owner_has_locks) {
+    const bool has_exclusive = std::ranges::any_of(locks.ranges, is_exclusive);
+    put_record(mutation,
+               make_owner_key(request.file, locks.holder.node, locks.owner, has_exclusive), locks);
+  }
+  operation.shard.get_release_condition().notify_all();
+  co_return operation.attempt.submit_with_reply(std::move(mutation), reply);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,15 @@
+#pragma once
+
+// File locks. They are replicated records beside the inode, one for each owner, so they survive a
+// failover. A lock ends with the lease id of its node.
+
+#include "metadata/metadata_shard.h"
+
+namespace mayfly {
+
+Task<Result<SetLock::Reply>> serve_request(MetadataOperation operation, const SetLock& request);
+
+/// Returns the disjoint, ascending `ranges` of one owner after it locks or unlocks `change`.
+std::vector<LockRange> overlay_lock_range(std::span<const LockRange> ranges, LockRange change);
+
+}  // namespace mayfly

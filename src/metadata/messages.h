@@ -1,0 +1,250 @@
+#pragma once
+
+// The requests of a node's file system client to shard primaries, and the calls back to it.
+
+#include "metadata/file_lock.h"
+#include "metadata/records.h"
+#include "replication/space.h"
+
+/// Declares the constants of a `ShardRequest`.
+#define MAYFLY_SHARD_REQUEST(name, channel, access)     \
+  static constexpr std::string_view kName = name;       \
+  static constexpr Channel kChannel = Channel::channel; \
+  static constexpr Access kAccess = Access::access
+
+namespace mayfly {
+
+/// An upper bound of the space that a request's records add, if they hold `text_bytes` of names.
+constexpr Space estimate_metadata_space(uint64_t text_bytes = 0) {
+  return {kKiB + text_bytes, kKiB + text_bytes};
+}
+
+/// What a client knows of an inode.
+struct InodeState {
+  Attributes attributes;
+  uint64_t generation = 0;
+  uint64_t chunk_limit = 0;
+  std::string symlink_target;
+};
+
+enum class Hold : uint8_t {
+  kNone,
+  kHeld,       ///< The primary sends a `Recall` before it truncates or frees the inode.
+  kDelegated,  ///< It does so before any change, apart from those of this node's own writes.
+};
+
+struct InodeGrant {
+  InodeState state;
+  Hold hold = Hold::kNone;
+};
+
+struct EntryGrant {
+  FileId file;
+  FileType type = FileType::kRegular;
+  bool is_delegated = false;        ///< The primary sends a `Recall` before the entry changes.
+  std::optional<InodeGrant> inode;  ///< Present if the inode is in the entry's shard.
+};
+
+struct LookUp {
+  MAYFLY_SHARD_REQUEST("metadata.look_up", kMetadata, kReadRecords);
+  using Reply = EntryGrant;
+
+  EntryName name;
+};
+
+/// Creates an entry and its inode, or fails with EEXIST. The sender becomes a writer of a new
+/// regular file. It must hold the directory, with this shard among its entry shards.
+struct CreateEntry {
+  MAYFLY_SHARD_REQUEST("metadata.create_entry", kMetadata, kMutate);
+  using Reply = InodeGrant;  ///< A delegation covers the entry too.
+
+  EntryName name;
+  FileType type = FileType::kRegular;
+  uint32_t mode = 0;
+  std::string symlink_target;
+
+  Space estimate_space() const {
+    return estimate_metadata_space(name.name.size() + 2 * symlink_target.size());
+  }
+};
+
+struct RemoveEntry {
+  MAYFLY_SHARD_REQUEST("metadata.remove_entry", kMetadata, kMutate);
+  using Reply = Empty;
+
+  EntryName name;
+  bool is_directory = false;
+  FileId released;  ///< The sender has given up this file, which saves a `Recall`.
+};
+
+/// Goes to the shard of `source`. The sender must hold the target directory as for `CreateEntry`.
+struct RenameEntry {
+  MAYFLY_SHARD_REQUEST("metadata.rename_entry", kMetadata, kMutate);
+  using Reply = Empty;
+
+  EntryName source;
+  EntryName target;
+  bool may_replace = true;
+  FileId released;
+};
+
+struct ListEntries {
+  MAYFLY_SHARD_REQUEST("metadata.list_entries", kMetadata, kReadRecords);
+  struct Reply {
+    std::vector<DirectoryEntry> entries;
+    std::optional<std::string> resume_after;  ///< Set if the shard may have more entries.
+  };
+
+  FileId directory;
+  std::string after_name;
+};
+
+struct GetDirectory {
+  MAYFLY_SHARD_REQUEST("metadata.get_directory", kMetadata, kReadRecords);
+  struct Reply {
+    FileId parent;
+    EntryShards entry_shards;
+  };
+
+  FileId directory;
+};
+
+struct AddEntryShard {
+  MAYFLY_SHARD_REQUEST("metadata.add_entry_shard", kMetadata, kMutate);
+  struct Reply {
+    InodeGrant grant;
+    EntryShards entry_shards;
+  };
+
+  FileId directory;
+  ShardId shard;
+};
+
+struct GetInode {
+  MAYFLY_SHARD_REQUEST("metadata.get_inode", kMetadata, kReadRecords);
+  using Reply = InodeGrant;
+
+  FileId file;
+  bool polls_writers = false;
+};
+
+struct SetAttributes {
+  MAYFLY_SHARD_REQUEST("metadata.set_attributes", kMetadata, kMutate);
+  using Reply = InodeState;
+
+  FileId file;
+  AttributeChange change;
+};
+
+/// Allows the sender to write the first `chunk_count` chunks, until a draining `Recall`.
+struct AddWriter {
+  MAYFLY_SHARD_REQUEST("metadata.add_writer", kMetadata, kMutate);
+  using Reply = InodeGrant;
+
+  FileId file;
+  uint64_t chunk_count = 0;
+};
+
+/// The effect of a node's writes on an inode.
+struct WriteProgress {
+  uint64_t generation = 0;
+  uint64_t end = 0;
+  int64_t mtime_ns = 0;
+
+  friend bool operator==(const WriteProgress&, const WriteProgress&) = default;
+};
+
+struct PublishWrites {
+  MAYFLY_SHARD_REQUEST("metadata.publish_writes", kMetadata, kMutate);
+  using Reply = InodeState;
+
+  FileId file;
+  std::optional<WriteProgress> progress;
+  bool removes_writer = false;
+  FileId released;
+};
+
+struct ReserveAppend {
+  MAYFLY_SHARD_REQUEST("metadata.reserve_append", kMetadata, kMutate);
+  using Reply = uint64_t;
+
+  FileId file;
+  uint64_t length = 0;
+  uint64_t minimum_offset = 0;  ///< The end of the sender's unpublished writes.
+};
+
+/// Writes within one chunk.
+struct WriteData {
+  MAYFLY_SHARD_REQUEST("metadata.write_data", kData, kMutate);
+  using Reply = std::optional<InodeState>;
+
+  DataUpdate update;
+  std::optional<WriteProgress> progress;  ///< For chunk 0: is published in the same mutation.
+
+  Space estimate_space() const {
+    return estimate_block_space(update.blocks) + estimate_metadata_space();
+  }
+};
+
+/// Reads within one chunk.
+struct ReadData {
+  MAYFLY_SHARD_REQUEST("metadata.read_data", kData, kReadData);
+  using Reply = BlockList;
+
+  FileRange range;
+  bool repairs = false;  ///< An earlier reply failed its checksums.
+
+  bool is_valid() const { return range.end - range.begin <= kMaxIoSize; }
+};
+
+/// Takes back what a node has cached about `files` from `shard`.
+struct Recall {
+  static constexpr std::string_view kName = "metadata.recall";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  struct Reply {
+    std::vector<FileId> files_in_use;  ///< The node still holds these.
+    bool may_be_writing = false;
+  };
+
+  ShardId shard;
+  std::vector<FileId> files;
+  /// The node also completes its writes to the files, and its creates in them, and starts no
+  /// others without a new `AddWriter` or `AddEntryShard`.
+  bool drains = false;
+};
+
+/// A new primary asks which files of `shard` a node has in use. The node adopts `epoch` first,
+/// which drops what it had cached from the old primary.
+struct ReportHolds {
+  static constexpr std::string_view kName = "metadata.report_holds";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = std::vector<FileId>;
+
+  ShardId shard;
+  Epoch epoch;
+};
+
+enum class LockMode : uint8_t {
+  kTest,
+  kTry,
+  kWait,  ///< Waits a short while for conflicts to end. The sender repeats the request.
+};
+
+struct SetLock {
+  MAYFLY_SHARD_REQUEST("metadata.set_lock", kMetadata, kMutate);
+  struct Conflict {
+    NodeId node;
+    FileLock lock;
+  };
+  struct Reply {
+    std::optional<Conflict> conflict;
+    bool owner_has_locks = false;
+    Epoch epoch;  ///< Requests from this epoch on fence the writes of evicted holders.
+  };
+
+  FileId file;
+  FileLock lock;
+  LockMode mode = LockMode::kTry;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,66 @@
+#include "metadata/metadata_service.h"
+
+#include "metadata/chunks.h"
+#include "metadata/directories.h"
+#include "metadata/entries.h"
+#include "metadata/inodes.h"
+#include "metadata/intents.h"
+#include "metadata/locks.h"
+#include "metadata/orphans.h"
+#include "metadata/rename.h"
+#include "metadata/writers.h"
+
+namespace mayfly {
+
+template <ShardRequest... Requests>
+void MetadataService::handle_requests(ShardServer& server) {
+  const auto handler = [this]<typename Request>(
+                           ShardOperation& attempt,
+                           Request& request) -> Task<Result<typename Request::Reply>> {
+    if (attempt.get_shard().is_deposed()) co_return Error{kNotServing};
+    const std::shared_ptr<MetadataShard> shard = get_shard(attempt);
+    co_return co_await serve_request({attempt, *shard}, request);
+  };
+  (server.handle_requests<Requests>(handler), ...);
+}
+
+MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replicas,
+                                 ShardServer& server, ShardClient& client)
+    : context_(context), client_(client) {
+  handle_requests<LookUp, CreateEntry, RemoveEntry, ListEntries>(server);
+  handle_requests<RenameEntry, LockRenames, LinkEntry, ForgetRename, IsRenameCommitted>(server);
+  handle_requests<GetDirectory, AddEntryShard, SetParent, CheckEmpty, FreeDirectory>(server);
+  handle_requests<GetInode, SetAttributes, DropLink, SetLock>(server);
+  handle_requests<AddWriter, PublishWrites, ReserveAppend>(server);
+  handle_requests<WriteData, ReadData, GetDataEnd, TrimData>(server);
+  replicas.start(std::bind_front(&MetadataService::begin_term, this));
+  context.membership.add_observer(
+      [this](const ViewChange&, std::span<const ShardId> changed) { remove_ended_terms(changed); });
+}
+
+std::shared_ptr<MetadataShard> MetadataService::create_shard(
+    std::shared_ptr<PrimaryShard> primary) {
+  return std::make_shared<MetadataShard>(context_, client_, std::move(primary), holder_total_);
+}
+
+std::shared_ptr<MetadataShard> MetadataService::get_shard(const ShardOperation& attempt) {
+  PrimaryShard& primary = attempt.get_shard();
+  return attempt.is_read_only() ? create_shard(primary.shared_from_this())
+                                : shards_.at(primary.get_id());
+}
+
+void MetadataService::begin_term(const std::shared_ptr<PrimaryShard>& primary) {
+  const std::shared_ptr<MetadataShard> shard = create_shard(primary);
+  shards_[primary->get_id()] = shard;
+  context_.executor.spawn(shard->get_holders().recover_holders());
+  resume_intents(*shard);
+}
+
+void MetadataService::remove_ended_terms(std::span<const ShardId> changed) {
+  for (const ShardId id : changed) {
+    const auto shard = shards_.find(id);
+    if (shard != shards_.end() && shard->second->get_primary().is_deposed()) shards_.erase(shard);
+  }
+}
+
+}  // namespace mayfly

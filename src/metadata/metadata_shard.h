@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "metadata/holder_table.h"
+#include "metadata/internal_messages.h"
+#include "replication/shard_client.h"
+#include "replication/shard_server.h"
+
+namespace mayfly {
+
+class MetadataShard;
+
+/// Exclusive access to a file's entry and inode within one shard, across suspensions. No node
+/// becomes a holder meanwhile. Registered writers change the inode without it, because a drain
+/// waits for them: load the inode again after each suspension.
+class FileLatch {
+ public:
+  FileLatch() = default;
+
+ private:
+  friend class MetadataShard;
+
+  struct Releaser {
+    FileId file;
+    void operator()(MetadataShard* shard) const;
+  };
+
+  FileLatch(MetadataShard* shard, FileId file) : shard_(shard, Releaser{file}) {}
+
+  std::unique_ptr<MetadataShard, Releaser> shard_;
+};
+
+/// The file metadata of one shard during one term of its primary: typed access to its records, its
+/// volatile state, and calls to other shards on its behalf.
+class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
+ public:
+  MetadataShard(const NodeContext& context, ShardClient& client,
+                std::shared_ptr<PrimaryShard> primary, size_t& holder_total);
+
+  const NodeContext& get_context() const { return context_; }
+  PrimaryShard& get_primary() const { return *primary_; }
+  ShardStore& get_store() const { return primary_->get_store(); }
+  HolderTable& get_holders() const { return *holders_; }
+  bool has_inode_of(FileId file) const { return get_inode_shard(file) == primary_->get_id(); }
+
+  /// Returns ESTALE if the inode does not exist.
+  Result<Inode> load_inode(FileId file) const;
+  std::optional<Entry> load_entry(const EntryName& name) const;
+
+  /// Returns an unused file or transaction id. A mutation can allocate only one.
+  uint64_t allocate_id(Mutation& mutation) const;
+
+  std::optional<FileLatch> try_latch_file(FileId file);
+  Task<FileLatch> latch_file(FileId file);
+
+  /// Is notified when a latch, a prepared entry or a file lock is released.
+  Condition& get_release_condition() { return released_; }
+
+  /// Calls another shard until it answers. Returns kNotServing if the term ends first.
+  template <ShardRequest Request>
+  Task<Result<typename Request::Reply>> call_shard(ShardId shard, Request request) {
+    for (Backoff backoff(context_); !primary_->is_deposed(); co_await backoff.wait()) {
+      // A primary is deposed only after its lease id has ended, which fences these requests.
+      auto reply = co_await client_.call(shard, request, {context_.membership.get_lease_id()});
+      if (reply.get_code() != kLeaseEnded) co_return reply;
+    }
+    co_return Error{kNotServing};
+  }
+
+  /// As above, for a mutation that needs no effect in a shard that is lost.
+  template <ShardRequest Request>
+  Task<Status> update_shard(ShardId shard, Request request) {
+    const Status status = co_await call_shard(shard, std::move(request));
+    co_return status.get_code() == ENODATA ? Status() : status;
+  }
+
+  /// Sends one read request to each of `shards`.
+  template <ShardRequest Request>
+  auto call_shards(std::span<const ShardId> shards, Request request) {
+    return client_.call_many(shards, [request](size_t) { return request; }, {});
+  }
+
+ private:
+  friend class FileLatch;
+
+  const NodeContext& context_;
+  ShardClient& client_;
+  const std::shared_ptr<PrimaryShard> primary_;
+  const std::shared_ptr<HolderTable> holders_;
+  absl::flat_hash_set<FileId> latched_files_;
+  Condition released_;
+};
+
+/// One attempt of a request, and the shard that it addresses.
+struct MetadataOperation {
+  ShardOperation& attempt;
+  MetadataShard& shard;
+
+  const RequestId& get_request_id() const { return attempt.get_request_id(); }
+  LeasedNode get_sender() const { return {get_request_id().node, get_request_id().lease}; }
+};
+
+}  // namespace mayfly

@@ -1,0 +1,86 @@
+#include "metadata/orphans.h"
+
+#include "base/planted_bug.h"
+#include "metadata/chunks.h"
+#include "metadata/intents.h"
+#include "metadata/writers.h"
+
+namespace mayfly {
+namespace {
+
+bool is_in_use(const MetadataShard& shard, FileId file, const Inode& inode) {
+  if (is_bug_planted("open_file_freed")) return false;
+  return !inode.writers.empty() || shard.get_holders().has_holders(file);
+}
+
+/// Erases what this shard holds of `file`. Returns the intent for its chunks in other shards.
+std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation, FileId file,
+                                  const Inode& inode) {
+  erase_record(mutation, make_inode_key(file));
+  const std::string lock_prefix = make_lock_prefix(file);
+  scan_prefix(shard.get_store(), lock_prefix, {}, [&](std::string_view suffix, std::string_view) {
+    mutation.records.push_back({lock_prefix + std::string(suffix)});
+    return true;
+  });
+  add_trim(mutation, file, 0);
+  if (inode.chunk_limit <= 1) return std::nullopt;
+  return EraseChunksIntent{file, inode.chunk_limit};
+}
+
+}  // namespace
+
+Task<Result<std::optional<TransactionId>>> unlink_inode(MetadataShard& shard, Mutation& mutation,
+                                                        FileId file) {
+  CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kAll));
+  if (!shard.has_inode_of(file)) co_return add_intent(shard, mutation, DropLinkIntent{file});
+  Result<Inode> inode = shard.load_inode(file);
+  if (!inode || !inode->is_linked) co_return std::nullopt;
+  if (is_in_use(shard, file, *inode)) {
+    inode->is_linked = false;
+    put_inode(mutation, file, *inode);
+    co_return add_intent(shard, mutation, OrphanIntent{file});
+  }
+  const std::optional<Intent> intent = erase_inode(shard, mutation, file, *inode);
+  if (!intent) co_return std::nullopt;
+  co_return add_intent(shard, mutation, *intent);
+}
+
+Task<Status> serve_request(MetadataOperation operation, const DropLink& request) {
+  const FileLatch latch = co_await operation.shard.latch_file(request.file);
+  Mutation mutation;
+  CO_ASSIGN_OR_RETURN(const auto intent,
+                      co_await unlink_inode(operation.shard, mutation, request.file));
+  CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
+  start_intent(operation.shard, intent);
+  co_return {};
+}
+
+Task<Status> run_intent(MetadataShard& shard, TransactionId id, const DropLinkIntent& intent) {
+  CO_RETURN_IF_ERROR(
+      co_await shard.update_shard(get_inode_shard(intent.file), DropLink{intent.file}));
+  co_return erase_intent(shard, id);
+}
+
+Task<Status> run_intent(MetadataShard& shard, TransactionId id, const OrphanIntent& intent) {
+  const FileLatch latch = co_await shard.latch_file(intent.file);
+  CO_RETURN_IF_ERROR(co_await poll_writers(shard, intent.file));
+  CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(intent.file, RecallScope::kAll));
+  CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(intent.file));
+  // Closing a file sends no message, so this stage is repeated until the file is closed.
+  if (is_in_use(shard, intent.file, inode)) co_return Error{EBUSY};
+  Mutation mutation;
+  if (const std::optional<Intent> next = erase_inode(shard, mutation, intent.file, inode)) {
+    put_record(mutation, make_intent_key(id), *next);
+  } else {
+    erase_record(mutation, make_intent_key(id));
+  }
+  co_return shard.get_primary().submit_mutation(std::move(mutation));
+}
+
+Task<Status> run_intent(MetadataShard& shard, TransactionId id, const EraseChunksIntent& intent) {
+  CO_RETURN_IF_ERROR(co_await trim_chunks(shard, intent.file, shard.get_context().layout.chunk_size,
+                                          intent.chunk_limit));
+  co_return erase_intent(shard, id);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,175 @@
+#pragma once
+
+// The metadata records of a shard. A key is a type letter, a big-endian id and a suffix:
+//
+//   E directory name         Entry        in the shard that the name hashes to
+//   I file                   Inode        in the shard that the id names
+//   L file kind type owner   locks        beside the inode
+//   T transaction            Intent       in the shard that began the transaction
+//   D transaction            Status       a rename's decision, beside its target entry
+//   R 0                      transaction  the holder of the directory rename lock, in shard 0
+//   N 0                      uint64_t     the last serial number of a file or transaction
+
+#include <variant>
+
+#include "metadata/attributes.h"
+#include "placement/layout.h"
+#include "replication/request.h"
+
+namespace mayfly {
+
+using TransactionId = Id<struct TransactionTag, uint64_t>;
+
+/// Returns EINVAL or ENAMETOOLONG unless `name` can be the name of an entry.
+Status check_name(std::string_view name);
+
+/// Returns the error of opening a file of `type` for reading or writing its data.
+Status check_regular_file(FileType type);
+
+/// Returns the error of removing or replacing a file of `type` as a directory or a non-directory.
+Status check_removable(FileType type, bool expects_directory);
+
+struct EntryName {
+  FileId directory;
+  std::string name;
+
+  bool is_valid() const { return check_name(name).is_ok(); }
+  friend bool operator==(const EntryName&, const EntryName&) = default;
+};
+
+inline ShardId get_entry_shard(const Layout& layout, const EntryName& name) {
+  return layout.get_entry_shard(name.directory, name.name);
+}
+
+struct Entry {
+  FileId file;
+  FileType type = FileType::kRegular;
+  /// Set while a transaction is deciding the entry's fate. Other requests for it wait.
+  std::optional<TransactionId> prepared_by;
+};
+
+/// A node under one lease id. Whatever it has registered ends with that lease id.
+struct LeasedNode {
+  NodeId node;
+  LeaseId lease;
+
+  friend auto operator<=>(const LeasedNode&, const LeasedNode&) = default;
+};
+
+/// The shards that may hold a directory's entries, so that a small directory is cheap to list.
+struct EntryShards {
+  bool is_all = false;
+  std::vector<ShardId> shards;
+
+  bool contains(ShardId shard) const;
+  std::vector<ShardId> to_list(uint32_t shard_count) const;
+};
+
+struct Inode {
+  FileType type = FileType::kRegular;
+  uint32_t mode = 0;
+  uint64_t size = 0;
+  int64_t mtime_ns = 0;
+  int64_t ctime_ns = 0;
+  uint64_t version = 0;
+  bool is_linked = true;
+
+  // Regular files.
+  bool is_damaged = false;
+  bool needs_trim = false;   ///< A truncate has yet to erase the data beyond `size`.
+  uint64_t generation = 0;   ///< Counts truncates. Sizes from an older generation are void.
+  uint64_t chunk_limit = 1;  ///< No chunk from this index on holds data. Writers raise it first.
+  uint64_t append_end = 0;   ///< The end of the last range that was assigned to an append.
+  std::vector<LeasedNode> writers;
+
+  // Directories.
+  FileId parent;
+  EntryShards entry_shards;
+
+  std::string symlink_target;
+};
+
+/// Tells the inode of `file`, in another shard, that its entry is gone.
+struct DropLinkIntent {
+  FileId file;
+};
+
+/// Frees an unlinked inode once no node has it open.
+struct OrphanIntent {
+  FileId file;
+};
+
+/// Erases the chunks of a freed inode.
+struct EraseChunksIntent {
+  FileId file;
+  uint64_t chunk_limit = 0;
+};
+
+/// Moves the prepared entry `source`.
+struct RenameIntent {
+  RequestId request;
+  EntryName source;
+  EntryName target;
+  bool may_replace = true;
+};
+
+/// Erases a finished rename's records in other shards.
+struct ForgetRenameIntent {
+  std::vector<ShardId> shards;
+};
+
+/// Removes the directory of the prepared entry `name` if it is empty, either for an `rmdir`
+/// request or to put a renamed entry in its place.
+struct RemoveDirectoryIntent {
+  EntryName name;
+  std::variant<RequestId, Entry> purpose;
+};
+
+/// Work that spans shards. It is replicated before it starts and each step is idempotent, so a new
+/// primary finishes it by running it again.
+using Intent = std::variant<DropLinkIntent, OrphanIntent, EraseChunksIntent, RenameIntent,
+                            ForgetRenameIntent, RemoveDirectoryIntent>;
+
+/// The key of a record whose value is a `T`.
+template <typename T>
+struct RecordKey {
+  std::string bytes;
+};
+
+std::string make_key(char type, uint64_t id, std::string_view suffix = {});
+uint64_t get_key_id(std::string_view key);
+
+RecordKey<Entry> make_entry_key(const EntryName& name);
+RecordKey<Inode> make_inode_key(FileId file);
+RecordKey<Intent> make_intent_key(TransactionId transaction);
+RecordKey<Status> make_decision_key(TransactionId transaction);
+RecordKey<TransactionId> make_rename_lock_key();
+RecordKey<uint64_t> make_serial_key();
+std::string make_lock_prefix(FileId file);
+
+template <typename T>
+std::optional<T> load_record(const ShardStore& store, const RecordKey<T>& key) {
+  const std::optional<std::string_view> bytes = store.get_record(key.bytes);
+  if (!bytes) return std::nullopt;
+  return Decoder(*bytes).read_value<T>();
+}
+
+template <typename T>
+void put_record(Mutation& mutation, RecordKey<T> key, const std::type_identity_t<T>& value) {
+  mutation.records.push_back({std::move(key.bytes), encode(value).bytes});
+}
+
+template <typename T>
+void erase_record(Mutation& mutation, RecordKey<T> key) {
+  mutation.records.push_back({std::move(key.bytes)});
+}
+
+/// Stores `inode` with its next version.
+void put_inode(Mutation& mutation, FileId file, Inode& inode);
+
+/// Visits the records whose keys start with `prefix`, from the key `prefix + first_suffix` on,
+/// while `visitor(suffix, value)` returns true.
+void scan_prefix(const ShardStore& store, std::string_view prefix, std::string_view first_suffix,
+                 ShardStore::RecordVisitor visitor);
+
+}  // namespace mayfly

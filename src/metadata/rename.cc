@@ -1,0 +1,136 @@
+#include "metadata/rename.h"
+
+#include "base/planted_bug.h"
+#include "metadata/entries.h"
+#include "metadata/intents.h"
+#include "metadata/orphans.h"
+
+namespace mayfly {
+namespace {
+
+constexpr ShardId kRenameLockShard{0};
+
+/// Takes the rename lock, and returns EINVAL if `directory` is `new_parent` or an ancestor of it.
+Task<Status> check_directory_move(MetadataShard& shard, TransactionId id, FileId directory,
+                                  FileId new_parent) {
+  if (!is_bug_planted("directory_renames_not_serialized")) {
+    CO_RETURN_IF_ERROR(co_await shard.call_shard(kRenameLockShard, LockRenames{id}));
+  }
+  for (FileId ancestor = new_parent; ancestor != kRootDirectory;) {
+    if (ancestor == directory) co_return Error{EINVAL};
+    CO_ASSIGN_OR_RETURN(
+        const GetDirectory::Reply reply,
+        co_await shard.call_shard(get_inode_shard(ancestor), GetDirectory{ancestor}));
+    ancestor = reply.parent;
+  }
+  co_return {};
+}
+
+std::optional<Status> load_decision(const MetadataShard& shard, TransactionId transaction) {
+  return load_record(shard.get_store(), make_decision_key(transaction));
+}
+
+}  // namespace
+
+Task<Status> serve_request(MetadataOperation operation, const RenameEntry& request) {
+  operation.shard.get_holders().remove_holder(request.released, operation.get_request_id());
+  CO_ASSIGN_OR_RETURN(LatchedEntry source, co_await latch_entry(operation.shard, request.source));
+  if (!source.entry) co_return Error{ENOENT};
+  if (request.source == request.target) co_return request.may_replace ? Status() : Error{EEXIST};
+  co_return co_await run_transaction(operation, request.source, std::move(source),
+                                     RenameIntent{operation.get_request_id(), request.source,
+                                                  request.target, request.may_replace});
+}
+
+Task<Status> run_intent(MetadataShard& shard, TransactionId id, const RenameIntent& intent) {
+  const Entry entry = *shard.load_entry(intent.source);
+  const FileId new_parent = intent.target.directory;
+  const bool moves_directory =
+      entry.type == FileType::kDirectory && intent.source.directory != new_parent;
+  const ShardId target_shard = get_entry_shard(shard.get_context().layout, intent.target);
+  ForgetRenameIntent next_stage{{target_shard}};
+  LinkEntry link{.transaction = id,
+                 .requester = {intent.request.node, intent.request.lease},
+                 .target = intent.target,
+                 .entry = {entry.file, entry.type},
+                 .may_replace = intent.may_replace};
+  if (moves_directory) {
+    next_stage.shards.insert(next_stage.shards.begin(), kRenameLockShard);
+    link.vote = co_await check_directory_move(shard, id, entry.file, new_parent);
+  }
+
+  // The target is asked even after a negative vote: an earlier primary may have had it decide.
+  const Status outcome = co_await shard.call_shard(target_shard, std::move(link));
+  if (outcome && moves_directory) {
+    CO_RETURN_IF_ERROR(co_await shard.update_shard(get_inode_shard(entry.file),
+                                                   SetParent{entry.file, new_parent}));
+  }
+
+  Mutation mutation;
+  resolve_entry(mutation, intent.source, entry, outcome);
+  store_outcome(shard, mutation, intent.request, outcome);
+  put_record(mutation, make_intent_key(id), next_stage);
+  co_return shard.get_primary().submit_mutation(std::move(mutation));
+}
+
+Task<Status> serve_request(MetadataOperation operation, const LinkEntry& request) {
+  MetadataShard& shard = operation.shard;
+  Result<LatchedEntry> target = co_await latch_entry(shard, request.target, request.transaction);
+  if (const auto decision = load_decision(shard, request.transaction)) co_return *decision;
+  CO_RETURN_IF_ERROR(target);
+  CO_RETURN_IF_ERROR(request.vote);
+
+  Mutation mutation;
+  std::optional<TransactionId> unlink_intent;
+  if (const std::optional<Entry> replaced = target->entry) {
+    if (!request.may_replace) co_return Error{EEXIST};
+    CO_RETURN_IF_ERROR(check_removable(replaced->type, request.entry.type == FileType::kDirectory));
+    if (replaced->type == FileType::kDirectory) {
+      CO_RETURN_IF_ERROR(co_await run_transaction(
+          operation, request.target, *std::move(target),
+          RemoveDirectoryIntent{request.target, request.entry}, request.transaction));
+      co_return load_decision(shard, request.transaction).value_or(Error{kNotServing});
+    }
+    CO_ASSIGN_OR_RETURN(unlink_intent, co_await unlink_inode(shard, mutation, replaced->file));
+  } else if (!shard.get_context().is_lease_current(request.requester.node,
+                                                   request.requester.lease)) {
+    co_return Error{kConflict};
+  }
+  put_record(mutation, make_entry_key(request.target), request.entry);
+  put_record(mutation, make_decision_key(request.transaction), {});
+  CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
+  start_intent(shard, unlink_intent);
+  co_return {};
+}
+
+Task<Status> serve_request(MetadataOperation operation, const LockRenames& request) {
+  if (const auto holder = load_record(operation.shard.get_store(), make_rename_lock_key())) {
+    co_return *holder == request.transaction ? Status() : Error{kConflict};
+  }
+  Mutation mutation;
+  put_record(mutation, make_rename_lock_key(), request.transaction);
+  co_return operation.attempt.submit_mutation(std::move(mutation));
+}
+
+Task<Status> run_intent(MetadataShard& shard, TransactionId id, const ForgetRenameIntent& intent) {
+  for (const ShardId participant : intent.shards) {
+    CO_RETURN_IF_ERROR(co_await shard.update_shard(participant, ForgetRename{id}));
+  }
+  co_return erase_intent(shard, id);
+}
+
+Task<Status> serve_request(MetadataOperation operation, const ForgetRename& request) {
+  Mutation mutation;
+  erase_record(mutation, make_decision_key(request.transaction));
+  if (load_record(operation.shard.get_store(), make_rename_lock_key()) == request.transaction) {
+    erase_record(mutation, make_rename_lock_key());
+  }
+  co_return operation.attempt.submit_mutation(std::move(mutation));
+}
+
+Task<Result<bool>> serve_request(MetadataOperation operation, const IsRenameCommitted& request) {
+  const std::optional<Status> decision = load_decision(operation.shard, request.transaction);
+  co_return decision.has_value() && decision->is_ok();
+}
+
+}  // namespace mayfly

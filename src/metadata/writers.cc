@@ -1,0 +1,121 @@
+#include "metadata/writers.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "metadata/chunks.h"
+#include "metadata/inodes.h"
+
+namespace mayfly {
+namespace {
+
+bool contains_node(std::span<const LeasedNode> nodes, LeasedNode node) {
+  return std::ranges::count(nodes, node) > 0;
+}
+
+/// Growth by a factor keeps the number of requests logarithmic in the file's size.
+bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
+  if (chunk_count <= inode.chunk_limit) return false;
+  inode.chunk_limit = 2 * chunk_count;
+  return true;
+}
+
+/// Keeps only the writers in `kept`. The requests that measure the size carry this node's epoch,
+/// so they also make the chunks' shards reject later writes of evicted nodes.
+Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
+                          std::span<const LeasedNode> kept) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(shard, file, inode));
+  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
+  if (size > inode.size && !is_bug_planted("size_not_rebuilt")) {
+    inode.size = size;
+    inode.mtime_ns = inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
+  }
+  std::erase_if(inode.writers, [&](LeasedNode writer) { return !contains_node(kept, writer); });
+  Mutation mutation;
+  put_inode(mutation, file, inode);
+  co_return shard.get_primary().submit_mutation(std::move(mutation));
+}
+
+}  // namespace
+
+Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWriter& request) {
+  MetadataShard& shard = operation.shard;
+  const FileId file = request.file;
+  const LeasedNode sender = operation.get_sender();
+  const FileLatch latch = co_await shard.latch_file(file);
+  CO_RETURN_IF_ERROR(
+      co_await shard.get_holders().recall_file(file, RecallScope::kAttributes, sender.node));
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
+  CO_RETURN_IF_ERROR(check_regular_file(inode.type));
+
+  const bool is_new = !contains_node(inode.writers, sender);
+  if (is_new) inode.writers.push_back(sender);
+  if (raise_chunk_limit(inode, request.chunk_count) || is_new) {
+    Mutation mutation;
+    put_inode(mutation, file, inode);
+    CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
+  }
+  co_return InodeGrant{make_inode_state(file, inode), grant_hold(operation, file, inode)};
+}
+
+Task<Result<InodeState>> serve_request(MetadataOperation operation, const PublishWrites& request) {
+  operation.shard.get_holders().remove_holder(request.released, operation.get_request_id());
+  CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
+  if (!contains_node(inode.writers, operation.get_sender())) {
+    // The sender wrote under an earlier lease id, so the size comes from the chunks.
+    const FileLatch latch = co_await operation.shard.latch_file(request.file);
+    CO_ASSIGN_OR_RETURN(inode, co_await settle_inode(operation.shard, request.file));
+    co_return make_inode_state(request.file, inode);
+  }
+  if (request.progress) apply_write_progress(operation, inode, *request.progress);
+  if (request.removes_writer) std::erase(inode.writers, operation.get_sender());
+  Mutation mutation;
+  put_inode(mutation, request.file, inode);
+  co_return operation.attempt.submit_with_reply(std::move(mutation),
+                                                make_inode_state(request.file, inode));
+}
+
+Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request) {
+  CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
+  const uint64_t offset = std::max({inode.size, inode.append_end, request.minimum_offset});
+  if (offset > kMaxFileSize || request.length > kMaxFileSize - offset) co_return Error{EFBIG};
+  inode.append_end = offset + request.length;
+  const uint64_t chunk_size = operation.shard.get_context().layout.chunk_size;
+  raise_chunk_limit(inode, divide_rounding_up(inode.append_end, chunk_size));
+  Mutation mutation;
+  put_inode(mutation, request.file, inode);
+  co_return operation.attempt.submit_with_reply(std::move(mutation), offset);
+}
+
+bool apply_write_progress(MetadataOperation operation, Inode& inode,
+                          const WriteProgress& progress) {
+  if (!contains_node(inode.writers, operation.get_sender())) return false;
+  if (progress.generation != inode.generation && !is_bug_planted("old_generation_published")) {
+    return false;
+  }
+  inode.size = std::max(inode.size, progress.end);
+  inode.mtime_ns = inode.ctime_ns = progress.mtime_ns;
+  return true;
+}
+
+Task<Status> remove_evicted_writers(MetadataShard& shard, FileId file, Inode& inode) {
+  while (true) {
+    std::vector<LeasedNode> members;
+    std::ranges::copy_if(inode.writers, std::back_inserter(members), [&](LeasedNode writer) {
+      return shard.get_context().is_lease_current(writer.node, writer.lease);
+    });
+    if (members.size() == inode.writers.size()) co_return {};
+    CO_RETURN_IF_ERROR(co_await rebuild_size(shard, file, inode, members));
+  }
+}
+
+Task<Status> poll_writers(MetadataShard& shard, FileId file) {
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
+  if (inode.writers.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(const std::vector<LeasedNode> active_writers,
+                      co_await shard.get_holders().drain_file(file, inode.writers));
+  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
+  co_return co_await rebuild_size(shard, file, inode, active_writers);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,23 @@
+#pragma once
+
+// A file's size. A node registers as a writer before it writes, and publishes its highest offset
+// when it flushes. If it is evicted first, the size is rebuilt from the chunks.
+
+#include "metadata/metadata_shard.h"
+
+namespace mayfly {
+
+Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWriter& request);
+Task<Result<InodeState>> serve_request(MetadataOperation operation, const PublishWrites& request);
+Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request);
+
+/// Returns false, and changes nothing, if the sender is no writer or `progress` predates a
+/// truncate.
+bool apply_write_progress(MetadataOperation operation, Inode& inode, const WriteProgress& progress);
+
+/// These remove registrations and rebuild the size: the first those of evicted nodes, the second
+/// those of nodes that no longer have the file open. The caller holds the latch of `file`.
+Task<Status> remove_evicted_writers(MetadataShard& shard, FileId file, Inode& inode);
+Task<Status> poll_writers(MetadataShard& shard, FileId file);
+
+}  // namespace mayfly
