@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -9,12 +10,10 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "metadata/attributes.h"
+#include "metadata/file_lock.h"
 #include "placement/layout.h"
 
 namespace mayfly {
-
-/// The largest length of one read, write or append.
-inline constexpr uint64_t kMaxIoSize = kMiB;
 
 /// An open file of this node.
 using FileHandle = Id<struct FileHandleTag, uint64_t>;
@@ -85,7 +84,7 @@ class FileSystem {
                                     std::string new_name, bool may_replace) = 0;
 
   /// Returns the next entries, in no particular order and without "." and "..", and advances
-  /// `cursor`. An empty result is the end of the listing.
+  /// `cursor`. An empty result is the end of the listing. Unavailable shards are listed last.
   virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) = 0;
 
   /// Creates and opens a regular file, or opens the existing one. Fails with EISDIR if the name is
@@ -108,8 +107,18 @@ class FileSystem {
   /// Publishes the size and mtime that result from this node's completed writes.
   virtual Task<Status> flush_file(FileHandle handle) = 0;
 
-  /// Flushes and releases `handle`, which is invalid afterwards even if the flush fails.
+  /// Flushes and releases `handle`, which is invalid afterwards even if the flush fails. Releases
+  /// the locks of the owners that last locked through it.
   virtual Task<Status> close_file(FileHandle handle) = 0;
+
+  /// Takes, changes or releases a lock across all nodes. Fails with EAGAIN on a conflict, unless
+  /// `wait` can be stopped: it then waits, and fails with EINTR once `wait` is stopped. Releasing
+  /// flushes first, and sends no message if the owner has no lock. If this node is evicted while it
+  /// holds a lock, I/O through `handle` fails with EIO until the owner unlocks.
+  virtual Task<Status> set_lock(FileHandle handle, FileLock lock, std::stop_token wait) = 0;
+
+  /// Returns a lock that conflicts with `lock`, if any.
+  virtual Task<Result<std::optional<FileLock>>> test_lock(FileHandle handle, FileLock lock) = 0;
 
   /// Estimates the whole store's usage from this node's share.
   virtual Task<Result<FileSystemUsage>> get_usage() = 0;

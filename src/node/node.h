@@ -30,6 +30,10 @@ class Node {
 
   FileSystem& get_file_system();
 
+  /// Returns a file system whose operations fail with EIO, and whose mutations have no effect, once
+  /// `lease` has ended. Close its handles before destroying it.
+  std::unique_ptr<FileSystem> create_fenced_file_system(LeaseId lease);
+
   /// Returns the contents of `copy` of `shard` for inspection, or null if it is not on this node.
   ShardStore* find_copy(ShardId shard, CopyId copy);
 

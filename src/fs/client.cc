@@ -1,0 +1,54 @@
+#include "fs/client.h"
+
+namespace mayfly {
+namespace {
+
+struct DetachedResult {
+  std::optional<Status> status;
+  Condition completed;
+};
+
+Task<> store_status(Task<Status> task, std::shared_ptr<DetachedResult> result) {
+  result->status = co_await task;
+  result->completed.notify_all();
+}
+
+}  // namespace
+
+Task<Status> run_detached(Task<Status> task, TimePoint deadline) {
+  const auto result = std::make_shared<DetachedResult>();
+  (co_await CurrentExecutor()).spawn(store_status(std::move(task), result));
+  if (!result->status) co_await result->completed.wait(deadline);
+  co_return result->status.value_or(Error{ETIMEDOUT});
+}
+
+Task<> discard_status(Task<Status> task) { std::ignore = co_await task; }
+
+Task<Status> fetch_inode(Client& client, FileState& file, bool polls_writers, RequestScope scope) {
+  const PendingGrant pending(client.cache, file.get_shard(), scope.lease);
+  CO_ASSIGN_OR_RETURN(
+      InodeGrant grant,
+      co_await client.shards.call(file.get_shard(), GetInode{file.get_id(), polls_writers}, scope));
+  FileCache::install_inode(pending, file, std::move(grant));
+  co_return {};
+}
+
+Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,
+                                                RequestScope scope) {
+  if (!client.cache.has_hold(file, Hold::kDelegated)) {
+    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, false, scope));
+  }
+  co_return file.get_attributes();
+}
+
+Task<Status> hold_file(Client& client, FileState& file, RequestScope scope) {
+  if (client.cache.has_hold(file, Hold::kHeld)) co_return {};
+  CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, false, scope));
+  // Nothing changes while a sole survivor serves.
+  if (file.hold == Hold::kNone && !client.node.membership.is_sole_survivor()) {
+    co_return Error{kConflict};
+  }
+  co_return {};
+}
+
+}  // namespace mayfly

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "fs/file_cache.h"
+#include "replication/shard_client.h"
+#include "replication/space_ledger.h"
+
+namespace mayfly {
+
+/// The parts of a node that the file operations use.
+///
+/// Each operation is written as one attempt under one lease id, its `RequestScope`. An attempt that
+/// fails with kLeaseEnded or kConflict has had no effect, and `retry_operation` starts another.
+struct Client {
+  const NodeContext& node;
+  ShardClient& shards;
+  FileCache& cache;
+  const SpaceLedger& ledger;
+  CreditPool memory{node.budget.client_bytes};  ///< Bounds the data of reads and writes in flight.
+  uint64_t handle_count = 0;
+};
+
+/// When an operation gives up.
+struct RetryLimits {
+  TimePoint deadline = kNoDeadline;
+  std::optional<LeaseId> required_lease;
+};
+
+/// Awaits `attempt(RequestScope) -> Task<Result<T>>` until it has a final result.
+template <typename Attempt>
+std::invoke_result_t<Attempt, RequestScope> retry_operation(const NodeContext& node,
+                                                            RetryLimits limits, Attempt attempt) {
+  Backoff backoff(node);
+  for (bool is_first = true;; is_first = false) {
+    const LeaseId lease = node.membership.get_lease_id();
+    if (limits.required_lease.value_or(lease) != lease) co_return Error{kLeaseEnded};
+    auto result = co_await attempt(RequestScope{lease, limits.deadline});
+    const bool is_final = result.get_code() != kLeaseEnded && result.get_code() != kConflict;
+    if (is_final || node.executor.get_time() >= limits.deadline) co_return result;
+    if (!is_first) co_await backoff.wait();
+  }
+}
+
+/// Runs `task` to its end in the background, and waits for it until `deadline`.
+Task<Status> run_detached(Task<Status> task, TimePoint deadline);
+
+/// Adapts a task whose failure needs no handling for `Executor::spawn`.
+Task<> discard_status(Task<Status> task);
+
+/// Asks the primary for the inode of `file`, and for a hold.
+Task<Status> fetch_inode(Client& client, FileState& file, bool polls_writers, RequestScope scope);
+
+/// Returns current attributes: without a message if `file` is delegated.
+Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,
+                                                RequestScope scope);
+
+/// Makes sure that the inode is neither truncated nor freed without a recall to this node.
+Task<Status> hold_file(Client& client, FileState& file, RequestScope scope);
+
+}  // namespace mayfly

@@ -1,0 +1,248 @@
+#include "fs/cluster_file_system.h"
+
+#include "fs/locks.h"
+#include "fs/names.h"
+#include "fs/open_file.h"
+#include "fs/writes.h"
+
+namespace mayfly {
+namespace {
+
+/// Turns the codes that only the protocol distinguishes into EIO. With `has_handle`, the caller
+/// cannot repeat its lookup, so ESTALE is one of them.
+template <typename T>
+Task<Result<T>> translate_errors(Task<Result<T>> task, bool has_handle = false) {
+  Result<T> result = co_await task;
+  const int code = result.get_code();
+  if (code >= kOutcomeUnknown || code == ETIMEDOUT || code == ENODATA ||
+      (has_handle && code == ESTALE)) {
+    co_return Error{EIO, result.get_error().to_string()};
+  }
+  co_return result;
+}
+
+Task<Result<Attributes>> get_attributes_of(Task<Result<FileRef>> task) {
+  CO_ASSIGN_OR_RETURN(const FileRef file, co_await task);
+  co_return file->get_attributes();
+}
+
+class ClusterFileSystem final : public FileSystem {
+ public:
+  ClusterFileSystem(Client& client, Duration io_timeout, std::optional<LeaseId> required_lease)
+      : client_(client), io_timeout_(io_timeout), required_lease_(required_lease) {}
+
+  Task<Result<Attributes>> look_up(FileId directory, std::string name) override {
+    return get_attributes_of(run_operation(look_up_name, EntryName{directory, std::move(name)}));
+  }
+
+  Task<Result<Attributes>> get_attributes(FileId id) override {
+    CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    co_return co_await run_operation(get_current_attributes, std::ref(*file));
+  }
+
+  Task<Result<Attributes>> collect_attributes(FileId id) override {
+    CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    Result<Attributes> attributes = co_await get_attributes(id);
+    if (!attributes || !attributes->has_writer) co_return attributes;
+    CO_RETURN_IF_ERROR(co_await run_operation(fetch_inode, std::ref(*file), true));
+    co_return file->get_attributes();
+  }
+
+  Task<Result<Attributes>> set_attributes(FileId id, AttributeChange change) override {
+    CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    co_return co_await run_operation(change_attributes, std::ref(*file), change);
+  }
+
+  Task<Result<Attributes>> make_directory(FileId directory, std::string name,
+                                          uint32_t mode) override {
+    return get_attributes_of(run_operation(
+        create_entry, CreateEntry{{directory, std::move(name)}, FileType::kDirectory, mode}));
+  }
+
+  Task<Result<Attributes>> make_symlink(FileId directory, std::string name,
+                                        std::string target) override {
+    if (target.size() > kMaxSymlinkLength) co_return Error{ENAMETOOLONG};
+    const CreateEntry request{
+        {directory, std::move(name)}, FileType::kSymlink, 0777, std::move(target)};
+    co_return co_await get_attributes_of(run_operation(create_entry, request));
+  }
+
+  Task<Result<std::string>> read_symlink(FileId id) override {
+    CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(id));
+    if (attributes.type != FileType::kSymlink) co_return Error{EINVAL};
+    co_return file->inode.symlink_target;
+  }
+
+  Task<Status> unlink_file(FileId directory, std::string name) override {
+    return run_operation(remove_entry, RemoveEntry{{directory, std::move(name)}, false});
+  }
+
+  Task<Status> remove_directory(FileId directory, std::string name) override {
+    return run_operation(remove_entry, RemoveEntry{{directory, std::move(name)}, true});
+  }
+
+  Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
+                            std::string new_name, bool may_replace) override {
+    const auto attempt = [](Client& client, const RenameEntry& request, RequestScope scope) {
+      return run_detached(move_entry(client, request, {scope.lease}), scope.deadline);
+    };
+    return run_operation(attempt, RenameEntry{{directory, std::move(name)},
+                                              {new_directory, std::move(new_name)},
+                                              may_replace});
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) override {
+    return run_operation(list_entries, std::ref(cursor));
+  }
+
+  Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
+                                       OpenOptions options) override {
+    const CreateEntry request{{directory, std::move(name)}, FileType::kRegular, mode};
+    while (true) {
+      Result<FileRef> created = co_await run_operation(create_entry, std::cref(request));
+      if (created) co_return co_await open_created(*std::move(created), options);
+      const int code = created.get_code();
+      if (options.is_exclusive || (code != EEXIST && code != ENOSPC && code != EROFS)) {
+        co_return created.get_error();
+      }
+      Result<OpenedFile> opened = co_await open_existing(request.name, options);
+      if (opened.get_code() != ENOENT && opened.get_code() != ESTALE) co_return opened;
+      if (code != EEXIST) co_return created.get_error();
+    }
+  }
+
+  Task<Result<OpenedFile>> open_file(FileId id, OpenOptions options) override {
+    CO_ASSIGN_OR_RETURN(FileRef file, get_file(id));
+    const FileHandle handle = add_handle(std::move(file), options.is_writable);
+    const Result<Attributes> attributes =
+        co_await translate_errors(handles_.at(handle)->open(options.truncates, make_limits()));
+    if (attributes) co_return OpenedFile{handle, *attributes};
+    std::ignore = co_await close_file(handle);
+    co_return attributes.get_error();
+  }
+
+  Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {
+    return call_handle<ReadResult>(handle, &OpenFile::read, offset, length);
+  }
+
+  Task<Status> write_file(FileHandle handle, uint64_t offset,
+                          std::span<const std::byte> bytes) override {
+    return call_handle<Empty>(handle, &OpenFile::write, offset, bytes);
+  }
+
+  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
+    return call_handle<uint64_t>(handle, &OpenFile::append, bytes);
+  }
+
+  Task<Status> flush_file(FileHandle handle) override {
+    return call_handle<Empty>(handle, &OpenFile::flush);
+  }
+
+  Task<Status> close_file(FileHandle handle) override {
+    const auto removed = handles_.extract(handle);
+    if (removed.empty()) co_return Error{EBADF};
+    while (removed.mapped().use_count() > 1) co_await handle_released_.wait();
+    co_return co_await translate_errors(removed.mapped()->close(make_limits()), true);
+  }
+
+  Task<Status> set_lock(FileHandle handle, FileLock lock, std::stop_token wait) override {
+    return call_handle<Empty>(handle, &OpenFile::set_lock, lock, wait);
+  }
+
+  Task<Result<std::optional<FileLock>>> test_lock(FileHandle handle, FileLock lock) override {
+    return call_handle<std::optional<FileLock>>(handle, &OpenFile::test_lock, lock);
+  }
+
+  Task<Result<FileSystemUsage>> get_usage() override {
+    const Space limit = client_.ledger.get_application_limit();
+    const Space available = limit - client_.node.store.get_usage().used;
+    const uint64_t member_count = client_.node.get_view().get_member_count();
+    co_return FileSystemUsage{limit.total_bytes * member_count / 2,
+                              available.total_bytes * member_count / 2};
+  }
+
+ private:
+  RetryLimits make_limits() const {
+    return {client_.node.executor.get_time() + io_timeout_, required_lease_};
+  }
+
+  /// Retries `attempt(client, arguments..., scope)`.
+  template <typename Attempt, typename... Arguments>
+  std::invoke_result_t<Attempt, Client&, Arguments&..., RequestScope> run_operation(
+      Attempt attempt, Arguments... arguments) {
+    return translate_errors(
+        retry_operation(client_.node, make_limits(),
+                        std::bind_front(attempt, std::ref(client_), std::move(arguments)...)));
+  }
+
+  template <typename T, typename Method, typename... Arguments>
+  Task<Result<T>> call_handle(FileHandle handle, Method method, Arguments... arguments) {
+    const auto found = handles_.find(handle);
+    if (found == handles_.end()) co_return Error{EBADF};
+    const std::shared_ptr<OpenFile> file = found->second;
+    Result<T> result =
+        co_await translate_errors(std::invoke(method, *file, arguments..., make_limits()), true);
+    handle_released_.notify_all();
+    co_return result;
+  }
+
+  Result<FileRef> get_file(FileId id) {
+    if (get_inode_shard(id).value >= client_.node.layout.shard_count) return Error{ESTALE};
+    return client_.cache.get_file(id);
+  }
+
+  FileHandle add_handle(FileRef file, bool is_writable) {
+    const FileHandle handle{++client_.handle_count};
+    handles_[handle] = std::make_shared<OpenFile>(client_, handle, std::move(file), is_writable);
+    return handle;
+  }
+
+  Task<Result<OpenedFile>> open_created(FileRef file, OpenOptions options) {
+    const Attributes attributes = file->get_attributes();
+    const FileHandle writer = add_handle(std::move(file), true);
+    if (options.is_writable) co_return OpenedFile{writer, attributes};
+    const Result<OpenedFile> reader = co_await translate_errors(open_file(attributes.id, {}), true);
+    std::ignore = co_await close_file(writer);
+    co_return reader;
+  }
+
+  Task<Result<OpenedFile>> open_existing(const EntryName& name, OpenOptions options) {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await look_up(name.directory, name.name));
+    if (attributes.type == FileType::kSymlink) co_return Error{EEXIST};
+    co_return co_await open_file(attributes.id, options);
+  }
+
+  Client& client_;
+  const Duration io_timeout_;
+  const std::optional<LeaseId> required_lease_;
+  absl::flat_hash_map<FileHandle, std::shared_ptr<OpenFile>> handles_;
+  Condition handle_released_;
+};
+
+Task<Status> restore_hold(Client& client, FileRef file, LeaseId lease) {
+  co_return co_await retry_operation(
+      client.node, {.required_lease = lease},
+      [&](RequestScope scope) { return hold_file(client, *file, scope); });
+}
+
+}  // namespace
+
+std::unique_ptr<FileSystem> create_cluster_file_system(Client& client, Duration io_timeout,
+                                                       std::optional<LeaseId> required_lease) {
+  return std::make_unique<ClusterFileSystem>(client, io_timeout, required_lease);
+}
+
+void start_client(Client& client) {
+  client.node.endpoint.handle_calls<AwaitUnlock>(
+      [&client](CallContext&, AwaitUnlock request) { return serve_await_unlock(client, request); });
+  client.node.membership.add_observer([&client](const ViewChange&, std::span<const ShardId>) {
+    const LeaseId lease = client.node.membership.get_lease_id();
+    if (lease.value != client.node.get_epoch().value) return;
+    for (FileRef& file : client.cache.get_files_in_use()) {
+      client.node.executor.spawn(discard_status(restore_hold(client, std::move(file), lease)));
+    }
+  });
+}
+
+}  // namespace mayfly

@@ -1,0 +1,183 @@
+#include "fs/file_cache.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+namespace {
+
+/// A `FileState`, its name and its two hash table slots.
+constexpr uint64_t kBytesPerFile = sizeof(FileState) + 160;
+constexpr size_t kMaxNotedRecalls = 1024;
+
+}  // namespace
+
+void FileReleaser::operator()(FileState* file) const { cache->remove_reference(*file); }
+
+PendingGrant::PendingGrant(FileCache& cache, ShardId shard, LeaseId lease, bool creates_file)
+    : shard_(shard), creates_file_(creates_file), is_void_(lease != cache.lease_) {
+  cache.pending_grants_.push_back(*this);
+}
+
+bool PendingGrant::is_valid_for(FileId file) const {
+  return (!is_void_ && std::ranges::count(recalled_files_, file) == 0) ||
+         is_bug_planted("overtaken_grant_used");
+}
+
+void PendingGrant::note_recall(FileId file) {
+  is_void_ = is_void_ || recalled_files_.size() == kMaxNotedRecalls;
+  if (!is_void_) recalled_files_.push_back(file);
+}
+
+FileCache::FileCache(const NodeContext& context)
+    : context_(context),
+      capacity_(context.budget.metadata_cache_bytes * 3 / 4 / kBytesPerFile),
+      lease_(context.membership.get_lease_id()) {
+  context.membership.add_observer(
+      [this](const ViewChange&, std::span<const ShardId> changed) { apply_view_change(changed); });
+  context.endpoint.handle_calls<Recall>(
+      [this](CallContext&, Recall recall) { return serve_recall(std::move(recall)); });
+  context.endpoint.handle_calls<ReportHolds>([this](CallContext& call, ReportHolds request) {
+    return report_holds(call.sender, request);
+  });
+}
+
+FileRef FileCache::get_file(FileId id) {
+  std::unique_ptr<FileState>& file = files_[id];
+  if (!file) {
+    file = std::make_unique<FileState>();
+    file->inode.attributes.id = id;
+  }
+  return add_reference(*file);
+}
+
+FileRef FileCache::find_name(const EntryName& name) {
+  const auto found = names_.find({name.directory, name.name});
+  if (found == names_.end() || !has_hold(*found->second, Hold::kNone)) return nullptr;
+  return add_reference(*found->second);
+}
+
+bool FileCache::has_hold(const FileState& file, Hold minimum) const {
+  return file.hold >= minimum &&
+         (context_.membership.has_lease() || is_bug_planted("cache_skips_lease_check"));
+}
+
+void FileCache::install_name(const PendingGrant& pending, FileState& file, const EntryName& name) {
+  if (!pending.is_valid_for(file.get_id())) return;
+  drop_name(file);
+  if (names_.contains({name.directory, name.name})) return;
+  file.name = name;
+  names_[{name.directory, file.name->name}] = &file;
+}
+
+void FileCache::install_inode(const PendingGrant& pending, FileState& file, InodeGrant grant) {
+  file.update_inode(std::move(grant.state));
+  if (pending.is_valid_for(file.get_id())) file.hold = std::max(file.hold, grant.hold);
+}
+
+FileId FileCache::release_file(FileState* file, ShardId shard) {
+  if (file == nullptr || file->reference_count > 1) return {};
+  take_back(file->get_id(), shard, true);
+  return file->get_id();
+}
+
+std::vector<FileRef> FileCache::get_files_in_use() {
+  std::vector<FileRef> files;
+  for (FileState& file : files_in_use_) files.push_back(add_reference(file));
+  return files;
+}
+
+FileRef FileCache::add_reference(FileState& file) {
+  if (file.reference_count++ == 0) {
+    file.unlink();
+    files_in_use_.push_back(file);
+  }
+  return {&file, FileReleaser{this}};
+}
+
+void FileCache::remove_reference(FileState& file) {
+  if (--file.reference_count > 0) return;
+  file.activity.reset();
+  file.unlink();
+  if (file.hold == Hold::kNone && !file.name) {
+    files_.erase(file.get_id());
+    return;
+  }
+  unused_files_.push_back(file);
+  while (files_.size() > capacity_ && !unused_files_.empty()) {
+    drop_name(unused_files_.front());
+    files_.erase(unused_files_.front().get_id());
+  }
+}
+
+void FileCache::drop_name(FileState& file) {
+  if (file.name) names_.erase({file.name->directory, file.name->name});
+  file.name.reset();
+}
+
+void FileCache::end_hold(FileState& file) {
+  file.hold = Hold::kNone;
+  ++file.hold_serial;
+  file.entry_shards = {};
+  if (file.activity) file.activity->is_writer = false;
+}
+
+void FileCache::take_back(FileId id, ShardId shard, bool ends_hold) {
+  for (PendingGrant& pending : pending_grants_) {
+    if (pending.shard_ == shard) pending.note_recall(id);
+  }
+  const FileRef file = get_file(id);
+  if (file->name && get_entry_shard(context_.layout, *file->name) == shard) drop_name(*file);
+  if (file->get_shard() != shard) return;
+  file->hold = std::min(file->hold, Hold::kHeld);
+  if (ends_hold || file->reference_count == 1) end_hold(*file);
+}
+
+void FileCache::apply_view_change(std::span<const ShardId> changed) {
+  const LeaseId lease = context_.membership.get_lease_id();
+  const bool has_lease_changed = std::exchange(lease_, lease) != lease;
+  const auto has_moved = [&](ShardId shard) {
+    return has_lease_changed ||
+           context_.get_view().get_assignment(shard).primary_since == context_.get_epoch();
+  };
+  if (!has_lease_changed && std::ranges::none_of(changed, has_moved)) return;
+  for (PendingGrant& pending : pending_grants_) pending.is_void_ |= has_moved(pending.shard_);
+  for (IntrusiveList<FileState>* files : {&files_in_use_, &unused_files_}) {
+    for (FileState& file : *files) {
+      if (file.name && has_moved(get_entry_shard(context_.layout, *file.name))) drop_name(file);
+      if (has_moved(file.get_shard())) end_hold(file);
+    }
+  }
+}
+
+Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
+  Recall::Reply reply;
+  // A create whose reply is still on its way has made this node a writer of a file unknown to it.
+  reply.may_be_writing = std::ranges::any_of(pending_grants_, [&](const PendingGrant& pending) {
+    return pending.creates_file_ && pending.shard_ == recall.shard;
+  });
+  for (const FileId id : recall.files) {
+    take_back(id, recall.shard, recall.drains);
+    const FileRef file = get_file(id);
+    if (FileActivity* activity = file->activity.get()) {
+      while (recall.drains && activity->mutation_count > 0) co_await activity->changed.wait();
+      reply.may_be_writing = reply.may_be_writing || activity->writable_handle_count > 0;
+    }
+    if (file->reference_count > 1 && file->get_shard() == recall.shard) {
+      reply.files_in_use.push_back(id);
+    }
+  }
+  co_return reply;
+}
+
+Task<Result<ReportHolds::Reply>> FileCache::report_holds(NodeId primary, ReportHolds request) {
+  CO_RETURN_IF_ERROR(co_await context_.catch_up(primary, request.epoch, request.shard));
+  std::vector<FileId> files;
+  for (const FileState& file : files_in_use_) {
+    if (file.get_shard() == request.shard) files.push_back(file.get_id());
+  }
+  co_return files;
+}
+
+}  // namespace mayfly

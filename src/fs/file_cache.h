@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fs/file_state.h"
+#include "replication/node_context.h"
+
+namespace mayfly {
+
+class FileCache;
+
+struct FileReleaser {
+  FileCache* cache = nullptr;
+  void operator()(FileState* file) const;
+};
+
+/// Keeps a file in the cache, and makes the node report it as in use.
+using FileRef = std::unique_ptr<FileState, FileReleaser>;
+
+/// Watches for recalls while a request that may grant something is in flight. A recall can overtake
+/// the reply that it takes back, and the grant in that reply is then void.
+class PendingGrant : public ListHook {
+ public:
+  PendingGrant(FileCache& cache, ShardId shard, LeaseId lease, bool creates_file = false);
+  PendingGrant(const PendingGrant&) = delete;
+  PendingGrant& operator=(const PendingGrant&) = delete;
+
+  bool is_valid_for(FileId file) const;
+
+ private:
+  friend class FileCache;
+
+  void note_recall(FileId file);
+
+  const ShardId shard_;
+  const bool creates_file_;
+  bool is_void_;
+  std::vector<FileId> recalled_files_;
+};
+
+/// A node's cached entries and inodes, and its side of the recall protocol. Files without a
+/// reference are forgotten silently, least recently used first.
+class FileCache {
+ public:
+  explicit FileCache(const NodeContext& context);
+
+  FileRef get_file(FileId id);
+
+  /// Returns the file of a delegated entry, or null.
+  FileRef find_name(const EntryName& name);
+
+  /// Returns whether `file` has at least the hold `minimum` and the node's lease is valid.
+  bool has_hold(const FileState& file, Hold minimum) const;
+
+  void install_name(const PendingGrant& pending, FileState& file, const EntryName& name);
+  static void install_inode(const PendingGrant& pending, FileState& file, InodeGrant grant);
+
+  /// Drops the delegations of `shard` for file `id`, those in flight included.
+  void take_back(FileId id, ShardId shard, bool ends_hold);
+
+  /// Gives up what `shard` has granted of `file`, unless another reference exists. Returns the
+  /// `released` field of a request, which must be started before the task suspends.
+  FileId release_file(FileState* file, ShardId shard);
+
+  std::vector<FileRef> get_files_in_use();
+
+ private:
+  friend struct FileReleaser;
+  friend class PendingGrant;
+
+  FileRef add_reference(FileState& file);
+  void remove_reference(FileState& file);
+  void drop_name(FileState& file);
+  static void end_hold(FileState& file);
+  void apply_view_change(std::span<const ShardId> changed);
+  Task<Result<Recall::Reply>> serve_recall(Recall recall);
+  Task<Result<ReportHolds::Reply>> report_holds(NodeId primary, ReportHolds request);
+
+  const NodeContext& context_;
+  const size_t capacity_;
+  LeaseId lease_;
+  absl::flat_hash_map<FileId, std::unique_ptr<FileState>> files_;
+  absl::flat_hash_map<std::pair<FileId, std::string_view>, FileState*> names_;
+  IntrusiveList<FileState> files_in_use_;
+  IntrusiveList<FileState> unused_files_;
+  IntrusiveList<PendingGrant> pending_grants_;
+};
+
+}  // namespace mayfly

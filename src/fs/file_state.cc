@@ -1,0 +1,23 @@
+#include "fs/file_state.h"
+
+namespace mayfly {
+
+FileActivity& FileState::get_activity() {
+  if (!activity) activity = std::make_unique<FileActivity>();
+  return *activity;
+}
+
+void FileState::update_inode(InodeState state) {
+  if (state.attributes.version >= inode.attributes.version) inode = std::move(state);
+}
+
+Attributes FileState::get_attributes() const {
+  Attributes attributes = inode.attributes;
+  if (activity && activity->unpublished && activity->unpublished->generation == inode.generation) {
+    attributes.size = std::max(attributes.size, activity->unpublished->end);
+    attributes.mtime_ns = attributes.ctime_ns = activity->unpublished->mtime_ns;
+  }
+  return attributes;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+
+#include "base/condition.h"
+#include "fs/file_system.h"
+#include "metadata/messages.h"
+
+namespace mayfly {
+
+/// What a node tracks for a file that it is changing or locking.
+struct FileActivity {
+  struct LockHolder {
+    LockOwner owner;
+    FileHandle handle;
+    LeaseId lease;  ///< Under which the locks were granted; 0 while the first request is pending.
+    TimePoint flush_time;
+  };
+
+  uint32_t writable_handle_count = 0;
+  uint32_t mutation_count = 0;  ///< Writes to the file, or creates in the directory, in flight.
+  bool is_writer = false;       ///< The node is registered and has not been drained since.
+  bool is_changing_registration = false;
+  std::optional<WriteProgress> unpublished;
+  std::vector<LockHolder> lock_holders;
+  Condition changed;
+};
+
+/// What a node knows about one file.
+struct FileState : ListHook {
+  InodeState inode;  ///< Always has the id; the rest is current only under a delegation.
+  Hold hold = Hold::kNone;
+  uint32_t reference_count = 0;
+  uint64_t hold_serial = 0;       ///< Increases whenever the hold ends.
+  std::optional<EntryName> name;  ///< Set while the entry is delegated.
+  EntryShards entry_shards;       ///< Those in which this node may create, under its hold.
+  std::unique_ptr<FileActivity> activity;
+
+  FileId get_id() const { return inode.attributes.id; }
+  ShardId get_shard() const { return get_inode_shard(get_id()); }
+  FileActivity& get_activity();
+
+  /// Adopts `state` unless a newer one is known.
+  void update_inode(InodeState state);
+
+  /// Returns the attributes with this node's unpublished writes.
+  Attributes get_attributes() const;
+};
+
+/// Counts as a mutation in flight, for which a draining recall waits. `file` must outlive it.
+class MutationGuard {
+ public:
+  explicit MutationGuard(FileState& file) : activity_(&file.get_activity()) {
+    ++activity_->mutation_count;
+  }
+
+ private:
+  struct Releaser {
+    void operator()(FileActivity* activity) const {
+      if (--activity->mutation_count == 0) activity->changed.notify_all();
+    }
+  };
+
+  std::unique_ptr<FileActivity, Releaser> activity_;
+};
+
+}  // namespace mayfly

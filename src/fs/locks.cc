@@ -1,0 +1,119 @@
+#include "fs/locks.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "fs/writes.h"
+
+namespace mayfly {
+namespace {
+
+using LockHolder = FileActivity::LockHolder;
+
+/// How long after a flush the release of its handle is expected.
+constexpr Duration kReleaseTimeout = 1s;
+
+std::span<LockHolder> get_holders(const FileState& file) {
+  return file.activity ? file.activity->lock_holders : std::span<LockHolder>();
+}
+
+LockHolder* find_holder(const FileState& file, LockOwner owner) {
+  const std::span<LockHolder> holders = get_holders(file);
+  const auto holder = std::ranges::find(holders, owner, &LockHolder::owner);
+  return holder == holders.end() ? nullptr : &*holder;
+}
+
+LockHolder& add_holder(FileState& file, LockOwner owner, FileHandle handle) {
+  LockHolder* holder = find_holder(file, owner);
+  if (holder == nullptr) holder = &file.get_activity().lock_holders.emplace_back(LockHolder{owner});
+  holder->handle = handle;
+  return *holder;
+}
+
+Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHandle handle,
+                                       const SetLock& request, RequestScope scope) {
+  const LockOwner owner = request.lock.owner;
+  // The owner is noted first: a request that times out may still take the lock.
+  const bool held_locks = add_holder(file, owner, handle).lease != LeaseId{};
+  if (held_locks && owner.kind != LockKind::kWriteback && !is_bug_planted("unlock_skips_flush")) {
+    CO_RETURN_IF_ERROR(co_await publish_writes(client, file, scope));
+  }
+  CO_ASSIGN_OR_RETURN(SetLock::Reply reply,
+                      co_await client.shards.call(file.get_shard(), request, scope));
+  if (reply.owner_has_locks) {
+    add_holder(file, owner, handle).lease = scope.lease;
+    const NodeId primary = client.node.get_view().get_assignment(file.get_shard()).primary.node;
+    if (!co_await client.node.membership.wait_for_epoch(reply.epoch, primary, scope.deadline)) {
+      co_return Error{ETIMEDOUT};
+    }
+  } else {
+    std::erase_if(file.get_activity().lock_holders,
+                  [&](const LockHolder& holder) { return holder.owner == owner; });
+    file.get_activity().changed.notify_all();
+  }
+  co_return reply;
+}
+
+}  // namespace
+
+Task<Result<bool>> serve_await_unlock(Client& client, AwaitUnlock request) {
+  const FileRef file = client.cache.get_file(request.file);
+  const LockHolder* holder = find_holder(*file, request.owner);
+  const TimePoint deadline = holder != nullptr ? holder->flush_time + kReleaseTimeout : TimePoint();
+  while (may_hold_locks(*file, request.owner)) {
+    if (!co_await file->get_activity().changed.wait(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& file,
+                                                   FileHandle handle, FileLock lock, LockMode mode,
+                                                   RequestScope scope) {
+  const SetLock request{file.get_id(), lock, mode};
+  CO_ASSIGN_OR_RETURN(
+      SetLock::Reply reply,
+      co_await (mode == LockMode::kTest ? client.shards.call(file.get_shard(), request, scope)
+                                        : send_lock(client, file, handle, request, scope)));
+  while (reply.conflict && mode == LockMode::kTry && lock.owner.kind == LockKind::kFlock) {
+    const SetLock::Conflict conflict = *reply.conflict;
+    const Result<bool> is_released = co_await client.node.endpoint.call(
+        conflict.node, AwaitUnlock{file.get_id(), conflict.lock.owner}, {scope.deadline});
+    if (!is_released || !*is_released) break;
+    CO_ASSIGN_OR_RETURN(reply, co_await send_lock(client, file, handle, request, scope));
+    if (reply.conflict && reply.conflict->lock.owner == conflict.lock.owner) break;
+  }
+  co_return reply.conflict ? std::optional(reply.conflict->lock) : std::nullopt;
+}
+
+std::vector<LockOwner> get_lock_owners(const FileState& file, FileHandle handle) {
+  std::vector<LockOwner> owners;
+  for (const LockHolder& holder : get_holders(file)) {
+    if (holder.handle == handle) owners.push_back(holder.owner);
+  }
+  return owners;
+}
+
+bool may_hold_locks(const FileState& file, LockOwner owner) {
+  return find_holder(file, owner) != nullptr;
+}
+
+Status check_locks(const Client& client, const FileState& file, FileHandle handle) {
+  const Membership& membership = client.node.membership;
+  for (const LockHolder& holder : get_holders(file)) {
+    if (holder.handle != handle || holder.lease == LeaseId{}) continue;
+    if (is_bug_planted("lost_lock_ignored")) continue;
+    if (holder.lease != membership.get_lease_id()) {
+      return make_error(EIO, "the lock on file {} ended when this node was evicted", file.get_id());
+    }
+    if (!membership.has_lease() && !membership.is_sole_survivor()) return Error{kLeaseEnded};
+  }
+  return {};
+}
+
+void note_flush(const Client& client, FileState& file, FileHandle handle) {
+  for (LockHolder& holder : get_holders(file)) {
+    if (holder.handle == handle) holder.flush_time = client.node.executor.get_time();
+  }
+}
+
+}  // namespace mayfly

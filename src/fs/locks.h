@@ -1,0 +1,39 @@
+#pragma once
+
+// This node's side of file locks.
+
+#include "fs/client.h"
+
+namespace mayfly {
+
+/// Asks the node that holds an `flock` lock to wait for its release if its file was just closed:
+/// the kernel reports that release only after `close` has returned. The reply says whether the
+/// lock is gone.
+struct AwaitUnlock {
+  static constexpr std::string_view kName = "fs.await_unlock";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = bool;
+
+  FileId file;
+  LockOwner owner;
+};
+
+Task<Result<bool>> serve_await_unlock(Client& client, AwaitUnlock request);
+
+/// Sends one lock request, and returns the conflicting lock if there is one.
+Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& file,
+                                                   FileHandle handle, FileLock lock, LockMode mode,
+                                                   RequestScope scope);
+
+/// Returns the owners that may hold locks and last locked through `handle`.
+std::vector<LockOwner> get_lock_owners(const FileState& file, FileHandle handle);
+
+bool may_hold_locks(const FileState& file, LockOwner owner);
+
+/// Returns EIO if a lock of `handle` has ended with a lease id, and kLeaseEnded if it may have.
+Status check_locks(const Client& client, const FileState& file, FileHandle handle);
+
+/// Notes that `handle` may be about to close.
+void note_flush(const Client& client, FileState& file, FileHandle handle);
+
+}  // namespace mayfly

@@ -1,0 +1,23 @@
+#pragma once
+
+// Operations on directory entries.
+
+#include "fs/client.h"
+
+namespace mayfly {
+
+/// Returns the file of `name`, whose attributes are then current.
+Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, RequestScope scope);
+
+/// Returns the new file. This node is a writer of a regular one, and must close it.
+Task<Result<FileRef>> create_entry(Client& client, const CreateEntry& request, RequestScope scope);
+
+Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope);
+
+/// Keeps the target directory alive until the rename is decided, so `scope` must have no deadline.
+Task<Status> move_entry(Client& client, RenameEntry request, RequestScope scope);
+
+Task<Result<std::vector<DirectoryEntry>>> list_entries(Client& client, DirectoryCursor& cursor,
+                                                       RequestScope scope);
+
+}  // namespace mayfly

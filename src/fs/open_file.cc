@@ -1,0 +1,142 @@
+#include "fs/open_file.h"
+
+#include "fs/locks.h"
+#include "fs/reads.h"
+#include "fs/writes.h"
+
+namespace mayfly {
+namespace {
+
+// Unlocking and unregistering have no deadline: what they abandoned would last as long as the node.
+
+Task<Status> unlock_range(Client& client, FileRef file, FileHandle handle, FileLock lock) {
+  CO_RETURN_IF_ERROR(co_await retry_operation(client.node, {}, [&](RequestScope scope) {
+    return request_lock(client, *file, handle, lock, LockMode::kTry, scope);
+  }));
+  co_return {};
+}
+
+Task<Status> release_handle(Client& client, FileRef file, FileHandle handle, bool is_writable) {
+  Status status;
+  if (is_writable) {
+    status = co_await retry_operation(client.node, {}, [&](RequestScope scope) {
+      return unregister_writer(client, *file, scope);
+    });
+  }
+  for (const LockOwner owner : get_lock_owners(*file, handle)) {
+    const Status unlocked =
+        co_await unlock_range(client, client.cache.get_file(file->get_id()), handle, {owner});
+    if (status) status = unlocked;
+  }
+  co_return status;
+}
+
+}  // namespace
+
+OpenFile::OpenFile(Client& client, FileHandle handle, FileRef file, bool is_writable)
+    : client_(client), handle_(handle), file_(std::move(file)), is_writable_(is_writable) {
+  if (is_writable) ++file_->get_activity().writable_handle_count;
+}
+
+template <typename Attempt>
+auto OpenFile::retry_with_locks(RetryLimits limits, Attempt attempt) {
+  using AttemptTask = std::invoke_result_t<Attempt, RequestScope>;
+  return retry_operation(client_.node, limits, [this, attempt](RequestScope scope) -> AttemptTask {
+    CO_RETURN_IF_ERROR(check_locks(client_, *file_, handle_));
+    co_return co_await attempt(scope);
+  });
+}
+
+Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
+  const auto attempt = [&](RequestScope scope) -> Task<Result<Attributes>> {
+    if (truncates)
+      CO_RETURN_IF_ERROR(co_await change_attributes(client_, *file_, {.size = 0}, scope));
+    truncates = false;
+    CO_RETURN_IF_ERROR(co_await (is_writable_ ? register_writer(client_, *file_, 0, scope)
+                                              : hold_file(client_, *file_, scope)));
+    CO_RETURN_IF_ERROR(check_regular_file(file_->inode.attributes.type));
+    co_return co_await get_current_attributes(client_, *file_, scope);
+  };
+  co_return co_await retry_operation(client_.node, limits, attempt);
+}
+
+Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryLimits limits) {
+  if (length > kMaxIoSize || offset > kMaxFileSize) co_return Error{EINVAL};
+  Credit credit = co_await client_.memory.acquire(length);
+  const auto attempt = [&](RequestScope scope) -> Task<Result<ReadResult>> {
+    Result<ReadResult> result = co_await read_data(client_, *file_, offset, length, scope);
+    CO_RETURN_IF_ERROR(check_locks(client_, *file_, handle_));
+    co_return result;
+  };
+  CO_ASSIGN_OR_RETURN(ReadResult result, co_await retry_operation(client_.node, limits, attempt));
+  result.credit = std::move(credit);
+  co_return result;
+}
+
+Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
+                             RetryLimits limits) {
+  if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
+  const Credit credit = co_await client_.memory.acquire(bytes.size());
+  co_return co_await retry_with_locks(limits, [&](RequestScope scope) {
+    return write_data(client_, *file_, offset, bytes, scope);
+  });
+}
+
+Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryLimits limits) {
+  if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
+  const Credit credit = co_await client_.memory.acquire(bytes.size());
+  std::optional<AppendReservation> reservation;
+  co_return co_await retry_with_locks(limits, [&](RequestScope scope) {
+    return append_data(client_, *file_, bytes, reservation, scope);
+  });
+}
+
+Task<Status> OpenFile::flush(RetryLimits limits) {
+  note_flush(client_, *file_, handle_);
+  return retry_operation(client_.node, limits, [this](RequestScope scope) {
+    return publish_writes(client_, *file_, scope);
+  });
+}
+
+Task<Status> OpenFile::set_lock(FileLock lock, std::stop_token wait, RetryLimits limits) {
+  if (!lock.range.is_valid()) co_return Error{EINVAL};
+  if (lock.range.type == LockType::kUnlocked) {
+    if (!may_hold_locks(*file_, lock.owner)) co_return {};
+    co_return co_await run_detached(
+        unlock_range(client_, client_.cache.get_file(file_->get_id()), handle_, lock),
+        limits.deadline);
+  }
+  const LockMode mode = wait.stop_possible() ? LockMode::kWait : LockMode::kTry;
+  const Duration timeout = limits.deadline - client_.node.executor.get_time();
+  const auto attempt = [&](RequestScope scope) {
+    return request_lock(client_, *file_, handle_, lock, mode, scope);
+  };
+  while (!wait.stop_requested()) {
+    limits.deadline = client_.node.executor.get_time() + timeout;
+    CO_ASSIGN_OR_RETURN(const auto conflict, co_await retry_with_locks(limits, attempt));
+    if (!conflict) co_return {};
+    if (mode == LockMode::kTry) co_return Error{EAGAIN};
+  }
+  co_return Error{EINTR};
+}
+
+Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock, RetryLimits limits) {
+  if (!lock.range.is_valid()) co_return Error{EINVAL};
+  co_return co_await retry_operation(client_.node, limits, [&](RequestScope scope) {
+    return request_lock(client_, *file_, handle_, lock, LockMode::kTest, scope);
+  });
+}
+
+Task<Status> OpenFile::close(RetryLimits limits) {
+  const bool has_locks = !get_lock_owners(*file_, handle_).empty();
+  if (!is_writable_ && !has_locks) co_return {};
+  if (is_writable_) --file_->get_activity().writable_handle_count;
+  note_flush(client_, *file_, handle_);
+  const bool has_visible_effect = has_locks || file_->get_activity().unpublished;
+  Task<Status> release = release_handle(client_, std::move(file_), handle_, is_writable_);
+  if (has_visible_effect) co_return co_await run_detached(std::move(release), limits.deadline);
+  client_.node.executor.spawn(discard_status(std::move(release)));
+  co_return {};
+}
+
+}  // namespace mayfly

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "fs/client.h"
+
+namespace mayfly {
+
+/// The operations on one handle. Each runs all its attempts, within `limits`.
+class OpenFile {
+ public:
+  OpenFile(Client& client, FileHandle handle, FileRef file, bool is_writable);
+
+  FileState& get_state() const { return *file_; }
+
+  /// Registers the handle with the inode's primary, and returns the current attributes.
+  Task<Result<Attributes>> open(bool truncates, RetryLimits limits);
+
+  // See the methods of `FileSystem`.
+  Task<Result<ReadResult>> read(uint64_t offset, uint64_t length, RetryLimits limits);
+  Task<Status> write(uint64_t offset, std::span<const std::byte> bytes, RetryLimits limits);
+  Task<Result<uint64_t>> append(std::span<const std::byte> bytes, RetryLimits limits);
+  Task<Status> flush(RetryLimits limits);
+  Task<Status> set_lock(FileLock lock, std::stop_token wait, RetryLimits limits);
+  Task<Result<std::optional<FileLock>>> test_lock(FileLock lock, RetryLimits limits);
+  Task<Status> close(RetryLimits limits);
+
+ private:
+  template <typename Attempt>
+  auto retry_with_locks(RetryLimits limits, Attempt attempt);
+
+  Client& client_;
+  const FileHandle handle_;
+  FileRef file_;
+  const bool is_writable_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,71 @@
+#include "fs/reads.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "base/task_group.h"
+
+namespace mayfly {
+namespace {
+
+Task<Status> read_chunk(Client& client, FileRange range, RequestScope scope, BlockList& blocks) {
+  const Layout& layout = client.node.layout;
+  const ShardId shard = layout.get_chunk_shard(range.file, range.begin / layout.chunk_size);
+  for (const bool repairs : {false, true}) {
+    CO_ASSIGN_OR_RETURN(blocks,
+                        co_await client.shards.call(shard, ReadData{range, repairs}, scope));
+    bool is_intact = are_blocks_within(blocks, range.begin, range.end);
+    co_await RunUnlocked([&] { is_intact = is_intact && verify_blocks(blocks); });
+    if (is_intact || is_bug_planted("reader_skips_checksums")) co_return {};
+  }
+  co_return make_error(EIO, "checksum mismatch in file {} between offsets {} and {}", range.file,
+                       range.begin, range.end);
+}
+
+Task<Result<BlockList>> read_chunks(Client& client, FileRange range, RequestScope scope) {
+  const std::vector<FileRange> ranges = split_into_chunks(client.node.layout, range);
+  std::vector<BlockList> parts(ranges.size());
+  CO_RETURN_IF_ERROR(co_await run_concurrently(ranges.size(), ranges.size(), [&](size_t index) {
+    return read_chunk(client, ranges[index], scope, parts[index]);
+  }));
+  BlockList blocks = std::move(parts.front());
+  for (BlockList& part : std::span(parts).subspan(1))
+    std::ranges::move(part, std::back_inserter(blocks));
+  co_return blocks;
+}
+
+}  // namespace
+
+std::vector<FileRange> split_into_chunks(const Layout& layout, FileRange range) {
+  std::vector<FileRange> ranges;
+  for (uint64_t begin = range.begin; begin < range.end; begin = ranges.back().end) {
+    const uint64_t chunk_end = (begin / layout.chunk_size + 1) * layout.chunk_size;
+    ranges.push_back({range.file, begin, std::min(range.end, chunk_end)});
+  }
+  return ranges;
+}
+
+Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t offset,
+                                   uint64_t length, RequestScope scope) {
+  if (!client.cache.has_hold(file, Hold::kHeld)) {
+    CO_RETURN_IF_ERROR(co_await hold_file(client, file, scope));
+  } else if (offset + length > file.get_attributes().size) {
+    // Under a hold the size can only grow, so only a read at the end needs the current one.
+    CO_RETURN_IF_ERROR(co_await get_current_attributes(client, file, scope));
+  }
+  const uint64_t end = std::min(offset + length, file.get_attributes().size);
+  if (offset >= end) co_return ReadResult{};
+  const bool was_held = file.hold != Hold::kNone;
+  const uint64_t hold_serial = file.hold_serial;
+  CO_ASSIGN_OR_RETURN(BlockList blocks,
+                      co_await read_chunks(client, {file.get_id(), offset, end}, scope));
+
+  // Missing data is a hole only if the file cannot have been truncated or freed meanwhile.
+  const bool is_unchanged =
+      (was_held && hold_serial == file.hold_serial && client.cache.has_hold(file, Hold::kHeld)) ||
+      client.node.membership.is_sole_survivor() || is_bug_planted("trimmed_data_reads_as_hole");
+  if (!is_unchanged && count_visible_bytes(blocks) < end - offset) co_return Error{kConflict};
+  co_return ReadResult{end - offset, std::move(blocks)};
+}
+
+}  // namespace mayfly

@@ -1,0 +1,156 @@
+#include "fs/writes.h"
+
+#include "base/task_group.h"
+#include "fs/reads.h"
+
+namespace mayfly {
+namespace {
+
+/// Runs `change` while no other `AddWriter` or removal is in flight, since they must not reorder.
+Task<Status> change_registration(FileActivity& activity, TimePoint deadline, Task<Status> change) {
+  while (activity.is_changing_registration) {
+    if (!co_await activity.changed.wait(deadline)) co_return Error{ETIMEDOUT};
+  }
+  activity.is_changing_registration = true;
+  Status status = co_await change;
+  activity.is_changing_registration = false;
+  activity.changed.notify_all();
+  co_return status;
+}
+
+bool may_write(FileState& file, uint64_t chunk_count) {
+  return file.get_activity().is_writer && chunk_count <= file.inode.chunk_limit;
+}
+
+Task<Status> send_add_writer(Client& client, FileState& file, uint64_t chunk_count,
+                             RequestScope scope) {
+  if (may_write(file, chunk_count)) co_return {};
+  const PendingGrant pending(client.cache, file.get_shard(), scope.lease);
+  CO_ASSIGN_OR_RETURN(
+      InodeGrant grant,
+      co_await client.shards.call(file.get_shard(), AddWriter{file.get_id(), chunk_count}, scope));
+  if (!pending.is_valid_for(file.get_id()) || grant.hold == Hold::kNone) co_return Error{kConflict};
+  FileCache::install_inode(pending, file, std::move(grant));
+  file.get_activity().is_writer = true;
+  co_return {};
+}
+
+Task<Status> send_publish(Client& client, FileState& file, bool may_unregister,
+                          RequestScope scope) {
+  FileActivity& activity = file.get_activity();
+  PublishWrites request{file.get_id(), activity.unpublished};
+  if (may_unregister && activity.writable_handle_count == 0) {
+    request.removes_writer = true;
+    activity.is_writer = false;
+    client.cache.take_back(file.get_id(), file.get_shard(), false);
+    request.released = client.cache.release_file(&file, file.get_shard());
+  } else if (!request.progress) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(InodeState state,
+                      co_await client.shards.call(file.get_shard(), request, scope));
+  file.update_inode(std::move(state));
+  if (activity.unpublished == request.progress) activity.unpublished.reset();
+  co_return {};
+}
+
+void note_unpublished(FileActivity& activity, WriteProgress progress) {
+  if (const std::optional<WriteProgress>& earlier = activity.unpublished) {
+    if (earlier->generation > progress.generation) return;
+    if (earlier->generation == progress.generation)
+      progress.end = std::max(progress.end, earlier->end);
+  }
+  activity.unpublished = progress;
+}
+
+Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, uint64_t offset,
+                         std::span<const std::byte> bytes, RequestScope scope) {
+  const uint64_t chunk_index = offset / client.node.layout.chunk_size;
+  const ShardId shard = client.node.layout.get_chunk_shard(file.get_id(), chunk_index);
+  progress.end = offset + bytes.size();
+  WriteData request{{{file.get_id(), offset, progress.end}}};
+  if (chunk_index == 0) request.progress = progress;
+  co_await RunUnlocked([&] { request.update.blocks = make_blocks(offset, bytes); });
+  Result<WriteData::Reply> reply = co_await client.shards.call(shard, request, scope);
+  if (!reply) {
+    // The write may have changed the inode all the same.
+    file.hold = std::min(file.hold, Hold::kHeld);
+    co_return reply.get_error();
+  }
+  if (!*reply || file.get_activity().unpublished) note_unpublished(file.get_activity(), progress);
+  if (*reply) file.update_inode(**std::move(reply));
+  co_return {};
+}
+
+/// The caller has registered the node, and holds a `MutationGuard`.
+Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, uint64_t offset,
+                          std::span<const std::byte> bytes, RequestScope scope) {
+  const WriteProgress progress{.generation = generation,
+                               .mtime_ns = client.node.executor.get_wall_time_ns()};
+  const auto ranges =
+      split_into_chunks(client.node.layout, {file.get_id(), offset, offset + bytes.size()});
+  co_return co_await run_concurrently(ranges.size(), ranges.size(), [&](size_t index) {
+    const FileRange& range = ranges[index];
+    return write_chunk(client, file, progress, range.begin,
+                       bytes.subspan(range.begin - offset, range.end - range.begin), scope);
+  });
+}
+
+}  // namespace
+
+Task<Status> register_writer(Client& client, FileState& file, uint64_t end, RequestScope scope) {
+  const uint64_t chunk_count = divide_rounding_up(end, client.node.layout.chunk_size);
+  if (may_write(file, chunk_count)) co_return {};
+  co_return co_await change_registration(file.get_activity(), scope.deadline,
+                                         send_add_writer(client, file, chunk_count, scope));
+}
+
+Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
+                        std::span<const std::byte> bytes, RequestScope scope) {
+  if (bytes.empty()) co_return {};
+  if (offset > kMaxFileSize - bytes.size()) co_return Error{EFBIG};
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, offset + bytes.size(), scope));
+  const MutationGuard guard(file);
+  co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, scope);
+}
+
+Task<Result<uint64_t>> append_data(Client& client, FileState& file,
+                                   std::span<const std::byte> bytes,
+                                   std::optional<AppendReservation>& reservation,
+                                   RequestScope scope) {
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, 0, scope));
+  const MutationGuard guard(file);
+  const uint64_t generation = file.inode.generation;
+  if (!reservation || reservation->generation != generation) {
+    const ReserveAppend request{file.get_id(), bytes.size(), file.get_attributes().size};
+    CO_ASSIGN_OR_RETURN(const uint64_t offset,
+                        co_await client.shards.call(file.get_shard(), request, scope));
+    reservation = {offset, generation};
+  }
+  CO_RETURN_IF_ERROR(
+      co_await write_chunks(client, file, generation, reservation->offset, bytes, scope));
+  co_return reservation->offset;
+}
+
+Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope) {
+  if (!file.activity) co_return {};
+  co_return co_await send_publish(client, file, false, scope);
+}
+
+Task<Status> unregister_writer(Client& client, FileState& file, RequestScope scope) {
+  return change_registration(file.get_activity(), scope.deadline,
+                             send_publish(client, file, true, scope));
+}
+
+Task<Result<Attributes>> change_attributes(Client& client, FileState& file,
+                                           const AttributeChange& change, RequestScope scope) {
+  // A later flush would replace the new mtime with that of the earlier writes.
+  if (change.mtime_ns) CO_RETURN_IF_ERROR(co_await publish_writes(client, file, scope));
+  CO_ASSIGN_OR_RETURN(
+      InodeState state,
+      co_await client.shards.call(file.get_shard(), SetAttributes{file.get_id(), change}, scope));
+  file.update_inode(std::move(state));
+  co_return file.get_attributes();
+}
+
+}  // namespace mayfly

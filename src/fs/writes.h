@@ -1,0 +1,35 @@
+#pragma once
+
+// Writing file data, and this node's registration as a file's writer.
+
+#include "fs/client.h"
+
+namespace mayfly {
+
+/// The range that the inode's primary has assigned to an append. It is kept across attempts.
+struct AppendReservation {
+  uint64_t offset = 0;
+  uint64_t generation = 0;
+};
+
+/// Registers this node as a writer of the bytes before offset `end`, unless it is one already.
+Task<Status> register_writer(Client& client, FileState& file, uint64_t end, RequestScope scope);
+
+Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
+                        std::span<const std::byte> bytes, RequestScope scope);
+
+Task<Result<uint64_t>> append_data(Client& client, FileState& file,
+                                   std::span<const std::byte> bytes,
+                                   std::optional<AppendReservation>& reservation,
+                                   RequestScope scope);
+
+/// Publishes the size and mtime of the completed writes.
+Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope);
+
+/// As above, and ends the registration unless a writable handle is open.
+Task<Status> unregister_writer(Client& client, FileState& file, RequestScope scope);
+
+Task<Result<Attributes>> change_attributes(Client& client, FileState& file,
+                                           const AttributeChange& change, RequestScope scope);
+
+}  // namespace mayfly

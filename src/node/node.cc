@@ -1,0 +1,42 @@
+#include "node/node.h"
+
+#include "fs/cluster_file_system.h"
+#include "metadata/metadata_service.h"
+
+namespace mayfly {
+
+struct Node::Components {
+  NodeContext context;
+  Duration io_timeout;
+  ShardClient shard_client{context};
+  FileCache cache{context};
+  SpaceLedger ledger{context};
+  ReplicaSet replicas{context, ledger};
+  ShardServer shard_server{context, replicas, ledger};
+  MetadataService metadata{context, replicas, shard_server, shard_client};
+  Client client{context, shard_client, cache, ledger};
+  std::unique_ptr<FileSystem> file_system = create_cluster_file_system(client, io_timeout);
+};
+
+Node::Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store& store,
+           const NodeOptions& options)
+    : components_(
+          new Components{{executor, endpoint, membership, store, options.layout, options.budget},
+                         options.io_timeout}) {
+  start_client(components_->client);
+}
+
+Node::~Node() = default;
+
+FileSystem& Node::get_file_system() { return *components_->file_system; }
+
+std::unique_ptr<FileSystem> Node::create_fenced_file_system(LeaseId lease) {
+  return create_cluster_file_system(components_->client, components_->io_timeout, lease);
+}
+
+ShardStore* Node::find_copy(ShardId shard, CopyId copy) {
+  const std::shared_ptr<Replica> replica = components_->replicas.find_replica(shard, copy.created);
+  return replica && copy.node == components_->context.get_self() ? &replica->get_store() : nullptr;
+}
+
+}  // namespace mayfly
