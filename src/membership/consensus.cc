@@ -107,6 +107,7 @@ void Consensus::receive_request(NodeId sender, const VoteRequest& request) {
       request.epoch == log.get_epoch() && log.can_vote() && grant_request(sender, request);
   Vote vote{request.round_id, log.get_epoch(), is_granted, state_.acceptor.get_promised()};
   if (is_granted && request.is_prepare) vote.accepted = state_.acceptor.get_accepted();
+  vote.unstarted_nodes = context_.processes.get_unstarted_nodes();
   context_.endpoint.send(sender, vote);
 }
 
@@ -128,6 +129,7 @@ bool Consensus::grant_request(NodeId sender, const VoteRequest& request) {
 }
 
 void Consensus::receive_vote(NodeId sender, const Vote& vote) {
+  context_.processes.merge_unstarted_nodes(vote.unstarted_nodes);
   if (!vote.is_granted) {
     context_.log.request_changes(vote.epoch, sender);
     if (vote.epoch != context_.log.get_epoch()) return;

@@ -50,7 +50,8 @@ struct Vote {
   Epoch epoch;
   bool is_granted = false;
   Ballot promised;
-  std::optional<Proposal> accepted;  ///< Only in the answer to a prepare request.
+  std::optional<Proposal> accepted;     ///< Only in the answer to a prepare request.
+  std::vector<NodeId> unstarted_nodes;  ///< For a leader that has never received a request.
 };
 
 /// From the leader to every member, after its election and after each decision.

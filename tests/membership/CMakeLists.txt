@@ -1,0 +1,2 @@
+mayfly_add_test(membership mayfly_membership)
+target_sources(membership_test PRIVATE membership_cluster.cc)

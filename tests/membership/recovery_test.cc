@@ -1,0 +1,183 @@
+// Voter replacement, restarts, the spread of views, and the last survivor.
+
+#include <algorithm>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "membership/membership_cluster.h"
+#include "membership/messages.h"
+
+namespace mayfly {
+namespace {
+
+template <Message T>
+void drop_messages(MembershipCluster& cluster) {
+  cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+    return frame.message_type == get_message_type<T>() ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+}
+
+/// Crashes the nodes below `end_rank`, each after the eviction of the previous one.
+void crash_lowest_ranks(MembershipCluster& cluster, uint32_t end_rank) {
+  ASSERT_TRUE(cluster.wait_for_all_leases());
+  for (NodeId node; node.value < end_rank; ++node.value) {
+    cluster.crash_node(node);
+    ASSERT_TRUE(cluster.wait_for_all_leases(3s)) << node.value;
+  }
+}
+
+void report_all_synced(MembershipCluster& cluster) {
+  const View& view = cluster.find_latest_membership().get_view();
+  ASSERT_GT(view.count_shards(ShardState::kSyncing), 0);
+  for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+    const ShardAssignment& assignment = view.get_assignment(shard);
+    if (assignment.state != ShardState::kSyncing) continue;
+    cluster.get_membership(assignment.primary.node).report_synced({shard, view.get_epoch()});
+  }
+}
+
+bool wait_for_epoch(MembershipCluster& cluster, NodeId node, Epoch epoch) {
+  return cluster.run_until([&] { return cluster.get_view(node).get_epoch() >= epoch; }, 5s);
+}
+
+Task<> wait_until_sole_survivor(Membership& membership) {
+  while (!membership.is_sole_survivor()) co_await membership.get_change_condition().wait();
+}
+
+TEST(RecoveryTest, VotersAreReplacedFromEightNodesDownToOne) {
+  MembershipCluster cluster;
+  crash_lowest_ranks(cluster, 6);
+  Membership& survivor = cluster.get_membership({7});
+  EXPECT_FALSE(survivor.is_sole_survivor());
+  cluster.crash_node({6});
+  cluster.get_executor({7}).run_task(wait_until_sole_survivor(survivor), 2s);
+  EXPECT_FALSE(cluster.run_until([&] { return !survivor.is_sole_survivor(); }, 60s));
+}
+
+TEST(RecoveryTest, RestartedNodeJoinsAlthoughAllVotersThatItKnowsAreDead) {
+  MembershipCluster cluster({.node_count = 12});
+  crash_lowest_ranks(cluster, 6);
+  cluster.start_node({0});
+  EXPECT_EQ(cluster.get_membership({0}).get_lease_id(), LeaseId{});
+  ASSERT_TRUE(cluster.wait_for_all_leases(10s));
+  EXPECT_EQ(cluster.get_view({11}).get_incarnation({0}), Incarnation{1});
+}
+
+TEST(RecoveryTest, RestartedVoterDoesNotCompleteAQuorum) {
+  for (const std::string_view bug : {"", "vote_after_restart"}) {
+    MembershipCluster cluster({.node_count = 3, .planted_bug = bug});
+    ASSERT_TRUE(cluster.wait_for_all_leases());
+    cluster.isolate_node({0});
+    cluster.start_node({2});
+    EXPECT_EQ(wait_for_epoch(cluster, {1}, {2}), !bug.empty());
+    cluster.get_network().unblock_all_links();
+    EXPECT_TRUE(cluster.wait_for_all_leases());
+  }
+}
+
+TEST(RecoveryTest, DelayedExitNoticeDoesNotEvictTheNextIncarnation) {
+  MembershipCluster cluster;
+  crash_lowest_ranks(cluster, 1);
+  cluster.start_node({0});
+  ASSERT_TRUE(cluster.wait_for_all_leases());
+  cluster.get_endpoint({0}).send({7}, ExitNotice{.incarnation = {0}});
+  EXPECT_FALSE(wait_for_epoch(cluster, {1}, {4}));
+}
+
+TEST(RecoveryTest, LargeClusterSurvivesTheDeathOfItsLeader) {
+  MembershipCluster cluster({.node_count = 1000});
+  crash_lowest_ranks(cluster, 1);
+  EXPECT_EQ(cluster.get_view({999}).get_epoch(), Epoch{2});
+}
+
+TEST(ViewDeliveryTest, RenewalsDeliverAViewWhoseUpdateWasLost) {
+  MembershipCluster cluster;
+  drop_messages<LeaderUpdate>(cluster);
+  cluster.crash_node_with_notice({7});
+  EXPECT_TRUE(cluster.wait_for_eviction({7}, 1s));
+}
+
+TEST(ViewDeliveryTest, WaitForEpochFetchesFromTheSource) {
+  MembershipCluster cluster;
+  cluster.block_link({0}, {6});
+  cluster.crash_node_with_notice({7});
+  ASSERT_TRUE(wait_for_epoch(cluster, {5}, {2}));
+  SimulatedExecutor& executor = cluster.get_executor({6});
+  Membership& membership = cluster.get_membership({6});
+  ASSERT_EQ(membership.get_view().get_epoch(), Epoch{1});
+  EXPECT_TRUE(executor.run_task(membership.wait_for_epoch({2}, {5}, executor.get_time() + 1ms)));
+  EXPECT_FALSE(executor.run_task(membership.wait_for_epoch({9}, {5}, executor.get_time() + 1s)));
+}
+
+TEST(ReportTest, ReportsOfSeveralNodesShareAChange) {
+  MembershipCluster cluster;
+  crash_lowest_ranks(cluster, 1);
+  report_all_synced(cluster);
+  cluster.run_for(300ms);
+  EXPECT_EQ(cluster.get_view({7}).count_shards(ShardState::kSyncing), 0);
+  EXPECT_LE(cluster.get_view({7}).get_epoch(), Epoch{4});
+}
+
+TEST(ReportTest, LostMergeReportIsRetried) {
+  MembershipCluster cluster;
+  ASSERT_TRUE(cluster.wait_for_all_leases());
+  const ShardId shard{6};
+  const ShardAssignment& assignment = cluster.get_view({0}).get_assignment(shard);
+  const CopyId backup = assignment.backup;
+  cluster.isolate_node(backup.node);
+  ASSERT_TRUE(wait_for_epoch(cluster, {0}, {2}));
+  cluster.crash_node(assignment.primary.node);
+  cluster.get_network().unblock_all_links();
+  ASSERT_TRUE(wait_for_epoch(cluster, backup.node, {4}));
+  ASSERT_EQ(assignment.state, ShardState::kWaiting);
+  drop_messages<RenewalRequest>(cluster);
+  cluster.get_membership(backup.node).report_merged({shard, {4}});
+  cluster.run_for(500ms);
+  cluster.get_network().set_frame_filter(nullptr);
+  EXPECT_TRUE(cluster.run_until([&] { return assignment.primary == backup; }, 1s));
+}
+
+TEST(SoleSurvivorTest, EitherNodeOfTwoSurvivesTheRestartOfTheOther) {
+  for (const uint32_t rank : {0, 1}) {
+    MembershipCluster cluster({.node_count = 2});
+    ASSERT_TRUE(cluster.wait_for_all_leases());
+    cluster.start_node({1 - rank});
+    cluster.run_for(10s);
+    EXPECT_TRUE(cluster.get_membership({rank}).is_sole_survivor());
+    EXPECT_FALSE(cluster.get_membership({1 - rank}).is_sole_survivor());
+  }
+}
+
+TEST(SoleSurvivorTest, FollowerLearnsTheViewOfTwoNoLaterThanTheLeader) {
+  MembershipCluster cluster({.node_count = 3});
+  cluster.crash_node_with_notice({2});
+  ASSERT_TRUE(wait_for_epoch(cluster, {0}, {2}));
+  cluster.isolate_node({0});
+  cluster.run_for(2s);
+  EXPECT_TRUE(cluster.get_membership({1}).is_sole_survivor());
+}
+
+TEST(SoleSurvivorTest, LeaderLearnsAReportThatOnlyItsDeadFollowerSawDecided) {
+  MembershipCluster cluster({.node_count = 3});
+  crash_lowest_ranks(cluster, 1);
+  report_all_synced(cluster);
+  ASSERT_TRUE(wait_for_epoch(cluster, {2}, {3}));
+  cluster.isolate_node({2});
+  ASSERT_EQ(cluster.get_view({1}).get_epoch(), Epoch{2});
+  EXPECT_TRUE(wait_for_epoch(cluster, {1}, {3}));
+}
+
+TEST(SoleSurvivorTest, NodeThatAcceptedAThirdMemberCanBeOutvoted) {
+  MembershipCluster cluster({.node_count = 3});
+  crash_lowest_ranks(cluster, 1);
+  cluster.start_node({0});
+  ASSERT_TRUE(wait_for_epoch(cluster, {2}, {3}));
+  cluster.isolate_node({1});
+  ASSERT_TRUE(cluster.wait_for_eviction({1}, 5s));
+  EXPECT_EQ(cluster.get_view({1}).get_epoch(), Epoch{2});
+  EXPECT_FALSE(cluster.get_membership({1}).is_sole_survivor());
+}
+
+}  // namespace
+}  // namespace mayfly

@@ -1,0 +1,2 @@
+find_package(rapidcheck REQUIRED)
+mayfly_add_test(placement mayfly_placement rapidcheck)
