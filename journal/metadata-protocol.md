@@ -1,0 +1,45 @@
+# Metadata protocol: holders, rename and locks
+
+The options here were compared by counterexample and by counting messages, not by building each.
+
+## Open files and caching share one mechanism
+
+A descriptor must keep working after `unlink`, so the primary must know who may have a file open.
+Replicating that would make each of up to 600 million opens a mutation, and a close message would
+double the requests. The primary instead keeps an unreplicated table of nodes that have looked the
+file up, and asks them when it matters. That table is a table of read delegations in all but name,
+so entries and attributes were cached under it from the start.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does the table shrink? | Nodes send releases, or the primary recalls old rows | Recalls. A release can cross a new grant and needs its own ordering rule; a recall already has one |
+| When is an unlinked open file freed? | The last close sends a message, or the primary polls | Polling, backing off to 1 s. No state on the node can be lost in a failover |
+| A recall overtakes the reply that it takes back | Sequence numbers for each key, or watching requests in flight | Watching. It keeps no state for files that the node has forgotten |
+
+## Rename
+
+Classic two-phase commit prepares both entries: five replicated steps in sequence. Letting the target
+decide, in the same mutation that links the entry, takes three, and a fourth in the background.
+
+Locking entries in key order would have needed the coordinator to be whichever side sorts first.
+Instead the target never waits for another transaction; it refuses, and the client tries again.
+
+A counterexample found on paper: the client's hold on the target directory is what keeps `rmdir` away.
+If the client times out or is evicted while the transaction goes on, `rmdir` succeeds and the file
+is linked into a directory that no longer exists. So a rename is never abandoned (the caller only
+stops waiting), and the target refuses a transaction whose requester's lease id has ended.
+
+## Truncate
+
+The plan had a generation number on every data write. That needs a record for each file in each
+shard that might get a chunk. Draining the registered writers first makes it unnecessary: live
+writers have nothing in flight, and evicted ones are fenced by the epoch of the trim request.
+
+A drain waits for a node's writes, so a write, an append reservation and a size update must not wait
+for the inode's latch. The first sketch deadlocked there.
+
+## Locks
+
+Locks could have been volatile, like holders. We replicate them: recovery would otherwise have to
+decide the fate of grants in flight, and a wrong guess breaks mutual exclusion. The cost is a
+mutation for each lock and unlock.

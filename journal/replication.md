@@ -1,0 +1,67 @@
+# Replication
+
+## Problem
+
+Two copies before every reply, at the speed of the network, with exactly-once `O_EXCL`, rename and
+append across a failover, and no loss from one crash plus any number of pauses. The options below
+were compared on paper, by looking for counterexamples; the simulator then checked the chosen one.
+
+## Who sends the second copy
+
+| Option | Why not |
+|---|---|
+| The client writes both copies | One hop less, but two clients can order their writes differently on the two copies, and the writer's link carries each byte twice |
+| Consensus for each shard | Needs three copies |
+| Primary-backup under an agreed view | Chosen |
+
+## When the primary applies a mutation
+
+Applying first and undoing on deposition is simplest for metadata, because the next request must see
+the previous one's records without waiting a round trip. For file data it fails twice: a read would
+see bytes that only one node holds, and overwritten blocks would have to be kept for the undo. So
+records are applied at submission, with an undo list and a barrier before replies, and data at commit.
+
+The barrier covers the whole shard, not single keys. With 64 shards a node, most have nothing pending.
+
+## Retry results
+
+The first design was a table of results for each client, expired by the client's lowest outstanding
+request id. One request that waits 60 s for an unavailable shard holds that watermark back: at
+50,000 requests a second and 100 bytes each, 300 MB for one client. A watermark for each shard fixes
+that but needs range deletes in every mutation.
+
+Slots, as in NFSv4.1 sessions, need no expiry: one record for each node and concurrent request.
+They left one hole. A request that failed (`EEXIST`) stores nothing, so its delayed duplicate could
+succeed later. Replicating failures would make a failed `mkdir -p` cost a mutation. Instead the
+primary remembers, in memory only, the latest attempt of each slot, and rejects attempts from before
+its own term.
+
+A request is bound to the lease id under which it began. An earlier idea, to carry a request over
+to the next lease id, needed every caller to renew its registrations in the middle of a retry. Now
+the primary answers either with the stored result or with "never executed", and the caller starts over.
+
+## Backfill
+
+The plan was to put backfill on the ordered stream, read and queued atomically. That does not work
+with data applied at commit: the snapshot lacks the pending writes ahead of it in the stream, and
+would overwrite them. It also blocks the stream for each SSD read, and cannot be refused when the
+backup is full.
+
+A syncing backup now records the footprint of its stream, and backfill only fills the rest. Backfill
+needs no order, no sequence number and no space reservation. A first version reserved space for it
+through the grant protocol; that code was removed before it ran, since the receiver can simply refuse.
+
+## A crash during backfill, after a pause
+
+A pauses and is evicted; P takes writes with the new backup B; P crashes; A returns. Only one node
+crashed, so nothing may be lost. Filling B from A, with "newer version wins", needs a version on every
+byte range and a tombstone for every delete. Going the other way needs nothing new: B's footprint
+already names what changed, and exporting it gives ordinary mutations for A to apply.
+
+Two counterexamples shaped it:
+
+- B has only part of the mutations that P resends at promotion. They can be older than what A has
+  committed. So B's overlay counts, and B's acknowledgements count, only once it has the whole prefix.
+- After the merge A may differ from P in mutations that were in flight, and P is now the fallback.
+  So each copy keeps the footprints of what it cannot prove committed, and replicates those keys
+  again whenever it becomes primary.
