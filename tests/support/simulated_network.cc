@@ -4,8 +4,8 @@ namespace mayfly {
 
 class SimulatedNetwork::NodeTransport final : public Transport {
  public:
-  NodeTransport(SimulatedNetwork& network, NodeId self, Executor& executor)
-      : network_(network), self_(self), executor_(executor) {
+  NodeTransport(SimulatedNetwork& network, NodeId self, Executor& executor, TransportRole role)
+      : network_(network), self_(self), executor_(executor), role_(role) {
     const bool is_unique = network_.transports_.emplace(self, this).second;
     MAYFLY_CHECK(is_unique);
   }
@@ -31,6 +31,8 @@ class SimulatedNetwork::NodeTransport final : public Transport {
   void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
 
   void deliver_frame(Origin origin, Frame frame) {
+    const bool is_reply = origin.connection_id / kChannelCount / kConnectionCount == self_.value;
+    if (role_ == TransportRole::kClientOnly && !is_reply) return;
     // A reply's header has no message type, so the origin carries the request's to the filter.
     origin.connection_id |= uint64_t{frame.header.message_type} << 32;
     executor_.post([this, origin, frame = std::move(frame)]() mutable {
@@ -44,11 +46,13 @@ class SimulatedNetwork::NodeTransport final : public Transport {
   SimulatedNetwork& network_;
   const NodeId self_;
   Executor& executor_;
+  const TransportRole role_;
   Receiver receiver_;
 };
 
-std::unique_ptr<Transport> SimulatedNetwork::create_transport(NodeId node, Executor& executor) {
-  return std::make_unique<NodeTransport>(*this, node, executor);
+std::unique_ptr<Transport> SimulatedNetwork::create_transport(NodeId node, Executor& executor,
+                                                              TransportRole role) {
+  return std::make_unique<NodeTransport>(*this, node, executor, role);
 }
 
 void SimulatedNetwork::set_link_blocked(NodeId source, NodeId destination, bool is_blocked) {
@@ -105,9 +109,10 @@ void SimulatedNetwork::schedule_delivery(Link link, uint32_t connection_id, cons
                                          Duration delay, bool survives_reset) {
   simulation_.schedule_event(
       delay, [this, link, connection_id, survives_reset, reset_count = reset_counts_[link],
-              copy = Frame{frame.header, frame.body}]() mutable {
+              number = frame_count_, copy = Frame{frame.header, frame.body}]() mutable {
         const auto destination = transports_.find(link.second);
         if (destination == transports_.end() || blocked_links_.contains(link)) return;
+        if (number < first_valid_frames_[link.second]) return;
         if (!survives_reset && reset_count != reset_counts_[link]) return;
         destination->second->deliver_frame({link.first, connection_id}, std::move(copy));
       });

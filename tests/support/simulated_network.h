@@ -35,13 +35,17 @@ enum class FrameAction : uint8_t { kDeliver, kDrop, kHold };
 /// Is called when a frame is sent. A node's frames to itself do not reach the network.
 using FrameFilter = std::function<FrameAction(const FrameSummary&)>;
 
+/// A client-only transport has no listener: it receives only replies.
+enum class TransportRole : uint8_t { kDaemon, kClientOnly };
+
 /// Connects simulated nodes. It must outlive its transports and the last run of the simulation.
 class SimulatedNetwork {
  public:
   explicit SimulatedNetwork(Simulation& simulation) : simulation_(simulation) {}
 
   /// Attaches `node`. Frames for it are dropped once the returned transport is destroyed.
-  std::unique_ptr<Transport> create_transport(NodeId node, Executor& executor);
+  std::unique_ptr<Transport> create_transport(NodeId node, Executor& executor,
+                                              TransportRole role = TransportRole::kDaemon);
 
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
 
@@ -51,6 +55,9 @@ class SimulatedNetwork {
 
   /// Drops the frames in flight between two nodes, apart from reordered and duplicated ones.
   void reset_connections(NodeId first, NodeId second);
+
+  /// Drops all frames in flight to `node`. A new process has none of its predecessor's connections.
+  void drop_frames_to(NodeId node) { first_valid_frames_[node] = frame_count_ + 1; }
 
   /// Replaces the filter; null delivers every frame. The probe that follows a held request or reply
   /// fails its call within 500 ms, unless the filter holds probes too.
@@ -85,6 +92,7 @@ class SimulatedNetwork {
   std::map<NodeId, NodeTransport*> transports_;
   std::set<Link> blocked_links_;
   std::map<Link, uint64_t> reset_counts_;
+  std::map<NodeId, uint64_t> first_valid_frames_;
   std::map<std::pair<Link, uint32_t>, TimePoint> last_arrivals_;
 };
 

@@ -23,6 +23,19 @@ class Simulation {
   uint64_t get_random_below(uint64_t bound) { return random_() % bound; }
   Duration get_random_duration(Duration minimum, Duration maximum);
   bool draw_bool(double probability);
+  uint64_t draw_between(uint64_t minimum, uint64_t maximum) {
+    return minimum + get_random_below(maximum - minimum + 1);
+  }
+
+  /// Return one of `values`, which must not be empty.
+  template <typename Container>
+  typename Container::value_type draw_element(const Container& values) {
+    return *std::next(values.begin(), get_random_below(values.size()));
+  }
+  template <typename T>
+  T draw_element(std::initializer_list<T> values) {
+    return values.begin()[get_random_below(values.size())];
+  }
 
   /// Runs `callback` after `delay`. Events with equal times run in scheduling order.
   TimerId schedule_event(Duration delay, Callback callback);

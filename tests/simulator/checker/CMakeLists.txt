@@ -1,0 +1,2 @@
+mayfly_add_library(checker mayfly_support)
+mayfly_add_test(checker mayfly_checker)

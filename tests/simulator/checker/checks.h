@@ -1,0 +1,41 @@
+#pragma once
+
+// The checks of a recorded history. Each returns an error that describes its first violation.
+
+#include "base/result.h"
+#include "simulator/checker/file_history.h"
+#include "simulator/checker/history.h"
+
+namespace mayfly::checker {
+
+/// Runs all of the checks below.
+Status check_history(const History& history);
+
+/// Every EIO, ENOSPC and EROFS has a cause, and an open handle returns no other error.
+Status check_errors(const History& history);
+
+/// Returns whether lost data, or a fault that outlasted the I/O timeout, explains an EIO.
+bool is_unavailability_justified(const History& history, const Operation& operation);
+
+/// Operations on entries are linearizable and take effect once. A listing shows for each name a
+/// state that the name had during the listing. Only a file without a name is reported as gone.
+Status check_namespace(const History& history);
+
+/// A symlink has the target that it was created with.
+Status check_symlinks(const History& history);
+
+/// Every byte read is from a write, or a hole, that no completed operation had replaced when the
+/// read started.
+Status check_contents(const FileHistory& file);
+
+/// Every size, whether from attributes, a read or an append, covers the writes that close-to-open
+/// consistency makes visible, and is explained by a write or a truncate.
+Status check_sizes(const FileHistory& file);
+
+/// Acknowledged appends overlap only if a truncate may lie between them.
+Status check_appends(const FileHistory& file);
+
+/// Every mode is from a chmod that no completed chmod had replaced.
+Status check_modes(const FileHistory& file);
+
+}  // namespace mayfly::checker

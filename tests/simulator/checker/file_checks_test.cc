@@ -1,0 +1,158 @@
+#include "simulator/checker/history_fixture.h"
+
+namespace mayfly::checker {
+namespace {
+
+using namespace std::string_literals;
+using testing::StartsWith;
+
+/// Node 0 has created `kFile` and has it open for writing. Node 1 observes.
+class FileChecksTest : public HistoryFixture {
+ protected:
+  FileChecksTest() {
+    Operation create = make_success(kCreate, kA);
+    create.is_writable = true;
+    writer = add_operation(create);
+  }
+
+  Operation make_write(uint64_t offset, std::string data, int error = 0) const {
+    return {.kind = kWrite,
+            .error = error,
+            .opener = writer,
+            .offset = offset,
+            .data = std::move(data)};
+  }
+
+  Operation make_append(uint64_t offset, std::string data, int error = 0) const {
+    Operation append = make_write(offset, std::move(data), error);
+    append.kind = kAppend;
+    return append;
+  }
+
+  /// Returns a read of the whole file.
+  Operation make_read(std::string data) const {
+    return {.kind = kRead, .opener = writer, .length = 1000, .data = std::move(data)};
+  }
+
+  static Operation make_stat(uint64_t size, OperationKind kind = kStat,
+                             uint32_t mode = kInitialMode) {
+    return {.kind = kind,
+            .node = {1},
+            .file = kFile,
+            .offset = size,
+            .mode = mode,
+            .attributes = {{.id = kFile, .mode = mode, .size = size}}};
+  }
+
+  void evict_writer() { history.lease_ends.emplace(writer->node, epoch = {epoch.value + 1}); }
+
+  const Operation* writer;
+};
+
+TEST_F(FileChecksTest, RejectsStaleTornAndMissingBytes) {
+  add_operation(make_write(0, "old-old-"));
+  add_operation(make_write(2, "NEW"));
+  EXPECT_EQ(find_violation_with(make_read("olNEWld-")), "");
+  for (const std::string& data : {"old-old-"s, "olNEold-"s, "olNEWl\0-"s}) {
+    EXPECT_THAT(find_violation_with(make_read(data)), StartsWith("contents")) << data;
+  }
+}
+
+TEST_F(FileChecksTest, FailedWriteMayAppearChunkByChunk) {
+  history.allow_data_loss();
+  history.chunk_size = 4;
+  add_operation(make_write(0, "XXXXXXXX", EIO));
+  add_operation(make_write(0, "yyyyyyyy"));
+  EXPECT_EQ(find_violation_with(make_read("yyyyXXXX")), "");
+  EXPECT_THAT(find_violation_with(make_read("yyyyyyXX")), StartsWith("contents"));
+}
+
+TEST_F(FileChecksTest, TruncatedBytesDoNotReturn) {
+  add_operation(make_write(0, "abcd"));
+  add_operation(make_stat(1, kTruncate));
+  EXPECT_THAT(find_violation_with(make_stat(4)), StartsWith("size"));
+  add_operation(make_stat(4, kTruncate));
+  EXPECT_EQ(find_violation_with(make_read("a\0\0\0"s)), "");
+  EXPECT_THAT(find_violation_with(make_read("abcd")), StartsWith("contents"));
+}
+
+TEST_F(FileChecksTest, SizeIsVisibleLocallyAtOnceAndRemotelyAfterClose) {
+  add_operation(make_write(0, "abcd"));
+  EXPECT_THAT(find_violation_with(make_read("")), StartsWith("size"));
+  EXPECT_EQ(find_violation_with(make_stat(0)), "");
+  EXPECT_THAT(find_violation_with(make_stat(0, kCollectAttributes)), StartsWith("size"));
+  add_operation({.kind = kClose, .opener = writer});
+  EXPECT_THAT(find_violation_with(make_stat(0)), StartsWith("size"));
+  EXPECT_EQ(find_violation_with(make_stat(4)), "");
+  EXPECT_THAT(find_violation_with(make_stat(5)), StartsWith("size"));
+}
+
+TEST_F(FileChecksTest, SizeIsVisibleAfterTheWritersEviction) {
+  add_operation(make_write(0, "abcd"));
+  evict_writer();
+  EXPECT_THAT(find_violation_with(make_stat(0)), StartsWith("size"));
+}
+
+TEST_F(FileChecksTest, AppendsNeitherOverlapNorLeaveHoles) {
+  Operation& first = start_operation(make_append(2, "ab"));
+  Operation& second = start_operation(make_append(0, "cd"));
+  end_operation(first);
+  end_operation(second);
+  EXPECT_EQ(find_violation_with(make_read("cdab")), "");
+  second.offset = 1;
+  EXPECT_THAT(find_violation(), StartsWith("append"));
+  second.offset = 4;
+  EXPECT_THAT(find_violation(), StartsWith("size"));
+}
+
+TEST_F(FileChecksTest, FailedAppendLeavesAHoleOrItsBytesOnce) {
+  history.allow_data_loss();
+  add_operation(make_append(0, "0123456789", EIO));
+  add_operation(make_append(0, "abcdefghij", EIO));
+  add_operation(make_append(20, "end"));
+  EXPECT_EQ(find_violation_with(make_read(std::string(10, '\0') + "0123456789end")), "");
+  EXPECT_THAT(find_violation_with(make_read("01234567890123456789end")), StartsWith("contents"));
+  EXPECT_THAT(find_violation_with(make_read("0123456789jihgfedcbaend")), StartsWith("contents"));
+}
+
+TEST_F(FileChecksTest, RejectsAReplacedMode) {
+  add_operation(make_stat(0, kChmod, 0600));
+  EXPECT_EQ(find_violation_with(make_stat(0, kStat, 0600)), "");
+  EXPECT_THAT(find_violation_with(make_stat(0)), StartsWith("mode"));
+}
+
+TEST_F(FileChecksTest, HandleFailsOnlyAfterBothEvictionAndUnlink) {
+  const Operation read{.kind = kRead, .error = EIO, .opener = writer};
+  EXPECT_THAT(find_violation_with(read), StartsWith("error without a cause"));
+  evict_writer();
+  EXPECT_THAT(find_violation_with(read), StartsWith("namespace"));
+  add_operation({.kind = kUnlink, .entry = kA});
+  EXPECT_EQ(find_violation_with(read), "");
+}
+
+TEST_F(FileChecksTest, TimeoutNeedsAFaultThatLastsAsLong) {
+  Operation& write = start_operation(make_write(0, "a", EIO));
+  time += history.io_timeout;
+  end_operation(write);
+  EXPECT_THAT(find_violation(), StartsWith("error without a cause"));
+  history.recovery_deadline = time;
+  EXPECT_EQ(find_violation(), "");
+  EXPECT_THAT(find_violation_with(make_write(0, "a", EIO)), StartsWith("error without a cause"));
+}
+
+TEST_F(FileChecksTest, RefusalsNeedAShortage) {
+  for (const int error : {ENOSPC, EROFS}) {
+    EXPECT_THAT(find_violation_with(make_write(0, "a", error)),
+                StartsWith("error without a cause"));
+  }
+  history.is_space_limited = true;
+  history.two_member_epochs.insert(epoch);
+  add_operation(make_write(0, "a", ENOSPC));
+  add_operation(make_write(0, "a", EROFS));
+  EXPECT_EQ(find_violation(), "");
+  EXPECT_THAT(find_violation_with({.kind = kUnlink, .error = ENOSPC, .entry = kA}),
+              StartsWith("error without a cause"));
+}
+
+}  // namespace
+}  // namespace mayfly::checker

@@ -1,0 +1,65 @@
+#include "simulator/checker/history.h"
+
+#include <array>
+#include <cstring>
+
+namespace mayfly::checker {
+namespace {
+
+using enum OperationKind;
+
+constexpr std::array kKindNames = {"look_up", "create", "mkdir",    "symlink",  "unlink",
+                                   "rmdir",   "rename", "list",     "open",     "stat",
+                                   "collect", "chmod",  "truncate", "readlink", "read",
+                                   "write",   "append", "flush",    "close"};
+
+std::string format_entry(EntryKey entry) {
+  return fmt::format("{:x}/{}", entry.directory, entry.name);
+}
+
+std::string format_arguments(const Operation& operation) {
+  const OperationKind kind = operation.kind;
+  std::string text =
+      operation.is_on_entry() ? format_entry(operation.entry) : fmt::format("{:x}", operation.file);
+  if (kind == kRename) text += " " + format_entry(operation.new_entry);
+  if (operation.opener) text += fmt::format(" opened_at={}", operation.opener->start.tick);
+  if (operation.is_exclusive) text += " exclusive";
+  if (operation.is_writable) text += " writable";
+  if (operation.truncates) text += " truncating";
+  if (kind == kChmod) text += fmt::format(" mode={:o}", operation.mode);
+  if (kind == kTruncate) text += fmt::format(" size={}", operation.offset);
+  if (kind == kRead || kind == kWrite) text += fmt::format(" offset={}", operation.offset);
+  if (kind == kRead) text += fmt::format(" length={}", operation.length);
+  if (kind == kWrite || kind == kAppend) text += fmt::format(" length={}", operation.data.size());
+  return text;
+}
+
+std::string format_result(const Operation& operation) {
+  if (!operation.has_ended()) return "no result";
+  if (operation.error != 0) {
+    const char* name = strerrorname_np(operation.error);
+    return name ? name : fmt::format("error {}", operation.error);
+  }
+  std::string text = "ok";
+  if (const auto& attributes = operation.attributes) {
+    text += fmt::format(" {:x} size={} mode={:o}{}", attributes->id, attributes->size,
+                        attributes->mode, attributes->is_linked ? "" : " unlinked");
+  }
+  if (operation.kind == kRead) text += fmt::format(" length={}", operation.data.size());
+  if (operation.kind == kAppend) text += fmt::format(" offset={}", operation.offset);
+  for (const DirectoryEntry& entry : operation.entries) {
+    text += fmt::format(" {}={:x}", entry.name, entry.id);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string Operation::to_string() const {
+  return fmt::format("[{}..{}] node {} epoch {}: {} {} -> {}", start.tick,
+                     has_ended() ? std::to_string(end.tick) : "", node, start.epoch,
+                     kKindNames.at(static_cast<size_t>(kind)), format_arguments(*this),
+                     format_result(*this));
+}
+
+}  // namespace mayfly::checker

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <limits>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "metadata/attributes.h"
+
+namespace mayfly::checker {
+
+/// A position in the total order of all starts and ends of operations.
+using Tick = uint64_t;
+inline constexpr Tick kNever = std::numeric_limits<Tick>::max();
+
+/// The mode with which the workload creates every regular file.
+inline constexpr uint32_t kInitialMode = 0644;
+
+enum class OperationKind : uint8_t {
+  // On `entry`.
+  kLookUp,
+  kCreate,
+  kMakeDirectory,
+  kMakeSymlink,
+  kUnlink,
+  kRemoveDirectory,
+  kRename,
+  // On `file`.
+  kList,
+  kOpen,
+  kStat,
+  kCollectAttributes,
+  kChmod,
+  kTruncate,
+  kReadSymlink,
+  // On the handle of `opener`.
+  kRead,
+  kWrite,
+  kAppend,
+  kFlush,
+  kClose,
+};
+
+/// A directory entry. The workload's names have one character.
+struct EntryKey {
+  FileId directory;
+  char name = 0;
+
+  friend auto operator<=>(const EntryKey&, const EntryKey&) = default;
+};
+
+struct Instant {
+  Tick tick = kNever;
+  TimePoint time;  ///< The true time.
+  Epoch epoch;     ///< Of the view on the operation's node.
+};
+
+/// One call of `FileSystem` with its arguments and results. Each kind uses some of the fields.
+struct Operation {
+  OperationKind kind = OperationKind::kLookUp;
+  NodeId node;
+  Incarnation incarnation;
+  Instant start;
+  Instant end;  ///< Keeps its default if the node crashed first.
+  int error = 0;
+
+  EntryKey entry;
+  EntryKey new_entry;
+  bool is_exclusive = false;  ///< O_EXCL or RENAME_NOREPLACE.
+  bool is_writable = false;
+  bool truncates = false;
+
+  FileId file;  ///< An argument, or the result of an operation on `entry`.
+  const Operation* opener = nullptr;
+  uint64_t offset = 0;  ///< Also the result of an append, and the new size of a truncate.
+  uint64_t length = 0;  ///< Requested by a read.
+  uint32_t mode = 0;    ///< Set by a chmod.
+  std::string data;     ///< The bytes written or read, or a symlink's target.
+
+  std::optional<Attributes> attributes;
+  std::vector<DirectoryEntry> entries;
+
+  bool has_ended() const { return end.tick != kNever; }
+  bool has_succeeded() const { return has_ended() && error == 0; }
+
+  /// Returns whether the operation may or may not take effect, at any time after its start.
+  bool is_indeterminate() const { return !has_ended() || error == EIO; }
+  bool may_take_effect() const { return error == 0 || error == EIO; }
+
+  /// Returns the tick after which the operation can no longer take effect.
+  Tick get_effect_limit() const { return is_indeterminate() ? kNever : end.tick; }
+
+  bool is_on_entry() const { return kind <= OperationKind::kRename; }
+  bool is_on_same_daemon(const Operation& other) const {
+    return node == other.node && incarnation == other.incarnation;
+  }
+
+  /// Returns one line with the ticks, the arguments and the results.
+  std::string to_string() const;
+};
+
+/// Everything that the clients of one run did and saw, and the facts that can justify an error.
+struct History {
+  std::deque<Operation> operations;  ///< In starting order.
+  Tick next_tick = 1;
+
+  uint64_t chunk_size = 0;
+  Duration io_timeout{};
+  bool is_space_limited = false;
+
+  std::set<std::pair<NodeId, Epoch>> lease_ends;  ///< The epochs that ended a node's lease id.
+  std::set<Epoch> two_member_epochs;
+  Tick data_loss_tick = kNever;  ///< When the faults first exceeded what two copies tolerate.
+  TimePoint recovery_deadline;   ///< No fault justifies a timeout after this.
+  Tick quiescent_tick = kNever;  ///< When all faults had healed and all handles were closed.
+
+  void allow_data_loss() { data_loss_tick = std::min(data_loss_tick, next_tick); }
+
+  /// Returns whether a lease id of `node` ended after epoch `after` and up to epoch `up_to`.
+  bool has_lease_ended(NodeId node, Epoch after, Epoch up_to) const {
+    return lease_ends.upper_bound({node, after}) != lease_ends.upper_bound({node, up_to}) &&
+           after < up_to;
+  }
+};
+
+}  // namespace mayfly::checker

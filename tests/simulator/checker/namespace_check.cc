@@ -1,0 +1,82 @@
+#include <algorithm>
+
+#include "simulator/checker/checks.h"
+#include "simulator/checker/linearizability.h"
+
+namespace mayfly::checker {
+namespace {
+
+using enum OperationKind;
+
+std::set<char> collect_names(const History& history) {
+  std::set<char> names;
+  for (const Operation& operation : history.operations) {
+    if (operation.is_on_entry()) names.insert(operation.entry.name);
+    if (operation.kind == kRename) names.insert(operation.new_entry.name);
+  }
+  return names;
+}
+
+/// A listing is no snapshot: it is equivalent to concurrent lookups of all names.
+Status append_lookups(const Operation& listing, const std::set<char>& names,
+                      std::vector<Operation>& output) {
+  size_t found_count = 0;
+  for (const char name : names) {
+    Operation lookup{.node = listing.node, .start = listing.start, .end = listing.end};
+    lookup.entry = {listing.file, name};
+    const auto found = std::ranges::find(listing.entries, std::string{name}, &DirectoryEntry::name);
+    if (found == listing.entries.end()) {
+      lookup.error = ENOENT;
+    } else {
+      ++found_count;
+      lookup.file = found->id;
+      lookup.attributes = {.id = found->id, .type = found->type};
+    }
+    output.push_back(std::move(lookup));
+  }
+  if (found_count == listing.entries.size()) return {};
+  return make_error(EINVAL, "namespace: a name is repeated or unknown in {}", listing.to_string());
+}
+
+bool reports_removed_file(const History& history, const Operation& operation) {
+  if (operation.attributes) return !operation.attributes->is_linked;
+  if (operation.error == EIO) return !is_unavailability_justified(history, operation);
+  return operation.error == ESTALE || operation.error == ENOENT;
+}
+
+}  // namespace
+
+Status check_namespace(const History& history) {
+  const std::set<char> names = collect_names(history);
+  std::vector<Operation> operations;
+  for (const Operation& operation : history.operations) {
+    if (operation.error == ENOSPC || operation.error == EROFS) continue;
+    if (operation.kind == kLookUp && operation.is_indeterminate()) continue;
+    if (operation.is_on_entry()) {
+      operations.push_back(operation);
+    } else if (operation.kind == kList && operation.has_succeeded()) {
+      RETURN_IF_ERROR(append_lookups(operation, names, operations));
+    } else if (reports_removed_file(history, operation)) {
+      operations.push_back(operation);
+      // This EIO is an observation that must be explained, not an unknown outcome.
+      if (operation.error == EIO) operations.back().error = ESTALE;
+    }
+  }
+  return check_linearizability(operations);
+}
+
+Status check_symlinks(const History& history) {
+  for (const Operation& read : history.operations) {
+    if (read.kind != kReadSymlink || !read.has_succeeded()) continue;
+    const bool is_explained = std::ranges::any_of(history.operations, [&](const Operation& create) {
+      return create.kind == kMakeSymlink && create.data == read.data &&
+             (create.file == read.file || create.is_indeterminate());
+    });
+    if (!is_explained) {
+      return make_error(EINVAL, "symlink: wrong target \"{}\" in {}", read.data, read.to_string());
+    }
+  }
+  return {};
+}
+
+}  // namespace mayfly::checker

@@ -1,0 +1,207 @@
+#include "simulator/fault_injector.h"
+
+#include <algorithm>
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace mayfly {
+namespace {
+
+/// A burst of operations, and a failover with its backfill, each take a few milliseconds.
+constexpr Duration kMaxInjectionDelay = 5ms;
+
+std::vector<NodeId> draw_node_order(Simulation& simulation, uint32_t node_count) {
+  std::vector<NodeId> nodes;
+  for (uint32_t rank = 0; rank < node_count; ++rank) {
+    nodes.push_back({rank});
+    std::swap(nodes.back(), nodes[simulation.draw_between(0, rank)]);
+  }
+  return nodes;
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario,
+                             checker::History& history, std::function<void()> start_burst)
+    : cluster_(cluster),
+      simulation_(cluster.get_simulation()),
+      scenario_(scenario),
+      history_(history),
+      start_burst_(std::move(start_burst)),
+      faulty_disk_node_(simulation_.draw_element(cluster.get_live_nodes())),
+      remaining_view_faults_(scenario.fault_count / 2) {
+  cluster_.get_network().set_frame_filter([this](const FrameSummary& frame) {
+    spdlog::trace("frame {} -> {}: {:08x}{}", frame.source, frame.destination, frame.message_type,
+                  frame.is_reply ? " reply" : "");
+    const MessageKind kind(frame.message_type, frame.is_reply);
+    seen_messages_.insert(kind);
+    return dropped_messages_.contains(kind) ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+}
+
+void FaultInjector::schedule_faults(Duration period) {
+  for (uint32_t index = 0; index < scenario_.fault_count; ++index) {
+    simulation_.schedule_event(simulation_.get_random_duration(0s, period),
+                               [this] { inject_fault_soon(); });
+  }
+}
+
+void FaultInjector::handle_new_view() {
+  if (remaining_view_faults_ == 0 || simulation_.draw_bool(0.6)) return;
+  --remaining_view_faults_;
+  inject_fault_soon();
+}
+
+void FaultInjector::heal_faults() {
+  is_healed_ = true;
+  while (!repairs_.empty()) run_repair(repairs_.begin()->first);
+}
+
+void FaultInjector::inject_fault_soon() {
+  start_burst_();
+  simulation_.schedule_event(simulation_.get_random_duration(0s, kMaxInjectionDelay), [this] {
+    if (!is_healed_) inject_fault(simulation_.draw_element(scenario_.faults));
+  });
+}
+
+void FaultInjector::inject_fault(Fault fault) {
+  const std::vector<NodeId> nodes = draw_node_order(simulation_, scenario_.cluster.node_count);
+  const auto split =
+      nodes.begin() + static_cast<ptrdiff_t>(simulation_.draw_bool(0.6)
+                                                 ? 1
+                                                 : simulation_.draw_between(1, nodes.size()));
+  switch (fault) {
+    case Fault::kUnreliableNetwork:
+      return degrade_network();
+    case Fault::kMessageTypeLoss:
+      return drop_message_kind();
+    case Fault::kConnectionReset:
+      spdlog::info("fault: reset of the connections of node {}", nodes[0]);
+      for (const NodeId peer : nodes) cluster_.get_network().reset_connections(nodes[0], peer);
+      return;
+    case Fault::kBlockedLink:
+      return block_links({nodes[0]}, {nodes[1]});
+    case Fault::kPartition:
+      return block_links({nodes.begin(), split}, {split, nodes.end()});
+    case Fault::kPause:
+      std::for_each(nodes.begin(), split, [this](NodeId node) { pause_node(node); });
+      return;
+    case Fault::kCrash:
+      return crash_node(nodes[0]);
+    default:
+      return damage_disk();
+  }
+}
+
+void FaultInjector::degrade_network() {
+  const auto draw_probability = [this] { return simulation_.draw_element({0.0, 0.01, 0.05, 0.3}); };
+  cluster_.get_network().set_conditions(
+      {.maximum_latency = simulation_.draw_element<Duration>({300us, 3ms, 100ms}),
+       .loss_probability = draw_probability(),
+       .duplicate_probability = draw_probability(),
+       .reorder_probability = draw_probability(),
+       .maximum_reorder_delay = 8s});
+  schedule_repair("unreliable network", [this] { cluster_.get_network().set_conditions({}); });
+}
+
+void FaultInjector::drop_message_kind() {
+  if (seen_messages_.empty()) return;
+  const MessageKind kind = simulation_.draw_element(seen_messages_);
+  dropped_messages_.insert(kind);
+  schedule_repair(fmt::format("loss of {:08x}{}", kind.first, kind.second ? " reply" : ""),
+                  [this, kind] { dropped_messages_.erase(kind); });
+}
+
+void FaultInjector::block_links(const std::vector<NodeId>& sources,
+                                const std::vector<NodeId>& destinations) {
+  const bool blocks_forward = simulation_.draw_bool(0.8);
+  const bool blocks_backward = !blocks_forward || simulation_.draw_bool(0.75);
+  const auto set_blocked = [=, &network = cluster_.get_network()](bool is_blocked) {
+    for (const NodeId first : sources) {
+      for (const NodeId second : destinations) {
+        if (blocks_forward) network.set_link_blocked(first, second, is_blocked);
+        if (blocks_backward) network.set_link_blocked(second, first, is_blocked);
+      }
+    }
+  };
+  set_blocked(true);
+  schedule_repair(
+      fmt::format("blocked links {} {}-{} {}", fmt::join(sources, ","), blocks_backward ? "<" : "",
+                  blocks_forward ? ">" : "", fmt::join(destinations, ",")),
+      [set_blocked] { set_blocked(false); });
+}
+
+void FaultInjector::pause_node(NodeId node) {
+  if (!cluster_.is_alive(node)) return;
+  cluster_.pause_node(node);
+  schedule_repair(fmt::format("pause of node {}", node), [this, node] {
+    if (cluster_.is_alive(node)) cluster_.resume_node(node);
+  });
+}
+
+void FaultInjector::crash_node(NodeId node) {
+  if (!cluster_.is_alive(node) || cluster_.get_live_nodes().size() == 1) return;
+  const bool is_tolerable = is_crash_tolerable(node);
+  if (!is_tolerable) {
+    if (!scenario_.allows_excess_crashes) return;
+    history_.allow_data_loss();
+  }
+  has_crashed_ = true;
+  cluster_.crash_node(node, simulation_.draw_bool(0.5));
+  std::string description = fmt::format("{}crash of node {}", is_tolerable ? "" : "excess ", node);
+  if (!scenario_.allows_excess_crashes && simulation_.draw_bool(0.25)) {
+    spdlog::info("fault: permanent {}", description);
+  } else {
+    schedule_repair(std::move(description), [this, node] { cluster_.restart_node(node); });
+  }
+}
+
+void FaultInjector::damage_disk() {
+  const NodeId node = faulty_disk_node_;
+  if (scenario_.cluster.disk_bytes == 0 || !cluster_.is_alive(node)) return;
+  const auto draw_probability = [this] { return simulation_.draw_element({0.0, 0.1, 1.0}); };
+  const DiskFaults faults{.max_latency = simulation_.draw_element<Duration>({2ms, 200ms}),
+                          .read_error_probability = draw_probability(),
+                          .write_error_probability = draw_probability(),
+                          .read_bit_flip_probability = draw_probability()};
+  // A store stops using a disk that fails writes, and only its small memory remains.
+  if (faults.write_error_probability > 0) history_.is_space_limited = true;
+  cluster_.get_node(node).get_disk().set_faults(faults);
+  schedule_repair(fmt::format("disk errors on node {}", node), [this, node] {
+    if (cluster_.is_alive(node)) cluster_.get_node(node).get_disk().set_faults({});
+  });
+}
+
+bool FaultInjector::is_crash_tolerable(NodeId node) const {
+  const View& view = cluster_.get_latest_view();
+  if (view.get_member_count() == 2 && view.is_member(node)) return false;
+  if (!has_crashed_) return true;
+  return view.count_shards(ShardState::kProtected) == view.get_shard_count() &&
+         std::ranges::all_of(view.get_members(), [&](NodeId member) {
+           return cluster_.is_alive(member) &&
+                  cluster_.get_node(member).get_incarnation() == view.get_incarnation(member);
+         });
+}
+
+void FaultInjector::schedule_repair(std::string description, std::function<void()> repair) {
+  spdlog::info("fault: {}", description);
+  const uint64_t repair_id = next_repair_id_++;
+  repairs_[repair_id] = [description = std::move(description), repair = std::move(repair)] {
+    spdlog::info("fault ended: {}", description);
+    repair();
+  };
+  // The limits lie well below, near and well above the lease duration.
+  const auto limit = simulation_.draw_element<Duration>({20ms, 3s, 8s, 8s});
+  simulation_.schedule_event(simulation_.get_random_duration(limit / 4, limit),
+                             [this, repair_id] { run_repair(repair_id); });
+}
+
+void FaultInjector::run_repair(uint64_t repair_id) {
+  const auto repair = repairs_.extract(repair_id);
+  if (repair.empty()) return;
+  repair.mapped()();
+  start_burst_();
+}
+
+}  // namespace mayfly

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "simulator/checker/history.h"
+#include "simulator/scenario.h"
+
+namespace mayfly {
+
+/// Injects a scenario's faults at random times and just after view changes, and ends each after a
+/// random duration. It notes in the history when the faults exceed what the store must tolerate.
+class FaultInjector {
+ public:
+  /// `start_burst` is called just before a fault begins, and when one ends.
+  FaultInjector(SimulatedCluster& cluster, const Scenario& scenario, checker::History& history,
+                std::function<void()> start_burst);
+
+  /// Spreads the scenario's faults over the next `period`.
+  void schedule_faults(Duration period);
+
+  /// May inject a further fault into the failover or backfill that a new view starts.
+  void handle_new_view();
+
+  /// Ends all faults, and injects no more.
+  void heal_faults();
+
+ private:
+  using MessageKind = std::pair<uint32_t, bool>;  ///< A message type, and whether it is a reply.
+
+  void inject_fault_soon();
+  void inject_fault(Fault fault);
+  void degrade_network();
+  void drop_message_kind();
+  void block_links(const std::vector<NodeId>& sources, const std::vector<NodeId>& destinations);
+  void pause_node(NodeId node);
+  void crash_node(NodeId node);
+  void damage_disk();
+
+  /// Returns whether the store must survive a crash of `node` now without losing anything.
+  bool is_crash_tolerable(NodeId node) const;
+
+  /// Calls `repair` after a random duration, or in `heal_faults`.
+  void schedule_repair(std::string description, std::function<void()> repair);
+  void run_repair(uint64_t repair_id);
+
+  SimulatedCluster& cluster_;
+  Simulation& simulation_;
+  const Scenario& scenario_;
+  checker::History& history_;
+  const std::function<void()> start_burst_;
+  const NodeId faulty_disk_node_;
+  bool is_healed_ = false;
+  bool has_crashed_ = false;
+  uint32_t remaining_view_faults_;
+  uint64_t next_repair_id_ = 0;
+  std::map<uint64_t, std::function<void()>> repairs_;
+  std::set<MessageKind> seen_messages_;
+  std::set<MessageKind> dropped_messages_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,130 @@
+#include "simulator/recorder.h"
+
+#include <spdlog/spdlog.h>
+
+namespace mayfly {
+namespace {
+
+using checker::Operation;
+using enum checker::OperationKind;
+
+Status store_attributes(Operation& operation, const Result<Attributes>& attributes) {
+  RETURN_IF_ERROR(attributes);
+  operation.attributes = *attributes;
+  if (operation.is_on_entry()) operation.file = attributes->id;
+  MAYFLY_CHECK(operation.file == attributes->id);
+  return {};
+}
+
+void trace_operation(const Operation& operation) {
+  if (spdlog::should_log(spdlog::level::info)) spdlog::info("{}", operation.to_string());
+}
+
+}  // namespace
+
+Task<const Operation*> Recorder::execute_operation(Operation request) {
+  Operation& operation = history_.operations.emplace_back(std::move(request));
+  operation.node = node_.get_id();
+  operation.incarnation = node_.get_incarnation();
+  if (operation.opener) operation.file = operation.opener->file;
+  operation.start = take_instant();
+  trace_operation(operation);
+  operation.error = (co_await call_file_system(operation)).get_code();
+  operation.end = take_instant();
+  trace_operation(operation);
+  co_return &operation;
+}
+
+checker::Instant Recorder::take_instant() {
+  return {history_.next_tick++, simulation_.get_time(), node_.get_view().get_epoch()};
+}
+
+Task<Status> Recorder::call_file_system(Operation& operation) {
+  FileSystem& files = node_.get_file_system();
+  const FileId directory = operation.entry.directory;
+  const std::string name{operation.entry.name};
+  const FileId file = operation.file;
+  const OpenOptions options{operation.is_writable, operation.truncates, operation.is_exclusive};
+  const auto store = std::bind_front(store_attributes, std::ref(operation));
+  switch (operation.kind) {
+    case kLookUp:
+      co_return store(co_await files.look_up(directory, name));
+    case kCreate:
+      co_return store_handle(
+          operation, co_await files.create_file(directory, name, checker::kInitialMode, options));
+    case kMakeDirectory:
+      co_return store(co_await files.make_directory(directory, name, 0755));
+    case kMakeSymlink:
+      co_return store(co_await files.make_symlink(directory, name, operation.data));
+    case kUnlink:
+      co_return co_await files.unlink_file(directory, name);
+    case kRemoveDirectory:
+      co_return co_await files.remove_directory(directory, name);
+    case kRename:
+      co_return co_await files.rename_entry(directory, name, operation.new_entry.directory,
+                                            {operation.new_entry.name}, !operation.is_exclusive);
+    case kList:
+      co_return co_await list_directory(operation);
+    case kOpen:
+      co_return store_handle(operation, co_await files.open_file(file, options));
+    case kStat:
+      co_return store(co_await files.get_attributes(file));
+    case kCollectAttributes:
+      co_return store(co_await files.collect_attributes(file));
+    case kChmod:
+      co_return store(co_await files.set_attributes(file, {.mode = operation.mode}));
+    case kTruncate:
+      co_return store(co_await files.set_attributes(file, {.size = operation.offset}));
+    case kReadSymlink: {
+      CO_ASSIGN_OR_RETURN(operation.data, co_await files.read_symlink(file));
+      co_return {};
+    }
+    default:
+      co_return co_await call_on_handle(operation);
+  }
+}
+
+Task<Status> Recorder::call_on_handle(Operation& operation) {
+  FileSystem& files = node_.get_file_system();
+  const FileHandle handle = handles_.at(operation.opener->start.tick);
+  const auto bytes = std::as_bytes(std::span(operation.data));
+  switch (operation.kind) {
+    case kRead: {
+      CO_ASSIGN_OR_RETURN(const ReadResult result,
+                          co_await files.read_file(handle, operation.offset, operation.length));
+      MAYFLY_CHECK(result.length <= operation.length);
+      operation.data.resize(result.length);
+      copy_blocks(result.blocks, operation.offset,
+                  std::as_writable_bytes(std::span(operation.data)));
+      co_return {};
+    }
+    case kWrite:
+      co_return co_await files.write_file(handle, operation.offset, bytes);
+    case kAppend: {
+      CO_ASSIGN_OR_RETURN(operation.offset, co_await files.append_file(handle, bytes));
+      co_return {};
+    }
+    case kFlush:
+      co_return co_await files.flush_file(handle);
+    default:
+      MAYFLY_CHECK(operation.kind == kClose);
+      co_return co_await files.close_file(handle);
+  }
+}
+
+Task<Status> Recorder::list_directory(Operation& operation) {
+  DirectoryCursor cursor{.directory = operation.file};
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto page, co_await node_.get_file_system().read_directory(cursor));
+    if (page.empty()) co_return {};
+    operation.entries.insert(operation.entries.end(), page.begin(), page.end());
+  }
+}
+
+Status Recorder::store_handle(Operation& operation, const Result<OpenedFile>& opened) {
+  RETURN_IF_ERROR(opened);
+  handles_[operation.start.tick] = opened->handle;
+  return store_attributes(operation, opened->attributes);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,76 @@
+#include "simulator/scenario.h"
+
+namespace mayfly {
+namespace {
+
+/// The linearizability search grows exponentially with the number of concurrent operations.
+constexpr uint32_t kMaxClientCount = 14;
+
+/// Adds each value of `Enum` with `probability`, and with a random weight.
+template <typename Enum>
+void add_weighted_subset(Simulation& simulation, double probability, std::vector<Enum>& values) {
+  for (uint8_t value = 0; value < static_cast<uint8_t>(Enum::kCount); ++value) {
+    if (!simulation.draw_bool(probability)) continue;
+    values.insert(values.end(), simulation.draw_element({1, 2, 3, 8}), static_cast<Enum>(value));
+  }
+}
+
+ClusterOptions draw_cluster_options(Simulation& simulation) {
+  ClusterOptions options;
+  options.node_count = simulation.draw_element({2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6, 7});
+  options.shard_count = simulation.draw_between(2, 10);
+  options.chunk_size = simulation.draw_between(2, 4) * kBlockSize;
+  options.io_timeout = simulation.draw_bool(0.2) ? 3s : 120s;
+  options.max_drift_ppm = simulation.draw_element({0, 100, 5000});
+  MemoryBudget& budget = options.budget;
+  for (uint64_t* bytes : {&budget.client_bytes, &budget.reply_bytes, &budget.backfill_bytes}) {
+    if (simulation.draw_bool(0.25)) *bytes = simulation.draw_between(2, 8) * kBlockSize;
+  }
+  if (simulation.draw_bool(0.15)) budget.metadata_cache_bytes = 2 * kKiB;
+  return options;
+}
+
+void draw_storage(Simulation& simulation, Scenario& scenario) {
+  if (simulation.draw_bool(0.65)) return;
+  scenario.is_space_limited = simulation.draw_bool(0.3);
+  scenario.cluster.budget.store_bytes = simulation.draw_between(256, 768) * kKiB;
+  scenario.cluster.disk_bytes =
+      scenario.is_space_limited ? simulation.draw_element({0, 256, 1024}) * kKiB : 256 * kMiB;
+}
+
+void draw_workload(Simulation& simulation, Scenario& scenario) {
+  const uint64_t chunk_size = scenario.cluster.chunk_size;
+  scenario.clients_per_node =
+      simulation.draw_between(1, std::min(4U, kMaxClientCount / scenario.cluster.node_count));
+  scenario.name_count = simulation.draw_between(2, 5);
+  scenario.file_span =
+      simulation.draw_element<uint64_t>({200, chunk_size, 2 * chunk_size, 4 * chunk_size});
+  if (simulation.draw_bool(0.3)) {
+    scenario.far_offset = (uint64_t{1} << simulation.draw_between(24, 62)) - chunk_size / 2;
+  }
+  scenario.actions = {Action::kCreate, Action::kRead, Action::kLookUp};
+  add_weighted_subset(simulation, simulation.draw_element({0.3, 0.5, 0.8}), scenario.actions);
+}
+
+}  // namespace
+
+std::string Scenario::to_string() const {
+  return fmt::format(
+      "nodes={} shards={} chunk_size={} store_bytes={} disk_bytes={} io_timeout={}s "
+      "clients_per_node={} names={} faults={} excess_crashes={}",
+      cluster.node_count, cluster.shard_count, cluster.chunk_size, cluster.budget.store_bytes,
+      cluster.disk_bytes, cluster.io_timeout / 1s, clients_per_node, name_count, fault_count,
+      allows_excess_crashes);
+}
+
+Scenario draw_scenario(Simulation& simulation) {
+  Scenario scenario{.cluster = draw_cluster_options(simulation)};
+  draw_storage(simulation, scenario);
+  draw_workload(simulation, scenario);
+  add_weighted_subset(simulation, 0.5, scenario.faults);
+  scenario.fault_count = scenario.faults.empty() ? 0 : simulation.draw_between(0, 10);
+  scenario.allows_excess_crashes = simulation.draw_bool(0.15);
+  return scenario;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "simulator/simulated_cluster.h"
+
+namespace mayfly {
+
+/// One step of a client, which may consist of several operations.
+enum class Action : uint8_t {
+  kCreate,
+  kCreateTruncating,
+  kOpen,
+  kLookUp,
+  kStat,
+  kChmod,
+  kTruncate,
+  kRead,
+  kWrite,
+  kWriteOwnRange,
+  kAppend,
+  kFlush,
+  kClose,
+  kUnlink,
+  kRename,
+  kMakeDirectory,
+  kRenameDirectory,
+  kRemoveDirectory,
+  kMakeSymlink,
+  kList,
+  kCount,
+};
+
+enum class Fault : uint8_t {
+  kUnreliableNetwork,  ///< Loss, delay, duplication and reordering on all links.
+  kMessageTypeLoss,    ///< All requests, or all replies, of one type are lost.
+  kConnectionReset,
+  kBlockedLink,
+  kPartition,
+  kPause,
+  kCrash,
+  kDiskFault,
+  kCount,
+};
+
+/// The parameters of one run. Each seed omits many actions and faults entirely, because some
+/// states are reachable only in their absence: frequent truncates keep files short, for example.
+struct Scenario {
+  ClusterOptions cluster;
+  bool is_space_limited = false;
+
+  uint32_t clients_per_node = 0;
+  uint32_t name_count = 0;
+  uint64_t file_span = 0;       ///< Offsets are below this, or that far above `far_offset`.
+  uint64_t far_offset = 0;      ///< 0 if files are not sparse.
+  std::vector<Action> actions;  ///< Each occurs in proportion to its probability.
+
+  std::vector<Fault> faults;  ///< Likewise.
+  uint32_t fault_count = 0;
+  bool allows_excess_crashes = false;  ///< Nodes may crash even if that loses data or the quorum.
+
+  std::string to_string() const;
+};
+
+Scenario draw_scenario(Simulation& simulation);
+
+}  // namespace mayfly

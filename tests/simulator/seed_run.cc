@@ -1,0 +1,198 @@
+#include "simulator/seed_run.h"
+
+#include <boost/container_hash/hash.hpp>
+#include <fmt/ranges.h>
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/spdlog.h>
+
+#include "simulator/checker/checks.h"
+#include "simulator/fault_injector.h"
+#include "simulator/final_checks.h"
+#include "simulator/workload.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kInjectionPeriod = 10s;
+constexpr Duration kWorkloadDuration = 15s;
+constexpr uint32_t kFaultlessBurstCount = 4;
+
+/// The store must be fully available this long after the last fault has ended.
+constexpr Duration kRecoveryTimeout = 60s;
+
+/// Time for delayed frames to arrive, and for abandoned operations to be completed or undone.
+constexpr Duration kSettlingTime = 10s;
+
+/// Prefixes log lines with the simulated time while it exists.
+class ScopedLogClock {
+ public:
+  explicit ScopedLogClock(const Simulation& simulation) {
+    spdlog::set_formatter(std::make_unique<Formatter>(simulation));
+  }
+  ~ScopedLogClock() { spdlog::set_formatter(std::make_unique<spdlog::pattern_formatter>()); }
+
+ private:
+  struct Formatter final : spdlog::formatter {
+    explicit Formatter(const Simulation& source) : simulation(source) {}
+
+    void format(const spdlog::details::log_msg& message, spdlog::memory_buf_t& output) override {
+      fmt::format_to(std::back_inserter(output), "{:10.6f} {}\n",
+                     simulation.get_time().time_since_epoch() / 1.0s, message.payload);
+    }
+    std::unique_ptr<spdlog::formatter> clone() const override {
+      return std::make_unique<Formatter>(simulation);
+    }
+
+    const Simulation& simulation;
+  };
+};
+
+std::string describe_view(const View& view) {
+  constexpr std::array kStateNames = {"", " syncing", " waiting", " lost"};
+  std::string text = fmt::format("view {}: members {}; shards", view.get_epoch(),
+                                 fmt::join(view.get_members(), ","));
+  for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+    const ShardAssignment& assignment = view.get_assignment(shard);
+    text += fmt::format(" {}=({},{}{})", shard, assignment.primary.node, assignment.backup.node,
+                        kStateNames.at(static_cast<size_t>(assignment.state)));
+  }
+  return text;
+}
+
+class SeedRun {
+ public:
+  explicit SeedRun(uint64_t seed)
+      : simulation_(seed),
+        log_clock_(simulation_),
+        scenario_(draw_scenario(simulation_)),
+        history_{.chunk_size = scenario_.cluster.chunk_size,
+                 .io_timeout = scenario_.cluster.io_timeout,
+                 .is_space_limited = scenario_.is_space_limited,
+                 .recovery_deadline = TimePoint(kWorkloadDuration + kRecoveryTimeout)},
+        workload_(simulation_, scenario_, history_),
+        cluster_(simulation_, make_cluster_options()),
+        injector_(cluster_, scenario_, history_, [this] { workload_.start_burst(); }) {
+    spdlog::info("seed {}: {}", seed, scenario_.to_string());
+    record_view(cluster_.get_latest_view());
+  }
+
+  SeedResult run_scenario() {
+    for (uint32_t index = 0; index < kFaultlessBurstCount; ++index) {
+      simulation_.schedule_event(
+          simulation_.get_random_duration(0s, kInjectionPeriod / (index + 1)),
+          [this] { workload_.start_burst(); });
+    }
+    injector_.schedule_faults(kInjectionPeriod);
+    simulation_.run_for(kWorkloadDuration);
+    injector_.heal_faults();
+    workload_.stop_clients();
+    const Status recovery = check_recovery();
+    // A violation in the history is usually the cause of a wrong final state, so it comes first.
+    const Status consistency = checker::check_history(history_);
+    return {consistency ? recovery : consistency, collect_statistics(), compute_digest()};
+  }
+
+ private:
+  ClusterOptions make_cluster_options() {
+    ClusterOptions options = scenario_.cluster;
+    options.attach_services = [this](SimulatedNode& node) {
+      node.get_membership().add_observer([this, &node](const ViewChange&, auto /*changed*/) {
+        if (node.get_view().get_epoch() <= latest_epoch_) return;
+        record_view(node.get_view());
+        if (simulation_.draw_bool(0.3)) workload_.start_burst();
+        injector_.handle_new_view();
+      });
+      workload_.start_clients(node);
+      return nullptr;
+    };
+    return options;
+  }
+
+  void record_view(const View& view) {
+    spdlog::info("{}", describe_view(view));
+    latest_epoch_ = view.get_epoch();
+    if (view.get_member_count() == 2) history_.two_member_epochs.insert(latest_epoch_);
+    for (NodeId node; node.value < view.get_node_count(); ++node.value) {
+      const LeaseId previous = std::exchange(lease_ids_[node], view.get_lease_id(node));
+      if (previous != LeaseId{} && previous != lease_ids_[node]) {
+        history_.lease_ends.emplace(node, latest_epoch_);
+      }
+    }
+  }
+
+  Status check_recovery() {
+    const bool is_protected = cluster_.wait_until_protected(kRecoveryTimeout);
+    if (!is_protected && history_.data_loss_tick == checker::kNever) {
+      return make_error(ETIMEDOUT, "recovery: the healed cluster is not protected in {}",
+                        describe_view(cluster_.get_latest_view()));
+    }
+    if (!simulation_.run_until([this] { return !workload_.has_clients(); },
+                               kRecoveryTimeout + 20 * history_.io_timeout)) {
+      return make_error(ETIMEDOUT, "recovery: an operation never returns");
+    }
+    if (!is_protected) {
+      has_lost_data_ = true;
+      read_remaining_files(cluster_, history_);
+      return {};
+    }
+    simulation_.run_for(kSettlingTime);
+    if (!cluster_.wait_until_protected(kRecoveryTimeout)) {
+      return make_error(ETIMEDOUT, "recovery: the cluster lost its protection without a fault");
+    }
+    history_.quiescent_tick = history_.next_tick;
+    return check_final_state(cluster_, history_);
+  }
+
+  RunStatistics collect_statistics() const {
+    RunStatistics statistics{.operation_count = history_.operations.size(),
+                             .eviction_count = history_.lease_ends.size(),
+                             .data_loss_count = has_lost_data_ ? 1U : 0U};
+    for (const checker::Operation& operation : history_.operations) {
+      if (operation.has_succeeded()) ++statistics.success_count;
+      if (operation.is_indeterminate()) ++statistics.indeterminate_count;
+      if (operation.error == ENOSPC) ++statistics.no_space_count;
+    }
+    for (const NodeId node : cluster_.get_live_nodes()) {
+      statistics.disk_read_count += cluster_.get_node(node).get_disk().get_statistics().read_count;
+    }
+    return statistics;
+  }
+
+  uint64_t compute_digest() {
+    size_t digest = cluster_.get_network().get_frame_count();
+    for (const checker::Operation& operation : history_.operations) {
+      boost::hash_combine(
+          digest, std::tuple(operation.end.time.time_since_epoch().count(), operation.error,
+                             operation.file.value, operation.offset, operation.data.size()));
+    }
+    return digest;
+  }
+
+  Simulation simulation_;
+  const ScopedLogClock log_clock_;
+  const Scenario scenario_;
+  checker::History history_;
+  Epoch latest_epoch_;
+  std::map<NodeId, LeaseId> lease_ids_;  ///< In `latest_epoch_`.
+  bool has_lost_data_ = false;
+  Workload workload_;
+  SimulatedCluster cluster_;
+  FaultInjector injector_;
+};
+
+}  // namespace
+
+RunStatistics& RunStatistics::operator+=(const RunStatistics& other) {
+  operation_count += other.operation_count;
+  success_count += other.success_count;
+  indeterminate_count += other.indeterminate_count;
+  no_space_count += other.no_space_count;
+  eviction_count += other.eviction_count;
+  disk_read_count += other.disk_read_count;
+  data_loss_count += other.data_loss_count;
+  return *this;
+}
+
+SeedResult run_seed(uint64_t seed) { return SeedRun(seed).run_scenario(); }
+
+}  // namespace mayfly

@@ -1,0 +1,176 @@
+#include "simulator/simulated_cluster.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "membership/exit_notice.h"
+#include "membership/factory.h"
+#include "simulator/shard_contents.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kExitNoticeTimeout = 2s;
+
+int64_t draw_drift_ppm(Simulation& simulation, int64_t limit) {
+  return static_cast<int64_t>(simulation.get_random_below(2 * limit + 1)) - limit;
+}
+
+MembershipOptions make_membership_options(const ClusterOptions& options, Incarnation incarnation) {
+  std::vector<uint32_t> host_indexes(options.node_count);
+  std::iota(host_indexes.begin(), host_indexes.end(), 0);
+  return {.host_indexes = std::move(host_indexes),
+          .shard_count = options.shard_count,
+          .incarnation = incarnation,
+          .lease_duration = options.lease_duration};
+}
+
+Result<ShardContents> read_copy(SimulatedCluster& cluster, ShardId shard, CopyId copy) {
+  SimulatedNode& node = cluster.get_node(copy.node);
+  ShardStore* store = node.get_stack().find_copy(shard, copy);
+  if (!store) return make_error(ENOENT, "node {} lacks its copy", copy.node);
+  return node.run_task(read_shard_contents(*store));
+}
+
+Status compare_shard(SimulatedCluster& cluster, ShardId shard) {
+  const ShardAssignment assignment = cluster.get_latest_view().get_assignment(shard);
+  if (assignment.state != ShardState::kProtected) return {};
+  ASSIGN_OR_RETURN(const ShardContents primary, read_copy(cluster, shard, assignment.primary));
+  ASSIGN_OR_RETURN(const ShardContents backup, read_copy(cluster, shard, assignment.backup));
+  return compare_shard_contents(primary, backup);
+}
+
+}  // namespace
+
+SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedNetwork& network,
+                             const ClusterOptions& options, NodeId id, Incarnation incarnation)
+    : incarnation_(incarnation),
+      executor_(simulation, draw_drift_ppm(simulation, options.max_drift_ppm)),
+      transport_(network.create_transport(id, executor_)),
+      endpoint_(executor_, *transport_, id),
+      membership_(
+          create_membership(executor_, endpoint_, make_membership_options(options, incarnation))),
+      disk_(simulation),
+      store_(create_store(executor_, &disk_, {options.budget.store_bytes, options.disk_bytes})),
+      stack_(executor_, endpoint_, *membership_, *store_,
+             {.layout = {options.shard_count, options.chunk_size},
+              .budget = options.budget,
+              .io_timeout = options.io_timeout}) {
+  if (options.attach_services) services_ = options.attach_services(*this);
+}
+
+/// The process that outlives a crashed daemon and reports its exit.
+class SimulatedCluster::Supervisor {
+ public:
+  Supervisor(SimulatedCluster& cluster, NodeId node, Incarnation incarnation)
+      : executor_(cluster.simulation_),
+        transport_(cluster.network_.create_transport(node, executor_, TransportRole::kClientOnly)),
+        endpoint_(executor_, *transport_, node) {
+    executor_.spawn(report_exit(cluster.options_.node_count, incarnation));
+  }
+  ~Supervisor() { executor_.stop(); }
+
+ private:
+  Task<> report_exit(uint32_t node_count, Incarnation incarnation) {
+    // If the notice fails, the eviction waits for the lease.
+    std::ignore = co_await announce_exit(endpoint_, node_count, incarnation,
+                                         executor_.get_time() + kExitNoticeTimeout);
+  }
+
+  SimulatedExecutor executor_;
+  std::unique_ptr<Transport> transport_;
+  Endpoint endpoint_;
+};
+
+SimulatedCluster::SimulatedCluster(Simulation& simulation, ClusterOptions options)
+    : simulation_(simulation),
+      options_(std::move(options)),
+      network_(simulation),
+      slots_(options_.node_count) {
+  for (uint32_t rank = 0; rank < options_.node_count; ++rank) {
+    slots_[rank].node = std::make_unique<SimulatedNode>(simulation_, network_, options_,
+                                                        NodeId{rank}, Incarnation{});
+  }
+}
+
+std::vector<NodeId> SimulatedCluster::get_live_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const Slot& slot : slots_) {
+    if (slot.node) nodes.push_back(slot.node->get_id());
+  }
+  return nodes;
+}
+
+SimulatedNode& SimulatedCluster::get_node(NodeId node) const {
+  MAYFLY_CHECK(is_alive(node));
+  return *slots_[node.value].node;
+}
+
+const View& SimulatedCluster::get_latest_view() const {
+  const View* latest = nullptr;
+  for (const Slot& slot : slots_) {
+    if (slot.node && (!latest || slot.node->get_view().get_epoch() > latest->get_epoch())) {
+      latest = &slot.node->get_view();
+    }
+  }
+  MAYFLY_CHECK(latest != nullptr);
+  return *latest;
+}
+
+void SimulatedCluster::crash_node(NodeId node, bool announces_exit) {
+  MAYFLY_CHECK(is_alive(node));
+  Slot& slot = slots_[node.value];
+  slot.node.reset();
+  if (announces_exit) slot.supervisor = std::make_shared<Supervisor>(*this, node, slot.incarnation);
+}
+
+void SimulatedCluster::restart_node(NodeId node) {
+  MAYFLY_CHECK(!is_alive(node));
+  Slot& slot = slots_[node.value];
+  slot.supervisor.reset();
+  network_.drop_frames_to(node);
+  ++slot.incarnation.value;
+  slot.node =
+      std::make_unique<SimulatedNode>(simulation_, network_, options_, node, slot.incarnation);
+}
+
+void SimulatedCluster::partition_nodes(const std::vector<NodeId>& side, bool is_one_way) {
+  for (const NodeId inside : side) {
+    for (NodeId outside; outside.value < options_.node_count; ++outside.value) {
+      if (std::ranges::count(side, outside) > 0) continue;
+      network_.set_link_blocked(inside, outside, true);
+      if (!is_one_way) network_.set_link_blocked(outside, inside, true);
+    }
+  }
+}
+
+bool SimulatedCluster::is_stable() const {
+  const View& view = get_latest_view();
+  for (NodeId id; id.value < options_.node_count; ++id.value) {
+    if (view.is_member(id) != is_alive(id)) return false;
+    if (!is_alive(id)) continue;
+    SimulatedNode& node = get_node(id);
+    if (node.get_view().get_epoch() != view.get_epoch() || !node.get_membership().has_lease()) {
+      return false;
+    }
+  }
+  return view.count_shards(ShardState::kProtected) + view.count_shards(ShardState::kLost) ==
+         options_.shard_count;
+}
+
+bool SimulatedCluster::wait_until_protected(Duration timeout) {
+  return simulation_.run_until([this] { return is_stable(); }, timeout) &&
+         get_latest_view().count_shards(ShardState::kLost) == 0;
+}
+
+Status SimulatedCluster::compare_copies() {
+  for (ShardId shard; shard.value < options_.shard_count; ++shard.value) {
+    if (const Status status = compare_shard(*this, shard); !status) {
+      return make_error(status.get_code(), "copies of shard {}: {}", shard,
+                        status.get_error().to_string());
+    }
+  }
+  return {};
+}
+
+}  // namespace mayfly

@@ -1,0 +1,253 @@
+#include "simulator/workload.h"
+
+#include <algorithm>
+
+#include "simulator/recorder.h"
+
+namespace mayfly {
+namespace {
+
+using checker::EntryKey;
+using checker::Operation;
+using Kind = checker::OperationKind;
+
+constexpr size_t kMaxOperationCount = 800;
+constexpr size_t kMaxHandlesPerClient = 2;
+constexpr size_t kRecentCount = 4;
+constexpr uint64_t kMaxBurstLength = 5;
+constexpr Duration kMaxIdleTime = 6s;
+
+/// Every mutation of the namespace that fails with EIO multiplies the states that the checker
+/// follows, so clients only read the namespace after this many.
+constexpr uint32_t kMaxIoErrorCount = 5;
+
+/// Returns random bytes without zeros. Each write uses a random part, which identifies it.
+const std::string& get_data_pool() {
+  static const std::string pool = [] {
+    std::string bytes(kMiB, '\0');
+    std::mt19937 random;
+    std::ranges::generate(bytes, [&] { return static_cast<char>(1 + random() % 255); });
+    return bytes;
+  }();
+  return pool;
+}
+
+template <typename T>
+void add_recent(std::vector<T>& recent, T value) {
+  std::erase(recent, value);
+  if (recent.size() == kRecentCount) recent.erase(recent.begin());
+  recent.push_back(value);
+}
+
+}  // namespace
+
+class Workload::Client {
+ public:
+  /// `rank` is unique among the live clients.
+  static Task<> run_client(Workload& workload, SimulatedNode& node, uint32_t rank) {
+    Client client(workload, node, rank);
+    Simulation& random = workload.simulation_;
+    while (!workload.is_stopping_) {
+      const bool is_burst = co_await workload.burst_started_.wait(
+          node.get_executor().get_time() + random.get_random_duration(0s, kMaxIdleTime));
+      uint64_t count = is_burst ? random.draw_between(0, kMaxBurstLength) : 1;
+      while (count-- > 0 && workload.history_.operations.size() < kMaxOperationCount) {
+        co_await client.perform_action(random.draw_element(workload.scenario_.actions));
+      }
+    }
+    while (!client.openers_.empty()) co_await client.perform_action(Action::kClose);
+  }
+
+  ~Client() { --workload_.client_count_; }
+
+ private:
+  Client(Workload& workload, SimulatedNode& node, uint32_t rank)
+      : workload_(workload),
+        scenario_(workload.scenario_),
+        random_(workload.simulation_),
+        recorder_(workload.simulation_, node, workload.history_),
+        rank_(rank) {
+    ++workload_.client_count_;
+  }
+
+  Task<> perform_action(Action action) {
+    const Operation* operation = co_await execute_operation(draw_operation(action));
+    if (operation->attributes && operation->attributes->type == FileType::kSymlink) {
+      co_await execute_operation({.kind = Kind::kReadSymlink, .file = operation->file});
+    }
+    if (openers_.size() > kMaxHandlesPerClient) co_await perform_action(Action::kClose);
+  }
+
+  Task<const Operation*> execute_operation(Operation request) {
+    if (request.is_on_entry() && workload_.io_error_count_ >= kMaxIoErrorCount) {
+      request = {.kind = Kind::kLookUp, .entry = request.entry};
+    }
+    const Operation* operation = co_await recorder_.execute_operation(std::move(request));
+    const bool opens = operation->kind == Kind::kCreate || operation->kind == Kind::kOpen;
+    if (opens && operation->has_succeeded()) openers_.push_back(operation);
+    if (operation->kind == Kind::kClose) std::erase(openers_, operation->opener);
+    workload_.remember_result(*operation);
+    co_return operation;
+  }
+
+  Operation draw_operation(Action action) {
+    switch (action) {
+      case Action::kCreate:
+        return {.kind = Kind::kCreate,
+                .entry = draw_entry(),
+                .is_exclusive = random_.draw_bool(0.3),
+                .is_writable = random_.draw_bool(0.9)};
+      case Action::kCreateTruncating:
+        return {
+            .kind = Kind::kCreate, .entry = draw_entry(), .is_writable = true, .truncates = true};
+      case Action::kLookUp:
+        return {.kind = Kind::kLookUp, .entry = draw_entry()};
+      case Action::kUnlink:
+        return {.kind = Kind::kUnlink, .entry = draw_entry()};
+      case Action::kRename:
+      case Action::kRenameDirectory:
+        return {.kind = Kind::kRename,
+                .entry = action == Action::kRename ? draw_entry() : draw_directory_entry(),
+                .new_entry = draw_entry(),
+                .is_exclusive = random_.draw_bool(0.25)};
+      case Action::kMakeDirectory:
+        return {.kind = Kind::kMakeDirectory, .entry = draw_entry()};
+      case Action::kRemoveDirectory:
+        return {.kind = Kind::kRemoveDirectory, .entry = draw_directory_entry()};
+      case Action::kMakeSymlink:
+        return {.kind = Kind::kMakeSymlink,
+                .entry = draw_entry(),
+                .data = fmt::format("target/{}", workload_.history_.next_tick)};
+      case Action::kList:
+        return {.kind = Kind::kList, .file = draw_directory()};
+      case Action::kOpen:
+      case Action::kStat:
+      case Action::kChmod:
+      case Action::kTruncate:
+        if (workload_.recent_files_.empty()) return draw_operation(Action::kCreate);
+        return draw_file_operation(action, random_.draw_element(workload_.recent_files_));
+      default:
+        if (openers_.empty()) return draw_operation(Action::kOpen);
+        return draw_handle_operation(action, random_.draw_element(openers_));
+    }
+  }
+
+  Operation draw_file_operation(Action action, FileId file) {
+    switch (action) {
+      case Action::kOpen: {
+        const bool is_writable = random_.draw_bool(0.5);
+        const bool truncates =
+            is_writable && random_.draw_element(scenario_.actions) == Action::kCreateTruncating;
+        return {
+            .kind = Kind::kOpen, .is_writable = is_writable, .truncates = truncates, .file = file};
+      }
+      case Action::kChmod:
+        return {.kind = Kind::kChmod,
+                .file = file,
+                .mode = static_cast<uint32_t>(random_.draw_between(0, 07777))};
+      case Action::kTruncate:
+        return {.kind = Kind::kTruncate, .file = file, .offset = draw_offset()};
+      default:
+        return {.kind = random_.draw_bool(0.2) ? Kind::kCollectAttributes : Kind::kStat,
+                .file = file};
+    }
+  }
+
+  Operation draw_handle_operation(Action action, const Operation* opener) {
+    if (action == Action::kClose) return {.kind = Kind::kClose, .opener = opener};
+    if (action == Action::kFlush) return {.kind = Kind::kFlush, .opener = opener};
+    if (action == Action::kRead || !opener->is_writable) {
+      const bool is_whole = random_.draw_bool(0.3);
+      return {.kind = Kind::kRead,
+              .opener = opener,
+              .offset = is_whole ? 0 : draw_offset(),
+              .length = is_whole ? 2 * scenario_.file_span : draw_length()};
+    }
+    if (action == Action::kAppend) {
+      return {.kind = Kind::kAppend, .opener = opener, .data = draw_data(draw_length())};
+    }
+    const uint64_t own_length = scenario_.file_span / (uint64_t{scenario_.cluster.node_count} *
+                                                       scenario_.clients_per_node) +
+                                1;
+    const bool is_own_range = action == Action::kWriteOwnRange;
+    return {.kind = Kind::kWrite,
+            .opener = opener,
+            .offset = is_own_range ? rank_ * own_length : draw_offset(),
+            .data = draw_data(is_own_range ? own_length : draw_length())};
+  }
+
+  FileId draw_directory() {
+    if (workload_.recent_directories_.empty() || random_.draw_bool(0.35)) return kRootDirectory;
+    return random_.draw_element(workload_.recent_directories_);
+  }
+
+  EntryKey draw_entry() {
+    return {draw_directory(),
+            static_cast<char>('a' + random_.get_random_below(scenario_.name_count))};
+  }
+
+  EntryKey draw_directory_entry() {
+    if (workload_.recent_directory_entries_.empty() || random_.draw_bool(0.1)) return draw_entry();
+    return random_.draw_element(workload_.recent_directory_entries_);
+  }
+
+  uint64_t draw_offset() {
+    uint64_t offset = random_.get_random_below(scenario_.file_span);
+    if (random_.draw_bool(0.2)) offset += scenario_.far_offset;
+    return random_.draw_bool(0.2) ? offset / kBlockSize * kBlockSize : offset;
+  }
+
+  uint64_t draw_length() {
+    const uint64_t limit = std::min(scenario_.file_span, 5 * scenario_.cluster.chunk_size / 2);
+    const uint64_t length = random_.draw_between(1, limit >> random_.draw_element({0, 2, 4, 7}));
+    return random_.draw_bool(0.1) ? divide_rounding_up(length, kBlockSize) * kBlockSize : length;
+  }
+
+  std::string draw_data(uint64_t length) {
+    const std::string& pool = get_data_pool();
+    return pool.substr(random_.get_random_below(pool.size() - length), length);
+  }
+
+  Workload& workload_;
+  const Scenario& scenario_;
+  Simulation& random_;
+  Recorder recorder_;
+  const uint32_t rank_;
+  std::vector<const Operation*> openers_;  ///< One for each open handle.
+};
+
+void Workload::start_clients(SimulatedNode& node) {
+  for (uint32_t index = 0; index < scenario_.clients_per_node; ++index) {
+    const uint32_t rank = node.get_id().value * scenario_.clients_per_node + index;
+    node.get_executor().spawn(Client::run_client(*this, node, rank));
+  }
+}
+
+void Workload::stop_clients() {
+  is_stopping_ = true;
+  start_burst();
+}
+
+void Workload::remember_result(const Operation& operation) {
+  if (!operation.is_on_entry()) {
+    if (operation.error == ESTALE) std::erase(recent_files_, operation.file);
+    return;
+  }
+  if (operation.error == EIO && operation.kind != Kind::kLookUp) ++io_error_count_;
+  const bool was_directory = std::ranges::count(recent_directory_entries_, operation.entry) > 0;
+  if (operation.kind == Kind::kRename && operation.has_succeeded() && was_directory) {
+    add_recent(recent_directory_entries_, operation.new_entry);
+  }
+  if (operation.error == ENOENT || operation.error == ESTALE) {
+    std::erase(recent_directory_entries_, operation.entry);
+    if (operation.kind == Kind::kCreate) std::erase(recent_directories_, operation.entry.directory);
+  }
+  if (!operation.attributes) return;
+  if (operation.attributes->type == FileType::kRegular) add_recent(recent_files_, operation.file);
+  if (operation.attributes->type == FileType::kDirectory) {
+    add_recent(recent_directories_, operation.file);
+    add_recent(recent_directory_entries_, operation.entry);
+  }
+}
+
+}  // namespace mayfly
