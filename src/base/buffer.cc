@@ -14,7 +14,8 @@ Buffer::Buffer(std::byte* bytes, size_t size)
 Buffer Buffer::allocate(size_t size) {
   MAYFLY_CHECK(size > 0 && size <= kBlockSize);
   if (size >= kMinPageBufferSize) return {allocate_arena_page(), size};
-  Buffer buffer(new std::byte[kHeapHeaderSize + size] + kHeapHeaderSize, size);
+  auto* header = new std::byte[kHeapHeaderSize + size];
+  Buffer buffer(header + kHeapHeaderSize, size);
   track_heap_bytes(static_cast<int64_t>(buffer.get_footprint()));
   return buffer;
 }

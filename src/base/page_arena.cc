@@ -58,9 +58,10 @@ std::byte* pop_page(std::deque<std::byte*>& pages) {
 class PageArena {
  public:
   /// Returns how many pages a thread's cache exchanges at once. A cache holds twice as many, which
-  /// is a thousandth of the arena.
+  /// is a thousandth of the full arena.
   size_t get_batch_size() const {
-    return std::clamp<size_t>(arena_bytes_ / kPageBytes / 2048, kMinBatchSize, kMaxBatchSize);
+    const int64_t full_bytes = std::max<int64_t>(arena_bytes_, tracked_limit_bytes_);
+    return std::clamp<size_t>(full_bytes / kPageBytes / 2048, kMinBatchSize, kMaxBatchSize);
   }
 
   void take_pages(std::span<std::byte*> pages) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 namespace mayfly {
 namespace {
@@ -83,8 +84,8 @@ std::optional<FileRange> ExtentIndex::find_next_range(FileId file, uint64_t offs
 
 void ExtentIndex::set_primary(bool is_primary) {
   if (std::exchange(is_primary_, is_primary) == is_primary) return;
-  for (auto position = segments_.rbegin(); position != segments_.rend(); ++position) {
-    if ((*position)->is_linked()) spill_queue_.push_as_coldest(**position, is_primary);
+  for (const auto& segment : std::views::reverse(segments_)) {
+    if (segment->is_linked()) spill_queue_.push_as_coldest(*segment, is_primary);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "storage/memory_budget.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "base/page_arena.h"
@@ -64,6 +66,8 @@ Result<MemoryBudget> divide_memory(uint64_t memory_bytes, uint32_t node_count) {
 }
 
 void enforce_memory_budget(const MemoryBudget& budget) {
+  // glibc coalesces its fast bins all at once, which takes seconds after millions of deletes.
+  mallopt(M_MXFAST, 0);
   // The store measures the resident set, and the arena trims the heap, only at intervals.
   const uint64_t margin_bytes = 2 * kMiB + budget.store_bytes / 128;
   set_resident_limits(budget.store_bytes + sum_buffer_pools(budget),

@@ -11,6 +11,7 @@ namespace {
 /// The index of a larger disk would not fit in RAM.
 constexpr uint64_t kMaxDiskToMemoryRatio = 320;
 constexpr uint64_t kMaxDiskBytes = std::numeric_limits<DiskPage>::max() * kBlockSize;
+constexpr Duration kMeasurementInterval = 100ms;
 constexpr Duration kHeapTrimInterval = 10s;
 
 }  // namespace
@@ -43,6 +44,10 @@ Tiers::Tiers(Executor& executor, const StoreOptions& options)
       limits_(compute_tier_limits(options)),
       disk_allocator_(limits_.disk_bytes) {}
 
+Tiers::~Tiers() {
+  if (measurement_timer_) executor_.cancel_timer(*measurement_timer_);
+}
+
 void Tiers::resize_metadata(uint64_t old_bytes, uint64_t new_bytes) {
   if (old_bytes == new_bytes) return;
   MAYFLY_CHECK(old_bytes <= metadata_bytes_);
@@ -72,12 +77,21 @@ StoreUsage Tiers::get_usage() const {
 
 void Tiers::record_turnover(uint64_t old_bytes, uint64_t new_bytes) {
   turnover_bytes_ += std::max(old_bytes, new_bytes) - std::min(old_bytes, new_bytes);
-  if (turnover_bytes_ < std::max(kMiB, limits_.memory_bytes / 256)) return;
+  if (turnover_bytes_ >= std::max(kMiB, limits_.memory_bytes / 256)) measure_excess();
+}
+
+void Tiers::measure_excess() {
   turnover_bytes_ = 0;
-  // Some capacity remains, so that there is turnover to trigger the next measurement.
-  excess_bytes_ = std::min(measure_excess_resident_bytes(), limits_.memory_bytes / 8 * 7);
-  if (excess_bytes_ == 0 || executor_.get_time() < next_trim_time_) return;
-  next_trim_time_ = executor_.get_time() + kHeapTrimInterval;
+  excess_bytes_ = std::min(measure_excess_resident_bytes(), limits_.memory_bytes);
+  if (excess_bytes_ == 0 || measurement_timer_) return;
+  // A store that the excess has filled has no turnover, and must still notice when it ends.
+  const TimePoint now = executor_.get_time();
+  measurement_timer_ = executor_.start_timer(now + kMeasurementInterval, [this] {
+    measurement_timer_.reset();
+    measure_excess();
+  });
+  if (now < next_trim_time_) return;
+  next_trim_time_ = now + kHeapTrimInterval;
   executor_.post_unlocked(trim_heap);
 }
 

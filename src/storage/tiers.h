@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "storage/disk_allocator.h"
 #include "storage/store.h"
@@ -27,6 +28,7 @@ TierLimits compute_tier_limits(const StoreOptions& options);
 class Tiers {
  public:
   Tiers(Executor& executor, const StoreOptions& options);
+  ~Tiers();
 
   const TierLimits& get_limits() const { return limits_; }
   DiskAllocator& get_disk_allocator() { return disk_allocator_; }
@@ -45,6 +47,7 @@ class Tiers {
 
  private:
   void record_turnover(uint64_t old_bytes, uint64_t new_bytes);
+  void measure_excess();
 
   Executor& executor_;
   const TierLimits limits_;
@@ -53,6 +56,7 @@ class Tiers {
   uint64_t buffer_bytes_ = 0;
   uint64_t excess_bytes_ = 0;
   uint64_t turnover_bytes_ = 0;  ///< RAM allocated or freed since `excess_bytes_` was measured.
+  std::optional<TimerId> measurement_timer_;
   TimePoint next_trim_time_;
 };
 

@@ -76,6 +76,18 @@ TEST_F(ResidentMemoryTest, FollowsTheBudgetWhenTheHeapIsFragmented) {
   EXPECT_EXIT(fill_store_and_exit({3901, 64 * kKiB}, 2, 0), testing::ExitedWithCode(0), "");
 }
 
+TEST_F(ResidentMemoryTest, CapacityReturnsWithoutWritesWhenTheExcessEnds) {
+  StoreFixture fixture({4 * kMiB, 0});
+  fixture.store->charge_metadata(kMiB);
+  set_resident_limits(0, 1);
+  const Bytes untracked_memory = make_random_bytes(kStoreBytes, 1);
+  fixture.store->charge_metadata(-static_cast<int64_t>(kMiB));
+  EXPECT_EQ(fixture.get_usage().capacity.total_bytes, 0);
+  set_resident_limits(0, 0);
+  fixture.finish_background_work();
+  EXPECT_EQ(fixture.get_usage().capacity.total_bytes, 4 * kMiB);
+}
+
 TEST_F(ResidentMemoryTest, SmallFilesAreChargedWhatTheAllocatorReports) {
   constexpr uint64_t kFileCount = 50'000;
   constexpr uint64_t kFileSize = 100;
