@@ -1,0 +1,93 @@
+# The RAM and SSD tiers
+
+## Problem
+
+A node stores about three times its RAM, so the SSD is a main path. Replication needs mutations
+that are synchronous and cannot fail, and they run under the executor's one mutex.
+
+All figures come from one 32-core VM with ext4 on a virtual disk, **while it was busy with builds**
+(load average 3 to 10 where noted), and from a throwaway driver that calls the store directly.
+
+## The index
+
+| Option | Cost | Status |
+|---|---|---|
+| One B-tree entry for each block | 64 insertions for each MiB; 32 bytes a block, twice that in half-full nodes; a separate eviction list | reasoned about only |
+| A fixed table of 64 blocks for each MiB | 2 KiB for a 100-byte file; a partial overwrite must read the old block | reasoned about only |
+| **A tree of 1 MiB segments, each a sorted array of extents** | below | built |
+
+The segment is also the unit of eviction, which keeps a file's neighboring blocks together on disk.
+
+| 4,000 MiB over 128 shard copies, 7 runs | |
+|---|---|
+| Index for each 16 KiB block | 33.8 bytes, and 4.6 reserved for the disk's page table |
+| The same for a full 2 TB disk (projected) | 4.7 GB, 1.2% of 384 GB |
+| `write_blocks`, 1 MiB | 7.8 to 25 us, median 11 |
+| `read_blocks`, a random MiB in RAM | 3.3 to 4.7 us |
+| `erase_range`, for each MiB | 1.6 to 3.3 us |
+
+I expected writes to cost what reads do. The driver writes to a new segment each time, just after
+copying a MiB into new memory, so cold caches and heap page faults are the likely cause; I did not
+separate them.
+
+Runs of small adjacent extents are merged by a background task, which verifies, copies and
+checksums outside the mutex, and installs the result only if the run has not changed. Merging inside
+`write_blocks` (reasoned about only) would checksum under the mutex, and could not merge with
+extents on disk. Holes are never filled, so a segment written with thousands of tiny gaps keeps a
+long array, and each insertion moves part of it.
+
+## Disk space
+
+Allocating 4 KiB sectors (reasoned about only) fails after deletes: the free space is large, but no
+run of it holds a 16 KiB block. The disk is therefore divided into 16 KiB pages with reference
+counts. A full block takes any one page. Smaller blocks are packed without gaps and may continue in
+any second page; without that, a 9,000-byte file would take a whole page. Reads hold references,
+which keeps their pages from being reused.
+
+There is no compaction. A packed page counts as used until its last block is erased, so deleting
+every second small file frees little disk space. The worst case is two pages for a surviving block.
+
+A write that fails four times in 111 ms reduces the capacity. The capacity returns only after a
+probe has rewritten the failed pages. Restoring it on a timer (reasoned about only) would admit data
+that has nowhere to go.
+
+Spilling backup copies strictly first (reasoned about only) has a flaw: in the steady state the only
+backup data in RAM is what has just arrived, so a growing log would reach the disk 100 bytes at a
+time. A backup segment is passed over until a sixteenth of RAM has been written after it.
+
+## Threads or Linux AIO
+
+fio, direct I/O, one 1 GiB file, three alternating runs, MiB/s:
+
+| | libaio | Threads |
+|---|---|---|
+| 1 MiB writes into holes, depth 8 | 1309, 1181, 1028 | 1238, 1002, 1149 |
+| The same after `fallocate` | 1320, 1123, 1111 | 1258, 1243, 920 |
+| Overwrites | 1535, 1610, 1478 | 1188, 1332, 968 |
+| Random 48 KiB reads, depth 16 | 1311, 1282, 1195 | 1116, 1138, 1049 |
+
+AIO is 13 to 17% faster on reads and 21 to 53% on overwrites. But `io_submit` took 141 to 237 us on
+average for a write, and up to 8 ms, so it would need a thread of its own too. It is synchronous
+without direct I/O, and 1,000 daemons on one machine share `aio-max-nr`. I chose up to 32 threads,
+started on demand. `fallocate` gained nothing here, so the file just grows. Both choices should be
+measured again on a real NVMe device, where the inode lock of extending writes may matter.
+
+The whole store (256 MiB of RAM, 2 GiB written, with copies and checksums) against fio with libaio,
+three alternating runs:
+
+| | Store | fio |
+|---|---|---|
+| Write to a new file, MiB/s | 810, 1034, 1101 | 831, 956, 840 |
+| Random 1 MiB reads, depth 16, MiB/s | 1210, 1409, 1272 | 923, 1021, 1052 |
+| Random 48,000-byte reads (fio: 64 KiB), depth 32, k/s | 13.8, 16.4, 16.2 | 14.7, 14.0, 18.7 |
+
+The store is not faster than its disk. The virtual disk's speed drifts, and the driver may read a
+block twice where fio does not, so the table shows only that the store is not the limit here.
+
+## Can the tests fail?
+
+| Rule removed | Failing tests |
+|---|---|
+| A read holds references to its disk pages | 24 |
+| A merge checks that its run is unchanged | 24 |
+| A merge verifies its inputs | 1 |
