@@ -56,6 +56,7 @@ IoThread::IoThread(Duration poll_duration) : state_(std::make_unique<State>()) {
   state_->thread = std::thread([this, poll_duration] { run_loop(poll_duration); });
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): Asio throws here only if memory is exhausted.
 IoThread::~IoThread() { stop(); }
 
 IoThread* IoThread::get_current() { return current_thread; }
