@@ -116,7 +116,17 @@ Task<Result<std::vector<DirectoryEntry>>> list_entries(Client& client, Directory
     const auto make_request = [&](size_t index) {
       return ListEntries{cursor.directory, round[index].last_name};
     };
-    CO_ASSIGN_OR_RETURN(auto pages, co_await client.shards.call_many(shards, make_request, scope));
+    // A shard that fails during the round must not hide the entries of the others, so time remains
+    // for selecting the round again.
+    const bool is_divisible = shards.size() > 1;
+    RequestScope round_scope = scope;
+    if (is_divisible)
+      round_scope.deadline -= (scope.deadline - client.node.executor.get_time()) / 2;
+    auto result = co_await client.shards.call_many(shards, make_request, round_scope);
+    if (is_divisible && (result.get_code() == ETIMEDOUT || result.get_code() == ENODATA)) {
+      co_return Error{kConflict, result.get_error().message};
+    }
+    CO_ASSIGN_OR_RETURN(auto pages, std::move(result));
     cursor.remaining.resize(cursor.remaining.size() - shards.size());
     for (size_t index = 0; index < shards.size(); ++index) {
       auto& [page_entries, resume_after] = pages[index];
