@@ -27,17 +27,14 @@ Status create_directories(Archive& archive, const std::filesystem::path& path, u
   return status ? sync_status : Status();
 }
 
-/// Creates `path`, or makes the existing directory writable until it gets its final mode.
-Status create_subdirectory(Archive& archive, const std::string& path) {
-  if (Status status = archive.make_directory(path, S_IRWXU); status.get_code() != EEXIST) {
-    return status;
-  }
+/// Creates the directory `path` unless it exists, and returns its mode.
+Result<uint32_t> ensure_subdirectory(Archive& archive, const std::string& path) {
+  const Status status = archive.make_directory(path, S_IRWXU);
+  if (status) return S_IRWXU;
+  if (status.get_code() != EEXIST) return status.get_error();
   ASSIGN_OR_RETURN(const ArchiveAttributes existing, archive.get_attributes(path));
-  if (existing.type != EntryType::kDirectory) {
-    return make_system_error(ENOTDIR, "mkdir in the archive");
-  }
-  const uint32_t mode = existing.preserved.mode;
-  return (mode & S_IRWXU) == S_IRWXU ? Status() : archive.set_mode(path, mode | S_IRWXU);
+  if (existing.type == EntryType::kDirectory) return existing.preserved.mode;
+  return make_system_error(ENOTDIR, "mkdir in the archive");
 }
 
 EntryType convert_type(FileType type) {
@@ -62,13 +59,8 @@ class StageOutDirectory final : public DirectoryCopier {
   }
 
   Task<Status> create_destination() override {
-    return environment_.runner.run_function([this]() -> Status {
-      Archive& archive = environment_.archive;
-      RETURN_IF_ERROR(work_.path.empty()
-                          ? create_directories(archive, archive_path_, attributes_.mode | S_IRWXU)
-                          : create_subdirectory(archive, archive_path_));
-      return scan_temporary_files();
-    });
+    CO_RETURN_IF_ERROR(co_await (work_.path.empty() ? create_root() : create_subdirectory()));
+    co_return co_await environment_.runner.run_function([this] { return scan_temporary_files(); });
   }
 
   FileId get_store_directory() const override { return cursor_.directory; }
@@ -116,6 +108,26 @@ class StageOutDirectory final : public DirectoryCopier {
       if (source.type != FileType::kDirectory) co_return Error{ENOTDIR};
     }
     co_return source;
+  }
+
+  Task<Status> create_root() {
+    return environment_.runner.run_function([this] {
+      return create_directories(environment_.archive, archive_path_, attributes_.mode | S_IRWXU);
+    });
+  }
+
+  /// Makes an existing directory writable until it gets its final mode.
+  Task<Status> create_subdirectory() {
+    Archive& archive = environment_.archive;
+    BlockingRunner& runner = environment_.runner;
+    CO_ASSIGN_OR_RETURN(const uint32_t mode, co_await runner.run_function([&] {
+      return ensure_subdirectory(archive, archive_path_);
+    }));
+    if ((mode & S_IRWXU) == S_IRWXU) co_return {};
+    // After a pause, `mode` may be the final mode that a successor has set.
+    CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
+    co_return co_await runner.run_function(
+        [&] { return archive.set_mode(archive_path_, mode | S_IRWXU); });
   }
 
   /// Unlinks what this job's earlier attempts left. Another job may still be running, so its files

@@ -1,0 +1,269 @@
+// Staging while nodes crash, pause or are isolated.
+
+#include <absl/cleanup/cleanup.h>
+#include <gmock/gmock.h>
+
+#include "base/planted_bug.h"
+#include "staging/paths.h"
+#include "staging/session_messages.h"
+#include "staging/staging_cluster.h"
+
+namespace mayfly {
+namespace {
+
+using Operation = SimulatedArchive::Operation;
+
+enum class Fault : uint8_t {
+  kSilentCrash,
+  kAnnouncedCrash,
+  kPause,
+  kIsolation,
+  kUnreliableNetwork
+};
+constexpr uint64_t kFaultCount = 5;
+
+/// A resumed node may still create and remove a temporary file, which sets a directory's mtime.
+Tree clear_directory_mtimes(Tree tree) {
+  for (auto& [path, entry] : tree) {
+    if (entry.type == EntryType::kDirectory) entry.attributes.mtime_ns = 0;
+  }
+  return tree;
+}
+
+void overwrite_all_files(StagingCluster& cluster, NodeId node) {
+  for (const auto& [path, entry] : cluster.get_input()) {
+    if (entry.type != EntryType::kRegular) continue;
+    ASSERT_TRUE(check_success(cluster.run_task(
+        write_store_file(cluster.get_file_system(node), "/data/" + path, "new"), node)));
+  }
+}
+
+/// Injects one fault at a seeded operation of the archive. Every other seed hits the coordinator.
+class SeededFaultTest : public testing::TestWithParam<uint64_t>, public StagingCluster {
+ protected:
+  SeededFaultTest()
+      : StagingCluster(3 + GetParam() % 3, GetParam()),
+        fault_(static_cast<Fault>(GetParam() % kFaultCount)),
+        victim_{static_cast<uint32_t>(GetParam() % 2)} {}
+
+  void schedule_fault() {
+    const uint64_t operation_index = get_simulation().get_random_below(200);
+    get_archive().set_faults({.before_operation = [=, this](const Operation&) {
+      if (operation_count_++ == operation_index) {
+        get_simulation().schedule_event(0s, [this] { inject_fault(); });
+      }
+      return Status();
+    }});
+  }
+
+  void end_fault() {
+    ASSERT_TRUE(has_injected_fault_);
+    SimulatedCluster& nodes = get_nodes();
+    nodes.is_alive(victim_) ? nodes.resume_node(victim_) : nodes.restart_node(victim_);
+    nodes.heal_partitions();
+    nodes.get_network().set_conditions({});
+    get_simulation().run_for(10s);
+    ASSERT_TRUE(nodes.wait_until_protected());
+  }
+
+  static constexpr NodeId kSurvivor{2};
+
+ private:
+  void inject_fault() {
+    has_injected_fault_ = true;
+    switch (fault_) {
+      case Fault::kSilentCrash:
+      case Fault::kAnnouncedCrash:
+        return get_nodes().crash_node(victim_, fault_ == Fault::kAnnouncedCrash);
+      case Fault::kPause:
+        return get_nodes().pause_node(victim_);
+      case Fault::kIsolation:
+        return get_nodes().partition_nodes({victim_});
+      case Fault::kUnreliableNetwork:
+        return get_nodes().get_network().set_conditions({.loss_probability = 0.005,
+                                                         .duplicate_probability = 0.1,
+                                                         .reorder_probability = 0.005});
+    }
+  }
+
+  const Fault fault_;
+  const NodeId victim_;
+  uint64_t operation_count_ = 0;
+  bool has_injected_fault_ = false;
+};
+
+TEST_P(SeededFaultTest, StageInCompletesAndReturningNodeOverwritesNothing) {
+  schedule_fault();
+  ASSERT_TRUE(check_success(stage_in())) << get_files().read_log();
+  EXPECT_TRUE(compare_report(get_input()));
+  EXPECT_TRUE(compare_trees(read_store(kSurvivor), get_input()));
+  overwrite_all_files(*this, kSurvivor);
+  const Tree expected = read_store(kSurvivor);
+  end_fault();
+  EXPECT_TRUE(compare_trees(read_store(), expected));
+}
+
+TEST_P(SeededFaultTest, StageOutCompletesAndReturningNodeOverwritesNothing) {
+  ASSERT_TRUE(check_success(stage_in()));
+  schedule_fault();
+  ASSERT_TRUE(check_success(stage_out())) << get_files().read_log();
+  EXPECT_TRUE(compare_report(get_input()));
+  EXPECT_TRUE(compare_trees(get_output(), get_input()));
+  EXPECT_THAT(get_archive().get_unsynced_paths(), testing::IsEmpty());
+  // Editing the archive in place exposes both a late rename and a late write.
+  Tree expected = get_output();
+  for (auto& [path, entry] : expected) {
+    if (entry.type != EntryType::kDirectory) entry.contents = "edited";
+  }
+  get_archive().add_tree("/output", expected);
+  end_fault();
+  EXPECT_TRUE(
+      compare_trees(clear_directory_mtimes(get_output()), clear_directory_mtimes(expected)));
+}
+
+uint64_t get_seed_count() {
+  const char* text = std::getenv("MAYFLY_STAGING_SEEDS");
+  return text != nullptr ? std::stoull(text) : 30;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededFaultTest, testing::Range<uint64_t>(0, get_seed_count()));
+
+/// Checks that `scenario` passes, and that it fails without the protocol rule `bug_name`.
+void expect_rule_is_needed(std::string_view bug_name, testing::AssertionResult (*scenario)()) {
+  EXPECT_TRUE(scenario());
+  planted_bug = bug_name;
+  const absl::Cleanup restore_rule = [] { planted_bug = {}; };
+  EXPECT_FALSE(scenario());
+}
+
+TEST(StagingRuleTest, SuccessorUnlinksTemporaryFileOfNodePausedBeforeRename) {
+  expect_rule_is_needed("staging_keeps_temporary_files", [] {
+    StagingCluster cluster;
+    EXPECT_TRUE(cluster.stage_in());
+    std::optional<Operation> delayed_rename;
+    cluster.get_archive().set_faults(
+        {.before_operation = [&](const Operation& operation) -> Status {
+          if (delayed_rename || operation.name != "rename" ||
+              cluster.get_calling_node() != NodeId{1} || operation.new_path == "/output/symlink") {
+            return {};
+          }
+          delayed_rename = operation;
+          cluster.get_nodes().pause_node({1});
+          return Error{EINTR};
+        }});
+    EXPECT_TRUE(cluster.stage_out());
+    overwrite_all_files(cluster, {});
+    EXPECT_TRUE(cluster.stage_out());
+    std::ignore = cluster.get_archive().rename_file(delayed_rename->path, delayed_rename->new_path);
+    const std::string path = delayed_rename->new_path.substr(std::string_view("/output/").size());
+    return testing::AssertionResult(cluster.get_output()[path].contents == "new");
+  });
+}
+
+TEST(StagingRuleTest, DelayedRequestStartsNothing) {
+  expect_rule_is_needed("staging_ignores_claim", [] {
+    StagingCluster cluster;
+    SimulatedNetwork& network = cluster.get_nodes().get_network();
+    network.set_frame_filter([&](const FrameSummary& frame) {
+      const bool is_held = frame.message_type == get_message_type<staging::RunWork>() &&
+                           !frame.is_reply && network.get_held_frame_count() < 20;
+      return is_held ? FrameAction::kHold : FrameAction::kDeliver;
+    });
+    EXPECT_TRUE(cluster.stage_in());
+    overwrite_all_files(cluster, {});
+    const Tree expected = cluster.read_store();
+    network.release_held_frames();
+    cluster.get_simulation().run_for(10s);
+    return compare_trees(cluster.read_store(), expected);
+  });
+}
+
+TEST(StagingRuleTest, RestartedJobWaitsUntilItsPredecessorHasEnded) {
+  expect_rule_is_needed("staging_skips_revocation", [] {
+    StagingCluster cluster;
+    cluster.get_archive().add_tree("/empty", {});
+    DaemonChannel first = *cluster.open_channel({0});
+    DaemonChannel second = *cluster.open_channel({1});
+    // The second root copies nothing, so every later archive operation belongs to the first.
+    EXPECT_TRUE(
+        call_session(first, staging::OpenJob{{1}, {Direction::kStageIn, "/input", "/"}, {1}}, 1s));
+    EXPECT_TRUE(call_session(first, staging::PollJob{}, 1s));
+    EXPECT_TRUE(call_session(
+        second, staging::OpenJob{{1}, {Direction::kStageIn, "/empty", "/"}, {2}, {{1}}}, 1s));
+    while (!call_session(second, staging::PollJob{}, 1s)->totals) continue;
+    size_t operation_count = 0;
+    cluster.get_archive().set_faults({.before_operation = [&](const Operation&) {
+      ++operation_count;
+      return Status();
+    }});
+    cluster.get_simulation().run_for(10s);
+    return testing::AssertionResult(operation_count == 0);
+  });
+}
+
+TEST(StagingRuleTest, RequestThatWaitedForPausedDaemonStartsNothing) {
+  StagingCluster cluster;
+  cluster.get_nodes().pause_node({0});
+  ASSERT_TRUE(check_success(cluster.stage_in()));
+  overwrite_all_files(cluster, {1});
+  const Tree expected = cluster.read_store({1});
+  cluster.get_nodes().resume_node({0});
+  cluster.get_simulation().run_for(30s);
+  EXPECT_TRUE(compare_trees(cluster.read_store(), expected));
+}
+
+TEST(StagingRuleTest, NodePausedBeforeMkdirKeepsFinalModeOfDirectory) {
+  StagingCluster cluster;
+  Tree tree;
+  for (int index = 0; index < 20; ++index)
+    tree[std::to_string(index)] = {EntryType::kDirectory, {0555}};
+  cluster.get_archive().add_tree("/read_only", tree);
+  ASSERT_TRUE(cluster.run_transfer({Direction::kStageIn, "/read_only", "/data"}));
+  cluster.pause_before_next_archive_call({1});
+  ASSERT_TRUE(check_success(cluster.stage_out()));
+  ASSERT_TRUE(cluster.get_nodes().get_node({1}).get_executor().is_paused());
+  cluster.get_nodes().resume_node({1});
+  cluster.get_simulation().run_for(10s);
+  EXPECT_TRUE(compare_trees(cluster.get_output(), tree));
+}
+
+TEST(StageOutSurvivorTest, LastNodeStagesOut) {
+  StagingCluster cluster(3);
+  ASSERT_TRUE(check_success(cluster.stage_in()));
+  cluster.get_nodes().crash_node({0});
+  ASSERT_TRUE(cluster.get_nodes().wait_until_protected());
+  cluster.get_simulation().schedule_event(300ms, [&] { cluster.get_nodes().crash_node({2}); });
+  ASSERT_TRUE(check_success(cluster.stage_out())) << cluster.get_files().read_log();
+  EXPECT_TRUE(cluster.get_nodes().get_node({1}).get_membership().is_sole_survivor());
+  EXPECT_TRUE(compare_trees(cluster.get_output(), cluster.get_input()));
+  EXPECT_TRUE(cluster.compare_report(cluster.get_input()));
+}
+
+TEST(StageOutSurvivorTest, NamesWhatTwoCrashesDestroyedAndCopiesTheRest) {
+  StagingCluster cluster(8);
+  ASSERT_TRUE(check_success(cluster.stage_in()));
+  const FileId small =
+      *cluster.run_task(resolve_store_path(cluster.get_file_system(), "/data/small"));
+  const ShardAssignment holders =
+      cluster.get_nodes().get_latest_view().get_assignment(get_inode_shard(small));
+  cluster.get_nodes().crash_node(holders.primary.node);
+  cluster.get_nodes().crash_node(holders.backup.node);
+  EXPECT_EQ(cluster.stage_out().get_code(), EIO);
+  const auto failures = cluster.get_failures();
+  const Tree output = cluster.get_output();
+  for (const auto& [path, entry] : cluster.get_input()) {
+    if (output.contains(path)) {
+      EXPECT_EQ(output.at(path), entry) << path;
+      EXPECT_TRUE(entry.type == EntryType::kDirectory || !failures.contains(path)) << path;
+    } else {
+      EXPECT_TRUE(std::ranges::any_of(failures, [&](const auto& failure) {
+        return is_path_within(path, failure.first);
+      })) << path;
+    }
+  }
+  EXPECT_FALSE(output.contains("small"));
+  EXPECT_GT(output.size(), cluster.get_input().size() / 2) << cluster.get_files().read_log();
+}
+
+}  // namespace
+}  // namespace mayfly

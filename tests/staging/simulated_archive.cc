@@ -1,0 +1,288 @@
+#include "staging/simulated_archive.h"
+
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <set>
+
+#include "base/units.h"
+#include "staging/checksum.h"
+#include "staging/paths.h"
+
+namespace mayfly {
+namespace {
+
+constexpr uint64_t kPageSize = 4 * kKiB;
+/// The mtime that a modification leaves. No tree of a test has it.
+constexpr int64_t kModificationTime = -1;
+
+class Listing final : public ArchiveListing {
+ public:
+  explicit Listing(std::vector<Entry> entries) : entries_(std::move(entries)) {}
+
+  Result<std::vector<Entry>> read_entries(size_t max_count) override {
+    std::vector<Entry> page;
+    for (; !entries_.empty() && page.size() < max_count; entries_.pop_back()) {
+      page.push_back(entries_.back());
+    }
+    return page;
+  }
+
+ private:
+  std::vector<Entry> entries_;
+};
+
+}  // namespace
+
+void PrintTo(const TreeEntry& entry, std::ostream* output) {
+  *output << fmt::format("type {}, mode {:o}, mtime {}, {} bytes, checksum {:x}",
+                         static_cast<int>(entry.type), entry.attributes.mode,
+                         entry.attributes.mtime_ns, entry.contents.size(),
+                         compute_crc64(entry.contents));
+}
+
+struct SimulatedArchive::Inode : TreeEntry {
+  std::set<uint64_t> allocated_pages;
+  int64_t ctime_ns = 0;
+  bool is_synced = true;
+  bool is_entry_synced = true;
+
+  ArchiveAttributes get_attributes() const { return {type, attributes, contents.size(), ctime_ns}; }
+
+  void set_attributes(PreservedAttributes new_attributes) {
+    attributes = new_attributes;
+    ++ctime_ns;
+    is_synced = type == EntryType::kSymlink;  // A symlink is as durable as its entry.
+  }
+
+  void mark_modified() { set_attributes({attributes.mode, kModificationTime}); }
+};
+
+class SimulatedArchive::File final : public ArchiveFile {
+ public:
+  File(const SimulatedArchive& archive, std::string path, std::shared_ptr<Inode> inode)
+      : archive_(archive), path_(std::move(path)), inode_(std::move(inode)) {}
+
+  Result<ArchiveAttributes> get_attributes() override { return inode_->get_attributes(); }
+
+  Status set_attributes(PreservedAttributes attributes) override {
+    inode_->set_attributes(attributes);
+    return {};
+  }
+
+  Status set_size(uint64_t size) override {
+    inode_->contents.resize(size);
+    inode_->mark_modified();
+    return {};
+  }
+
+  Result<ByteRange> find_data(ByteRange range) override {
+    const auto first_page = inode_->allocated_pages.lower_bound(range.begin / kPageSize);
+    if (first_page == inode_->allocated_pages.end()) return ByteRange{range.end, range.end};
+    uint64_t end_page = *first_page;
+    while (inode_->allocated_pages.contains(end_page)) ++end_page;
+    return ByteRange{std::clamp(*first_page * kPageSize, range.begin, range.end),
+                     std::min(end_page * kPageSize, range.end)};
+  }
+
+  Result<size_t> read_bytes(uint64_t offset, std::span<std::byte> output) override {
+    RETURN_IF_ERROR(archive_.inject_fault({"read", path_}));
+    if (output.empty() || offset >= inode_->contents.size()) return size_t{0};
+    const size_t length =
+        inode_->contents.copy(reinterpret_cast<char*>(output.data()), output.size(), offset);
+    const auto& corrupts_read = archive_.faults_.corrupts_read;
+    if (bypasses_cache_ && corrupts_read && corrupts_read(inode_->contents.size())) {
+      output[length / 2] ^= std::byte{1};
+    }
+    return length;
+  }
+
+  Status write_bytes(uint64_t offset, std::span<const std::byte> bytes) override {
+    RETURN_IF_ERROR(archive_.inject_fault({"write", path_}, true));
+    const uint64_t end = offset + bytes.size();
+    inode_->contents.resize(std::max(inode_->contents.size(), end));
+    inode_->contents.replace(offset, bytes.size(), reinterpret_cast<const char*>(bytes.data()),
+                             bytes.size());
+    for (uint64_t page = offset / kPageSize; page * kPageSize < end; ++page) {
+      inode_->allocated_pages.insert(page);
+    }
+    inode_->mark_modified();
+    return {};
+  }
+
+  Status sync_data() override {
+    RETURN_IF_ERROR(archive_.inject_fault({"fsync", path_}));
+    inode_->is_synced = true;
+    return {};
+  }
+
+  Status bypass_cache(ByteRange) override {
+    bypasses_cache_ = true;
+    return {};
+  }
+
+ private:
+  const SimulatedArchive& archive_;
+  const std::string path_;
+  const std::shared_ptr<Inode> inode_;
+  bool bypasses_cache_ = false;
+};
+
+SimulatedArchive::SimulatedArchive() { add_tree("/", {}); }
+
+void SimulatedArchive::add_tree(const std::string& directory, const Tree& tree) {
+  inodes_.try_emplace(directory, std::make_shared<Inode>(TreeEntry{EntryType::kDirectory, {0755}}));
+  for (const auto& [path, entry] : tree) {
+    std::shared_ptr<Inode>& inode = inodes_[join_path(directory, path)];
+    if (!inode) inode = std::make_shared<Inode>();
+    *inode = {entry, {}, inode->ctime_ns + 1};
+    for (uint64_t page = 0; page * kPageSize < entry.contents.size(); ++page) {
+      if (entry.contents.find_first_not_of('\0', page * kPageSize) < (page + 1) * kPageSize) {
+        inode->allocated_pages.insert(page);
+      }
+    }
+  }
+}
+
+Tree SimulatedArchive::get_tree(const std::string& directory) const {
+  Tree tree;
+  for (const auto& [path, inode] : inodes_) {
+    if (path.starts_with(directory + "/")) tree[path.substr(directory.size() + 1)] = *inode;
+  }
+  return tree;
+}
+
+std::vector<std::string> SimulatedArchive::get_unsynced_paths() const {
+  std::vector<std::string> paths;
+  for (const auto& [path, inode] : inodes_) {
+    if (!inode->is_synced || !inode->is_entry_synced) paths.push_back(path);
+  }
+  return paths;
+}
+
+uint64_t SimulatedArchive::get_allocated_bytes(const std::string& path) const {
+  return inodes_.at(path)->allocated_pages.size() * kPageSize;
+}
+
+Status SimulatedArchive::inject_fault(const Operation& operation, bool is_mutation) const {
+  if (is_mutation && faults_.is_read_only) return Error{EROFS};
+  return faults_.before_operation ? faults_.before_operation(operation) : Status();
+}
+
+auto SimulatedArchive::find_inode(const Operation& operation, bool is_mutation) const
+    -> Result<std::shared_ptr<Inode>> {
+  RETURN_IF_ERROR(inject_fault(operation, is_mutation));
+  const auto found = inodes_.find(operation.path);
+  if (found == inodes_.end()) return Error{ENOENT};
+  return found->second;
+}
+
+Status SimulatedArchive::modify_parent(const std::string& path) {
+  if (get_last_component(path).size() > NAME_MAX) return Error{ENAMETOOLONG};
+  const auto parent = inodes_.find(std::filesystem::path(path).parent_path());
+  if (parent == inodes_.end()) return Error{ENOENT};
+  if ((parent->second->attributes.mode & S_IWUSR) == 0) return Error{EACCES};
+  parent->second->mark_modified();
+  return {};
+}
+
+auto SimulatedArchive::create_inode(const Operation& operation, TreeEntry entry)
+    -> Result<std::shared_ptr<Inode>> {
+  if (inodes_.contains(operation.path)) return Error{EEXIST};
+  RETURN_IF_ERROR(inject_fault(operation, true));
+  RETURN_IF_ERROR(modify_parent(operation.path));
+  const auto inode = std::make_shared<Inode>(std::move(entry));
+  inode->mark_modified();
+  inode->is_entry_synced = false;
+  return inodes_[operation.path] = inode;
+}
+
+std::vector<Entry> SimulatedArchive::list_directory(const std::string& path) const {
+  const std::string prefix = path == "/" ? path : path + "/";
+  std::vector<Entry> entries;
+  for (auto found = inodes_.upper_bound(prefix);
+       found != inodes_.end() && found->first.starts_with(prefix); ++found) {
+    const std::string name = found->first.substr(prefix.size());
+    if (name.find('/') == std::string::npos) entries.push_back({name, found->second->type});
+  }
+  return entries;
+}
+
+Result<ArchiveAttributes> SimulatedArchive::get_attributes(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto inode, find_inode({"lstat", path}));
+  return inode->get_attributes();
+}
+
+Status SimulatedArchive::set_mtime(const std::string& path, int64_t mtime_ns) {
+  ASSIGN_OR_RETURN(const auto inode, find_inode({"utimensat", path}, true));
+  inode->set_attributes({inode->attributes.mode, mtime_ns});
+  return {};
+}
+
+Status SimulatedArchive::set_mode(const std::string& path, uint32_t mode) {
+  ASSIGN_OR_RETURN(const auto inode, find_inode({"chmod", path}, true));
+  inode->set_attributes({mode, inode->attributes.mtime_ns});
+  return {};
+}
+
+Result<std::unique_ptr<ArchiveFile>> SimulatedArchive::open_file(const std::string& path,
+                                                                 OpenMode mode) {
+  ASSIGN_OR_RETURN(const auto inode, mode == OpenMode::kCreateExclusive
+                                         ? create_inode({"creat", path}, {.attributes = {0600}})
+                                         : find_inode({"open", path}));
+  return std::make_unique<File>(*this, path, inode);
+}
+
+Result<std::string> SimulatedArchive::read_symlink(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto inode, find_inode({"readlink", path}));
+  return inode->contents;
+}
+
+Status SimulatedArchive::make_symlink(const std::string& path, const std::string& target) {
+  RETURN_IF_ERROR(create_inode({"symlink", path}, {EntryType::kSymlink, {0777}, target}));
+  return {};
+}
+
+Status SimulatedArchive::rename_file(const std::string& path, const std::string& new_path) {
+  ASSIGN_OR_RETURN(const auto inode, find_inode({"rename", path, new_path}, true));
+  const auto replaced = inodes_.find(new_path);
+  if (replaced != inodes_.end() && replaced->second->type == EntryType::kDirectory) {
+    return Error{EISDIR};
+  }
+  RETURN_IF_ERROR(modify_parent(new_path));
+  inodes_.erase(path);
+  inode->is_entry_synced = false;
+  inodes_[new_path] = inode;
+  return {};
+}
+
+Status SimulatedArchive::unlink_file(const std::string& path) {
+  RETURN_IF_ERROR(find_inode({"unlink", path}, true));
+  RETURN_IF_ERROR(modify_parent(path));
+  inodes_.erase(path);
+  return {};
+}
+
+Status SimulatedArchive::make_directory(const std::string& path, uint32_t mode) {
+  RETURN_IF_ERROR(create_inode({"mkdir", path}, {EntryType::kDirectory, {mode}}));
+  return {};
+}
+
+Result<std::unique_ptr<ArchiveListing>> SimulatedArchive::open_directory(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto inode, find_inode({"opendir", path}));
+  if (inode->type != EntryType::kDirectory) return Error{ENOTDIR};
+  return std::make_unique<Listing>(list_directory(path));
+}
+
+Status SimulatedArchive::sync_directory(const std::string& path,
+                                        std::optional<PreservedAttributes> attributes) {
+  ASSIGN_OR_RETURN(const auto inode, find_inode({"fsync", path}, attributes.has_value()));
+  if (attributes) inode->set_attributes(*attributes);
+  inode->is_synced = true;
+  for (const Entry& entry : list_directory(path)) {
+    inodes_.at(join_path(path, entry.name))->is_entry_synced = true;
+  }
+  return {};
+}
+
+}  // namespace mayfly
