@@ -30,8 +30,10 @@ Task<Result<Encoded>> ShardClient::call_encoded(
     ShardId shard, RequestTraits traits,
     absl::FunctionRef<Encoded(const RequestHeader&)> encode_attempt, RequestScope scope) {
   const bool is_mutation = traits.access == Access::kMutate;
-  if (is_mutation && scope.lease != context_.membership.get_lease_id())
+  if (is_mutation &&
+      (scope.lease == LeaseId{} || scope.lease != context_.membership.get_lease_id())) {
     co_return Error{kLeaseEnded};
+  }
   RequestHeader header = make_header(shard, scope.lease);
   while (is_mutation && !used_slots_.emplace(shard, header.id.slot).second) {
     if (++header.id.slot == 0) co_return Error{kConflict};
