@@ -29,7 +29,9 @@ Task<const Operation*> Recorder::execute_operation(Operation request) {
   if (operation.opener) operation.file = operation.opener->file;
   operation.start = take_instant();
   trace_operation(operation);
-  operation.error = (co_await call_file_system(operation)).get_code();
+  const Status status = co_await call_file_system(operation);
+  if (status.get_code() == EIO) spdlog::info("EIO: {}", status.get_error().to_string());
+  operation.error = status.get_code();
   operation.end = take_instant();
   trace_operation(operation);
   co_return &operation;

@@ -53,7 +53,7 @@ class HistoryFixture : public testing::Test {
     return violation;
   }
 
-  History history{.chunk_size = 16, .io_timeout = 10s};
+  History history{.chunk_size = 64, .io_timeout = 10s};
   TimePoint time;
   Epoch epoch{1};
 };

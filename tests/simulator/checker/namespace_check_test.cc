@@ -162,10 +162,11 @@ class ExhaustiveSearchTest : public NamespaceCheckTest {
     for (const Operation& operation : operations) model.apply_operation(operation);
     while (operations.size() < 9) {
       Operation operation = draw_operation();
-      if (model.apply_operation(operation) == NamespaceModel::Effect::kImpossible) continue;
       operation.start.tick = 100 * random.draw_between(1, 6) + operations.size();
       operation.end.tick = operation.start.tick + 100 * random.draw_between(0, 6) + 50;
-      operations.push_back(operation);
+      if (model.apply_operation(operation) != NamespaceModel::Effect::kImpossible) {
+        operations.push_back(operation);
+      }
     }
     return operations;
   }
