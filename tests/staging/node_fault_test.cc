@@ -227,6 +227,50 @@ TEST(StagingRuleTest, NodePausedBeforeMkdirKeepsFinalModeOfDirectory) {
   EXPECT_TRUE(compare_trees(cluster.get_output(), tree));
 }
 
+TEST(StagingRuleTest, NodePausedBeforeCreatingTemporaryFileDoesNotRenameIt) {
+  // One of two nodes is never evicted, so it resumes with the same lease id.
+  for (const uint32_t node_count : {2, 4}) {
+    StagingCluster cluster(node_count);
+    Tree tree;
+    for (int index = 0; index < 20; ++index)
+      tree[std::to_string(index)] = cluster.make_random_file(0);
+    cluster.get_archive().add_tree("/flat", tree);
+    ASSERT_TRUE(cluster.run_transfer({Direction::kStageIn, "/flat", "/data"}));
+    cluster.pause_before_next_archive_call({1});
+    ASSERT_TRUE(check_success(cluster.stage_out()));
+    ASSERT_TRUE(cluster.get_nodes().get_node({1}).get_executor().is_paused());
+    for (auto& [path, entry] : tree) entry.contents = "edited";
+    cluster.get_archive().add_tree("/output", tree);
+    cluster.get_nodes().resume_node({1});
+    cluster.get_simulation().run_for(30s);
+    EXPECT_TRUE(compare_trees(cluster.get_output(), tree)) << node_count << " nodes";
+  }
+}
+
+TEST(StagingRuleTest, DelayedRecordsOfLostAttemptAreRefused) {
+  StagingCluster cluster;
+  ASSERT_TRUE(cluster.stage_in());
+  SimulatedNetwork& network = cluster.get_nodes().get_network();
+  bool has_paused_node = false;
+  network.set_frame_filter([&](const FrameSummary& frame) {
+    const bool is_publication = frame.message_type == get_message_type<staging::PublishEvents>();
+    if (!is_publication || std::exchange(has_paused_node, true)) return FrameAction::kDeliver;
+    cluster.get_nodes().pause_node(frame.source);
+    return FrameAction::kHold;
+  });
+  size_t released_frame_count = 0;
+  cluster.get_archive().set_faults({.before_operation = [&](const Operation& operation) {
+    if (operation.path == "/output" && cluster.get_output() == cluster.get_input()) {
+      released_frame_count += network.get_held_frame_count();
+      network.release_held_frames();
+    }
+    return Status();
+  }});
+  ASSERT_TRUE(check_success(cluster.stage_out()));
+  ASSERT_GT(released_frame_count, 0U);
+  EXPECT_TRUE(cluster.compare_report(cluster.get_input()));
+}
+
 TEST(StageOutSurvivorTest, LastNodeStagesOut) {
   StagingCluster cluster(3);
   ASSERT_TRUE(check_success(cluster.stage_in()));
