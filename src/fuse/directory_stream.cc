@@ -16,10 +16,7 @@ Task<Result<ListingReply>> DirectoryStream::read_entries(uint64_t offset, size_t
     }
     if (is_at_end_) co_return reply;
 
-    // A failed read must not advance the cursor, or a caller that tries again would skip entries.
-    DirectoryCursor next_cursor = *cursor_;
-    CO_ASSIGN_OR_RETURN(auto page, co_await file_system_.read_directory(next_cursor));
-    cursor_ = std::move(next_cursor);
+    CO_ASSIGN_OR_RETURN(auto page, co_await file_system_.read_directory(*cursor_));
     is_at_end_ = page.empty();
     std::ranges::move(page, std::back_inserter(entries_));
   }

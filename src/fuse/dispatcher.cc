@@ -2,6 +2,8 @@
 
 #include <concepts>
 
+#include "fuse/lock_conversion.h"
+
 namespace mayfly {
 namespace {
 
@@ -34,8 +36,9 @@ Dispatcher& get_dispatcher(fuse_req_t request) {
   return *static_cast<Dispatcher*>(::fuse_req_userdata(request));
 }
 
-/// Answers `request` with the result of `method`, which runs on the executor. It receives the
-/// `Caller`, if it takes one, and `arguments`, which must not point into the request's buffer.
+/// Answers `request` with the result of `method`, which runs on the executor. It receives
+/// `arguments`, which must not point into the request's buffer, and, if it takes one, a leading
+/// `Caller` or a trailing token that signals an interruption.
 template <typename Method, typename Component, typename... Arguments>
 void post_request(fuse_req_t request, Method Component::* method, Arguments... arguments) {
   Dispatcher& dispatcher = get_dispatcher(request);
@@ -49,6 +52,10 @@ void post_request(fuse_req_t request, Method Component::* method, Arguments... a
     };
     if constexpr (std::invocable<decltype(method), Component&, Caller, Arguments...>) {
       serve((component.*method)(caller, std::move(arguments)...));
+    } else if constexpr (std::invocable<decltype(method), Component&, Arguments...,
+                                        std::stop_token>) {
+      const std::stop_token interruption = request.watch_interruption();
+      serve((component.*method)(std::move(arguments)..., interruption));
     } else {
       serve((component.*method)(std::move(arguments)...));
     }
@@ -70,7 +77,7 @@ void add_attribute_callbacks(fuse_lowlevel_ops& callbacks) {
     post_request(request, &NamespaceOperations::look_up, FileId{parent}, std::string(name));
   };
   callbacks.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
-    post_request(request, &PathResolver::get_attributes, FileId{inode});
+    post_request(request, &FileOperations::get_attributes, FileId{inode});
   };
   callbacks.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
                          fuse_file_info* info) {
@@ -150,7 +157,7 @@ void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
                  get_dispatcher(request).channel.retain_payload(bytes));
   };
   callbacks.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-    post_request(request, &FileOperations::sync_file, *info);
+    post_request(request, &FileOperations::flush_file, *info);
   };
   callbacks.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
     post_request(request, &FileOperations::sync_file, *info);
@@ -161,12 +168,20 @@ void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
   callbacks.ioctl = [](fuse_req_t request, auto...) { FuseRequest(request).send_error(ENOTTY); };
 }
 
-/// Without these callbacks the kernel would grant locks that exclude nobody on other nodes.
 void add_lock_callbacks(fuse_lowlevel_ops& callbacks) {
-  const auto refuse = [](fuse_req_t request, auto...) { FuseRequest(request).send_error(ENOSYS); };
-  callbacks.getlk = refuse;
-  callbacks.setlk = refuse;
-  callbacks.flock = refuse;
+  callbacks.getlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, struct flock* lock) {
+    post_request(request, &FileSystem::test_lock, FileHandle{info->fh},
+                 decode_posix_lock(info->lock_owner, *lock));
+  };
+  callbacks.setlk = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, struct flock* lock,
+                       int should_wait) {
+    post_request(request, &FileOperations::set_lock, *info,
+                 decode_posix_lock(info->lock_owner, *lock), should_wait != 0);
+  };
+  callbacks.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, int operation) {
+    post_request(request, &FileOperations::set_lock, *info,
+                 decode_flock(info->lock_owner, operation), (operation & LOCK_NB) == 0);
+  };
 }
 
 }  // namespace

@@ -14,6 +14,12 @@ OpenOptions make_open_options(int flags) {
 
 }  // namespace
 
+Task<Result<Attributes>> FileOperations::get_attributes(Caller caller, FileId file) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await resolver_.get_attributes(caller, file));
+  CO_RETURN_IF_ERROR(co_await page_cache_.revalidate_file(attributes));
+  co_return attributes;
+}
+
 Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId directory,
                                                       std::string name, mode_t mode, int flags) {
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
@@ -27,7 +33,8 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
 }
 
 Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, int flags) {
-  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, file, get_required_access(flags)));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(caller, file));
+  CO_RETURN_IF_ERROR(check_permission(caller, attributes, get_required_access(flags)));
   CO_ASSIGN_OR_RETURN(const OpenedFile opened,
                       co_await file_system_.open_file(file, make_open_options(flags)));
   co_return register_file(opened, flags);
@@ -60,9 +67,8 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t of
     CO_RETURN_IF_ERROR(co_await file_system_.write_file(file.handle, offset, payload.bytes));
   }
   payload = {};  // Dropping pages waits for other requests, which need the buffer.
-  // A kernel with direct mappings drops the overwritten pages itself.
-  if (file.is_direct && !has_direct_mappings_) {
-    CO_RETURN_IF_ERROR(co_await page_cache_.drop_pages(file.id, offset, size));
+  if (file.is_direct) {
+    CO_RETURN_IF_ERROR(co_await page_cache_.drop_pages({file.id, offset, offset + size}));
   }
   // The kernel sends no FSYNC after a direct write with O_SYNC or O_DSYNC.
   if ((info.flags & O_DSYNC) != 0) CO_RETURN_IF_ERROR(co_await sync_file(info));
@@ -73,10 +79,26 @@ Task<Status> FileOperations::sync_file(fuse_file_info info) {
   co_return co_await file_system_.flush_file({info.fh});
 }
 
+Task<Status> FileOperations::flush_file(fuse_file_info info) {
+  const Status synced = co_await sync_file(info);
+  CO_RETURN_IF_ERROR(
+      co_await file_system_.set_lock({info.fh}, {{LockKind::kPosix, info.lock_owner}}, {}));
+  co_return synced;
+}
+
 Task<Status> FileOperations::release_file(fuse_file_info info) {
   page_cache_.remove_file(files_.at(info.fh));
   files_.erase(info.fh);
   co_return co_await file_system_.close_file({info.fh});
+}
+
+Task<Status> FileOperations::set_lock(fuse_file_info info, FileLock lock, bool should_wait,
+                                      std::stop_token interruption) {
+  const KernelFile file = files_.at(info.fh);
+  if (!should_wait) interruption = {};
+  CO_RETURN_IF_ERROR(co_await file_system_.set_lock(file.handle, lock, interruption));
+  if (lock.range.type == LockType::kUnlocked) co_return {};
+  co_return co_await page_cache_.drop_pages({file.id, 0, kMaxFileSize});
 }
 
 OpenReply FileOperations::register_file(const OpenedFile& opened, int flags) {
@@ -86,9 +108,9 @@ OpenReply FileOperations::register_file(const OpenedFile& opened, int flags) {
       .handle = opened.handle,
       .is_read_write = access_mode == O_RDWR,
       // The page cache would split an append at page boundaries.
-      .is_direct = has_direct_mappings_ || access_mode == O_WRONLY || (flags & O_APPEND) != 0};
+      .is_direct = uses_direct_reads_ || access_mode == O_WRONLY || (flags & O_APPEND) != 0};
   files_.emplace(file.handle.value, file);
-  page_cache_.add_file(file);
+  page_cache_.add_file(file, opened.attributes.version);
   return {file.handle.value, file.is_direct};
 }
 

@@ -14,17 +14,17 @@ namespace mayfly {
 
 /// The FUSE operations on regular files. Methods run on the executor.
 ///
-/// Files are opened for direct I/O: a `read` or `write` is then one request, and nothing stale is
-/// cached. Before Linux 6.6 such a file cannot have a shared mapping, so there the readable ones
-/// use the page cache, which the kernel revalidates with a GETATTR at each `read`.
+/// Readable files use the page cache, which the kernel revalidates with a GETATTR at each `read`,
+/// and writes through. Files opened with O_WRONLY or O_APPEND bypass it.
 class FileOperations {
  public:
   FileOperations(FileSystem& file_system, PathResolver& resolver, PageCache& page_cache)
       : file_system_(file_system), resolver_(resolver), page_cache_(page_cache) {}
 
-  /// Records that the kernel can map a file that is open for direct I/O. Thread-safe.
-  void enable_direct_mappings() { has_direct_mappings_ = true; }
+  /// Makes all files bypass the page cache, apart from their mappings. Thread-safe.
+  void enable_direct_reads() { uses_direct_reads_ = true; }
 
+  Task<Result<Attributes>> get_attributes(Caller caller, FileId file);
   Task<Result<CreateReply>> create_file(Caller caller, FileId directory, std::string name,
                                         mode_t mode, int flags);
   Task<Result<OpenReply>> open_file(Caller caller, FileId file, int flags);
@@ -32,7 +32,16 @@ class FileOperations {
   Task<Result<size_t>> write_file(fuse_file_info info, uint64_t offset,
                                   FuseChannel::Payload payload);
   Task<Status> sync_file(fuse_file_info info);
+
+  /// Handles the close of one descriptor: publishes writes and drops the process's POSIX locks.
+  Task<Status> flush_file(fuse_file_info info);
+
+  /// Handles the end of the last descriptor or mapping, which also drops an flock lock.
   Task<Status> release_file(fuse_file_info info);
+
+  /// With `should_wait`, waits for conflicting locks until `interruption` is stopped.
+  Task<Status> set_lock(fuse_file_info info, FileLock lock, bool should_wait,
+                        std::stop_token interruption);
 
  private:
   OpenReply register_file(const OpenedFile& opened, int flags);
@@ -40,7 +49,7 @@ class FileOperations {
   FileSystem& file_system_;
   PathResolver& resolver_;
   PageCache& page_cache_;
-  std::atomic<bool> has_direct_mappings_ = false;
+  std::atomic<bool> uses_direct_reads_ = false;
   absl::flat_hash_map<uint64_t, KernelFile> files_;  ///< By handle.
 };
 

@@ -14,13 +14,22 @@ Result<EntryReply> make_entry_reply(const Result<Attributes>& attributes) {
   return EntryReply{*attributes};
 }
 
+/// A directory is empty when it is removed, so ENOENT is a true answer about any name in it.
+template <typename T>
+Result<T> translate_removed_directory(Result<T> result) {
+  if (result.get_code() == ESTALE) return Error{ENOENT};
+  return result;
+}
+
 }  // namespace
 
 Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId directory,
                                                       std::string name) {
   if (name.size() > kMaxNameLength) co_return Error{ENAMETOOLONG};
-  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, X_OK));
-  co_return make_entry_reply(co_await resolver_.look_up(caller, directory, std::move(name)));
+  CO_RETURN_IF_ERROR(
+      translate_removed_directory(co_await resolver_.check_access(caller, directory, X_OK)));
+  co_return make_entry_reply(
+      translate_removed_directory(co_await resolver_.look_up(caller, directory, std::move(name))));
 }
 
 Task<Result<SymlinkReply>> NamespaceOperations::read_symlink(Caller caller, FileId file) {
@@ -109,9 +118,8 @@ Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileI
 
 Task<Result<ListingReply>> NamespaceOperations::read_directory(uint64_t handle, uint64_t offset,
                                                                size_t max_size) {
-  auto listing = co_await streams_.at(handle).read_entries(offset, max_size);
-  if (listing.get_code() == ESTALE) co_return Error{ENOENT};  // As for any removed directory.
-  co_return listing;
+  co_return translate_removed_directory(
+      co_await streams_.at(handle).read_entries(offset, max_size));
 }
 
 Task<Status> NamespaceOperations::release_directory(uint64_t handle) {

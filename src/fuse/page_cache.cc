@@ -12,8 +12,15 @@ namespace {
 /// Waiting reads could take all of the kernel's background slots from the eviction's writebacks.
 constexpr Duration kEvictionTimeout = 5s;
 
-constexpr uint64_t kMaxWritebackGap = 0;
+/// Small integers over zeros change every other byte, so a writeback bridges short gaps with the
+/// stored bytes. A lock keeps the writebacks of other nodes from changing those meanwhile.
+constexpr uint64_t kMaxWritebackGap = 64;
+
 constexpr size_t kWritebackConcurrency = 32;
+
+bool do_ranges_overlap(const FileRange& left, const FileRange& right) {
+  return left.file == right.file && left.begin < right.end && right.begin < left.end;
+}
 
 Page copy_page(const ReadResult& data, uint64_t offset) {
   Page page(get_page_size());
@@ -30,9 +37,9 @@ PageCache::PageCache(Executor& executor, FileSystem& file_system, uint64_t memor
       invalidate_(std::move(invalidate)),
       served_pages_(memory_bytes) {}
 
-void PageCache::add_file(const KernelFile& file) {
+void PageCache::add_file(const KernelFile& file, uint64_t version) {
   CachedFile& cached = files_[file.id];
-  ++cached.open_count;
+  if (++cached.open_count == 1) cached.version = version;
   if (file.is_read_write) ++cached.read_write_count;
 }
 
@@ -44,7 +51,7 @@ void PageCache::remove_file(const KernelFile& file) {
 
 Task<Result<ReadResult>> PageCache::read_pages(KernelFile file, uint64_t offset, uint64_t length) {
   files_.at(file.id).has_pages = true;
-  co_await wait_for_capacity({file.id, offset, length});
+  co_await wait_for_capacity({file.id, offset, offset + length});
   CO_ASSIGN_OR_RETURN(ReadResult data,
                       co_await file_system_.read_file(file.handle, offset, length));
   if (files_.at(file.id).read_write_count > 0) {
@@ -58,7 +65,7 @@ Task<Result<ReadResult>> PageCache::read_pages(KernelFile file, uint64_t offset,
 Task<Status> PageCache::record_write(KernelFile file, uint64_t offset,
                                      std::span<const std::byte> bytes) {
   files_.at(file.id).has_pages = true;
-  co_await wait_for_capacity({file.id, offset, bytes.size()});
+  co_await wait_for_capacity({file.id, offset, offset + bytes.size()});
   while (!bytes.empty()) {
     const size_t size = std::min(bytes.size(), get_page_size() - offset % get_page_size());
     if (size == get_page_size()) {
@@ -73,7 +80,7 @@ Task<Status> PageCache::record_write(KernelFile file, uint64_t offset,
 }
 
 Task<Status> PageCache::write_back(KernelFile file, uint64_t offset, std::span<std::byte> bytes) {
-  const Status status = co_await write_changes(file, offset, bytes);
+  const Status status = co_await write_changes_under_lock(file, offset, bytes);
   if (!status) {
     // The process may have exited, so the inode must carry the failure to stage-out.
     const auto marked = co_await file_system_.set_attributes(file.id, {.marks_damaged = true});
@@ -83,9 +90,20 @@ Task<Status> PageCache::write_back(KernelFile file, uint64_t offset, std::span<s
   co_return status;
 }
 
-Task<Status> PageCache::drop_pages(FileId file, uint64_t offset, uint64_t length) {
-  if (!files_.at(file).has_pages) co_return {};
-  co_return co_await invalidate_(file, offset, length);
+Task<Status> PageCache::drop_pages(FileRange range) {
+  if (!files_.at(range.file).has_pages) co_return {};
+  co_return co_await invalidate_(range, 0);
+}
+
+Task<Status> PageCache::revalidate_file(Attributes attributes) {
+  const auto is_outdated = [&] {
+    const auto cached = files_.find(attributes.id);
+    return cached != files_.end() && cached->second.version < attributes.version;
+  };
+  if (!is_outdated()) co_return {};
+  CO_RETURN_IF_ERROR(co_await invalidate_({attributes.id, 0, kMaxFileSize}, attributes.size));
+  if (is_outdated()) files_.at(attributes.id).version = attributes.version;
+  co_return {};
 }
 
 Task<> PageCache::wait_for_capacity(FileRange range) {
@@ -96,7 +114,8 @@ Task<> PageCache::wait_for_capacity(FileRange range) {
       continue;
     }
     // The kernel has locked the pages of `range`, so an eviction of them waits for this request.
-    if (evicted_range_->overlaps(range) || !co_await eviction_finished_.wait(deadline)) co_return;
+    if (do_ranges_overlap(*evicted_range_, range) || !co_await eviction_finished_.wait(deadline))
+      co_return;
   }
 }
 
@@ -104,7 +123,7 @@ Task<> PageCache::evict_segment() {
   const FileRange range = served_pages_.begin_eviction();
   evicted_range_ = range;
   // If pages remain, their writeback finds no record and fails.
-  const Status status = co_await invalidate_(range.file, range.offset, range.length);
+  const Status status = co_await invalidate_(range, 0);
   if (!status) spdlog::warn(status.get_error().to_string());
   served_pages_.finish_eviction(range);
   evicted_range_.reset();
@@ -129,6 +148,19 @@ Task<Status> PageCache::record_partial_write(KernelFile file, uint64_t offset,
     served_pages_.remove_page(file.id, page_offset);
   }
   co_return {};
+}
+
+Task<Status> PageCache::write_changes_under_lock(KernelFile file, uint64_t offset,
+                                                 std::span<std::byte> bytes) {
+  const LockOwner owner = {LockKind::kWriteback, next_lock_owner_++};
+  const LockRange range = {LockType::kExclusive, offset, offset + bytes.size()};
+  const std::stop_source never_stopped;
+  Status status =
+      co_await file_system_.set_lock(file.handle, {owner, range}, never_stopped.get_token());
+  if (status) status = co_await write_changes(file, offset, bytes);
+  // A request that failed may still have taken the lock.
+  const Status unlocked = co_await file_system_.set_lock(file.handle, {owner}, {});
+  co_return status ? unlocked : status;
 }
 
 Task<Status> PageCache::write_changes(KernelFile file, uint64_t offset,

@@ -28,12 +28,13 @@ struct KernelFile {
 class PageCache {
  public:
   /// See `PageInvalidator::invalidate_pages`.
-  using InvalidateFunction = std::function<Task<Status>(FileId, uint64_t offset, uint64_t length)>;
+  using InvalidateFunction = std::function<Task<Status>(FileRange, uint64_t minimum_size)>;
 
   PageCache(Executor& executor, FileSystem& file_system, uint64_t memory_bytes,
             InvalidateFunction invalidate);
 
-  void add_file(const KernelFile& file);
+  /// `version` is that of the attributes with which the file was opened.
+  void add_file(const KernelFile& file, uint64_t version);
   void remove_file(const KernelFile& file);
 
   /// Reads whole pages for the kernel.
@@ -46,20 +47,28 @@ class PageCache {
   /// failure, which is EIO if the modified bytes cannot be told, it marks the file as damaged.
   Task<Status> write_back(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
 
-  /// As `InvalidateFunction`, but returns at once if the kernel has no page of the open `file`.
-  Task<Status> drop_pages(FileId file, uint64_t offset, uint64_t length);
+  /// Makes the kernel drop its pages in `range` of an open file.
+  Task<Status> drop_pages(FileRange range);
+
+  /// Brings the kernel's size and pages up to date if the file is open and has changed. A reply
+  /// with `attributes` is not enough: the kernel compares only size and mtime, and ignores the
+  /// reply if a local write has completed since it sent the request.
+  Task<Status> revalidate_file(Attributes attributes);
 
  private:
   struct CachedFile {
     size_t open_count = 0;
     size_t read_write_count = 0;
     bool has_pages = false;
+    uint64_t version = 0;  ///< The kernel has nothing older than this version of the inode.
   };
 
   Task<> wait_for_capacity(FileRange range);
   Task<> evict_segment();
   Task<Status> record_partial_write(KernelFile file, uint64_t offset,
                                     std::span<const std::byte> bytes);
+  Task<Status> write_changes_under_lock(KernelFile file, uint64_t offset,
+                                        std::span<std::byte> bytes);
   Task<Status> write_changes(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
   Task<Result<ChangedRanges>> merge_pages(KernelFile file, uint64_t offset,
                                           std::span<std::byte> bytes);
@@ -71,6 +80,7 @@ class PageCache {
   ServedPages served_pages_;
   std::optional<FileRange> evicted_range_;  ///< Set while an eviction is in progress.
   Condition eviction_finished_;
+  uint64_t next_lock_owner_ = 0;
 };
 
 }  // namespace mayfly

@@ -16,19 +16,31 @@ namespace mayfly {
 namespace {
 
 struct Invalidation {
-  fuse_notify_inval_inode_out range;
+  FileRange range;
+  uint64_t minimum_size = 0;
   absl::AnyInvocable<void(Status)> on_completion;  ///< Runs on the executor.
 };
 
-/// libfuse's own function needs the session, which may be destroyed while this one blocks.
-Status send_invalidation(int device, const fuse_notify_inval_inode_out& range) {
+/// libfuse's own functions need the session, which may be destroyed while this one blocks.
+template <typename Arguments>
+Status send_notification(int device, fuse_notify_code code, const Arguments& arguments) {
   const struct {
     fuse_out_header header;
-    fuse_notify_inval_inode_out range;
-  } message = {{.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE}, range};
+    Arguments arguments;
+  } message = {{.len = sizeof(message), .error = code}, arguments};
   // ENOENT means that the kernel has already dropped the inode.
   if (::write(device, &message, sizeof(message)) >= 0 || errno == ENOENT) return {};
   return make_system_error(errno, "cannot invalidate cached pages");
+}
+
+Status send_invalidation(int device, const FileRange& range, uint64_t minimum_size) {
+  // Storing no bytes past the end of a file only extends it.
+  const fuse_notify_store_out store = {.nodeid = range.file.value, .offset = minimum_size};
+  if (minimum_size > 0) RETURN_IF_ERROR(send_notification(device, FUSE_NOTIFY_STORE, store));
+  const fuse_notify_inval_inode_out invalidation = {range.file.value,
+                                                    static_cast<int64_t>(range.begin),
+                                                    static_cast<int64_t>(range.end - range.begin)};
+  return send_notification(device, FUSE_NOTIFY_INVAL_INODE, invalidation);
 }
 
 }  // namespace
@@ -60,7 +72,8 @@ class PageInvalidator::Worker : public std::enable_shared_from_this<Worker> {
   void run_thread() {
     if (::unshare(CLONE_FILES) == 0) close_other_descriptors({device_});
     while (std::optional<Invalidation> invalidation = wait_for_invalidation()) {
-      const Status status = send_invalidation(device_, invalidation->range);
+      const Status status =
+          send_invalidation(device_, invalidation->range, invalidation->minimum_size);
       post_completion([status, on_completion = std::move(invalidation->on_completion)]() mutable {
         on_completion(status);
       });
@@ -98,15 +111,13 @@ PageInvalidator::PageInvalidator(Executor& executor, int device)
 
 PageInvalidator::~PageInvalidator() { worker_->stop_thread(); }
 
-Task<Status> PageInvalidator::invalidate_pages(FileId file, uint64_t offset, uint64_t length) {
+Task<Status> PageInvalidator::invalidate_pages(FileRange range, uint64_t minimum_size) {
   Status status;
   Condition completed;
-  worker_->enqueue_invalidation(
-      {{file.value, static_cast<int64_t>(offset), static_cast<int64_t>(length)},
-       [&](Status result) {
-         status = std::move(result);
-         completed.notify_one();
-       }});
+  worker_->enqueue_invalidation({range, minimum_size, [&](Status result) {
+                                   status = std::move(result);
+                                   completed.notify_one();
+                                 }});
   co_await completed.wait();
   co_return status;
 }

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "base/executor.h"
-#include "base/ids.h"
 #include "base/result.h"
+#include "storage/store.h"
 
 namespace mayfly {
 
@@ -19,8 +19,8 @@ class PageInvalidator {
   PageInvalidator(Executor& executor, int device);
   ~PageInvalidator();
 
-  /// Invalidates `length` bytes from `offset`, or up to the end of the file if `length` is 0.
-  Task<Status> invalidate_pages(FileId file, uint64_t offset, uint64_t length);
+  /// Raises the kernel's size of the file to `minimum_size`, then invalidates `range`.
+  Task<Status> invalidate_pages(FileRange range, uint64_t minimum_size);
 
  private:
   class Worker;

@@ -8,6 +8,8 @@
 
 #include <absl/time/time.h>
 
+#include "fuse/lock_conversion.h"
+
 namespace mayfly {
 namespace {
 
@@ -67,13 +69,30 @@ std::vector<iovec> make_io_vector(const ReadReply& reply) {
   return parts;
 }
 
+void send_errno(fuse_req_t request, int code) {
+  // This waits for an interrupt callback that another thread is running.
+  ::fuse_req_interrupt_func(request, nullptr, nullptr);
+  ::fuse_reply_err(request, code);
+}
+
 }  // namespace
 
 size_t get_encoded_size(const DirectoryEntry& entry) {
   return ::fuse_add_direntry(nullptr, nullptr, 0, entry.name.c_str(), nullptr, 0);
 }
 
-void FuseRequest::send_error(int code) { ::fuse_reply_err(request_.release(), code); }
+void FuseRequest::Canceller::operator()(fuse_req_t request) const { send_errno(request, EIO); }
+
+std::stop_token FuseRequest::watch_interruption() {
+  interruption_ = std::make_unique<std::stop_source>();
+  const auto on_interrupt = [](fuse_req_t, void* source) {
+    static_cast<std::stop_source*>(source)->request_stop();
+  };
+  ::fuse_req_interrupt_func(request_.get(), on_interrupt, interruption_.get());
+  return interruption_->get_token();
+}
+
+void FuseRequest::send_error(int code) { send_errno(request_.release(), code); }
 
 void FuseRequest::send_reply(const Attributes& attributes) {
   const struct stat status = make_stat(attributes);
@@ -139,6 +158,11 @@ void FuseRequest::send_reply(const FileSystemUsage& usage) {
   status.f_bfree = status.f_bavail = usage.available_bytes / kUsageBlockSize;
   status.f_namemax = kMaxNameLength;
   ::fuse_reply_statfs(request_.release(), &status);
+}
+
+void FuseRequest::send_reply(const std::optional<FileLock>& conflict) {
+  const struct flock lock = encode_posix_lock(conflict.value_or(FileLock()));
+  ::fuse_reply_lock(request_.release(), &lock);
 }
 
 void FuseRequest::send_reply(size_t written_size) {

@@ -49,6 +49,9 @@ class FuseRequest {
  public:
   explicit FuseRequest(fuse_req_t request) : request_(request) {}
 
+  /// Returns a token that a signal to the caller stops. The reply must then be `Empty` or an error.
+  std::stop_token watch_interruption();
+
   void send_error(int code);
   void send_reply(Empty) { send_error(0); }
   void send_reply(const Attributes& attributes);
@@ -59,13 +62,15 @@ class FuseRequest {
   void send_reply(const ReadReply& reply);
   void send_reply(const ListingReply& reply);
   void send_reply(const FileSystemUsage& usage);
+  void send_reply(const std::optional<FileLock>& conflict);
   void send_reply(size_t written_size);
 
  private:
   struct Canceller {
-    void operator()(fuse_req_t request) const { ::fuse_reply_err(request, EIO); }
+    void operator()(fuse_req_t request) const;
   };
 
+  std::unique_ptr<std::stop_source> interruption_;
   std::unique_ptr<fuse_req, Canceller> request_;
 };
 

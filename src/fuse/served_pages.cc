@@ -63,11 +63,11 @@ std::optional<Page> ServedPages::find_contents(uint64_t checksum) const {
 FileRange ServedPages::begin_eviction() {
   Segment& segment = segment_order_.front();
   segment.is_being_evicted = true;
-  return {segment.key.first, segment.key.second, get_segment_size()};
+  return {segment.key.first, segment.key.second, segment.key.second + get_segment_size()};
 }
 
 void ServedPages::finish_eviction(const FileRange& range) {
-  const auto segment = segments_.find({range.file, range.offset});
+  const auto segment = segments_.find({range.file, range.begin});
   if (segment != segments_.end() && segment->second.is_being_evicted) segments_.erase(segment);
 }
 

@@ -8,21 +8,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/executor.h"
-#include "base/ids.h"
 #include "fuse/page_merge.h"
+#include "storage/store.h"
 
 namespace mayfly {
-
-struct FileRange {
-  FileId file;
-  uint64_t offset = 0;
-  uint64_t length = 0;
-
-  bool overlaps(const FileRange& other) const {
-    return file == other.file && offset < other.offset + other.length &&
-           other.offset < offset + length;
-  }
-};
 
 /// Remembers the base (see page_merge.h) of each kernel page that a process could modify. Every
 /// page has a checksum, 0.2% of its size; only the most recent non-zero contents have a copy.

@@ -24,9 +24,15 @@ thread_local bool should_accept_direct_mappings = false;
 
 bool offers_direct_mappings(std::span<const std::byte> message) {
   const auto init = parse_message<fuse_init_in>(message);
-  // The variable selects the slower mode of older kernels, so that tests can cover it on any.
-  return init.header.opcode == FUSE_INIT && (init.arguments.flags2 & kDirectMappingsFlag) != 0 &&
-         !std::getenv("MAYFLY_FUSE_PAGE_CACHE");
+  return init.header.opcode == FUSE_INIT && (init.arguments.flags2 & kDirectMappingsFlag) != 0;
+}
+
+/// Direct reads save a round trip and a copy per `read`. They are off because the kernel can lose
+/// the bytes of a direct read whose buffer is a shared mapping of a file in the mount. Turn them on
+/// for jobs that never read into such a mapping. See journal/fuse-caching.md.
+bool should_use_direct_reads() {
+  const char* value = std::getenv("MAYFLY_FUSE_DIRECT_READS");
+  return value && std::string_view(value) == "1";
 }
 
 ssize_t write_reply(int device, iovec* parts, int part_count, void* /*dispatcher*/) {
@@ -71,7 +77,7 @@ class SessionServer final : public FuseServer {
  private:
   void process_message(std::span<std::byte> message) {
     if (offers_direct_mappings(message)) {
-      files_.enable_direct_mappings();
+      if (should_use_direct_reads()) files_.enable_direct_reads();
       should_accept_direct_mappings = true;
     }
     const fuse_buf buffer = {.size = message.size(), .mem = message.data()};
