@@ -67,7 +67,7 @@ void ChangePlanner::record_change(const ViewChange& change) {
   }
   // The last members cannot be evicted, so a revocation would never end.
   if (context_.view.get_member_count() == kMinMemberCount) {
-    for (const NodeId node : context_.view.get_members()) term_->leases.reset_lease(node);
+    for (const NodeId node : context_.view.get_members()) term_->leases.cancel_revocation(node);
   }
 }
 

@@ -68,7 +68,8 @@ Task<bool> Consensus::run_accept_phase(std::optional<ViewChange> change) {
   context_.leader_tracker.record_contact(context_.self);
   if (co_await collect_votes({.proposal = proposal})) co_return true;
   state_.prepared_ballot.reset();
-  co_return context_.log.get_epoch() == epoch&& is_own_vote_sufficient;
+  if (context_.log.get_epoch() != epoch) co_return false;
+  co_return is_own_vote_sufficient;
 }
 
 /// Returns true once the granted votes and this node's form a quorum in the unchanged epoch.

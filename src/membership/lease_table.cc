@@ -24,12 +24,13 @@ void LeaseTable::advance_time(TimePoint now) {
 
 bool LeaseTable::renew_lease(NodeId node) {
   if (leases_[node.value].is_revoked) return false;
-  reset_lease(node);
+  leases_[node.value] = {.renewed_at = service_time_, .was_requested = true};
   return true;
 }
 
 bool LeaseTable::is_renewing(NodeId node) const {
-  return !leases_[node.value].is_revoked && get_age(node) < lease_duration_ / 2;
+  const Lease& lease = leases_[node.value];
+  return lease.was_requested && !lease.is_revoked && get_age(node) < lease_duration_ / 2;
 }
 
 bool LeaseTable::is_expired(NodeId node) const {

@@ -27,17 +27,19 @@ class LeaseTable {
 
   /// Refuses further renewals, so that the lease expires.
   void revoke_lease(NodeId node) { leases_[node.value].is_revoked = true; }
+  void cancel_revocation(NodeId node) { leases_[node.value].is_revoked = false; }
 
-  /// Ends a revocation and counts the lease as just renewed.
+  /// Gives `node` a full lease duration for its first renewal.
   void reset_lease(NodeId node) { leases_[node.value] = {.renewed_at = service_time_}; }
 
-  /// Returns whether the lease is not revoked and was renewed within half of its duration.
+  /// Returns whether the lease is not revoked and `node` renewed it within half its duration.
   bool is_renewing(NodeId node) const;
   bool is_expired(NodeId node) const;
 
  private:
   struct Lease {
     Duration renewed_at{};
+    bool was_requested = false;  ///< False if the renewal is only assumed.
     bool is_revoked = false;
   };
 

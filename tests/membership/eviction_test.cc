@@ -153,6 +153,20 @@ TEST_F(EvictionTest, RepeatedEvictionsDelayTheRejoin) {
   }
 }
 
+TEST_F(EvictionTest, NodeThatAShardWaitsForRejoinsDespiteAFailedLink) {
+  const ShardAssignment assignment = cluster.get_view(kLeader).get_assignment({6});
+  ASSERT_EQ(assignment.backup.node, kNonVoter);
+  block_used_link(kNonVoter, {5});
+  ASSERT_TRUE(cluster.wait_for_eviction(kNonVoter, 10s));
+  cluster.crash_node(assignment.primary.node);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_membership(kNonVoter).has_lease(); }, 5s));
+}
+
+TEST_F(EvictionTest, JoinRequestOfANewIncarnationEvictsTheOldOneThatStillRuns) {
+  cluster.get_endpoint(kNonVoter).send(kLeader, RenewalRequest{.epoch = {1}, .incarnation = {1}});
+  EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, 3s));
+}
+
 TEST_F(EvictionTest, EvictionFailsThePendingCalls) {
   cluster.crash_node(kNonVoter);
   cluster.run_for(1500ms);
@@ -165,14 +179,17 @@ TEST_F(EvictionTest, EvictionFailsThePendingCalls) {
 
 TEST(StartupTest, LateNodesAreNotEvicted) {
   const std::vector<NodeId> late_nodes = {kVoter, {2}, kLeader, kNonVoter};
-  MembershipCluster cluster({.unstarted_nodes = late_nodes});
-  for (const NodeId node : late_nodes) {
-    cluster.run_for(7s);
-    cluster.start_node(node);
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    MembershipCluster cluster({.seed = seed, .unstarted_nodes = late_nodes});
+    for (const NodeId node : late_nodes) {
+      cluster.run_for(7s);
+      cluster.start_node(node);
+    }
+    EXPECT_TRUE(cluster.wait_for_all_leases(300ms));
+    cluster.run_for(20s);
+    EXPECT_EQ(cluster.get_view(kVoter).get_epoch(), Epoch{1});
   }
-  EXPECT_TRUE(cluster.wait_for_all_leases(300ms));
-  cluster.run_for(20s);
-  EXPECT_EQ(cluster.get_view(kVoter).get_epoch(), Epoch{1});
 }
 
 TEST(StartupTest, GraceCoversOnlyNodesThatNoLeaderHasHeardFrom) {
