@@ -1,0 +1,79 @@
+#include "fuse/page_cache.h"
+
+#include "fuse/simulated_store.h"
+
+namespace mayfly {
+namespace {
+
+/// Plays the kernel's part for one mapped page, with too little memory for a copy of it.
+class PageCacheTest : public SimulatedStoreTest {
+ protected:
+  PageCacheTest() {
+    EXPECT_TRUE(remote.run_task(remote_files.write_file(remote_handle, 0, page)));
+    EXPECT_TRUE(remote.run_task(remote_files.flush_file(remote_handle)));
+    const OpenedFile opened =
+        *local.run_task(local_files.open_file(file.id, {.is_writable = true}));
+    file.handle = opened.handle;
+    cache.add_file(file, opened.attributes.version);
+    EXPECT_TRUE(local.run_task(cache.read_pages(file, 0, page.size())));
+  }
+
+  Task<Status> record_invalidation(FileRange range, uint64_t /*minimum_size*/) {
+    invalidated_offsets.push_back(range.begin);
+    co_return {};
+  }
+
+  void store_byte(size_t offset) { expected[offset] = page[offset] = std::byte{'l'}; }
+
+  void write_remote_byte(size_t offset) {
+    expected[offset] = std::byte{'r'};
+    EXPECT_TRUE(
+        remote.run_task(remote_files.write_file(remote_handle, offset, {&expected[offset], 1})));
+  }
+
+  Page read_stored_page() {
+    Page stored(page.size());
+    copy_blocks(remote.run_task(remote_files.read_file(remote_handle, 0, page.size()))->blocks, 0,
+                stored);
+    return stored;
+  }
+
+  bool is_damaged() { return remote.run_task(remote_files.get_attributes(file.id))->is_damaged; }
+
+  KernelFile file = {.id = create_file("mapped"), .is_read_write = true};
+  FileHandle remote_handle =
+      remote.run_task(remote_files.open_file(file.id, {.is_writable = true}))->handle;
+  Page page = Page(get_page_size(), std::byte{'.'});
+  Page expected = page;
+  std::vector<uint64_t> invalidated_offsets;
+  PageCache cache{local.get_executor(), local_files, kKiB,
+                  std::bind_front(&PageCacheTest::record_invalidation, this)};
+};
+
+TEST_F(PageCacheTest, WritebackKeepsAdjacentBytesOfAnotherNode) {
+  store_byte(99);
+  write_remote_byte(100);
+  EXPECT_TRUE(local.run_task(cache.write_back(file, 0, page)));
+  EXPECT_EQ(read_stored_page(), expected);
+  EXPECT_FALSE(is_damaged());
+}
+
+TEST_F(PageCacheTest, UnknownBaseFailsWithoutWritingAndMarksTheFile) {
+  write_remote_byte(98);
+  write_remote_byte(100);
+  const Page stored = expected;
+  store_byte(99);
+  EXPECT_EQ(local.run_task(cache.write_back(file, 0, page)).get_code(), EIO);
+  EXPECT_EQ(read_stored_page(), stored);
+  EXPECT_TRUE(is_damaged());
+}
+
+TEST_F(PageCacheTest, RecordsAreEvictedOnlyAfterAnInvalidation) {
+  EXPECT_THAT(invalidated_offsets, testing::IsEmpty());
+  EXPECT_TRUE(local.run_task(cache.read_pages(file, kGiB, page.size())));
+  EXPECT_THAT(invalidated_offsets, testing::ElementsAre(0));
+  EXPECT_EQ(local.run_task(cache.write_back(file, 0, page)).get_code(), EIO);
+}
+
+}  // namespace
+}  // namespace mayfly
