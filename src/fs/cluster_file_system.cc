@@ -1,5 +1,6 @@
 #include "fs/cluster_file_system.h"
 
+#include "base/planted_bug.h"
 #include "fs/locks.h"
 #include "fs/names.h"
 #include "fs/open_file.h"
@@ -85,7 +86,8 @@ class ClusterFileSystem final : public FileSystem {
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                             std::string new_name, bool may_replace) override {
     const auto attempt = [](Client& client, const RenameEntry& request, RequestScope scope) {
-      return run_detached(move_entry(client, request, {scope.lease}), scope.deadline);
+      return run_detached(move_entry(client, request, {.lease = scope.lease, .is_refusable = true}),
+                          scope.deadline);
     };
     return run_operation(attempt, RenameEntry{{directory, std::move(name)},
                                               {new_directory, std::move(new_name)},
@@ -238,7 +240,8 @@ void start_client(Client& client) {
       [&client](CallContext&, AwaitUnlock request) { return serve_await_unlock(client, request); });
   client.node.membership.add_observer([&client](const ViewChange&, std::span<const ShardId>) {
     const LeaseId lease = client.node.membership.get_lease_id();
-    if (lease.value != client.node.get_epoch().value) return;
+    if (lease.value != client.node.get_epoch().value || is_bug_planted("holds_not_restored"))
+      return;
     for (FileRef& file : client.cache.get_files_in_use()) {
       client.node.executor.spawn(discard_status(restore_hold(client, std::move(file), lease)));
     }

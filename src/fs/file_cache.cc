@@ -142,6 +142,7 @@ void FileCache::apply_view_change(std::span<const ShardId> changed) {
            context_.get_view().get_assignment(shard).primary_since == context_.get_epoch();
   };
   if (!has_lease_changed && std::ranges::none_of(changed, has_moved)) return;
+  if (is_bug_planted("moved_delegations_kept")) return;
   for (PendingGrant& pending : pending_grants_) pending.is_void_ |= has_moved(pending.shard_);
   for (IntrusiveList<FileState>* files : {&files_in_use_, &unused_files_}) {
     for (FileState& file : *files) {

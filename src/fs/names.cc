@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted_bug.h"
+
 namespace mayfly {
 namespace {
 
@@ -63,8 +65,10 @@ Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, Reques
   }
   const Result<Attributes> attributes = co_await get_current_attributes(client, *file, scope);
   // A freed inode means that the entry has changed since it was read.
-  if (!attributes)
-    co_return attributes.get_code() == ESTALE ? Error{kConflict} : attributes.get_error();
+  if (attributes.get_code() == ESTALE && !is_bug_planted("lookup_not_repeated")) {
+    co_return Error{kConflict};
+  }
+  CO_RETURN_IF_ERROR(attributes);
   co_return file;
 }
 

@@ -61,7 +61,9 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
 
 Task<Result<Inode>> settle_inode(MetadataShard& shard, FileId file) {
   CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
-  if (inode.needs_trim) CO_RETURN_IF_ERROR(co_await finish_truncate(shard, file, inode));
+  if (inode.needs_trim && !is_bug_planted("truncate_not_resumed")) {
+    CO_RETURN_IF_ERROR(co_await finish_truncate(shard, file, inode));
+  }
   if (!inode.writers.empty())
     CO_RETURN_IF_ERROR(co_await remove_evicted_writers(shard, file, inode));
   co_return inode;

@@ -1,5 +1,6 @@
 #include "metadata/metadata_service.h"
 
+#include "base/planted_bug.h"
 #include "metadata/chunks.h"
 #include "metadata/directories.h"
 #include "metadata/entries.h"
@@ -53,7 +54,7 @@ void MetadataService::begin_term(const std::shared_ptr<PrimaryShard>& primary) {
   const std::shared_ptr<MetadataShard> shard = create_shard(primary);
   shards_[primary->get_id()] = shard;
   context_.executor.spawn(shard->get_holders().recover_holders());
-  resume_intents(*shard);
+  if (!is_bug_planted("intents_not_resumed")) resume_intents(*shard);
 }
 
 void MetadataService::remove_ended_terms(std::span<const ShardId> changed) {

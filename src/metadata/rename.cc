@@ -26,6 +26,16 @@ Task<Status> check_directory_move(MetadataShard& shard, TransactionId id, FileId
   co_return {};
 }
 
+/// Returns the transaction that an earlier attempt of the request has begun, or `kNoTransaction`.
+TransactionId find_own_transaction(MetadataOperation operation, const EntryName& source) {
+  const std::optional<TransactionId> id =
+      operation.shard.load_entry(source).value_or(Entry{}).prepared_by;
+  if (!id) return kNoTransaction;
+  const auto intent = load_record(operation.shard.get_store(), make_intent_key(*id));
+  const auto* rename = intent ? std::get_if<RenameIntent>(&*intent) : nullptr;
+  return rename != nullptr && rename->request == operation.get_request_id() ? *id : kNoTransaction;
+}
+
 std::optional<Status> load_decision(const MetadataShard& shard, TransactionId transaction) {
   return load_record(shard.get_store(), make_decision_key(transaction));
 }
@@ -34,7 +44,9 @@ std::optional<Status> load_decision(const MetadataShard& shard, TransactionId tr
 
 Task<Status> serve_request(MetadataOperation operation, const RenameEntry& request) {
   operation.shard.get_holders().remove_holder(request.released, operation.get_request_id());
-  CO_ASSIGN_OR_RETURN(LatchedEntry source, co_await latch_entry(operation.shard, request.source));
+  const TransactionId own_transaction = find_own_transaction(operation, request.source);
+  CO_ASSIGN_OR_RETURN(LatchedEntry source,
+                      co_await latch_entry(operation.shard, request.source, own_transaction));
   if (!source.entry) co_return Error{ENOENT};
   if (request.source == request.target) co_return request.may_replace ? Status() : Error{EEXIST};
   co_return co_await run_transaction(operation, request.source, std::move(source),
@@ -93,7 +105,8 @@ Task<Status> serve_request(MetadataOperation operation, const LinkEntry& request
     }
     CO_ASSIGN_OR_RETURN(unlink_intent, co_await unlink_inode(shard, mutation, replaced->file));
   } else if (!shard.get_context().is_lease_current(request.requester.node,
-                                                   request.requester.lease)) {
+                                                   request.requester.lease) &&
+             !is_bug_planted("evicted_requester_linked")) {
     co_return Error{kConflict};
   }
   put_record(mutation, make_entry_key(request.target), request.entry);

@@ -72,6 +72,7 @@ void ReplicaSet::update_shard(ShardId id) {
 void ReplicaSet::update_replicas(ShardId id, LocalShard& shard) {
   const ShardAssignment& assignment = context_.get_view().get_assignment(id);
   std::vector<CopyId> copies = context_.get_view().get_fallback_copies(id);
+  if (is_bug_planted("evicted_copy_freed")) copies.clear();
   if (assignment.state != ShardState::kLost) {
     copies.insert(copies.end(), {assignment.primary, assignment.backup});
   }

@@ -62,7 +62,7 @@ Task<bool> Reprotector::transfer_pages(std::function<Task<NextCursor>(ExportCurs
 
 Task<Reprotector::NextCursor> Reprotector::send_page(PrimaryShard& shard, ExportCursor cursor,
                                                      std::stop_token stop) {
-  const bool yields = is_application_active();
+  const bool yields = is_application_active() && !is_bug_planted("backfill_never_yields");
   const Credit credit = co_await window_.acquire(yields ? window_.get_capacity() : kMaxPageBytes);
   const TimePoint start_time = context_.executor.get_time();
   CO_ASSIGN_OR_RETURN(Mutation page, co_await export_page(shard.get_store(), nullptr, cursor));

@@ -67,8 +67,9 @@ Task<Status> ShardServer::open_shard(ShardOperation& operation, Access access) {
   operation.shard_ = operation.is_read_only_ ? replicas_.open_read_only(header.shard)
                                              : replicas_.find_primary(header.shard);
   // An attempt from before the term may be a duplicate that only an earlier term would recognize.
+  const Epoch term_begin = context_.get_view().get_assignment(header.shard).primary_since;
   if (!operation.shard_ ||
-      header.epoch < context_.get_view().get_assignment(header.shard).primary_since) {
+      (header.epoch < term_begin && !is_bug_planted("earlier_term_accepted"))) {
     co_return Error{kNotServing};
   }
   if (operation.is_read_only_) co_return {};
@@ -83,7 +84,7 @@ Task<Result<Encoded>> ShardServer::execute_once(ShardOperation& operation, Space
   if (header.attempt > 0) {
     if (auto stored = operation.find_stored_reply()) co_return *std::move(stored);
   }
-  if (space.total_bytes > 0) {
+  if (space.total_bytes > 0 && !is_bug_planted("space_not_secured")) {
     CO_ASSIGN_OR_RETURN(operation.reservation_,
                         co_await ledger_.reserve_space(shard.get_backup().node, space));
   }
