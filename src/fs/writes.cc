@@ -127,9 +127,15 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
                         co_await client.shards.call(file.get_shard(), request, scope));
     reservation = {offset, generation};
   }
-  CO_RETURN_IF_ERROR(
-      co_await write_chunks(client, file, generation, reservation->offset, bytes, scope));
-  co_return reservation->offset;
+  const FileRange range{file.get_id(), reservation->offset, reservation->offset + bytes.size()};
+  const Status status = co_await write_chunks(client, file, generation, range.begin, bytes, scope);
+  if (status.get_code() == ENOSPC) {
+    // Otherwise the next append would leave the range as zeros in the file.
+    std::ignore =
+        co_await client.shards.call(file.get_shard(), CancelAppend{range, generation}, scope);
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return range.begin;
 }
 
 Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope) {

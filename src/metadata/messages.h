@@ -173,6 +173,15 @@ struct ReserveAppend {
   uint64_t minimum_offset = 0;  ///< The end of the sender's unpublished writes.
 };
 
+/// Returns the range of a refused append, unless a later one has been assigned.
+struct CancelAppend {
+  MAYFLY_SHARD_REQUEST("metadata.cancel_append", kMetadata, kMutate);
+  using Reply = Empty;
+
+  FileRange range;
+  uint64_t generation = 0;
+};
+
 /// Writes within one chunk.
 struct WriteData {
   MAYFLY_SHARD_REQUEST("metadata.write_data", kData, kMutate);

@@ -32,7 +32,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<RenameEntry, LockRenames, LinkEntry, ForgetRename, IsRenameCommitted>(server);
   handle_requests<GetDirectory, AddEntryShard, SetParent, CheckEmpty, FreeDirectory>(server);
   handle_requests<GetInode, SetAttributes, DropLink, SetLock>(server);
-  handle_requests<AddWriter, PublishWrites, ReserveAppend>(server);
+  handle_requests<AddWriter, PublishWrites, ReserveAppend, CancelAppend>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, TrimData>(server);
   replicas.start(std::bind_front(&MetadataService::begin_term, this));
   context.membership.add_observer(

@@ -87,6 +87,15 @@ Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveA
   co_return operation.attempt.submit_with_reply(std::move(mutation), offset);
 }
 
+Task<Status> serve_request(MetadataOperation operation, const CancelAppend& request) {
+  CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.range.file));
+  if (inode.generation != request.generation || inode.append_end != request.range.end) co_return {};
+  inode.append_end = request.range.begin;
+  Mutation mutation;
+  put_inode(mutation, request.range.file, inode);
+  co_return operation.attempt.submit_with_reply(std::move(mutation));
+}
+
 bool apply_write_progress(MetadataOperation operation, Inode& inode,
                           const WriteProgress& progress) {
   if (!contains_node(inode.writers, operation.get_sender())) return false;

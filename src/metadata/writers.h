@@ -10,6 +10,7 @@ namespace mayfly {
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWriter& request);
 Task<Result<InodeState>> serve_request(MetadataOperation operation, const PublishWrites& request);
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request);
+Task<Status> serve_request(MetadataOperation operation, const CancelAppend& request);
 
 /// Returns false, and changes nothing, if the sender is no writer or `progress` predates a
 /// truncate.

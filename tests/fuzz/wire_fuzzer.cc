@@ -19,8 +19,8 @@ using MessageTypes = boost::mp11::mp_list<
     HistoryRequest, LinkProbe, ExitNotice, ForwardedExitNotice, RequestBatch, GrantSpace, Replicate,
     Backfill, ExportChanges, ReadBackup, LookUp, CreateEntry, RemoveEntry, RenameEntry, ListEntries,
     GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend,
-    WriteData, ReadData, Recall, ReportHolds, SetLock, GetDataEnd, TrimData, DropLink, CheckEmpty,
-    FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted, SetParent, ForgetRename>;
+    CancelAppend, WriteData, ReadData, Recall, ReportHolds, SetLock, GetDataEnd, TrimData, DropLink,
+    CheckEmpty, FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted, SetParent, ForgetRename>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.
