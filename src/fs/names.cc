@@ -101,6 +101,10 @@ Task<Status> move_entry(Client& client, RenameEntry request, RequestScope scope)
   CO_RETURN_IF_ERROR(check_name(request.target.name));
   const FileRef directory = client.cache.get_file(request.target.directory);
   const ShardId target_shard = get_entry_shard(client.node.layout, request.target);
+  // The source would be inaccessible until the target's shard returns, which may never happen.
+  if (client.node.get_view().get_assignment(target_shard).state == ShardState::kWaiting) {
+    co_return make_error(kConflict, "shard {} of the new name is unavailable", target_shard);
+  }
   CO_ASSIGN_OR_RETURN(const MutationGuard guard,
                       co_await begin_create(client, *directory, target_shard, scope));
   const ShardId shard = get_entry_shard(client.node.layout, request.source);

@@ -75,10 +75,17 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
     co_return status.get_code() == ENODATA ? Status() : status;
   }
 
-  /// Sends one read request to each of `shards`.
+  /// Sends one read request to each of `shards`. Returns kConflict if one does not answer in time:
+  /// it may never do so, and the caller holds a latch.
   template <ShardRequest Request>
-  auto call_shards(std::span<const ShardId> shards, Request request) {
-    return client_.call_many(shards, [request](size_t) { return request; }, {});
+  Task<Result<std::vector<typename Request::Reply>>> call_shards(std::span<const ShardId> shards,
+                                                                 Request request) {
+    constexpr Duration kTimeout = 10s;
+    auto replies =
+        co_await client_.call_many(shards, [&](size_t) { return request; },
+                                   {.deadline = context_.executor.get_time() + kTimeout});
+    if (replies.get_code() == ETIMEDOUT) co_return Error{kConflict, replies.get_error().message};
+    co_return replies;
   }
 
  private:
