@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <cmath>
 
 #include <absl/strings/escaping.h>
 #include <nlohmann/json.hpp>
@@ -82,7 +83,12 @@ Status parse_outcome(const Json& object, FileRecord& record) {
   }
   if (status != "ok") return make_field_error(object, "status", "ok or failed");
   const Json size = object.value("size", Json());
-  if (!size.is_number_unsigned()) return make_field_error(object, "size", "a non-negative integer");
+  // A table library may save 9 as 9.0 when the column also has nulls.
+  const double value = size.is_number() ? size.get<double>() : -1;
+  const bool is_exact_integer = value >= 0 && value < 0x1p53 && std::trunc(value) == value;
+  if (!size.is_number_unsigned() && !is_exact_integer) {
+    return make_field_error(object, "size", "a non-negative integer");
+  }
   record.size = size.get<uint64_t>();
   ASSIGN_OR_RETURN(record.checksum, get_checksum(object));
   return {};

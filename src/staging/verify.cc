@@ -114,6 +114,7 @@ class Verifier {
     }
     RETURN_IF_ERROR(reader_status_);
     const uint64_t file_count = progress_.finished_file_count;
+    if (file_count == 0) return Error{EINVAL, "the report lists no files"};
     renderer_.show_summary(file_count - failure_count_, progress_.copied_bytes, Clock::now());
     if (failure_count_ == 0) return {};
     return make_error(EIO, "verification failed for {} of {} files", failure_count_, file_count);

@@ -99,6 +99,9 @@ TEST_F(VerifyTest, NamesLineAndFieldOfMalformedReport) {
   EXPECT_THAT(verify_text(std::string(2 << 20, '[')), HasSubstr("line 1: longer than"));
   const std::string nested = std::string(200'000, '[') + std::string(200'000, ']');
   EXPECT_THAT(verify_text("{\"version\":" + nested + "}"), HasSubstr("field \"version\""));
+  EXPECT_EQ(verify_with("\"size\":9", "\"size\":9.0"), "");
+  EXPECT_THAT(verify_with("\"size\":9", "\"size\":9.5"), HasSubstr("\"size\" is 9.5"));
+  EXPECT_EQ(verify_text(""), "the report lists no files");
   EXPECT_EQ(verify_report(get_path("missing"), get_log()).get_code(), ENOENT);
   EXPECT_EQ(verify_report(get_path("slices"), get_log()).get_code(), EISDIR);
 }

@@ -1,0 +1,59 @@
+# Staging: a tree of calls with revocation
+
+## Problem
+
+Every node must walk and copy, no daemon may hold the list of 8 million files, and the report must
+have each file once although work is repeated after faults. The hard part is not the dead node but
+the work that is still alive: a paused worker that resumes, and the children of a dead worker, which
+run on healthy nodes under valid leases. Either could overwrite a file after the job has ended.
+
+## Options for distributing the work
+
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| The coordinator keeps a queue of directories and a table of assigned files | The queue is unbounded for a wide tree, and bounding it deadlocks the nodes that fill it |
+| A work queue in the store | Stage-out must run on a read-only or full store |
+| Every node lists everything and copies its own share | 256 listings of each archive directory |
+| Any fault restarts the job, and files with equal size and mtime are skipped | Equal size and mtime do not prove equal contents; without skipping, every fault costs the whole job |
+| **A tree of calls.** A directory waits for its batches and subdirectories | A lost directory repeats its subtree, and a lost coordinator the job |
+
+In the tree, the state of unfinished work is the stack of suspended calls, which windows bound. One
+mechanism handles every loss: revoke the attempt's id on all nodes, wait until its descendants have
+ended, retract its records, and start again. A retraction is a path, so the report writer keeps one
+entry for each fault and not for each file.
+
+## Smaller decisions (reasoned, not measured)
+
+- **Duplicated requests.** A table of finished attempts has no safe bound. A claim, a call back to the
+  sender, needs no table and costs one round trip for each batch.
+- **A lost chunk of a stage-out restarts its file.** The first plan repeated only the chunk. But the
+  lost node may hold the temporary file open, and that descriptor outlives the rename. With only the
+  chunk repeated, 2 of the 30 default seeds fail. The price is high for a 10 TB file; telling a crash
+  from a pause would avoid it for crashes.
+- **A temporary directory for each attempt** would also stop a late create from changing a
+  directory's mtime. It makes every rename cross directories, which Linux serializes for each file
+  system, so the temporary file stays next to its destination and the limit is documented.
+- **Renames during the walk.** Listing each directory twice misses a move from an unvisited directory
+  into a finished one. A digest of the whole tree, listed again at the end, does not. It cannot say
+  where the change was, so the whole tree is copied again.
+- **The plan of `mayfly run`** is kept by five daemons and not in the store's files, which may be
+  read-only when it is needed.
+- **The archive interface blocks**, and a runner moves calls off the executor. With an asynchronous
+  interface, `verify` could not have shared the read-back code, and fsync, stat and read-back would
+  each be a thread switch.
+
+## What the tests found
+
+- 30 seeds passed at once; 2,000 did not. In seed 497 and others, a node paused before `mkdir`,
+  resumed after the job, found the finished read-only directory and made it writable. I had assumed
+  that one lease check covered the whole step, but the step made a new decision after the pause. The
+  lease is now confirmed between the `stat` and the `chmod`, and all 2,000 seeds pass in both
+  directions.
+- After both holders of one shard crashed, stage-out copied 0 of 67 files: the listing had started
+  before the evictions, and the dead shard failed the round that also held the live ones. The file
+  system now selects the round again.
+- I removed ten rules one at a time. Seven removals failed a test. The lease check before a rename,
+  its two-node form and the refusal of a revoked attempt's records have since got tests that fail
+  without them.
