@@ -40,7 +40,11 @@ Task<> HolderTable::recover_holders() {
   const auto ask_member = [&](size_t index) -> Task<Status> {
     const LeasedNode member{members[index], context_.get_view().get_lease_id(members[index])};
     CO_ASSIGN_OR_RETURN(const auto files, co_await call_holder(member, request));
-    for (const FileId file : files) add_holder(file, {member.node, member.lease}, false, false);
+    for (const FileId file : files) {
+      if (add_holder(file, {member.node, member.lease}, false, false)) {
+        rows_.at({file, member.node}).is_recovered = true;
+      }
+    }
     co_return {};
   };
   // It fails only if the term has ended, which `wait_for_recovery` reports.
@@ -64,13 +68,14 @@ bool HolderTable::add_holder(FileId file, const RequestId& request, bool has_nam
   node_total_ += is_new ? 1 : 0;
   Row& row = position->second;
   row = {std::max(row.added_by, request.get_order()), row.has_name || has_name,
-         row.has_attributes || has_attributes};
+         row.has_attributes || has_attributes, row.is_recovered};
   return true;
 }
 
 void HolderTable::remove_holder(FileId file, const RequestId& request) {
   const auto row = rows_.find({file, request.node});
-  if (row == rows_.end() || row->second.added_by > request.get_order()) return;
+  if (row == rows_.end() || row->second.is_recovered) return;
+  if (row->second.added_by > request.get_order()) return;
   rows_.erase(row);
   --node_total_;
 }
@@ -137,9 +142,10 @@ Task<Result<Recall::Reply>> HolderTable::send_recall(LeasedNode holder, Recall r
     const auto row = rows_.find({file, holder.node});
     if (row == rows_.end() || row->second.added_by > latest_grant) continue;
     if (std::ranges::count(reply.files_in_use, file) > 0) {
-      row->second = {row->second.added_by};
+      row->second.has_name = row->second.has_attributes = false;
     } else {
-      remove_holder(file, {holder.node, latest_grant.first, latest_grant.second});
+      rows_.erase(row);
+      --node_total_;
     }
   }
   co_return reply;

@@ -30,7 +30,7 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
   /// Records the sender of `request`. Returns false if its lease id has ended.
   bool add_holder(FileId file, const RequestId& request, bool has_name, bool has_attributes);
 
-  /// Removes the sender of `request`, unless a later request has added it.
+  /// Removes the sender of `request`, unless a later request may have added it.
   void remove_holder(FileId file, const RequestId& request);
 
   bool has_holders(FileId file) const;
@@ -48,6 +48,7 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
     RequestId::Order added_by;
     bool has_name = false;
     bool has_attributes = false;
+    bool is_recovered = false;  ///< The request that added it in an earlier term is unknown.
   };
   using Rows = absl::btree_map<std::pair<FileId, NodeId>, Row>;
 
