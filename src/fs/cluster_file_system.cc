@@ -228,6 +228,24 @@ Task<Status> restore_hold(Client& client, FileRef file, LeaseId lease) {
       [&](RequestScope scope) { return hold_file(client, *file, scope); });
 }
 
+void restore_holds(Client& client) {
+  if (is_bug_planted("holds_not_restored")) return;
+  const LeaseId lease = client.node.membership.get_lease_id();
+  for (FileRef& file : client.cache.get_files_in_use()) {
+    client.node.executor.spawn(discard_status(restore_hold(client, std::move(file), lease)));
+  }
+}
+
+/// A sole survivor opens files without a hold, and keeps its lease id if the other node returns.
+Task<> restore_holds_after_sole_survival(Client& client) {
+  Membership& membership = client.node.membership;
+  while (true) {
+    const bool was_sole_survivor = membership.is_sole_survivor();
+    co_await membership.get_change_condition().wait();
+    if (was_sole_survivor && !membership.is_sole_survivor()) restore_holds(client);
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<FileSystem> create_cluster_file_system(Client& client, Duration io_timeout,
@@ -240,12 +258,9 @@ void start_client(Client& client) {
       [&client](CallContext&, AwaitUnlock request) { return serve_await_unlock(client, request); });
   client.node.membership.add_observer([&client](const ViewChange&, std::span<const ShardId>) {
     const LeaseId lease = client.node.membership.get_lease_id();
-    if (lease.value != client.node.get_epoch().value || is_bug_planted("holds_not_restored"))
-      return;
-    for (FileRef& file : client.cache.get_files_in_use()) {
-      client.node.executor.spawn(discard_status(restore_hold(client, std::move(file), lease)));
-    }
+    if (lease.value == client.node.get_epoch().value) restore_holds(client);
   });
+  client.node.executor.spawn(restore_holds_after_sole_survival(client));
 }
 
 }  // namespace mayfly

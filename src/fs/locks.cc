@@ -33,17 +33,18 @@ LockHolder& add_holder(FileState& file, LockOwner owner, FileHandle handle) {
 Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHandle handle,
                                        const SetLock& request, RequestScope scope) {
   const LockOwner owner = request.lock.owner;
+  const bool is_known_owner = may_hold_locks(file, owner);
   // The owner is noted first: a request that times out may still take the lock.
   const bool held_locks = add_holder(file, owner, handle).lease != LeaseId{};
   if (held_locks && owner.kind != LockKind::kWriteback && !is_bug_planted("unlock_skips_flush")) {
     CO_RETURN_IF_ERROR(co_await publish_writes(client, file, scope));
   }
-  CO_ASSIGN_OR_RETURN(SetLock::Reply reply,
-                      co_await client.shards.call(file.get_shard(), request, scope));
-  if (reply.owner_has_locks) {
+  Result<SetLock::Reply> reply = co_await client.shards.call(file.get_shard(), request, scope);
+  if (!reply && (is_known_owner || reply.get_code() != EROFS)) co_return reply;
+  if (reply && reply->owner_has_locks) {
     add_holder(file, owner, handle).lease = scope.lease;
     const NodeId primary = client.node.get_view().get_assignment(file.get_shard()).primary.node;
-    if (!co_await client.node.membership.wait_for_epoch(reply.epoch, primary, scope.deadline)) {
+    if (!co_await client.node.membership.wait_for_epoch(reply->epoch, primary, scope.deadline)) {
       co_return Error{ETIMEDOUT};
     }
   } else {
