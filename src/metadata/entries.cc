@@ -107,7 +107,8 @@ Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp
 
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const CreateEntry& request) {
   MetadataShard& shard = operation.shard;
-  CO_ASSIGN_OR_RETURN(const LatchedEntry existing, co_await latch_entry(shard, request.name));
+  CO_ASSIGN_OR_RETURN(const LatchedEntry existing,
+                      co_await latch_entry(shard, request.name, kNoTransaction));
   if (existing.entry) co_return Error{EEXIST};
 
   const int64_t now_ns = shard.get_context().executor.get_wall_time_ns();

@@ -17,6 +17,10 @@ struct LatchedEntry {
   FileLatch latch;
 };
 
+/// For `latch_entry`: wait for no transaction. A request whose sender holds a directory must not,
+/// because the transaction may be waiting to drain that directory.
+inline constexpr TransactionId kNoTransaction{};
+
 /// Waits until the entry is not prepared, and latches its file. If `transaction` is given, fails
 /// with kConflict instead of waiting for another one, so that transactions cannot deadlock.
 Task<Result<LatchedEntry>> latch_entry(MetadataShard& shard, const EntryName& name,

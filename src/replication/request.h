@@ -38,6 +38,8 @@ struct RequestId {
 
   /// Orders the requests of a node, also across restarts.
   Order get_order() const { return {lease, serial}; }
+
+  friend bool operator==(const RequestId&, const RequestId&) = default;
 };
 
 /// Precedes each request on the wire.
