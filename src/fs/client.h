@@ -33,7 +33,8 @@ std::invoke_result_t<Attempt, RequestScope> retry_operation(const NodeContext& n
   for (bool is_first = true;; is_first = false) {
     const LeaseId lease = node.membership.get_lease_id();
     if (limits.required_lease.value_or(lease) != lease) co_return Error{kLeaseEnded};
-    auto result = co_await attempt(RequestScope{lease, limits.deadline});
+    auto result =
+        co_await attempt(RequestScope{lease, limits.deadline, limits.deadline != kNoDeadline});
     const bool is_final = result.get_code() != kLeaseEnded && result.get_code() != kConflict;
     if (is_final || node.executor.get_time() >= limits.deadline) co_return result;
     if (!is_first) co_await backoff.wait();

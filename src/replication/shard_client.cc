@@ -57,7 +57,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
           *server, traits.message_type, traits.channel, encode_attempt(header), options);
       if (!is_retryable(reply.get_code())) co_return reply;
       ++header.attempt;
-    } else if (is_mutation && is_store_read_only() && header.attempt == 0) {
+    } else if (is_mutation && scope.is_refusable && is_store_read_only() && header.attempt == 0) {
       co_return Error{EROFS};
     }
     if (context_.executor.get_time() >= scope.deadline) {

@@ -12,6 +12,9 @@ namespace mayfly {
 struct RequestScope {
   LeaseId lease;  ///< A mutation takes effect only under this lease id of the sender.
   TimePoint deadline = kNoDeadline;
+  /// A mutation fails with EROFS while the store is read-only. Otherwise it waits, as the later
+  /// steps of an operation must.
+  bool is_refusable = false;
 };
 
 /// Sends requests to the primaries of shards, and repeats them across lost messages and failovers.
