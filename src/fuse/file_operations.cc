@@ -106,11 +106,12 @@ OpenReply FileOperations::register_file(const OpenedFile& opened, int flags) {
   const KernelFile file = {
       .id = opened.attributes.id,
       .handle = opened.handle,
+      .is_writable = access_mode != O_RDONLY,
       .is_read_write = access_mode == O_RDWR,
       // The page cache would split an append at page boundaries.
       .is_direct = uses_direct_reads_ || access_mode == O_WRONLY || (flags & O_APPEND) != 0};
   files_.emplace(file.handle.value, file);
-  page_cache_.add_file(file, opened.attributes.version);
+  page_cache_.add_file(file, opened.attributes);
   return {file.handle.value, file.is_direct};
 }
 

@@ -37,10 +37,13 @@ PageCache::PageCache(Executor& executor, FileSystem& file_system, uint64_t memor
       invalidate_(std::move(invalidate)),
       served_pages_(memory_bytes) {}
 
-void PageCache::add_file(const KernelFile& file, uint64_t version) {
-  CachedFile& cached = files_[file.id];
-  if (++cached.open_count == 1) cached.version = version;
+void PageCache::add_file(const KernelFile& file, const Attributes& attributes) {
+  const CachedFile initial = {.version = attributes.version, .size = attributes.size};
+  CachedFile& cached = files_.try_emplace(file.id, initial).first->second;
+  ++cached.open_count;
   if (file.is_read_write) ++cached.read_write_count;
+  // The file may have grown since the kernel's lookup, and writes could hide that from it.
+  if (file.is_writable && attributes.size > 0) cached.version = 0;
 }
 
 void PageCache::remove_file(const KernelFile& file) {
@@ -101,6 +104,8 @@ Task<Status> PageCache::revalidate_file(Attributes attributes) {
     return cached != files_.end() && cached->second.version < attributes.version;
   };
   if (!is_outdated()) co_return {};
+  // Only the reply can shrink the file, and the kernel would ignore it after an invalidation.
+  if (attributes.size < std::exchange(files_.at(attributes.id).size, attributes.size)) co_return {};
   CO_RETURN_IF_ERROR(co_await invalidate_({attributes.id, 0, kMaxFileSize}, attributes.size));
   if (is_outdated()) files_.at(attributes.id).version = attributes.version;
   co_return {};

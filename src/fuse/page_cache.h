@@ -15,6 +15,7 @@ namespace mayfly {
 struct KernelFile {
   FileId id;
   FileHandle handle;
+  bool is_writable = false;
   bool is_read_write = false;  ///< Only such a file can have a writable shared mapping.
   bool is_direct = false;      ///< `read` and `write` bypass the page cache.
 };
@@ -33,8 +34,7 @@ class PageCache {
   PageCache(Executor& executor, FileSystem& file_system, uint64_t memory_bytes,
             InvalidateFunction invalidate);
 
-  /// `version` is that of the attributes with which the file was opened.
-  void add_file(const KernelFile& file, uint64_t version);
+  void add_file(const KernelFile& file, const Attributes& attributes);
   void remove_file(const KernelFile& file);
 
   /// Reads whole pages for the kernel.
@@ -61,6 +61,7 @@ class PageCache {
     size_t read_write_count = 0;
     bool has_pages = false;
     uint64_t version = 0;  ///< The kernel has nothing older than this version of the inode.
+    uint64_t size = 0;     ///< At the last revalidation.
   };
 
   Task<> wait_for_capacity(FileRange range);

@@ -2,8 +2,9 @@
 
 #include <linux/fuse.h>
 #include <sched.h>
-#include <unistd.h>
+#include <sys/uio.h>
 
+#include <array>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -21,26 +22,32 @@ struct Invalidation {
   absl::AnyInvocable<void(Status)> on_completion;  ///< Runs on the executor.
 };
 
-/// libfuse's own functions need the session, which may be destroyed while this one blocks.
+/// Returns an errno value or 0. libfuse's own functions need the session, which may be destroyed
+/// while this one blocks.
 template <typename Arguments>
-Status send_notification(int device, fuse_notify_code code, const Arguments& arguments) {
-  const struct {
-    fuse_out_header header;
-    Arguments arguments;
-  } message = {{.len = sizeof(message), .error = code}, arguments};
-  // ENOENT means that the kernel has already dropped the inode.
-  if (::write(device, &message, sizeof(message)) >= 0 || errno == ENOENT) return {};
-  return make_system_error(errno, "cannot invalidate cached pages");
+int send_notification(int device, fuse_notify_code code, Arguments arguments, iovec data = {}) {
+  fuse_out_header header = {.error = code};
+  header.len = sizeof(header) + sizeof(arguments) + data.iov_len;
+  const std::array<iovec, 3> parts = {
+      {{&header, sizeof(header)}, {&arguments, sizeof(arguments)}, data}};
+  return ::writev(device, parts.data(), parts.size()) < 0 ? errno : 0;
+}
+
+/// FUSE has no notification for a size. But the kernel extends a file before it copies the data of
+/// a STORE, so a store of the last byte from a null pointer changes the size and nothing else.
+void extend_file(int device, FileId file, uint64_t size) {
+  const fuse_notify_store_out store = {.nodeid = file.value, .offset = size - 1, .size = 1};
+  send_notification(device, FUSE_NOTIFY_STORE, store, {nullptr, store.size});
 }
 
 Status send_invalidation(int device, const FileRange& range, uint64_t minimum_size) {
-  // Storing no bytes past the end of a file only extends it.
-  const fuse_notify_store_out store = {.nodeid = range.file.value, .offset = minimum_size};
-  if (minimum_size > 0) RETURN_IF_ERROR(send_notification(device, FUSE_NOTIFY_STORE, store));
+  if (minimum_size > 0) extend_file(device, range.file, minimum_size);
   const fuse_notify_inval_inode_out invalidation = {range.file.value,
                                                     static_cast<int64_t>(range.begin),
                                                     static_cast<int64_t>(range.end - range.begin)};
-  return send_notification(device, FUSE_NOTIFY_INVAL_INODE, invalidation);
+  const int code = send_notification(device, FUSE_NOTIFY_INVAL_INODE, invalidation);
+  if (code == 0 || code == ENOENT) return {};  // With ENOENT the kernel has dropped the inode.
+  return make_system_error(code, "cannot invalidate cached pages");
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ class PageCacheTest : public SimulatedStoreTest {
     const OpenedFile opened =
         *local.run_task(local_files.open_file(file.id, {.is_writable = true}));
     file.handle = opened.handle;
-    cache.add_file(file, opened.attributes.version);
+    cache.add_file(file, opened.attributes);
     EXPECT_TRUE(local.run_task(cache.read_pages(file, 0, page.size())));
   }
 
