@@ -32,12 +32,11 @@ bool Replica::apply_in_order(const StreamPosition& position, Mutation mutation) 
   return true;
 }
 
-bool Replica::apply_backfill(Mutation page) {
-  if (!overlay_) return false;
+void Replica::apply_backfill(Mutation page) {
+  if (!overlay_) return;
   if (!is_bug_planted("backfill_overwrites_stream"))
     page = overlay_->subtract_from(std::move(page));
   apply_mutation(*store_, std::move(page));
-  return true;
 }
 
 void Replica::mark_in_sync() {

@@ -27,8 +27,8 @@ class Replica {
   bool apply_in_order(const StreamPosition& position, Mutation mutation);
   uint64_t get_applied_sequence() const { return applied_sequence_; }
 
-  /// Returns false if the copy is already in sync.
-  bool apply_backfill(Mutation page);
+  /// Does nothing if the copy is in sync, as it still is after both holders were evicted at once.
+  void apply_backfill(Mutation page);
 
   void mark_in_sync();
 

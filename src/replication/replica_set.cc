@@ -143,7 +143,7 @@ Task<Result<Replicate::Reply>> ReplicaSet::serve(CallContext& call, Replicate re
 Task<Status> ReplicaSet::serve(CallContext& call, Backfill request) {
   CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
   if (!ledger_.has_repair_space(estimate_mutation_space(request.page))) co_return Error{ENOSPC};
-  if (!replica->apply_backfill(std::move(request.page))) co_return Error{kNotServing};
+  replica->apply_backfill(std::move(request.page));
   co_await context_.store.wait_for_memory();
   co_return {};
 }
