@@ -8,12 +8,24 @@
 namespace mayfly {
 namespace {
 
+Task<Status> read_chunk(Client& client, FileRange range, RequestScope scope, BlockList& blocks);
+
+Task<Status> read_halves(Client& client, FileRange range, RequestScope scope, BlockList& blocks) {
+  const uint64_t middle = range.begin + (range.end - range.begin) / 2;
+  BlockList rest;
+  CO_RETURN_IF_ERROR(co_await read_chunk(client, {range.file, range.begin, middle}, scope, blocks));
+  CO_RETURN_IF_ERROR(co_await read_chunk(client, {range.file, middle, range.end}, scope, rest));
+  std::ranges::move(rest, std::back_inserter(blocks));
+  co_return {};
+}
+
 Task<Status> read_chunk(Client& client, FileRange range, RequestScope scope, BlockList& blocks) {
   const Layout& layout = client.node.layout;
   const ShardId shard = layout.get_chunk_shard(range.file, range.begin / layout.chunk_size);
   for (const bool repairs : {false, true}) {
-    CO_ASSIGN_OR_RETURN(blocks,
-                        co_await client.shards.call(shard, ReadData{range, repairs}, scope));
+    Result<BlockList> reply = co_await client.shards.call(shard, ReadData{range, repairs}, scope);
+    if (reply.get_code() == EMSGSIZE) co_return co_await read_halves(client, range, scope, blocks);
+    CO_ASSIGN_OR_RETURN(blocks, std::move(reply));
     bool is_intact = are_blocks_within(blocks, range.begin, range.end);
     co_await RunUnlocked([&] { is_intact = is_intact && verify_blocks(blocks); });
     if (is_intact || is_bug_planted("reader_skips_checksums")) co_return {};

@@ -43,12 +43,12 @@ Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadDat
   const FileRange& range = request.range;
   co_await operation.attempt.acquire_reply_memory(
       (divide_rounding_up(range.end, kBlockSize) - range.begin / kBlockSize) * kBlockSize);
-  if (!request.repairs) {
-    Result<BlockList> blocks = co_await operation.shard.get_store().read_blocks(range);
-    if (blocks) co_return blocks;
-  }
-  co_return co_await read_with_repair(operation.shard.get_context(), operation.shard.get_primary(),
-                                      range);
+  MetadataShard& shard = operation.shard;
+  Result<BlockList> blocks = Error{EIO};
+  if (!request.repairs) blocks = co_await shard.get_store().read_blocks(range);
+  if (!blocks) blocks = co_await read_with_repair(shard.get_context(), shard.get_primary(), range);
+  if (blocks && blocks->size() > kMaxFrameBufferCount) co_return Error{EMSGSIZE};
+  co_return blocks;
 }
 
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const GetDataEnd& request) {

@@ -195,7 +195,7 @@ struct WriteData {
   }
 };
 
-/// Reads within one chunk.
+/// Reads within one chunk. Fails with EMSGSIZE if the range has too many blocks for a frame.
 struct ReadData {
   MAYFLY_SHARD_REQUEST("metadata.read_data", kData, kReadData);
   using Reply = BlockList;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/task_group.h"
+#include "rpc/transport.h"
 
 namespace mayfly {
 namespace {
@@ -63,6 +64,22 @@ Task<Status> load_blocks(ShardStore& store, DataUpdate& update) {
   co_return {};
 }
 
+/// Shortens `page` to the blocks that fit in a frame, and moves `cursor` back to its new end.
+void limit_block_count(Mutation& page, ExportCursor& cursor) {
+  size_t remaining_count = kMaxFrameBufferCount;
+  for (size_t index = 0; index < page.data.size(); ++index) {
+    auto& [range, blocks] = page.data[index];
+    if (blocks.size() > remaining_count) {
+      cursor.file = range.file;
+      cursor.offset = range.end = blocks[remaining_count].offset;
+      blocks.resize(remaining_count);
+      page.data.resize(index + 1);
+      return;
+    }
+    remaining_count -= blocks.size();
+  }
+}
+
 }  // namespace
 
 Task<Result<Mutation>> export_page(ShardStore& store, const ChangeSet* changes,
@@ -74,6 +91,7 @@ Task<Result<Mutation>> export_page(ShardStore& store, const ChangeSet* changes,
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       page.data.size(), kReadConcurrency,
       [&](size_t index) { return load_blocks(store, page.data[index]); }));
+  limit_block_count(page, next);
   cursor = std::move(next);
   co_return page;
 }
