@@ -33,6 +33,15 @@ void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size
   add_trim(mutation, file, size);
 }
 
+/// Returns whether `change` only empties the file, and another request did so while it waited. Both
+/// then take effect at that moment, so concurrent `O_TRUNC` opens drain the holders once.
+bool can_share_truncate(const AttributeChange& change, const Inode& on_arrival,
+                        const Inode& inode) {
+  const bool only_empties =
+      change.size == 0 && !change.mode && !change.mtime_ns && !change.marks_damaged;
+  return only_empties && inode.generation > on_arrival.generation && inode.size == 0;
+}
+
 /// A sole survivor cannot record that the other node's registrations have ended.
 Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId file) {
   CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
@@ -100,10 +109,14 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetIno
 Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAttributes& request) {
   MetadataShard& shard = operation.shard;
   const auto& [file, change] = request;
+  CO_ASSIGN_OR_RETURN(const Inode on_arrival, shard.load_inode(file));
   const FileLatch latch = co_await shard.latch_file(file);
   CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
   if (change.size) CO_RETURN_IF_ERROR(check_regular_file(inode.type));
   if (change.size > kMaxFileSize) co_return Error{EFBIG};
+  if (can_share_truncate(change, on_arrival, inode) && !is_bug_planted("truncates_not_coalesced")) {
+    co_return make_inode_state(file, inode);
+  }
   if (change.size && !is_bug_planted("truncate_skips_drain")) {
     CO_RETURN_IF_ERROR(co_await shard.get_holders().drain_file(file, inode.writers));
   } else {
