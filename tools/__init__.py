@@ -1,0 +1,1 @@
+"""Development tools. Run them from the repository's root with `python3 -m tools.NAME`."""

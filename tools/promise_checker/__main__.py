@@ -1,0 +1,85 @@
+"""The command line: `record` on every node, then `read-back` on survivors, then `check`."""
+
+import argparse
+import math
+import sys
+from collections import Counter
+from dataclasses import fields
+from pathlib import Path
+
+from .checks import Scenario, check_history
+from .history import load_history
+from .recorder import record_load, record_read_back
+from .worker import RecorderOptions
+from .workloads import MIXES
+
+
+def add_recorder_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("directory", type=Path,
+                        help="a directory in the store that no earlier recording has used")
+    parser.add_argument("log_directory", type=Path, help="a directory outside the store")
+    parser.add_argument("--node", type=int, required=True, help="this node's index, from 0")
+    parser.add_argument("--nodes", dest="node_count", type=int, required=True)
+    parser.add_argument("--workers", dest="workers_per_node", type=int, default=2)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--mix", choices=MIXES, default="posix")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.promise_checker", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    record = commands.add_parser("record", help="run this node's workers until a limit or SIGTERM")
+    add_recorder_options(record)
+    record.add_argument("--duration", type=float, default=math.inf, metavar="SECONDS")
+    record.add_argument("--steps", type=int, default=sys.maxsize, help="for each worker")
+
+    add_recorder_options(commands.add_parser(
+        "read-back", help="read everything, after all workers have ended and the store is stable"))
+
+    check = commands.add_parser("check", help="check the logs of all nodes, dead ones included")
+    check.add_argument("log_directory", type=Path, help="searched recursively for *.jsonl")
+    check.add_argument("--crashed", type=int, nargs="+", default=[], metavar="NODE")
+    check.add_argument("--evicted", type=int, nargs="+", default=[], metavar="NODE",
+                       help="nodes that were paused or cut off")
+    check.add_argument("--allow-errors", nargs="+", default=[], choices=["ENOSPC", "EROFS", "EIO"])
+    check.add_argument("--clock-skew", type=float, default=0.0, metavar="SECONDS",
+                       help="the largest difference between the clocks of two nodes")
+
+    arguments = parser.parse_args()
+    if arguments.command != "check" and not 0 <= arguments.node < arguments.node_count:
+        parser.error(f"--node {arguments.node} is outside 0 to {arguments.node_count - 1}")
+    return arguments
+
+
+def check_logs(log_directory: Path, scenario: Scenario) -> bool:
+    """Prints the violations and a summary. Returns whether there was no violation."""
+    history = load_history(log_directory)
+    if not any(operation.writes and operation.is_acknowledged for operation in history):
+        sys.exit(f"the logs below {log_directory} contain no acknowledged write")
+    violations = check_history(history, scenario)
+    for violation in violations:
+        print(violation)
+    errors = Counter(operation.error for operation in history if operation.error)
+    node_count = len({operation.node for operation in history})
+    print(f"{len(history)} operations on {node_count} nodes, errors {dict(errors)}, "
+          f"{len(violations)} violations")
+    return not violations
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.command == "check":
+        scenario = Scenario(arguments.crashed, arguments.evicted, arguments.allow_errors,
+                            arguments.clock_skew)
+        return 0 if check_logs(arguments.log_directory, scenario) else 1
+    options = RecorderOptions(**{field.name: getattr(arguments, field.name)
+                                 for field in fields(RecorderOptions)})
+    if arguments.command == "record":
+        return 0 if record_load(options, arguments.duration, arguments.steps) else 1
+    record_read_back(options)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

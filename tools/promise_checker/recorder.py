@@ -1,0 +1,77 @@
+"""Runs the workers of one node, and the final read-back."""
+
+import errno
+import multiprocessing
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from multiprocessing.synchronize import Event
+
+from .history import Kind
+from .worker import RecorderOptions, Worker
+from .workloads import MIXES
+
+# After these errors no step can succeed: the daemon is dead, or the store is full.
+FINAL_ERRORS = (errno.ENOTCONN, errno.ENOSPC)
+ERROR_DELAY_SECONDS = 0.05
+
+
+@contextmanager
+def open_worker(options: RecorderOptions, local_index: int, is_final: bool) -> Iterator[Worker]:
+    """The log is unbuffered, so that it is complete if the process is killed."""
+    options.log_directory.mkdir(parents=True, exist_ok=True)
+    name = "read-back" if is_final else f"worker{local_index}"
+    with open(options.log_directory / f"node{options.node}-{name}.jsonl", "xb", buffering=0) as log:
+        worker = Worker(options, local_index, log, is_final)
+        yield worker
+        with worker.record_operation(Kind.FINISH, "."):
+            pass
+
+
+def run_worker(options: RecorderOptions, local_index: int, deadline: float, step_count: int,
+               stop: Event) -> None:
+    with open_worker(options, local_index, is_final=False) as worker:
+        workloads = [create_workload(worker) for create_workload in MIXES[options.mix]]
+        weights = list(MIXES[options.mix].values())
+        with worker.record_operation(Kind.SET_UP, "."):
+            for workload in workloads:
+                workload.set_up()
+        for _ in range(step_count):
+            if stop.is_set() or time.monotonic() >= deadline:
+                break
+            try:
+                worker.random.choices(workloads, weights)[0].run_step()
+            except OSError as error:
+                if error.errno in FINAL_ERRORS:
+                    break
+                time.sleep(ERROR_DELAY_SECONDS)
+
+
+def record_load(options: RecorderOptions, duration_seconds: float, step_count: int) -> bool:
+    """Runs until either limit or SIGTERM. Returns whether every worker exited normally."""
+    context = multiprocessing.get_context("fork")
+    stop = context.Event()
+    deadline = time.monotonic() + duration_seconds
+    processes = [context.Process(target=run_worker,
+                                 args=(options, local_index, deadline, step_count, stop))
+                 for local_index in range(options.workers_per_node)]
+    # The workers inherit the blocked signal, so it interrupts none of their system calls.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    for process in processes:
+        process.start()
+    signal.signal(signal.SIGTERM, lambda *_: stop.set())
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+    for process in processes:
+        process.join()
+    return all(process.exitcode == 0 for process in processes)
+
+
+def record_read_back(options: RecorderOptions) -> None:
+    """Reads every target. All workers must have ended, and dead nodes must have been evicted."""
+    with open_worker(options, 0, is_final=True) as worker:
+        for create_workload in MIXES[options.mix]:
+            workload = create_workload(worker)
+            for target in workload.list_targets():
+                with suppress(OSError):
+                    workload.read_target(target)

@@ -1,0 +1,29 @@
+"""The access patterns of the recorder."""
+
+from collections.abc import Callable
+
+from ..worker import Worker
+from .base import Workload
+from .directories import DirectoryMoves, Listings
+from .names import ExclusiveCreates, ReplacingRenames, UnlinkedFiles
+from .own_files import BulkWrites, NewFiles, OwnFiles
+from .shared_files import Appends, DisjointRanges, FcntlCounters, FlockCounters, MappedSlabs
+
+# The workloads of each mix, with the relative frequency of their steps.
+MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
+    "posix": {
+        OwnFiles: 12,
+        DisjointRanges: 3,
+        MappedSlabs: 2,
+        Appends: 3,
+        FlockCounters: 1,
+        FcntlCounters: 1,
+        ExclusiveCreates: 3,
+        ReplacingRenames: 3,
+        UnlinkedFiles: 1,
+        Listings: 4,
+        DirectoryMoves: 1,
+    },
+    "bulk": {BulkWrites: 1},
+    "fill": {NewFiles: 1},
+}
