@@ -87,7 +87,17 @@ std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {
   std::erase_if(nodes, [&](NodeId node) {
     return !context_.processes.has_exited(node) && !term_->leases.is_expired(node);
   });
-  nodes.resize(std::min(nodes.size(), max_count));
+  if (nodes.size() < max_count) return nodes;
+  // Two members need each other for every change, so leaving a dead node as one of them would stop
+  // the store for good.
+  const auto is_silent = [&](NodeId node) {
+    return context_.processes.has_exited(node) || !term_->leases.is_responsive(node);
+  };
+  std::ranges::partition(nodes, is_silent);
+  nodes.resize(max_count);
+  const bool leaves_silent_member = std::ranges::count_if(context_.view.get_members(), is_silent) >
+                                    std::ranges::count_if(nodes, is_silent);
+  if (leaves_silent_member && !nodes.empty()) nodes.pop_back();
   return nodes;
 }
 

@@ -23,14 +23,20 @@ void LeaseTable::advance_time(TimePoint now) {
 }
 
 bool LeaseTable::renew_lease(NodeId node) {
-  if (leases_[node.value].is_revoked) return false;
-  leases_[node.value] = {.renewed_at = service_time_, .was_requested = true};
+  Lease& lease = leases_[node.value];
+  lease.requested_at = service_time_;
+  if (lease.is_revoked) return false;
+  lease.renewed_at = service_time_;
   return true;
 }
 
+bool LeaseTable::is_responsive(NodeId node) const {
+  const std::optional<Duration> requested_at = leases_[node.value].requested_at;
+  return requested_at && service_time_ - *requested_at < lease_duration_ / 2;
+}
+
 bool LeaseTable::is_renewing(NodeId node) const {
-  const Lease& lease = leases_[node.value];
-  return lease.was_requested && !lease.is_revoked && get_age(node) < lease_duration_ / 2;
+  return is_responsive(node) && !leases_[node.value].is_revoked;
 }
 
 bool LeaseTable::is_expired(NodeId node) const {

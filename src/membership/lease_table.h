@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -32,14 +33,17 @@ class LeaseTable {
   /// Gives `node` a full lease duration for its first renewal.
   void reset_lease(NodeId node) { leases_[node.value] = {.renewed_at = service_time_}; }
 
-  /// Returns whether the lease is not revoked and `node` renewed it within half its duration.
+  /// Returns whether `node` asked for a renewal within half the lease duration.
+  bool is_responsive(NodeId node) const;
+
+  /// Returns whether `node` is responsive and its lease is not revoked.
   bool is_renewing(NodeId node) const;
   bool is_expired(NodeId node) const;
 
  private:
   struct Lease {
     Duration renewed_at{};
-    bool was_requested = false;  ///< False if the renewal is only assumed.
+    std::optional<Duration> requested_at;  ///< Nothing if the renewal is only assumed.
     bool is_revoked = false;
   };
 

@@ -70,7 +70,8 @@ TEST(RecoveryTest, RestartedVoterDoesNotCompleteAQuorum) {
     ASSERT_TRUE(cluster.wait_for_all_leases());
     cluster.isolate_node({0});
     cluster.start_node({2});
-    EXPECT_EQ(wait_for_epoch(cluster, {1}, {2}), !bug.empty());
+    EXPECT_FALSE(wait_for_epoch(cluster, {1}, {2}));
+    EXPECT_EQ(cluster.get_membership({1}).has_lease(), !bug.empty());
     cluster.get_network().unblock_all_links();
     EXPECT_TRUE(cluster.wait_for_all_leases());
   }
