@@ -77,6 +77,15 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const Publis
 
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request) {
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
+  const auto is_evicted = [&](LeasedNode writer) {
+    return !operation.shard.get_context().is_lease_current(writer.node, writer.lease);
+  };
+  if (std::ranges::any_of(inode.writers, is_evicted)) {
+    // The size lacks acknowledged writes. The latch's owner may be draining this very append.
+    const std::optional<FileLatch> latch = operation.shard.try_latch_file(request.file);
+    if (!latch) co_return Error{kConflict};
+    CO_RETURN_IF_ERROR(co_await remove_evicted_writers(operation.shard, request.file, inode));
+  }
   const uint64_t offset = std::max({inode.size, inode.append_end, request.minimum_offset});
   if (offset > kMaxFileSize || request.length > kMaxFileSize - offset) co_return Error{EFBIG};
   inode.append_end = offset + request.length;
