@@ -11,6 +11,10 @@ namespace {
 /// A burst of operations, and a failover with its backfill, each take a few milliseconds.
 constexpr Duration kMaxInjectionDelay = 5ms;
 
+bool is_protected(const View& view) {
+  return view.count_shards(ShardState::kProtected) == view.get_shard_count();
+}
+
 std::vector<NodeId> draw_node_order(Simulation& simulation, uint32_t node_count) {
   std::vector<NodeId> nodes;
   for (uint32_t rank = 0; rank < node_count; ++rank) {
@@ -48,6 +52,7 @@ void FaultInjector::schedule_faults(Duration period) {
 }
 
 void FaultInjector::handle_new_view() {
+  note_excess_faults();
   if (remaining_view_faults_ == 0 || simulation_.draw_bool(0.6)) return;
   --remaining_view_faults_;
   inject_fault_soon();
@@ -168,20 +173,46 @@ void FaultInjector::damage_disk() {
   // A store stops using a disk that fails writes, and only its small memory remains.
   if (faults.write_error_probability > 0) history_.is_space_limited = true;
   cluster_.get_node(node).get_disk().set_faults(faults);
+  if (simulation_.draw_bool(0.3)) {
+    cluster_.get_node(node).get_disk().flip_stored_bit();
+    history_.may_have_corrupt_blocks = true;
+  }
+  is_disk_failing_ = true;
+  note_excess_faults();
   schedule_repair(fmt::format("disk errors on node {}", node), [this, node] {
+    is_disk_failing_ = false;
     if (cluster_.is_alive(node)) cluster_.get_node(node).get_disk().set_faults({});
+  });
+}
+
+void FaultInjector::note_excess_faults() {
+  const View& view = cluster_.get_latest_view();
+  const bool has_two_members = view.get_member_count() == 2;
+  // A node may crash just after the leader has chosen it as one of the last two members.
+  if (has_two_members && has_dead_member()) history_.allow_data_loss();
+  const bool is_disk_damaged =
+      (is_disk_failing_ || history_.may_have_corrupt_blocks) &&
+      cluster_.is_alive(faulty_disk_node_) &&
+      cluster_.get_node(faulty_disk_node_).get_disk().get_statistics().write_count > 0;
+  if (is_disk_damaged && (has_two_members || !is_protected(view))) {
+    // The damaged copy may be the only one in reach, and the source of a backfill.
+    history_.may_have_corrupt_blocks = true;
+    history_.block_loss_tick = std::min(history_.block_loss_tick, history_.next_tick);
+  }
+}
+
+bool FaultInjector::has_dead_member() const {
+  const View& view = cluster_.get_latest_view();
+  return std::ranges::any_of(view.get_members(), [&](NodeId member) {
+    return !cluster_.is_alive(member) ||
+           cluster_.get_node(member).get_incarnation() != view.get_incarnation(member);
   });
 }
 
 bool FaultInjector::is_crash_tolerable(NodeId node) const {
   const View& view = cluster_.get_latest_view();
   if (view.get_member_count() == 2 && view.is_member(node)) return false;
-  if (!has_crashed_) return true;
-  return view.count_shards(ShardState::kProtected) == view.get_shard_count() &&
-         std::ranges::all_of(view.get_members(), [&](NodeId member) {
-           return cluster_.is_alive(member) &&
-                  cluster_.get_node(member).get_incarnation() == view.get_incarnation(member);
-         });
+  return !has_crashed_ || (is_protected(view) && !has_dead_member());
 }
 
 void FaultInjector::schedule_repair(std::string description, std::function<void()> repair) {

@@ -38,6 +38,9 @@ class FaultInjector {
   void crash_node(NodeId node);
   void damage_disk();
 
+  void note_excess_faults();
+  bool has_dead_member() const;
+
   /// Returns whether the store must survive a crash of `node` now without losing anything.
   bool is_crash_tolerable(NodeId node) const;
 
@@ -53,6 +56,7 @@ class FaultInjector {
   const NodeId faulty_disk_node_;
   bool is_healed_ = false;
   bool has_crashed_ = false;
+  bool is_disk_failing_ = false;
   uint32_t remaining_view_faults_;
   uint64_t next_repair_id_ = 0;
   std::map<uint64_t, std::function<void()>> repairs_;

@@ -14,7 +14,7 @@ using enum checker::OperationKind;
 constexpr Duration kReclaimTimeout = 30s;
 
 /// An empty copy holds its counters, the root directory and the retry state of each node.
-constexpr uint64_t kIdleMetadataPerCopyAndNode = 2 * kKiB;
+constexpr uint64_t kIdleMetadataPerCopyAndNode = 4 * kKiB;
 
 /// Reads the whole tree through one node. It continues after an error.
 class TreeWalk {
@@ -52,6 +52,22 @@ class TreeWalk {
     return {};
   }
 
+  Status check_no_writers_or_locks() {
+    for (const Operation* lookup : lookups_) {
+      if (lookup->attributes->type != FileType::kRegular) continue;
+      const Operation& stat = execute_operation({.kind = kCollectAttributes, .file = lookup->file});
+      const Operation& opener = execute_operation({.kind = kOpen, .file = lookup->file});
+      RETURN_IF_ERROR(status_);
+      if (stat.attributes->has_writer) record_failure("closed file has a writer", stat);
+      for (const LockKind kind : {LockKind::kPosix, LockKind::kFlock}) {
+        execute_operation(
+            {.kind = kLock, .opener = &opener, .lock = {{kind}, {LockType::kExclusive}}});
+      }
+      execute_operation({.kind = kClose, .opener = &opener});
+    }
+    return status_;
+  }
+
   void delete_tree() {
     for (; !lookups_.empty(); lookups_.pop_back()) {
       const Operation& lookup = *lookups_.back();
@@ -75,7 +91,9 @@ class TreeWalk {
   const Operation& execute_operation(Operation request) {
     const Operation* operation = node_.run_task(recorder_.execute_operation(std::move(request)));
     results_.push_back(operation);
-    if (!operation->has_succeeded()) record_failure("failed", *operation);
+    // `check_errors` decides whether a second fault justifies an unreadable block.
+    const bool is_unreadable = operation->kind == kRead && history_.may_have_corrupt_blocks;
+    if (!operation->has_succeeded() && !is_unreadable) record_failure("failed", *operation);
     return *operation;
   }
 
@@ -126,7 +144,6 @@ class TreeWalk {
   void read_file(FileId file) {
     const Operation& opener = execute_operation({.kind = kOpen, .file = file});
     if (!opener.has_succeeded()) return;
-    if (opener.attributes->has_writer) record_failure("closed file has a writer", opener);
     for (const auto& [begin, end] : find_written_regions(file)) {
       execute_operation({.kind = kRead, .opener = &opener, .offset = begin, .length = end - begin});
     }
@@ -140,6 +157,17 @@ class TreeWalk {
   std::vector<const Operation*> results_;
   std::vector<const Operation*> lookups_;  ///< Parents precede their children.
 };
+
+bool holds_everything_alone(SimulatedNode& node) {
+  const View& view = node.get_view();
+  return node.get_membership().is_sole_survivor() && view.get_member_count() == 2 &&
+         view.count_shards(ShardState::kProtected) == view.get_shard_count();
+}
+
+Status compare_intact_copies(SimulatedCluster& cluster, const History& history) {
+  const Status status = cluster.compare_copies();
+  return status.get_code() == EIO && history.may_have_corrupt_blocks ? Status() : status;
+}
 
 Status check_space_is_free(SimulatedCluster& cluster) {
   for (const NodeId node : cluster.get_live_nodes()) {
@@ -167,7 +195,8 @@ Status check_final_state(SimulatedCluster& cluster, History& history) {
   }
   TreeWalk& walk = walks[cluster.get_simulation().get_random_below(walks.size())];
   RETURN_IF_ERROR(walk.check_unreachable_inodes());
-  RETURN_IF_ERROR(cluster.compare_copies());
+  RETURN_IF_ERROR(walk.check_no_writers_or_locks());
+  RETURN_IF_ERROR(compare_intact_copies(cluster, history));
   walk.delete_tree();
   RETURN_IF_ERROR(walk.get_status());
   for (Duration waited = 0s; waited < kReclaimTimeout; waited += 1s) {
@@ -178,8 +207,14 @@ Status check_final_state(SimulatedCluster& cluster, History& history) {
   return cluster.compare_copies();
 }
 
-void read_remaining_files(SimulatedCluster& cluster, History& history) {
+Status check_remaining_files(SimulatedCluster& cluster, History& history) {
+  for (const NodeId node : cluster.get_live_nodes()) {
+    if (!holds_everything_alone(cluster.get_node(node))) continue;
+    history.quiescent_tick = history.next_tick;
+    return TreeWalk(cluster, node, history).get_status();
+  }
   for (const NodeId node : cluster.get_live_nodes()) const TreeWalk walk(cluster, node, history);
+  return {};
 }
 
 }  // namespace mayfly

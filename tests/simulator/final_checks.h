@@ -12,7 +12,8 @@ namespace mayfly {
 /// shard are equal, and that deleting the tree frees its space.
 Status check_final_state(SimulatedCluster& cluster, checker::History& history);
 
-/// Reads on every node what is still readable after data loss.
-void read_remaining_files(SimulatedCluster& cluster, checker::History& history);
+/// Reads what is still readable after the loss of shards or of the quorum. For the survivor of two
+/// in-sync nodes, checks that this is the whole tree.
+Status check_remaining_files(SimulatedCluster& cluster, checker::History& history);
 
 }  // namespace mayfly

@@ -38,7 +38,8 @@ Task<const Operation*> Recorder::execute_operation(Operation request) {
 }
 
 checker::Instant Recorder::take_instant() {
-  return {history_.next_tick++, simulation_.get_time(), node_.get_view().get_epoch()};
+  return {history_.next_tick++, simulation_.get_time(), node_.get_view().get_epoch(),
+          history_.latest_epoch, node_.get_membership().is_sole_survivor()};
 }
 
 Task<Status> Recorder::call_file_system(Operation& operation) {
@@ -106,12 +107,28 @@ Task<Status> Recorder::call_on_handle(Operation& operation) {
       CO_ASSIGN_OR_RETURN(operation.offset, co_await files.append_file(handle, bytes));
       co_return {};
     }
+    case kLock:
+    case kUnlock:
+      co_return co_await set_lock(operation, handle);
     case kFlush:
       co_return co_await files.flush_file(handle);
     default:
       MAYFLY_CHECK(operation.kind == kClose);
       co_return co_await files.close_file(handle);
   }
+}
+
+Task<Status> Recorder::set_lock(Operation& operation, FileHandle handle) {
+  operation.lock.owner.id = handle.value;
+  std::stop_token wait;
+  if (operation.lock_timeout > 0s) {
+    std::stop_source interruption;
+    wait = interruption.get_token();
+    Executor& executor = node_.get_executor();
+    executor.start_timer(executor.get_time() + operation.lock_timeout,
+                         [interruption] { interruption.request_stop(); });
+  }
+  return node_.get_file_system().set_lock(handle, operation.lock, wait);
 }
 
 Task<Status> Recorder::list_directory(Operation& operation) {

@@ -20,6 +20,7 @@ class Recorder {
   checker::Instant take_instant();
   Task<Status> call_file_system(checker::Operation& operation);
   Task<Status> call_on_handle(checker::Operation& operation);
+  Task<Status> set_lock(checker::Operation& operation, FileHandle handle);
   Task<Status> list_directory(checker::Operation& operation);
   Status store_handle(checker::Operation& operation, const Result<OpenedFile>& opened);
 

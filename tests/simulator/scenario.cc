@@ -30,12 +30,18 @@ ClusterOptions draw_cluster_options(Simulation& simulation) {
   return options;
 }
 
+/// Makes some stores so small, and their workloads so large, that they spill or fill.
 void draw_storage(Simulation& simulation, Scenario& scenario) {
-  if (simulation.draw_bool(0.65)) return;
+  if (simulation.draw_bool(0.75)) return;
   scenario.is_space_limited = simulation.draw_bool(0.3);
-  scenario.cluster.budget.store_bytes = simulation.draw_between(256, 768) * kKiB;
+  scenario.cluster.budget.store_bytes = simulation.draw_between(256, 384) * kKiB;
   scenario.cluster.disk_bytes =
-      scenario.is_space_limited ? simulation.draw_element({0, 256, 1024}) * kKiB : 256 * kMiB;
+      scenario.is_space_limited ? simulation.draw_element({0, 0, 256}) * kKiB : 64 * kMiB;
+  scenario.file_span = 4 * scenario.cluster.chunk_size;
+  scenario.has_only_large_writes = true;
+  for (const Action action : {Action::kWrite, Action::kRead}) {
+    scenario.actions.insert(scenario.actions.end(), scenario.actions.size() / 3, action);
+  }
 }
 
 void draw_workload(Simulation& simulation, Scenario& scenario) {
@@ -65,8 +71,8 @@ std::string Scenario::to_string() const {
 
 Scenario draw_scenario(Simulation& simulation) {
   Scenario scenario{.cluster = draw_cluster_options(simulation)};
-  draw_storage(simulation, scenario);
   draw_workload(simulation, scenario);
+  draw_storage(simulation, scenario);
   add_weighted_subset(simulation, 0.5, scenario.faults);
   scenario.fault_count = scenario.faults.empty() ? 0 : simulation.draw_between(0, 10);
   scenario.allows_excess_crashes = simulation.draw_bool(0.15);

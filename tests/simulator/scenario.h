@@ -22,6 +22,8 @@ enum class Action : uint8_t {
   kAppend,
   kFlush,
   kClose,
+  kToggleLock,
+  kLockedUpdate,  ///< Lock, read, write and unlock.
   kUnlink,
   kRename,
   kMakeDirectory,
@@ -49,6 +51,7 @@ enum class Fault : uint8_t {
 struct Scenario {
   ClusterOptions cluster;
   bool is_space_limited = false;
+  bool has_only_large_writes = false;
 
   uint32_t clients_per_node = 0;
   uint32_t name_count = 0;

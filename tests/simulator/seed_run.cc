@@ -97,7 +97,7 @@ class SeedRun {
     ClusterOptions options = scenario_.cluster;
     options.attach_services = [this](SimulatedNode& node) {
       node.get_membership().add_observer([this, &node](const ViewChange&, auto /*changed*/) {
-        if (node.get_view().get_epoch() <= latest_epoch_) return;
+        if (node.get_view().get_epoch() <= history_.latest_epoch) return;
         record_view(node.get_view());
         if (simulation_.draw_bool(0.3)) workload_.start_burst();
         injector_.handle_new_view();
@@ -110,12 +110,12 @@ class SeedRun {
 
   void record_view(const View& view) {
     spdlog::info("{}", describe_view(view));
-    latest_epoch_ = view.get_epoch();
-    if (view.get_member_count() == 2) history_.two_member_epochs.insert(latest_epoch_);
+    history_.latest_epoch = view.get_epoch();
+    if (view.get_member_count() == 2) history_.two_member_epochs.insert(history_.latest_epoch);
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {
       const LeaseId previous = std::exchange(lease_ids_[node], view.get_lease_id(node));
       if (previous != LeaseId{} && previous != lease_ids_[node]) {
-        history_.lease_ends.emplace(node, latest_epoch_);
+        history_.lease_ends.emplace(node, history_.latest_epoch);
       }
     }
   }
@@ -132,8 +132,7 @@ class SeedRun {
     }
     if (!is_protected) {
       has_lost_data_ = true;
-      read_remaining_files(cluster_, history_);
-      return {};
+      return check_remaining_files(cluster_, history_);
     }
     simulation_.run_for(kSettlingTime);
     if (!cluster_.wait_until_protected(kRecoveryTimeout)) {
@@ -172,8 +171,7 @@ class SeedRun {
   const ScopedLogClock log_clock_;
   const Scenario scenario_;
   checker::History history_;
-  Epoch latest_epoch_;
-  std::map<NodeId, LeaseId> lease_ids_;  ///< In `latest_epoch_`.
+  std::map<NodeId, LeaseId> lease_ids_;  ///< In `history_.latest_epoch`.
   bool has_lost_data_ = false;
   Workload workload_;
   SimulatedCluster cluster_;

@@ -75,6 +75,16 @@ class Workload::Client {
     if (operation->attributes && operation->attributes->type == FileType::kSymlink) {
       co_await execute_operation({.kind = Kind::kReadSymlink, .file = operation->file});
     }
+    if (action == Action::kLockedUpdate && operation->kind == Kind::kLock &&
+        operation->has_succeeded()) {
+      for (const Action step : {Action::kRead, Action::kWrite, Action::kToggleLock}) {
+        operation = co_await execute_operation(draw_handle_operation(step, operation->opener));
+      }
+    }
+    // After a failed lock or unlock, only closing the handle brings its lock into a known state.
+    if (operation->kind >= Kind::kLock && operation->error == EIO) {
+      co_await execute_operation({.kind = Kind::kClose, .opener = operation->opener});
+    }
     if (openers_.size() > kMaxHandlesPerClient) co_await perform_action(Action::kClose);
   }
 
@@ -82,7 +92,12 @@ class Workload::Client {
     if (request.is_on_entry() && workload_.io_error_count_ >= kMaxIoErrorCount) {
       request = {.kind = Kind::kLookUp, .entry = request.entry};
     }
+    if (request.opener) request.held_lock = held_locks_[request.opener];
     const Operation* operation = co_await recorder_.execute_operation(std::move(request));
+    if (operation->kind >= Kind::kLock) {
+      const bool is_locked = operation->kind == Kind::kLock && operation->has_succeeded();
+      held_locks_[operation->opener] = is_locked ? operation : nullptr;
+    }
     const bool opens = operation->kind == Kind::kCreate || operation->kind == Kind::kOpen;
     if (opens && operation->has_succeeded()) openers_.push_back(operation);
     if (operation->kind == Kind::kClose) std::erase(openers_, operation->opener);
@@ -156,6 +171,9 @@ class Workload::Client {
   Operation draw_handle_operation(Action action, const Operation* opener) {
     if (action == Action::kClose) return {.kind = Kind::kClose, .opener = opener};
     if (action == Action::kFlush) return {.kind = Kind::kFlush, .opener = opener};
+    if (action == Action::kToggleLock || action == Action::kLockedUpdate) {
+      return draw_lock_operation(opener);
+    }
     if (action == Action::kRead || !opener->is_writable) {
       const bool is_whole = random_.draw_bool(0.3);
       return {.kind = Kind::kRead,
@@ -174,6 +192,22 @@ class Workload::Client {
             .opener = opener,
             .offset = is_own_range ? rank_ * own_length : draw_offset(),
             .data = draw_data(is_own_range ? own_length : draw_length())};
+  }
+
+  Operation draw_lock_operation(const Operation* opener) {
+    if (const Operation* held = held_locks_[opener]) {
+      return {.kind = Kind::kUnlock, .opener = opener, .lock = {held->lock.owner}};
+    }
+    FileLock lock{{random_.draw_bool(0.2) ? LockKind::kFlock : LockKind::kPosix},
+                  {random_.draw_bool(0.2) ? LockType::kShared : LockType::kExclusive}};
+    if (lock.owner.kind == LockKind::kPosix && random_.draw_bool(0.3)) {
+      lock.range.begin = draw_offset();
+      lock.range.end = lock.range.begin + draw_length();
+    }
+    return {.kind = Kind::kLock,
+            .opener = opener,
+            .lock = lock,
+            .lock_timeout = random_.draw_element<Duration>({0s, 50ms, 3s})};
   }
 
   FileId draw_directory() {
@@ -199,7 +233,8 @@ class Workload::Client {
 
   uint64_t draw_length() {
     const uint64_t limit = std::min(scenario_.file_span, 5 * scenario_.cluster.chunk_size / 2);
-    const uint64_t length = random_.draw_between(1, limit >> random_.draw_element({0, 2, 4, 7}));
+    const int shift = scenario_.has_only_large_writes ? 0 : random_.draw_element({0, 2, 4, 7});
+    const uint64_t length = random_.draw_between(1, limit >> shift);
     return random_.draw_bool(0.1) ? divide_rounding_up(length, kBlockSize) * kBlockSize : length;
   }
 
@@ -213,7 +248,8 @@ class Workload::Client {
   Simulation& random_;
   Recorder recorder_;
   const uint32_t rank_;
-  std::vector<const Operation*> openers_;  ///< One for each open handle.
+  std::vector<const Operation*> openers_;                    ///< One for each open handle.
+  std::map<const Operation*, const Operation*> held_locks_;  ///< By opener.
 };
 
 void Workload::start_clients(SimulatedNode& node) {

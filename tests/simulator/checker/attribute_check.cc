@@ -23,13 +23,16 @@ std::optional<SizeRange> get_observed_size(const Operation& operation) {
            operation.data.size() < operation.length ? end : kMaxFileSize}};
 }
 
+Instant get_synchronization_point(const Operation& observer) {
+  if (observer.kind != kRead) return observer.start;
+  return observer.held_lock ? observer.held_lock->start : observer.opener->start;
+}
+
 /// Computes the sizes that one operation may observe.
 class SizeBounds {
  public:
   SizeBounds(const FileHistory& file, const Operation& observer)
-      : file_(file),
-        observer_(observer),
-        synchronized_(observer.kind == kRead ? observer.opener->start : observer.start) {}
+      : file_(file), observer_(observer), synchronized_(get_synchronization_point(observer)) {}
 
   uint64_t compute_minimum() const {
     uint64_t minimum = 0;
@@ -62,8 +65,9 @@ class SizeBounds {
         maximum = std::max(maximum, size);
       }
     }
-    for (const Operation* append : file_.failed_appends) {
-      if (!is_ordered_before(observer_, *append)) maximum += append->data.size();
+    for (const Operation* append :
+         file_.find_unlocated_appends(synchronized_.tick, observer_.end.tick)) {
+      maximum += append->data.size();
     }
     return maximum;
   }
@@ -80,7 +84,7 @@ class SizeBounds {
   /// Returns whether the observer must see the effect of `update` on the size.
   bool is_visible(const Operation& update) const {
     if (!update.has_succeeded() || !is_ordered_before(update, observer_)) return false;
-    if (update.is_on_same_daemon(observer_)) return true;
+    if (update.is_on_same_daemon(observer_) || is_ordered_by_locks(update, observer_)) return true;
     if (update.end.tick > synchronized_.tick) return false;
     if (update.kind != kWrite && update.kind != kAppend) return true;
     return (update.kind == kAppend && observer_.kind == kAppend) ||
@@ -92,9 +96,11 @@ class SizeBounds {
 
   bool is_flushed(const Operation& write) const {
     return std::ranges::any_of(file_.operations, [&](const Operation* flush) {
-      return (flush->kind == kFlush || flush->kind == kClose) && flush->has_succeeded() &&
-             flush->opener->is_writable && flush->is_on_same_daemon(write) &&
-             is_ordered_before(write, *flush) && flush->end.tick < synchronized_.tick;
+      const bool publishes = flush->kind == kFlush || flush->kind == kClose ||
+                             (flush->kind == kUnlock && flush->held_lock);
+      return publishes && flush->has_succeeded() && flush->opener->is_writable &&
+             flush->is_on_same_daemon(write) && is_ordered_before(write, *flush) &&
+             flush->end.tick < synchronized_.tick;
     });
   }
 

@@ -14,8 +14,9 @@ Status check_history(const History& history);
 /// Every EIO, ENOSPC and EROFS has a cause, and an open handle returns no other error.
 Status check_errors(const History& history);
 
-/// Returns whether lost data, or a fault that outlasted the I/O timeout, explains an EIO.
-bool is_unavailability_justified(const History& history, const Operation& operation);
+/// Returns whether lost data, a lost lock, or a fault that outlasted the I/O timeout explains an
+/// EIO.
+bool is_io_error_justified(const History& history, const Operation& operation);
 
 /// Operations on entries are linearizable and take effect once. A listing shows for each name a
 /// state that the name had during the listing. Only a file without a name is reported as gone.
@@ -34,6 +35,10 @@ Status check_sizes(const FileHistory& file);
 
 /// Acknowledged appends overlap only if a truncate may lie between them.
 Status check_appends(const FileHistory& file);
+
+/// Conflicting locks exclude each other until the holder's eviction, after which its I/O fails. A
+/// request is refused only while a conflicting lock may be held.
+Status check_locks(const FileHistory& file);
 
 /// Every mode is from a chmod that no completed chmod had replaced.
 Status check_modes(const FileHistory& file);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/buffer.h"
 #include "simulator/checker/checks.h"
 
 namespace mayfly::checker {
@@ -58,14 +59,23 @@ class ContentCheck {
 
   Status check_segment(const Operation& read, uint64_t offset, std::string_view bytes) {
     const CurrentUpdates current = find_current_updates(find_covering_updates(offset), read);
-    const std::vector<const Operation*> appends = find_unlocated_appends(read);
+    const std::vector<const Operation*> appends =
+        file_.find_unlocated_appends(read.start.tick, read.end.tick);
+    const bool is_being_written = std::ranges::any_of(
+        current.updates,
+        [&](const Operation* update) { return !is_ordered_before(*update, read); });
     while (!bytes.empty()) {
       size_t length = match_updates(current, offset, bytes);
       if (length == bytes.size()) break;
       for (const Operation* append : appends) {
         length = std::max(length, match_append(*append, offset, bytes));
       }
-      if (length == 0 || appends.empty()) return describe_mismatch(read, offset + length, current);
+      const uint64_t mismatch_offset = offset + length;
+      if (appends.empty()) {
+        // Only a write in progress may be seen in some blocks of a chunk and not in others.
+        length = is_being_written ? length - std::min(length, mismatch_offset % kBlockSize) : 0;
+      }
+      if (length == 0) return describe_mismatch(read, mismatch_offset, current);
       offset += length;
       bytes.remove_prefix(length);
     }
@@ -83,26 +93,6 @@ class ContentCheck {
     return updates;
   }
 
-  /// A concurrent truncate makes an append start again at another offset.
-  bool may_restart(const Operation& append) const {
-    return std::ranges::any_of(file_.truncates, [&](const Operation* truncate) {
-      return !is_ordered_before(*truncate, append) && !is_ordered_before(append, *truncate);
-    });
-  }
-
-  /// Returns the appends whose bytes `read` may find at an offset that the history does not record.
-  std::vector<const Operation*> find_unlocated_appends(const Operation& read) const {
-    std::vector<const Operation*> appends = file_.failed_appends;
-    for (const Operation* write : file_.writes) {
-      if (write->kind == OperationKind::kAppend && !is_ordered_before(*write, read) &&
-          may_restart(*write)) {
-        appends.push_back(write);
-      }
-    }
-    std::erase_if(appends, [&](const auto* append) { return is_ordered_before(read, *append); });
-    return appends;
-  }
-
   /// Returns the length of the longest prefix of `bytes` that is a part of `append`.
   size_t match_append(const Operation& append, uint64_t offset, std::string_view bytes) {
     const std::string_view data = append.data;
@@ -112,7 +102,7 @@ class ContentCheck {
       while (!data.ends_with(bytes.substr(0, length))) --length;
       return length;
     }
-    if (bytes.size() >= kIdentifyingLength && !may_restart(append)) {
+    if (bytes.size() >= kIdentifyingLength && !file_.may_restart(append)) {
       const auto located = append_offsets_.try_emplace(append.start.tick, offset - index).first;
       if (located->second != offset - index) return 0;
     }

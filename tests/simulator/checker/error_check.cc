@@ -26,23 +26,32 @@ bool needs_space(const Operation& operation) {
 
 bool is_mutation(const Operation& operation) {
   if (operation.kind == kFlush || operation.kind == kClose) return operation.opener->is_writable;
-  return needs_space(operation) || operation.kind == kUnlink || operation.kind == kRemoveDirectory;
+  return needs_space(operation) || operation.kind == kUnlink ||
+         operation.kind == kRemoveDirectory || operation.kind == kLock;
 }
 
-/// The refusing node may be ahead of the caller by a view that it has accepted.
+/// The refusing node may have accepted a view that is not yet known to be decided.
 bool had_too_few_nodes(const History& history, const Operation& operation) {
   const auto epoch = history.two_member_epochs.lower_bound(operation.start.epoch);
-  return epoch != history.two_member_epochs.end() && epoch->value <= operation.end.epoch.value + 1;
+  return epoch != history.two_member_epochs.end() &&
+         epoch->value <= operation.end.latest_epoch.value + 1;
+}
+
+/// A handle keeps an unlinked file alive only if its node had a lease from the open onwards.
+bool was_handle_unprotected(const History& history, const Operation& operation) {
+  const Operation* opener = operation.opener;
+  return opener && (opener->end.is_sole_survivor || history.was_evicted_during(*opener, operation));
 }
 
 bool has_cause(const History& history, const Operation& operation) {
   switch (operation.error) {
     case EIO:
-      // For an evicted handle, `check_namespace` verifies that the file had lost its name.
-      return is_unavailability_justified(history, operation) ||
-             (operation.opener &&
-              history.has_lease_ended(operation.node, operation.opener->start.epoch,
-                                      operation.end.epoch));
+      // In the second case, `check_namespace` verifies that the file had lost its name.
+      return is_io_error_justified(history, operation) ||
+             was_handle_unprotected(history, operation);
+    case EAGAIN:
+    case EINTR:
+      return operation.kind == kLock && (operation.lock_timeout > 0s) == (operation.error == EINTR);
     case ENOSPC:
       return history.is_space_limited && needs_space(operation);
     case EROFS:
@@ -59,8 +68,12 @@ bool has_cause(const History& history, const Operation& operation) {
 
 }  // namespace
 
-bool is_unavailability_justified(const History& history, const Operation& operation) {
+bool is_io_error_justified(const History& history, const Operation& operation) {
   if (operation.end.tick >= history.data_loss_tick) return true;
+  if (operation.kind == kRead && operation.end.tick >= history.block_loss_tick) return true;
+  if (operation.held_lock && history.was_evicted_during(*operation.held_lock, operation)) {
+    return true;
+  }
   const auto earliest_timeout = operation.start.time + history.io_timeout / kMaxClockRate;
   return earliest_timeout <= operation.end.time && earliest_timeout <= history.recovery_deadline;
 }

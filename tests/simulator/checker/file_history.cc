@@ -25,18 +25,39 @@ std::set<EntryKey> find_possible_names(const FileHistory& file) {
   return names;
 }
 
-/// An indeterminate create with O_TRUNC returned no file id, so it counts for every file that it
-/// may have found.
-void add_indeterminate_creates(FileHistory& file) {
+/// A create with O_TRUNC counts for every file that it may have found if it returned no file id, or
+/// if its node was evicted: the file that it truncated first may then have been freed.
+void add_possible_truncates(FileHistory& file) {
   for (const Operation& create : file.history->operations) {
-    if (create.kind == kCreate && create.truncates && create.is_indeterminate() &&
+    if (create.kind == kCreate && create.truncates &&
+        create.file != file.operations.front()->file &&
+        (create.is_indeterminate() || file.history->was_evicted_during(create, create)) &&
         find_possible_names(file).contains(create.entry)) {
-      file.truncates.push_back(&create);
+      Operation& truncate = file.possible_truncates.emplace_back(create);
+      truncate.error = EIO;
+      file.truncates.push_back(&truncate);
     }
   }
 }
 
 }  // namespace
+
+bool FileHistory::may_restart(const Operation& append) const {
+  return std::ranges::any_of(truncates, [&](const Operation* truncate) {
+    return !is_ordered_before(*truncate, append) && !is_ordered_before(append, *truncate);
+  });
+}
+
+std::vector<const Operation*> FileHistory::find_unlocated_appends(Tick begin, Tick end) const {
+  std::vector<const Operation*> appends;
+  for (const Operation* append : operations) {
+    if (append->kind != kAppend || append->start.tick > end) continue;
+    if (!append->has_succeeded() || (append->end.tick > begin && may_restart(*append))) {
+      appends.push_back(append);
+    }
+  }
+  return appends;
+}
 
 std::vector<FileHistory> split_by_file(const History& history) {
   std::map<FileId, FileHistory> files;
@@ -47,9 +68,7 @@ std::vector<FileHistory> split_by_file(const History& history) {
     }
     FileHistory& file = files[operation.file];
     file.operations.push_back(&operation);
-    if (operation.kind == kAppend && !operation.has_succeeded()) {
-      file.failed_appends.push_back(&operation);
-    } else if (operation.kind == kAppend || operation.kind == kWrite) {
+    if (operation.kind == kWrite || (operation.kind == kAppend && operation.has_succeeded())) {
       file.writes.push_back(&operation);
     } else if ((operation.kind == kTruncate || operation.truncates) &&
                operation.may_take_effect()) {
@@ -60,24 +79,41 @@ std::vector<FileHistory> split_by_file(const History& history) {
   for (auto& [id, file] : files) {
     if (other_types.contains(id)) continue;
     file.history = &history;
-    add_indeterminate_creates(file);
+    add_possible_truncates(file);
     regular_files.push_back(std::move(file));
   }
   return regular_files;
 }
 
+bool are_conflicting_locks(const Operation& first, const Operation& second) {
+  const LockRange& left = first.lock.range;
+  const LockRange& right = second.lock.range;
+  return first.opener != second.opener && first.lock.owner.kind == second.lock.owner.kind &&
+         left.begin < right.end && right.begin < left.end &&
+         (left.type == LockType::kExclusive || right.type == LockType::kExclusive);
+}
+
+bool is_ordered_by_locks(const Operation& first, const Operation& second) {
+  // The success of `second` proves that its lock was still held, so the other lock had ended.
+  return first.held_lock && second.held_lock && first.error == 0 && second.has_succeeded() &&
+         second.transfers_data() && first.held_lock->end.tick < second.held_lock->end.tick &&
+         are_conflicting_locks(*first.held_lock, *second.held_lock);
+}
+
 CurrentUpdates find_current_updates(std::vector<const Operation*> updates,
                                     const Operation& reader) {
-  Tick latest_start = 0;
-  for (const Operation* update : updates) {
-    if (update->has_succeeded() && is_ordered_before(*update, reader)) {
-      latest_start = std::max(latest_start, update->start.tick);
-    }
-  }
+  std::vector<const Operation*> completed;
+  std::copy_if(updates.rbegin(), updates.rend(), std::back_inserter(completed),
+               [&](const Operation* update) {
+                 return update->has_succeeded() && is_ordered_before(*update, reader);
+               });
   std::erase_if(updates, [&](const Operation* update) {
-    return is_ordered_before(reader, *update) || update->get_effect_limit() < latest_start;
+    const auto replaces = [&](const Operation* later) {
+      return is_ordered_before(*update, *later);
+    };
+    return is_ordered_before(reader, *update) || std::ranges::any_of(completed, replaces);
   });
-  return {std::move(updates), latest_start == 0};
+  return {std::move(updates), completed.empty()};
 }
 
 }  // namespace mayfly::checker

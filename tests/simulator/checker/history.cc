@@ -8,10 +8,10 @@ namespace {
 
 using enum OperationKind;
 
-constexpr std::array kKindNames = {"look_up", "create", "mkdir",    "symlink",  "unlink",
-                                   "rmdir",   "rename", "list",     "open",     "stat",
-                                   "collect", "chmod",  "truncate", "readlink", "read",
-                                   "write",   "append", "flush",    "close"};
+constexpr std::array kKindNames = {"look_up",  "create",   "mkdir", "symlink", "unlink",  "rmdir",
+                                   "rename",   "list",     "open",  "stat",    "collect", "chmod",
+                                   "truncate", "readlink", "read",  "write",   "append",  "flush",
+                                   "close",    "lock",     "unlock"};
 
 std::string format_entry(EntryKey entry) {
   return fmt::format("{:x}/{}", entry.directory, entry.name);
@@ -26,6 +26,13 @@ std::string format_arguments(const Operation& operation) {
   if (operation.is_exclusive) text += " exclusive";
   if (operation.is_writable) text += " writable";
   if (operation.truncates) text += " truncating";
+  if (kind == kLock) {
+    const LockRange& range = operation.lock.range;
+    text += fmt::format(
+        " {} {} {}..{}", operation.lock.owner.kind == LockKind::kFlock ? "flock" : "posix",
+        range.type == LockType::kShared ? "shared" : "exclusive", range.begin, range.end);
+  }
+  if (operation.held_lock) text += fmt::format(" locked_at={}", operation.held_lock->start.tick);
   if (kind == kChmod) text += fmt::format(" mode={:o}", operation.mode);
   if (kind == kTruncate) text += fmt::format(" size={}", operation.offset);
   if (kind == kRead || kind == kWrite) text += fmt::format(" offset={}", operation.offset);

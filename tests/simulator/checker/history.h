@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "metadata/attributes.h"
+#include "metadata/file_lock.h"
 
 namespace mayfly::checker {
 
@@ -43,6 +43,8 @@ enum class OperationKind : uint8_t {
   kAppend,
   kFlush,
   kClose,
+  kLock,  ///< Each handle is a lock owner, and holds one lock at most.
+  kUnlock,
 };
 
 /// A directory entry. The workload's names have one character.
@@ -55,8 +57,10 @@ struct EntryKey {
 
 struct Instant {
   Tick tick = kNever;
-  TimePoint time;  ///< The true time.
-  Epoch epoch;     ///< Of the view on the operation's node.
+  TimePoint time;      ///< The true time.
+  Epoch epoch;         ///< Of the view on the operation's node.
+  Epoch latest_epoch;  ///< Of the view on any node.
+  bool is_sole_survivor = false;
 };
 
 /// One call of `FileSystem` with its arguments and results. Each kind uses some of the fields.
@@ -81,6 +85,10 @@ struct Operation {
   uint32_t mode = 0;    ///< Set by a chmod.
   std::string data;     ///< The bytes written or read, or a symlink's target.
 
+  FileLock lock;
+  Duration lock_timeout{};  ///< How long a lock request waits before it is interrupted.
+  const Operation* held_lock = nullptr;  ///< The lock that the handle had taken and not released.
+
   std::optional<Attributes> attributes;
   std::vector<DirectoryEntry> entries;
 
@@ -95,6 +103,9 @@ struct Operation {
   Tick get_effect_limit() const { return is_indeterminate() ? kNever : end.tick; }
 
   bool is_on_entry() const { return kind <= OperationKind::kRename; }
+  bool transfers_data() const {
+    return kind >= OperationKind::kRead && kind <= OperationKind::kAppend;
+  }
   bool is_on_same_daemon(const Operation& other) const {
     return node == other.node && incarnation == other.incarnation;
   }
@@ -107,16 +118,19 @@ struct Operation {
 struct History {
   std::deque<Operation> operations;  ///< In starting order.
   Tick next_tick = 1;
+  Epoch latest_epoch;
 
   uint64_t chunk_size = 0;
   Duration io_timeout{};
   bool is_space_limited = false;
+  bool may_have_corrupt_blocks = false;  ///< A copy keeps such a block until a read repairs it.
 
   std::set<std::pair<NodeId, Epoch>> lease_ends;  ///< The epochs that ended a node's lease id.
   std::set<Epoch> two_member_epochs;
-  Tick data_loss_tick = kNever;  ///< When the faults first exceeded what two copies tolerate.
-  TimePoint recovery_deadline;   ///< No fault justifies a timeout after this.
-  Tick quiescent_tick = kNever;  ///< When all faults had healed and all handles were closed.
+  Tick data_loss_tick = kNever;   ///< When the faults first exceeded what two copies tolerate.
+  Tick block_loss_tick = kNever;  ///< When a damaged disk first held the only copy of a shard.
+  TimePoint recovery_deadline;    ///< No fault justifies a timeout after this.
+  Tick quiescent_tick = kNever;   ///< When all faults had healed and all handles were closed.
 
   void allow_data_loss() { data_loss_tick = std::min(data_loss_tick, next_tick); }
 
@@ -124,6 +138,11 @@ struct History {
   bool has_lease_ended(NodeId node, Epoch after, Epoch up_to) const {
     return lease_ends.upper_bound({node, after}) != lease_ends.upper_bound({node, up_to}) &&
            after < up_to;
+  }
+
+  /// Returns whether the node of `first` was evicted between its start and the end of `last`.
+  bool was_evicted_during(const Operation& first, const Operation& last) const {
+    return has_lease_ended(first.node, first.start.epoch, last.end.latest_epoch);
   }
 };
 

@@ -22,11 +22,13 @@ class HistoryFixture : public testing::Test {
       operation.file = operation.opener->file;
       operation.node = operation.opener->node;
     }
-    operation.start = {history.next_tick++, time, epoch};
+    operation.start = {history.next_tick++, time, epoch, epoch};
     return history.operations.emplace_back(std::move(operation));
   }
 
-  void end_operation(Operation& operation) { operation.end = {history.next_tick++, time, epoch}; }
+  void end_operation(Operation& operation) {
+    operation.end = {history.next_tick++, time, epoch, epoch};
+  }
 
   const Operation* add_operation(Operation operation) {
     end_operation(start_operation(std::move(operation)));

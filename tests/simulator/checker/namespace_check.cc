@@ -38,9 +38,25 @@ Status append_lookups(const Operation& listing, const std::set<char>& names,
   return make_error(EINVAL, "namespace: a name is repeated or unknown in {}", listing.to_string());
 }
 
+bool is_entry_mutation(const Operation& operation) {
+  return operation.is_on_entry() && operation.kind != kLookUp;
+}
+
+/// When the last two members lose contact, each serves its own copies, and only one of them may
+/// have received a mutation that is still in flight.
+bool may_see_uncommitted_mutation(const History& history, const Operation& observer) {
+  if (!observer.end.is_sole_survivor || is_entry_mutation(observer)) return false;
+  return std::ranges::any_of(history.operations, [&](const Operation& mutation) {
+    const bool is_relevant = !observer.is_on_entry() || mutation.entry == observer.entry ||
+                             mutation.new_entry == observer.entry;
+    return is_entry_mutation(mutation) && is_relevant && mutation.may_take_effect() &&
+           !is_ordered_before(mutation, observer) && !is_ordered_before(observer, mutation);
+  });
+}
+
 bool reports_removed_file(const History& history, const Operation& operation) {
   if (operation.attributes) return !operation.attributes->is_linked;
-  if (operation.error == EIO) return !is_unavailability_justified(history, operation);
+  if (operation.error == EIO) return !is_io_error_justified(history, operation);
   return operation.error == ESTALE || operation.error == ENOENT;
 }
 
@@ -62,6 +78,9 @@ Status check_namespace(const History& history) {
       if (operation.error == EIO) operations.back().error = ESTALE;
     }
   }
+  std::erase_if(operations, [&](const Operation& operation) {
+    return may_see_uncommitted_mutation(history, operation);
+  });
   return check_linearizability(operations);
 }
 
