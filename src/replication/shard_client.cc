@@ -59,6 +59,8 @@ Task<Result<Encoded>> ShardClient::call_encoded(
       ++header.attempt;
     } else if (is_mutation && scope.is_refusable && is_store_read_only() && header.attempt == 0) {
       co_return Error{EROFS};
+    } else if (traits.access == Access::kReadData) {
+      co_return make_error(kConflict, "shard {} is unavailable", shard);
     }
     if (context_.executor.get_time() >= scope.deadline) {
       co_return make_error(ETIMEDOUT, "shard {} did not answer within the I/O timeout", shard);

@@ -21,7 +21,8 @@ struct RequestScope {
 ///
 /// Besides the handler's errors a call returns: kLeaseEnded or EROFS for a mutation that had no
 /// effect, ETIMEDOUT at the deadline, when the outcome is unknown, and ENODATA if the shard is
-/// lost.
+/// lost. A read of file data returns kConflict while the shard is unavailable, so that the caller
+/// can wait without holding memory.
 class ShardClient {
  public:
   explicit ShardClient(const NodeContext& context);
@@ -57,6 +58,9 @@ class ShardClient {
     co_return replies;
   }
 
+  /// Returns whether refusable mutations fail with EROFS now.
+  bool is_store_read_only();
+
  private:
   struct RequestTraits {
     uint32_t message_type;
@@ -84,7 +88,6 @@ class ShardClient {
   Task<Status> call_fanout(Fanout& fanout);
   Task<Status> call_batch(Fanout& fanout, std::span<const size_t> indexes);
   std::optional<NodeId> find_server(ShardId shard, Access access) const;
-  bool is_store_read_only();
   Task<> watch_sole_survival();
 
   const NodeContext& context_;
