@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "base/task_group.h"
-#include "rpc/transport.h"
 
 namespace mayfly {
 namespace {
 
 constexpr uint64_t kMaxRecordBytes = 64 * kKiB;
 constexpr size_t kMaxRangeCount = 256;
+/// Small strided writes can leave more blocks in `kMaxPageBytes` than a frame has buffers.
+constexpr size_t kMaxBlockCount = 4096;
 constexpr size_t kReadConcurrency = 16;
 constexpr int kReadAttemptCount = 4;
 
@@ -64,9 +65,9 @@ Task<Status> load_blocks(ShardStore& store, DataUpdate& update) {
   co_return {};
 }
 
-/// Shortens `page` to the blocks that fit in a frame, and moves `cursor` back to its new end.
+/// Shortens `page` to `kMaxBlockCount` blocks, and moves `cursor` back to its new end.
 void limit_block_count(Mutation& page, ExportCursor& cursor) {
-  size_t remaining_count = kMaxFrameBufferCount;
+  size_t remaining_count = kMaxBlockCount;
   for (size_t index = 0; index < page.data.size(); ++index) {
     auto& [range, blocks] = page.data[index];
     if (blocks.size() > remaining_count) {
