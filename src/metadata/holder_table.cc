@@ -61,7 +61,9 @@ Task<Status> HolderTable::wait_for_recovery() {
 bool HolderTable::add_holder(FileId file, const RequestId& request, bool has_name,
                              bool has_attributes) {
   if (!context_.is_lease_current(request.node, request.lease)) return false;
-  if (node_total_ * kBudgetBytesPerRow > context_.budget.metadata_cache_bytes && !is_shrinking_) {
+  // Only a new row starts a shrink, which could otherwise recall every retry of this very grant.
+  if (node_total_ * kBudgetBytesPerRow > context_.budget.metadata_cache_bytes && !is_shrinking_ &&
+      !rows_.contains({file, request.node})) {
     context_.executor.spawn(shrink_table());
   }
   const auto [position, is_new] = rows_.try_emplace({file, request.node});
