@@ -48,6 +48,8 @@ Task<Result<LatchedEntry>> latch_entry(MetadataShard& shard, const EntryName& na
       if (auto latch = shard.try_latch_file(entry->file)) {
         co_return LatchedEntry{entry, *std::move(latch)};
       }
+      // An obsolete `FreeDirectory` drains under this latch although the entry is not prepared.
+      if (transaction && entry->type == FileType::kDirectory) co_return Error{kConflict};
     } else if (transaction && entry->prepared_by != transaction) {
       co_return Error{kConflict};
     }
