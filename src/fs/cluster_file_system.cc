@@ -116,6 +116,8 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<OpenedFile>> open_file(FileId id, OpenOptions options) override {
     CO_ASSIGN_OR_RETURN(FileRef file, get_file(id));
+    // Closing a writable handle would leave a request that waits for the store to become writable.
+    if (options.is_writable && client_.shards.is_store_read_only()) co_return Error{EROFS};
     const FileHandle handle = add_handle(std::move(file), options.is_writable);
     const Result<Attributes> attributes =
         co_await translate_errors(handles_.at(handle)->open(options.truncates, make_limits()));
@@ -204,9 +206,11 @@ class ClusterFileSystem final : public FileSystem {
     const Attributes attributes = file->get_attributes();
     const FileHandle writer = add_handle(std::move(file), true);
     if (options.is_writable) co_return OpenedFile{writer, attributes};
-    const Result<OpenedFile> reader = co_await translate_errors(open_file(attributes.id, {}), true);
+    const FileHandle reader = add_handle(client_.cache.get_file(attributes.id), false);
+    // The create has taken effect, so a failure to hold the file is left for a read to report.
+    std::ignore = co_await handles_.at(reader)->open(false, make_limits());
     std::ignore = co_await close_file(writer);
-    co_return reader;
+    co_return OpenedFile{reader, attributes};
   }
 
   Task<Result<OpenedFile>> open_existing(const EntryName& name, OpenOptions options) {

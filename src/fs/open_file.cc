@@ -28,7 +28,8 @@ Task<Status> release_handle(Client& client, FileRef file, FileHandle handle, boo
         co_await unlock_range(client, client.cache.get_file(file->get_id()), handle, {owner});
     if (status) status = unlocked;
   }
-  co_return status;
+  // An unlinked file may be freed as soon as its last handle has begun to close.
+  co_return status.get_code() == ESTALE ? Status() : status;
 }
 
 }  // namespace
@@ -62,15 +63,14 @@ Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
 
 Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryLimits limits) {
   if (length > kMaxIoSize || offset > kMaxFileSize) co_return Error{EINVAL};
-  Credit credit = co_await client_.memory.acquire(length);
   const auto attempt = [&](RequestScope scope) -> Task<Result<ReadResult>> {
+    Credit credit = co_await client_.memory.acquire(length);
     Result<ReadResult> result = co_await read_data(client_, *file_, offset, length, scope);
     CO_RETURN_IF_ERROR(check_locks(client_, *file_, handle_));
+    if (result) result->credit = std::move(credit);
     co_return result;
   };
-  CO_ASSIGN_OR_RETURN(ReadResult result, co_await retry_operation(client_.node, limits, attempt));
-  result.credit = std::move(credit);
-  co_return result;
+  co_return co_await retry_operation(client_.node, limits, attempt);
 }
 
 Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
