@@ -20,6 +20,9 @@ constexpr uint32_t kFaultlessBurstCount = 4;
 /// The store must be fully available this long after the last fault has ended.
 constexpr Duration kRecoveryTimeout = 60s;
 
+/// Bounds the operations with which a client finishes its burst and closes its handles.
+constexpr int kMaxFinalOperationCount = 20;
+
 /// Time for delayed frames to arrive, and for abandoned operations to be completed or undone.
 constexpr Duration kSettlingTime = 10s;
 
@@ -120,26 +123,37 @@ class SeedRun {
     }
   }
 
+  Status wait_for_protection() {
+    if (cluster_.wait_until_protected(kRecoveryTimeout)) return {};
+    return make_error(ETIMEDOUT, "recovery: the healed cluster is not protected in {}",
+                      describe_view(cluster_.get_latest_view()));
+  }
+
+  /// In a tiny, full store, one shard may be larger than the reserve of its new backup.
+  Status wait_for_availability() {
+    const Status protection = wait_for_protection();
+    const View& view = cluster_.get_latest_view();
+    const bool is_served = cluster_.is_stable() && view.count_shards(ShardState::kWaiting) == 0 &&
+                           view.count_shards(ShardState::kLost) == 0;
+    return history_.is_space_limited && is_served ? Status() : protection;
+  }
+
   Status check_recovery() {
-    const bool is_protected = cluster_.wait_until_protected(kRecoveryTimeout);
-    if (!is_protected && history_.data_loss_tick == checker::kNever) {
-      return make_error(ETIMEDOUT, "recovery: the healed cluster is not protected in {}",
-                        describe_view(cluster_.get_latest_view()));
-    }
+    const Status availability = wait_for_availability();
+    if (history_.data_loss_tick == checker::kNever) RETURN_IF_ERROR(availability);
     if (!simulation_.run_until([this] { return !workload_.has_clients(); },
-                               kRecoveryTimeout + 20 * history_.io_timeout)) {
+                               kRecoveryTimeout + kMaxFinalOperationCount * history_.io_timeout)) {
       return make_error(ETIMEDOUT, "recovery: an operation never returns");
     }
-    if (!is_protected) {
+    if (!availability) {
       has_lost_data_ = true;
       return check_remaining_files(cluster_, history_);
     }
     simulation_.run_for(kSettlingTime);
-    if (!cluster_.wait_until_protected(kRecoveryTimeout)) {
-      return make_error(ETIMEDOUT, "recovery: the cluster lost its protection without a fault");
-    }
+    RETURN_IF_ERROR(wait_for_availability());
     history_.quiescent_tick = history_.next_tick;
-    return check_final_state(cluster_, history_);
+    RETURN_IF_ERROR(check_final_state(cluster_, history_));
+    return wait_for_protection();
   }
 
   RunStatistics collect_statistics() const {

@@ -154,12 +154,16 @@ bool SimulatedCluster::is_stable() const {
       return false;
     }
   }
-  return view.count_shards(ShardState::kProtected) + view.count_shards(ShardState::kLost) ==
-         options_.shard_count;
+  return true;
 }
 
 bool SimulatedCluster::wait_until_protected(Duration timeout) {
-  return simulation_.run_until([this] { return is_stable(); }, timeout) &&
+  const auto is_settled = [this] {
+    const View& view = get_latest_view();
+    return view.count_shards(ShardState::kSyncing) == 0 &&
+           view.count_shards(ShardState::kWaiting) == 0 && is_stable();
+  };
+  return simulation_.run_until(is_settled, timeout) &&
          get_latest_view().count_shards(ShardState::kLost) == 0;
 }
 

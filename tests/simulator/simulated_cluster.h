@@ -114,11 +114,11 @@ class SimulatedCluster {
   void partition_nodes(const std::vector<NodeId>& side, bool is_one_way = false);
   void heal_partitions() { network_.unblock_all_links(); }
 
-  /// Returns whether all live nodes have a lease in the same view, each of whose shards is either
-  /// lost or protected on live nodes, and whose members are exactly the live nodes.
+  /// Returns whether all live nodes have a lease in the same view, and are its only members.
   bool is_stable() const;
 
-  /// Runs the simulation until `is_stable()` holds with no lost shard. Returns false at `timeout`.
+  /// Runs the simulation until `is_stable()` holds and all shards are protected. Returns false at
+  /// `timeout`, or if a shard is lost.
   [[nodiscard]] bool wait_until_protected(Duration timeout = 120s);
 
   /// Compares all records and file data of each protected shard's two copies, and describes the

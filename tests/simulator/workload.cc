@@ -21,17 +21,6 @@ constexpr Duration kMaxIdleTime = 6s;
 /// follows, so clients only read the namespace after this many.
 constexpr uint32_t kMaxIoErrorCount = 5;
 
-/// Returns random bytes without zeros. Each write uses a random part, which identifies it.
-const std::string& get_data_pool() {
-  static const std::string pool = [] {
-    std::string bytes(kMiB, '\0');
-    std::mt19937 random;
-    std::ranges::generate(bytes, [&] { return static_cast<char>(1 + random() % 255); });
-    return bytes;
-  }();
-  return pool;
-}
-
 template <typename T>
 void add_recent(std::vector<T>& recent, T value) {
   std::erase(recent, value);
@@ -238,9 +227,11 @@ class Workload::Client {
     return random_.draw_bool(0.1) ? divide_rounding_up(length, kBlockSize) * kBlockSize : length;
   }
 
+  /// Random bytes identify their write. None is zero, which identifies a hole.
   std::string draw_data(uint64_t length) {
-    const std::string& pool = get_data_pool();
-    return pool.substr(random_.get_random_below(pool.size() - length), length);
+    std::vector<uint64_t> words(divide_rounding_up(length, sizeof(uint64_t)));
+    std::ranges::generate(words, [&] { return random_.get_random() | 0x8080808080808080; });
+    return {reinterpret_cast<const char*>(words.data()), length};
   }
 
   Workload& workload_;

@@ -25,8 +25,8 @@ bool needs_space(const Operation& operation) {
 }
 
 bool is_mutation(const Operation& operation) {
-  if (operation.kind == kFlush || operation.kind == kClose) return operation.opener->is_writable;
-  return needs_space(operation) || operation.kind == kUnlink ||
+  if (operation.kind == kClose) return operation.opener->is_writable;
+  return needs_space(operation) || operation.kind == kFlush || operation.kind == kUnlink ||
          operation.kind == kRemoveDirectory || operation.kind == kLock;
 }
 

@@ -25,15 +25,25 @@ std::set<EntryKey> find_possible_names(const FileHistory& file) {
   return names;
 }
 
-/// A create with O_TRUNC counts for every file that it may have found if it returned no file id, or
-/// if its node was evicted: the file that it truncated first may then have been freed.
+bool exists_after(const FileHistory& file, const Operation& earlier) {
+  return std::ranges::any_of(file.operations, [&](const Operation* operation) {
+    return operation->start.tick > earlier.get_effect_limit() && operation->has_succeeded() &&
+           (operation->attributes || operation->transfers_data());
+  });
+}
+
+/// An open with O_TRUNC may have truncated a file that it did not return: if it is indeterminate,
+/// or if the file was freed before the open had a handle.
 void add_possible_truncates(FileHistory& file) {
-  for (const Operation& create : file.history->operations) {
-    if (create.kind == kCreate && create.truncates &&
-        create.file != file.operations.front()->file &&
-        (create.is_indeterminate() || file.history->was_evicted_during(create, create)) &&
-        find_possible_names(file).contains(create.entry)) {
-      Operation& truncate = file.possible_truncates.emplace_back(create);
+  const std::set<EntryKey> names = find_possible_names(file);
+  for (const Operation& open : file.history->operations) {
+    if (!open.truncates || std::ranges::count(file.truncates, &open) > 0 ||
+        exists_after(file, open)) {
+      continue;
+    }
+    if (open.kind == kCreate ? names.contains(open.entry)
+                             : open.file == file.operations.front()->file) {
+      Operation& truncate = file.possible_truncates.emplace_back(open);
       truncate.error = EIO;
       file.truncates.push_back(&truncate);
     }
