@@ -2,15 +2,13 @@
 
 #include <linux/fuse.h>
 #include <sched.h>
+#include <sys/socket.h>
 #include <sys/uio.h>
 
 #include <array>
-#include <condition_variable>
-#include <deque>
-#include <mutex>
+#include <future>
 #include <thread>
 
-#include "base/condition.h"
 #include "fuse/descriptor_table.h"
 
 namespace mayfly {
@@ -19,7 +17,6 @@ namespace {
 struct Invalidation {
   FileRange range;
   uint64_t minimum_size = 0;
-  absl::AnyInvocable<void(Status)> on_completion;  ///< Runs on the executor.
 };
 
 /// Returns an errno value or 0. libfuse's own functions need the session, which may be destroyed
@@ -40,93 +37,70 @@ void extend_file(int device, FileId file, uint64_t size) {
   send_notification(device, FUSE_NOTIFY_STORE, store, {nullptr, store.size});
 }
 
-Status send_invalidation(int device, const FileRange& range, uint64_t minimum_size) {
-  if (minimum_size > 0) extend_file(device, range.file, minimum_size);
-  const fuse_notify_inval_inode_out invalidation = {range.file.value,
-                                                    static_cast<int64_t>(range.begin),
-                                                    static_cast<int64_t>(range.end - range.begin)};
-  const int code = send_notification(device, FUSE_NOTIFY_INVAL_INODE, invalidation);
-  if (code == 0 || code == ENOENT) return {};  // With ENOENT the kernel has dropped the inode.
-  return make_system_error(code, "cannot invalidate cached pages");
+/// Answers each `Invalidation` on `socket` with an errno value, until the other end closes.
+void serve_invalidations(int device, int socket) {
+  Invalidation request;
+  while (TEMP_FAILURE_RETRY(::recv(socket, &request, sizeof(request), 0)) > 0) {
+    const auto [file, begin, end] = request.range;
+    if (request.minimum_size > 0) extend_file(device, file, request.minimum_size);
+    const fuse_notify_inval_inode_out invalidation = {file.value, static_cast<int64_t>(begin),
+                                                      static_cast<int64_t>(end - begin)};
+    const int code = send_notification(device, FUSE_NOTIFY_INVAL_INODE, invalidation);
+    ::send(socket, &code, sizeof(code), MSG_NOSIGNAL);
+  }
 }
 
 }  // namespace
 
-class PageInvalidator::Worker : public std::enable_shared_from_this<Worker> {
- public:
-  Worker(Executor& executor, int device) : device_(device), executor_(&executor) {}
-
-  void enqueue_invalidation(Invalidation invalidation) {
-    const std::lock_guard lock(queue_mutex_);
-    queue_.push_back(std::move(invalidation));
-    queue_changed_.notify_one();
-    if (!std::exchange(has_thread_, true)) {
-      std::thread(&Worker::run_thread, shared_from_this()).detach();
-    }
+Status PageInvalidator::start_thread(int device) {
+  constexpr std::string_view kContext = "cannot start the page invalidation thread";
+  std::array<int, 2> ends = {};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return make_system_error(errno, kContext);
   }
+  socket_.reset(ends[0]);
+  const FileDescriptor thread_socket(ends[1]);
 
-  void stop_thread() {
-    {
-      const std::lock_guard lock(executor_mutex_);
-      executor_ = nullptr;
-    }
-    const std::lock_guard lock(queue_mutex_);
-    is_stopped_ = true;
-    queue_changed_.notify_one();
-  }
+  std::promise<int> unshared;
+  std::future<int> unshare_code = unshared.get_future();
+  std::thread([device, socket = thread_socket.get(), unshared = std::move(unshared)]() mutable {
+    const int code = ::unshare(CLONE_FILES) == 0 ? 0 : errno;
+    if (code == 0) close_other_descriptors({device, socket});
+    unshared.set_value(code);
+    if (code == 0) serve_invalidations(device, socket);
+  }).detach();
+  if (const int code = unshare_code.get()) return make_system_error(code, kContext);
 
- private:
-  void run_thread() {
-    if (::unshare(CLONE_FILES) == 0) close_other_descriptors({device_});
-    while (std::optional<Invalidation> invalidation = wait_for_invalidation()) {
-      const Status status =
-          send_invalidation(device_, invalidation->range, invalidation->minimum_size);
-      post_completion([status, on_completion = std::move(invalidation->on_completion)]() mutable {
-        on_completion(status);
-      });
-    }
-  }
-
-  std::optional<Invalidation> wait_for_invalidation() {
-    std::unique_lock lock(queue_mutex_);
-    queue_changed_.wait(lock, [this] { return is_stopped_ || !queue_.empty(); });
-    if (is_stopped_) return std::nullopt;
-    Invalidation invalidation = std::move(queue_.front());
-    queue_.pop_front();
-    return invalidation;
-  }
-
-  void post_completion(Callback callback) {
-    const std::lock_guard lock(executor_mutex_);
-    if (executor_) executor_->post(std::move(callback));
-  }
-
-  const int device_;
-
-  std::mutex executor_mutex_;
-  Executor* executor_;  ///< Null once stopped.
-
-  std::mutex queue_mutex_;  ///< Guards the members below.
-  std::condition_variable queue_changed_;
-  std::deque<Invalidation> queue_;  ///< Each element has a waiting task.
-  bool has_thread_ = false;
-  bool is_stopped_ = false;
-};
-
-PageInvalidator::PageInvalidator(Executor& executor, int device)
-    : worker_(std::make_shared<Worker>(executor, device)) {}
-
-PageInvalidator::~PageInvalidator() { worker_->stop_thread(); }
+  ASSIGN_OR_RETURN(watch_, DescriptorWatch::create(executor_.get_thread(0), socket_.get(),
+                                                   [this] { return receive_result(); }));
+  return {};
+}
 
 Task<Status> PageInvalidator::invalidate_pages(FileRange range, uint64_t minimum_size) {
-  Status status;
-  Condition completed;
-  worker_->enqueue_invalidation({range, minimum_size, [&](Status result) {
-                                   status = std::move(result);
-                                   completed.notify_one();
-                                 }});
-  co_await completed.wait();
-  co_return status;
+  const Credit credit = co_await capacity_.acquire(1);
+  const Invalidation request = {range, minimum_size};
+  PendingInvalidation pending;
+  if (::send(socket_.get(), &request, sizeof(request), MSG_NOSIGNAL) < 0) {
+    pending.code = errno;
+  } else {
+    pending_.push_back(&pending);
+    co_await pending.completed.wait();
+  }
+  // With ENOENT the kernel has already dropped the inode.
+  if (pending.code == 0 || pending.code == ENOENT) co_return {};
+  co_return make_system_error(pending.code, "cannot invalidate cached pages");
+}
+
+bool PageInvalidator::receive_result() {
+  int code = 0;
+  const ssize_t size = ::recv(socket_.get(), &code, sizeof(code), MSG_DONTWAIT);
+  if (size <= 0) return size < 0;
+  executor_.post([this, code] {
+    pending_.front()->code = code;
+    pending_.front()->completed.notify_one();
+    pending_.pop_front();
+  });
+  return true;
 }
 
 }  // namespace mayfly

@@ -49,7 +49,7 @@ class SessionServer final : public FuseServer {
                 uint64_t memory_bytes)
       : channel_(executor, device, memory_bytes - memory_bytes / kPageMemoryDivisor,
                  std::bind_front(&SessionServer::process_message, this)),
-        invalidator_(executor, device),
+        invalidator_(executor),
         page_cache_(executor, file_system, memory_bytes / kPageMemoryDivisor,
                     std::bind_front(&PageInvalidator::invalidate_pages, &invalidator_)),
         resolver_(executor, file_system),
@@ -58,6 +58,7 @@ class SessionServer final : public FuseServer {
         dispatcher_{executor, channel_, {file_system, resolver_, names_, files_}} {}
 
   Status start_session(FileDescriptor device) {
+    RETURN_IF_ERROR(invalidator_.start_thread(device.get()));
     const fuse_lowlevel_ops callbacks = make_fuse_callbacks();
     const fuse_custom_io io = {.writev = write_reply,
                                .read = [](int descriptor, void* buffer, size_t size, void*) {

@@ -16,7 +16,7 @@ namespace mayfly {
 class FuseServer {
  public:
   /// Starts serving `device`, using at most `memory_bytes` (`MemoryBudget::front_end_bytes`) for
-  /// request buffers and the records of mapped pages. May be called on any thread.
+  /// request buffers and the records of mapped pages. Thread-safe.
   static Result<std::unique_ptr<FuseServer>> create(ThreadedExecutor& executor,
                                                     FileSystem& file_system, FileDescriptor device,
                                                     uint64_t memory_bytes);

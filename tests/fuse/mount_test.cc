@@ -51,8 +51,9 @@ void die_during_invalidation(FileDescriptor device) {
   };
   callbacks.read = [](fuse_req_t request, auto...) {
     const auto executor = *ThreadedExecutor::create();
-    PageInvalidator invalidator(*executor,
-                                static_cast<FileDescriptor*>(::fuse_req_userdata(request))->get());
+    PageInvalidator invalidator(*executor);
+    MAYFLY_CHECK(invalidator.start_thread(
+        static_cast<FileDescriptor*>(::fuse_req_userdata(request))->get()));
     ::alarm(1);
     std::ignore = executor->run_task(invalidator.invalidate_pages({kFile, 0, 1}, 0));
   };
