@@ -32,6 +32,12 @@ Status create_pipe(FileDescriptor& read_end, FileDescriptor& write_end) {
   return {};
 }
 
+/// Waits until all write ends of either pipe are closed.
+void wait_for_hangup(int pipe, int other_pipe = -1) {
+  std::array<pollfd, 2> pipes = {{{.fd = pipe}, {.fd = other_pipe}}};
+  TEMP_FAILURE_RETRY(::poll(pipes.data(), pipes.size(), -1));
+}
+
 /// Fails all pending and later requests of the mount at `directory`, and leaves it mounted.
 void abort_connection(const std::filesystem::path& directory) {
   if (!is_mount_point(directory)) return;
@@ -52,10 +58,9 @@ void abort_connection(const std::filesystem::path& directory) {
   ::prctl(PR_SET_NAME, "mount-watchdog");
   close_other_descriptors({supervisor_pipe, daemon_pipe});
 
-  std::array<pollfd, 2> pipes = {{{.fd = supervisor_pipe}, {.fd = daemon_pipe}}};
-  TEMP_FAILURE_RETRY(::poll(pipes.data(), pipes.size(), -1));
+  wait_for_hangup(supervisor_pipe, daemon_pipe);
   abort_connection(directory);
-  TEMP_FAILURE_RETRY(::poll(pipes.data(), 1, -1));
+  wait_for_hangup(supervisor_pipe);
   if (is_mount_point(directory) && ::umount2(directory.c_str(), MNT_DETACH) != 0) {
     ::execlp("fusermount3", "fusermount3", "-u", "-z", "-q", "--", directory.c_str(), nullptr);
   }
@@ -76,9 +81,15 @@ Result<std::unique_ptr<MountWatchdog>> MountWatchdog::start(
   FileDescriptor daemon_pipe;
   RETURN_IF_ERROR(create_pipe(supervisor_pipe, watchdog->supervisor_pipe_));
   RETURN_IF_ERROR(create_pipe(daemon_pipe, watchdog->daemon_pipe_));
+  FileDescriptor ready_reader;
+  FileDescriptor ready_writer;
+  RETURN_IF_ERROR(create_pipe(ready_reader, ready_writer));
   watchdog->process_ = ::fork();
   if (watchdog->process_ < 0) return make_system_error(errno, "cannot fork the mount watchdog");
   if (watchdog->process_ == 0) run_watchdog(directory, supervisor_pipe.get(), daemon_pipe.get());
+  // Until it has left the process group, a signal to the group would kill it too.
+  ready_writer.reset();
+  wait_for_hangup(ready_reader.get());
   return watchdog;
 }
 
