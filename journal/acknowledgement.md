@@ -39,3 +39,6 @@ rank "done" never calls `fsync`, and users read a successful `write` as saved.
   inode's generation.
 - An append is a reservation and then a write. If the appender's node dies between the two, the
   file keeps a hole for an append that nobody was told had succeeded. We accepted that.
+- We overlooked that `ENOSPC` separates the two steps as well, with no fault at all. A review found
+  it, and a test showed the next append starting after 16 KiB of zeros. A refused append now returns
+  its range, unless a later append already has one.

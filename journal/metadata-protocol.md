@@ -43,3 +43,22 @@ for the inode's latch. The first sketch deadlocked there.
 Locks could have been volatile, like holders. We replicate them: recovery would otherwise have to
 decide the fate of grants in flight, and a wrong guess breaks mutual exclusion. The cost is a
 mutation for each lock and unlock.
+
+## Review by reading
+
+Each suspicion was reproduced as a deterministic test. Work on random seeds arrived at the first
+two, and at the sole survivor's open files, independently.
+
+| Defect | Effect in the test | Fix |
+|---|---|---|
+| A create or rename held its directory while it waited for an entry, whose transaction was draining that directory | Deadlock, until `EIO` | Such a request is refused and repeated |
+| Background steps took `EROFS` as final | A decided rename was aborted, leaving two names. After a pause of one of two nodes, a lock was never released and a size never published | Only requests that an application waits for are refused |
+| That fix left the cleanup of a refused `open` waiting | The second `open` for writing gave `EIO`, not `EROFS` | The `open` is refused before it has a handle |
+| A lock refused with `EROFS` stayed noted | `close` of a readable file failed | The note is erased |
+| A sole survivor opens files without a hold | The returning peer's `unlink` freed an open file | Holds are restored when the peer returns |
+| A recovered holder row had serial number 0 | A retried release erased the row of a file that was open again, and `unlink` freed it | Only a recall removes a recovered row |
+| `rmdir`, rename and size rebuilds waited for a shard without a deadline | After two crashes, intact directories and files gave `EIO` | The checks time out after 10 s; no rename starts towards a waiting shard |
+| Concurrent `O_TRUNC` opens were not coalesced | 200 opens on 5 nodes sent 800 recalls | A truncate to 0 that waited while another took effect shares it: 4 recalls |
+
+One case remains: a rename that is in flight when both holders of its target crash. Its outcome is
+unknown, so its source stays prepared until they restart.

@@ -65,3 +65,23 @@ Two counterexamples shaped it:
 - After the merge A may differ from P in mutations that were in flight, and P is now the fallback.
   So each copy keeps the footprints of what it cannot prove committed, and replicates those keys
   again whenever it becomes primary.
+
+## Review by reading
+
+Each suspicion from a line-by-line review was reproduced as a deterministic test before its fix.
+
+| Defect | Effect in the test | Fix |
+|---|---|---|
+| A page was bounded in bytes but not in blocks | After 81,920 strided one-byte writes, a page had more buffers than a frame's 65,536. A read reply has the same limit | A page ends after 4,096 blocks, and a reader halves such a range |
+| A read held its memory while it waited for an unavailable shard | Four reads of a lost chunk took the pool; a read of an intact file failed with `EIO` after 60 s | Memory is taken for each attempt |
+
+Reproduced and not fixed: a disk whose reads keep failing. Promotion and backfill retry the read
+without end, so a shard that fails over to that node never opens, although the evicted node is back
+with an intact copy. Writes still hold their memory while they wait; that was not tested.
+
+Every rule with a `planted_bug` switch has a directed scenario that states the result with and
+without it. No rule turned out to be unnecessary. The one against attempts from an earlier term
+needs the longest scenario: the same node must become primary twice, through a merge.
+
+The review missed that a backup stays in sync when both holders are evicted at once, and then
+refused backfill. Random seeds found that.

@@ -1,0 +1,1 @@
+mayfly_add_test(fs mayfly_fixture)

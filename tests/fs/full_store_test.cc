@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+
+namespace mayfly {
+namespace {
+
+constexpr uint64_t kStoreBytes = 2 * kMiB;
+constexpr uint64_t kFileSize = 5 * kBlockSize;
+
+/// A cluster that holds `file_count` complete files, and one whose write failed with ENOSPC.
+struct FullCluster : TestCluster {
+  FullCluster() : TestCluster(make_options()) {
+    int code = 0;
+    while ((code = client.store_file(get_name(file_count), get_contents(file_count)).get_code()) ==
+           0) {
+      ++file_count;
+    }
+    EXPECT_EQ(code, ENOSPC);
+  }
+
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_test_options();
+    options.chunk_size = kBlockSize;
+    options.budget.store_bytes = kStoreBytes;
+    return options;
+  }
+  static EntryName get_name(size_t index) { return {kRootDirectory, std::to_string(index)}; }
+  static std::string get_contents(size_t index) { return make_contents(kFileSize, index); }
+
+  void expect_intact_files() const {
+    for (size_t index = 0; index < file_count; ++index) {
+      EXPECT_TRUE(observer.load_file(get_name(index)).get() == get_contents(index)) << index;
+    }
+  }
+
+  void unlink_files(size_t first_index = 0) {
+    for (size_t index = first_index; index <= file_count; ++index) {
+      observer.unlink_file(get_name(index)).get();
+    }
+    run_for(2s);
+  }
+
+  uint64_t count_data_bytes() const {
+    uint64_t byte_count = 0;
+    for (const NodeId node : get_live_nodes()) {
+      const Space used = get_node(node).get_store().get_usage().used;
+      byte_count += used.total_bytes - used.metadata_bytes;
+    }
+    return byte_count;
+  }
+
+  size_t file_count = 0;
+};
+
+TEST(FullStoreTest, KeepsAcknowledgedFilesAndReportsUsage) {
+  FullCluster cluster;
+  cluster.expect_intact_files();
+  const FileSystemUsage usage = cluster.client.call(&FileSystem::get_usage).get();
+  EXPECT_LE(cluster.file_count * kFileSize, usage.capacity_bytes);
+  EXPECT_GT(cluster.file_count * kFileSize, usage.capacity_bytes * 3 / 4);
+  EXPECT_LT(usage.available_bytes, usage.capacity_bytes / 4);
+}
+
+TEST(FullStoreTest, UnlinkReturnsAllSpace) {
+  FullCluster cluster;
+  cluster.unlink_files();
+  EXPECT_EQ(cluster.count_data_bytes(), 0);
+  for (size_t index = 0; index < cluster.file_count * 9 / 10; ++index) {
+    cluster.client.store_file(FullCluster::get_name(index), FullCluster::get_contents(index)).get();
+  }
+}
+
+TEST(FullStoreTest, TruncateAndReplacingRenameReturnSpace) {
+  FullCluster cluster;
+  const uint64_t initial_bytes = cluster.count_data_bytes();
+  cluster.client.create_file(FullCluster::get_name(0), {.is_writable = true, .truncates = true})
+      .get();
+  cluster.client.rename_entry(FullCluster::get_name(1), FullCluster::get_name(2)).get();
+  cluster.run_for(2s);
+  EXPECT_EQ(initial_bytes - cluster.count_data_bytes(), 4 * kFileSize);
+}
+
+TEST(FullStoreTest, UnlinkedFileKeepsItsSpaceUntilLastCloseOrEviction) {
+  FullCluster cluster;
+  const FileId file = cluster.client.look_up(FullCluster::get_name(0)).get().id;
+  const FileHandle handle = cluster.observer.open_file(file).get();
+  cluster.client.open_file(file, kWritable).get();
+  cluster.unlink_files();
+  cluster.observer.close_file(handle).get();
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.count_data_bytes(), 2 * kFileSize);
+  cluster.crash_and_evict(kClient);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.count_data_bytes(), 0);
+}
+
+TEST(FullStoreTest, RefusedAppendLeavesNoHole) {
+  FullCluster cluster;
+  const FileHandle handle = cluster.client.create_file(FullCluster::get_name(0)).get();
+  const std::string record = make_contents(kBlockSize);
+  uint64_t size = kFileSize;
+  while (cluster.client.append_file(handle, record).get_code() == 0) size += record.size();
+  cluster.unlink_files(1);
+  EXPECT_EQ(cluster.client.append_file(handle, record).get(), size);
+}
+
+TEST(FullStoreTest, AdmissionKeepsSpaceToReprotectOneNode) {
+  const auto scenario = [] {
+    FullCluster cluster;
+    cluster.crash_and_evict(kPrimary);
+    const bool is_protected = cluster.wait_until_protected(30s);
+    if (is_protected) cluster.crash_and_evict(kBackup);
+    cluster.expect_intact_files();
+    for (const NodeId node : cluster.get_live_nodes()) {
+      EXPECT_LE(cluster.get_node(node).get_store().get_usage().used.total_bytes, kStoreBytes);
+    }
+    return is_protected;
+  };
+  EXPECT_TRUE(scenario());
+  EXPECT_FALSE(run_with_bug("no_reprotection_reserve", scenario));
+}
+
+}  // namespace
+}  // namespace mayfly

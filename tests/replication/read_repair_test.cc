@@ -1,0 +1,79 @@
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+#include "replication/messages.h"
+
+namespace mayfly {
+namespace {
+
+/// Stores "XX" with a wrong checksum at `offset`, in the copy of `file` on `node`.
+void corrupt_data(TestCluster& cluster, NodeId node, FileId file, uint64_t offset = 0) {
+  BlockList blocks = make_blocks(offset, std::as_bytes(std::span(std::string_view("XX"))));
+  ++blocks.front().checksum;
+  Node& stack = cluster.get_node(node).get_stack();
+  stack.find_copy(get_inode_shard(file), {node, Epoch{1}})->write_blocks(file, std::move(blocks));
+}
+
+TEST(ReadRepairTest, ReaderVerifiesChecksums) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("data");
+    corrupt_data(cluster, kPrimary, file.id);
+    return cluster.client.load_file(file.name).get();
+  };
+  EXPECT_EQ(scenario(), "data");
+  EXPECT_EQ(run_with_bug("reader_skips_checksums", scenario), "XXta");
+}
+
+TEST(ReadRepairTest, ReadRepairsThePrimaryCopy) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file();
+  corrupt_data(cluster, kPrimary, file.id);
+  ASSERT_FALSE(cluster.compare_copies());
+  cluster.client.load_file(file.name).get();
+  EXPECT_TRUE(cluster.compare_copies());
+}
+
+TEST(ReadRepairTest, CombinesIntactBlocksOfBothCopies) {
+  TestCluster cluster;
+  const std::string contents = make_contents(2 * kBlockSize);
+  const TestFile file = cluster.add_file(contents);
+  corrupt_data(cluster, kPrimary, file.id, 0);
+  corrupt_data(cluster, kBackup, file.id, kBlockSize);
+  EXPECT_TRUE(cluster.client.load_file(file.name).get() == contents);
+}
+
+TEST(ReadRepairTest, FailsIfBothCopiesAreCorrupt) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file();
+  for (const NodeId node : {kPrimary, kBackup}) corrupt_data(cluster, node, file.id);
+  EXPECT_EQ(cluster.client.load_file(file.name).get_code(), EIO);
+}
+
+TEST(ReadRepairTest, CorruptLastCopyStaysAnErrorAfterBackfill) {
+  TestCluster cluster;
+  const TestFile corrupt_file = cluster.add_file();
+  const TestFile intact_file = cluster.add_file();
+  corrupt_data(cluster, kBackup, corrupt_file.id);
+  cluster.crash_and_evict(kPrimary);
+  cluster.restore_protection();
+  cluster.crash_and_evict(kBackup);
+  EXPECT_EQ(cluster.client.load_file(corrupt_file.name).get_code(), EIO);
+  EXPECT_EQ(cluster.client.load_file(intact_file.name).get(), "data");
+}
+
+TEST(ReadRepairTest, ReadsFromBackupAfterDiskErrors) {
+  ClusterOptions options = make_test_options();
+  options.budget.store_bytes = 512 * kKiB;
+  options.disk_bytes = 8 * kMiB;
+  TestCluster cluster(options);
+  const std::string contents = make_contents(5 * kMiB);
+  const TestFile file = cluster.add_file(contents);
+  SimulatedDisk& disk = cluster.get_node(kPrimary).get_disk();
+  disk.set_faults({.read_error_probability = 1});
+  EXPECT_TRUE(cluster.client.load_file(file.name).get() == contents);
+  EXPECT_GT(count_requests<ReadBackup>(cluster.take_requests()), 0);
+}
+
+}  // namespace
+}  // namespace mayfly

@@ -1,0 +1,125 @@
+// Each test runs one scenario with and without a rule of re-protection.
+
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+#include "replication/messages.h"
+
+namespace mayfly {
+namespace {
+
+using enum FrameAction;
+
+TEST(ReprotectionRuleTest, CopyIsInSyncOnlyAfterBackfill) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file();
+    cluster.crash_and_evict(kPrimary);
+    cluster.restore_protection();
+    cluster.crash_and_evict(kBackup);
+    return cluster.client.load_file(file.name).get_code();
+  };
+  EXPECT_EQ(scenario(), 0);
+  EXPECT_EQ(run_with_bug("synced_without_backfill", scenario), ENOENT);
+}
+
+TEST(ReprotectionRuleTest, BackfillKeepsNewerMutations) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("old old");
+    cluster.filter_requests<Backfill>(kBackup, kHold);
+    cluster.crash_and_evict(kPrimary);
+    cluster.run_briefly();
+    cluster.client.store_file(file.name, "new").get();
+    cluster.release_frames();
+    cluster.restore_protection();
+    cluster.crash_and_evict(kBackup);
+    return cluster.observer.load_file(file.name).get();
+  };
+  EXPECT_EQ(scenario(), "new old");
+  EXPECT_EQ(run_with_bug("backfill_overwrites_stream", scenario), "old old");
+}
+
+TEST(ReprotectionRuleTest, BackfillSendsOnePageAtATimeWhileApplicationsAreActive) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    cluster.add_file();
+    cluster.add_file("data", {kBackup, kPrimary});
+    cluster.filter_requests<Backfill>(kBackup, kHold);
+    cluster.crash_node(kPrimary, true);
+    const EntryName absent_name = cluster.make_name({kBackup, kSpare});
+    while (cluster.get_network().get_held_frame_count() == 0) {
+      EXPECT_EQ(cluster.client.look_up(absent_name).get_code(), ENOENT);
+    }
+    cluster.run_briefly();
+    return cluster.get_network().get_held_frame_count();
+  };
+  EXPECT_EQ(scenario(), 1);
+  EXPECT_EQ(run_with_bug("backfill_never_yields", scenario), 2);
+}
+
+/// The primary pauses, its successor takes a write and crashes during backfill, and the primary
+/// resumes. Returns the file's contents, or nothing if they are unreadable.
+std::optional<std::string> crash_during_backfill_after_pause() {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("old old");
+  cluster.filter_requests<Backfill>(kBackup, kDrop);
+  cluster.pause_and_evict(kPrimary);
+  cluster.client.store_file(file.name, "new").get();
+  cluster.crash_and_evict(kBackup);
+  cluster.resume_node(kPrimary);
+  const auto contents = cluster.observer.load_file(file.name);
+  return contents.get_code() == EIO ? std::nullopt : std::optional(contents.get());
+}
+
+TEST(ReprotectionRuleTest, ReturningNodeKeepsItsCopyAndMergesNewerMutations) {
+  EXPECT_EQ(crash_during_backfill_after_pause(), "new old");
+  EXPECT_EQ(run_with_bug("merge_skips_overlays", crash_during_backfill_after_pause), "old old");
+  EXPECT_EQ(run_with_bug("evicted_copy_freed", crash_during_backfill_after_pause), std::nullopt);
+}
+
+TEST(ReprotectionRuleTest, PromotedBackupReplicatesBeforeAnsweringRetry) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("old");
+    const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+    cluster.filter_replies<Replicate>(kBackup, kDrop);
+    cluster.filter_requests<Backfill>(kBackup, kDrop);
+    const auto write = cluster.client.write_file(handle, 0, "new");
+    cluster.run_briefly();
+    cluster.pause_and_evict(kPrimary);
+    write.get();
+    cluster.crash_and_evict(kBackup);
+    cluster.rejoin_node(kPrimary);
+    return cluster.observer.load_file(file.name).get();
+  };
+  EXPECT_EQ(scenario(), "new");
+  EXPECT_EQ(run_with_bug("promotion_skips_uncertain_changes", scenario), "old");
+}
+
+TEST(ReprotectionTest, ShardRecoversAfterBothHoldersPause) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file();
+  cluster.pause_node(kPrimary);
+  cluster.pause_and_evict(kBackup);
+  EXPECT_EQ(cluster.client.look_up(file.name).get_code(), EIO);
+  cluster.resume_node(kPrimary);
+  cluster.rejoin_node(kBackup);
+  EXPECT_EQ(cluster.client.load_file(file.name).get(), "data");
+  EXPECT_TRUE(cluster.compare_copies());
+}
+
+TEST(ReprotectionTest, ShardWaitsForItsLastInSyncCopy) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file();
+  cluster.filter_requests<Backfill>(kBackup, kDrop);
+  cluster.crash_and_evict(kPrimary);
+  cluster.pause_and_evict(kBackup);
+  EXPECT_EQ(cluster.client.look_up(file.name).get_code(), EIO);
+  cluster.rejoin_node(kBackup);
+  EXPECT_EQ(cluster.client.load_file(file.name).get(), "data");
+  EXPECT_TRUE(cluster.compare_copies());
+}
+
+}  // namespace
+}  // namespace mayfly
