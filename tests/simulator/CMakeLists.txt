@@ -1,6 +1,7 @@
 add_subdirectory(checker)
 
 mayfly_add_library(simulator mayfly_checker mayfly_membership mayfly_node mayfly_support)
+mayfly_add_test(simulator mayfly_simulator)
 
 find_package(CLI11 REQUIRED)
 add_executable(mayfly-simulator main.cc)

@@ -55,7 +55,15 @@ void FaultInjector::handle_new_view() {
   note_excess_faults();
   if (remaining_view_faults_ == 0 || simulation_.draw_bool(0.6)) return;
   --remaining_view_faults_;
-  inject_fault_soon();
+  // The primary of a syncing shard holds its only complete copy.
+  const View& view = cluster_.get_latest_view();
+  std::vector<NodeId> victims;
+  for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+    const ShardAssignment& assignment = view.get_assignment(shard);
+    if (assignment.state == ShardState::kSyncing) victims.push_back(assignment.primary.node);
+  }
+  const bool is_directed = !victims.empty() && simulation_.draw_bool(0.7);
+  inject_fault_soon(is_directed ? std::optional(simulation_.draw_element(victims)) : std::nullopt);
 }
 
 void FaultInjector::heal_faults() {
@@ -63,19 +71,22 @@ void FaultInjector::heal_faults() {
   while (!repairs_.empty()) run_repair(repairs_.begin()->first);
 }
 
-void FaultInjector::inject_fault_soon() {
+void FaultInjector::inject_fault_soon(std::optional<NodeId> victim) {
   start_burst_();
-  simulation_.schedule_event(simulation_.get_random_duration(0s, kMaxInjectionDelay), [this] {
-    if (!is_healed_) inject_fault(simulation_.draw_element(scenario_.faults));
-  });
+  simulation_.schedule_event(
+      simulation_.get_random_duration(0s, kMaxInjectionDelay), [this, victim] {
+        if (is_healed_) return;
+        const bool crashes = victim && simulation_.draw_bool(0.4);
+        inject_fault(crashes ? Fault::kCrash : simulation_.draw_element(scenario_.faults), victim);
+      });
 }
 
-void FaultInjector::inject_fault(Fault fault) {
-  const std::vector<NodeId> nodes = draw_node_order(simulation_, scenario_.cluster.node_count);
-  const auto split =
-      nodes.begin() + static_cast<ptrdiff_t>(simulation_.draw_bool(0.6)
-                                                 ? 1
-                                                 : simulation_.draw_between(1, nodes.size()));
+void FaultInjector::inject_fault(Fault fault, std::optional<NodeId> victim) {
+  std::vector<NodeId> nodes = draw_node_order(simulation_, scenario_.cluster.node_count);
+  if (victim) std::iter_swap(nodes.begin(), std::ranges::find(nodes, *victim));
+  const size_t victim_count =
+      simulation_.draw_bool(0.6) ? 1 : simulation_.draw_between(1, nodes.size());
+  const auto split = nodes.begin() + static_cast<ptrdiff_t>(victim_count);
   switch (fault) {
     case Fault::kUnreliableNetwork:
       return degrade_network();

@@ -29,8 +29,8 @@ class FaultInjector {
  private:
   using MessageKind = std::pair<uint32_t, bool>;  ///< A message type, and whether it is a reply.
 
-  void inject_fault_soon();
-  void inject_fault(Fault fault);
+  void inject_fault_soon(std::optional<NodeId> victim = {});
+  void inject_fault(Fault fault, std::optional<NodeId> victim);
   void degrade_network();
   void drop_message_kind();
   void block_links(const std::vector<NodeId>& sources, const std::vector<NodeId>& destinations);

@@ -115,6 +115,46 @@ TEST_F(FileChecksTest, FailedAppendLeavesAHoleOrItsBytesOnce) {
   EXPECT_THAT(find_violation_with(make_read("0123456789jihgfedcbaend")), StartsWith("contents"));
 }
 
+/// Node 0 holds an exclusive lock, and node 1 has the file open.
+class LockCheckTest : public FileChecksTest {
+ protected:
+  static Operation make_lock(const Operation* opener, int error = 0) {
+    return {
+        .kind = kLock, .error = error, .opener = opener, .lock = {.range = {LockType::kExclusive}}};
+  }
+
+  static Operation put_under_lock(Operation operation, const Operation* lock) {
+    operation.opener = lock->opener;
+    operation.held_lock = lock;
+    return operation;
+  }
+
+  const Operation* contender = add_operation(make_stat(0, kOpen));
+  const Operation* first_lock = add_operation(make_lock(writer));
+};
+
+TEST_F(LockCheckTest, LockExcludesExactlyUntilItsHolderIsEvicted) {
+  EXPECT_THAT(find_violation_with(make_lock(contender)), StartsWith("lock"));
+  EXPECT_EQ(find_violation_with(make_lock(contender, EAGAIN)), "");
+  evict_writer();
+  EXPECT_THAT(find_violation_with(make_lock(contender, EAGAIN)), StartsWith("lock"));
+  add_operation(make_lock(contender));
+  EXPECT_EQ(find_violation_with(put_under_lock(make_write(0, "a", EIO), first_lock)), "");
+  EXPECT_THAT(find_violation_with(put_under_lock(make_write(0, "a"), first_lock)),
+              StartsWith("lock"));
+}
+
+TEST_F(LockCheckTest, RejectsAnUpdateThatTheNextHolderMissed) {
+  add_operation(make_write(0, "0"));
+  Operation& update = start_operation(put_under_lock(make_write(0, "1"), first_lock));
+  evict_writer();
+  add_operation(put_under_lock(make_read("0"), add_operation(make_lock(contender))));
+  end_operation(update);
+  EXPECT_THAT(find_violation(), StartsWith("contents"));
+  update.error = EIO;
+  EXPECT_EQ(find_violation(), "");
+}
+
 TEST_F(FileChecksTest, RejectsAReplacedMode) {
   add_operation(make_stat(0, kChmod, 0600));
   EXPECT_EQ(find_violation_with(make_stat(0, kStat, 0600)), "");

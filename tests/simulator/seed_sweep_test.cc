@@ -1,0 +1,78 @@
+#include "simulator/seed_sweep.h"
+
+#include <thread>
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+class SimulatorTest : public testing::Test {
+ protected:
+  SimulatorTest() { spdlog::set_level(spdlog::level::off); }
+
+  const uint32_t job_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+};
+
+TEST_F(SimulatorTest, SeedsAreCleanAndExerciseFaults) {
+  const SweepResult result = sweep_seeds({.seed_count = 400, .job_count = job_count});
+  EXPECT_THAT(result.failures, IsEmpty()) << "replay with: mayfly-simulator --trace SEED";
+  const RunStatistics& totals = result.statistics;
+  EXPECT_GT(totals.success_count, totals.operation_count / 2);
+  EXPECT_GT(totals.indeterminate_count, 0U);
+  EXPECT_GT(totals.no_space_count, 0U);
+  EXPECT_GT(totals.eviction_count, 0U);
+  EXPECT_GT(totals.disk_read_count, 0U);
+}
+
+// The second run has other heap addresses, and therefore other hash table orders.
+TEST_F(SimulatorTest, SeedReplaysExactly) {
+  const auto run_twice = [](uint64_t seed) -> SeedResult {
+    const uint64_t digest = run_seed(seed).digest;
+    if (run_seed(seed + 1).digest == digest) return {Error{EINVAL, "equals the next seed"}};
+    if (run_seed(seed).digest != digest) return {Error{EINVAL, "differs from its replay"}};
+    return {};
+  };
+  EXPECT_THAT(sweep_seeds({.seed_count = 60, .job_count = job_count}, run_twice).failures,
+              IsEmpty());
+}
+
+TEST_F(SimulatorTest, SweepNamesFailingAndAbortingSeeds) {
+  const SweepResult result = sweep_seeds({.seed_count = 5, .job_count = 2}, [](uint64_t seed) {
+    if (seed == 4) std::abort();
+    return seed == 2 ? SeedResult{Error{EINVAL, "violation"}} : SeedResult{};
+  });
+  EXPECT_EQ(result.completed_count, 5U);
+  EXPECT_THAT(result.failures, ElementsAre(Pair(2, "violation"), Pair(4, "ended by SIGABRT")));
+}
+
+class PlantedBugTest : public SimulatorTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(PlantedBugTest, IsCaught) {
+  const auto run_with_bug = [&](uint64_t seed) {
+    planted_bug = GetParam();
+    return run_seed(seed);
+  };
+  const SweepResult result = sweep_seeds(
+      {.seed_count = 20'000, .job_count = job_count, .max_failure_count = 1}, run_with_bug);
+  ASSERT_FALSE(result.failures.empty());
+  const uint64_t seed = result.failures.begin()->first;
+  EXPECT_THAT(sweep_seeds({.first_seed = seed, .seed_count = 1}).failures, IsEmpty())
+      << "the seed also fails without the bug";
+}
+
+// Rules whose absence shows only once in thousands of seeds have directed tests instead.
+INSTANTIATE_TEST_SUITE_P(
+    Rules, PlantedBugTest,
+    testing::Values("backfill_overwrites_stream", "backup_accepts_deposed_primary", "backup_accepts_gaps", "cache_skips_lease_check", "delayed_duplicates_accepted", "directory_renames_not_serialized", "ended_lease_accepted", "evicted_copy_freed", "intents_not_resumed", "lost_lock_ignored", "merge_skips_overlays", "moved_delegations_kept", "mutation_skips_recall", "new_primary_skips_recovery", "old_generation_published", "open_file_freed", "overtaken_grant_used", "primary_skips_lease_check", "reader_skips_checksums", "reply_before_backup", "retry_executes_again", "rmdir_skips_drain", "size_not_rebuilt", "synced_without_backfill", "truncate_skips_drain", "unlock_skips_flush"),
+    [](const auto& info) { return info.param; });
+
+}  // namespace
+}  // namespace mayfly
