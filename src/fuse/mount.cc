@@ -5,11 +5,16 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <absl/base/config.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include "base/units.h"
 #include "fuse/mount_watchdog.h"
+
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+#include <sanitizer/lsan_interface.h>
+#endif
 
 namespace mayfly {
 namespace {
@@ -128,6 +133,9 @@ Status Mount::attach_device() {
   // fusermount3 may still complete the mount after this process has been killed.
   const FileDescriptor postponement = watchdog_->postpone_unmount();
   const StandardErrorCapture capture;
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+  const __lsan::ScopedDisabler disabler;  // libfuse 3.14 leaks its parsed options.
+#endif
   device_.reset(::fuse_open_channel(directory_.c_str(), kMountOptions));
   if (!device_) {
     return make_error(EIO, "cannot mount over {}: {}", directory_.string(), capture.read_output());

@@ -3,6 +3,7 @@
 #include <linux/fuse.h>
 #include <sched.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <array>
@@ -13,6 +14,8 @@
 
 namespace mayfly {
 namespace {
+
+// The thread makes raw system calls: ThreadSanitizer's wrappers assume one descriptor table.
 
 struct Invalidation {
   FileRange range;
@@ -27,7 +30,7 @@ int send_notification(int device, fuse_notify_code code, Arguments arguments, io
   header.len = sizeof(header) + sizeof(arguments) + data.iov_len;
   const std::array<iovec, 3> parts = {
       {{&header, sizeof(header)}, {&arguments, sizeof(arguments)}, data}};
-  return ::writev(device, parts.data(), parts.size()) < 0 ? errno : 0;
+  return ::syscall(SYS_writev, device, parts.data(), parts.size()) < 0 ? errno : 0;
 }
 
 /// FUSE has no notification for a size. But the kernel extends a file before it copies the data of
@@ -40,13 +43,13 @@ void extend_file(int device, FileId file, uint64_t size) {
 /// Answers each `Invalidation` on `socket` with an errno value, until the other end closes.
 void serve_invalidations(int device, int socket) {
   Invalidation request;
-  while (TEMP_FAILURE_RETRY(::recv(socket, &request, sizeof(request), 0)) > 0) {
+  while (TEMP_FAILURE_RETRY(::syscall(SYS_read, socket, &request, sizeof(request))) > 0) {
     const auto [file, begin, end] = request.range;
     if (request.minimum_size > 0) extend_file(device, file, request.minimum_size);
     const fuse_notify_inval_inode_out invalidation = {file.value, static_cast<int64_t>(begin),
                                                       static_cast<int64_t>(end - begin)};
     const int code = send_notification(device, FUSE_NOTIFY_INVAL_INODE, invalidation);
-    ::send(socket, &code, sizeof(code), MSG_NOSIGNAL);
+    ::syscall(SYS_sendto, socket, &code, sizeof(code), MSG_NOSIGNAL, nullptr, 0);
   }
 }
 
