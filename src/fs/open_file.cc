@@ -49,10 +49,14 @@ auto OpenFile::retry_with_locks(RetryLimits limits, Attempt attempt) {
 }
 
 Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
+  bool has_truncated = false;
   const auto attempt = [&](RequestScope scope) -> Task<Result<Attributes>> {
-    if (truncates)
+    if (truncates && !has_truncated) {
       CO_RETURN_IF_ERROR(co_await change_attributes(client_, *file_, {.size = 0}, scope));
-    truncates = false;
+      has_truncated = true;
+    }
+    // EROFS would tell the caller that the file still has its data.
+    if (has_truncated) scope.is_refusable = false;
     CO_RETURN_IF_ERROR(co_await (is_writable_ ? register_writer(client_, *file_, 0, scope)
                                               : hold_file(client_, *file_, scope)));
     CO_RETURN_IF_ERROR(check_regular_file(file_->inode.attributes.type));
