@@ -122,6 +122,11 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
   const MutationGuard guard(file);
   const uint64_t generation = file.inode.generation;
   if (!reservation || reservation->generation != generation) {
+    // Starting again would repeat whatever the truncate has left of the earlier attempt.
+    if (reservation && file.inode.emptied_generation <= reservation->generation) {
+      co_return make_error(EIO, "file {} was truncated while an eviction interrupted an append",
+                           file.get_id());
+    }
     const ReserveAppend request{file.get_id(), bytes.size(), file.get_attributes().size};
     CO_ASSIGN_OR_RETURN(const uint64_t offset,
                         co_await client.shards.call(file.get_shard(), request, scope));

@@ -30,6 +30,7 @@ void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size
   inode.is_damaged = inode.is_damaged && size > 0;
   inode.needs_trim = inode.chunk_limit > 1;
   ++inode.generation;
+  if (size == 0) inode.emptied_generation = inode.generation;
   add_trim(mutation, file, size);
 }
 
@@ -65,7 +66,8 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .is_linked = inode.is_linked,
                               .has_writer = !inode.writers.empty(),
                               .is_damaged = inode.is_damaged};
-  return {attributes, inode.generation, inode.chunk_limit, inode.symlink_target};
+  return {attributes, inode.generation, inode.emptied_generation, inode.chunk_limit,
+          inode.symlink_target};
 }
 
 Task<Result<Inode>> settle_inode(MetadataShard& shard, FileId file) {

@@ -23,6 +23,7 @@ constexpr Space estimate_metadata_space(uint64_t text_bytes = 0) {
 struct InodeState {
   Attributes attributes;
   uint64_t generation = 0;
+  uint64_t emptied_generation = 0;
   uint64_t chunk_limit = 0;
   std::string symlink_target;
 };

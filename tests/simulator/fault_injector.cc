@@ -201,10 +201,7 @@ void FaultInjector::note_excess_faults() {
   const bool has_two_members = view.get_member_count() == 2;
   // A node may crash just after the leader has chosen it as one of the last two members.
   if (has_two_members && has_dead_member()) history_.allow_data_loss();
-  const bool is_disk_damaged =
-      (is_disk_failing_ || history_.may_have_corrupt_blocks) &&
-      cluster_.is_alive(faulty_disk_node_) &&
-      cluster_.get_node(faulty_disk_node_).get_disk().get_statistics().write_count > 0;
+  const bool is_disk_damaged = is_disk_failing_ || history_.may_have_corrupt_blocks;
   if (is_disk_damaged && (has_two_members || !is_protected(view))) {
     // The damaged copy may be the only one in reach, and the source of a backfill.
     history_.may_have_corrupt_blocks = true;

@@ -31,6 +31,12 @@ Task<const Operation*> Recorder::execute_operation(Operation request) {
   trace_operation(operation);
   const Status status = co_await call_file_system(operation);
   if (status.get_code() == EIO) spdlog::info("EIO: {}", status.get_error().to_string());
+  if (status.get_code() == ENOSPC) {
+    const StoreUsage usage = node_.get_store().get_usage();
+    spdlog::info("ENOSPC: this node uses {} of {} bytes, and {} of {} for metadata",
+                 usage.used.total_bytes, usage.capacity.total_bytes, usage.used.metadata_bytes,
+                 usage.capacity.metadata_bytes);
+  }
   operation.error = status.get_code();
   operation.end = take_instant();
   trace_operation(operation);

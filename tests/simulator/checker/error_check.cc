@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "simulator/checker/checks.h"
 
 namespace mayfly::checker {
@@ -43,6 +45,15 @@ bool was_handle_unprotected(const History& history, const Operation& operation) 
   return opener && (opener->end.is_sole_survivor || history.was_evicted_during(*opener, operation));
 }
 
+/// Such an append cannot start again, because a part of its first attempt may remain.
+bool is_append_cut_after_eviction(const History& history, const Operation& append) {
+  if (append.kind != kAppend || !history.was_evicted_during(append, append)) return false;
+  return std::ranges::any_of(history.operations, [&](const Operation& truncate) {
+    return truncate.kind == kTruncate && truncate.file == append.file && truncate.offset > 0 &&
+           truncate.start.tick < append.end.tick && !is_ordered_before(truncate, append);
+  });
+}
+
 bool has_cause(const History& history, const Operation& operation) {
   switch (operation.error) {
     case EIO:
@@ -74,6 +85,7 @@ bool is_io_error_justified(const History& history, const Operation& operation) {
   if (operation.held_lock && history.was_evicted_during(*operation.held_lock, operation)) {
     return true;
   }
+  if (is_append_cut_after_eviction(history, operation)) return true;
   const auto earliest_timeout = operation.start.time + history.io_timeout / kMaxClockRate;
   return earliest_timeout <= operation.end.time && earliest_timeout <= history.recovery_deadline;
 }
