@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include <absl/container/flat_hash_set.h>
 
 #include "metadata/holder_table.h"
@@ -68,10 +70,15 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
     co_return Error{kNotServing};
   }
 
-  /// As above, for a mutation that needs no effect in a shard that is lost.
+  /// As above, for a mutation that needs no effect in a shard that is lost. Such background work
+  /// accumulates during a fault, and each concurrent request leaves a retry slot in `shard` for
+  /// good, so only a few of each type are in flight.
   template <ShardRequest Request>
   Task<Status> update_shard(ShardId shard, Request request) {
+    const UpdateKind kind{shard, get_message_type<Request>()};
+    co_await begin_update(kind);
     const Status status = co_await call_shard(shard, std::move(request));
+    end_update(kind);
     co_return status.get_code() == ENODATA ? Status() : status;
   }
 
@@ -91,12 +98,23 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
  private:
   friend class FileLatch;
 
+  using UpdateKind = std::pair<ShardId, uint32_t>;  ///< The destination and the message type.
+
+  struct UpdateQueue {
+    size_t count = 0;  ///< In flight and waiting.
+    Condition turn;
+  };
+
+  Task<> begin_update(UpdateKind kind);
+  void end_update(UpdateKind kind);
+
   const NodeContext& context_;
   ShardClient& client_;
   const std::shared_ptr<PrimaryShard> primary_;
   const std::shared_ptr<HolderTable> holders_;
   absl::flat_hash_set<FileId> latched_files_;
   Condition released_;
+  std::map<UpdateKind, UpdateQueue> updates_;
 };
 
 /// One attempt of a request, and the shard that it addresses.
