@@ -1,24 +1,29 @@
 #include "fuse/descriptor_table.h"
 
+#include <dirent.h>
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <vector>
+
+#include <absl/strings/numbers.h>
 
 namespace mayfly {
 
+// The system calls are raw because ThreadSanitizer's wrappers assume one table for all threads.
 void close_other_descriptors(std::initializer_list<int> kept_descriptors) {
-  std::vector<int> descriptors;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/thread-self/fd", error)) {
-    descriptors.push_back(std::stoi(entry.path().filename()));
+  const long listing = ::syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/fd", O_DIRECTORY);
+  dirent64 entry = {};
+  while (::syscall(SYS_getdents64, listing, &entry, sizeof(entry)) > 0) {
+    int descriptor = 0;
+    if (absl::SimpleAtoi(entry.d_name, &descriptor) && descriptor != listing &&
+        std::ranges::count(kept_descriptors, descriptor) == 0) {
+      ::syscall(SYS_close, descriptor);
+    }
+    ::syscall(SYS_lseek, listing, entry.d_off, SEEK_SET);  // The call may have returned several.
   }
-  for (const int descriptor : descriptors) {
-    // ThreadSanitizer's wrapper of close() assumes that all threads share one table.
-    if (std::ranges::count(kept_descriptors, descriptor) == 0) ::syscall(SYS_close, descriptor);
-  }
+  ::syscall(SYS_close, listing);
 }
 
 }  // namespace mayfly

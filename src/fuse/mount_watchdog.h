@@ -19,8 +19,8 @@ bool is_mount_point(const std::filesystem::path& directory);
 /// - When the daemon exits, it aborts the FUSE connection (see `PageInvalidator` for the reason).
 /// - When the supervisor exits or destroys this object, it also unmounts.
 ///
-/// It replaces fusermount3's auto_unmount, which leaves the mount in place for every user but root,
-/// and whenever the daemon outlives the supervisor. See journal/fuse-caching.md.
+/// It replaces fusermount3's auto_unmount, which leaves the mount in place if the daemon outlives
+/// the supervisor. See journal/fuse-caching.md.
 class MountWatchdog {
  public:
   /// Forks the process. Call it before mounting over `directory`.
