@@ -88,7 +88,7 @@ Status PrimaryShard::submit_mutation(Mutation mutation, Reservation reservation)
         {update.key, std::optional<std::string>(get_store().get_record(update.key))});
     apply_record_update(get_store(), update);
   }
-  pending.message.spent = reservation.spend_on(backup_.node, estimate_mutation_space(mutation));
+  pending.message.spent = reservation.spend_on(backup_.node);
   pending.message.mutation = std::move(mutation);
   pending.reservation = std::move(reservation);
   send_pending_mutations();

@@ -34,12 +34,10 @@ double get_reprotection_fraction(const View& view, uint64_t capacity_bytes, uint
 
 }  // namespace
 
-AccountedSpace Reservation::spend_on(NodeId backup, Space amount) {
+AccountedSpace Reservation::spend_on(NodeId backup) {
   if (ledger_.get_deleter().backup != backup) return {};
   AccountedSpace& remote = ledger_.get_deleter().remote;
-  amount = get_minimum(amount, remote.amount);
-  remote.amount -= amount;
-  return {remote.account, amount};
+  return {remote.account, std::exchange(remote.amount, {})};
 }
 
 void Reservation::Holding::operator()(SpaceLedger* ledger) const {

@@ -14,8 +14,9 @@ class Reservation {
  public:
   Reservation() = default;
 
-  /// Spends up to `amount` of the part that is on `backup`. The result must accompany the mutation.
-  AccountedSpace spend_on(NodeId backup, Space amount);
+  /// Spends the part that is on `backup`, which gets back what the mutation does not need. The
+  /// result must accompany the mutation.
+  AccountedSpace spend_on(NodeId backup);
 
  private:
   friend class SpaceLedger;

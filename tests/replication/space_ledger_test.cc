@@ -95,7 +95,7 @@ TEST_F(SpaceLedgerTest, LostAndDuplicatedGrantsChangeNoTotal) {
 
 TEST_F(SpaceLedgerTest, SpentSpaceIsGrantedAgainOnceTheStoreIsEmpty) {
   for (Reservation& reservation : primary.reserve_all_space()) {
-    backup.ledger.record_spending(primary.id, reservation.spend_on(kBackup, kAmount));
+    backup.ledger.record_spending(primary.id, reservation.spend_on(kBackup));
   }
   EXPECT_GT(other_primary.reserve_all_space().size(), get_reservation_limit() * 7 / 8);
 }
