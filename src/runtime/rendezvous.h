@@ -16,7 +16,7 @@ struct RendezvousOptions {
   Address address;  ///< Where rank 0 listens.
   NodeId rank;
   uint32_t node_count = 1;
-  Duration timeout = 30s;         ///< For both phases together, counted from `create`.
+  Duration timeout = 30s;         ///< For all phases together, counted from `create`.
   int interrupt_descriptor = -1;  ///< A wait fails with EINTR once this is readable. Never read.
 };
 
@@ -25,16 +25,21 @@ struct Registration {
   std::string listen_address;  ///< The numeric HOST:PORT of the rank's transport.
   std::string host_name;
   std::string fingerprint;  ///< The options that must agree, as text for an error message.
+  std::string mount_directory;
 };
 
 /// All registrations, indexed by rank.
 struct Roster {
   std::vector<std::string> addresses;
-  std::vector<uint32_t> host_indexes;  ///< Hosts are numbered from 0, by their lowest rank.
+  std::vector<uint32_t> host_indexes;       ///< Hosts are numbered from 0, by their lowest rank.
+  std::vector<uint32_t> mount_user_counts;  ///< Ranks with the same host and `mount_directory`.
 };
 
-/// One rank's part in bring-up: `register_rank`, then `report_ready`. `report_failure` may replace
-/// either call. After an error no call may follow.
+/// Formats ascending ranks as "rank 3" or "ranks 1, 4-7".
+std::string format_ranks(const std::vector<size_t>& ranks);
+
+/// One rank's part in bring-up: `register_rank`, `report_started` (on all ranks or on none), then
+/// `report_ready`. `report_failure` may replace any call. After an error no call may follow.
 ///
 /// The calls block and start no thread, so the process may fork between them; the child must
 /// destroy its copy or call exec. Rank 0 serves the others only during its own calls. An error's
@@ -50,6 +55,9 @@ class Rendezvous {
 
   /// Waits until all ranks have registered.
   virtual Result<Roster> register_rank(const Registration& registration) = 0;
+
+  /// Waits until all ranks have started their daemons, and returns each rank's `details`.
+  virtual Result<std::vector<std::string>> report_started(const std::string& details) = 0;
 
   /// Waits until all ranks are ready.
   virtual Status report_ready() = 0;

@@ -35,6 +35,10 @@ class RendezvousClient final : public Rendezvous {
         RegistrationReport{options_.node_count, static_cast<uint32_t>(remaining_ms), registration});
   }
 
+  Result<std::vector<std::string>> report_started(const std::string& details) override {
+    return exchange_report<std::vector<std::string>>(StartedReport{details});
+  }
+
   Status report_ready() override { return exchange_report<Empty>(ReadyReport{}); }
 
   Error report_failure(const Error& cause) override {

@@ -22,11 +22,15 @@ struct RegistrationReport {
   Registration registration;
 };
 
+struct StartedReport {
+  std::string details;
+};
+
 struct ReadyReport {};
 
-/// From a rank to rank 0, which answers with a `Result<Roster>`, then with a `Status`. An error is
-/// encoded alike in both.
-using RankReport = std::variant<RegistrationReport, ReadyReport, Error>;
+/// From a rank to rank 0, which answers with the result of the `Rendezvous` method. An error is
+/// encoded alike in all answers.
+using RankReport = std::variant<RegistrationReport, ReadyReport, Error, StartedReport>;
 
 /// An authenticated, non-blocking connection that its owner drives with `wait_for_events`.
 /// Not thread-safe.

@@ -30,15 +30,13 @@ class RendezvousServer final : public Rendezvous {
 
   Result<Roster> register_rank(const Registration& registration) override {
     state_.apply_report(options_.rank, RegistrationReport{options_.node_count, 0, registration});
-    wait_for_ranks(Progress::kRegistered);
-    if (state_.get_failure()) return announce_verdict().get_error();
-    Result<Roster> roster = state_.make_roster();
-    broadcast_message(encode(roster));
-    // No rank may wait for its roster while rank 0 starts its own daemon.
-    const Status status = serve_until([&] { return state_.get_failure() || is_all_sent(); });
-    record_wait_status(status);
-    if (state_.get_failure()) return announce_verdict().get_error();
-    return roster;
+    return complete_phase<Roster>(Progress::kRegistered, [&] { return state_.make_roster(); });
+  }
+
+  Result<std::vector<std::string>> report_started(const std::string& details) override {
+    state_.apply_report(options_.rank, StartedReport{details});
+    return complete_phase<std::vector<std::string>>(Progress::kStarted,
+                                                    [&] { return state_.collect_details(); });
   }
 
   Status report_ready() override {
@@ -66,6 +64,19 @@ class RendezvousServer final : public Rendezvous {
     RendezvousLink link;
     bool has_reported = false;  ///< Until then it may disconnect and try again.
   };
+
+  /// Waits until all ranks have reached `progress`, and sends them the result of `make_answer`.
+  template <typename Answer>
+  Result<Answer> complete_phase(Progress progress, absl::AnyInvocable<Answer()> make_answer) {
+    wait_for_ranks(progress);
+    if (state_.get_failure()) return announce_verdict().get_error();
+    Result<Answer> answer = make_answer();
+    broadcast_message(encode(answer));
+    // No rank may wait for its answer while rank 0 does its own part of the next phase.
+    record_wait_status(serve_until([&] { return state_.get_failure() || is_all_sent(); }));
+    if (state_.get_failure()) return announce_verdict().get_error();
+    return answer;
+  }
 
   void wait_for_ranks(Progress progress) {
     record_wait_status(

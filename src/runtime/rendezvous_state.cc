@@ -4,9 +4,7 @@
 #include <map>
 
 namespace mayfly {
-namespace {
 
-/// Formats ascending ranks as "rank 3" or "ranks 1, 4-7".
 std::string format_ranks(const std::vector<size_t>& ranks) {
   std::vector<std::string> ranges;
   for (size_t first = 0, last = 0; first < ranks.size(); first = ++last) {
@@ -17,19 +15,33 @@ std::string format_ranks(const std::vector<size_t>& ranks) {
   return fmt::format("{} {}", ranks.size() == 1 ? "rank" : "ranks", fmt::join(ranges, ", "));
 }
 
-}  // namespace
-
 void RendezvousState::apply_report(NodeId rank, const RankReport& report) {
   if (const auto* registration = std::get_if<RegistrationReport>(&report)) {
     const Status status = register_rank(rank, *registration);
     if (!status) record_failure(status.get_error());
   } else if (const auto* cause = std::get_if<Error>(&report)) {
     record_failure(make_rank_failure(rank, *cause));
-  } else if (rank.value < ranks_.size() && ranks_[rank.value].progress == Progress::kRegistered) {
-    ranks_[rank.value].progress = Progress::kReady;
+  } else if (const auto* started = std::get_if<StartedReport>(&report)) {
+    if (advance_rank(rank, Progress::kStarted)) ranks_[rank.value].details = started->details;
   } else {
-    record_failure(make_error(EPROTO, "rank {} reported ready out of order", rank));
+    advance_rank(rank, Progress::kReady);
   }
+}
+
+bool RendezvousState::advance_rank(NodeId rank, Progress progress) {
+  if (rank.value >= ranks_.size() || ranks_[rank.value].progress == Progress::kMissing ||
+      ranks_[rank.value].progress >= progress) {
+    record_failure(make_error(EPROTO, "rank {} reported ready out of order", rank));
+    return false;
+  }
+  ranks_[rank.value].progress = progress;
+  return true;
+}
+
+std::vector<std::string> RendezvousState::collect_details() const {
+  std::vector<std::string> details(ranks_.size());
+  std::ranges::transform(ranks_, details.begin(), &Rank::details);
+  return details;
 }
 
 Status RendezvousState::register_rank(NodeId rank, const RegistrationReport& report) {
@@ -91,7 +103,13 @@ Error RendezvousState::make_timeout_error() const {
 Roster RendezvousState::make_roster() const {
   Roster roster;
   std::map<std::string_view, uint32_t> host_indexes;
+  std::map<std::pair<std::string_view, std::string_view>, uint32_t> mount_user_counts;
+  const auto get_mount_user_count = [&](const Rank& rank) -> uint32_t& {
+    return mount_user_counts[{rank.registration.host_name, rank.registration.mount_directory}];
+  };
+  for (const Rank& rank : ranks_) ++get_mount_user_count(rank);
   for (const Rank& rank : ranks_) {
+    roster.mount_user_counts.push_back(get_mount_user_count(rank));
     const auto host = host_indexes.emplace(rank.registration.host_name, host_indexes.size()).first;
     roster.addresses.push_back(rank.registration.listen_address);
     roster.host_indexes.push_back(host->second);

@@ -11,7 +11,7 @@ namespace mayfly {
 /// no I/O. The first failure is final.
 class RendezvousState {
  public:
-  enum class Progress : uint8_t { kMissing, kRegistered, kReady };
+  enum class Progress : uint8_t { kMissing, kRegistered, kStarted, kReady };
 
   explicit RendezvousState(uint32_t node_count) : ranks_(node_count) {}
 
@@ -32,13 +32,18 @@ class RendezvousState {
   /// All ranks must have registered.
   Roster make_roster() const;
 
+  /// Returns the details of each rank's `StartedReport`.
+  std::vector<std::string> collect_details() const;
+
  private:
   struct Rank {
     Progress progress = Progress::kMissing;
     bool had_wrong_secret = false;
     Registration registration;
+    std::string details;
   };
 
+  bool advance_rank(NodeId rank, Progress progress);
   Status register_rank(NodeId rank, const RegistrationReport& report);
 
   std::vector<Rank> ranks_;

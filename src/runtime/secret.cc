@@ -50,6 +50,17 @@ Result<Secret> Secret::load_file(const std::string& path) {
   return Secret(std::move(text));
 }
 
+Result<Secret> Secret::take_from_environment(const char* name) {
+  std::string text(absl::NullSafeStringView(std::getenv(name)));
+  ::unsetenv(name);
+  if (text.size() < kMinSecretBytes) {
+    return make_error(EINVAL, "The environment variable {} holds no secret", name);
+  }
+  return Secret(std::move(text));
+}
+
+void Secret::export_to_environment(const char* name) const { ::setenv(name, text_.c_str(), 1); }
+
 Status Secret::save_file(const std::string& path) const {
   const std::string context = fmt::format("Cannot write the secret file {}", path);
   FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));

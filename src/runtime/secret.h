@@ -22,6 +22,12 @@ class Secret {
   /// part of it. An error names `path` and the cause.
   static Result<Secret> load_file(const std::string& path);
 
+  /// Reads the secret from the environment variable `name`, and removes the variable.
+  static Result<Secret> take_from_environment(const char* name);
+
+  /// Sets the environment variable `name`, through which a launcher passes the secret to its tasks.
+  void export_to_environment(const char* name) const;
+
   /// Writes the secret to a new file with mode 0600. Returns EEXIST if `path` exists.
   Status save_file(const std::string& path) const;
 
