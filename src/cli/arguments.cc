@@ -1,0 +1,308 @@
+#include "cli/arguments.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/option_values.h"
+
+namespace mayfly {
+namespace {
+
+constexpr uint32_t kDefaultLocalNodeCount = 4;
+constexpr uint32_t kMaxThreadCount = 64;
+
+/// The variables for a task's rank and the task count. Slurm's are last, because they also reach
+/// the tasks of another launcher inside an allocation.
+constexpr std::array<std::pair<const char*, const char*>, 4> kRankVariables = {{
+    {"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"},
+    {"FLUX_TASK_RANK", "FLUX_JOB_SIZE"},
+    {"PMI_RANK", "PMI_SIZE"},
+    {"SLURM_PROCID", "SLURM_NTASKS"},
+}};
+
+Result<NodeId> parse_rank(std::string_view text) {
+  ASSIGN_OR_RETURN(const uint32_t rank, parse_integer(text, 0, kMaxNodeCount - 1));
+  return NodeId{rank};
+}
+
+Result<uint32_t> parse_thread_count(std::string_view text) {
+  return parse_integer(text, 1, kMaxThreadCount);
+}
+
+Result<std::optional<Launcher>> parse_launcher(std::string_view text) {
+  if (text == "auto") return std::nullopt;
+  if (text == "slurm") return Launcher::kSlurm;
+  if (text == "mpi") return Launcher::kMpi;
+  if (text == "local") return Launcher::kLocal;
+  return make_error(EINVAL, "'{}' is not auto, slurm, mpi or local", text);
+}
+
+template <typename Target, typename Parser>
+CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, const std::string& type_name,
+                               Target& target, Parser parse, const std::string& description) {
+  const auto assign_value = [name, parse, &target](const std::string& text) {
+    auto value = parse(text);
+    if (!value) throw CLI::ValidationError(name, value.get_error().to_string());
+    target = *std::move(value);
+  };
+  return app.add_option_function<std::string>(name, assign_value, description)
+      ->type_name(type_name)
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast);
+}
+
+void add_settings_options(CLI::App& app, ClusterSettings& settings) {
+  add_parsed_option(app, "--nodes", "N", settings.node_count, parse_node_count,
+                    "Number of daemons (default: one for each node of the job; 4 if local)");
+  add_parsed_option(app, "--memory", "SIZE", settings.memory, parse_size,
+                    "Limit of each daemon's resident memory (default: 50%)");
+  add_parsed_option(app, "--disk", "SIZE", settings.disk, parse_size,
+                    "Each daemon's disk space, or 0 for none (default: 80% of the free space)");
+  add_parsed_option(app, "--disk-dir", "DIR", settings.disk_directory, parse_directory,
+                    "Directory on each node's local SSD (default: $TMPDIR or /tmp)");
+  add_parsed_option(app, "--mount", "DIR", settings.mount_directory, parse_directory,
+                    "Mount point (default: mnt in the state directory)");
+  add_parsed_option(app, "--deadline", "DURATION", settings.deadline, parse_duration,
+                    "Time limit of bring-up (default: 30s)");
+  add_parsed_option(app, "--io-timeout", "DURATION", settings.io_timeout, parse_duration,
+                    "Time after which unreachable data gives EIO (default: 60s)");
+  app.add_option("--interface", settings.interface, "Network interface, such as ib0")
+      ->type_name("NAME");
+  add_parsed_option(app, "--ports", "FIRST[-LAST]", settings.ports, parse_port_range,
+                    "TCP ports to listen on; each daemon needs 3 (default: any)");
+  add_parsed_option(app, "--threads", "N", settings.thread_count, parse_thread_count,
+                    "I/O threads of each daemon (default: half its cores, at most 8)");
+  add_parsed_option(app, "--log-dir", "DIR", settings.log_directory, parse_directory,
+                    "Keep logs here (default: the state directory, until teardown)");
+}
+
+class ArgumentParser {
+ public:
+  explicit ArgumentParser(const VariableLookup& get_value) : get_value_(get_value) {
+    app_.require_subcommand(0, 1);
+    app_.set_version_flag("--version", "mayfly " MAYFLY_VERSION);
+    add_state_option(app_);
+    add_run_subcommand();
+    add_launch_options(add_subcommand("up", Subcommand::kUp, "Start a store; return when ready"));
+    add_subcommand("status", Subcommand::kStatus, "Show the state of the store and its nodes")
+        .add_flag("--json", arguments_.prints_json, "Print one JSON object");
+    add_staging_subcommands();
+    add_subcommand("down", Subcommand::kDown, "Tear the store down, discarding its contents");
+    add_daemon_subcommand();
+  }
+
+  Result<Arguments> parse_words(CommandLine words) {
+    // CLI11 would interpret some of COMMAND's words, such as "[a,b]".
+    if (const auto separator = std::ranges::find(words, "--"); separator != words.end()) {
+      arguments_.command.assign(separator + 1, words.end());
+      words.erase(separator, words.end());
+    }
+    std::ranges::reverse(words);
+    try {
+      app_.parse(words);
+    } catch (const CLI::Success& request) {
+      std::ostringstream text;
+      app_.exit(request, text);
+      return Arguments{.help_text = text.str()};
+    } catch (const CLI::ParseError& error) {
+      return Error{EINVAL, error.what()};
+    }
+    RETURN_IF_ERROR(complete_arguments());
+    return arguments_;
+  }
+
+ private:
+  ClusterSettings& get_settings() { return arguments_.launch.settings; }
+
+  void add_state_option(CLI::App& app) {
+    add_parsed_option(app, "--state-dir", "DIR", get_settings().state_directory, parse_directory,
+                      "Identifies the store (default: $MAYFLY_STATE_DIR or /tmp/mayfly-UID-JOB)");
+  }
+
+  CLI::App& add_subcommand(const std::string& name, Subcommand subcommand,
+                           const std::string& description) {
+    CLI::App& app = *app_.add_subcommand(name, description);
+    app.callback([this, subcommand] { arguments_.subcommand = subcommand; });
+    add_state_option(app);
+    return app;
+  }
+
+  void add_launch_options(CLI::App& app) {
+    add_parsed_option(app, "--launcher", "auto|slurm|mpi|local", launcher_, parse_launcher,
+                      "What starts the daemons (default: auto)");
+    app.add_option("--launcher-arg", arguments_.launch.launcher_arguments,
+                   "One more argument for srun or mpirun; repeatable")
+        ->type_name("WORD")
+        ->allow_extra_args(false);
+    add_settings_options(app, get_settings());
+  }
+
+  void add_report_option(CLI::App& app, const std::string& description) {
+    app.add_option("--report", arguments_.report_path, description)->type_name("FILE");
+  }
+
+  void add_run_subcommand() {
+    CLI::App& app = add_subcommand("run", Subcommand::kRun,
+                                   "Start a store, stage in, run -- COMMAND, stage out, tear down");
+    add_launch_options(app);
+    app.add_option("--stage-in", stage_in_paths_, "Copy a directory in first; repeatable")
+        ->type_name("ARCHIVE_DIR STORE_PATH")
+        ->allow_extra_args(false);
+    app.add_option("--stage-out", stage_out_paths_, "Copy a directory out at the end; repeatable")
+        ->type_name("STORE_PATH ARCHIVE_DIR")
+        ->allow_extra_args(false);
+    add_report_option(app, "Write one JSON line for each staged-out file");
+  }
+
+  void add_staging_subcommands() {
+    CLI::App& in =
+        add_subcommand("stage-in", Subcommand::kStage, "Copy a directory into the store");
+    in.add_option("ARCHIVE_DIR", transfer_.archive_directory, "Source")->required();
+    in.add_option("STORE_PATH", transfer_.store_path, "Destination")->required();
+    CLI::App& out =
+        add_subcommand("stage-out", Subcommand::kStage, "Copy a directory out and verify it");
+    out.add_option("STORE_PATH", transfer_.store_path, "Source")->required();
+    out.add_option("ARCHIVE_DIR", transfer_.archive_directory, "Destination")->required();
+    for (CLI::App* app : {&in, &out}) add_report_option(*app, "Write one JSON line for each file");
+    add_subcommand("verify", Subcommand::kVerify, "Check the archive against a report")
+        .add_option("REPORT", arguments_.report_path, "Written by --report")
+        ->required();
+  }
+
+  void add_daemon_subcommand() {
+    CLI::App& app = add_subcommand("daemon", Subcommand::kDaemon, "Run one node of a store");
+    DaemonOptions& daemon = arguments_.daemon;
+    add_launch_options(app);
+    // A script can pass the same options to `up` and `daemon`, where these two have no effect.
+    for (const char* name : {"--launcher", "--launcher-arg"}) app.get_option(name)->group("");
+    CLI::Option* rendezvous =
+        add_parsed_option(app, "--rendezvous", "HOST:PORT", daemon.rendezvous, parse_address,
+                          "Where rank 0 listens; for a restart, the address of any live node");
+    add_parsed_option(app, "--launch-monitor", "HOST:PORT", daemon.launch_monitor, parse_address,
+                      "Set by `mayfly up` and `mayfly run`")
+        ->excludes(rendezvous);
+    app.add_option("--secret-file", daemon.secret_file, "File with the job's secret")
+        ->type_name("FILE");
+    add_parsed_option(app, "--rank", "R", rank_, parse_rank,
+                      "This node's rank (default: from the launcher's environment)");
+  }
+
+  template <typename Parser>
+  auto parse_variable(const char* name, Parser parse) const -> decltype(parse("")) {
+    auto value = parse(get_value_(name));
+    if (!value) return make_error(EINVAL, "{}: {}", name, value.get_error().to_string());
+    return value;
+  }
+
+  Status complete_arguments() {
+    const Subcommand subcommand = arguments_.subcommand;
+    if (subcommand == Subcommand::kHelp) return Error{EINVAL, "a subcommand is required"};
+    if (subcommand == Subcommand::kRun && arguments_.command.empty()) {
+      return Error{EINVAL, "run needs a COMMAND after --"};
+    }
+    if (subcommand != Subcommand::kRun && !arguments_.command.empty()) {
+      return make_error(EINVAL, "unexpected argument '{}' after --", arguments_.command.front());
+    }
+    RETURN_IF_ERROR(complete_directories());
+    collect_transfers();
+    if (subcommand == Subcommand::kDaemon) return complete_daemon_options();
+    if (subcommand == Subcommand::kRun || subcommand == Subcommand::kUp) {
+      return complete_launch_options();
+    }
+    return {};
+  }
+
+  Status complete_directories() {
+    ClusterSettings& settings = get_settings();
+    if (settings.state_directory.empty()) {
+      ASSIGN_OR_RETURN(settings.state_directory, get_default_state_directory());
+    }
+    if (settings.mount_directory.empty())
+      settings.mount_directory = settings.state_directory / "mnt";
+    return {};
+  }
+
+  Result<std::filesystem::path> get_default_state_directory() const {
+    if (!get_value_("MAYFLY_STATE_DIR").empty()) {
+      return parse_variable("MAYFLY_STATE_DIR", parse_directory);
+    }
+    std::string job_id;
+    for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}) {
+      if (job_id.empty()) job_id = get_value_(name);
+    }
+    std::ranges::replace(job_id, '/', '_');
+    // Not below TMPDIR, which can differ between the nodes and the steps of one job.
+    return fmt::format("/tmp/mayfly-{}-{}", ::geteuid(), job_id.empty() ? "default" : job_id);
+  }
+
+  void collect_transfers() {
+    if (app_.got_subcommand("stage-out")) transfer_.direction = Direction::kStageOut;
+    if (arguments_.subcommand == Subcommand::kStage) arguments_.transfers.push_back(transfer_);
+    for (const auto& [archive_directory, store_path] : stage_in_paths_) {
+      arguments_.transfers.push_back({Direction::kStageIn, archive_directory, store_path});
+    }
+    for (const auto& [store_path, archive_directory] : stage_out_paths_) {
+      arguments_.transfers.push_back({Direction::kStageOut, archive_directory, store_path});
+    }
+  }
+
+  Status complete_launch_options() {
+    const Launcher launcher = launcher_.value_or(detect_launcher(get_value_));
+    arguments_.launch.launcher = launcher;
+    uint32_t& node_count = get_settings().node_count;
+    if (node_count != 0) return {};
+    if (launcher == Launcher::kLocal) node_count = kDefaultLocalNodeCount;
+    if (launcher != Launcher::kSlurm) return {};
+    if (get_value_("SLURM_JOB_NUM_NODES").empty()) {
+      return Error{EINVAL, "--launcher slurm needs --nodes outside a Slurm allocation"};
+    }
+    ASSIGN_OR_RETURN(node_count, parse_variable("SLURM_JOB_NUM_NODES", parse_node_count));
+    return {};
+  }
+
+  Status complete_daemon_options() {
+    DaemonOptions& daemon = arguments_.daemon;
+    if (!daemon.launch_monitor && (!daemon.rendezvous || daemon.secret_file.empty())) {
+      return Error{EINVAL, "daemon needs --rendezvous and --secret-file"};
+    }
+    uint32_t& node_count = get_settings().node_count;
+    for (const auto& [rank_name, count_name] : kRankVariables) {
+      if (get_value_(rank_name).empty()) continue;
+      if (!rank_) {
+        ASSIGN_OR_RETURN(rank_, parse_variable(rank_name, parse_rank));
+      }
+      if (node_count == 0) {
+        ASSIGN_OR_RETURN(node_count, parse_variable(count_name, parse_node_count));
+      }
+    }
+    if (!rank_ || node_count == 0) {
+      return Error{EINVAL, "daemon needs --rank and --nodes unless a known launcher starts it"};
+    }
+    if (rank_->value >= node_count) {
+      return make_error(EINVAL, "--rank {} is not below --nodes {}", *rank_, node_count);
+    }
+    daemon.rank = *rank_;
+    daemon.settings = get_settings();
+    return {};
+  }
+
+  const VariableLookup& get_value_;
+  CLI::App app_{"A file store for one batch job, in the memory and disks of its nodes", "mayfly"};
+  Arguments arguments_;
+  std::optional<Launcher> launcher_;
+  std::optional<NodeId> rank_;
+  Transfer transfer_;
+  std::vector<std::pair<std::string, std::string>> stage_in_paths_;
+  std::vector<std::pair<std::string, std::string>> stage_out_paths_;
+};
+
+}  // namespace
+
+Result<Arguments> parse_arguments(CommandLine words, const VariableLookup& get_value) {
+  return ArgumentParser(get_value).parse_words(std::move(words));
+}
+
+}  // namespace mayfly

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "launcher/launch_commands.h"
+#include "staging/transfer.h"
+
+namespace mayfly {
+
+enum class Subcommand : uint8_t { kHelp, kRun, kUp, kStatus, kStage, kVerify, kDown, kDaemon };
+
+/// A parsed command line, with all defaults applied.
+struct Arguments {
+  Subcommand subcommand = Subcommand::kHelp;
+  std::string help_text;  ///< The answer to --help or --version.
+  LaunchOptions launch;   ///< Its state directory is set for every subcommand.
+  DaemonOptions daemon;
+  std::vector<Transfer> transfers;
+  std::string report_path;
+  CommandLine command;
+  bool prints_json = false;
+
+  const std::filesystem::path& get_state_directory() const {
+    return launch.settings.state_directory;
+  }
+};
+
+/// Parses `words`, which exclude the program's name. An error names the option and its value.
+Result<Arguments> parse_arguments(CommandLine words, const VariableLookup& get_value);
+
+}  // namespace mayfly

@@ -1,0 +1,93 @@
+#include <csignal>
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/arguments.h"
+#include "cli/exit_codes.h"
+#include "cli/run_job.h"
+#include "cli/staging_commands.h"
+#include "cli/store_status.h"
+#include "daemon/supervisor.h"
+#include "launcher/launch_monitor.h"
+#include "launcher/teardown.h"
+#include "runtime/socket.h"
+#include "staging/verify.h"
+
+namespace mayfly {
+namespace {
+
+Status print_text(const std::string& text) {
+  if (std::fputs(text.c_str(), stdout) >= 0 && std::fflush(stdout) == 0) return {};
+  return make_system_error(errno, "cannot write to standard output");
+}
+
+Status start_store(const Arguments& arguments) {
+  const TerminationSignals signals;
+  ASSIGN_OR_RETURN(const auto monitor, LaunchMonitor::launch_store(arguments.launch, signals));
+  ASSIGN_OR_RETURN(const StoreAccess store, load_store(arguments.get_state_directory()));
+  monitor.set_exit_policy({.keeps_store = true});
+  return print_text(fmt::format("ready: {} nodes, mounted at {}\n", store.nodes.size(),
+                                store.get_nearest_node().mount));
+}
+
+Status print_status(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const StoreAccess store, connect_to_store(arguments.get_state_directory()));
+  const StoreStatus status = query_store_status(store);
+  return print_text(arguments.prints_json ? format_status_json(status)
+                                          : format_status_table(status));
+}
+
+Status stage_directory(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const StoreAccess store, connect_to_store(arguments.get_state_directory()));
+  RETURN_IF_ERROR(check_destinations(store, arguments.transfers));
+  const TerminationSignals signals;
+  return run_transfers(make_daemon_connector(store), arguments.transfers,
+                       {.report_path = arguments.report_path,
+                        .is_interrupted = [&] { return signals.is_pending(); }});
+}
+
+int run_subcommand(const Arguments& arguments) {
+  Status status;
+  switch (arguments.subcommand) {
+    case Subcommand::kRun:
+      return run_job(arguments);
+    case Subcommand::kHelp:
+      status = print_text(arguments.help_text);
+      break;
+    case Subcommand::kUp:
+      status = start_store(arguments);
+      break;
+    case Subcommand::kStatus:
+      status = print_status(arguments);
+      break;
+    case Subcommand::kStage:
+      status = stage_directory(arguments);
+      break;
+    case Subcommand::kVerify:
+      status = verify_report(arguments.report_path);
+      break;
+    case Subcommand::kDown:
+      status = shut_down_store(arguments.get_state_directory());
+      if (status.get_code() == ENOENT) return report_error(status.get_error(), kExitSuccess);
+      break;
+    case Subcommand::kDaemon:
+      status = run_supervisor(arguments.daemon);
+      break;
+  }
+  return status ? kExitSuccess : report_error(status.get_error(), kExitFailure);
+}
+
+}  // namespace
+}  // namespace mayfly
+
+int main(int argc, char** argv) {
+  using namespace mayfly;
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("mayfly"));
+  std::signal(SIGCHLD, SIG_DFL);  // If it is inherited as ignored, exit statuses are discarded.
+  // Most subcommands connect to every node. A daemon checks the number that it needs itself.
+  std::ignore = raise_descriptor_limit(0);
+  const Result<Arguments> arguments = parse_arguments({argv + 1, argv + argc}, get_variable);
+  if (arguments) return run_subcommand(*arguments);
+  return report_error({EINVAL, arguments.get_error().message + " (see mayfly --help)"}, kExitUsage);
+}

@@ -1,0 +1,166 @@
+#include "cli/run_job.h"
+
+#include <fcntl.h>
+
+#include <csignal>
+
+#include "cli/exit_codes.h"
+#include "cli/staging_commands.h"
+#include "cli/store_status.h"
+#include "launcher/launch_monitor.h"
+#include "launcher/teardown.h"
+#include "staging/paths.h"
+#include "staging/plan_heartbeat.h"
+#include "staging/report_writer.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kCommandPollInterval = 10ms;
+/// How long COMMAND may take to exit after a forwarded signal. The rest is for stage-out.
+constexpr Duration kCommandExitTimeout = 10s;
+/// Longer than a failover takes.
+constexpr Duration kRecoveryTimeout = 5s;
+constexpr int kStageOutAttemptCount = 2;
+
+std::vector<Transfer> select_transfers(std::vector<Transfer> transfers, Direction direction) {
+  std::erase_if(transfers,
+                [&](const Transfer& transfer) { return transfer.direction != direction; });
+  return transfers;
+}
+
+bool has_terminal() { return FileDescriptor(::open("/dev/tty", O_RDONLY | O_CLOEXEC)).get() >= 0; }
+
+/// The part of `mayfly run` between bring-up and teardown.
+class Job {
+ public:
+  Job(const Arguments& arguments, StoreAccess store, const LaunchMonitor& monitor,
+      const TerminationSignals& signals)
+      : arguments_(arguments),
+        store_(std::move(store)),
+        monitor_(monitor),
+        signals_(signals),
+        plan_{select_transfers(arguments.transfers, Direction::kStageOut), arguments.report_path} {}
+
+  int run_phases() {
+    if (const Status status = check_destinations(store_, plan_.transfers); !status) {
+      return report_error(status.get_error(), kExitUsage);
+    }
+    const Status stage_in_status = stage_in();
+    if (const int number = signals_.take_signal()) return get_signal_exit_code(number);
+    if (!stage_in_status) return report_error(stage_in_status.get_error(), kExitStageInFailed);
+
+    export_variables();
+    const auto heartbeat = start_plan_heartbeat(make_daemon_connector(store_), plan_);
+    if (!heartbeat) return report_error(heartbeat.get_error(), kExitStoreFailed);
+    const int exit_code = run_command();
+
+    std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress lines may have ended with COMMAND.
+    StoreAccess current_store = store_;
+    current_store.refresh_nodes();
+    if (const Status status = stage_out(current_store); !status) {
+      return report_error(status.get_error(), kExitStageOutFailed);
+    }
+    if (!wait_until_available(current_store)) {
+      return report_error({EIO, "the store has lost data or is unavailable"}, kExitStoreFailed);
+    }
+    return exit_code;
+  }
+
+ private:
+  Status stage_in() const {
+    const auto transfers = select_transfers(arguments_.transfers, Direction::kStageIn);
+    if (transfers.empty()) return {};
+    return run_transfers(make_daemon_connector(store_), transfers,
+                         {.is_interrupted = [this] { return signals_.is_pending(); }});
+  }
+
+  void export_variables() const {
+    std::vector<std::string> mounts;
+    for (const NodeDescription& node : store_.get_local_nodes()) mounts.push_back(node.mount);
+    ::setenv("MAYFLY_ROOT", store_.get_nearest_node().mount.c_str(), 1);
+    ::setenv("MAYFLY_MOUNTS", fmt::format("{}", fmt::join(mounts, ":")).c_str(), 1);
+    ::setenv("MAYFLY_STATE_DIR", arguments_.get_state_directory().c_str(), 1);
+  }
+
+  int run_command() const {
+    const bool has_plan = !plan_.transfers.empty();
+    monitor_.set_exit_policy({has_plan});
+    // A process outside the foreground group could not read the terminal.
+    auto command = SpawnedProcess::start(arguments_.command, {.has_own_group = !has_terminal()});
+    if (!command) {
+      const bool is_missing = command.get_code() == ENOENT;
+      return report_error(command.get_error(),
+                          is_missing ? kExitCommandNotFound : kExitCommandNotExecutable);
+    }
+    monitor_.set_exit_policy({has_plan, command->get_signal_target()});
+    const int exit_code = wait_for_command(*command);
+    monitor_.set_exit_policy({has_plan});
+    return exit_code;
+  }
+
+  int wait_for_command(SpawnedProcess& command) const {
+    TimePoint kill_time = kNoDeadline;
+    while (!command.has_exited()) {
+      wait_for_input({signals_.get_descriptor()}, get_steady_time() + kCommandPollInterval);
+      if (const int number = signals_.take_signal()) {
+        command.send_signal(number);
+        kill_time = std::min(kill_time, get_steady_time() + kCommandExitTimeout);
+      }
+      if (get_steady_time() >= kill_time) command.send_signal(SIGKILL);
+    }
+    return command.get_exit_code();
+  }
+
+  Status stage_out(const StoreAccess& store) const {
+    if (plan_.transfers.empty()) return {};
+    // A scheduler may repeat SIGTERM, so only a user's SIGINT abandons the data.
+    const StagingClientOptions options{.report_path = plan_.report_path, .is_interrupted = [this] {
+                                         return signals_.take_signal() == SIGINT;
+                                       }};
+    for (int attempt = 1;; ++attempt) {
+      Status status = run_transfers(make_daemon_connector(store), plan_.transfers, options);
+      if (status || status.get_code() == ECANCELED || attempt == kStageOutAttemptCount) {
+        return status;
+      }
+      report_error({EIO, status.get_error().to_string() + "; retrying before teardown"}, 0);
+      wait_until_available(store);
+    }
+  }
+
+  static bool wait_until_available(const StoreAccess& store) {
+    return poll_until([&] { return query_store_status(store).state != StoreState::kUnavailable; },
+                      kRecoveryTimeout, kRecoveryTimeout / 20);
+  }
+
+  const Arguments& arguments_;
+  const StoreAccess store_;
+  const LaunchMonitor& monitor_;
+  const TerminationSignals& signals_;
+  const StageOutPlan plan_;
+};
+
+Status check_staging_arguments(const Arguments& arguments) {
+  std::vector<Transfer> transfers = arguments.transfers;
+  RETURN_IF_ERROR(normalize_transfers(transfers));
+  return check_report_path(arguments.report_path);
+}
+
+}  // namespace
+
+int run_job(const Arguments& arguments) {
+  if (const Status status = check_staging_arguments(arguments); !status) {
+    return report_error(status.get_error(), kExitUsage);
+  }
+  const TerminationSignals signals;
+  const Result<LaunchMonitor> monitor = LaunchMonitor::launch_store(arguments.launch, signals);
+  if (!monitor) return report_error(monitor.get_error(), kExitBringUpFailed);
+  const Result<StoreAccess> store = load_store(arguments.get_state_directory());
+  const int exit_code = store ? Job(arguments, *store, *monitor, signals).run_phases()
+                              : report_error(store.get_error(), kExitStoreFailed);
+  const Status status = shut_down_store(arguments.get_state_directory());
+  if (status || status.get_code() == ENOENT) return exit_code;
+  return report_error(status.get_error(), kExitStoreFailed);
+}
+
+}  // namespace mayfly

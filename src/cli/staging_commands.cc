@@ -1,0 +1,56 @@
+#include "cli/staging_commands.h"
+
+#include <set>
+
+#include "daemon/state_directory.h"
+#include "staging/paths.h"
+
+namespace mayfly {
+namespace {
+
+/// Resolves symbolic links as far as `path` can be accessed.
+std::filesystem::path resolve_path(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
+  const std::filesystem::path resolved = std::filesystem::weakly_canonical(absolute_path, error);
+  return error ? absolute_path.lexically_normal() : resolved;
+}
+
+}  // namespace
+
+Result<StoreAccess> connect_to_store(const std::filesystem::path& state_directory) {
+  ASSIGN_OR_RETURN(StoreAccess store, load_store(state_directory));
+  store.refresh_nodes();
+  return store;
+}
+
+DaemonConnector make_daemon_connector(const StoreAccess& store) {
+  const auto open_channel = [&store](NodeId node, Duration) -> Result<DaemonChannel> {
+    ControlConnection connection(store.nodes[node.value].get_control_address(),
+                                 ControlService::kDataProcess, store.secret);
+    return DaemonChannel(
+        [connection = std::move(connection)](std::string request, Duration timeout) mutable {
+          return connection.call(CallStaging{std::move(request)}, {.connect = timeout});
+        });
+  };
+  return {static_cast<uint32_t>(store.nodes.size()), store.get_nearest_node().rank, open_channel};
+}
+
+Status check_destinations(const StoreAccess& store, const std::vector<Transfer>& transfers) {
+  std::set<std::filesystem::path> mounts;
+  for (const NodeDescription& node : store.nodes) mounts.insert(node.mount);
+  for (const Transfer& transfer : transfers) {
+    if (transfer.direction != Direction::kStageOut) continue;
+    const std::string destination = resolve_path(transfer.archive_directory);
+    for (const std::filesystem::path& mount : mounts) {
+      // Resolving the mount itself would block on a paused node.
+      const std::string resolved_mount = resolve_path(mount.parent_path()) / mount.filename();
+      if (!is_path_within(destination, resolved_mount)) continue;
+      return make_error(EINVAL, "the archive directory {} is inside the store's mount {}",
+                        transfer.archive_directory, mount.string());
+    }
+  }
+  return {};
+}
+
+}  // namespace mayfly

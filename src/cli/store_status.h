@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string_view>
+
+#include "daemon/store_access.h"
+
+namespace mayfly {
+
+/// See docs/command-line.md for the meaning of the states.
+enum class StoreState : uint8_t { kReady, kDegraded, kReadOnly, kUnavailable };
+enum class NodeState : uint8_t { kReady, kJoining, kNoLease, kUnreachable, kDead };
+
+struct NodeStatus {
+  NodeDescription description;
+  NodeState state = NodeState::kDead;
+  uint64_t memory_used_bytes = 0;
+  uint64_t disk_used_bytes = 0;
+};
+
+struct StoreStatus {
+  StoreState state = StoreState::kUnavailable;
+  Epoch epoch;
+  uint32_t under_replicated_shard_count = 0;  ///< Includes the unavailable shards.
+  uint32_t unavailable_shard_count = 0;
+  std::vector<NodeStatus> nodes;
+};
+
+/// Asks all nodes at once, and waits about a second for those that are silent.
+StoreStatus query_store_status(const StoreAccess& store);
+
+/// Combines each node's answer, or the error of the call to it.
+StoreStatus summarize_reports(const NodeTable& nodes,
+                              const std::vector<Result<NodeReport>>& reports);
+
+std::string format_status_table(const StoreStatus& status);
+std::string format_status_json(const StoreStatus& status);
+
+}  // namespace mayfly

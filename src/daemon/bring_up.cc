@@ -1,0 +1,270 @@
+#include "daemon/bring_up.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "runtime/socket.h"
+#include "staging/paths.h"
+#include "storage/file_disk.h"
+
+namespace mayfly {
+namespace {
+
+/// A supervisor may call all others at once.
+constexpr uint64_t kSpareDescriptorCount = 256;
+constexpr ControlTimeouts kReportTimeouts{.connect = 5s};
+constexpr ControlTimeouts kReplacementTimeouts{.reply = 10s};
+
+/// The clock also orders incarnations that died before any node had recorded them.
+Incarnation make_next_incarnation(Incarnation previous) {
+  const uint64_t wall_time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  return {std::max(previous.value + 1, wall_time_ms)};
+}
+
+std::filesystem::path get_disk_parent(const ClusterSettings& settings) {
+  if (!settings.disk_directory.empty()) return settings.disk_directory;
+  const std::string temporary_directory = get_variable("TMPDIR");
+  return temporary_directory.starts_with('/') ? temporary_directory : "/tmp";
+}
+
+class BringUp {
+ public:
+  BringUp(const DaemonOptions& options, LocalNode& node, const TerminationSignals& signals)
+      : options_(options),
+        settings_(options.settings),
+        node_(node),
+        secret_(node.store.secret),
+        interrupt_descriptor_(signals.get_descriptor()),
+        deadline_(get_steady_time() + settings_.deadline),
+        server_{.settings = settings_, .rank = options.rank} {}
+
+  Status start_node() {
+    Status status = select_and_start();
+    if (options_.launch_monitor && (!status || is_first_rank())) {
+      const auto verdict = status ? Result<NodeTable>(node_.store.nodes) : status.get_error();
+      const Status report_status =
+          call_server(*options_.launch_monitor, secret_, ReportBringUp{verdict}, kReportTimeouts);
+      if (status) return report_status;
+    }
+    return status;
+  }
+
+ private:
+  bool is_first_rank() const { return options_.rank.value == 0; }
+
+  Status select_and_start() {
+    RETURN_IF_ERROR(raise_descriptor_limit(settings_.node_count + kSpareDescriptorCount));
+    if (options_.launch_monitor) {
+      ASSIGN_OR_RETURN(const Address address, locate_rendezvous());
+      return start_with_all_ranks(address);
+    }
+    if (Result<NodeTable> nodes = find_previous_store()) return join_store(*std::move(nodes));
+    if (!is_first_rank()) {
+      Status status = start_with_all_ranks(*options_.rendezvous);
+      if (status.get_code() != EALREADY) return status;
+    }
+    Result<StoreDescription> store = describe_store(*options_.rendezvous);
+    if (store) return join_store(std::move(store->nodes));
+    return is_first_rank() ? start_with_all_ranks(*options_.rendezvous) : store.get_error();
+  }
+
+  Result<NodeTable> find_previous_store() const {
+    ASSIGN_OR_RETURN(StoreAccess previous, load_store(settings_.state_directory));
+    previous.secret = secret_;
+    return find_running_store(previous, interrupt_descriptor_);
+  }
+
+  Result<StoreDescription> describe_store(const Address& supervisor) const {
+    ASSIGN_OR_RETURN(const Address address, resolve_address(supervisor));
+    return call_server(address, secret_, DescribeStore{}, {});
+  }
+
+  Result<Address> locate_rendezvous() {
+    LocateRendezvous request{options_.rank, settings_.node_count};
+    if (is_first_rank()) {
+      RETURN_IF_ERROR(open_listeners(*options_.launch_monitor));
+      request.address = node_.supervisor_listener.address;
+    }
+    ASSIGN_OR_RETURN(const RendezvousLocation location,
+                     call_server(*options_.launch_monitor, secret_, request,
+                                 {settings_.deadline, settings_.deadline, interrupt_descriptor_}));
+    deadline_ = get_steady_time() + location.remaining_ms * 1ms;
+    return location.address;
+  }
+
+  /// Rank 0 keeps the rendezvous port for its supervisor, so that a restarted daemon finds the
+  /// store with its original command line.
+  Status create_rendezvous(const Address& address) {
+    if (is_first_rank()) claim_rendezvous_port();
+    const int listener = is_first_rank() ? node_.supervisor_listener.socket.get() : -1;
+    ASSIGN_OR_RETURN(
+        rendezvous_,
+        Rendezvous::create({address, options_.rank, settings_.node_count,
+                            deadline_ - get_steady_time(), interrupt_descriptor_},
+                           secret_, FileDescriptor(::fcntl(listener, F_DUPFD_CLOEXEC, 0))));
+    return {};
+  }
+
+  /// After a failure here, `Rendezvous::create` finds and reports the cause.
+  void claim_rendezvous_port() {
+    if (!options_.rendezvous) return;
+    const Result<std::string> host = select_local_host(settings_.interface, *options_.rendezvous);
+    if (!host) return;
+    Result<Listener> listener = open_rendezvous_listener(*options_.rendezvous, *host);
+    if (listener) node_.supervisor_listener = *std::move(listener);
+  }
+
+  Status start_with_all_ranks(const Address& address) {
+    // The cleanup process is forked before any socket exists that it could briefly keep open.
+    const Status state_status = acquire_state_directory();
+    RETURN_IF_ERROR(create_rendezvous(address));
+    RETURN_IF_ERROR(share_failure(state_status));
+    RETURN_IF_ERROR(share_failure(check_node(address)));
+    ASSIGN_OR_RETURN(server_.roster,
+                     rendezvous_->register_rank({server_.transport_listener.address.to_string(),
+                                                 get_local_host_name(),
+                                                 {},
+                                                 settings_.mount_directory}));
+    const std::vector<uint32_t>& host_indexes = server_.roster.host_indexes;
+    RETURN_IF_ERROR(share_failure(
+        start_data_process(std::ranges::count(host_indexes, host_indexes[options_.rank.value]),
+                           server_.roster.mount_user_counts[options_.rank.value] > 1)));
+    ASSIGN_OR_RETURN(const auto all_details, rendezvous_->report_started(encode(self_).bytes));
+    for (const std::string& details : all_details) {
+      ASSIGN_OR_RETURN(node_.store.nodes.emplace_back(), decode<NodeDescription>(details));
+    }
+    RETURN_IF_ERROR(share_failure(node_.state->save_store(node_.store)));
+    RETURN_IF_ERROR(share_failure(node_.data_process->check_replicated_write(
+        self_.mount, options_.rank, deadline_, interrupt_descriptor_)));
+    return rendezvous_->report_ready();
+  }
+
+  Status share_failure(const Status& status) {
+    return status ? status : rendezvous_->report_failure(status.get_error());
+  }
+
+  Status join_store(NodeTable nodes) {
+    if (nodes.size() != settings_.node_count) {
+      return make_error(EINVAL, "the running store has {} nodes, not {}", nodes.size(),
+                        settings_.node_count);
+    }
+    const NodeDescription previous = nodes[options_.rank.value];
+    // A predecessor that does not answer is evicted, and its incarnation is then refused for good.
+    Status replacement =
+        call_server(previous.supervisor, secret_, ReplaceNode{options_.rank}, kReplacementTimeouts);
+    if (replacement.get_code() == EEXIST) return replacement;
+    RETURN_IF_ERROR(acquire_state_directory());
+    if (previous.host_name == get_local_host_name()) detach_dead_mount(previous.mount);
+    if (is_first_rank()) claim_rendezvous_port();
+    RETURN_IF_ERROR(check_node(*options_.rendezvous));
+
+    nodes[options_.rank.value].host_name = get_local_host_name();
+    node_.store.nodes = std::move(nodes);
+    server_.incarnation = make_next_incarnation(previous.incarnation);
+    for (const NodeDescription& node : node_.store.nodes) {
+      server_.roster.addresses.push_back(node.transport.to_string());
+      server_.roster.host_indexes.push_back(node.host_index);
+    }
+    const NodeTable local_nodes = node_.store.get_local_nodes();
+    const bool shares_mount_directory = std::ranges::any_of(local_nodes, [&](const auto& node) {
+      return std::filesystem::path(node.mount).parent_path() == settings_.mount_directory;
+    });
+    RETURN_IF_ERROR(start_data_process(local_nodes.size(), shares_mount_directory));
+    node_.store.merge_node(self_);
+    call_servers(node_.store.get_supervisor_addresses(options_.rank), secret_, AnnounceNode{self_},
+                 {});
+    return node_.state->save_store(node_.store);
+  }
+
+  Status acquire_state_directory() {
+    if (node_.state) return {};
+    auto state =
+        StateDirectory::acquire(settings_.state_directory, get_supervisor_slot(options_.rank));
+    if (state.get_code() == EBUSY) {
+      return make_error(EEXIST, "duplicate rank {}: {}", options_.rank, state.get_error().message);
+    }
+    ASSIGN_OR_RETURN(node_.state, std::move(state));
+    ASSIGN_OR_RETURN(node_.log, node_.state->open_log(settings_.log_directory,
+                                                      fmt::format("node-{}.log", options_.rank)));
+    return {};
+  }
+
+  /// Does what needs no other rank, so that a bad node is reported without waiting for slow ones.
+  Status check_node(const Address& peer) {
+    RETURN_IF_ERROR(check_fuse_access());
+    RETURN_IF_ERROR(open_listeners(peer));
+    if (settings_.disk && settings_.disk->to_bytes(kGiB) == 0) {
+      ASSIGN_OR_RETURN(host_, measure_host_capacity(settings_.state_directory));
+      return {};
+    }
+    const std::filesystem::path directory =
+        get_disk_parent(settings_) / fmt::format("mayfly-disk-{}-{}", ::getpid(), options_.rank);
+    RETURN_IF_ERROR(node_.state->get_cleanup_list().create_directories(directory));
+    ASSIGN_OR_RETURN(server_.disk_file, open_disk_file(directory));
+    ASSIGN_OR_RETURN(host_, measure_host_capacity(directory));
+    return {};
+  }
+
+  Status open_listeners(const Address& peer) {
+    ASSIGN_OR_RETURN(const std::string host, select_local_host(settings_.interface, peer));
+    for (Listener* listener :
+         {&node_.supervisor_listener, &server_.transport_listener, &server_.control_listener}) {
+      if (listener->socket) continue;
+      ASSIGN_OR_RETURN(*listener, open_listener(host, settings_.ports));
+    }
+    return {};
+  }
+
+  Status start_data_process(uint32_t local_node_count, bool shares_mount_directory) {
+    ASSIGN_OR_RETURN(server_.resources, divide_host_capacity(host_, local_node_count, settings_));
+    std::filesystem::path mount = settings_.mount_directory;
+    if (shares_mount_directory) mount /= fmt::to_string(options_.rank.value);
+    RETURN_IF_ERROR(node_.state->get_cleanup_list().prepare_mount(mount));
+    ASSIGN_OR_RETURN(node_.mount, Mount::create(mount));
+    self_ = {.rank = options_.rank,
+             .incarnation = server_.incarnation,
+             .host_name = get_local_host_name(),
+             .supervisor = node_.supervisor_listener.address,
+             .transport = server_.transport_listener.address,
+             .control_port = server_.control_listener.address.port,
+             .supervisor_pid = ::getpid(),
+             .host_index = server_.roster.host_indexes[options_.rank.value],
+             .mount = mount,
+             .memory_limit_bytes = server_.resources.memory_bytes};
+    ASSIGN_OR_RETURN(node_.data_process,
+                     DataProcess::start(std::move(server_), secret_, *node_.mount, node_.log, [&] {
+                       rendezvous_ = nullptr;
+                       node_.supervisor_listener = {};
+                     }));
+    self_.pid = node_.data_process->get_pid();
+    return node_.data_process->wait_until_started(deadline_, interrupt_descriptor_);
+  }
+
+  const DaemonOptions& options_;
+  const ClusterSettings& settings_;
+  LocalNode& node_;
+  const Secret& secret_;
+  const int interrupt_descriptor_;
+  TimePoint deadline_;
+  DataServerOptions server_;
+  HostCapacity host_;
+  NodeDescription self_;
+  std::unique_ptr<Rendezvous> rendezvous_;
+};
+
+}  // namespace
+
+LocalNode::~LocalNode() {
+  // Pending I/O fails and the mount goes at once, while the kernel still frees the child's memory.
+  if (data_process) data_process->kill_process();
+}
+
+Result<std::unique_ptr<LocalNode>> bring_up_node(const DaemonOptions& options, const Secret& secret,
+                                                 const TerminationSignals& signals) {
+  auto node = std::make_unique<LocalNode>(secret);
+  RETURN_IF_ERROR(BringUp(options, *node, signals).start_node());
+  return node;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,122 @@
+#include "daemon/cleanup_list.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "daemon/spawned_process.h"
+#include "daemon/system.h"
+#include "fuse/mount_watchdog.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kUnmountTimeout = 5s;
+
+bool is_dead_mount(const std::filesystem::path& directory) {
+  struct statfs status = {};
+  return ::statfs(directory.c_str(), &status) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+}
+
+/// Sends no request if `path` is a FUSE mount.
+Result<uint32_t> get_mode(const std::filesystem::path& path) {
+  struct statx status = {};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MODE, &status) != 0) {
+    return make_system_error(errno, "cannot access " + path.string());
+  }
+  return status.stx_mode & ALLPERMS;
+}
+
+bool has_mode_zero(const std::filesystem::path& path) {
+  const Result<uint32_t> mode = get_mode(path);
+  return mode && *mode == 0;
+}
+
+}  // namespace
+
+std::vector<std::filesystem::path> find_missing_directories(std::filesystem::path directory) {
+  std::vector<std::filesystem::path> missing;
+  for (; directory.has_relative_path() && get_mode(directory).get_code() == ENOENT;
+       directory = directory.parent_path()) {
+    missing.insert(missing.begin(), directory);
+  }
+  return missing;
+}
+
+Status create_private_directory(const std::filesystem::path& directory) {
+  if (::mkdir(directory.c_str(), S_IRWXU) == 0 || errno == EEXIST) return {};
+  return make_system_error(errno, "cannot create the directory " + directory.string());
+}
+
+void detach_dead_mount(const std::filesystem::path& directory) {
+  if (!is_dead_mount(directory) || ::umount2(directory.c_str(), MNT_DETACH) == 0) return;
+  auto helper = SpawnedProcess::start({"fusermount3", "-u", "-z", "-q", "--", directory});
+  if (helper) poll_until([&] { return helper->has_exited(); }, kUnmountTimeout);
+}
+
+Status CleanupList::add_path(const std::filesystem::path& path) const {
+  return append_entry({path});
+}
+
+Status CleanupList::create_directories(const std::filesystem::path& directory) const {
+  for (const std::filesystem::path& path : find_missing_directories(directory)) {
+    RETURN_IF_ERROR(add_path(path));
+    RETURN_IF_ERROR(create_private_directory(path));
+  }
+  return {};
+}
+
+Status CleanupList::prepare_mount(const std::filesystem::path& directory) const {
+  RETURN_IF_ERROR(create_directories(directory));
+  if (is_mount_point(directory)) return {};
+  ASSIGN_OR_RETURN(const uint32_t mode, get_mode(directory));
+  return append_entry({directory, mode == 0 ? S_IRWXU : mode});
+}
+
+bool CleanupList::has_abandoned_mount() const {
+  return std::ranges::any_of(read_entries(), [](const Entry& entry) {
+    return entry.mode_before_mount && (is_dead_mount(entry.path) || has_mode_zero(entry.path));
+  });
+}
+
+void CleanupList::remove_all(const std::filesystem::path& last_file) const {
+  std::vector<Entry> entries = read_entries();
+  std::ranges::sort(entries, std::greater(), &Entry::path);  // Children precede their parents.
+  for (const auto& [path, mode] : entries) {
+    if (!mode) continue;
+    detach_dead_mount(path);
+    if (has_mode_zero(path)) ::chmod(path.c_str(), *mode);
+  }
+  const auto remove_entry = [](const Entry& entry) {
+    return entry.mode_before_mount || std::remove(entry.path.c_str()) == 0;
+  };
+  std::erase_if(entries, remove_entry);
+  ::unlink(path_.c_str());
+  ::unlink(last_file.c_str());
+  // These two files kept their directory and its ancestors from being empty.
+  for (const Entry& entry : entries) ::rmdir(entry.path.c_str());
+}
+
+Status CleanupList::append_entry(const Entry& entry) const {
+  const std::string bytes = encode(entry).bytes;
+  const FileDescriptor file(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600));
+  return write_whole_text(file, bytes, path_);
+}
+
+std::vector<CleanupList::Entry> CleanupList::read_entries() const {
+  std::vector<Entry> entries;
+  const Result<std::string> contents = read_whole_file(path_);
+  if (!contents) return entries;
+  for (Decoder decoder(*contents); decoder.get_remaining_size() > 0;) {
+    auto entry = decoder.read_value<Entry>();
+    if (decoder.has_failed()) break;
+    entries.push_back(std::move(entry));
+  }
+  return entries;
+}
+
+}  // namespace mayfly

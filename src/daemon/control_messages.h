@@ -1,0 +1,113 @@
+#pragma once
+
+// Control connections carry the handshake, frames and codec of docs/wire-format.md. Each request is
+// one of its service's variant, and is answered with a `Result<Request::Reply>`.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "runtime/address.h"
+
+namespace mayfly {
+
+/// The value of `ConnectionIdentity::channel`.
+enum class ControlService : uint8_t { kLaunchMonitor = 252, kDataProcess = 253, kSupervisor = 254 };
+
+/// One incarnation of a node.
+struct NodeDescription {
+  NodeId rank;
+  Incarnation incarnation;
+  std::string host_name;
+  Address supervisor;         ///< Numeric.
+  Address transport;          ///< Numeric.
+  uint16_t control_port = 0;  ///< Of the data process, on the host of `transport`.
+  int32_t pid = 0;            ///< Of the data process.
+  int32_t supervisor_pid = 0;
+  uint32_t host_index = 0;  ///< Of the rank's first incarnation, since placement depends on it.
+  std::string mount;
+  uint64_t memory_limit_bytes = 0;
+
+  Address get_control_address() const { return {transport.host, control_port}; }
+};
+
+/// Indexed by rank.
+using NodeTable = std::vector<NodeDescription>;
+
+struct StoreDescription {
+  NodeTable nodes;
+  bool has_data_process = false;  ///< On the node that answers.
+};
+
+struct DescribeStore {
+  using Reply = StoreDescription;
+};
+
+/// From a restarted node to all supervisors.
+struct AnnounceNode {
+  using Reply = Empty;
+  NodeDescription node;
+};
+
+/// Is answered after the node's teardown.
+struct TearDownNode {
+  using Reply = Empty;
+};
+
+/// As `TearDownNode`, from a new daemon of `rank`. Fails with EEXIST if the data process is alive.
+struct ReplaceNode {
+  using Reply = Empty;
+  NodeId rank;
+};
+
+using SupervisorRequest = std::variant<DescribeStore, AnnounceNode, TearDownNode, ReplaceNode>;
+
+/// One data process's usage, and its view of the store.
+struct NodeReport {
+  uint64_t memory_used_bytes = 0;
+  uint64_t disk_used_bytes = 0;
+  bool has_lease = false;
+  bool is_sole_survivor = false;
+  Epoch epoch;
+  std::vector<NodeId> evicted_nodes;
+  uint32_t syncing_shard_count = 0;
+  uint32_t unavailable_shard_count = 0;
+};
+
+struct GetNodeReport {
+  using Reply = NodeReport;
+};
+
+/// Carries a request to the connection's `StagingSession`.
+struct CallStaging {
+  using Reply = std::string;
+  std::string request;
+};
+
+using DataProcessRequest = std::variant<GetNodeReport, CallStaging>;
+
+struct RendezvousLocation {
+  Address address;
+  int64_t remaining_ms = 0;  ///< Until the deadline of bring-up.
+};
+
+/// Is answered once rank 0 has sent its `address`.
+struct LocateRendezvous {
+  using Reply = RendezvousLocation;
+  NodeId rank;
+  uint32_t node_count = 0;
+  std::optional<Address> address;
+};
+
+/// Success comes from rank 0, a failure from any rank.
+struct ReportBringUp {
+  using Reply = Empty;
+  Result<NodeTable> verdict;
+};
+
+using LaunchMonitorRequest = std::variant<LocateRendezvous, ReportBringUp>;
+
+}  // namespace mayfly

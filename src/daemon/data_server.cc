@@ -1,0 +1,173 @@
+#include "daemon/data_server.h"
+
+#include <malloc.h>
+
+#include "daemon/control_server.h"
+#include "fuse/server.h"
+#include "membership/factory.h"
+#include "node/node.h"
+#include "runtime/socket.h"
+#include "runtime/tcp_transport.h"
+#include "staging/posix_archive.h"
+#include "staging/service.h"
+#include "staging/thread_pool.h"
+#include "storage/file_disk.h"
+
+namespace mayfly {
+namespace {
+
+/// For control connections, staged files and the runtime.
+constexpr uint64_t kSpareDescriptorCount = 512;
+/// Each arena keeps freed memory of its own, which a small daemon cannot afford.
+constexpr uint64_t kMemoryPerMallocArena = kGiB;
+/// A node whose disk is silent for this long gives up its lease.
+constexpr Duration kDiskTimeout = 30s;
+
+class DataServer {
+ public:
+  DataServer(DataServerOptions options, const Secret& secret, const MessagePipe& supervisor)
+      : options_(std::move(options)),
+        secret_(secret),
+        supervisor_(supervisor),
+        staging_threads_(get_staging_concurrency(get_budget().staging_bytes)) {}
+
+  Status start_serving(FileDescriptor fuse_device) {
+    limit_memory();
+    ASSIGN_OR_RETURN(executor_, ThreadedExecutor::create({options_.resources.thread_count}));
+    RETURN_IF_ERROR(create_transport());
+    if (options_.disk_file) disk_ = create_file_disk(*executor_, std::move(options_.disk_file));
+    executor_->run_callback([this] { create_protocol_stack(); });
+    ASSIGN_OR_RETURN(fuse_server_,
+                     FuseServer::create(*executor_, node_->get_file_system(),
+                                        std::move(fuse_device), get_budget().front_end_bytes));
+    control_server_.emplace(std::move(options_.control_listener.socket),
+                            ControlService::kDataProcess, secret_, 0,
+                            [this] { return open_control_session(); });
+    return {};
+  }
+
+ private:
+  /// Belongs to the executor. A request in progress keeps it beyond the end of its connection.
+  using StagingSlot = std::shared_ptr<std::unique_ptr<StagingSession>>;
+
+  const MemoryBudget& get_budget() const { return options_.resources.budget; }
+
+  void limit_memory() const {
+    const uint64_t arena_count =
+        std::clamp<uint64_t>(options_.resources.memory_bytes / kMemoryPerMallocArena, 1,
+                             options_.resources.thread_count);
+    ::mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
+    enforce_memory_budget(get_budget());
+  }
+
+  Status create_transport() {
+    const TcpTransportOptions options{
+        .self = options_.rank,
+        .addresses = options_.roster.addresses,
+        .request_bytes = get_budget().request_bytes,
+        .replication_bytes = get_budget().replication_bytes,
+        .data_connection_count = options_.resources.connection_count,
+        .replication_connection_count = options_.resources.connection_count};
+    RETURN_IF_ERROR(raise_descriptor_limit(options.count_sockets() + kSpareDescriptorCount));
+    ASSIGN_OR_RETURN(transport_,
+                     create_tcp_transport(*executor_, std::move(options_.transport_listener.socket),
+                                          secret_, options));
+    return {};
+  }
+
+  void create_protocol_stack() {
+    const Layout layout{kShardsPerNode * options_.settings.node_count};
+    endpoint_.emplace(*executor_, *transport_, options_.rank);
+    store_ = create_store(*executor_, disk_.get(),
+                          {get_budget().store_bytes, options_.resources.disk_bytes});
+    membership_ =
+        create_membership(*executor_, *endpoint_,
+                          {.host_indexes = options_.roster.host_indexes,
+                           .shard_count = layout.shard_count,
+                           .incarnation = options_.incarnation,
+                           .address = options_.transport_listener.address.to_string(),
+                           .startup_grace = options_.settings.deadline,
+                           .is_healthy = [this] { return !store_->is_disk_hung(kDiskTimeout); }});
+    node_.emplace(*executor_, *endpoint_, *membership_, *store_,
+                  NodeOptions{layout, get_budget(), options_.settings.io_timeout});
+    staging_.emplace(StagingEnvironment{
+        .executor = *executor_,
+        .endpoint = *endpoint_,
+        .membership = *membership_,
+        .file_system = node_->get_file_system(),
+        .create_fenced_file_system = std::bind_front(&Node::create_fenced_file_system, &*node_),
+        .archive = get_posix_archive(),
+        .runner = staging_threads_,
+        .layout = layout,
+        .memory_bytes = get_budget().staging_bytes,
+        .on_plan_finished = [this] { supervisor_.send_message("tear down"); }});
+  }
+
+  ControlServer::Session open_control_session() {
+    const StagingSlot staging(new StagingSlot::element_type, [this](auto* session) {
+      executor_->post([session] { delete session; });
+    });
+    return ControlServer::make_session<DataProcessRequest>(
+        [this, staging](auto request, ControlServer::Responder respond) {
+          executor_->post(
+              [=, this] { executor_->spawn(serve_request(request, staging, respond)); });
+        });
+  }
+
+  Task<> serve_request(CallStaging call, StagingSlot session, ControlServer::Responder respond) {
+    if (!*session) *session = staging_->open_session();
+    const Result<std::string> reply = co_await (*session)->handle_request(std::move(call.request));
+    co_await RunUnlocked([&] { respond(encode(reply)); });
+  }
+
+  Task<> serve_request(GetNodeReport, StagingSlot, ControlServer::Responder respond) {
+    const Result<NodeReport> reply = make_report();
+    co_await RunUnlocked([&] { respond(encode(reply)); });
+  }
+
+  NodeReport make_report() const {
+    const View& view = membership_->get_view();
+    const StoreUsage usage = store_->get_usage();
+    NodeReport report{.memory_used_bytes = usage.memory_used_bytes,
+                      .disk_used_bytes = usage.disk_used_bytes,
+                      .has_lease = membership_->has_lease(),
+                      .is_sole_survivor = membership_->is_sole_survivor(),
+                      .epoch = view.get_epoch(),
+                      .syncing_shard_count = view.count_shards(ShardState::kSyncing),
+                      .unavailable_shard_count = view.count_shards(ShardState::kWaiting) +
+                                                 view.count_shards(ShardState::kLost)};
+    for (NodeId node; node.value < view.get_node_count(); ++node.value) {
+      if (!view.is_member(node)) report.evicted_nodes.push_back(node);
+    }
+    return report;
+  }
+
+  DataServerOptions options_;
+  const Secret& secret_;
+  const MessagePipe& supervisor_;
+  ThreadPool staging_threads_;
+  std::unique_ptr<ThreadedExecutor> executor_;
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<Disk> disk_;
+  std::optional<Endpoint> endpoint_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Membership> membership_;
+  std::optional<Node> node_;
+  std::optional<StagingService> staging_;
+  std::unique_ptr<FuseServer> fuse_server_;
+  std::optional<ControlServer> control_server_;
+};
+
+}  // namespace
+
+void run_data_server(DataServerOptions options, const Secret& secret, FileDescriptor fuse_device,
+                     const MessagePipe& supervisor) {
+  DataServer server(std::move(options), secret, supervisor);
+  const Status status = server.start_serving(std::move(fuse_device));
+  supervisor.send_message(encode(status).bytes);
+  // The supervisor sends nothing, so this returns only if it has died.
+  if (status) std::ignore = supervisor.receive_message();
+  ::_exit(EXIT_FAILURE);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "daemon/listeners.h"
+#include "daemon/node_resources.h"
+#include "daemon/system.h"
+#include "runtime/rendezvous.h"
+
+namespace mayfly {
+
+/// What the supervisor prepares for the data process.
+struct DataServerOptions {
+  ClusterSettings settings;
+  NodeId rank;
+  Incarnation incarnation;
+  Roster roster;
+  NodeResources resources;
+  Listener transport_listener;
+  Listener control_listener;
+  FileDescriptor disk_file;  ///< None without a disk tier.
+};
+
+/// Assembles a node on the real runtime, and serves `fuse_device`, peers and control connections
+/// until the process is killed. Sends `supervisor` the encoded `Status` of the start; a second
+/// message asks for teardown.
+///
+/// There is no orderly exit: the kernel frees memory and the disk file faster than destructors do.
+[[noreturn]] void run_data_server(DataServerOptions options, const Secret& secret,
+                                  FileDescriptor fuse_device, const MessagePipe& supervisor);
+
+}  // namespace mayfly

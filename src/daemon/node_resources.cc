@@ -1,0 +1,83 @@
+#include "daemon/node_resources.h"
+
+#include <linux/magic.h>
+#include <sched.h>
+#include <sys/statfs.h>
+
+#include <algorithm>
+#include <fstream>
+#include <thread>
+
+#include <absl/strings/str_split.h>
+
+#include "daemon/system.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Size kDefaultDiskSize{.percent = 80};
+constexpr uint32_t kCoresPerThread = 2;
+constexpr uint32_t kMaxThreadCount = 8;
+constexpr uint32_t kMaxConnectionCount = 4;
+/// With this many connections to all peers together, every thread has several.
+constexpr uint32_t kSufficientConnectionCount = 32;
+
+/// Returns the lowest memory limit of this process's cgroup (version 1 or 2) and its ancestors.
+uint64_t read_cgroup_memory_limit() {
+  uint64_t limit_bytes = UINT64_MAX;
+  std::ifstream memberships("/proc/self/cgroup");
+  for (std::string line; std::getline(memberships, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() != 3 || (!fields[1].empty() && fields[1] != "memory")) continue;
+    const char* file_name = fields[1].empty() ? "memory.max" : "memory.limit_in_bytes";
+    std::filesystem::path directory = "/sys/fs/cgroup/" + fields[1];
+    for (const auto component : absl::StrSplit(fields[2], '/')) {
+      directory /= std::string(component);
+      uint64_t bytes = 0;
+      if (std::ifstream(directory / file_name) >> bytes) limit_bytes = std::min(limit_bytes, bytes);
+    }
+  }
+  return limit_bytes;
+}
+
+uint32_t count_usable_cores() {
+  cpu_set_t cores;
+  if (::sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
+  return std::thread::hardware_concurrency();
+}
+
+}  // namespace
+
+Result<HostCapacity> measure_host_capacity(const std::filesystem::path& disk_directory) {
+  struct statfs disk = {};
+  if (::statfs(disk_directory.c_str(), &disk) != 0) {
+    return make_system_error(errno, "cannot access " + disk_directory.string());
+  }
+  const uint64_t physical_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  return HostCapacity{.memory_bytes = std::min(physical_bytes, read_cgroup_memory_limit()),
+                      .free_disk_bytes = disk.f_bavail * disk.f_frsize,
+                      .is_disk_in_memory = disk.f_type == TMPFS_MAGIC,
+                      .core_count = count_usable_cores()};
+}
+
+Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t local_node_count,
+                                           const ClusterSettings& settings) {
+  NodeResources node;
+  node.memory_bytes = settings.memory.to_bytes(host.memory_bytes / local_node_count);
+  ASSIGN_OR_RETURN(node.budget, divide_memory(node.memory_bytes, settings.node_count));
+
+  // A disk tier on tmpfs would take memory beyond --memory, so only an explicit --disk enables it.
+  const Size disk = settings.disk.value_or(host.is_disk_in_memory ? Size() : kDefaultDiskSize);
+  const uint64_t free_disk_bytes = host.free_disk_bytes / local_node_count;
+  node.disk_bytes = std::min(disk.to_bytes(free_disk_bytes), free_disk_bytes);
+
+  node.thread_count =
+      settings.thread_count != 0
+          ? settings.thread_count
+          : std::clamp(host.core_count / local_node_count / kCoresPerThread, 1U, kMaxThreadCount);
+  node.connection_count = std::clamp(kSufficientConnectionCount / settings.node_count, 1U,
+                                     std::min(node.thread_count, kMaxConnectionCount));
+  return node;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "runtime/address.h"
+
+namespace mayfly {
+
+inline constexpr uint32_t kMaxNodeCount = 4096;
+
+/// The environment variable in which a launcher passes the secret to its daemons.
+inline constexpr const char* kSecretVariable = "MAYFLY_SECRET";
+
+/// A number of bytes, or a percentage of what a node has. At most one field is not 0.
+struct Size {
+  uint64_t bytes = 0;
+  double percent = 0;
+
+  uint64_t to_bytes(uint64_t available_bytes) const {
+    return bytes + static_cast<uint64_t>(static_cast<double>(available_bytes) * percent / 100);
+  }
+};
+
+/// Inclusive. The range from 0 to 0 lets the kernel choose.
+struct PortRange {
+  uint16_t first = 0;
+  uint16_t last = 0;
+};
+
+/// The options that all daemons of a store share (docs/command-line.md). Paths are absolute.
+struct ClusterSettings {
+  uint32_t node_count = 0;  ///< 0 leaves it to the launcher.
+  Size memory{.percent = 50};
+  std::optional<Size> disk;
+  std::filesystem::path state_directory;
+  std::filesystem::path mount_directory;
+  std::filesystem::path disk_directory;  ///< Empty for each node's temporary directory.
+  std::filesystem::path log_directory;   ///< Empty for logs that teardown removes.
+  Duration deadline = 30s;
+  Duration io_timeout = 60s;
+  std::string interface;
+  PortRange ports;
+  uint32_t thread_count = 0;  ///< 0 derives it from the cores.
+};
+
+/// Exactly one of `rendezvous` and `launch_monitor` is set.
+struct DaemonOptions {
+  ClusterSettings settings;
+  NodeId rank;
+  std::optional<Address> rendezvous;
+  std::optional<Address> launch_monitor;
+  std::string secret_file;  ///< Empty for `kSecretVariable`.
+};
+
+}  // namespace mayfly

@@ -1,0 +1,73 @@
+#include "daemon/store_access.h"
+
+#include <algorithm>
+#include <random>
+
+#include "staging/paths.h"
+
+namespace mayfly {
+namespace {
+
+/// Most searches end among this many nodes, so that their cost does not grow with the store.
+constexpr ptrdiff_t kSampleSize = 8;
+
+}  // namespace
+
+std::vector<Address> StoreAccess::get_supervisor_addresses(
+    std::optional<NodeId> excluded_rank) const {
+  std::vector<Address> addresses;
+  for (const NodeDescription& node : nodes) {
+    if (node.rank != excluded_rank) addresses.push_back(node.supervisor);
+  }
+  return addresses;
+}
+
+NodeTable StoreAccess::get_local_nodes() const {
+  const std::string host_name = get_local_host_name();
+  NodeTable local_nodes = nodes;
+  std::erase_if(local_nodes, [&](const auto& node) { return node.host_name != host_name; });
+  return local_nodes;
+}
+
+NodeDescription StoreAccess::get_nearest_node() const {
+  const NodeTable local_nodes = get_local_nodes();
+  return local_nodes.empty() ? nodes.front() : local_nodes.front();
+}
+
+bool StoreAccess::merge_node(const NodeDescription& node) {
+  const size_t index = node.rank.value;
+  if (index >= nodes.size() || node.incarnation <= nodes[index].incarnation) return false;
+  nodes[index] = node;
+  return true;
+}
+
+void StoreAccess::refresh_nodes() {
+  if (const Result<NodeTable> current_nodes = find_running_store(*this)) {
+    for (const NodeDescription& node : *current_nodes) merge_node(node);
+  }
+}
+
+bool is_process_gone(const Error& error) {
+  // With the last two, another program has taken the port.
+  return error.code == ECONNREFUSED || error.code == ECONNRESET || error.code == EPIPE ||
+         error.code == EACCES || error.code == EPROTO;
+}
+
+Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_descriptor) {
+  std::vector<Address> addresses = store.get_supervisor_addresses();
+  std::ranges::shuffle(addresses, std::minstd_rand(std::random_device{}()));
+  const auto middle = addresses.begin() + std::min(kSampleSize, std::ssize(addresses));
+  bool is_certain = true;
+  for (const auto& batch :
+       {std::vector(addresses.begin(), middle), std::vector(middle, addresses.end())}) {
+    for (auto& reply : call_servers(batch, store.secret, DescribeStore{},
+                                    {.interrupt_descriptor = interrupt_descriptor},
+                                    &StoreDescription::has_data_process)) {
+      if (reply && reply->has_data_process) return std::move(reply->nodes);
+      is_certain = is_certain && (reply || is_process_gone(reply.get_error()));
+    }
+  }
+  return Error{is_certain ? ESRCH : ETIMEDOUT, "no node of the store answers"};
+}
+
+}  // namespace mayfly

@@ -1,0 +1,36 @@
+#pragma once
+
+// Questions to the supervisors of a running store. All functions block.
+
+#include "daemon/control_client.h"
+
+namespace mayfly {
+
+/// What a process needs to reach the nodes of a store.
+struct StoreAccess {
+  Secret secret;
+  NodeTable nodes;
+
+  std::vector<Address> get_supervisor_addresses(std::optional<NodeId> excluded_rank = {}) const;
+
+  /// Returns the nodes on this host, in rank order.
+  NodeTable get_local_nodes() const;
+
+  /// Returns the first node on this host, or rank 0 if there is none.
+  NodeDescription get_nearest_node() const;
+
+  /// Records `node` if it is a newer incarnation of its rank, and returns whether it is.
+  bool merge_node(const NodeDescription& node);
+
+  /// Learns of restarted nodes from the first supervisor that answers.
+  void refresh_nodes();
+};
+
+/// Returns whether `error`, from a control call, proves that the called process does not exist.
+bool is_process_gone(const Error& error);
+
+/// Returns the node table of a supervisor whose data process is alive. Fails with ESRCH if there
+/// certainly is none, and with ETIMEDOUT if there may be one among those that did not answer.
+Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_descriptor = -1);
+
+}  // namespace mayfly

@@ -1,0 +1,158 @@
+#include "daemon/supervisor.h"
+
+#include <csignal>
+#include <mutex>
+
+#include <spdlog/spdlog.h>
+
+#include "daemon/bring_up.h"
+#include "daemon/control_server.h"
+#include "membership/exit_notice.h"
+#include "runtime/tcp_transport.h"
+
+namespace mayfly {
+namespace {
+
+/// After this long, the lease has expired and the notice has no use.
+constexpr Duration kExitNoticeTimeout = 2s;
+constexpr Duration kStorePollInterval = 1s;
+
+/// Sends the exit notice of a node's data process in the background.
+class ExitAnnouncement {
+ public:
+  ~ExitAnnouncement() {
+    if (executor_) executor_->stop();
+  }
+
+  Status start_sending(const StoreAccess& store, const NodeDescription& node) {
+    TcpTransportOptions options{.self = node.rank};
+    for (const auto& peer : store.nodes) options.addresses.push_back(peer.transport.to_string());
+    ASSIGN_OR_RETURN(Listener unused_listener, open_listener(node.transport.host, {}));
+    ASSIGN_OR_RETURN(executor_, ThreadedExecutor::create());
+    ASSIGN_OR_RETURN(transport_, create_tcp_transport(*executor_, std::move(unused_listener.socket),
+                                                      store.secret, options));
+    executor_->run_callback([&] {
+      endpoint_.emplace(*executor_, *transport_, node.rank);
+      executor_->spawn(send_notice(store.nodes.size(), node.incarnation));
+    });
+    return {};
+  }
+
+ private:
+  Task<> send_notice(uint32_t node_count, Incarnation incarnation) {
+    const Status status = co_await announce_exit(*endpoint_, node_count, incarnation,
+                                                 executor_->get_time() + kExitNoticeTimeout);
+    if (!status) spdlog::warn("{}", status.get_error().to_string());
+  }
+
+  std::unique_ptr<ThreadedExecutor> executor_;
+  std::unique_ptr<Transport> transport_;
+  std::optional<Endpoint> endpoint_;
+};
+
+class Supervisor {
+ public:
+  Supervisor(std::unique_ptr<LocalNode> node, NodeId rank, const TerminationSignals& signals)
+      : signals_(signals),
+        self_(node->store.nodes[rank.value]),
+        node_(std::move(node)),
+        server_(std::move(node_->supervisor_listener.socket), ControlService::kSupervisor,
+                node_->store.secret, 0, [this] {
+                  return ControlServer::make_session<SupervisorRequest>(
+                      [this](const auto& request, const Responder& respond) {
+                        const std::lock_guard lock(mutex_);
+                        serve_request(request, respond);
+                      });
+                }) {}
+
+  void wait_for_teardown() {
+    const DataProcess& process = *node_->data_process;
+    const int descriptor =
+        wait_for_input({signals_.get_descriptor(), process.get_event_descriptor()});
+    if (descriptor == signals_.get_descriptor() || process.receive_teardown_request()) return;
+
+    has_data_process_ = false;
+    node_->data_process = nullptr;
+    ExitAnnouncement announcement;
+    const Status status = announcement.start_sending(copy_store(), self_);
+    spdlog::error("the data process {} of rank {} has died", self_.pid, self_.rank);
+    if (!status) spdlog::warn("no exit notice: {}", status.get_error().to_string());
+    while (wait_for_input({signals_.get_descriptor()}, get_steady_time() + kStorePollInterval) <
+           0) {
+      // The command of `mayfly run` must get errors from the mount for as long as it runs.
+      if (node_->state->is_slot_locked(kOwnerSlot)) continue;
+      if (find_running_store(copy_store(), signals_.get_descriptor()).get_code() == ESRCH) return;
+    }
+  }
+
+  void tear_down_node() {
+    std::unique_lock lock(mutex_);
+    has_data_process_ = false;
+    std::unique_ptr<LocalNode> node = std::move(node_);
+    lock.unlock();
+    node = nullptr;
+    server_.stop_listening();  // A successor binds the port as soon as it has the reply.
+    lock.lock();
+    for (const Responder& respond : teardown_responders_) respond(encode(Status()));
+  }
+
+ private:
+  using Responder = ControlServer::Responder;
+
+  StoreAccess copy_store() {
+    const std::lock_guard lock(mutex_);
+    return node_->store;
+  }
+
+  void serve_request(const DescribeStore&, const Responder& respond) {
+    if (!node_) return respond(encode(Status(Error{ECONNREFUSED})));
+    respond(
+        encode(Result<StoreDescription>(StoreDescription{node_->store.nodes, has_data_process_})));
+  }
+
+  void serve_request(const AnnounceNode& request, const Responder& respond) {
+    const bool has_changed = node_ && node_->store.merge_node(request.node);
+    respond(encode(has_changed ? node_->state->save_store(node_->store) : Status()));
+  }
+
+  void serve_request(const TearDownNode&, const Responder& respond) {
+    teardown_responders_.push_back(respond);
+    ::kill(::getpid(), SIGTERM);
+  }
+
+  void serve_request(const ReplaceNode& request, const Responder& respond) {
+    if (request.rank != self_.rank) return respond(encode(Status()));  // The port was reused.
+    if (!has_data_process_) return serve_request(TearDownNode{}, respond);
+    respond(encode(Status(make_error(EEXIST, "duplicate rank {}: it is running as process {} on {}",
+                                     self_.rank, self_.pid, self_.host_name))));
+  }
+
+  const TerminationSignals& signals_;
+  const NodeDescription self_;
+  std::atomic<bool> has_data_process_ = true;
+  std::mutex mutex_;  ///< Guards changes of `node_`, its `store`, and `teardown_responders_`.
+  std::unique_ptr<LocalNode> node_;
+  std::vector<Responder> teardown_responders_;
+  ControlServer server_;
+};
+
+}  // namespace
+
+Status run_supervisor(const DaemonOptions& options) {
+  const TerminationSignals signals;
+  std::signal(SIGPIPE, SIG_IGN);  // The launcher, which reads standard error, may have died.
+  ASSIGN_OR_RETURN(const Secret secret, options.secret_file.empty()
+                                            ? Secret::take_from_environment(kSecretVariable)
+                                            : Secret::load_file(options.secret_file));
+  ASSIGN_OR_RETURN(std::unique_ptr<LocalNode> node, bring_up_node(options, secret, signals));
+  if (!options.launch_monitor) {
+    spdlog::info("rank {} is ready at {}", options.rank,
+                 node->store.nodes[options.rank.value].mount);
+  }
+  Supervisor supervisor(std::move(node), options.rank, signals);
+  supervisor.wait_for_teardown();
+  supervisor.tear_down_node();
+  return {};
+}
+
+}  // namespace mayfly

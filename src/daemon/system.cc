@@ -1,0 +1,119 @@
+#include "daemon/system.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <fstream>
+#include <sstream>
+#include <thread>
+#include <vector>
+
+#include "fuse/descriptor_table.h"
+
+namespace mayfly {
+namespace {
+
+constexpr size_t kMaxMessageBytes = 64 * kKiB;
+
+}  // namespace
+
+std::string get_variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value ? value : "";
+}
+
+Result<std::string> read_whole_file(const std::filesystem::path& path) {
+  const std::ifstream file(path, std::ios::binary);
+  if (!file) return make_system_error(errno, "cannot read " + path.string());
+  std::ostringstream contents;
+  contents << file.rdbuf();
+  return std::move(contents).str();
+}
+
+Status write_whole_text(const FileDescriptor& file, std::string_view text,
+                        const std::filesystem::path& path) {
+  const ssize_t size = file ? ::write(file.get(), text.data(), text.size()) : -1;
+  if (size == std::ssize(text)) return {};
+  return make_system_error(size < 0 ? errno : ENOSPC, "cannot write " + path.string());
+}
+
+bool poll_until(absl::FunctionRef<bool()> predicate, Duration timeout, Duration interval) {
+  const TimePoint deadline = get_steady_time() + timeout;
+  while (!predicate()) {
+    if (get_steady_time() >= deadline) return false;
+    std::this_thread::sleep_for(interval);
+  }
+  return true;
+}
+
+int wait_for_input(std::initializer_list<int> descriptors, TimePoint deadline) {
+  std::vector<pollfd> entries;
+  for (const int descriptor : descriptors) entries.push_back({descriptor, POLLIN});
+  do {
+    const Duration timeout = std::clamp<Duration>(deadline - get_steady_time(), 0s, 1h);
+    const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+    if (::poll(entries.data(), entries.size(), static_cast<int>(timeout_ms)) > 0) {
+      return std::ranges::find_if(entries, &pollfd::revents)->fd;
+    }
+  } while (get_steady_time() < deadline);
+  return -1;
+}
+
+void detach_process(const char* process_name, int kept_descriptor) {
+  ::setsid();
+  ::prctl(PR_SET_NAME, process_name);
+  close_other_descriptors({kept_descriptor});
+  for (int stream = STDIN_FILENO; stream <= STDERR_FILENO; ++stream) ::open("/dev/null", O_RDWR);
+}
+
+Result<std::pair<MessagePipe, MessagePipe>> MessagePipe::create_pair() {
+  std::array<int, 2> ends = {};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return make_system_error(errno, "cannot create a socket pair");
+  }
+  return std::pair(MessagePipe(ends[0]), MessagePipe(ends[1]));
+}
+
+void MessagePipe::send_message(std::string_view message) const {
+  TEMP_FAILURE_RETRY(::send(socket_.get(), message.data(), message.size(), MSG_NOSIGNAL));
+}
+
+Result<std::string> MessagePipe::receive_message() const {
+  std::string message(kMaxMessageBytes, '\0');
+  const ssize_t size = TEMP_FAILURE_RETRY(::read(socket_.get(), message.data(), message.size()));
+  if (size <= 0) return Error{EPIPE};
+  message.resize(size);
+  return message;
+}
+
+TerminationSignals::TerminationSignals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP}) {
+    // A blocked signal is queued even if it is ignored, which would defeat nohup.
+    struct sigaction action = {};
+    ::sigaction(number, nullptr, &action);
+    if (number != SIGHUP || action.sa_handler != SIG_IGN) ::sigaddset(&signals, number);
+  }
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  descriptor_.reset(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  MAYFLY_CHECK(descriptor_.get() >= 0);
+}
+
+bool TerminationSignals::is_pending() const {
+  return wait_for_input({descriptor_.get()}, get_steady_time()) >= 0;
+}
+
+int TerminationSignals::take_signal() const {
+  signalfd_siginfo information = {};
+  if (::read(descriptor_.get(), &information, sizeof(information)) <= 0) return 0;
+  return static_cast<int>(information.ssi_signo);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,1 @@
+mayfly_add_library(launcher mayfly_daemon)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/units.h"
+#include "daemon/control_server.h"
+
+namespace mayfly {
+
+/// The launch monitor's service to starting daemons. Only the launcher decides where rank 0 runs,
+/// so rank 0 leaves the rendezvous address here, and the other ranks ask for it. Thread-safe.
+class BringUpTracker {
+ public:
+  /// `node_count` may be 0 if the launcher decides it.
+  BringUpTracker(FileDescriptor listener, const Secret& secret, uint32_t node_count,
+                 TimePoint deadline);
+
+  /// Returns the first verdict that a daemon has reported.
+  std::optional<Result<NodeTable>> get_verdict() const;
+
+  /// Describes a bring-up that has no verdict at its deadline.
+  Error make_timeout_error() const;
+
+ private:
+  using Responder = ControlServer::Responder;
+
+  void serve_request(const LocateRendezvous& request, const Responder& respond);
+  void serve_request(const ReportBringUp& request, const Responder& respond);
+
+  const TimePoint daemon_deadline_;
+  mutable std::mutex mutex_;
+  std::vector<bool> has_started_;  ///< For each rank.
+  std::optional<Address> rendezvous_;
+  std::vector<Responder> waiting_ranks_;
+  std::optional<Result<NodeTable>> verdict_;
+  ControlServer server_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,95 @@
+#include "launcher/launch_commands.h"
+
+namespace mayfly {
+namespace {
+
+void append_words(CommandLine& command, const CommandLine& words) {
+  command.insert(command.end(), words.begin(), words.end());
+}
+
+std::string format_size_option(const Size& size) {
+  return size.percent > 0 ? fmt::format("{:f}%", size.percent) : fmt::format("{}B", size.bytes);
+}
+
+CommandLine make_daemon_command(const ClusterSettings& settings, const std::string& executable,
+                                const Address& launch_monitor) {
+  CommandLine command = {executable, "daemon"};
+  const auto add_option = [&](const std::string& name, const std::string& value) {
+    if (!value.empty()) append_words(command, {name, value});
+  };
+  add_option("--launch-monitor", launch_monitor.to_string());
+  add_option("--state-dir", settings.state_directory);
+  add_option("--mount", settings.mount_directory);
+  add_option("--disk-dir", settings.disk_directory);
+  add_option("--log-dir", settings.log_directory);
+  add_option("--interface", settings.interface);
+  add_option("--memory", format_size_option(settings.memory));
+  add_option("--deadline", fmt::format("{}ms", settings.deadline / 1ms));
+  add_option("--io-timeout", fmt::format("{}ms", settings.io_timeout / 1ms));
+  if (settings.disk) add_option("--disk", format_size_option(*settings.disk));
+  if (settings.node_count != 0) add_option("--nodes", fmt::to_string(settings.node_count));
+  if (settings.thread_count != 0) add_option("--threads", fmt::to_string(settings.thread_count));
+  if (settings.ports.first != 0) {
+    add_option("--ports", fmt::format("{}-{}", settings.ports.first, settings.ports.last));
+  }
+  return command;
+}
+
+CommandLine make_srun_command(uint32_t node_count) {
+  CommandLine command = {"srun",       "--job-name=mayfly", "--ntasks-per-node=1",
+                         "--mpi=none", "--input=none",      "--export=ALL"};
+  // The step outlives any of its tasks and nodes.
+  append_words(command, {"--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
+  // It shares all the job's cores and memory with the workers' steps, and blocks none of them.
+  append_words(command, {"--overlap", "--whole", "--mem=0", "--cpu-bind=none"});
+  if (node_count != 0) {
+    append_words(command,
+                 {fmt::format("--nodes={}", node_count), fmt::format("--ntasks={}", node_count)});
+  }
+  return command;
+}
+
+CommandLine make_mpirun_command(uint32_t node_count) {
+  // With --enable-recovery, the other ranks outlive one that dies.
+  CommandLine command = {"mpirun", "--enable-recovery", "--allow-run-as-root"};
+  append_words(command, {"--bind-to", "none", "--stdin", "none", "-x", kSecretVariable});
+  if (node_count == 0) {
+    append_words(command, {"--map-by", "ppr:1:node"});
+  } else {
+    append_words(command,
+                 {"--map-by", "node", "--oversubscribe", "-n", fmt::to_string(node_count)});
+  }
+  return command;
+}
+
+}  // namespace
+
+Launcher detect_launcher(const VariableLookup& get_value) {
+  if (!get_value("SLURM_JOB_ID").empty()) return Launcher::kSlurm;
+  for (const char* name :
+       {"PBS_NODEFILE", "LSB_JOBID", "PE_HOSTFILE", "OMPI_MCA_orte_default_hostfile"}) {
+    if (!get_value(name).empty()) return Launcher::kMpi;
+  }
+  return Launcher::kLocal;
+}
+
+std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
+                                              const std::string& executable,
+                                              const Address& launch_monitor) {
+  const uint32_t node_count = options.settings.node_count;
+  const CommandLine daemon = make_daemon_command(options.settings, executable, launch_monitor);
+  if (options.launcher == Launcher::kLocal) {
+    std::vector<CommandLine> commands(node_count, daemon);
+    for (uint32_t rank = 0; rank < node_count; ++rank) {
+      append_words(commands[rank], {"--rank", fmt::to_string(rank)});
+    }
+    return commands;
+  }
+  CommandLine command = options.launcher == Launcher::kSlurm ? make_srun_command(node_count)
+                                                             : make_mpirun_command(node_count);
+  append_words(command, options.launcher_arguments);
+  append_words(command, daemon);
+  return {command};
+}
+
+}  // namespace mayfly

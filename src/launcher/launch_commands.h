@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+
+#include "daemon/options.h"
+#include "daemon/spawned_process.h"
+
+namespace mayfly {
+
+enum class Launcher : uint8_t { kLocal, kMpi, kSlurm };
+
+/// Returns the value of an environment variable, or an empty string.
+using VariableLookup = std::function<std::string(const char* name)>;
+
+/// Implements `--launcher auto`.
+Launcher detect_launcher(const VariableLookup& get_value);
+
+struct LaunchOptions {
+  Launcher launcher = Launcher::kLocal;
+  ClusterSettings settings;
+  CommandLine launcher_arguments;  ///< Added to those of srun or mpirun.
+};
+
+/// Returns the commands that start `executable` as the daemons: one for each rank with the local
+/// launcher, and otherwise one for all.
+std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
+                                              const std::string& executable,
+                                              const Address& launch_monitor);
+
+}  // namespace mayfly

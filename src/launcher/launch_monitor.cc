@@ -1,0 +1,193 @@
+#include "launcher/launch_monitor.h"
+
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include <absl/strings/ascii.h>
+
+#include "daemon/listeners.h"
+#include "launcher/bring_up_tracker.h"
+#include "launcher/teardown.h"
+#include "staging/paths.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kBringUpPollInterval = 2ms;
+constexpr Duration kLauncherPollInterval = 250ms;
+constexpr Duration kLauncherExitTimeout = 3s;
+constexpr off_t kMaxQuotedLogBytes = 2000;
+
+Result<Listener> open_monitor_listener(const LaunchOptions& options) {
+  const ClusterSettings& settings = options.settings;
+  // Any port serves to look up the route.
+  const Address self{options.launcher == Launcher::kLocal ? "127.0.0.1" : get_local_host_name(), 1};
+  ASSIGN_OR_RETURN(const std::string host, select_local_host(settings.interface, self));
+  return open_listener(host, settings.ports);
+}
+
+class MonitorProcess {
+ public:
+  MonitorProcess(const LaunchOptions& options, MessagePipe owner)
+      : options_(options), owner_(std::move(owner)) {}
+
+  void monitor_store() {
+    if (const Status status = claim_state_directory(); !status) {
+      return owner_.send_message(encode(status).bytes);
+    }
+    const Status status = bring_up_store();
+    owner_.send_message(encode(status).bytes);
+    if (status) {
+      wait_for_teardown();
+      tear_down_store(*state_, options_.settings.state_directory);
+      wait_for_launchers();
+    }
+    for (const int signal_number : {SIGTERM, SIGKILL}) {
+      for (const SpawnedProcess& launcher : launchers_) launcher.send_signal(signal_number);
+      wait_for_launchers();
+    }
+    if (!status) tear_down_store(*state_, options_.settings.state_directory);
+  }
+
+ private:
+  Status claim_state_directory() {
+    const std::filesystem::path& path = options_.settings.state_directory;
+    // Closing an unused directory removes what a killed store has left in it.
+    std::ignore = StateDirectory::open(path);
+    ASSIGN_OR_RETURN(state_, StateDirectory::acquire(path, kLaunchMonitorSlot));
+    if (!state_->find_slot_holders().empty() || !state_->try_lock_slot(kOwnerSlot)) {
+      return make_error(EBUSY, "the state directory {} is in use by a running store",
+                        path.string());
+    }
+    return {};
+  }
+
+  Status bring_up_store() {
+    const TimePoint deadline = get_steady_time() + options_.settings.deadline;
+    const Secret secret = Secret::generate();
+    secret.export_to_environment(kSecretVariable);
+    ASSIGN_OR_RETURN(log_, state_->open_log(options_.settings.log_directory, "launcher.log"));
+    log_start_offset_ = ::lseek(log_.get(), 0, SEEK_END);
+    ASSIGN_OR_RETURN(Listener listener, open_monitor_listener(options_));
+    const BringUpTracker tracker(std::move(listener.socket), secret, options_.settings.node_count,
+                                 deadline);
+    std::error_code error;
+    const std::string executable = std::filesystem::read_symlink("/proc/self/exe", error);
+    if (error) return make_system_error(error.value(), "cannot read /proc/self/exe");
+    for (const auto& command : make_launch_commands(options_, executable, listener.address)) {
+      ASSIGN_OR_RETURN(const auto launcher, SpawnedProcess::start(command, {log_.get()}));
+      launchers_.push_back(launcher);
+    }
+    ASSIGN_OR_RETURN(NodeTable nodes, wait_for_verdict(tracker, deadline));
+    return state_->save_store({secret, std::move(nodes)});
+  }
+
+  Result<NodeTable> wait_for_verdict(const BringUpTracker& tracker, TimePoint deadline) {
+    while (wait_for_input({signals_.get_descriptor(), owner_.get_descriptor()},
+                          get_steady_time() + kBringUpPollInterval) < 0) {
+      // A daemon reports before it exits, so exits are read first.
+      const std::optional<Error> exit_error = find_launcher_exit();
+      if (auto verdict = tracker.get_verdict()) return *std::move(verdict);
+      if (exit_error) return append_launcher_output(*exit_error);
+      if (get_steady_time() >= deadline)
+        return append_launcher_output(tracker.make_timeout_error());
+    }
+    return Error{EINTR, "interrupted by a signal"};
+  }
+
+  std::optional<Error> find_launcher_exit() {
+    siginfo_t child = {};
+    ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT);
+    if (child.si_pid == 0) return std::nullopt;
+    const auto launcher = std::ranges::find_if(launchers_, &SpawnedProcess::has_exited);
+    if (launcher == launchers_.end()) return std::nullopt;
+    const std::string name = options_.launcher == Launcher::kLocal
+                                 ? fmt::format("rank {}", launcher - launchers_.begin())
+                                 : "the launcher";
+    return make_error(ECHILD, "{} exited with status {}", name, launcher->get_exit_code());
+  }
+
+  Error append_launcher_output(Error error) const {
+    std::string text(kMaxQuotedLogBytes, '\0');
+    const ssize_t size = ::pread(log_.get(), text.data(), text.size(), log_start_offset_);
+    text.resize(std::max<ssize_t>(size, 0));
+    absl::StripAsciiWhitespace(&text);
+    if (!text.empty()) error.message += "; the launcher's output begins:\n" + text;
+    return error;
+  }
+
+  void wait_for_teardown() {
+    OwnerExitPolicy policy;
+    while (!have_launchers_exited() || is_store_running()) {
+      const int descriptor = wait_for_input({signals_.get_descriptor(), owner_.get_descriptor()},
+                                            get_steady_time() + kLauncherPollInterval);
+      if (descriptor < 0) continue;
+      if (descriptor == signals_.get_descriptor()) return;
+      if (const Result<std::string> message = owner_.receive_message()) {
+        policy = *decode<OwnerExitPolicy>(*message);
+        continue;
+      }
+      if (policy.kill_target != 0) ::kill(policy.kill_target, SIGKILL);
+      if (!policy.keeps_store) return;
+      owner_.close();
+      state_->unlock_slot(kOwnerSlot);
+    }
+  }
+
+  /// Daemons can outlive a killed launcher, and restarted ones never had it.
+  bool is_store_running() const {
+    const Result<StoreAccess> store = load_store(options_.settings.state_directory);
+    return store && find_running_store(*store).get_code() != ESRCH;
+  }
+
+  bool have_launchers_exited() {
+    return std::ranges::count_if(launchers_, &SpawnedProcess::has_exited) == std::ssize(launchers_);
+  }
+
+  void wait_for_launchers() {
+    poll_until([this] { return have_launchers_exited(); }, kLauncherExitTimeout);
+  }
+
+  const LaunchOptions& options_;
+  MessagePipe owner_;
+  const TerminationSignals signals_;
+  std::unique_ptr<StateDirectory> state_;
+  FileDescriptor log_;
+  off_t log_start_offset_ = 0;
+  std::vector<SpawnedProcess> launchers_;
+};
+
+}  // namespace
+
+Result<LaunchMonitor> LaunchMonitor::launch_store(const LaunchOptions& options,
+                                                  const TerminationSignals& signals) {
+  ASSIGN_OR_RETURN(auto ends, MessagePipe::create_pair());
+  const pid_t pid = ::fork();
+  if (pid < 0) return make_system_error(errno, "cannot fork the launch monitor");
+  if (pid == 0) {
+    detach_process("mayfly-monitor", ends.second.get_descriptor());
+    MonitorProcess(options, std::move(ends.second)).monitor_store();
+    ::_exit(EXIT_SUCCESS);
+  }
+  ends.second.close();
+  const int descriptor = wait_for_input({ends.first.get_descriptor(), signals.get_descriptor()});
+  const Result<std::string> message =
+      descriptor == signals.get_descriptor()
+          ? encode(Status(Error{EINTR, "interrupted by a signal"})).bytes
+          : ends.first.receive_message();
+  const Status verdict =
+      message ? *decode<Status>(*message) : Error{ESRCH, "the launch monitor was killed"};
+  if (verdict) return LaunchMonitor(std::move(ends.first));
+  ends.first.close();
+  TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
+  if (!message) std::ignore = shut_down_store(options.settings.state_directory);
+  return make_error(verdict.get_code(), "bring-up failed: {}", verdict.get_error().to_string());
+}
+
+void LaunchMonitor::set_exit_policy(const OwnerExitPolicy& policy) const {
+  pipe_.send_message(encode(policy).bytes);
+}
+
+}  // namespace mayfly

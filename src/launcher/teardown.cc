@@ -1,0 +1,69 @@
+#include "launcher/teardown.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include "daemon/system.h"
+#include "staging/paths.h"
+
+namespace mayfly {
+namespace {
+
+/// The reply waits until the kernel has freed the node's memory and disk file.
+constexpr ControlTimeouts kTeardownTimeouts{.connect = 2s, .reply = 60s};
+constexpr Duration kExitTimeout = 10s;
+
+bool has_exited(pid_t pid) {
+  std::error_code error;  // The link is also unreadable while the process awaits its reaping.
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).empty();
+}
+
+std::vector<pid_t> signal_slot_holders(const StateDirectory& state, int signal_number) {
+  std::vector<pid_t> holders = state.find_slot_holders();
+  for (const pid_t pid : holders) ::kill(pid, signal_number);
+  return holders;
+}
+
+std::vector<size_t> tear_down_nodes(StoreAccess& store) {
+  store.refresh_nodes();
+  const auto replies = call_servers(store.get_supervisor_addresses(), store.secret, TearDownNode{},
+                                    kTeardownTimeouts);
+  std::vector<size_t> silent_ranks;
+  for (size_t rank = 0; rank < replies.size(); ++rank) {
+    if (replies[rank] || is_process_gone(replies[rank].get_error())) continue;
+    if (store.nodes[rank].host_name != get_local_host_name()) silent_ranks.push_back(rank);
+  }
+  return silent_ranks;
+}
+
+}  // namespace
+
+std::vector<size_t> tear_down_store(const StateDirectory& state,
+                                    const std::filesystem::path& state_directory) {
+  std::vector<pid_t> processes = signal_slot_holders(state, SIGCONT);
+  std::vector<size_t> silent_ranks;
+  if (Result<StoreAccess> store = load_store(state_directory)) {
+    silent_ranks = tear_down_nodes(*store);
+    state.forget_store();
+  }
+  const auto have_all_exited = [&] {
+    std::erase_if(processes, has_exited);
+    return processes.empty();
+  };
+  for (const int signal_number : {SIGTERM, SIGKILL}) {
+    signal_slot_holders(state, signal_number);
+    if (poll_until(have_all_exited, kExitTimeout)) break;
+  }
+  return silent_ranks;
+}
+
+Status shut_down_store(const std::filesystem::path& state_directory) {
+  ASSIGN_OR_RETURN(const auto state, StateDirectory::open(state_directory));
+  const std::vector<size_t> silent_ranks = tear_down_store(*state, state_directory);
+  if (!silent_ranks.empty()) {
+    fmt::print(stderr, "mayfly: {} did not confirm the teardown\n", format_ranks(silent_ranks));
+  }
+  return {};
+}
+
+}  // namespace mayfly

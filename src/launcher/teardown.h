@@ -1,0 +1,16 @@
+#pragma once
+
+#include "daemon/state_directory.h"
+
+namespace mayfly {
+
+/// Tears down every node of the store in `state_directory` that answers, then ends the other
+/// processes that hold a slot of `state`, which is that directory. Stopped processes and an
+/// unfinished bring-up are included. Returns the ranks on other hosts that did not answer.
+std::vector<size_t> tear_down_store(const StateDirectory& state,
+                                    const std::filesystem::path& state_directory);
+
+/// Implements `mayfly down`. Fails with ENOENT if there is no store.
+Status shut_down_store(const std::filesystem::path& state_directory);
+
+}  // namespace mayfly
