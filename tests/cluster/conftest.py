@@ -1,0 +1,30 @@
+"""Fixtures for tests of real stores. Each asserts at its end that the store has left nothing."""
+
+import contextlib
+import itertools
+
+import pytest
+
+from support.store import Store
+
+
+@pytest.fixture
+def store(tmp_path):
+    """A `Store` that is not started."""
+    with Store(tmp_path / "store") as new_store:
+        yield new_store
+
+
+@pytest.fixture
+def start_store(tmp_path):
+    """A function that runs `mayfly up` with additional options, and returns the `Store`."""
+    indexes = itertools.count()
+    with contextlib.ExitStack() as stack:
+
+        def start_new_store(node_count=3, *options, environment=()):
+            new_store = stack.enter_context(Store(tmp_path / f"store{next(indexes)}"))
+            new_store.environment.update(environment)
+            new_store.start(node_count, *options)
+            return new_store
+
+        yield start_new_store

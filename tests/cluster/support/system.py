@@ -1,0 +1,40 @@
+"""Observes this machine's processes and mounts."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[3]
+BIN_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("MAYFLY_BUILD_DIR", "build/release") / "bin"
+
+
+def wait_until(predicate, timeout_seconds=30):
+    """Returns the first true value of `predicate()`."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (value := predicate()):
+        assert time.monotonic() < deadline, f"{predicate} is false after {timeout_seconds} s"
+        time.sleep(0.02)
+    return value
+
+
+def find_processes(directory):
+    """Returns {pid: name} of the processes whose arguments name a path below `directory`."""
+    processes = {}
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            if os.fsencode(f"{directory}/") in Path(f"/proc/{pid}/cmdline").read_bytes():
+                processes[int(pid)] = Path(f"/proc/{pid}/comm").read_text().strip()
+    return processes
+
+
+def find_mounts(directory):
+    lines = os.fsdecode(Path("/proc/self/mounts").read_bytes()).splitlines()
+    mounts = [line.split()[1].replace("\\040", " ") for line in lines]
+    return [mount for mount in mounts if mount.startswith(f"{directory}/")]
+
+
+def signal_processes(pids, signal_number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
