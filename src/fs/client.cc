@@ -15,10 +15,12 @@ Task<> store_status(Task<Status> task, std::shared_ptr<DetachedResult> result) {
 
 }  // namespace
 
-Task<Status> run_detached(Task<Status> task, TimePoint deadline) {
+Task<Status> run_detached(Task<Status> task, Deadline deadline) {
   const auto result = std::make_shared<DetachedResult>();
   (co_await CurrentExecutor()).spawn(store_status(std::move(task), result));
-  if (!result->status) co_await result->completed.wait(deadline);
+  while (!result->status && !deadline.has_passed()) {
+    co_await result->completed.wait(deadline.get_earliest_time());
+  }
   co_return result->status.value_or(Error{ETIMEDOUT});
 }
 

@@ -21,7 +21,7 @@ struct Client {
 
 /// When an operation gives up.
 struct RetryLimits {
-  TimePoint deadline = kNoDeadline;
+  Deadline deadline;
   std::optional<LeaseId> required_lease;
 };
 
@@ -34,15 +34,15 @@ std::invoke_result_t<Attempt, RequestScope> retry_operation(const NodeContext& n
     const LeaseId lease = node.membership.get_lease_id();
     if (limits.required_lease.value_or(lease) != lease) co_return Error{kLeaseEnded};
     auto result =
-        co_await attempt(RequestScope{lease, limits.deadline, limits.deadline != kNoDeadline});
+        co_await attempt(RequestScope{lease, limits.deadline, limits.deadline.is_finite()});
     const bool is_final = result.get_code() != kLeaseEnded && result.get_code() != kConflict;
-    if (is_final || node.executor.get_time() >= limits.deadline) co_return result;
+    if (is_final || limits.deadline.has_passed()) co_return result;
     if (!is_first) co_await backoff.wait();
   }
 }
 
 /// Runs `task` to its end in the background, and waits for it until `deadline`.
-Task<Status> run_detached(Task<Status> task, TimePoint deadline);
+Task<Status> run_detached(Task<Status> task, Deadline deadline);
 
 /// Adapts a task whose failure needs no handling for `Executor::spawn`.
 Task<> discard_status(Task<Status> task);

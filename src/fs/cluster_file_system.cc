@@ -168,7 +168,7 @@ class ClusterFileSystem final : public FileSystem {
 
  private:
   RetryLimits make_limits() const {
-    return {client_.node.executor.get_time() + io_timeout_, required_lease_};
+    return {client_.shards.make_deadline(io_timeout_), required_lease_};
   }
 
   /// Retries `attempt(client, arguments..., scope)`.

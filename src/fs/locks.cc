@@ -44,8 +44,9 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
   if (reply && reply->owner_has_locks) {
     add_holder(file, owner, handle).lease = scope.lease;
     const NodeId primary = client.node.get_view().get_assignment(file.get_shard()).primary.node;
-    if (!co_await client.node.membership.wait_for_epoch(reply->epoch, primary, scope.deadline)) {
-      co_return Error{ETIMEDOUT};
+    while (!co_await client.node.membership.wait_for_epoch(reply->epoch, primary,
+                                                           scope.deadline.get_earliest_time())) {
+      if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
     }
   } else {
     std::erase_if(file.get_activity().lock_holders,
@@ -78,7 +79,8 @@ Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& fi
   while (reply.conflict && mode == LockMode::kTry && lock.owner.kind == LockKind::kFlock) {
     const SetLock::Conflict conflict = *reply.conflict;
     const Result<bool> is_released = co_await client.node.endpoint.call(
-        conflict.node, AwaitUnlock{file.get_id(), conflict.lock.owner}, {scope.deadline});
+        conflict.node, AwaitUnlock{file.get_id(), conflict.lock.owner},
+        {scope.deadline.get_earliest_time()});
     if (!is_released || !*is_released) break;
     CO_ASSIGN_OR_RETURN(reply, co_await send_lock(client, file, handle, request, scope));
     if (reply.conflict && reply.conflict->lock.owner == conflict.lock.owner) break;

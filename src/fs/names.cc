@@ -129,7 +129,7 @@ Task<Result<std::vector<DirectoryEntry>>> list_entries(Client& client, Directory
     const bool is_divisible = shards.size() > 1;
     RequestScope round_scope = scope;
     if (is_divisible)
-      round_scope.deadline -= (scope.deadline - client.node.executor.get_time()) / 2;
+      round_scope.deadline = client.shards.make_deadline(scope.deadline.get_remaining_time() / 2);
     auto result = co_await client.shards.call_many(shards, make_request, round_scope);
     if (is_divisible && (result.get_code() == ETIMEDOUT || result.get_code() == ENODATA)) {
       co_return Error{kConflict, result.get_error().message};

@@ -111,12 +111,12 @@ Task<Status> OpenFile::set_lock(FileLock lock, std::stop_token wait, RetryLimits
         limits.deadline);
   }
   const LockMode mode = wait.stop_possible() ? LockMode::kWait : LockMode::kTry;
-  const Duration timeout = limits.deadline - client_.node.executor.get_time();
+  const Duration timeout = limits.deadline.get_remaining_time();
   const auto attempt = [&](RequestScope scope) {
     return request_lock(client_, *file_, handle_, lock, mode, scope);
   };
   while (!wait.stop_requested()) {
-    limits.deadline = client_.node.executor.get_time() + timeout;
+    limits.deadline = client_.shards.make_deadline(timeout);
     CO_ASSIGN_OR_RETURN(const auto conflict, co_await retry_with_locks(limits, attempt));
     if (!conflict) co_return {};
     if (mode == LockMode::kTry) co_return Error{EAGAIN};

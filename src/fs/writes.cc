@@ -7,9 +7,10 @@ namespace mayfly {
 namespace {
 
 /// Runs `change` while no other `AddWriter` or removal is in flight, since they must not reorder.
-Task<Status> change_registration(FileActivity& activity, TimePoint deadline, Task<Status> change) {
+Task<Status> change_registration(FileActivity& activity, Deadline deadline, Task<Status> change) {
   while (activity.is_changing_registration) {
-    if (!co_await activity.changed.wait(deadline)) co_return Error{ETIMEDOUT};
+    if (deadline.has_passed()) co_return Error{ETIMEDOUT};
+    co_await activity.changed.wait(deadline.get_earliest_time());
   }
   activity.is_changing_registration = true;
   Status status = co_await change;

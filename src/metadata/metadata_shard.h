@@ -88,9 +88,8 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
   Task<Result<std::vector<typename Request::Reply>>> call_shards(std::span<const ShardId> shards,
                                                                  Request request) {
     constexpr Duration kTimeout = 10s;
-    auto replies =
-        co_await client_.call_many(shards, [&](size_t) { return request; },
-                                   {.deadline = context_.executor.get_time() + kTimeout});
+    auto replies = co_await client_.call_many(shards, [&](size_t) { return request; },
+                                              {.deadline = client_.make_deadline(kTimeout)});
     if (replies.get_code() == ETIMEDOUT) co_return Error{kConflict, replies.get_error().message};
     co_return replies;
   }

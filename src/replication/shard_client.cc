@@ -48,10 +48,10 @@ Task<Result<Encoded>> ShardClient::call_encoded(
     }
     if (const std::optional<NodeId> server = find_server(shard, traits.access)) {
       header.epoch = context_.get_epoch();
-      CallOptions options{scope.deadline, get_flow(shard)};
+      CallOptions options{scope.deadline.get_earliest_time(), get_flow(shard)};
       if (!is_mutation && *server == context_.get_self()) {
         const Duration timeout = (header.attempt + 1) * kLocalReadTimeout;
-        options.deadline = std::min(scope.deadline, context_.executor.get_time() + timeout);
+        options.deadline = std::min(options.deadline, context_.executor.get_time() + timeout);
       }
       Result<Encoded> reply = co_await context_.endpoint.call_encoded(
           *server, traits.message_type, traits.channel, encode_attempt(header), options);
@@ -62,7 +62,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
     } else if (traits.access == Access::kReadData) {
       co_return make_error(kConflict, "shard {} is unavailable", shard);
     }
-    if (context_.executor.get_time() >= scope.deadline) {
+    if (scope.deadline.has_passed()) {
       co_return make_error(ETIMEDOUT, "shard {} did not answer within the I/O timeout", shard);
     }
   }
@@ -92,7 +92,8 @@ Task<Status> ShardClient::call_batch(Fanout& fanout, std::span<const size_t> ind
       const RequestHeader header = make_header(fanout.shards[index], fanout.scope.lease);
       batch.requests.push_back(fanout.encode_attempt(index, header).bytes);
     }
-    replies = co_await context_.endpoint.call(*server, batch, {fanout.scope.deadline});
+    replies = co_await context_.endpoint.call(*server, batch,
+                                              {fanout.scope.deadline.get_earliest_time()});
   }
   if (!replies || replies->size() != indexes.size()) {
     replies = RequestBatch::Reply(indexes.size(), Error{kNotServing});

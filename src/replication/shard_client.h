@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include "replication/deadline.h"
 #include "replication/node_context.h"
 #include "replication/request.h"
 
@@ -11,7 +12,7 @@ namespace mayfly {
 /// The conditions under which a request is sent.
 struct RequestScope {
   LeaseId lease;  ///< A mutation takes effect only under this lease id of the sender.
-  TimePoint deadline = kNoDeadline;
+  Deadline deadline;
   /// A mutation fails with EROFS while the store is read-only. Otherwise it waits, as the later
   /// steps of an operation must.
   bool is_refusable = false;
@@ -26,6 +27,8 @@ struct RequestScope {
 class ShardClient {
  public:
   explicit ShardClient(const NodeContext& context);
+
+  Deadline make_deadline(Duration timeout) { return {clock_, timeout}; }
 
   /// The request gets its serial number before the task first suspends.
   template <ShardRequest Request>
@@ -91,6 +94,7 @@ class ShardClient {
   Task<> watch_sole_survival();
 
   const NodeContext& context_;
+  RunningClock clock_{context_.executor};
   uint64_t next_serial_ = 1;
   absl::flat_hash_set<std::pair<ShardId, uint16_t>> used_slots_;
   std::optional<TimePoint> sole_survivor_since_;
