@@ -13,12 +13,13 @@ constexpr unsigned kMaxBackgroundRequests = 256;
 
 template <typename Reply>
 Task<> serve_request(Dispatcher& dispatcher, FuseRequest request, Caller caller,
-                     Task<Result<Reply>> operation) {
+                     bool is_for_open_file, Task<Result<Reply>> operation) {
   Result<Reply> result = co_await operation;
   PathResolver& resolver = std::get<PathResolver&>(dispatcher.components);
   constexpr bool kIsPathWalk = std::same_as<Reply, EntryReply> || std::same_as<Reply, SymlinkReply>;
   if (result.get_code() == ESTALE) {
-    result = Error{resolver.begin_retry(caller)};
+    // An open file's inode is freed only during an eviction, and there is no lookup to repeat.
+    result = Error{is_for_open_file ? EIO : resolver.begin_retry(caller)};
   } else if (!kIsPathWalk) {
     resolver.end_retry(caller);
   }
@@ -47,8 +48,9 @@ void post_request(fuse_req_t request, Method Component::* method, Arguments... a
                             ... arguments = std::move(arguments)]() mutable {
     Component& component = std::get<Component&>(dispatcher.components);
     const auto serve = [&](auto task) {
+      constexpr bool kIsForOpenFile = (std::same_as<Arguments, fuse_file_info> || ...);
       dispatcher.executor.spawn(
-          serve_request(dispatcher, std::move(request), caller, std::move(task)));
+          serve_request(dispatcher, std::move(request), caller, kIsForOpenFile, std::move(task)));
     };
     if constexpr (std::invocable<decltype(method), Component&, Caller, Arguments...>) {
       serve((component.*method)(caller, std::move(arguments)...));
@@ -76,7 +78,8 @@ void add_attribute_callbacks(fuse_lowlevel_ops& callbacks) {
   callbacks.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     post_request(request, &NamespaceOperations::look_up, FileId{parent}, std::string(name));
   };
-  callbacks.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
+  callbacks.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+    if (info) return post_request(request, &FileOperations::get_open_file_attributes, *info);
     post_request(request, &FileOperations::get_attributes, FileId{inode});
   };
   callbacks.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,

@@ -20,6 +20,11 @@ Task<Result<Attributes>> FileOperations::get_attributes(Caller caller, FileId fi
   co_return attributes;
 }
 
+Task<Result<Attributes>> FileOperations::get_open_file_attributes(Caller caller,
+                                                                  fuse_file_info info) {
+  return get_attributes(caller, files_.at(info.fh).id);
+}
+
 Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId directory,
                                                       std::string name, mode_t mode, int flags) {
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));

@@ -25,6 +25,7 @@ class FileOperations {
   void enable_direct_reads() { uses_direct_reads_ = true; }
 
   Task<Result<Attributes>> get_attributes(Caller caller, FileId file);
+  Task<Result<Attributes>> get_open_file_attributes(Caller caller, fuse_file_info info);
   Task<Result<CreateReply>> create_file(Caller caller, FileId directory, std::string name,
                                         mode_t mode, int flags);
   Task<Result<OpenReply>> open_file(Caller caller, FileId file, int flags);
