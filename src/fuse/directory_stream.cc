@@ -14,7 +14,9 @@ Task<Result<ListingReply>> DirectoryStream::read_entries(uint64_t offset, size_t
       max_size -= size;
       reply.entries.push_back(entry);
     }
-    if (is_at_end_) co_return reply;
+    // The next page may fail, which must not hide the entries of this one.
+    const bool has_page_entries = !reply.entries.empty() && cursor_->has_started;
+    if (is_at_end_ || has_page_entries) co_return reply;
 
     CO_ASSIGN_OR_RETURN(auto page, co_await file_system_.read_directory(*cursor_));
     is_at_end_ = page.empty();
