@@ -1,0 +1,29 @@
+"""The pytest plugin of the POSIX tests. A module shares one store for each kernel cache mode."""
+
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.store import Store
+
+
+@pytest.fixture(scope="module", params=["page_cache", "direct_reads"])
+def shared_mounts(request, tmp_path_factory):
+    with Store(tmp_path_factory.mktemp("posix") / "store") as store:
+        store.environment["MAYFLY_FUSE_DIRECT_READS"] = str(int(request.param == "direct_reads"))
+        store.start(3)
+        yield store.mounts
+
+
+@pytest.fixture
+def directories(shared_mounts):
+    """One new directory, as each node's mount shows it."""
+    name = Path(tempfile.mkdtemp(dir=shared_mounts[0])).name
+    return [mount / name for mount in shared_mounts]
+
+
+@pytest.fixture
+def paths(directories):
+    """One unused name in `directories`."""
+    return [directory / "file" for directory in directories]

@@ -1,0 +1,54 @@
+"""Helpers for tests that make system calls on mounts."""
+
+import contextlib
+import mmap
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+KIB = 1024
+MIB = 1024 * KIB
+
+
+@contextlib.contextmanager
+def open_descriptor(path, flags, mode=0o644):
+    descriptor = os.open(path, flags, mode)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def map_file(path, access=mmap.ACCESS_WRITE):
+    flags = os.O_RDWR if access == mmap.ACCESS_WRITE else os.O_RDONLY
+    with open_descriptor(path, flags) as descriptor:
+        return mmap.mmap(descriptor, 0, access=access)
+
+
+def expect_errno(code):
+    return pytest.raises(OSError, match=rf"^\[Errno {code}\]")
+
+
+def run_in_parallel(function, arguments):
+    """Calls `function` with each of `arguments` on a thread of its own; returns the results."""
+    with ThreadPoolExecutor(len(arguments)) as pool:
+        return list(pool.map(function, arguments))
+
+
+@contextlib.contextmanager
+def repeat_in_background(function):
+    finished = threading.Event()
+
+    def repeat_function():
+        while not finished.is_set():
+            function()
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(repeat_function)
+        try:
+            yield
+        finally:
+            finished.set()
+        future.result()

@@ -1,0 +1,121 @@
+"""flock and fcntl locks between nodes. One process is a separate lock owner on each mount."""
+
+import errno
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import sys
+
+import pytest
+
+from support.posix import expect_errno, map_file, open_descriptor, run_in_parallel
+
+pytest_plugins = ["posix_fixtures"]
+
+FLOCK_STRUCT = struct.Struct("hhqqi4x")
+
+
+@pytest.fixture
+def descriptors(paths):
+    descriptors = [os.open(path, os.O_RDWR | os.O_CREAT) for path in paths]
+    yield descriptors
+    for descriptor in descriptors:
+        os.close(descriptor)
+
+
+def start_python(script, path):
+    """Runs `script` in a new process that has `path` open as `file`."""
+    preamble = "import fcntl, signal, sys; file = open(sys.argv[1], 'r+'); "
+    return subprocess.Popen([sys.executable, "-c", preamble + script, path],
+                            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+
+@pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf])
+def test_shared_locks_exclude_only_a_writer(descriptors, set_lock):
+    for reader in descriptors[:2]:
+        set_lock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    for reader in descriptors[:2]:
+        with expect_errno(errno.EAGAIN):
+            set_lock(descriptors[2], fcntl.LOCK_EX | fcntl.LOCK_NB)
+        set_lock(reader, fcntl.LOCK_UN)
+    set_lock(descriptors[2], fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.parametrize("length", [50, 0], ids=["range", "to_end"])
+def test_getlk_reports_the_conflicting_range(descriptors, length):
+    def find_conflict(start):
+        query = FLOCK_STRUCT.pack(fcntl.F_RDLCK, os.SEEK_SET, start, 1, 0)
+        return FLOCK_STRUCT.unpack(fcntl.fcntl(descriptors[1], fcntl.F_GETLK, query))
+
+    fcntl.lockf(descriptors[0], fcntl.LOCK_EX, length, 100)
+    assert find_conflict(99)[0] == fcntl.F_UNLCK
+    assert find_conflict(149) == (fcntl.F_WRLCK, os.SEEK_SET, 100, length, os.getpid())
+
+
+def test_closing_any_descriptor_drops_posix_locks_but_not_flock(paths, descriptors):
+    fcntl.lockf(descriptors[0], fcntl.LOCK_EX)
+    fcntl.flock(descriptors[0], fcntl.LOCK_EX)
+    paths[0].open("rb").close()
+    os.close(os.dup(descriptors[0]))
+    fcntl.lockf(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+    with expect_errno(errno.EAGAIN):
+        fcntl.flock(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_flock_is_free_as_soon_as_close_returns(paths):
+    paths[0].touch()
+    for path in paths * 50:
+        for flags, operation in [(os.O_RDONLY, fcntl.LOCK_SH), (os.O_RDWR, fcntl.LOCK_EX)]:
+            with open_descriptor(path, flags) as descriptor:
+                fcntl.flock(descriptor, operation | fcntl.LOCK_NB)  # Raises on a conflict.
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("set_lock, workers_per_node", [(fcntl.flock, 2), (fcntl.lockf, 1)])
+def test_locked_read_modify_write_loses_no_update(paths, set_lock, workers_per_node):
+    def extend_file(path):
+        with open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
+            for _ in range(50):
+                set_lock(descriptor, fcntl.LOCK_EX)
+                count = int(os.pread(descriptor, 1000, 0) or 0) + 1
+                os.pwrite(descriptor, b"%*d" % (count // 2, count), 0)
+                set_lock(descriptor, fcntl.LOCK_UN)
+
+    run_in_parallel(extend_file, paths * workers_per_node)
+    assert int(paths[0].read_bytes()) == 50 * len(paths) * workers_per_node
+
+
+def test_taking_a_lock_refreshes_a_mapping(paths, descriptors):
+    paths[0].write_bytes(b"old")
+    with map_file(paths[1]) as mapping:
+        assert mapping[:] == b"old"
+        fcntl.lockf(descriptors[0], fcntl.LOCK_EX)
+        os.pwrite(descriptors[0], b"new", 0)
+        fcntl.lockf(descriptors[0], fcntl.LOCK_UN)
+        fcntl.lockf(descriptors[1], fcntl.LOCK_SH)
+        assert mapping[:] == b"new"
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("function", ["flock", "lockf"])
+def test_signal_interrupts_a_waiting_lock(paths, descriptors, function):
+    getattr(fcntl, function)(descriptors[0], fcntl.LOCK_EX)
+    script = f"signal.setitimer(signal.ITIMER_REAL, 0.3); fcntl.{function}(file, fcntl.LOCK_EX)"
+    with start_python(script, paths[1]) as waiter:
+        try:
+            assert waiter.wait(timeout=60) == -signal.SIGALRM
+        finally:
+            getattr(fcntl, function)(descriptors[0], fcntl.LOCK_UN)
+
+
+@pytest.mark.parametrize("function", ["flock", "lockf"])
+def test_killed_process_releases_its_lock(paths, descriptors, function):
+    script = f"fcntl.{function}(file, fcntl.LOCK_EX); print(flush=True); input()"
+    with start_python(script, paths[0]) as holder:
+        holder.stdout.readline()
+        with expect_errno(errno.EAGAIN):
+            getattr(fcntl, function)(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+        holder.kill()
+    getattr(fcntl, function)(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)

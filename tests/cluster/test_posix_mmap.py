@@ -1,0 +1,125 @@
+"""Shared and private mappings of one file on several nodes."""
+
+import contextlib
+import mmap
+import os
+import random
+
+import pytest
+
+from support.posix import KIB, MIB, map_file, open_descriptor, repeat_in_background, run_in_parallel
+
+pytest_plugins = ["posix_fixtures"]
+
+
+def test_new_mapping_sees_the_latest_close(paths):
+    paths[0].write_bytes(b"a" * 10000)
+    with map_file(paths[1], mmap.ACCESS_READ) as old_mapping:
+        assert old_mapping[:] == b"a" * 10000
+        with open_descriptor(paths[0], os.O_WRONLY) as writer:
+            os.write(writer, b"b" * 10000)
+        with map_file(paths[1], mmap.ACCESS_READ) as new_mapping:
+            assert new_mapping[:] == b"b" * 10000
+
+
+def test_private_mapping_leaves_the_file_unchanged(paths):
+    paths[0].write_bytes(b"original")
+    with map_file(paths[1], mmap.ACCESS_COPY) as mapping:
+        mapping[:4] = b"marg"
+        assert mapping[:] == b"marginal"
+    assert paths[1].read_bytes() == b"original"
+
+
+@pytest.mark.sanitizer
+def test_msync_publishes_stores_that_restore_earlier_bytes(paths):
+    paths[0].write_bytes(b"old" * 2000)
+    with map_file(paths[0]) as mapping:
+        for contents in [b"new" * 2000, b"old" * 2000, bytes(6000)]:
+            mapping[:] = contents
+            mapping.flush()
+            assert paths[1].read_bytes() == contents
+
+
+@pytest.mark.parametrize("slab_size", [1001, 8 * MIB + 1001], ids=["one_page", "beyond_copies"])
+@pytest.mark.parametrize("make_contents", [bytes, random.Random(1).randbytes],
+                         ids=["zeros", "random"])
+def test_nodes_fill_adjacent_unaligned_slabs(paths, make_contents, slab_size):
+    expected = random.Random(2).randbytes(slab_size * len(paths))
+    paths[0].write_bytes(make_contents(len(expected)))
+    with contextlib.ExitStack() as stack:
+        mappings = [stack.enter_context(map_file(path)) for path in paths]
+        for index, mapping in enumerate(mappings):
+            slab = slice(index * slab_size, (index + 1) * slab_size)
+            mapping[slab] = expected[slab]
+    assert paths[0].read_bytes() == expected
+
+
+@pytest.mark.sanitizer
+def test_nodes_store_interleaved_bytes_and_synchronize_concurrently(paths):
+    size = 12 * KIB
+    paths[0].write_bytes(bytes(size))
+
+    def store_bytes(index):
+        with open_descriptor(paths[index], os.O_RDWR) as descriptor:
+            with mmap.mmap(descriptor, 0) as mapping:
+                mapping[index::len(paths)] = expected[index::len(paths)]
+                os.fsync(descriptor)
+
+    for seed in range(10):
+        expected = random.Random(seed).randbytes(size)
+        run_in_parallel(store_bytes, range(len(paths)))
+        assert paths[0].read_bytes() == expected
+
+
+def test_writeback_keeps_another_nodes_write(paths):
+    paths[0].write_bytes(b"......")
+    with map_file(paths[0]) as mapping:
+        mapping[0], mapping[5] = b"[]"
+        with open_descriptor(paths[1], os.O_WRONLY) as writer:
+            os.pwrite(writer, b"ok", 2)
+    assert paths[2].read_bytes() == b"[.ok.]"
+
+
+def test_stores_and_writes_on_one_node_are_coherent(paths):
+    generator = random.Random(3)
+    expected = bytearray(generator.randbytes(4 * MIB + 100))
+    paths[0].write_bytes(expected)
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor, map_file(paths[0]) as mapping:
+        for _ in range(2000):
+            size = generator.randrange(1, 12 * KIB)
+            offset = generator.randrange(len(expected) - size + 1)
+            span = slice(offset, offset + size)
+            if generator.random() < 0.3:
+                assert mapping[span] == os.pread(descriptor, size, offset) == expected[span]
+            expected[span] = bytes([generator.randrange(3)]) * size
+            if generator.random() < 0.5:
+                mapping[span] = expected[span]
+            else:
+                os.pwrite(descriptor, expected[span], offset)
+    assert paths[1].read_bytes() == expected
+
+
+@pytest.mark.sanitizer
+def test_mapping_larger_than_the_page_records(paths):
+    offsets = range(0, 4096 * MIB, MIB)
+    paths[0].touch()
+    os.truncate(paths[0], offsets.stop)
+    with map_file(paths[0]) as mapping:
+        mapping.madvise(mmap.MADV_RANDOM)
+        for index, value in enumerate(b"ab"):
+            for offset in offsets:
+                mapping[offset + index] = value
+    with open_descriptor(paths[1], os.O_RDONLY) as reader:
+        assert {os.pread(reader, 3, offset) for offset in offsets} == {b"ab\0"}
+
+
+@pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
+def test_read_into_a_mapping_survives_concurrent_opens(directories, paths):
+    expected = random.Random(4).randbytes(8 * MIB)
+    (directories[1] / "source").write_bytes(expected)
+    paths[0].touch()
+    os.truncate(paths[0], len(expected))
+    with map_file(paths[0]) as mapping, (directories[0] / "source").open("rb") as source:
+        with repeat_in_background(lambda: paths[0].open("rb").close()):
+            assert source.readinto(mapping) == len(expected)
+    assert paths[1].read_bytes() == expected

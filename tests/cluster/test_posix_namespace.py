@@ -1,0 +1,196 @@
+"""Names, directories and attributes, changed on one node and observed on another."""
+
+import ctypes
+import errno
+import os
+import stat
+import subprocess
+import time
+
+import pytest
+
+from support.posix import MIB, expect_errno, open_descriptor, repeat_in_background, run_in_parallel
+
+pytest_plugins = ["posix_fixtures"]
+
+AT_FDCWD = -100
+RENAME_NOREPLACE = 1
+RENAME_EXCHANGE = 2
+
+
+def rename_with_flags(source, destination, flags):
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(destination), flags) != 0:
+        raise OSError(ctypes.get_errno(), "renameat2")
+
+
+@pytest.mark.sanitizer
+def test_names_are_never_stale(paths):
+    assert not paths[1].exists()
+    paths[0].write_bytes(b"file")
+    assert paths[1].is_file()
+    paths[0].unlink()
+    assert not paths[1].exists()
+    paths[0].mkdir()
+    assert paths[1].is_dir()
+    paths[0].rmdir()
+    paths[0].symlink_to("target")
+    assert os.readlink(paths[1]) == "target"
+
+
+def test_exclusive_create_has_one_winner(directories):
+    def create_files(directory):
+        created = []
+        for index in range(100):
+            try:
+                (directory / str(index)).touch(exist_ok=False)
+                created.append(index)
+            except FileExistsError:
+                pass
+        return created
+
+    assert sorted(sum(run_in_parallel(create_files, directories * 2), [])) == list(range(100))
+
+
+def test_names_are_bytes_up_to_255(directories):
+    names = {b"\xff\xfe \n\\", b"n" * 255}
+    for name in names:
+        os.mknod(bytes(directories[0]) + b"/" + name)
+    assert set(os.listdir(bytes(directories[1]))) == names
+    with expect_errno(errno.ENAMETOOLONG):
+        (directories[0] / ("n" * 256)).touch()
+
+
+def test_rmdir_needs_an_empty_directory_and_ends_creates(paths):
+    paths[0].mkdir()
+    (paths[1] / "child").touch()
+    with expect_errno(errno.ENOTEMPTY):
+        paths[0].rmdir()
+    (paths[2] / "child").unlink()
+    with open_descriptor(paths[1], os.O_DIRECTORY) as directory:
+        paths[0].rmdir()
+        with expect_errno(errno.ENOENT):
+            os.mkdir("late", dir_fd=directory)
+
+
+def test_directory_rename_moves_the_tree(directories):
+    (directories[0] / "old/inner").mkdir(parents=True)
+    (directories[1] / "old/inner/file").write_bytes(b"data")
+    (directories[2] / "old").rename(directories[2] / "new")
+    assert not (directories[1] / "old/inner/file").exists()
+    assert (directories[1] / "new/inner/file").read_bytes() == b"data"
+
+
+def test_rename_flags(directories):
+    first, second, third = (directories[0] / name for name in "abc")
+    first.write_bytes(b"a")
+    second.write_bytes(b"b")
+    with expect_errno(errno.EEXIST):
+        rename_with_flags(first, second, RENAME_NOREPLACE)
+    with expect_errno(errno.EINVAL):
+        rename_with_flags(first, second, RENAME_EXCHANGE)
+    rename_with_flags(first, third, RENAME_NOREPLACE)
+    contents = {path.name: path.read_bytes() for path in directories[1].iterdir()}
+    assert contents == {"b": b"b", "c": b"a"}
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("file_type", ["file", "symlink"])
+def test_path_never_fails_while_rename_replaces_it(directories, paths, file_type):
+    contents = b"complete"
+    (directories[0] / "target").write_bytes(contents)
+    paths[0].write_bytes(contents)
+
+    def replace_path():
+        temporary = directories[0] / "temporary"
+        if file_type == "file":
+            temporary.write_bytes(contents)
+        else:
+            temporary.symlink_to("target")
+        temporary.rename(paths[0])
+
+    def read_repeatedly(path):
+        for _ in range(1000):
+            assert path.stat().st_size == len(contents)
+            assert path.read_bytes() == contents
+
+    with repeat_in_background(replace_path):
+        run_in_parallel(read_repeatedly, paths * 2)
+
+
+def test_listing_shows_each_stable_entry_once(directories):
+    names = [f"stable-{index}" for index in range(3000)]
+    run_in_parallel(lambda worker: [os.mknod(directories[worker] / name)
+                                    for name in names[worker::3]], range(3))
+    listed = []
+    with os.scandir(directories[1]) as entries:
+        for entry in entries:
+            if entry.name.startswith("stable"):
+                listed.append(entry.name)
+                if len(listed) % 10 == 0:
+                    (directories[0] / entry.name).rename(directories[0] / f"moved-{len(listed)}")
+    assert sorted(listed) == sorted(names)
+
+
+def test_rewinddir_shows_new_entries(directories):
+    with open_descriptor(directories[1], os.O_DIRECTORY) as directory:
+        assert os.listdir(directory) == []
+        (directories[0] / "new").mkdir()
+        assert os.listdir(directory) == ["new"]
+
+
+def test_mode_and_mtime_reach_other_nodes(paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT, 0o400) as writer:
+        os.write(writer, b"data")
+        os.ftruncate(writer, 3)
+        os.utime(writer, ns=(0, 1234567890123456789))  # As cp -p does, before close.
+    status = paths[1].stat()
+    assert (status.st_mode, status.st_size) == (stat.S_IFREG | 0o400, 3)
+    assert status.st_mtime_ns == 1234567890123456789
+    paths[2].chmod(0o751)
+    os.utime(paths[2])
+    assert stat.S_IMODE(paths[1].stat().st_mode) == 0o751
+    assert paths[1].stat().st_mtime == pytest.approx(time.time(), abs=600)
+
+
+def test_only_the_stores_user_can_own_a_file(paths):
+    paths[0].touch()
+    os.chown(paths[1], os.getuid(), os.getgid())
+    with expect_errno(errno.EPERM):
+        os.chown(paths[1], os.getuid() + 1, -1)
+    assert paths[0].stat().st_uid == os.getuid()
+
+
+def test_unsupported_calls_fail_with_their_fallback_errno(directories, paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as descriptor:
+        libc = ctypes.CDLL(None, use_errno=True)
+        assert libc.fallocate(descriptor, 0, ctypes.c_long(0), ctypes.c_long(MIB)) == -1
+        assert ctypes.get_errno() == errno.EOPNOTSUPP
+    with expect_errno(errno.EPERM):
+        os.link(paths[0], directories[0] / "link")
+    with expect_errno(errno.EPERM):
+        os.mkfifo(directories[0] / "fifo")
+    with expect_errno(errno.EOPNOTSUPP):
+        os.setxattr(paths[0], "user.name", b"value")
+    with expect_errno(errno.EOPNOTSUPP):
+        os.open(directories[0], os.O_TMPFILE | os.O_WRONLY)
+
+
+def test_statfs_reports_capacity(directories):
+    usage = os.statvfs(directories[0])
+    assert 0 < usage.f_bavail <= usage.f_blocks
+    assert usage.f_namemax == 255
+
+
+def test_standard_tools_copy_measure_and_remove_a_tree(directories):
+    def run_shell(node, script):
+        return subprocess.run(["bash", "-euo", "pipefail", "-c", script], cwd=directories[node],
+                              check=True, stdout=subprocess.PIPE, text=True, timeout=120).stdout
+
+    run_shell(0, "mkdir -p tree/a/b; head -c 2M /dev/urandom >tree/a/b/data; ln -s a tree/link")
+    run_shell(1, "cp -a tree copied; mkdir extracted; tar -cS -C tree . | tar -x -C extracted")
+    run_shell(2, "diff -r tree copied; diff -r tree extracted")
+    assert run_shell(2, "find copied -name data") == "copied/a/b/data\n"
+    assert run_shell(2, "du -k copied/a/b/data").split()[0] == "2048"
+    run_shell(0, "rm -r tree copied extracted")
+    assert os.listdir(directories[1]) == []
