@@ -13,7 +13,7 @@ namespace mayfly {
 /// `kOther` is a device, a FIFO or a socket.
 enum class EntryType : uint8_t { kRegular, kDirectory, kSymlink, kOther };
 
-struct Entry {
+struct ListedEntry {
   std::string name;
   EntryType type = EntryType::kRegular;
   uint64_t inode = 0;
@@ -76,7 +76,7 @@ class ArchiveListing {
   virtual ~ArchiveListing() = default;
 
   /// Returns up to `max_count` entries, without "." and "..". An empty result is the end.
-  virtual Result<std::vector<Entry>> read_entries(size_t max_count) = 0;
+  virtual Result<std::vector<ListedEntry>> read_entries(size_t max_count) = 0;
 };
 
 enum class OpenMode : uint8_t { kRead, kUpdate, kCreateExclusive };

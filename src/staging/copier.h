@@ -19,10 +19,10 @@ class DirectoryCopier {
   virtual FileId get_store_directory() const = 0;
 
   /// Returns the next entries of the source. An empty result is the end.
-  virtual Task<Result<std::vector<Entry>>> read_entries() = 0;
+  virtual Task<Result<std::vector<ListedEntry>>> read_entries() = 0;
 
   /// Ensures that the lost `attempt` to copy `entries` cannot take effect any more.
-  virtual Task<> discard_attempt(AttemptId attempt, const std::vector<Entry>& entries) = 0;
+  virtual Task<> discard_attempt(AttemptId attempt, const std::vector<ListedEntry>& entries) = 0;
 
   /// Copies the mode and the mtime, after all entries have been copied.
   virtual Task<Status> finish_destination() = 0;
@@ -38,7 +38,7 @@ class Copier {
 
   /// Tries once to copy `entry` of `batch`, and returns its record without the path. Fails with
   /// kConflict if a later try may succeed, and with kOutcomeUnknown if another node was lost.
-  virtual Task<Result<FileRecord>> copy_file(const BatchWork& batch, const Entry& entry) = 0;
+  virtual Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) = 0;
 
   /// Makes the copied files of `batch` durable.
   virtual Task<Status> finish_batch(const BatchWork& batch) = 0;

@@ -61,9 +61,9 @@ class DirectoryWalk {
   Task<Status> list_source() {
     while (true) {
       CO_RETURN_IF_ERROR(attempt_.check_active());
-      CO_ASSIGN_OR_RETURN(std::vector<Entry> entries, co_await directory_->read_entries());
+      CO_ASSIGN_OR_RETURN(std::vector<ListedEntry> entries, co_await directory_->read_entries());
       if (entries.empty()) co_return {};
-      for (Entry& entry : entries) {
+      for (ListedEntry& entry : entries) {
         std::string path = join_path(path_, entry.name);
         totals_.tree_digest += hash_name(path, entry.inode);
         if (entry.type == EntryType::kDirectory) {
@@ -81,7 +81,7 @@ class DirectoryWalk {
     if (pending_files_.empty()) co_return;
     context_.publisher.add_progress(attempt_, {.found_file_count = pending_files_.size()});
     const StagingEnvironment& environment = context_.environment;
-    const auto get_shard = [&](const Entry& entry) {
+    const auto get_shard = [&](const ListedEntry& entry) {
       // A renamed file's inode and first chunk stay in the shard of its first name.
       return attempt_.get_job().transfer.direction == Direction::kStageOut
                  ? get_inode_shard({entry.inode})
@@ -96,7 +96,7 @@ class DirectoryWalk {
     }
   }
 
-  Task<Status> copy_batch(PrimaryGroup<Entry> group, Credit /*window_slot*/) {
+  Task<Status> copy_batch(PrimaryGroup<ListedEntry> group, Credit /*window_slot*/) {
     if (!destination_status_) co_return co_await publish_records(make_failed_records(group.items));
     const auto discard_attempt = [&](AttemptId lost_attempt) -> Task<Status> {
       co_await directory_->discard_attempt(lost_attempt, group.items);
@@ -109,10 +109,10 @@ class DirectoryWalk {
     co_return co_await publish_records(std::move(result.records));
   }
 
-  std::vector<FileRecord> make_failed_records(const std::vector<Entry>& entries) const {
+  std::vector<FileRecord> make_failed_records(const std::vector<ListedEntry>& entries) const {
     std::vector<FileRecord> records;
     records.reserve(entries.size());
-    for (const Entry& entry : entries) {
+    for (const ListedEntry& entry : entries) {
       records.push_back({.path = join_path(path_, entry.name),
                          .type = entry.type,
                          .error = destination_status_.get_error().to_string()});
@@ -177,7 +177,7 @@ class DirectoryWalk {
   const std::unique_ptr<DirectoryCopier> directory_;
   Status destination_status_;
   bool has_destination_ = false;
-  std::vector<Entry> pending_files_;
+  std::vector<ListedEntry> pending_files_;
   TaskGroup batches_;
   TaskGroup subdirectories_;
   size_t subdirectory_count_ = 0;

@@ -43,7 +43,7 @@ struct DirectoryWork {
 struct BatchWork {
   std::string directory_path;
   FileId store_directory;
-  std::vector<Entry> entries;
+  std::vector<ListedEntry> entries;
 };
 
 /// Copies some chunks between two existing files.

@@ -131,8 +131,8 @@ class PosixListing final : public ArchiveListing {
  public:
   explicit PosixListing(DIR* directory) : directory_(directory, ::closedir) {}
 
-  Result<std::vector<Entry>> read_entries(size_t max_count) override {
-    std::vector<Entry> entries;
+  Result<std::vector<ListedEntry>> read_entries(size_t max_count) override {
+    std::vector<ListedEntry> entries;
     while (status_ && entries.size() < max_count) {
       errno = 0;
       const dirent* entry = ::readdir(directory_.get());

@@ -30,7 +30,7 @@ class StageInDirectory final : public DirectoryCopier {
 
   FileId get_store_directory() const override { return directory_; }
 
-  Task<Result<std::vector<Entry>>> read_entries() override {
+  Task<Result<std::vector<ListedEntry>>> read_entries() override {
     return context_.environment.runner.run_function([this] {
       auto entries = listing_->read_entries(context_.page_size);
       if (!entries || entries->empty()) listing_.reset();
@@ -39,7 +39,7 @@ class StageInDirectory final : public DirectoryCopier {
   }
 
   // The store itself refuses the mutations of an evicted node.
-  Task<> discard_attempt(AttemptId, const std::vector<Entry>&) override { co_return; }
+  Task<> discard_attempt(AttemptId, const std::vector<ListedEntry>&) override { co_return; }
 
   Task<Status> finish_destination() override {
     if (work_.path.empty()) co_return {};
@@ -81,7 +81,7 @@ class StageInCopier final : public Copier {
     return std::make_unique<StageInDirectory>(context_, attempt_, *file_system_, work);
   }
 
-  Task<Result<FileRecord>> copy_file(const BatchWork& batch, const Entry& entry) override {
+  Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) override {
     const Location location{attempt_.get_archive_path(join_path(batch.directory_path, entry.name)),
                             batch.store_directory, entry.name};
     if (entry.type == EntryType::kSymlink) co_return co_await copy_symlink(location);

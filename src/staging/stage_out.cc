@@ -54,7 +54,7 @@ class StageOutCopier final : public Copier {
     return create_stage_out_directory(context_.environment, attempt_, work);
   }
 
-  Task<Result<FileRecord>> copy_file(const BatchWork& batch, const Entry& entry) override {
+  Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) override {
     CO_ASSIGN_OR_RETURN(const Attributes source, co_await get_stable_attributes({entry.inode}));
     const std::string directory = attempt_.get_archive_path(batch.directory_path);
     const TemporaryName name{attempt_.get_job().id, attempt_.get_id(), hash_name(entry.name)};

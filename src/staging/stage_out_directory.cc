@@ -65,11 +65,11 @@ class StageOutDirectory final : public DirectoryCopier {
 
   FileId get_store_directory() const override { return cursor_.directory; }
 
-  Task<Result<std::vector<Entry>>> read_entries() override {
+  Task<Result<std::vector<ListedEntry>>> read_entries() override {
     CO_ASSIGN_OR_RETURN(
         std::vector<DirectoryEntry> page,
         co_await call_store("readdir", environment_.file_system.read_directory(cursor_)));
-    std::vector<Entry> entries;
+    std::vector<ListedEntry> entries;
     std::vector<TemporaryName> superseded;
     for (DirectoryEntry& entry : page) {
       while (auto element = foreign_temporaries_.extract(hash_name(entry.name))) {
@@ -81,10 +81,10 @@ class StageOutDirectory final : public DirectoryCopier {
     co_return entries;
   }
 
-  Task<> discard_attempt(AttemptId attempt, const std::vector<Entry>& entries) override {
+  Task<> discard_attempt(AttemptId attempt, const std::vector<ListedEntry>& entries) override {
     std::vector<TemporaryName> names;
     names.reserve(entries.size());
-    for (const Entry& entry : entries) {
+    for (const ListedEntry& entry : entries) {
       names.push_back({attempt_.get_job().id, attempt, hash_name(entry.name)});
     }
     return unlink_temporary_files(std::move(names));
@@ -135,9 +135,10 @@ class StageOutDirectory final : public DirectoryCopier {
   Status scan_temporary_files() {
     ASSIGN_OR_RETURN(const auto listing, environment_.archive.open_directory(archive_path_));
     while (true) {
-      ASSIGN_OR_RETURN(const std::vector<Entry> entries, listing->read_entries(kScanPageSize));
+      ASSIGN_OR_RETURN(const std::vector<ListedEntry> entries,
+                       listing->read_entries(kScanPageSize));
       if (entries.empty()) return {};
-      for (const Entry& entry : entries) {
+      for (const ListedEntry& entry : entries) {
         const std::optional<TemporaryName> name = parse_temporary_name(entry.name);
         if (!name) continue;
         if (name->job == attempt_.get_job().id ||

@@ -74,7 +74,7 @@ Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
 Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier& copier,
                                                  const BatchWork& batch) {
   std::vector<FileRecord> records;
-  const auto record_copy = [&](const Entry& entry, Credit file_slot) -> Task<Status> {
+  const auto record_copy = [&](const ListedEntry& entry, Credit file_slot) -> Task<Status> {
     const auto result =
         co_await copy_with_retries(attempt, copier, batch, entry, std::move(file_slot));
     records.push_back(
@@ -84,7 +84,7 @@ Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier&
     co_return attempt.check_active();
   };
   TaskGroup copies(context_.environment.executor);
-  for (const Entry& entry : batch.entries) {
+  for (const ListedEntry& entry : batch.entries) {
     copies.spawn(record_copy(entry, co_await context_.running_files.acquire(1)));
   }
   Status status = co_await copies.join();
@@ -97,7 +97,7 @@ Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier&
 }
 
 Task<Result<FileRecord>> Worker::copy_with_retries(const Attempt& attempt, Copier& copier,
-                                                   const BatchWork& batch, const Entry& entry,
+                                                   const BatchWork& batch, const ListedEntry& entry,
                                                    Credit file_slot) {
   RetryPolicy policy;
   while (true) {

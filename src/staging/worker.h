@@ -21,7 +21,7 @@ class Worker {
   Task<std::vector<FileRecord>> copy_batch(const Attempt& attempt, Copier& copier,
                                            const BatchWork& batch);
   Task<Result<FileRecord>> copy_with_retries(const Attempt& attempt, Copier& copier,
-                                             const BatchWork& batch, const Entry& entry,
+                                             const BatchWork& batch, const ListedEntry& entry,
                                              Credit file_slot);
 
   WorkerContext context_;

@@ -40,7 +40,7 @@ TEST_F(PosixArchiveTest, ListsTypesAndNeitherFollowsSymlinkNorBlocksOnFifo) {
   ASSERT_EQ(::mkfifo(get_path("fifo").c_str(), 0600), 0);
   std::map<std::string, EntryType> types;
   const auto entries = (*archive.open_directory(get_path("")))->read_entries(10);
-  for (const Entry& entry : *entries) types[entry.name] = entry.type;
+  for (const ListedEntry& entry : *entries) types[entry.name] = entry.type;
   EXPECT_THAT(types, testing::ElementsAre(
                          Pair("directory", EntryType::kDirectory), Pair("fifo", EntryType::kOther),
                          Pair("log", EntryType::kRegular), Pair("symlink", EntryType::kSymlink)));

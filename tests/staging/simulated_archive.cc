@@ -18,10 +18,10 @@ constexpr int64_t kModificationTime = -1;
 
 class Listing final : public ArchiveListing {
  public:
-  explicit Listing(std::vector<Entry> entries) : entries_(std::move(entries)) {}
+  explicit Listing(std::vector<ListedEntry> entries) : entries_(std::move(entries)) {}
 
-  Result<std::vector<Entry>> read_entries(size_t max_count) override {
-    std::vector<Entry> page;
+  Result<std::vector<ListedEntry>> read_entries(size_t max_count) override {
+    std::vector<ListedEntry> page;
     for (; !entries_.empty() && page.size() < max_count; entries_.pop_back()) {
       page.push_back(entries_.back());
     }
@@ -29,7 +29,7 @@ class Listing final : public ArchiveListing {
   }
 
  private:
-  std::vector<Entry> entries_;
+  std::vector<ListedEntry> entries_;
 };
 
 }  // namespace
@@ -197,9 +197,9 @@ auto SimulatedArchive::create_inode(const Operation& operation, TreeEntry entry)
   return inodes_[operation.path] = inode;
 }
 
-std::vector<Entry> SimulatedArchive::list_directory(const std::string& path) const {
+std::vector<ListedEntry> SimulatedArchive::list_directory(const std::string& path) const {
   const std::string prefix = path == "/" ? path : path + "/";
-  std::vector<Entry> entries;
+  std::vector<ListedEntry> entries;
   for (auto found = inodes_.upper_bound(prefix);
        found != inodes_.end() && found->first.starts_with(prefix); ++found) {
     const std::string name = found->first.substr(prefix.size());
@@ -279,7 +279,7 @@ Status SimulatedArchive::sync_directory(const std::string& path,
   ASSIGN_OR_RETURN(const auto inode, find_inode({"fsync", path}, attributes.has_value()));
   if (attributes) inode->set_attributes(*attributes);
   inode->is_synced = true;
-  for (const Entry& entry : list_directory(path)) {
+  for (const ListedEntry& entry : list_directory(path)) {
     inodes_.at(join_path(path, entry.name))->is_entry_synced = true;
   }
   return {};

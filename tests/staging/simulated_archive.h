@@ -71,7 +71,7 @@ class SimulatedArchive final : public Archive {
                                             bool is_mutation = false) const;
   Status modify_parent(const std::string& path);
   Result<std::shared_ptr<Inode>> create_inode(const Operation& operation, TreeEntry entry);
-  std::vector<Entry> list_directory(const std::string& path) const;
+  std::vector<ListedEntry> list_directory(const std::string& path) const;
 
   Faults faults_;
   std::map<std::string, std::shared_ptr<Inode>> inodes_;  ///< By absolute path.
