@@ -50,6 +50,15 @@ Only the last option was built; the others were rejected by reasoning.
 forgiven. So `statfs` on the mount must fail too, and the report names the lost node, which the tests
 compare with the one that they killed.
 
+I first assumed that a dead node's mount always stays and fails. When its supervisor is killed too, the
+mount is removed and calls fail with `ENOENT`. That counts as a loss only if the directory's device number
+has changed, so a live mount that loses a file still fails the run.
+
+## Shared files
+
+At first all ranks created the shared file with `O_CREAT`. MooseFS fails some of those opens with `EEXIST`,
+so rank 0 now creates it in a phase of its own. The ranks still pass `O_CREAT`.
+
 ## Coordination
 
 MPI would provide barriers, but a dead rank ends or hangs its collectives. The coordinator is a small

@@ -71,4 +71,4 @@ if ((EUID != 0)); then
 fi
 echo "Installing ${missing_packages[*]}"
 "${apt_get[@]}" update
-"${apt_get[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
+"${apt_get[@]}" install --yes --no-install-recommends --no-remove "${missing_packages[@]}"

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -35,10 +34,6 @@ Status sync_directory(const std::string& path) {
   const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   RETURN_IF_ERROR(check_system_call(directory.get(), "open", path));
   return check_system_call(::fsync(directory.get()), "fsync", path);
-}
-
-bool is_dead_mount_code(int code) {
-  return code == ENOTCONN || code == ECONNABORTED || code == EIO;
 }
 
 }  // namespace
@@ -186,13 +181,6 @@ Status FileTree::archive_file(const FileSpec& spec, const FileTree& destination)
   RETURN_IF_ERROR(copy.evict_from_page_cache());
   RETURN_IF_ERROR(destination.read_file(spec));
   return sync_directory(std::filesystem::path(destination.resolve_path(spec.path)).parent_path());
-}
-
-bool FileTree::is_mount_failure(const Error& error) const {
-  // The kernel can answer stat(2) from its cache, but always forwards statfs(2).
-  struct statvfs usage = {};
-  return is_dead_mount_code(error.code) && ::statvfs(root_.c_str(), &usage) != 0 &&
-         is_dead_mount_code(errno);
 }
 
 }  // namespace mayfly::bench

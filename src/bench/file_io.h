@@ -84,10 +84,6 @@ class FileTree {
   /// page cache, and syncs its directory.
   Status archive_file(const FileSpec& spec, const FileTree& destination) const;
 
-  /// Returns whether `error` stems from the death of the root's mount: its code is one that a dead
-  /// FUSE mount returns, and the root fails too. An error on a live mount does not qualify.
-  bool is_mount_failure(const Error& error) const;
-
  private:
   template <typename Function>
   Status for_each_range(uint64_t size, Function function) const;

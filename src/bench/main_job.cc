@@ -49,9 +49,9 @@ std::vector<Phase> make_worker_phases(const MainJobOptions& options) {
       dataset.projection_count, std::bind_front(&Dataset::get_intermediate, dataset));
   const FileSet checkpoints =
       make_files_per_rank(kCheckpointDirectory, 1, options.checkpoint_size, dataset.seed);
+  const std::string shared_path = fmt::format("{}/shared", kCheckpointDirectory);
   const RecordLayout shared_checkpoint = make_shared_layout(
-      fmt::format("{}/shared", kCheckpointDirectory),
-      divide_rounding_up(options.checkpoint_size, kSharedRecordSize), dataset.seed);
+      shared_path, divide_rounding_up(options.checkpoint_size, kSharedRecordSize), dataset.seed);
   return {
       make_mkdir_phase("mkdir", {kIntermediateDirectory, kCheckpointDirectory, kResultDirectory}),
       make_projection_phase(dataset),
@@ -60,6 +60,7 @@ std::vector<Phase> make_worker_phases(const MainJobOptions& options) {
       make_write_phase("write-intermediates", intermediates),
       make_read_phase("read-intermediates", get_peer_files(intermediates, 1)),
       make_write_phase("write-checkpoints", checkpoints, SyncMode::kFsync),
+      make_shared_create_phase("create-shared-checkpoint", shared_path),
       make_record_write_phase("write-shared-checkpoint", shared_checkpoint),
       make_read_phase("read-checkpoints", get_peer_files(checkpoints, 1)),
       make_record_read_phase("read-shared-checkpoint", shared_checkpoint),

@@ -83,15 +83,12 @@ std::vector<Phase> make_large_suite(const std::string& directory,
           make_unlink_phase("remove-large", files)};
 }
 
-FileSet make_single_file_set(const FileSpec& file) {
-  return distribute_files(1, [=](uint64_t) { return file; });
-}
-
 std::vector<Phase> make_shared_suite(const std::string& directory,
                                      const OperationsOptions& options) {
   const std::string path = directory + "/records";
   const RecordLayout layout = make_shared_layout(path, options.shared_record_count, options.seed);
-  return {make_record_write_phase("write-shared", layout),
+  return {make_shared_create_phase("create-shared", path),
+          make_record_write_phase("write-shared", layout),
           make_record_read_phase("read-shared", layout),
           make_unlink_phase("remove-shared", make_single_file_set({path}))};
 }

@@ -40,6 +40,10 @@ FileSet distribute_files(uint64_t file_count, std::function<FileSpec(uint64_t in
           [=](const Rank& rank, uint64_t index) { return get_file(rank.get_item_index(index)); }};
 }
 
+FileSet make_single_file_set(const FileSpec& file) {
+  return distribute_files(1, [=](uint64_t) { return file; });
+}
+
 FileSet make_files_per_rank(const std::string& directory, uint64_t file_count, uint64_t file_size,
                             uint64_t seed) {
   const auto get_file = [=](const Rank& rank, uint64_t index) {
@@ -93,6 +97,10 @@ RecordLayout make_shared_layout(const std::string& path, uint64_t record_count, 
                    .offset = rank.index * kSharedRecordSize,
                    .stride = stride};
   };
+}
+
+Phase make_shared_create_phase(std::string name, const std::string& path) {
+  return make_write_phase(std::move(name), make_single_file_set({path}));
 }
 
 Phase make_record_write_phase(std::string name, RecordLayout layout) {

@@ -27,6 +27,9 @@ struct FileSet {
 /// Assigns the files 0 to `file_count` - 1 to the ranks round-robin.
 FileSet distribute_files(uint64_t file_count, std::function<FileSpec(uint64_t index)> get_file);
 
+/// Assigns `file` to rank 0.
+FileSet make_single_file_set(const FileSpec& file);
+
 /// Gives each rank `file_count` files of `file_size` bytes, all in one directory.
 FileSet make_files_per_rank(const std::string& directory, uint64_t file_count, uint64_t file_size,
                             uint64_t seed);
@@ -58,6 +61,10 @@ inline constexpr uint64_t kSharedRecordSize = 47'008;
 
 /// Interleaves `record_count` records of each rank in the file `path`.
 RecordLayout make_shared_layout(const std::string& path, uint64_t record_count, uint64_t seed);
+
+/// Rank 0 creates the empty file `path` before the ranks open it, as MPI-IO does: some file systems
+/// fail concurrent O_CREAT opens of a new file with EEXIST.
+Phase make_shared_create_phase(std::string name, const std::string& path);
 
 // Phases with one step for each rank and one measured operation for each record.
 

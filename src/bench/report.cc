@@ -35,15 +35,15 @@ std::string format_table(const RunReport& report) {
     text += fmt::format("lost node {} ({}) in phase {}: {}\n", loss->node_index, loss->directory,
                         loss->phase, loss->cause);
   }
-  text += fmt::format("{:<23} {:>9} {:>10} {:>10} {:>9} {:>10} {:>10} {:>10}\n", "phase", "seconds",
+  text += fmt::format("{:<24} {:>9} {:>10} {:>10} {:>9} {:>10} {:>10} {:>10}\n", "phase", "seconds",
                       "operations", "ops/s", "MiB/s", "p50 us", "p99 us", "max us");
   for (const PhaseReport& phase : report.phases) {
-    text += fmt::format("{:<23} {:9.3f} {:10} {:10.0f} {:9.1f} {:10.1f} {:10.1f} {:10.1f}\n",
+    text += fmt::format("{:<24} {:9.3f} {:10} {:10.0f} {:9.1f} {:10.1f} {:10.1f} {:10.1f}\n",
                         phase.name, to_seconds(phase.wall_time), phase.statistics.operation_count,
                         get_operation_rate(phase), get_mib_rate(phase), get_latency_us(phase, 0.5),
                         get_latency_us(phase, 0.99), get_latency_us(phase, 1));
   }
-  return text + fmt::format("{:<23} {:9.3f}\n", "total", get_total_seconds(report));
+  return text + fmt::format("{:<24} {:9.3f}\n", "total", get_total_seconds(report));
 }
 
 std::string format_json(const RunReport& report) {

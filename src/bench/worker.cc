@@ -8,7 +8,8 @@
 namespace mayfly::bench {
 
 Completion execute_assignment(const Phase& phase, const Assignment& assignment,
-                              const FileTree& tree, const std::function<void()>& report_midpoint) {
+                              const FileTree& tree, const MountProbe& probe,
+                              const std::function<void()>& report_midpoint) {
   Completion completion = {.rank_index = assignment.rank.index};
   const uint64_t step_count = phase.get_step_count(assignment.rank);
   for (uint64_t step = assignment.first_step; step < step_count; ++step) {
@@ -18,7 +19,7 @@ Completion execute_assignment(const Phase& phase, const Assignment& assignment,
     if (const Status status = phase.run_step(context, step); !status) {
       completion.failed_step = step;
       completion.error = status.get_error().to_string();
-      completion.is_mount_failure = tree.is_mount_failure(status.get_error());
+      completion.is_mount_failure = probe.is_mount_failure(status.get_error());
       break;
     }
   }
@@ -27,9 +28,10 @@ Completion execute_assignment(const Phase& phase, const Assignment& assignment,
 
 void run_worker(MessageClient& client, const Registration& registration, const Workload& workload) {
   const FileTree tree(registration.directory, workload.transfer_size);
+  const MountProbe probe(registration.directory);
   const auto execute_and_reply = [&](const Assignment& assignment) {
     client.send_message(
-        execute_assignment(workload.phases[assignment.phase_index], assignment, tree,
+        execute_assignment(workload.phases[assignment.phase_index], assignment, tree, probe,
                            [&] { client.send_message(MidpointNotice{assignment.phase_index}); }));
   };
 

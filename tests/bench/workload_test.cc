@@ -39,7 +39,8 @@ class WorkloadTest : public testing::Test {
     for (uint64_t index = 0; index < kRankCount; ++index) {
       const Assignment assignment = {.rank = {index, kRankCount, 1},
                                      .retry_step_limit = is_retry ? UINT64_MAX : 0};
-      const auto completion = execute_assignment(phase, assignment, {directory, 64 * kKiB}, {});
+      const auto completion =
+          execute_assignment(phase, assignment, {directory, 64 * kKiB}, MountProbe(directory), {});
       total.statistics.merge(completion.statistics);
       total.error += completion.error;
       EXPECT_FALSE(completion.is_mount_failure);
@@ -119,8 +120,11 @@ TEST_F(WorkloadTest, OperationsLeaveNothing) {
   EXPECT_TRUE(fs::is_empty(root));
 }
 
-TEST_F(WorkloadTest, IoErrorOnALiveMountIsNoMountFailure) {
-  EXPECT_FALSE(FileTree(root, kKiB).is_mount_failure(Error{EIO}));
+TEST_F(WorkloadTest, ErrorOnALiveMountIsNoMountFailure) {
+  const MountProbe probe(root);
+  EXPECT_FALSE(probe.is_mount_failure(Error{EIO}));
+  fs::remove(root);
+  EXPECT_FALSE(probe.is_mount_failure(Error{ENOENT}));
 }
 
 struct PhaseInput {

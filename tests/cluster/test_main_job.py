@@ -1,0 +1,159 @@
+"""The whole nightly run: bring-up, stage-in, all phases, stage-out and teardown."""
+
+import os
+import pwd
+import shlex
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.bench import TIMEOUT_SECONDS, parse_report, run_bench
+from support.slurm import SlurmCluster, find_free_ports
+from support.store import Store
+from support.system import BIN_DIRECTORY
+
+NODE_COUNT = 8
+MEMORY_BYTES_PER_NODE = 64 * 2**20
+DATASET = ["--projections", "128"]
+STORED_PHASES = [
+    "write-inputs",
+    "write-intermediates",
+    "write-checkpoints",
+    "write-shared-checkpoint",
+    "write-results",
+]
+
+
+@pytest.fixture
+def archive():
+    """An archive directory that is removed after the test, since it grows past 1 GB."""
+    with tempfile.TemporaryDirectory() as directory:
+        yield Path(directory)
+
+
+def run_main_job(store, archive, store_options=(), worker_prefix=(), bench_options=(), prefix=()):
+    """Runs the job, checks its output and its teardown, and returns the benchmark's report."""
+    input_report = parse_report(run_bench("generate", archive, "--json", *DATASET))
+    store.environment.setdefault("PATH", f"{BIN_DIRECTORY}:{os.environ['PATH']}")
+    result = store.run_job(
+        NODE_COUNT,
+        *("--memory", f"{MEMORY_BYTES_PER_NODE}B", *store_options),
+        *("--stage-in", archive / "raw", "/raw"),
+        *("--stage-out", "/", archive / "output"),
+        *("--", *worker_prefix, "mayfly-bench", "run", "--json", *DATASET),
+        *("--slab-reads=256", "--checkpoint-size=4MB", *bench_options),
+        command_prefix=prefix,
+        timeout=TIMEOUT_SECONDS,
+    )
+    store.assert_nothing_left()
+
+    subprocess.run(["diff", "--recursive", archive / "raw", archive / "output/raw"], check=True)
+    parse_report(run_bench("check", archive / "output", "--json", *DATASET))
+    assert sorted(os.listdir(archive / "output")) == ["checkpoints", "raw", "results"]
+
+    report = parse_report(result)
+    assert report["nodes"] == NODE_COUNT
+    phase_bytes = {row["name"]: row["bytes"] for row in input_report["phases"] + report["phases"]}
+    stored_bytes = sum(phase_bytes[name] for name in STORED_PHASES)
+    assert stored_bytes >= 3 * NODE_COUNT * MEMORY_BYTES_PER_NODE
+    return report
+
+
+def get_kill_options(rank, kills_supervisor=False):
+    """Returns benchmark options that kill a node while the intermediates are being written.
+
+    The supervisor is the launcher's task, and the parent of the process that holds the data.
+    """
+    if rank is None:
+        return []
+    script = f"import json, sys; print(json.load(sys.stdin)['nodes'][{rank}]['pid'])"
+    command = f"pid=$(mayfly status --json | {shlex.join([sys.executable, '-c', script])})"
+    command += " && kill -KILL $pid"
+    if kills_supervisor:
+        command += " $(sed -n 's/^PPid://p' /proc/$pid/status)"
+    return [
+        "--tolerate-node-loss",
+        "--midpoint-phase=write-intermediates",
+        f"--midpoint-command={command}",
+    ]
+
+
+def get_lost_rank(report):
+    return report["lost_node"] and report["lost_node"]["index"]
+
+
+def run_launched_job(store, archive, launcher, task_command, rank_variable, killed_rank, prefix=()):
+    """Runs the job with one launcher task of workers for each node, on that node's mount."""
+    script = f'exec "$@" "$(echo "$MAYFLY_MOUNTS" | cut -d: -f$(({rank_variable} + 1)))"'
+    return run_main_job(
+        store,
+        archive,
+        store_options=["--launcher", launcher],
+        worker_prefix=[*task_command, "-n", NODE_COUNT, "sh", "-c", script, "sh"],
+        bench_options=[
+            f"--coordinator=127.0.0.1:{find_free_ports(1)[0]}",
+            *get_kill_options(killed_rank, kills_supervisor=True),
+        ],
+        prefix=prefix,
+    )
+
+
+@pytest.mark.parametrize("killed_rank", [None, pytest.param(0, marks=pytest.mark.sanitizer), 5])
+def test_local_launcher(store, archive, killed_rank):
+    report = run_main_job(store, archive, bench_options=get_kill_options(killed_rank))
+    assert get_lost_rank(report) == killed_rank
+
+
+@pytest.mark.parametrize("killed_rank", [None, 0, 5])
+def test_mpi_launcher(store, archive, killed_rank):
+    mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"]
+    report = run_launched_job(store, archive, "mpi", mpirun, "OMPI_COMM_WORLD_RANK", killed_rank)
+    assert get_lost_rank(report) == killed_rank
+
+
+@pytest.mark.parametrize("killed_rank", [None, 0, 5])
+def test_slurm_launcher(store, archive, killed_rank):
+    salloc = ["salloc", "--no-kill", f"--nodes={NODE_COUNT}"]
+    with SlurmCluster(NODE_COUNT) as slurm:
+        store.environment.update(slurm.environment)
+        report = run_launched_job(
+            store, archive, "slurm", ["srun"], "SLURM_PROCID", killed_rank, prefix=salloc
+        )
+    assert get_lost_rank(report) == killed_rank
+
+
+def get_unprivileged_prefix(user, device_directory):
+    """Returns a command prefix that changes to `user`, in a private mount namespace.
+
+    There, /dev/fuse has Debian's default mode 0666, which a machine without udev lacks.
+    """
+    script = (
+        'mount -t tmpfs none "$0" && cp --archive /dev/fuse "$0" && chmod 0666 "$0/fuse"'
+        ' && mount --bind "$0/fuse" /dev/fuse && exec "$@"'
+    )
+    return [
+        *("unshare", "--mount", "sh", "-c", script, device_directory),
+        *("setpriv", f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"),
+    ]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="every other test already runs without root")
+def test_user_who_is_not_root(archive, tmp_path, monkeypatch):
+    user = pwd.getpwnam("nobody")
+    # The user may have no access to the build tree or to pytest's temporary directory.
+    bin_directory = archive / "bin"
+    bin_directory.mkdir()
+    for name in ["mayfly", "mayfly-bench"]:
+        shutil.copy(BIN_DIRECTORY / name, bin_directory)
+    monkeypatch.setattr("support.store.BIN_DIRECTORY", bin_directory)
+
+    with Store(archive / "store") as store:
+        for directory in [archive, store.directory]:
+            os.chown(directory, user.pw_uid, user.pw_gid)
+        store.environment["PATH"] = f"{bin_directory}:{os.defpath}"
+        run_main_job(store, archive, prefix=get_unprivileged_prefix(user, tmp_path))
+    assert (archive / "output/results").stat().st_uid == user.pw_uid
