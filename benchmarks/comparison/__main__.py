@@ -1,0 +1,109 @@
+"""Runs mayfly-bench alternately on Mayfly, GlusterFS, MooseFS and tmpfs. Needs root."""
+
+import argparse
+import shutil
+import statistics
+import subprocess
+import sys
+import time
+from collections import defaultdict
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Iterator
+
+from .hardware import measure_disk, measure_tcp
+from .measurement import MAYFLY_SYSTEMS, measure_system
+from .peers import PEERS
+from .settings import RANKS_PER_NODE, Metrics, Settings
+
+SYSTEMS = (*MAYFLY_SYSTEMS, *PEERS)
+WORKLOADS = ("hardware", "operations", "main-job", "main-job-3x")
+NOT_APPLICABLE = {("operations", "mayfly-killed"), ("main-job-3x", "tmpfs")}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m benchmarks.comparison", description=__doc__)
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
+    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--nodes", type=int, default=8, help="an even number of servers")
+    parser.add_argument("--projections", type=int, default=1024)
+    parser.add_argument("--seed", type=int, default=int(time.time()), help="of the first repeat")
+    parser.add_argument("--bin-dir", type=Path, default=Path("build/release/bin"))
+    parser.add_argument("--disk-dir", type=Path, default=Path("/var/tmp"))
+    parser.add_argument("--archive-dir", type=Path, default=Path("/dev/shm"))
+    return parser.parse_args()
+
+
+def run_archive_command(name: str, settings: Settings) -> None:
+    subprocess.run([settings.binary_directory / "mayfly-bench", name, settings.archive_directory,
+                    *settings.get_dataset_options()], capture_output=True, check=True)
+
+
+def measure_checked(settings: Settings) -> Metrics:
+    if settings.workload == "operations":
+        return measure_system(settings)
+    shutil.rmtree(settings.archive_directory / "results", ignore_errors=True)
+    if not (settings.archive_directory / "raw").exists():
+        run_archive_command("generate", settings)
+    metrics = measure_system(settings)
+    run_archive_command("check", settings)
+    return metrics
+
+
+def run_round(arguments: argparse.Namespace, workload: str,
+              seed: int) -> Iterator[tuple[str, Metrics]]:
+    """Yields the metrics of each system; those of a failed run are empty."""
+    if workload == "hardware":
+        with TemporaryDirectory(dir=arguments.disk_dir) as scratch:
+            disk = measure_disk(Path(scratch), arguments.nodes)
+        yield "raw", {**measure_tcp(RANKS_PER_NODE * arguments.nodes), **disk}
+        return
+    with TemporaryDirectory(dir=arguments.archive_dir) as archive:
+        for system in arguments.systems:
+            if (workload, system) in NOT_APPLICABLE:
+                continue
+            with TemporaryDirectory(dir=arguments.disk_dir) as scratch:
+                settings = Settings(system, workload, arguments.nodes, arguments.projections, seed,
+                                    arguments.bin_dir.resolve(), Path(scratch).resolve(),
+                                    Path(archive).resolve())
+                try:
+                    yield system, measure_checked(settings)
+                except subprocess.CalledProcessError as error:
+                    print(f"{workload} failed on {system} with seed {seed}:\n"
+                          f"{error.stderr.decode(errors='replace')}", file=sys.stderr)
+                    yield system, {}
+
+
+def format_cell(values: list[float]) -> str:
+    if not values:
+        return ""
+    median = statistics.median(values)
+    digits = 0 if median >= 100 else 1 if median >= 10 else 2
+    return f"{median:.{digits}f} ({min(values):.{digits}f}-{max(values):.{digits}f})"
+
+
+def print_table(workload: str, runs: dict[str, list[Metrics]]) -> None:
+    """Prints each metric's median and range as Markdown."""
+    print(f"\n| {workload} | {' | '.join(runs)} |\n|{'---|' * (len(runs) + 1)}")
+    for name in dict.fromkeys(name for column in runs.values() for run in column for name in run):
+        cells = [format_cell([run[name] for run in column if name in run])
+                 for column in runs.values()]
+        print(f"| {name} | {' | '.join(cells)} |", flush=True)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    has_failed = False
+    for workload in arguments.workloads:
+        runs: dict[str, list[Metrics]] = defaultdict(list)
+        for repeat in range(arguments.repeats):
+            for system, metrics in run_round(arguments, workload, arguments.seed + repeat):
+                runs[system].append(metrics)
+                has_failed |= not metrics
+        print_table(workload, runs)
+    return int(has_failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
