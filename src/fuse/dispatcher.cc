@@ -12,6 +12,15 @@ namespace {
 constexpr unsigned kMaxBackgroundRequests = 256;
 
 template <typename Reply>
+void record_replied_size(PageCache& page_cache, const Result<Reply>& result) {
+  if constexpr (std::same_as<Reply, Attributes>) {
+    if (result) page_cache.record_size(result->id, result->size);
+  } else if constexpr (requires { result->attributes; }) {
+    if (result) page_cache.record_size(result->attributes.id, result->attributes.size);
+  }
+}
+
+template <typename Reply>
 Task<> serve_request(Dispatcher& dispatcher, FuseRequest request, Caller caller,
                      bool is_for_open_file, Task<Result<Reply>> operation) {
   Result<Reply> result = co_await operation;
@@ -23,6 +32,7 @@ Task<> serve_request(Dispatcher& dispatcher, FuseRequest request, Caller caller,
   } else if (!kIsPathWalk) {
     resolver.end_retry(caller);
   }
+  record_replied_size(std::get<PageCache&>(dispatcher.components), result);
   dispatcher.executor.post_unlocked(
       [request = std::move(request), result = std::move(result)]() mutable {
         if (result) {

@@ -12,7 +12,8 @@ namespace mayfly {
 struct Dispatcher {
   Executor& executor;
   FuseChannel& channel;
-  std::tuple<FileSystem&, PathResolver&, NamespaceOperations&, FileOperations&> components;
+  std::tuple<FileSystem&, PageCache&, PathResolver&, NamespaceOperations&, FileOperations&>
+      components;
 };
 
 /// Returns the session's callbacks. Each copies its arguments and posts a task. For an operation

@@ -63,6 +63,7 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t of
     CO_RETURN_IF_ERROR(co_await page_cache_.write_back(file, offset, payload.bytes));
     co_return size;
   }
+  page_cache_.record_size(file.id, offset + size);
   if (!file.is_direct) {
     CO_RETURN_IF_ERROR(co_await page_cache_.record_write(file, offset, payload.bytes));
   }

@@ -98,6 +98,11 @@ Task<Status> PageCache::drop_pages(FileRange range) {
   co_return co_await invalidate_(range, 0);
 }
 
+void PageCache::record_size(FileId file, uint64_t size) {
+  const auto cached = files_.find(file);
+  if (cached != files_.end()) cached->second.size = std::max(cached->second.size, size);
+}
+
 Task<Status> PageCache::revalidate_file(Attributes attributes) {
   const auto is_outdated = [&] {
     const auto cached = files_.find(attributes.id);

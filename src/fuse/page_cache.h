@@ -50,6 +50,10 @@ class PageCache {
   /// Makes the kernel drop its pages in `range` of an open file.
   Task<Status> drop_pages(FileRange range);
 
+  /// Records that a write or a reply may have extended the kernel's size of `file` to `size`. Does
+  /// nothing if the file is not open.
+  void record_size(FileId file, uint64_t size);
+
   /// Brings the kernel's size and pages up to date if the file is open and has changed. A reply
   /// with `attributes` is not enough: the kernel compares only size and mtime, and ignores the
   /// reply if a local write has completed since it sent the request.
@@ -61,7 +65,7 @@ class PageCache {
     size_t read_write_count = 0;
     bool has_pages = false;
     uint64_t version = 0;  ///< The kernel has nothing older than this version of the inode.
-    uint64_t size = 0;     ///< At the last revalidation.
+    uint64_t size = 0;     ///< An upper bound of the kernel's size.
   };
 
   Task<> wait_for_capacity(FileRange range);

@@ -55,7 +55,7 @@ class SessionServer final : public FuseServer {
         resolver_(executor, file_system),
         names_(executor, file_system, resolver_),
         files_(file_system, resolver_, page_cache_),
-        dispatcher_{executor, channel_, {file_system, resolver_, names_, files_}} {}
+        dispatcher_{executor, channel_, {file_system, page_cache_, resolver_, names_, files_}} {}
 
   Status start_session(FileDescriptor device) {
     RETURN_IF_ERROR(invalidator_.start_thread(device.get()));
