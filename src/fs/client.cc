@@ -26,11 +26,12 @@ Task<Status> run_detached(Task<Status> task, Deadline deadline) {
 
 Task<> discard_status(Task<Status> task) { std::ignore = co_await task; }
 
-Task<Status> fetch_inode(Client& client, FileState& file, bool polls_writers, RequestScope scope) {
+Task<Status> fetch_inode(Client& client, FileState& file, SizeSource size_source,
+                         RequestScope scope) {
   const PendingGrant pending(client.cache, file.get_shard(), scope.lease);
   CO_ASSIGN_OR_RETURN(
       InodeGrant grant,
-      co_await client.shards.call(file.get_shard(), GetInode{file.get_id(), polls_writers}, scope));
+      co_await client.shards.call(file.get_shard(), GetInode{file.get_id(), size_source}, scope));
   FileCache::install_inode(pending, file, std::move(grant));
   co_return {};
 }
@@ -38,14 +39,22 @@ Task<Status> fetch_inode(Client& client, FileState& file, bool polls_writers, Re
 Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,
                                                 RequestScope scope) {
   if (!client.cache.has_hold(file, Hold::kDelegated)) {
-    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, false, scope));
+    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kInode, scope));
+  }
+  co_return file.get_attributes();
+}
+
+Task<Result<Attributes>> get_measured_attributes(Client& client, FileState& file,
+                                                 RequestScope scope) {
+  if (!client.cache.has_hold(file, Hold::kDelegated)) {
+    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kChunks, scope));
   }
   co_return file.get_attributes();
 }
 
 Task<Status> hold_file(Client& client, FileState& file, RequestScope scope) {
   if (client.cache.has_hold(file, Hold::kHeld)) co_return {};
-  CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, false, scope));
+  CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kInode, scope));
   // Nothing changes while a sole survivor serves.
   if (file.hold == Hold::kNone && !client.node.membership.is_sole_survivor()) {
     co_return Error{kConflict};

@@ -48,11 +48,16 @@ Task<Status> run_detached(Task<Status> task, Deadline deadline);
 Task<> discard_status(Task<Status> task);
 
 /// Asks the primary for the inode of `file`, and for a hold.
-Task<Status> fetch_inode(Client& client, FileState& file, bool polls_writers, RequestScope scope);
+Task<Status> fetch_inode(Client& client, FileState& file, SizeSource size_source,
+                         RequestScope scope);
 
 /// Returns current attributes: without a message if `file` is delegated.
 Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,
                                                 RequestScope scope);
+
+/// As `get_current_attributes`, but see `FileSystem::measure_attributes`.
+Task<Result<Attributes>> get_measured_attributes(Client& client, FileState& file,
+                                                 RequestScope scope);
 
 /// Makes sure that the inode is neither truncated nor freed without a recall to this node.
 Task<Status> hold_file(Client& client, FileState& file, RequestScope scope);

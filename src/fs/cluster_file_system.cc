@@ -41,11 +41,16 @@ class ClusterFileSystem final : public FileSystem {
     co_return co_await run_operation(get_current_attributes, std::ref(*file));
   }
 
+  Task<Result<Attributes>> measure_attributes(FileId id) override {
+    CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    co_return co_await run_operation(get_measured_attributes, std::ref(*file));
+  }
+
   Task<Result<Attributes>> collect_attributes(FileId id) override {
     CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
     Result<Attributes> attributes = co_await get_attributes(id);
     if (!attributes || !attributes->has_writer) co_return attributes;
-    CO_RETURN_IF_ERROR(co_await run_operation(fetch_inode, std::ref(*file), true));
+    CO_RETURN_IF_ERROR(co_await run_operation(fetch_inode, std::ref(*file), SizeSource::kWriters));
     co_return file->get_attributes();
   }
 
@@ -206,11 +211,11 @@ class ClusterFileSystem final : public FileSystem {
     const Attributes attributes = file->get_attributes();
     const FileHandle writer = add_handle(std::move(file), true);
     if (options.is_writable) co_return OpenedFile{writer, attributes};
-    const FileHandle reader = add_handle(client_.cache.get_file(attributes.id), false);
-    // The create has taken effect, so a failure to hold the file is left for a read to report.
-    std::ignore = co_await handles_.at(reader)->open(false, make_limits());
+    const Result<OpenedFile> reader = co_await open_file(attributes.id, {});
     std::ignore = co_await close_file(writer);
-    co_return OpenedFile{reader, attributes};
+    if (reader.get_code() != ESTALE) co_return reader;
+    // The create took effect, and the file was freed during an eviction. Reads will report that.
+    co_return OpenedFile{add_handle(client_.cache.get_file(attributes.id), false), attributes};
   }
 
   Task<Result<OpenedFile>> open_existing(const EntryName& name, OpenOptions options) {

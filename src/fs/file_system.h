@@ -65,6 +65,10 @@ class FileSystem {
   virtual Task<Result<Attributes>> look_up(FileId directory, std::string name) = 0;
   virtual Task<Result<Attributes>> get_attributes(FileId file) = 0;
 
+  /// As `get_attributes`, but if this node has the file open for writing, the size covers the
+  /// unflushed writes of all nodes. That costs a query to the chunks only if others write too.
+  virtual Task<Result<Attributes>> measure_attributes(FileId file) = 0;
+
   /// As `get_attributes`, but first collects the size from every node that has the file open for
   /// writing, and drops the registrations of those that have closed it.
   virtual Task<Result<Attributes>> collect_attributes(FileId file) = 0;
@@ -93,6 +97,7 @@ class FileSystem {
                                                OpenOptions options) = 0;
   virtual Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) = 0;
 
+  /// Through a writable `handle`, it also returns the unflushed writes of other nodes.
   virtual Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset,
                                              uint64_t length) = 0;
 

@@ -68,6 +68,9 @@ Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
 Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryLimits limits) {
   if (length > kMaxIoSize || offset > kMaxFileSize) co_return Error{EINVAL};
   const auto attempt = [&](RequestScope scope) -> Task<Result<ReadResult>> {
+    if (is_writable_ && offset + length > file_->get_attributes().size) {
+      CO_RETURN_IF_ERROR(co_await get_measured_attributes(client_, *file_, scope));
+    }
     Credit credit = co_await client_.memory.acquire(length);
     Result<ReadResult> result = co_await read_data(client_, *file_, offset, length, scope);
     CO_RETURN_IF_ERROR(check_locks(client_, *file_, handle_));

@@ -22,7 +22,14 @@ Task<Result<Attributes>> FileOperations::get_attributes(Caller caller, FileId fi
 
 Task<Result<Attributes>> FileOperations::get_open_file_attributes(Caller caller,
                                                                   fuse_file_info info) {
-  return get_attributes(caller, files_.at(info.fh).id);
+  const KernelFile file = files_.at(info.fh);
+  if (!file.is_read_write) co_return co_await get_attributes(caller, file.id);
+  // Parallel HDF5 reads what another rank has written with only a barrier in between.
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await file_system_.measure_attributes(file.id));
+  if (attributes.has_several_writers) page_cache_.mark_outdated(file.id);
+  CO_RETURN_IF_ERROR(co_await page_cache_.revalidate_file(attributes));
+  co_return attributes;
 }
 
 Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId directory,

@@ -43,7 +43,7 @@ void PageCache::add_file(const KernelFile& file, const Attributes& attributes) {
   ++cached.open_count;
   if (file.is_read_write) ++cached.read_write_count;
   // The file may have grown since the kernel's lookup, and writes could hide that from it.
-  if (file.is_writable && attributes.size > 0) cached.version = 0;
+  if (file.is_writable && attributes.size > 0) mark_outdated(file.id);
 }
 
 void PageCache::remove_file(const KernelFile& file) {

@@ -54,6 +54,9 @@ class PageCache {
   /// nothing if the file is not open.
   void record_size(FileId file, uint64_t size);
 
+  /// Makes the next `revalidate_file` treat the open `file` as changed, whatever its version.
+  void mark_outdated(FileId file) { files_.at(file).version = 0; }
+
   /// Brings the kernel's size and pages up to date if the file is open and has changed. A reply
   /// with `attributes` is not enough: the kernel compares only size and mtime, and ignores the
   /// reply if a local write has completed since it sent the request.

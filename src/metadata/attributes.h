@@ -30,8 +30,9 @@ struct Attributes {
   /// Increases with every change of the inode. If two readings are equal and have no writer, the
   /// file's contents did not change between them.
   uint64_t version = 0;
-  bool is_linked = true;    ///< False once the file has lost its name.
-  bool has_writer = false;  ///< Some node has the file open for writing.
+  bool is_linked = true;             ///< False once the file has lost its name.
+  bool has_writer = false;           ///< Some node has the file open for writing.
+  bool has_several_writers = false;  ///< More than one node has.
   bool is_damaged = false;  ///< A writeback of mapped pages failed; truncating to 0 clears it.
 };
 

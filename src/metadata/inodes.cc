@@ -65,6 +65,7 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .version = inode.version,
                               .is_linked = inode.is_linked,
                               .has_writer = !inode.writers.empty(),
+                              .has_several_writers = inode.writers.size() > 1,
                               .is_damaged = inode.is_damaged};
   return {attributes, inode.generation, inode.emptied_generation, inode.chunk_limit,
           inode.symlink_target};
@@ -100,9 +101,12 @@ Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file) {
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetInode& request) {
   FileLatch latch;
   if (!operation.attempt.is_read_only()) {
+    const TimePoint arrival_time = operation.shard.get_context().executor.get_time();
     latch = co_await operation.shard.latch_file(request.file);
-    if (request.polls_writers) {
+    if (request.size_source == SizeSource::kWriters) {
       CO_RETURN_IF_ERROR(co_await poll_writers(operation.shard, request.file));
+    } else if (request.size_source == SizeSource::kChunks) {
+      CO_RETURN_IF_ERROR(co_await measure_shared_file(operation.shard, request.file, arrival_time));
     }
   }
   co_return co_await grant_inode(operation, request.file);

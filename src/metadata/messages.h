@@ -121,12 +121,19 @@ struct AddEntryShard {
   ShardId shard;
 };
 
+/// Where the size of a file with writers comes from.
+enum class SizeSource : uint8_t {
+  kInode,    ///< What the writers have published.
+  kChunks,   ///< See `measure_shared_file`.
+  kWriters,  ///< See `poll_writers`.
+};
+
 struct GetInode {
   MAYFLY_SHARD_REQUEST("metadata.get_inode", kMetadata, kReadRecords);
   using Reply = InodeGrant;
 
   FileId file;
-  bool polls_writers = false;
+  SizeSource size_source = SizeSource::kInode;
 };
 
 struct SetAttributes {

@@ -56,6 +56,13 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
   std::optional<FileLatch> try_latch_file(FileId file);
   Task<FileLatch> latch_file(FileId file);
 
+  /// The latest `measure_shared_file` that succeeded.
+  struct SizeMeasurement {
+    FileId file;
+    TimePoint start_time;
+  };
+  SizeMeasurement& get_last_measurement() { return last_measurement_; }
+
   /// Is notified when a latch, a prepared entry or a file lock is released.
   Condition& get_release_condition() { return released_; }
 
@@ -113,6 +120,7 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
   const std::shared_ptr<HolderTable> holders_;
   absl::flat_hash_set<FileId> latched_files_;
   Condition released_;
+  SizeMeasurement last_measurement_;
   std::map<UpdateKind, UpdateQueue> updates_;
 };
 

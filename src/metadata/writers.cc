@@ -20,16 +20,21 @@ bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
   return true;
 }
 
+/// Reloads `inode`, raises its size to the end of the stored data, and returns whether it grew.
+Task<Result<bool>> extend_over_chunks(MetadataShard& shard, FileId file, Inode& inode) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(shard, file, inode));
+  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
+  if (size <= inode.size || is_bug_planted("size_not_rebuilt")) co_return false;
+  inode.size = size;
+  inode.mtime_ns = inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
+  co_return true;
+}
+
 /// Keeps only the writers in `kept`. The requests that measure the size carry this node's epoch,
 /// so they also make the chunks' shards reject later writes of evicted nodes.
 Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
                           std::span<const LeasedNode> kept) {
-  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(shard, file, inode));
-  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
-  if (size > inode.size && !is_bug_planted("size_not_rebuilt")) {
-    inode.size = size;
-    inode.mtime_ns = inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
-  }
+  CO_RETURN_IF_ERROR(co_await extend_over_chunks(shard, file, inode));
   std::erase_if(inode.writers, [&](LeasedNode writer) { return !contains_node(kept, writer); });
   Mutation mutation;
   put_inode(mutation, file, inode);
@@ -134,6 +139,23 @@ Task<Status> poll_writers(MetadataShard& shard, FileId file) {
                       co_await shard.get_holders().drain_file(file, inode.writers));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   co_return co_await rebuild_size(shard, file, inode, active_writers);
+}
+
+Task<Status> measure_shared_file(MetadataShard& shard, FileId file, TimePoint arrival_time) {
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
+  MetadataShard::SizeMeasurement& last = shard.get_last_measurement();
+  if (inode.writers.size() < 2 || (last.file == file && last.start_time > arrival_time)) {
+    co_return {};
+  }
+  const TimePoint start_time = shard.get_context().executor.get_time();
+  CO_ASSIGN_OR_RETURN(const bool has_grown, co_await extend_over_chunks(shard, file, inode));
+  if (has_grown) {
+    Mutation mutation;
+    put_inode(mutation, file, inode);
+    CO_RETURN_IF_ERROR(shard.get_primary().submit_mutation(std::move(mutation)));
+  }
+  last = {file, start_time};
+  co_return {};
 }
 
 }  // namespace mayfly

@@ -85,6 +85,30 @@ TEST_F(FileDataTest, WriterSeesItsSizeAtOnceAndOthersAfterFlush) {
   EXPECT_GT(get_remote_attributes().version, initial.version);
 }
 
+TEST_F(FileDataTest, WritableHandleReadsUnflushedWritesOfAnotherNode) {
+  const FileHandle reader = observer.open_file(file.id, kWritable).get();
+  for (const uint64_t offset : {chunk_size, 5 * chunk_size}) {
+    client.write_file(handle, offset, "tail").get();
+    EXPECT_EQ(observer.read_file(reader, offset - 1).get(), "\0tail"s);
+  }
+}
+
+TEST_F(FileDataTest, ConcurrentMeasurementsShareTheirQueries) {
+  observer.open_file(file.id, kWritable).get();
+  client.write_file(handle, 5 * chunk_size, "tail").get();
+  const auto count_requests = [&](size_t call_count) {
+    cluster.take_requests();
+    std::vector calls = {observer.call(&FileSystem::measure_attributes, file.id)};
+    while (calls.size() < call_count) {
+      calls.push_back(observer.call(&FileSystem::measure_attributes, file.id));
+    }
+    for (const auto& call : calls) EXPECT_EQ(call.get().size, 5 * chunk_size + 4);
+    return cluster.take_requests().size();
+  };
+  const size_t requests_per_measurement = count_requests(1);
+  EXPECT_LE(count_requests(32), 32 + 4 * requests_per_measurement);
+}
+
 TEST_F(FileDataTest, CollectedAttributesIncludeUnflushedWrites) {
   client.write_file(handle, chunk_size, "tail").get();
   const Attributes attributes = observer.call(&FileSystem::collect_attributes, file.id).get();
