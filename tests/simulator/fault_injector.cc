@@ -165,6 +165,7 @@ void FaultInjector::crash_node(NodeId node) {
   }
   has_crashed_ = true;
   cluster_.crash_node(node, simulation_.draw_bool(0.5));
+  note_excess_faults();  // The node may have been the only one to know the latest view.
   std::string description = fmt::format("{}crash of node {}", is_tolerable ? "" : "excess ", node);
   if (!scenario_.allows_excess_crashes && simulation_.draw_bool(0.25)) {
     spdlog::info("fault: permanent {}", description);

@@ -56,6 +56,7 @@ TEST_F(SimulatorTest, SweepNamesFailingAndAbortingSeeds) {
 class PlantedBugTest : public SimulatorTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(PlantedBugTest, IsCaught) {
+  if (MAYFLY_IS_SANITIZED) GTEST_SKIP() << "the search takes thousands of seeds in all";
   const auto run_with_bug = [&](uint64_t seed) {
     planted_bug = GetParam();
     return run_seed(seed);
@@ -71,7 +72,16 @@ TEST_P(PlantedBugTest, IsCaught) {
 // Rules whose absence shows only once in thousands of seeds have directed tests instead.
 INSTANTIATE_TEST_SUITE_P(
     Rules, PlantedBugTest,
-    testing::Values("backfill_overwrites_stream", "backup_accepts_deposed_primary", "backup_accepts_gaps", "cache_skips_lease_check", "delayed_duplicates_accepted", "directory_renames_not_serialized", "ended_lease_accepted", "evicted_copy_freed", "intents_not_resumed", "lost_lock_ignored", "merge_skips_overlays", "moved_delegations_kept", "mutation_skips_recall", "new_primary_skips_recovery", "old_generation_published", "open_file_freed", "overtaken_grant_used", "primary_skips_lease_check", "reader_skips_checksums", "reply_before_backup", "retry_executes_again", "rmdir_skips_drain", "size_not_rebuilt", "synced_without_backfill", "truncate_skips_drain", "unlock_skips_flush"),
+    testing::Values("backfill_overwrites_stream", "backup_accepts_deposed_primary",
+                    "backup_accepts_gaps", "cache_skips_lease_check", "delayed_duplicates_accepted",
+                    "directory_renames_not_serialized", "ended_lease_accepted",
+                    "evicted_copy_freed", "intents_not_resumed", "lost_lock_ignored",
+                    "merge_skips_overlays", "moved_delegations_kept", "mutation_skips_recall",
+                    "new_primary_skips_recovery", "old_generation_published", "open_file_freed",
+                    "overtaken_grant_used", "primary_skips_lease_check", "reader_skips_checksums",
+                    "reply_before_backup", "retry_executes_again", "rmdir_skips_drain",
+                    "size_not_rebuilt", "synced_without_backfill", "truncate_skips_drain",
+                    "unlock_skips_flush"),
     [](const auto& info) { return info.param; });
 
 }  // namespace

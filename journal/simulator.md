@@ -1,0 +1,85 @@
+# The whole-cluster simulator
+
+## Problem
+
+The protocol's failures need a fault inside a window of a few hundred microseconds, often followed
+by a second one. Real daemons reach such a window rarely and never twice. The rules of the first
+checker were written from the promises and `fs/file_system.h`, before the implementation existed.
+The lock rules and the refinements under "Wrong guesses" came after reading it.
+
+## Decisions
+
+The rejected options here were only reasoned about.
+
+- **Record a history, instead of comparing with a model step by step.** A model in lockstep allows
+  one operation at a time, and most of the bugs below need two.
+- **Search for an order only in the namespace.** Data is not linearizable by design, so bytes, sizes
+  and modes are checked against intervals, with no search.
+- **Follow all orders at once, instead of backtracking.** A paused node keeps an operation pending
+  across hundreds of others, and backtracking would revisit all of them. The search applies a
+  mutation only when it or a dependent operation ends, and names the first unexplained result. It
+  agrees with an enumeration of all orders on 20,000 random histories, and no seed has reached its
+  limit of a million prefixes.
+- **Bursts.** Faults last seconds and operations a millisecond. A steady load that keeps operations
+  in flight would need about 100,000 of them in each seed; bursts around faults need 330.
+- **A process for each seed.** Aborts and endless loops need no special handling. A quarter of the
+  CPU time is system time, probably for that reason.
+
+## Bugs found
+
+Seed numbers belong to the build of that moment. The first run failed 62 of 200 seeds.
+
+| Seed | Effect | Cause |
+|---|---|---|
+| 5 | Mutations hung after an eviction | They were sent under lease id 0, and looked like delayed duplicates |
+| 51 | Deadlock | A create or rename held its directory and waited for an entry whose `rmdir` drained that directory |
+| 314 | Deadlock | The same through the directory's latch, taken for a deposed primary's request |
+| 302 | Leaked writer, unpublished size | The background part of `close` took `EROFS` as final |
+| 247 | Shard never protected again | Both holders rejoined at once, and the in-sync backup refused backfill |
+| 4284 | Store stopped for good after one crash | The leader evicted a suspected live node and kept a dead one as one of the last two |
+| 4603 | **Acknowledged data overwritten** | An append's offset ignored the unpublished writes of an evicted node |
+| 1169 | Open file freed | A sole survivor opened it without a hold |
+| 2878, 3142 | `EIO` from `close` or create | The file was freed between two steps of the operation |
+| 470 | Livelock | Every retry of a grant started a shrink of the holder table, which recalled that grant |
+| 25864 | **Refused open emptied the file** | `EROFS` came after the truncate of `O_TRUNC` |
+| 47156 | **Append present twice** | It restarted after an eviction and a truncate to a larger size |
+| 57421 | Metadata never freed | Cleanup intents accumulated during a fault, and each used a retry slot |
+| 26292 | `ENOSPC` on an almost empty node | The unused part of each reservation never returned to the backup |
+| 74558 | Open file freed | The first fix for 3142 also ignored a timeout of the hold |
+
+## Wrong guesses
+
+- A resumed node gets `EIO` for a freed file before its own view shows the eviction. Causes are now
+  judged by the latest view on any node.
+- "Lookups are always linearizable" is false for two members that cannot reach each other: neither
+  can know whether the other received the mutation in flight.
+- "One crash is always tolerable with three members" is false if the node crashes just after the
+  leader chose it as one of the last two, or if it alone knew that a third had joined. The quorum is
+  then lost. The second case occurred in 3 of 100,000 seeds; both now count as excess faults.
+- `O_TRUNC` can empty a file that the open does not return, because the file is freed first.
+- Writes first took their data from one shared pool of 1 MiB. Two failed appends overlapped in it,
+  and the checker mistook one for the other. Each write now has fresh random bytes.
+- The first "small" stores gave 4 `ENOSPC` results and 136 disk reads in 600 seeds. Only the printed
+  totals showed that. With smaller stores and larger writes it is about 1,100 and 15,000.
+- In such a store one shard can exceed the re-protection reserve. The shard then stays syncing, even
+  when another node has room, so a full store need be protected only after the final deletion.
+
+## Planted bugs
+
+Of 43 planted bugs, 31 made at least one of the first 2,000 seeds fail. Directing faults
+at the primary of a syncing shard raised `merge_skips_overlays` from 2 in 2,000 seeds to 9 in 870,
+and `promotion_skips_uncertain_changes` from 0 in 2,000 to 2 in 3,000.
+
+The other 11 have only directed tests:
+
+| Rules | Probable reason |
+|---|---|
+| `backfill_never_yields`, `truncates_not_coalesced` | They affect speed only |
+| `no_reprotection_reserve`, `space_not_secured`, `holds_not_restored` | The checker accepts the resulting outcomes |
+| `count_lease_from_reply`, `keep_old_lease_table`, `renew_without_quorum`, `vote_after_restart`, `earlier_term_accepted`, `evicted_requester_linked` | A client must act within a short window after several particular faults |
+
+## Cost
+
+100,000 seeds (33 million operations, 95,000 evictions) took 63 CPU minutes: 8 min 43 s with 16 jobs
+on a 32-core machine whose load average was above 100. With less other load, 40,000 seeds took 83 s
+with 16 jobs. Under ASan and UBSan a seed takes about 0.4 CPU seconds.
