@@ -57,3 +57,16 @@ entry for each fault and not for each file.
 - I removed ten rules one at a time. Seven removals failed a test. The lease check before a rename,
   its two-node form and the refusal of a revoked attempt's records have since got tests that fail
   without them.
+
+## First measurement
+
+One run each, on 8 local daemons of 128 MiB with an ext4 archive, on a machine with a load average
+above 100 on 32 cores. The figures show that memory is bounded, and say little about speed.
+
+| Input | Stage-in | Stage-out | Verify |
+|---|---|---|---|
+| 100,000 files of 100 bytes in one directory | 34.6 s | 84.8 s | 3.4 s |
+| One file of 2 GiB | 2.6 s | 6.5 s | 1.5 s |
+
+The largest daemon's peak resident memory was 112 MiB, and the stage-out command's 8 MiB for both
+inputs. Nothing has been profiled; the fsync of each file is my guess for the small files' stage-out.
