@@ -201,6 +201,7 @@ struct WriteData {
   Space estimate_space() const {
     return estimate_block_space(update.blocks) + estimate_metadata_space();
   }
+  FileRange get_written_range() const { return update.range; }
 };
 
 /// Reads within one chunk. Fails with EMSGSIZE if the range has too many blocks for a frame.

@@ -32,6 +32,7 @@ struct GrantSpace {
   };
 
   AccountedSpace missing;
+  bool is_for_overwrite = false;
 };
 
 /// A mutation's position in the stream from a primary to one backup copy.

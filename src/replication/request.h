@@ -16,7 +16,8 @@ enum class Access : uint8_t {
   kMutate,       ///< Takes effect at most once, and only under the sender's lease id.
 };
 
-/// A request for a shard's primary. One that adds data also has `Space estimate_space() const`.
+/// A request for a shard's primary. One that adds data also has `Space estimate_space() const`,
+/// and one that may replace file data `FileRange get_written_range() const`.
 template <typename T>
 concept ShardRequest = Message<T> && requires {
   typename T::Reply;

@@ -85,14 +85,24 @@ Task<Result<Encoded>> ShardServer::execute_once(ShardOperation& operation, Space
     if (auto stored = operation.find_stored_reply()) co_return *std::move(stored);
   }
   if (space.total_bytes > 0 && !is_bug_planted("space_not_secured")) {
-    CO_ASSIGN_OR_RETURN(operation.reservation_,
-                        co_await ledger_.reserve_space(shard.get_backup().node, space));
+    CO_ASSIGN_OR_RETURN(operation.reservation_, co_await reserve_space(operation, space));
   }
   Result<Encoded> result = co_await execute();
   operation.reservation_ = {};
   if (operation.has_stored_reply_) co_return result;
   // A transaction that this or an earlier attempt began may have stored the result meanwhile.
   co_return operation.find_stored_reply().value_or(std::move(result));
+}
+
+Task<Result<Reservation>> ShardServer::reserve_space(const ShardOperation& operation, Space space) {
+  PrimaryShard& shard = *operation.shard_;
+  Result<Reservation> reservation = co_await ledger_.reserve_space(shard.get_backup().node, space);
+  // A failed node's copies can fill the survivors, although the application stores no more.
+  if (reservation.get_code() == ENOSPC && operation.written_range_ &&
+      shard.get_store().has_whole_blocks(*operation.written_range_)) {
+    co_return co_await ledger_.reserve_space(shard.get_backup().node, space, /*is_overwrite=*/true);
+  }
+  co_return reservation;
 }
 
 Task<Result<RequestBatch::Reply>> ShardServer::serve_batch(CallContext& call, RequestBatch batch) {

@@ -44,6 +44,7 @@ class ShardOperation {
   CallContext& call_;
   const RequestHeader header_;
   std::shared_ptr<PrimaryShard> shard_;
+  std::optional<FileRange> written_range_;
   Reservation reservation_;
   bool is_read_only_ = false;
   bool has_stored_reply_ = false;
@@ -67,6 +68,9 @@ class ShardServer {
           CO_ASSIGN_OR_RETURN(auto request, decoder.read_last<Request>());
           Space space;
           if constexpr (requires { request.estimate_space(); }) space = request.estimate_space();
+          if constexpr (requires { request.get_written_range(); }) {
+            operation.written_range_ = request.get_written_range();
+          }
           const auto execute = [&]() -> Task<Result<Encoded>> {
             CO_ASSIGN_OR_RETURN(const typename Request::Reply reply,
                                 co_await handler(operation, request));
@@ -84,6 +88,7 @@ class ShardServer {
                                       Execute execute);
   Task<Status> open_shard(ShardOperation& operation, Access access);
   Task<Result<Encoded>> execute_once(ShardOperation& operation, Space space, Execute execute);
+  Task<Result<Reservation>> reserve_space(const ShardOperation& operation, Space space);
   Task<Result<RequestBatch::Reply>> serve_batch(CallContext& call, RequestBatch batch);
 
   const NodeContext& context_;

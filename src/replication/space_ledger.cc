@@ -55,13 +55,15 @@ SpaceLedger::SpaceLedger(const NodeContext& context) : context_(context) {
       });
 }
 
-Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount) {
+Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount,
+                                                     bool is_overwrite) {
   const LeaseId id = get_account_id(backup);
   for (bool is_backup_full = false;;) {
     Account* account = find_account(backup, id);
     if (account == nullptr) co_return Error{kNotServing};
-    if (!fits_in(amount, get_free_space())) co_return Error{ENOSPC};
-    if (fits_in(amount, account->available_on_peer)) {
+    if (!has_space(amount, is_overwrite)) co_return Error{ENOSPC};
+    const Space withheld = is_overwrite ? Space() : account->requested_for_overwrites;
+    if (fits_in(amount + withheld, account->available_on_peer)) {
       account->available_on_peer -= amount;
       promised_ += amount;
       Reservation reservation;
@@ -69,7 +71,11 @@ Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount
       co_return reservation;
     }
     if (is_backup_full) co_return Error{ENOSPC};
-    const auto reply = co_await context_.endpoint.call(backup, GrantSpace{{id, amount}});
+    if (is_overwrite) account->requested_for_overwrites += amount;
+    const auto reply =
+        co_await context_.endpoint.call(backup, GrantSpace{{id, amount}, is_overwrite});
+    account = find_account(backup, id);
+    if (is_overwrite && account != nullptr) account->requested_for_overwrites -= amount;
     if (!reply || reply->granted.account != id) co_return Error{kNotServing};
     record_grant(backup, reply->granted);
     is_backup_full = reply->is_full;
@@ -98,7 +104,7 @@ AccountedSpace SpaceLedger::record_spending(NodeId primary, const AccountedSpace
 GrantSpace::Reply SpaceLedger::grant_space(NodeId primary, const GrantSpace& request) {
   Account* account = find_account(primary, request.missing.account);
   if (account == nullptr) return {};
-  const bool is_full = !fits_in(request.missing.amount, get_free_space());
+  const bool is_full = !has_space(request.missing.amount, request.is_for_overwrite);
   if (!is_full) extend_grant(*account, request.missing.amount);
   return {record_spending(primary, {account->id}), is_full};
 }
@@ -122,6 +128,10 @@ bool SpaceLedger::has_repair_space(Space amount) const {
 
 Space SpaceLedger::get_free_space() const {
   return get_application_limit() - context_.store.get_usage().used - promised_;
+}
+
+bool SpaceLedger::has_space(Space amount, bool is_overwrite) const {
+  return is_overwrite ? has_repair_space(amount) : fits_in(amount, get_free_space());
 }
 
 LeaseId SpaceLedger::get_account_id(NodeId peer) const {

@@ -42,8 +42,8 @@ class SpaceLedger {
   explicit SpaceLedger(const NodeContext& context);
 
   /// Secures `amount` on this node and on `backup`. Returns ENOSPC, or kNotServing if `backup` does
-  /// not answer.
-  Task<Result<Reservation>> reserve_space(NodeId backup, Space amount);
+  /// not answer. An overwrite frees as much as it takes, so it may borrow from re-protection.
+  Task<Result<Reservation>> reserve_space(NodeId backup, Space amount, bool is_overwrite = false);
 
   /// On a primary: notes the total that `backup` has granted.
   void record_grant(NodeId backup, const AccountedSpace& granted);
@@ -64,14 +64,16 @@ class SpaceLedger {
     LeaseId id;
     Space granted_to_peer;  ///< Running total.
     Space unspent_by_peer;
-    Space granted_by_peer;    ///< Running total.
-    Space available_on_peer;  ///< Neither spent nor reserved.
+    Space granted_by_peer;           ///< Running total.
+    Space available_on_peer;         ///< Neither spent nor reserved.
+    Space requested_for_overwrites;  ///< Other mutations must leave this much available.
   };
 
   LeaseId get_account_id(NodeId peer) const;
   Account* find_account(NodeId peer, LeaseId id);
   void close_ended_accounts();
   Space get_free_space() const;
+  bool has_space(Space amount, bool is_overwrite) const;
   void extend_grant(Account& account, Space amount);
   GrantSpace::Reply grant_space(NodeId primary, const GrantSpace& request);
 

@@ -82,6 +82,19 @@ std::optional<FileRange> ExtentIndex::find_next_range(FileId file, uint64_t offs
   return std::nullopt;
 }
 
+bool ExtentIndex::has_whole_blocks(FileRange range) const {
+  uint64_t end = range.begin;
+  auto position = segments_.lower_bound(SegmentKey::from_offset(range.file, range.begin));
+  for (; is_segment_in_range(position, range); ++position) {
+    const uint64_t segment_offset = (*position)->get_key().offset;
+    for (const Extent& extent : (*position)->find_extents(range.begin, range.end)) {
+      if (segment_offset + extent.offset != end) return false;
+      end = segment_offset + extent.get_end();
+    }
+  }
+  return end == range.end;
+}
+
 void ExtentIndex::set_primary(bool is_primary) {
   if (std::exchange(is_primary_, is_primary) == is_primary) return;
   for (const auto& segment : std::views::reverse(segments_)) {

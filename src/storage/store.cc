@@ -78,6 +78,8 @@ class TieredShardStore final : public ShardStore {
     return index_->find_next_range(file, offset, max_length);
   }
 
+  bool has_whole_blocks(FileRange range) const override { return index_->has_whole_blocks(range); }
+
   uint64_t get_data_end(FileId file) const override {
     return index_->find_data_end(file, std::numeric_limits<uint64_t>::max());
   }

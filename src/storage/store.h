@@ -57,6 +57,9 @@ class ShardStore {
   virtual std::optional<FileRange> find_next_range(FileId file, uint64_t offset,
                                                    uint64_t max_length) const = 0;
 
+  /// Returns whether `range` has no hole and cuts no block, so that overwriting it adds nothing.
+  virtual bool has_whole_blocks(FileRange range) const = 0;
+
   /// Returns the offset after the last stored byte of `file`, or 0.
   virtual uint64_t get_data_end(FileId file) const = 0;
 

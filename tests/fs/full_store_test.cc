@@ -105,6 +105,20 @@ TEST(FullStoreTest, RefusedAppendLeavesNoHole) {
   EXPECT_EQ(cluster.client.append_file(handle, record).get(), size);
 }
 
+TEST(FullStoreTest, OverwritesOfWholeBlocksSucceedAfterReprotection) {
+  FullCluster cluster;
+  const FileHandle handle = cluster.client.create_file(FullCluster::get_name(0)).get();
+  cluster.crash_and_evict(kPrimary);
+  cluster.restore_protection();
+  const uint64_t data_bytes = cluster.count_data_bytes();
+  const std::string contents = make_contents(kFileSize);
+  EXPECT_EQ(cluster.client.write_file(handle, 0, contents).get_code(), 0);
+  EXPECT_EQ(cluster.client.write_file(handle, 1, "splits a block").get_code(), ENOSPC);
+  EXPECT_EQ(cluster.client.write_file(handle, kFileSize, contents).get_code(), ENOSPC);
+  EXPECT_TRUE(cluster.client.read_file(handle).get() == contents);
+  EXPECT_EQ(cluster.count_data_bytes(), data_bytes);
+}
+
 TEST(FullStoreTest, AdmissionKeepsSpaceToReprotectOneNode) {
   const auto scenario = [] {
     FullCluster cluster;
