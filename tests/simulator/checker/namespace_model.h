@@ -3,7 +3,6 @@
 #include <map>
 #include <vector>
 
-
 #include <boost/container/flat_set.hpp>
 
 #include "simulator/checker/history.h"
