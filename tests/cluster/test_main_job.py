@@ -12,7 +12,8 @@ from pathlib import Path
 import pytest
 
 from support.bench import TIMEOUT_SECONDS, parse_report, run_bench
-from support.slurm import SlurmCluster, find_free_ports
+from support.ports import reserve_port
+from support.slurm import SlurmCluster
 from support.store import Store
 from support.system import BIN_DIRECTORY
 
@@ -89,17 +90,18 @@ def get_lost_rank(report):
 def run_launched_job(store, archive, launcher, task_command, rank_variable, killed_rank, prefix=()):
     """Runs the job with one launcher task of workers for each node, on that node's mount."""
     script = f'exec "$@" "$(echo "$MAYFLY_MOUNTS" | cut -d: -f$(({rank_variable} + 1)))"'
-    return run_main_job(
-        store,
-        archive,
-        store_options=["--launcher", launcher],
-        worker_prefix=[*task_command, "-n", NODE_COUNT, "sh", "-c", script, "sh"],
-        bench_options=[
-            f"--coordinator=127.0.0.1:{find_free_ports(1)[0]}",
-            *get_kill_options(killed_rank, kills_supervisor=True),
-        ],
-        prefix=prefix,
-    )
+    with reserve_port() as port:
+        return run_main_job(
+            store,
+            archive,
+            store_options=["--launcher", launcher],
+            worker_prefix=[*task_command, "-n", NODE_COUNT, "sh", "-c", script, "sh"],
+            bench_options=[
+                f"--coordinator=127.0.0.1:{port}",
+                *get_kill_options(killed_rank, kills_supervisor=True),
+            ],
+            prefix=prefix,
+        )
 
 
 @pytest.mark.parametrize("killed_rank", [None, pytest.param(0, marks=pytest.mark.sanitizer), 5])

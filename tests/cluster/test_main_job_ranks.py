@@ -5,7 +5,8 @@ import subprocess
 import pytest
 
 from support.bench import BENCH, TIMEOUT_SECONDS, parse_report, run_bench
-from support.slurm import SlurmCluster, find_free_ports
+from support.ports import reserve_port
+from support.slurm import SlurmCluster
 
 DATASET = ["--projections", "64", "--projection-size", "100kB"]
 
@@ -14,10 +15,10 @@ DATASET = ["--projections", "64", "--projection-size", "100kB"]
 def job_arguments(tmp_path):
     """The arguments of one group of a main job whose inputs are in `tmp_path`."""
     parse_report(run_bench("generate", tmp_path, "--json", *DATASET))
-    address = f"127.0.0.1:{find_free_ports(1)[0]}"
     # The slab reads make the job last far longer than the start of a midpoint command.
     workload = [*DATASET, "--checkpoint-size=1MB", "--slab-reads=50000"]
-    return ["run", tmp_path, "--json", "--coordinator", address, *workload]
+    with reserve_port() as port:
+        yield ["run", tmp_path, "--json", f"--coordinator=127.0.0.1:{port}", *workload]
 
 
 @pytest.fixture

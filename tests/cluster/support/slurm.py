@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+from .ports import reserve_port
 from .system import wait_until
 
 TIMEOUT_SECONDS = 60
@@ -39,12 +40,6 @@ PartitionName=all Nodes=ALL Default=YES
 """
 
 
-def find_free_ports(port_count):
-    with contextlib.ExitStack() as stack:
-        servers = [stack.enter_context(socket.create_server(("", 0))) for _ in range(port_count)]
-        return [server.getsockname()[1] for server in servers]
-
-
 class SlurmCluster:
     """A context manager for munged, slurmctld and `node_count` slurmd processes."""
 
@@ -56,7 +51,7 @@ class SlurmCluster:
             # Not below pytest's temporary directory: a socket path has at most 107 bytes.
             self._directory = Path(stack.enter_context(tempfile.TemporaryDirectory("-slurm")))
             self._directory.chmod(0o755)
-            self.environment = {"SLURM_CONF": str(self._write_configuration())}
+            self.environment = {"SLURM_CONF": str(self._write_configuration(stack))}
             self._start_munge(stack)
             self._start_daemon(stack, "slurmctld", "-D")
             for name in self.node_names:
@@ -81,15 +76,15 @@ class SlurmCluster:
         command = ["sinfo", "--noheader", "--Node", "--format", "%t"]
         wait_until(lambda: self.run_client(*command).split() == ["idle"] * len(self.node_names))
 
-    def _write_configuration(self):
-        controller_port, *node_ports = find_free_ports(1 + len(self.node_names))
+    def _write_configuration(self, stack):
         text = CONFIGURATION.format(
             host=socket.gethostname().split(".")[0],
-            controller_port=controller_port,
+            controller_port=stack.enter_context(reserve_port()),
             user=getpass.getuser(),
             directory=self._directory,
         )
-        for name, port in zip(self.node_names, node_ports):
+        for name in self.node_names:
+            port = stack.enter_context(reserve_port())
             text += f"NodeName={name} NodeAddr=127.0.0.1 Port={port} CPUs={CPUS_PER_NODE}\n"
         path = self._directory / "slurm.conf"
         path.write_text(text)
