@@ -48,6 +48,11 @@ BlockList slice_blocks(std::span<const Block> blocks, uint64_t begin, uint64_t e
   return slice;
 }
 
+void append_blocks(BlockList& blocks, BlockList later_blocks) {
+  if (blocks.empty()) return blocks.swap(later_blocks);
+  std::ranges::move(later_blocks, std::back_inserter(blocks));
+}
+
 void copy_blocks(std::span<const Block> blocks, uint64_t offset, std::span<std::byte> output) {
   std::byte* position = output.data();
   for (const Block& block : blocks) {

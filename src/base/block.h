@@ -37,6 +37,8 @@ BlockList make_blocks(uint64_t offset, std::span<const std::byte> bytes);
 /// Returns the parts of `blocks` between the file offsets `begin` and `end`, sharing the buffers.
 BlockList slice_blocks(std::span<const Block> blocks, uint64_t begin, uint64_t end);
 
+void append_blocks(BlockList& blocks, BlockList later_blocks);
+
 /// Fills `output`, which starts at file offset `offset`, from `blocks`, with zeros for holes.
 /// Every block must lie inside that range.
 void copy_blocks(std::span<const Block> blocks, uint64_t offset, std::span<std::byte> output);

@@ -6,6 +6,8 @@
 
 namespace mayfly {
 
+class BlockCache;
+
 /// The parts of a node that the file operations use.
 ///
 /// Each operation is written as one attempt under one lease id, its `RequestScope`. An attempt that
@@ -14,6 +16,7 @@ struct Client {
   const NodeContext& node;
   ShardClient& shards;
   FileCache& cache;
+  BlockCache& blocks;
   const SpaceLedger& ledger;
   CreditPool memory{node.budget.client_bytes};  ///< Bounds the data of reads and writes in flight.
   uint64_t handle_count = 0;

@@ -4,9 +4,6 @@
 
 namespace mayfly {
 
-/// Splits `range` at chunk boundaries.
-std::vector<FileRange> split_into_chunks(const Layout& layout, FileRange range);
-
 /// Reads and verifies up to `length` bytes at `offset`. The result has no credit.
 Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t offset,
                                    uint64_t length, RequestScope scope);

@@ -1,7 +1,7 @@
 #include "fs/writes.h"
 
 #include "base/task_group.h"
-#include "fs/reads.h"
+#include "fs/chunk_reads.h"
 
 namespace mayfly {
 namespace {

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "fs/block_cache.h"
 #include "fs/cluster_file_system.h"
 #include "metadata/metadata_service.h"
 
@@ -8,13 +9,15 @@ namespace mayfly {
 struct Node::Components {
   NodeContext context;
   Duration io_timeout;
+  std::span<std::byte> block_cache_region;
   ShardClient shard_client{context};
   FileCache cache{context};
   SpaceLedger ledger{context};
   ReplicaSet replicas{context, ledger};
   ShardServer shard_server{context, replicas, ledger};
   MetadataService metadata{context, replicas, shard_server, shard_client};
-  Client client{context, shard_client, cache, ledger};
+  BlockCache blocks{block_cache_region, context.budget.readahead_bytes};
+  Client client{context, shard_client, cache, blocks, ledger};
   std::unique_ptr<FileSystem> file_system = create_cluster_file_system(client, io_timeout);
 };
 
@@ -22,7 +25,8 @@ Node::Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store
            const NodeOptions& options)
     : components_(
           new Components{{executor, endpoint, membership, store, options.layout, options.budget},
-                         options.io_timeout}) {
+                         options.io_timeout,
+                         options.block_cache_region}) {
   start_client(components_->client);
 }
 

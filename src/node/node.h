@@ -15,6 +15,8 @@ struct NodeOptions {
   Layout layout;
   MemoryBudget budget;
   Duration io_timeout = 60s;
+  /// Zeroed memory for cached file data (see fs/block_table.h). It must outlive the node.
+  std::span<std::byte> block_cache_region;
 };
 
 /// The protocol stack of one node above membership and storage: shard replicas, the metadata and

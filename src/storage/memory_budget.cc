@@ -29,18 +29,20 @@ uint64_t compute_pool_bytes(uint64_t memory_bytes) {
 
 /// Returns the total of the pools that hold `Buffer` objects.
 uint64_t sum_buffer_pools(const MemoryBudget& budget) {
-  return budget.client_bytes + budget.request_bytes + budget.replication_bytes +
-         budget.reply_bytes + budget.backfill_bytes;
+  return budget.client_bytes + budget.readahead_bytes + budget.request_bytes +
+         budget.replication_bytes + budget.reply_bytes + budget.backfill_bytes;
 }
 
 uint64_t sum_untracked_bytes(const MemoryBudget& budget) {
-  return budget.front_end_bytes + budget.staging_bytes + budget.metadata_cache_bytes +
-         budget.overhead_bytes;
+  return budget.front_end_bytes + budget.block_cache_bytes + budget.staging_bytes +
+         budget.metadata_cache_bytes + budget.overhead_bytes;
 }
 
 MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
   const uint64_t pool_bytes = compute_pool_bytes(memory_bytes);
   MemoryBudget budget{.client_bytes = pool_bytes,
+                      .readahead_bytes = pool_bytes - kMinPoolBytes,
+                      .block_cache_bytes = memory_bytes / 64,
                       .request_bytes = pool_bytes,
                       .replication_bytes = pool_bytes,
                       .reply_bytes = pool_bytes,

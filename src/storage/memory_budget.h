@@ -10,6 +10,8 @@ namespace mayfly {
 struct MemoryBudget {
   uint64_t store_bytes = 0;           ///< Stored data and metadata.
   uint64_t client_bytes = 0;          ///< Data of this node's reads and writes in flight.
+  uint64_t readahead_bytes = 0;       ///< Data that is fetched ahead of sequential reads.
+  uint64_t block_cache_bytes = 0;     ///< Data that this node reads repeatedly.
   uint64_t request_bytes = 0;         ///< Received payload on the data channel.
   uint64_t replication_bytes = 0;     ///< Received payload on the replication channel.
   uint64_t reply_bytes = 0;           ///< Payload of read replies that are not yet sent.

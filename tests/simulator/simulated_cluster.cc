@@ -52,10 +52,12 @@ SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedNetwork& network,
           create_membership(executor_, endpoint_, make_membership_options(options, incarnation))),
       disk_(simulation),
       store_(create_store(executor_, &disk_, {options.budget.store_bytes, options.disk_bytes})),
+      block_cache_region_(options.budget.block_cache_bytes),
       stack_(executor_, endpoint_, *membership_, *store_,
              {.layout = {options.shard_count, options.chunk_size},
               .budget = options.budget,
-              .io_timeout = options.io_timeout}) {
+              .io_timeout = options.io_timeout,
+              .block_cache_region = block_cache_region_}) {
   if (options.attach_services) services_ = options.attach_services(*this);
 }
 

@@ -73,6 +73,7 @@ class SimulatedNode {
   std::unique_ptr<Membership> membership_;
   SimulatedDisk disk_;
   std::unique_ptr<Store> store_;
+  std::vector<std::byte> block_cache_region_;
   Node stack_;
   std::shared_ptr<void> services_;
 };

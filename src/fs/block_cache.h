@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "fs/access_history.h"
+#include "fs/client.h"
+
+namespace mayfly {
+
+/// Reads files that are delegated to this node and have no writer.
+///
+/// Concurrent reads of a range share one fetch, and sequential reads start fetches ahead. A block
+/// enters the table only when it is read a second time, so that data which is read once costs no
+/// copy and does not displace hot files.
+class BlockCache {
+ public:
+  /// `region` holds the `BlockTable`. `readahead_bytes` bounds the data that is fetched ahead.
+  BlockCache(std::span<std::byte> region, uint64_t readahead_bytes);
+
+  static bool is_cacheable(const Client& client, const FileState& file);
+
+  /// Reads from offset `begin` to `end` within a cacheable file. Fails with kConflict if the file
+  /// changes meanwhile. Blocks from the table have no checksum.
+  Task<Result<BlockList>> read_range(Client& client, FileState& file, uint64_t begin, uint64_t end,
+                                     RequestScope scope);
+
+ private:
+  /// A request for whole blocks. It is linked while its result waits for a reader.
+  struct Fetch : ListHook {
+    FileRange range;
+    uint64_t version = 0;
+    bool is_readahead = false;
+    std::optional<Result<BlockList>> blocks;
+    TimePoint completion_time;
+    Condition completed;
+  };
+
+  /// One read, and the version of the file that it began with.
+  struct Reader {
+    Client& client;
+    Attributes file;
+    RequestScope scope;
+
+    BlockKey get_key(uint64_t offset) const { return {file.id, file.version, offset / kBlockSize}; }
+    uint64_t round_up(uint64_t offset) const;
+  };
+
+  std::shared_ptr<Fetch> find_next_fetch(const Reader& reader, uint64_t offset) const;
+  std::shared_ptr<Fetch> start_fetch(const Reader& reader, uint64_t begin, uint64_t end,
+                                     bool is_readahead);
+  Task<> run_fetch(Client& client, std::shared_ptr<Fetch> fetch, RequestScope scope);
+  void remove_fetch(Fetch& fetch);
+  void start_readahead(const Reader& reader, uint64_t offset, uint64_t length);
+  bool make_readahead_room(TimePoint now, uint64_t length);
+
+  /// These append the blocks from `begin` on, and return the offset that they have reached.
+  Task<uint64_t> read_from_table(const Reader& reader, uint64_t begin, uint64_t end,
+                                 BlockList& blocks);
+  Task<Result<uint64_t>> read_from_fetch(const Reader& reader, uint64_t begin, uint64_t end,
+                                         uint64_t readahead, BlockList& blocks);
+
+  BlockTable table_;
+  AccessHistory history_;
+  const uint64_t readahead_limit_;
+  uint64_t readahead_bytes_ = 0;
+  /// By file, version and end offset. The fetches of one version do not overlap.
+  absl::btree_map<std::tuple<FileId, uint64_t, uint64_t>, std::shared_ptr<Fetch>> fetches_;
+  IntrusiveList<Fetch> unread_fetches_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,127 @@
+#pragma once
+
+// Cached file data in a memory region that other processes may map for reading. Header-only, and
+// free of the C++ runtime, so that the preload library can use it.
+
+#include <algorithm>
+#include <atomic>
+#include <cstring>
+#include <span>
+
+#include <absl/base/dynamic_annotations.h>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+
+namespace mayfly {
+
+/// Names immutable bytes: a file's contents do not change while its inode has no writer and keeps
+/// its version. Cached blocks are therefore never invalidated, only replaced.
+struct BlockKey {
+  FileId file;
+  uint64_t version = 0;
+  uint64_t index = 0;
+
+  /// Consecutive blocks have consecutive hashes, so a file does not compete with itself for a set.
+  uint64_t get_hash() const {
+    const auto product =
+        static_cast<unsigned __int128>(file.value ^ version << 24) * 0x9e3779b97f4a7c15;
+    return static_cast<uint64_t>(product >> 64 ^ product >> 8) + index;
+  }
+};
+
+/// A set-associative table of blocks with a sequence lock for each. All methods are thread-safe and
+/// never wait. The region must be zeroed and page-aligned.
+class BlockTable {
+ public:
+  BlockTable() = default;
+  explicit BlockTable(std::span<std::byte> region)
+      : set_count_(region.size() / (kWayCount * (kBlockSize + sizeof(Slot)))),
+        data_(region.data()),
+        slots_(reinterpret_cast<Slot*>(region.data() + get_capacity() * kBlockSize)) {}
+
+  size_t get_capacity() const { return set_count_ * kWayCount; }
+
+  bool contains(const BlockKey& key) const { return find_slot(key) != nullptr; }
+
+  /// Fills `output` from file offset `offset` up to the first missing block, and returns the number
+  /// of bytes. `output` must end within the file; the rest of it may be overwritten.
+  size_t copy_bytes(FileId file, uint64_t version, uint64_t offset,
+                    std::span<std::byte> output) const {
+    size_t count = 0;
+    while (count < output.size()) {
+      const uint64_t skip = (offset + count) % kBlockSize;
+      const auto part = output.subspan(count, std::min(output.size() - count, kBlockSize - skip));
+      if (!copy_block({file, version, (offset + count) / kBlockSize}, skip, part)) break;
+      count += part.size();
+    }
+    return count;
+  }
+
+  /// Replaces the oldest block of the set with the bytes that `fill(std::span<std::byte>)` writes.
+  /// Does nothing if another thread is replacing that block.
+  template <typename Fill>
+  void insert_block(const BlockKey& key, Fill fill) {
+    if (set_count_ == 0 || contains(key)) return;
+    const std::span<Slot> set = get_set(key);
+    Slot& slot =
+        *std::ranges::min_element(set, {}, [](const Slot& way) { return way.sequence.load(); });
+    uint64_t sequence = slot.sequence & ~uint64_t{1};
+    if (!slot.sequence.compare_exchange_strong(sequence, sequence + 1)) return;
+    slot.file.store(key.file.value, std::memory_order_relaxed);
+    slot.version.store(key.version, std::memory_order_relaxed);
+    slot.index.store(key.index, std::memory_order_relaxed);
+    fill(std::span(get_data(slot), kBlockSize));
+    slot.sequence.store(sequence + 2, std::memory_order_release);
+  }
+
+ private:
+  static constexpr size_t kWayCount = 4;
+
+  struct Slot {
+    std::atomic<uint64_t> sequence;  ///< Odd while the block is being replaced.
+    std::atomic<uint64_t> file;
+    std::atomic<uint64_t> version;
+    std::atomic<uint64_t> index;
+
+    bool has_key(const BlockKey& key) const {
+      return index == key.index && file == key.file.value && version == key.version;
+    }
+  };
+
+  std::span<Slot> get_set(const BlockKey& key) const {
+    if (set_count_ == 0) return {};
+    return {slots_ + key.get_hash() % set_count_ * kWayCount, kWayCount};
+  }
+
+  std::byte* get_data(const Slot& slot) const { return data_ + (&slot - slots_) * kBlockSize; }
+
+  const Slot* find_slot(const BlockKey& key) const {
+    const std::span<Slot> set = get_set(key);
+    const auto slot = std::ranges::find_if(set, [&](const Slot& way) { return way.has_key(key); });
+    return slot == set.end() ? nullptr : &*slot;
+  }
+
+  bool copy_block(const BlockKey& key, uint64_t skip, std::span<std::byte> output) const {
+    const Slot* slot = find_slot(key);
+    if (slot == nullptr) return false;
+    const uint64_t sequence = slot->sequence;
+    if (sequence % 2 != 0 || !slot->has_key(key)) return false;
+    copy_racy_bytes(get_data(*slot) + skip, output);
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return slot->sequence == sequence;
+  }
+
+  /// The copy may race with a replacement, which the sequence number then reveals.
+  static void copy_racy_bytes(const std::byte* source, std::span<std::byte> output) {
+    ABSL_ANNOTATE_IGNORE_READS_BEGIN();
+    std::memcpy(output.data(), source, output.size());
+    ABSL_ANNOTATE_IGNORE_READS_END();
+  }
+
+  size_t set_count_ = 0;
+  std::byte* data_ = nullptr;
+  Slot* slots_ = nullptr;
+};
+
+}  // namespace mayfly
