@@ -1,0 +1,79 @@
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+#include "metadata/messages.h"
+
+namespace mayfly {
+namespace {
+
+constexpr uint64_t kFileSize = 4 * kMiB;
+
+ClusterOptions make_cache_options() {
+  ClusterOptions options = make_test_options();
+  options.chunk_size = kFileSize;
+  options.budget.readahead_bytes = 2 * kMiB;
+  options.budget.block_cache_bytes = kMiB;
+  return options;
+}
+
+struct BlockCacheTest : testing::Test {
+  size_t count_fetches() { return count_requests<ReadData>(cluster.take_requests()); }
+
+  void expect_contents(uint64_t offset, uint64_t length) {
+    EXPECT_TRUE(client.read_file(handle, offset, length).get() == contents.substr(offset, length));
+  }
+
+  TestCluster cluster{make_cache_options()};
+  TestClient client = cluster.get_client(kClient);
+  std::string contents = make_contents(kFileSize);
+  TestFile file = cluster.add_file(contents);
+  FileHandle handle = client.open_file(file.id).get();
+};
+
+TEST_F(BlockCacheTest, ThirdReadOfARangeSendsNoRequest) {
+  for (const size_t expected_count : {1, 1, 0}) {
+    expect_contents(100'000, 48'000);
+    EXPECT_EQ(count_fetches(), expected_count);
+  }
+}
+
+TEST_F(BlockCacheTest, ConcurrentReadsShareOneFetch) {
+  const auto first = client.read_file(handle, 100'000, 48'000);
+  expect_contents(100'000, 48'000);
+  EXPECT_TRUE(first.get() == contents.substr(100'000, 48'000));
+  expect_contents(100'000, 48'000);
+  EXPECT_EQ(count_fetches(), 1);
+}
+
+TEST_F(BlockCacheTest, WriteOnAnotherNodeReplacesCachedBlocks) {
+  for (int count = 0; count < 3; ++count) expect_contents(100'000, 48'000);
+  cluster.get_client(kSpare).store_file(file.name, "changed", 110'000).get();
+  contents.replace(110'000, 7, "changed");
+  cluster.run_briefly();
+  for (int count = 0; count < 3; ++count) expect_contents(100'000, 48'000);
+}
+
+TEST_F(BlockCacheTest, SequentialReadFindsItsDataFetchedAhead) {
+  expect_contents(0, kMiB);
+  cluster.run_briefly();
+  EXPECT_EQ(count_fetches(), 3);
+  cluster.filter_requests<ReadData>(kClient, FrameAction::kHold);
+  expect_contents(kMiB, kMiB);
+  expect_contents(2 * kMiB, kMiB);
+}
+
+TEST_F(BlockCacheTest, NeighbouringSlabsStartNoReadahead) {
+  for (uint64_t slab = 5; slab < 8; ++slab) expect_contents(slab * 48'000, 48'000);
+  cluster.run_briefly();
+  EXPECT_EQ(count_fetches(), 3);
+}
+
+TEST_F(BlockCacheTest, FileLargerThanTheCacheReadsCorrectlyInSmallCalls) {
+  for (int pass = 0; pass < 2; ++pass) {
+    for (uint64_t offset = 0; offset < kFileSize; offset += 10'001) expect_contents(offset, 10'001);
+  }
+  EXPECT_LT(count_fetches(), kFileSize / kBlockSize);
+}
+
+}  // namespace
+}  // namespace mayfly
