@@ -42,6 +42,7 @@ class Kind(StrEnum):
     RENAME_ENTRY = auto()
     MOVE_DIRECTORY = auto()
     LIST = auto()
+    LIST_MOVED = auto()
     DISCOVER_FILES = auto()
 
 

@@ -18,7 +18,10 @@ def has_crashed(operation: Operation, scenario: Scenario) -> bool:
 def is_error_allowed(operation: Operation, scenario: Scenario) -> bool:
     has_lost_lease = (operation.node in scenario.evicted_nodes and not operation.is_final
                       and operation.kind in LEASE_DEPENDENT_KINDS and operation.error == "EIO")
-    return (has_lost_lease or operation.has_lost_race or has_crashed(operation, scenario)
+    # The kernel cannot follow another node's directory move during a rename (docs/failures.md).
+    is_kernel_limit = operation.kind == Kind.LIST_MOVED and operation.error == "ESTALE"
+    return (has_lost_lease or (is_kernel_limit and not operation.is_final)
+            or operation.has_lost_race or has_crashed(operation, scenario)
             or operation.error in scenario.allowed_errors)
 
 

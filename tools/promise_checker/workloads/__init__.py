@@ -6,7 +6,7 @@ from ..worker import Worker
 from .base import Workload
 from .directories import DirectoryMoves, Listings
 from .names import ExclusiveCreates, ReplacingRenames, UnlinkedFiles
-from .own_files import BulkWrites, NewFiles, OwnFiles
+from .own_files import BulkWrites, NewFiles, NewSmallFiles, OwnFiles
 from .shared_files import Appends, DisjointRanges, FcntlCounters, FlockCounters, MappedSlabs
 
 # The workloads of each mix, with the relative frequency of their steps.
@@ -26,4 +26,5 @@ MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
     },
     "bulk": {BulkWrites: 1},
     "fill": {NewFiles: 1},
+    "fill_evenly": {NewSmallFiles: 1},
 }

@@ -100,7 +100,7 @@ class DirectoryMoves(Workload):
         return [self.subdirectory]
 
     def read_target(self, target: str) -> None:
-        with self.worker.record_operation(Kind.LIST, target) as operation:
+        with self.worker.record_operation(Kind.LIST_MOVED, target) as operation:
             cells = {}
             for cell in [f"{parent}/{name}" for parent in self.parents
                          for name in os.listdir(self.directory / parent)]:

@@ -20,6 +20,11 @@ class OwnFile:
     descriptor: int | None = None
 
 
+def get_cell_size(target: str) -> int:
+    """File names end in their cell size, so that a reader needs nothing else."""
+    return int(target.rpartition("-")[2])
+
+
 def fill_cells(begin: int, end: int, value: str) -> dict[str, str]:
     return {str(index): value for index in range(begin, end)}
 
@@ -46,7 +51,7 @@ class OwnFiles(Workload):
 
     def read_target(self, target: str) -> None:
         with self.worker.record_operation(Kind.READ, target) as operation:
-            cells = self.read_cells(target, cell_size=int(target.rpartition("-")[2]))
+            cells = self.read_cells(target, get_cell_size(target))
             operation.reads = {} if cells is None else {ENTRY_CELL: PRESENT, **cells}
 
     def run_step(self) -> None:
@@ -119,7 +124,7 @@ class NewFiles(Workload):
     """Creates a file in every step, and so fills the store."""
 
     subdirectory = "new"
-    file_sizes = (3901, 47_008, 450_001, 1_500_007)
+    file_sizes: tuple[int, ...] = (3901, 47_008, 450_001, 1_500_007)
 
     def __init__(self, worker: Worker) -> None:
         super().__init__(worker)
@@ -132,4 +137,10 @@ class NewFiles(Workload):
         self.record_write(Kind.WRITE, target, os.O_WRONLY | os.O_CREAT | os.O_EXCL, size)
 
     def read_target(self, target: str) -> None:
-        self.record_read(Kind.READ, target, cell_size=int(target.rpartition("-")[2]))
+        self.record_read(Kind.READ, target, get_cell_size(target))
+
+
+class NewSmallFiles(NewFiles):
+    """Fills even small nodes evenly."""
+
+    file_sizes = (3901, 131_101, 262_147)

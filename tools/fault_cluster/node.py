@@ -1,0 +1,98 @@
+"""The processes of one node: `mayfly daemon` is the supervisor, and forks the daemon."""
+
+import os
+import re
+import select
+import signal
+import subprocess
+from contextlib import suppress
+from io import FileIO
+from pathlib import Path
+from typing import Literal
+
+from .polling import TIMEOUT_SECONDS
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+
+# Ends a command when this process dies, even by SIGKILL.
+CHILD_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
+
+
+class Node:
+    def __init__(self, directory: Path, daemon_command: list[str]) -> None:
+        self.mount = directory / "mount"
+        self.state_directory = directory / "state"
+        self._directory = directory
+        self._start_count = 0
+        directory.mkdir()
+        self._command = [*CHILD_PREFIX, *daemon_command, f"--mount={self.mount}",
+                         f"--state-dir={self.state_directory}", f"--disk-dir={directory}",
+                         f"--log-dir={directory}"]
+        self._daemon_pidfd: FileIO | None = None
+        self._applications: list[subprocess.Popen[bytes]] = []
+
+    def start_supervisor(self) -> None:
+        self._start_count += 1
+        self._supervisor_log_path = self._directory / f"supervisor-{self._start_count}.log"
+        with open(self._supervisor_log_path, "wb") as log:
+            self.supervisor = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log,
+                                               stderr=log)
+
+    def read_logs(self) -> str:
+        return "".join(f"== {path}\n{path.read_text(errors='replace')}"
+                       for path in sorted(self._directory.glob("*.log")))
+
+    def is_ready(self) -> bool:
+        if self.supervisor.poll() is not None:
+            raise RuntimeError(f"bring-up failed:\n{self.read_logs()}")
+        return " is ready at " in self._supervisor_log_path.read_text()
+
+    def attach_daemon(self, pid: int) -> None:
+        self._daemon_pid = pid
+        self._daemon_pidfd = FileIO(os.pidfd_open(pid))
+
+    def get_memory_bytes(self, field: Literal["VmRSS", "VmHWM"]) -> int:
+        """Returns the daemon's current or peak resident set size."""
+        status = Path(f"/proc/{self._daemon_pid}/status").read_text()
+        return int(re.findall(rf"{field}:\s*(\d+) kB", status)[0]) * 1024
+
+    def has_daemon(self) -> bool:
+        return (self._daemon_pidfd is not None
+                and not select.select([self._daemon_pidfd], [], [], 0)[0])
+
+    def kill_daemon(self) -> None:
+        self.signal_daemon(signal.SIGKILL)
+        select.select([self._daemon_pidfd], [], [], TIMEOUT_SECONDS)
+
+    def signal_daemon(self, signal_number: int) -> None:
+        if self._daemon_pidfd is not None:
+            with suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self._daemon_pidfd.fileno(), signal_number)
+
+    def signal_store(self, signal_number: int) -> None:
+        self.supervisor.send_signal(signal_number)
+        self.signal_daemon(signal_number)
+
+    def start_application(self, command: list[str]) -> subprocess.Popen[bytes]:
+        """Starts a process group in the repository's root, which ends together with this node."""
+        process = subprocess.Popen([*CHILD_PREFIX, *command], cwd=REPOSITORY_ROOT, process_group=0)
+        self._applications.append(process)
+        return process
+
+    def signal_applications(self, signal_number: int) -> None:
+        for process in self._applications:
+            if process.poll() is None:
+                os.killpg(process.pid, signal_number)
+
+    def tear_down(self) -> None:
+        """Ends all processes, whether the node is running, paused or dead."""
+        self.signal_applications(signal.SIGKILL)
+        self.signal_store(signal.SIGCONT)
+        self.supervisor.terminate()
+        try:
+            self.supervisor.wait(TIMEOUT_SECONDS)
+        finally:
+            self.signal_store(signal.SIGKILL)
+            self._daemon_pidfd = None
+        for process in self._applications:
+            process.wait(TIMEOUT_SECONDS)

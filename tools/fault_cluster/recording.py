@@ -1,0 +1,89 @@
+"""Runs the promise checker's commands on the nodes of a `Cluster`."""
+
+import math
+import statistics
+import subprocess
+import sys
+from collections.abc import Collection
+
+from ..promise_checker.checks import Scenario, check_history
+from ..promise_checker.history import Operation, load_history
+from ..promise_checker.workloads.own_files import NewSmallFiles
+from .cluster import Cluster
+from .polling import TIMEOUT_SECONDS, wait_until
+
+MAX_REPORTED_VIOLATIONS = 20
+
+
+class Recording:
+    """Starts `record` on `ranks`, by default on all live nodes, in a new directory of the store."""
+
+    def __init__(self, cluster: Cluster, mix: str = "posix", ranks: Collection[int] | None = None,
+                 workers_per_node: int = 2, step_count: int = sys.maxsize) -> None:
+        self._cluster = cluster
+        self.name = f"{mix}-{len(list(cluster.directory.glob(f'{mix}-*')))}"
+        self.log_directory = cluster.directory / self.name
+        self.log_directory.mkdir()
+        self._options = [f"--mix={mix}", f"--workers={workers_per_node}",
+                         f"--nodes={len(cluster.nodes)}"]
+        self._recorders = {rank: self._start_command("record", rank, f"--steps={step_count}")
+                           for rank in ranks or cluster.get_live_ranks()}
+
+    def wait_for_progress(self, ranks: Collection[int] | None = None,
+                          operation_count: int = 300) -> None:
+        """Waits for that many more operations on each of `ranks`, by default on all survivors."""
+        targets = {rank: self._count_operations(rank) + operation_count
+                   for rank in ranks or self._recorders.keys() - self._cluster.crashed_ranks}
+        for rank, target in targets.items():
+            wait_until(lambda: (self._count_operations(rank) >= target
+                                or self._recorders[rank].poll() is not None),
+                       f"rank {rank} has logged {target} operations in {self.log_directory}")
+
+    def wait_for_exit(self) -> None:
+        for recorder in self._recorders.values():
+            recorder.wait(TIMEOUT_SECONDS)
+
+    def stop_workers(self) -> None:
+        for recorder in self._recorders.values():
+            recorder.terminate()
+        self.wait_for_exit()
+
+    def check_promises(self, allowed_errors: Collection[str] = (),
+                       reader_ranks: Collection[int] | None = None) -> list[Operation]:
+        """Stops the workers, reads back and returns the history. Raises on any violation."""
+        self.stop_workers()
+        for reader in [self._start_command("read-back", rank)
+                       for rank in reader_ranks or self._cluster.get_live_ranks()[:2]]:
+            reader.wait(TIMEOUT_SECONDS)
+        history = load_history(self.log_directory)
+        violations = check_history(history, Scenario(
+            self._cluster.crashed_ranks, self._cluster.disconnected_ranks, allowed_errors))
+        if violations:
+            raise AssertionError("\n".join([f"{len(violations)} violations in {self.log_directory}",
+                                            *map(str, violations[:MAX_REPORTED_VIOLATIONS])]))
+        if not any(operation.is_final and operation.reads for operation in history):
+            raise AssertionError(f"no read-back in {self.log_directory} returned any data")
+        return history
+
+    def _start_command(self, command: str, rank: int, *options: str) -> subprocess.Popen[bytes]:
+        return self._cluster.nodes[rank].start_application([
+            sys.executable, "-m", "tools.promise_checker", command,
+            str(self._cluster.nodes[rank].mount / self.name), str(self.log_directory),
+            f"--node={rank}", *self._options, *options])
+
+    def _count_operations(self, rank: int) -> int:
+        logs = self.log_directory.glob(f"node{rank}-worker*")
+        return sum(log.read_bytes().count(b"\n") for log in logs) // 2
+
+
+def fill_store(cluster: Cluster, step_count: int = sys.maxsize, mix: str = "fill") -> Recording:
+    """Creates `step_count` files on each node, or files until each has got ENOSPC."""
+    recording = Recording(cluster, mix, workers_per_node=1, step_count=step_count)
+    recording.wait_for_exit()
+    return recording
+
+
+def fill_nodes(cluster: Cluster, bytes_per_node: float) -> Recording:
+    """Adds files whose two copies take `bytes_per_node` on each node."""
+    file_count = math.ceil(bytes_per_node / 2 / statistics.mean(NewSmallFiles.file_sizes))
+    return fill_store(cluster, file_count, "fill_evenly")
