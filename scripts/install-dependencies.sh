@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the Debian 12 packages that Mayfly needs. Does nothing if all are installed.
-# Usage: scripts/install-dependencies.sh [--build-only]
+# Usage: scripts/install-dependencies.sh [--build-only|--demo]
 set -euo pipefail
 
 build_packages=(
@@ -25,9 +25,21 @@ build_packages=(
   pkg-config
 )
 
+# With unpack-scikit-image.sh, these are what examples/tomography needs.
+demo_packages=(
+  jq
+  libgomp1
+  liblbfgsb0
+  python3-numpy
+  python3-packaging
+  python3-pil
+  python3-tifffile
+)
+
 test_packages=(
   clang-format-19
   clang-tidy-19
+  fio
   flake8
   iproute2
   libclang-rt-19-dev
@@ -36,9 +48,15 @@ test_packages=(
   mypy
   nftables
   openmpi-bin
+  python3-h5py
+  python3-h5py-mpi
+  python3-h5py-serial
+  python3-mpi4py
   python3-pytest
   python3-pytest-timeout
   python3-pytest-xdist
+  python3-zarr
+  rsync
   shellcheck
   slurm-client
   slurmctld
@@ -46,10 +64,11 @@ test_packages=(
 )
 
 case "$*" in
-  "") packages=("${build_packages[@]}" "${test_packages[@]}") ;;
+  "") packages=("${build_packages[@]}" "${demo_packages[@]}" "${test_packages[@]}") ;;
+  --demo) packages=("${build_packages[@]}" "${demo_packages[@]}") ;;
   --build-only) packages=("${build_packages[@]}") ;;
   *)
-    echo "Unknown arguments '$*'. Usage: $0 [--build-only]" >&2
+    echo "Unknown arguments '$*'. Usage: $0 [--build-only|--demo]" >&2
     exit 2
     ;;
 esac

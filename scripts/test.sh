@@ -27,6 +27,7 @@ if ((${#stages[@]} == 0)); then
 fi
 
 scripts/install-dependencies.sh
+scripts/unpack-scikit-image.sh
 for stage in "${stages[@]}"; do
   case $stage in
     release) test_preset release ;;

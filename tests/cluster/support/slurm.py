@@ -74,7 +74,12 @@ class SlurmCluster:
     def wait_until_idle(self):
         """Waits until every node has registered and runs no job."""
         command = ["sinfo", "--noheader", "--Node", "--format", "%t"]
-        wait_until(lambda: self.run_client(*command).split() == ["idle"] * len(self.node_names))
+        wait_until(lambda: self.run_client(*command).split().count("idle") == len(self.node_names))
+
+    def remove_node(self, name):
+        """Marks the node as down, as Slurm does when it stops responding."""
+        self.run_client("scontrol", "update", f"NodeName={name}", "State=DOWN", "Reason=test")
+        self.node_names.remove(name)
 
     def _write_configuration(self, stack):
         text = CONFIGURATION.format(
