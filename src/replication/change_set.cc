@@ -37,6 +37,16 @@ std::optional<FileRange> ChangeSet::find_next_range(FileId file, uint64_t offset
   return range;
 }
 
+std::vector<FileRange> ChangeSet::intersect_range(FileRange range) const {
+  std::vector<FileRange> parts;
+  while (const std::optional<FileRange> changed = find_next_range(range.file, range.begin)) {
+    if (changed->file != range.file || changed->begin >= range.end) break;
+    parts.push_back({range.file, changed->begin, std::min(changed->end, range.end)});
+    range.begin = changed->end;
+  }
+  return parts;
+}
+
 Mutation ChangeSet::subtract_from(Mutation mutation) const {
   std::erase_if(mutation.records,
                 [&](const RecordUpdate& update) { return keys_.contains(update.key); });

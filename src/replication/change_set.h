@@ -20,6 +20,9 @@ class ChangeSet {
   /// Returns the first changed range at or after (`file`, `offset`), narrowed to start there.
   std::optional<FileRange> find_next_range(FileId file, uint64_t offset) const;
 
+  /// Returns the changed parts of `range`, in ascending order.
+  std::vector<FileRange> intersect_range(FileRange range) const;
+
   /// Returns the parts of `mutation` that affect no changed key or range.
   Mutation subtract_from(Mutation mutation) const;
 

@@ -92,4 +92,17 @@ struct ReadBackup {
   bool is_valid() const { return range.end - range.begin <= kMaxFramePayloadBytes / 2; }
 };
 
+/// Reads a fallback copy of a syncing shard. The reply has the parts of `range` that the copy
+/// contributes: all if it was in sync, otherwise those in its overlay.
+struct ReadFallback {
+  static constexpr std::string_view kName = "replication.read_fallback";
+  static constexpr Channel kChannel = Channel::kReplication;
+  using Reply = std::vector<DataUpdate>;
+
+  CopyAddress copy;
+  FileRange range;
+
+  bool is_valid() const { return range.end - range.begin <= kBlockSize; }
+};
+
 }  // namespace mayfly

@@ -56,10 +56,13 @@ void collect_ranges(const ShardStore& store, const ChangeSet* changes, ExportCur
 
 /// A block that stays corrupt is exported as it is: its readers get EIO, and the rest of the shard
 /// still regains its second copy.
-Task<Status> load_blocks(ShardStore& store, DataUpdate& update) {
+Task<Status> load_blocks(ShardStore& store, DataUpdate& update, const RangeReader& reread_range) {
   bool is_intact = false;
   for (int attempt = 0; attempt < kReadAttemptCount && !is_intact; ++attempt) {
-    CO_ASSIGN_OR_RETURN(update.blocks, co_await store.read_blocks(update.range));
+    Result<BlockList> blocks = co_await (
+        attempt > 0 && reread_range ? reread_range(update.range) : store.read_blocks(update.range));
+    if (!blocks && attempt == 0) continue;
+    CO_ASSIGN_OR_RETURN(update.blocks, std::move(blocks));
     co_await RunUnlocked([&] { is_intact = verify_blocks(update.blocks); });
   }
   co_return {};
@@ -84,14 +87,14 @@ void limit_block_count(Mutation& page, ExportCursor& cursor) {
 }  // namespace
 
 Task<Result<Mutation>> export_page(ShardStore& store, const ChangeSet* changes,
-                                   ExportCursor& cursor) {
+                                   ExportCursor& cursor, RangeReader reread_range) {
   Mutation page;
   ExportCursor next = cursor;
   if (next.next_key) collect_records(store, changes, next, page);
   if (!next.next_key) collect_ranges(store, changes, next, page);
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       page.data.size(), kReadConcurrency,
-      [&](size_t index) { return load_blocks(store, page.data[index]); }));
+      [&](size_t index) { return load_blocks(store, page.data[index], reread_range); }));
   limit_block_count(page, next);
   cursor = std::move(next);
   co_return page;

@@ -2,6 +2,8 @@
 
 // Reads a copy's contents as a sequence of bounded mutations, called pages.
 
+#include <functional>
+
 #include "replication/change_set.h"
 
 namespace mayfly {
@@ -16,10 +18,13 @@ struct ExportCursor {
   uint64_t offset = 0;
 };
 
+using RangeReader = std::function<Task<Result<BlockList>>(FileRange)>;
+
 /// Returns the page at `cursor` and advances `cursor`; an empty page is the end. With `changes`,
 /// it exports only those keys and ranges, absent records and holes included. After a disk error
-/// `cursor` is unchanged.
+/// `cursor` is unchanged. `reread_range`, if set, repeats the reads of corrupt or unreadable
+/// ranges.
 Task<Result<Mutation>> export_page(ShardStore& store, const ChangeSet* changes,
-                                   ExportCursor& cursor);
+                                   ExportCursor& cursor, RangeReader reread_range = {});
 
 }  // namespace mayfly

@@ -48,6 +48,12 @@ const ChangeSet* Replica::get_complete_overlay() const {
   return overlay_ && has_prefix_ ? &*overlay_ : nullptr;
 }
 
+Result<std::vector<FileRange>> Replica::find_fallback_ranges(FileRange range) const {
+  if (overlay_) return has_prefix_ ? overlay_->intersect_range(range) : std::vector<FileRange>();
+  if (!get_uncertain_changes().intersect_range(range).empty()) return Error{EIO};
+  return std::vector{range};
+}
+
 ChangeSet Replica::get_uncertain_changes() const {
   ChangeSet changes;
   for (const SequencedFootprint& entry : uncertain_) changes.add_footprint(entry.footprint);

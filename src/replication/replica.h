@@ -36,6 +36,10 @@ class Replica {
   /// older than the previous copy, and the primary has committed nothing on its account.
   const ChangeSet* get_complete_overlay() const;
 
+  /// Returns the parts of `range` that this copy contributes as a fallback copy. Returns EIO if it
+  /// was in sync and may differ there from its successor.
+  Result<std::vector<FileRange>> find_fallback_ranges(FileRange range) const;
+
   ChangeSet get_uncertain_changes() const;
   void add_uncertain_footprint(Footprint footprint);
   void clear_uncertain_changes() { uncertain_.clear(); }

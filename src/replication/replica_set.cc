@@ -18,6 +18,7 @@ ReplicaSet::ReplicaSet(const NodeContext& context, SpaceLedger& ledger)
   context.endpoint.handle_calls<Backfill>(handler);
   context.endpoint.handle_calls<ExportChanges>(handler);
   context.endpoint.handle_calls<ReadBackup>(handler);
+  context.endpoint.handle_calls<ReadFallback>(handler);
 }
 
 void ReplicaSet::start(PromotionObserver observer) {
@@ -169,6 +170,22 @@ Task<Result<DataUpdate>> ReplicaSet::serve(CallContext& call, ReadBackup request
   // The sender holds reply memory while it waits, so taking it here too could deadlock.
   CO_ASSIGN_OR_RETURN(BlockList blocks, co_await replica->get_store().read_blocks(request.range));
   co_return DataUpdate{request.range, std::move(blocks)};
+}
+
+Task<Result<ReadFallback::Reply>> ReplicaSet::serve(CallContext& call, ReadFallback request) {
+  const CopyAddress& copy = request.copy;
+  CO_RETURN_IF_ERROR(co_await context_.catch_up(call.sender, copy.sender_epoch, copy.shard));
+  const auto replica = find_replica(copy.shard, copy.created);
+  if (!replica || context_.get_epoch() != copy.sender_epoch) co_return Error{kNotServing};
+  CO_ASSIGN_OR_RETURN(const auto ranges, replica->find_fallback_ranges(request.range));
+  ReadFallback::Reply updates;
+  if (ranges.empty()) co_return updates;
+  CO_ASSIGN_OR_RETURN(const BlockList blocks,
+                      co_await replica->get_store().read_blocks(request.range));
+  for (const FileRange& range : ranges) {
+    updates.push_back({range, slice_blocks(blocks, range.begin, range.end)});
+  }
+  co_return updates;
 }
 
 }  // namespace mayfly

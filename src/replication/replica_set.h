@@ -49,6 +49,7 @@ class ReplicaSet {
   Task<Status> serve(CallContext& call, Backfill request);
   Task<Result<ExportChanges::Reply>> serve(CallContext& call, ExportChanges request);
   Task<Result<DataUpdate>> serve(CallContext& call, ReadBackup request);
+  Task<Result<ReadFallback::Reply>> serve(CallContext& call, ReadFallback request);
 
   const NodeContext& context_;
   SpaceLedger& ledger_;

@@ -1,6 +1,7 @@
 #include "replication/reprotector.h"
 
 #include "base/planted_bug.h"
+#include "replication/read_repair.h"
 
 namespace mayfly {
 namespace {
@@ -65,7 +66,11 @@ Task<Reprotector::NextCursor> Reprotector::send_page(PrimaryShard& shard, Export
   const bool yields = is_application_active() && !is_bug_planted("backfill_never_yields");
   const Credit credit = co_await window_.acquire(yields ? window_.get_capacity() : kMaxPageBytes);
   const TimePoint start_time = context_.executor.get_time();
-  CO_ASSIGN_OR_RETURN(Mutation page, co_await export_page(shard.get_store(), nullptr, cursor));
+  const auto reread_range = [&](FileRange range) {
+    return read_with_repair(context_, shard, range, /*keeps_corrupt_blocks=*/true);
+  };
+  CO_ASSIGN_OR_RETURN(Mutation page,
+                      co_await export_page(shard.get_store(), nullptr, cursor, reread_range));
   if (page.is_empty() || stop.stop_requested()) co_return std::nullopt;
   CO_RETURN_IF_ERROR(co_await context_.endpoint.call(
       shard.get_backup().node, Backfill{shard.get_backup_address(), std::move(page)}));

@@ -14,6 +14,21 @@ void corrupt_data(TestCluster& cluster, NodeId node, FileId file, uint64_t offse
   stack.find_copy(get_inode_shard(file), {node, Epoch{1}})->write_blocks(file, std::move(blocks));
 }
 
+ClusterOptions make_spilling_options() {
+  ClusterOptions options = make_test_options();
+  options.budget.store_bytes = 512 * kKiB;
+  options.disk_bytes = 8 * kMiB;
+  return options;
+}
+
+/// Leaves the main shard syncing, with `kBackup` as its primary and a fallback copy on `kPrimary`.
+void evict_and_rejoin_primary(TestCluster& cluster) {
+  cluster.filter_requests<Backfill>(kBackup, FrameAction::kDrop);
+  cluster.pause_and_evict(kPrimary);
+  cluster.resume_node(kPrimary);
+  cluster.run_for(2s);
+}
+
 TEST(ReadRepairTest, ReaderVerifiesChecksums) {
   const auto scenario = [] {
     TestCluster cluster;
@@ -63,16 +78,47 @@ TEST(ReadRepairTest, CorruptLastCopyStaysAnErrorAfterBackfill) {
 }
 
 TEST(ReadRepairTest, ReadsFromBackupAfterDiskErrors) {
-  ClusterOptions options = make_test_options();
-  options.budget.store_bytes = 512 * kKiB;
-  options.disk_bytes = 8 * kMiB;
-  TestCluster cluster(options);
+  TestCluster cluster(make_spilling_options());
   const std::string contents = make_contents(5 * kMiB);
   const TestFile file = cluster.add_file(contents);
   SimulatedDisk& disk = cluster.get_node(kPrimary).get_disk();
   disk.set_faults({.read_error_probability = 1});
   EXPECT_TRUE(cluster.client.load_file(file.name).get() == contents);
   EXPECT_GT(count_requests<ReadBackup>(cluster.take_requests()), 0);
+}
+
+TEST(ReadRepairTest, BackfillTakesCorruptBlockFromFallbackCopy) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("data");
+  corrupt_data(cluster, kBackup, file.id);
+  evict_and_rejoin_primary(cluster);
+  cluster.restore_protection();
+  EXPECT_TRUE(cluster.compare_copies());
+  EXPECT_EQ(cluster.client.load_file(file.name).get(), "data");
+}
+
+TEST(ReadRepairTest, BackfillTakesUnreadableBlocksFromFallbackCopyOnceItsNodeRejoins) {
+  TestCluster cluster(make_spilling_options());
+  const std::string contents = make_contents(5 * kMiB);
+  const TestFile file = cluster.add_file(contents);
+  cluster.get_node(kBackup).get_disk().set_faults({.read_error_probability = 1});
+  cluster.pause_and_evict(kPrimary);
+  cluster.run_for(10s);
+  cluster.rejoin_node(kPrimary);
+  EXPECT_TRUE(cluster.client.load_file(file.name).get() == contents);
+}
+
+TEST(ReadRepairTest, FallbackReadIncludesWritesSinceTheEviction) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("old old old");
+    evict_and_rejoin_primary(cluster);
+    cluster.observer.store_file(file.name, "new", 4).get();
+    corrupt_data(cluster, kBackup, file.id, 3);
+    return cluster.client.load_file(file.name).get();
+  };
+  EXPECT_EQ(scenario(), "old new old");
+  EXPECT_EQ(run_with_bug("fallback_read_skips_overlays", scenario), "old old old");
 }
 
 }  // namespace
