@@ -50,8 +50,7 @@ CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, const std
     target = *std::move(value);
   };
   return app.add_option_function<std::string>(name, assign_value, description)
-      ->type_name(type_name)
-      ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast);
+      ->type_name(type_name);
 }
 
 void add_settings_options(CLI::App& app, ClusterSettings& settings) {
@@ -83,6 +82,7 @@ class ArgumentParser {
  public:
   explicit ArgumentParser(const VariableLookup& get_value) : get_value_(get_value) {
     app_.require_subcommand(0, 1);
+    app_.option_defaults()->take_last();
     app_.set_version_flag("--version", "mayfly " MAYFLY_VERSION);
     add_state_option(app_);
     add_run_subcommand();
@@ -136,6 +136,7 @@ class ArgumentParser {
     app.add_option("--launcher-arg", arguments_.launch.launcher_arguments,
                    "One more argument for srun or mpirun; repeatable")
         ->type_name("WORD")
+        ->take_all()
         ->allow_extra_args(false);
     add_settings_options(app, get_settings());
   }
@@ -150,9 +151,11 @@ class ArgumentParser {
     add_launch_options(app);
     app.add_option("--stage-in", stage_in_paths_, "Copy a directory in first; repeatable")
         ->type_name("ARCHIVE_DIR STORE_PATH")
+        ->take_all()
         ->allow_extra_args(false);
     app.add_option("--stage-out", stage_out_paths_, "Copy a directory out at the end; repeatable")
         ->type_name("STORE_PATH ARCHIVE_DIR")
+        ->take_all()
         ->allow_extra_args(false);
     add_report_option(app, "Write one JSON line for each staged-out file");
   }

@@ -16,7 +16,6 @@ enum ExitCode : uint8_t {
   kExitStageOutFailed = 123,
   kExitStoreFailed = 125,
   kExitCommandNotExecutable = 126,
-  kExitCommandNotFound = 127,
 };
 
 /// Prints `error` to standard error, and returns `exit_code`.

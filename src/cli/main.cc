@@ -11,7 +11,6 @@
 #include "daemon/supervisor.h"
 #include "launcher/launch_monitor.h"
 #include "launcher/teardown.h"
-#include "runtime/socket.h"
 #include "staging/verify.h"
 
 namespace mayfly {
@@ -85,8 +84,6 @@ int main(int argc, char** argv) {
   using namespace mayfly;
   spdlog::set_default_logger(spdlog::stderr_logger_mt("mayfly"));
   std::signal(SIGCHLD, SIG_DFL);  // If it is inherited as ignored, exit statuses are discarded.
-  // Most subcommands connect to every node. A daemon checks the number that it needs itself.
-  std::ignore = raise_descriptor_limit(0);
   const Result<Arguments> arguments = parse_arguments({argv + 1, argv + argc}, get_variable);
   if (arguments) return run_subcommand(*arguments);
   return report_error({EINVAL, arguments.get_error().message + " (see mayfly --help)"}, kExitUsage);

@@ -57,10 +57,10 @@ class Job {
 
     std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress lines may have ended with COMMAND.
     StoreAccess current_store = store_;
-    current_store.refresh_nodes();
-    if (const Status status = stage_out(current_store); !status) {
-      return report_error(status.get_error(), kExitStageOutFailed);
-    }
+    std::ignore = current_store.refresh_nodes();  // The next steps report a failed store.
+    const Status stage_out_status = stage_out(current_store);
+    monitor_.set_exit_policy({.keeps_store = false});
+    if (!stage_out_status) return report_error(stage_out_status.get_error(), kExitStageOutFailed);
     if (!wait_until_available(current_store)) {
       return report_error({EIO, "the store has lost data or is unavailable"}, kExitStoreFailed);
     }
@@ -85,15 +85,13 @@ class Job {
 
   int run_command() const {
     const bool has_plan = !plan_.transfers.empty();
-    monitor_.set_exit_policy({has_plan});
-    // A process outside the foreground group could not read the terminal.
-    auto command = SpawnedProcess::start(arguments_.command, {.has_own_group = !has_terminal()});
-    if (!command) {
-      const bool is_missing = command.get_code() == ENOENT;
-      return report_error(command.get_error(),
-                          is_missing ? kExitCommandNotFound : kExitCommandNotExecutable);
-    }
-    monitor_.set_exit_policy({has_plan, command->get_signal_target()});
+    const SpawnOptions options{
+        // A process outside the foreground group could not read the terminal.
+        .has_own_group = !has_terminal(),
+        // The child names itself, because this process may be killed just after the fork.
+        .before_exec = [&](pid_t target) { monitor_.set_exit_policy({has_plan, target}); }};
+    Result<SpawnedProcess> command = SpawnedProcess::start(arguments_.command, options);
+    if (!command) return report_error(command.get_error(), kExitCommandNotExecutable);
     const int exit_code = wait_for_command(*command);
     monitor_.set_exit_policy({has_plan});
     return exit_code;

@@ -20,7 +20,8 @@ std::filesystem::path resolve_path(const std::filesystem::path& path) {
 
 Result<StoreAccess> connect_to_store(const std::filesystem::path& state_directory) {
   ASSIGN_OR_RETURN(StoreAccess store, load_store(state_directory));
-  store.refresh_nodes();
+  const Status status = store.refresh_nodes();
+  if (status.get_code() == EACCES) return status.get_error();
   return store;
 }
 

@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "placement/layout.h"
+
 namespace mayfly {
 namespace {
 
@@ -67,6 +69,8 @@ StoreStatus summarize_reports(const NodeTable& nodes,
     status.state = StoreState::kUnavailable;
   } else if (ready_count == 0) {
     status.state = StoreState::kReadOnly;
+    // The view cannot drop the second last member.
+    status.under_replicated_shard_count = kShardsPerNode * nodes.size();
   } else if (latest.syncing_shard_count > 0 ||
              ready_count + latest.evicted_nodes.size() < nodes.size()) {
     status.state = StoreState::kDegraded;

@@ -16,6 +16,8 @@ namespace mayfly {
 namespace {
 
 constexpr Duration kUnmountTimeout = 5s;
+/// The sticky bit has no effect on a private directory, so it can mark those that a store created.
+constexpr uint32_t kTemporaryMode = S_ISVTX | S_IRWXU;
 
 bool is_dead_mount(const std::filesystem::path& directory) {
   struct statfs status = {};
@@ -38,17 +40,18 @@ bool has_mode_zero(const std::filesystem::path& path) {
 
 }  // namespace
 
-std::vector<std::filesystem::path> find_missing_directories(std::filesystem::path directory) {
-  std::vector<std::filesystem::path> missing;
-  for (; directory.has_relative_path() && get_mode(directory).get_code() == ENOENT;
-       directory = directory.parent_path()) {
-    missing.insert(missing.begin(), directory);
+std::vector<std::filesystem::path> find_temporary_directories(std::filesystem::path directory) {
+  std::vector<std::filesystem::path> directories;
+  for (; directory.has_relative_path(); directory = directory.parent_path()) {
+    const Result<uint32_t> mode = get_mode(directory);
+    if (mode ? (*mode & ~S_ISGID) != kTemporaryMode : mode.get_code() != ENOENT) break;
+    directories.insert(directories.begin(), directory);
   }
-  return missing;
+  return directories;
 }
 
-Status create_private_directory(const std::filesystem::path& directory) {
-  if (::mkdir(directory.c_str(), S_IRWXU) == 0 || errno == EEXIST) return {};
+Status create_temporary_directory(const std::filesystem::path& directory) {
+  if (::mkdir(directory.c_str(), kTemporaryMode) == 0 || errno == EEXIST) return {};
   return make_system_error(errno, "cannot create the directory " + directory.string());
 }
 
@@ -63,9 +66,9 @@ Status CleanupList::add_path(const std::filesystem::path& path) const {
 }
 
 Status CleanupList::create_directories(const std::filesystem::path& directory) const {
-  for (const std::filesystem::path& path : find_missing_directories(directory)) {
+  for (const std::filesystem::path& path : find_temporary_directories(directory)) {
     RETURN_IF_ERROR(add_path(path));
-    RETURN_IF_ERROR(create_private_directory(path));
+    RETURN_IF_ERROR(create_temporary_directory(path));
   }
   return {};
 }
@@ -83,22 +86,18 @@ bool CleanupList::has_abandoned_mount() const {
   });
 }
 
-void CleanupList::remove_all(const std::filesystem::path& last_file) const {
+void CleanupList::remove_all() const {
   std::vector<Entry> entries = read_entries();
-  std::ranges::sort(entries, std::greater(), &Entry::path);  // Children precede their parents.
   for (const auto& [path, mode] : entries) {
     if (!mode) continue;
     detach_dead_mount(path);
     if (has_mode_zero(path)) ::chmod(path.c_str(), *mode);
   }
-  const auto remove_entry = [](const Entry& entry) {
-    return entry.mode_before_mount || std::remove(entry.path.c_str()) == 0;
-  };
-  std::erase_if(entries, remove_entry);
+  std::ranges::sort(entries, std::greater(), &Entry::path);  // Children precede their parents.
+  for (const auto& [path, mode] : entries) {
+    if (!mode) std::remove(path.c_str());
+  }
   ::unlink(path_.c_str());
-  ::unlink(last_file.c_str());
-  // These two files kept their directory and its ancestors from being empty.
-  for (const Entry& entry : entries) ::rmdir(entry.path.c_str());
 }
 
 Status CleanupList::append_entry(const Entry& entry) const {

@@ -18,7 +18,7 @@ class CleanupList {
   /// Adds a file, or a directory that is removed only if it is empty.
   Status add_path(const std::filesystem::path& path) const;
 
-  /// Creates and adds `directory` and its ancestors, as far as they are missing.
+  /// Creates and adds the results of `find_temporary_directories`.
   Status create_directories(const std::filesystem::path& directory) const;
 
   /// Creates `directory` likewise, and records that it will be mounted over. An existing mount
@@ -28,9 +28,9 @@ class CleanupList {
   /// Returns whether a killed supervisor has left a mount directory that refuses access.
   bool has_abandoned_mount() const;
 
-  /// Detaches dead mounts and restores their directories' modes. Then removes the list itself,
-  /// `last_file` and all listed paths.
-  void remove_all(const std::filesystem::path& last_file) const;
+  /// Detaches dead mounts and restores their directories' modes. Then removes all listed paths,
+  /// and the list itself.
+  void remove_all() const;
 
  private:
   struct Entry {
@@ -44,11 +44,13 @@ class CleanupList {
   std::filesystem::path path_;
 };
 
-/// Returns `directory` and its ancestors as far as they are missing, outermost first.
-std::vector<std::filesystem::path> find_missing_directories(std::filesystem::path directory);
+/// Returns `directory` and its ancestors, outermost first, as far as they are missing or made by
+/// `create_temporary_directory`. Of several stores that share such a directory, the last removes
+/// it.
+std::vector<std::filesystem::path> find_temporary_directories(std::filesystem::path directory);
 
-/// Creates `directory` with mode 0700, unless it exists.
-Status create_private_directory(const std::filesystem::path& directory);
+/// Creates `directory` for this user alone, unless it exists.
+Status create_temporary_directory(const std::filesystem::path& directory);
 
 /// Unmounts `directory` if it is a FUSE mount whose server has died.
 void detach_dead_mount(const std::filesystem::path& directory);

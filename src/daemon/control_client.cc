@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "daemon/system.h"
-#include "runtime/socket.h"
 
 namespace mayfly {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "daemon/control_messages.h"
 #include "runtime/rendezvous_link.h"
+#include "runtime/socket.h"
 
 namespace mayfly {
 
@@ -76,6 +77,8 @@ std::vector<Result<Reply>> call_servers(
     const std::vector<Address>& addresses, const Secret& secret, const Request& request,
     const ControlTimeouts& timeouts,
     const std::function<bool(const typename Request::Reply&)>& is_sufficient = nullptr) {
+  // Not at the start of the program: the command of `mayfly run` inherits the original limit.
+  std::ignore = raise_descriptor_limit(addresses.size());
   const auto [service, message] = encode_control_request(request);
   std::vector<ControlConnection> connections;
   connections.reserve(addresses.size());

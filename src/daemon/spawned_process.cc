@@ -1,12 +1,37 @@
 #include "daemon/spawned_process.h"
 
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 
 namespace mayfly {
+namespace {
+
+constexpr int kExitNotExecutable = 126;
+constexpr int kExitNotFound = 127;
+
+pid_t get_signal_target(pid_t pid, const SpawnOptions& options) {
+  return options.has_own_group ? -pid : pid;
+}
+
+[[noreturn]] void execute_program(std::vector<char*>& arguments, const SpawnOptions& options) {
+  if (options.output_descriptor >= 0) {
+    ::dup2(options.output_descriptor, STDOUT_FILENO);
+    ::dup2(options.output_descriptor, STDERR_FILENO);
+  }
+  if (options.has_own_group) ::setpgid(0, 0);
+  if (options.before_exec) options.before_exec(get_signal_target(::getpid(), options));
+  sigset_t no_signals;
+  ::sigemptyset(&no_signals);
+  ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  ::execvp(arguments.front(), arguments.data());
+  const Error error = make_system_error(errno, arguments.front());
+  ::dprintf(STDERR_FILENO, "mayfly: cannot run %s\n", error.message.c_str());
+  ::_exit(error.code == ENOENT ? kExitNotFound : kExitNotExecutable);
+}
+
+}  // namespace
 
 Result<SpawnedProcess> SpawnedProcess::start(const CommandLine& command,
                                              const SpawnOptions& options) {
@@ -14,27 +39,11 @@ Result<SpawnedProcess> SpawnedProcess::start(const CommandLine& command,
   for (const std::string& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
 
-  posix_spawn_file_actions_t actions;
-  ::posix_spawn_file_actions_init(&actions);
-  if (options.output_descriptor >= 0) {
-    ::posix_spawn_file_actions_adddup2(&actions, options.output_descriptor, STDOUT_FILENO);
-    ::posix_spawn_file_actions_adddup2(&actions, options.output_descriptor, STDERR_FILENO);
-  }
-  posix_spawnattr_t attributes;
-  ::posix_spawnattr_init(&attributes);
-  sigset_t no_signals;
-  ::sigemptyset(&no_signals);
-  ::posix_spawnattr_setsigmask(&attributes, &no_signals);
-  ::posix_spawnattr_setflags(
-      &attributes, POSIX_SPAWN_SETSIGMASK | (options.has_own_group ? POSIX_SPAWN_SETPGROUP : 0));
-
-  pid_t pid = 0;
-  const int code =
-      ::posix_spawnp(&pid, arguments.front(), &actions, &attributes, arguments.data(), environ);
-  ::posix_spawnattr_destroy(&attributes);
-  ::posix_spawn_file_actions_destroy(&actions);
-  if (code != 0) return make_system_error(code, "cannot run " + command.front());
-  return SpawnedProcess(pid, options.has_own_group);
+  const pid_t pid = ::fork();
+  if (pid < 0) return make_system_error(errno, "cannot fork to run " + command.front());
+  if (pid == 0) execute_program(arguments, options);
+  if (options.has_own_group) ::setpgid(pid, pid);  // The child may not have run yet.
+  return SpawnedProcess(pid, get_signal_target(pid, options));
 }
 
 bool SpawnedProcess::has_exited() {
@@ -47,8 +56,8 @@ bool SpawnedProcess::has_exited() {
 
 void SpawnedProcess::send_signal(int number) const {
   if (exit_code_) return;
-  ::kill(get_signal_target(), number);
-  ::kill(get_signal_target(), SIGCONT);
+  ::kill(signal_target_, number);
+  ::kill(signal_target_, SIGCONT);
 }
 
 }  // namespace mayfly

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,13 +16,17 @@ using CommandLine = std::vector<std::string>;
 struct SpawnOptions {
   int output_descriptor = -1;  ///< Replaces standard output and standard error, unless negative.
   bool has_own_group = false;  ///< Signals then reach the process's descendants too.
+  /// Runs in the child, and gets the argument of kill(2) that addresses the child or its own group.
+  std::function<void(pid_t signal_target)> before_exec;
 };
 
 /// A child process that runs another program. Destroying the object does not end the process.
 /// Not thread-safe.
 class SpawnedProcess {
  public:
-  /// Searches PATH for the program, which starts with no signal blocked.
+  /// Searches PATH for the program, which starts with no signal blocked. Does not wait for the
+  /// exec: after a failure of that, the child prints the cause and exits with 126 or 127, as in a
+  /// shell.
   static Result<SpawnedProcess> start(const CommandLine& command, const SpawnOptions& options = {});
 
   /// Reaps the process if it has exited. Does not block.
@@ -30,17 +35,14 @@ class SpawnedProcess {
   /// Returns the exit status, or 128 plus the number of the fatal signal. Needs `has_exited()`.
   int get_exit_code() const { return *exit_code_; }
 
-  /// Returns the argument of kill(2) that addresses the process, or its own group.
-  pid_t get_signal_target() const { return has_own_group_ ? -pid_ : pid_; }
-
   /// Also resumes a stopped process. Does nothing after `has_exited()`.
   void send_signal(int number) const;
 
  private:
-  SpawnedProcess(pid_t pid, bool has_own_group) : pid_(pid), has_own_group_(has_own_group) {}
+  SpawnedProcess(pid_t pid, pid_t signal_target) : pid_(pid), signal_target_(signal_target) {}
 
   pid_t pid_;
-  bool has_own_group_;
+  pid_t signal_target_;
   std::optional<int> exit_code_;
 };
 

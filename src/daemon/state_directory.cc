@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <csignal>
+#include <ranges>
 #include <thread>
 
 #include "daemon/system.h"
@@ -85,11 +87,9 @@ Result<FileDescriptor> open_lock_file(const std::filesystem::path& directory, in
 }
 
 /// Fails with ENOENT while another process removes the directory.
-Result<FileDescriptor> create_and_lock(const std::filesystem::path& path, LockSlot slot,
-                                       std::vector<std::filesystem::path>& created_directories) {
-  for (const std::filesystem::path& directory : find_missing_directories(path)) {
-    RETURN_IF_ERROR(create_private_directory(directory));
-    created_directories.push_back(directory);
+Result<FileDescriptor> create_and_lock(const std::filesystem::path& path, LockSlot slot) {
+  for (const std::filesystem::path& directory : find_temporary_directories(path)) {
+    RETURN_IF_ERROR(create_temporary_directory(directory));
   }
   ASSIGN_OR_RETURN(FileDescriptor file, open_lock_file(path, O_CREAT));
   if (set_lock(file, {slot.offset}, F_WRLCK)) {
@@ -101,6 +101,12 @@ Result<FileDescriptor> create_and_lock(const std::filesystem::path& path, LockSl
                       lock->l_pid);
   }
   return make_error(ENOENT, "the state directory {} is being removed", path.string());
+}
+
+void remove_temporary_directories(const std::filesystem::path& path) {
+  for (const auto& directory : find_temporary_directories(path) | std::views::reverse) {
+    ::rmdir(directory.c_str());
+  }
 }
 
 Status rename_file(const std::filesystem::path& source, const std::filesystem::path& target) {
@@ -117,26 +123,25 @@ StateDirectory::StateDirectory(std::filesystem::path path, FileDescriptor lock_f
 
 Result<std::unique_ptr<StateDirectory>> StateDirectory::acquire(const std::filesystem::path& path,
                                                                 LockSlot slot) {
-  std::vector<std::filesystem::path> created_directories;
   Result<FileDescriptor> file;
   poll_until(
       [&] {
-        file = create_and_lock(path, slot, created_directories);
+        file = create_and_lock(path, slot);
         return file.get_code() != ENOENT;
       },
       kCleanupTimeout);
   RETURN_IF_ERROR(file);
   std::unique_ptr<StateDirectory> state(new StateDirectory(path, *std::move(file)));
-  for (const std::filesystem::path& directory : created_directories) {
-    RETURN_IF_ERROR(state->cleanup_list_.add_path(directory));
-  }
   if (!find_lock(state->lock_file_, kCleanupProcessRange)) state->start_cleanup_process();
   return state;
 }
 
 Result<std::unique_ptr<StateDirectory>> StateDirectory::open(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(FileDescriptor file, open_lock_file(path, 0));
-  return std::unique_ptr<StateDirectory>(new StateDirectory(path, std::move(file)));
+  Result<FileDescriptor> file = open_lock_file(path, 0);
+  // A process may have been killed just before it created the lock file, or just after removing it.
+  if (file.get_code() == ENOENT) remove_temporary_directories(path);
+  RETURN_IF_ERROR(file);
+  return std::unique_ptr<StateDirectory>(new StateDirectory(path, *std::move(file)));
 }
 
 StateDirectory::~StateDirectory() {
@@ -151,7 +156,9 @@ StateDirectory::~StateDirectory() {
         }
         remove_files();
         set_lock(lock_file_, kAllSlots, F_UNLCK);
-        return !find_lock(lock_file_, kCleanupProcessRange);
+        const auto cleanup_process = find_lock(lock_file_, kCleanupProcessRange);
+        if (cleanup_process && cleanup_process->l_pid > 0) ::kill(cleanup_process->l_pid, SIGKILL);
+        return !cleanup_process;
       },
       kCleanupTimeout);
 }
@@ -207,9 +214,9 @@ Result<FileDescriptor> StateDirectory::open_log(const std::filesystem::path& log
                                                 const std::string& name) const {
   const std::filesystem::path path = (log_directory.empty() ? path_ : log_directory) / name;
   if (log_directory.empty()) RETURN_IF_ERROR(cleanup_list_.add_path(path));
-  for (const std::filesystem::path& directory : find_missing_directories(path.parent_path())) {
-    RETURN_IF_ERROR(create_private_directory(directory));
-  }
+  std::error_code error;
+  std::filesystem::create_directories(path.parent_path(), error);
+  if (error) return make_system_error(error.value(), "cannot create " + log_directory.string());
   FileDescriptor file(
       ::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0600));
   if (!file) return make_system_error(errno, "cannot open the log " + path.string());
@@ -251,7 +258,9 @@ void StateDirectory::remove_files() const {
       ::unlink(entry->path().c_str());
     }
   }
-  cleanup_list_.remove_all(path_ / kLockFileName);
+  cleanup_list_.remove_all();
+  ::unlink((path_ / kLockFileName).c_str());
+  remove_temporary_directories(path_);
 }
 
 Result<StoreAccess> load_store(const std::filesystem::path& state_directory) {

@@ -41,10 +41,10 @@ bool StoreAccess::merge_node(const NodeDescription& node) {
   return true;
 }
 
-void StoreAccess::refresh_nodes() {
-  if (const Result<NodeTable> current_nodes = find_running_store(*this)) {
-    for (const NodeDescription& node : *current_nodes) merge_node(node);
-  }
+Status StoreAccess::refresh_nodes() {
+  ASSIGN_OR_RETURN(const NodeTable current_nodes, find_running_store(*this));
+  for (const NodeDescription& node : current_nodes) merge_node(node);
+  return {};
 }
 
 bool is_process_gone(const Error& error) {
@@ -58,15 +58,18 @@ Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_des
   std::ranges::shuffle(addresses, std::minstd_rand(std::random_device{}()));
   const auto middle = addresses.begin() + std::min(kSampleSize, std::ssize(addresses));
   bool is_certain = true;
+  size_t refusal_count = 0;
   for (const auto& batch :
        {std::vector(addresses.begin(), middle), std::vector(middle, addresses.end())}) {
     for (auto& reply : call_servers(batch, store.secret, DescribeStore{},
                                     {.interrupt_descriptor = interrupt_descriptor},
                                     &StoreDescription::has_data_process)) {
       if (reply && reply->has_data_process) return std::move(reply->nodes);
+      if (reply.get_code() == EACCES) ++refusal_count;
       is_certain = is_certain && (reply || is_process_gone(reply.get_error()));
     }
   }
+  if (refusal_count == addresses.size()) return Error{EACCES, "the store refuses the secret"};
   return Error{is_certain ? ESRCH : ETIMEDOUT, "no node of the store answers"};
 }
 

@@ -22,15 +22,16 @@ struct StoreAccess {
   /// Records `node` if it is a newer incarnation of its rank, and returns whether it is.
   bool merge_node(const NodeDescription& node);
 
-  /// Learns of restarted nodes from the first supervisor that answers.
-  void refresh_nodes();
+  /// Learns of restarted nodes. Fails as `find_running_store` does, and then changes nothing.
+  Status refresh_nodes();
 };
 
 /// Returns whether `error`, from a control call, proves that the called process does not exist.
 bool is_process_gone(const Error& error);
 
-/// Returns the node table of a supervisor whose data process is alive. Fails with ESRCH if there
-/// certainly is none, and with ETIMEDOUT if there may be one among those that did not answer.
+/// Returns the node table of a supervisor whose data process is alive. Fails with EACCES if all
+/// refuse the secret, with ETIMEDOUT if there may be one among those that did not answer, and
+/// otherwise with ESRCH.
 Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_descriptor = -1);
 
 }  // namespace mayfly

@@ -10,6 +10,7 @@
 #include "daemon/listeners.h"
 #include "launcher/bring_up_tracker.h"
 #include "launcher/teardown.h"
+#include "runtime/socket.h"
 #include "staging/paths.h"
 
 namespace mayfly {
@@ -66,6 +67,7 @@ class MonitorProcess {
 
   Status bring_up_store() {
     const TimePoint deadline = get_steady_time() + options_.settings.deadline;
+    RETURN_IF_ERROR(raise_descriptor_limit(options_.settings.node_count));
     const Secret secret = Secret::generate();
     secret.export_to_environment(kSecretVariable);
     ASSIGN_OR_RETURN(log_, state_->open_log(options_.settings.log_directory, "launcher.log"));

@@ -25,7 +25,7 @@ std::vector<pid_t> signal_slot_holders(const StateDirectory& state, int signal_n
 }
 
 std::vector<size_t> tear_down_nodes(StoreAccess& store) {
-  store.refresh_nodes();
+  std::ignore = store.refresh_nodes();  // Supervisors without data processes need teardown too.
   const auto replies = call_servers(store.get_supervisor_addresses(), store.secret, TearDownNode{},
                                     kTeardownTimeouts);
   std::vector<size_t> silent_ranks;

@@ -81,18 +81,18 @@ bool RendezvousState::have_all_reached(Progress progress) const {
 }
 
 Error RendezvousState::make_timeout_error() const {
-  const Progress progress =
-      have_all_reached(Progress::kRegistered) ? Progress::kReady : Progress::kRegistered;
+  const Progress least_progress =
+      std::min(std::ranges::min(ranks_, {}, &Rank::progress).progress, Progress::kStarted);
   std::vector<size_t> late_ranks;
   std::vector<size_t> refused_ranks;
   for (size_t index = 0; index < ranks_.size(); ++index) {
     const Rank& rank = ranks_[index];
-    if (rank.progress < progress) late_ranks.push_back(index);
+    if (rank.progress == least_progress) late_ranks.push_back(index);
     if (rank.progress == Progress::kMissing && rank.had_wrong_secret)
       refused_ranks.push_back(index);
   }
   Error error = make_error(ETIMEDOUT, "{} at the deadline: {}",
-                           progress == Progress::kRegistered ? "missing" : "not ready",
+                           least_progress == Progress::kMissing ? "missing" : "not ready",
                            format_ranks(late_ranks));
   if (!refused_ranks.empty()) {
     error.message += "; a wrong secret was presented for " + format_ranks(refused_ranks);

@@ -5,6 +5,7 @@ import itertools
 
 import pytest
 
+from support.manual_daemons import ManualDaemons
 from support.store import Store
 
 
@@ -28,3 +29,10 @@ def start_store(tmp_path):
             return new_store
 
         yield start_new_store
+
+
+@pytest.fixture
+def daemons(store):
+    """Starts the four ranks of `store` one by one."""
+    with contextlib.closing(ManualDaemons(store, 4)) as manual_daemons:
+        yield manual_daemons

@@ -88,7 +88,11 @@ class Store:
         os.kill(self.get_node(rank)["pid"], signal.SIGKILL)
 
     def pause_node(self, rank):
-        os.kill(self.get_node(rank)["pid"], signal.SIGSTOP)
+        """Returns once every thread of the data process has stopped."""
+        pid = self.get_node(rank)["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        threads = Path(f"/proc/{pid}/task")
+        wait_until(lambda: all(") T " in path.read_text() for path in threads.glob("*/stat")))
 
     def resume_node(self, rank):
         os.kill(self.get_node(rank)["pid"], signal.SIGCONT)

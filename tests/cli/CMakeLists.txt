@@ -1,0 +1,1 @@
+mayfly_add_test(cli mayfly_cli)

@@ -1,0 +1,105 @@
+#include "cli/arguments.h"
+
+#include <map>
+
+#include <absl/strings/str_split.h>
+#include <gmock/gmock.h>
+
+namespace mayfly {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using Variables = std::map<std::string, std::string>;
+
+Result<Arguments> parse_line(const std::string& line, Variables variables = {}) {
+  return parse_arguments(absl::StrSplit(line, ' ', absl::SkipEmpty()),
+                         [&](const char* name) { return variables[name]; });
+}
+
+std::string get_parse_error(const std::string& line, const Variables& variables = {}) {
+  const Result<Arguments> arguments = parse_line(line, variables);
+  return arguments ? "" : arguments.get_error().message;
+}
+
+TEST(ArgumentsTest, RunCollectsTransfersAndLeavesTheCommandAlone) {
+  const Arguments arguments =
+      *parse_line("run --stage-in a /a --stage-out /c c --stage-in b /b -- job --nodes 1");
+  EXPECT_THAT(arguments.transfers, ElementsAre(FieldsAre(Direction::kStageIn, "a", "/a"),
+                                               FieldsAre(Direction::kStageIn, "b", "/b"),
+                                               FieldsAre(Direction::kStageOut, "c", "/c")));
+  EXPECT_THAT(arguments.command, ElementsAre("job", "--nodes", "1"));
+}
+
+TEST(ArgumentsTest, StagingSubcommandsTakeTheSourceFirst) {
+  EXPECT_THAT(parse_line("stage-in a /b")->transfers,
+              ElementsAre(FieldsAre(Direction::kStageIn, "a", "/b")));
+  EXPECT_THAT(parse_line("stage-out /b a")->transfers,
+              ElementsAre(FieldsAre(Direction::kStageOut, "a", "/b")));
+}
+
+TEST(ArgumentsTest, StateDirectoryComesFromTheOptionThenTheVariableThenTheJob) {
+  const Variables variables = {{"MAYFLY_STATE_DIR", "/variable/"}, {"SLURM_JOB_ID", "42"}};
+  EXPECT_EQ(parse_line("down --state-dir /option", variables)->get_state_directory(), "/option");
+  EXPECT_EQ(parse_line("--state-dir /option down", variables)->get_state_directory(), "/option");
+  EXPECT_EQ(parse_line("down", variables)->get_state_directory(), "/variable");
+  EXPECT_EQ(parse_line("down", {{"SLURM_JOB_ID", "42"}})->get_state_directory(),
+            fmt::format("/tmp/mayfly-{}-42", ::geteuid()));
+}
+
+TEST(ArgumentsTest, LauncherAndNodeCountFollowTheAllocation) {
+  const Variables slurm = {{"SLURM_JOB_ID", "42"}, {"SLURM_JOB_NUM_NODES", "256"}};
+  EXPECT_EQ(parse_line("up", slurm)->launch.launcher, Launcher::kSlurm);
+  EXPECT_EQ(parse_line("up", slurm)->launch.settings.node_count, 256);
+  EXPECT_EQ(parse_line("up --launcher local", slurm)->launch.settings.node_count, 4);
+  EXPECT_EQ(parse_line("up", {{"PBS_NODEFILE", "/nodes"}})->launch.launcher, Launcher::kMpi);
+  EXPECT_EQ(parse_line("up --launcher auto")->launch.launcher, Launcher::kLocal);
+}
+
+TEST(ArgumentsTest, DaemonPrefersItsOptionsThenTheInnermostLauncher) {
+  const std::string line = "daemon --rendezvous host:7000 --secret-file key";
+  Variables variables = {{"SLURM_PROCID", "1"}, {"SLURM_NTASKS", "2"}};
+  EXPECT_EQ(parse_line(line, variables)->daemon.rank.value, 1);
+  variables.insert({{"OMPI_COMM_WORLD_RANK", "5"}, {"OMPI_COMM_WORLD_SIZE", "8"}});
+  EXPECT_EQ(parse_line(line, variables)->daemon.rank.value, 5);
+  EXPECT_EQ(parse_line(line, variables)->daemon.settings.node_count, 8);
+  EXPECT_EQ(parse_line(line + " --rank 0", variables)->daemon.rank.value, 0);
+}
+
+TEST(ArgumentsTest, LaunchedDaemonGetsEverySetting) {
+  const Arguments up = *parse_line(
+      "up --nodes 3 --memory 12.5% --disk 0 --disk-dir /ssd --mount /mnt --log-dir /logs "
+      "--state-dir /state --deadline 1.5s --io-timeout 2m --interface ib0 --ports 70-80 --threads "
+      "5");
+  const CommandLine command = make_launch_commands(up.launch, "", {"::1", 9}).back();
+  const DaemonOptions daemon = parse_line(fmt::format("{}", fmt::join(command, " ")))->daemon;
+  EXPECT_THAT(daemon.settings,
+              FieldsAre(3, FieldsAre(0, 12.5), testing::Optional(FieldsAre(0, 0)), "/state", "/mnt",
+                        "/ssd", "/logs", 1500ms, 2min, "ib0", FieldsAre(70, 80), 5));
+  EXPECT_EQ(daemon.rank.value, 2);
+  EXPECT_EQ(daemon.launch_monitor->to_string(), "[::1]:9");
+}
+
+TEST(ArgumentsTest, ErrorsNameTheCause) {
+  EXPECT_THAT(get_parse_error(""), HasSubstr("subcommand"));
+  EXPECT_THAT(get_parse_error("start"), HasSubstr("start"));
+  EXPECT_THAT(get_parse_error("run --"), HasSubstr("COMMAND"));
+  EXPECT_THAT(get_parse_error("run --stage-in a -- job"), HasSubstr("--stage-in"));
+  EXPECT_THAT(get_parse_error("up -- job"), HasSubstr("'job'"));
+  EXPECT_THAT(get_parse_error("up --launcher pbs"), HasSubstr("--launcher: 'pbs'"));
+  EXPECT_THAT(get_parse_error("up --deadline soon"), HasSubstr("--deadline: 'soon'"));
+  EXPECT_THAT(get_parse_error("up", {{"SLURM_JOB_ID", "42"}, {"SLURM_JOB_NUM_NODES", "1"}}),
+              HasSubstr("SLURM_JOB_NUM_NODES: '1' is too few"));
+  EXPECT_THAT(get_parse_error("daemon --rendezvous h:1"), HasSubstr("--secret-file"));
+  EXPECT_THAT(get_parse_error("daemon --rendezvous h:1 --secret-file k"), HasSubstr("--rank"));
+  EXPECT_THAT(get_parse_error("daemon --rendezvous h:1 --secret-file k --rank 2 --nodes 2"),
+              HasSubstr("--rank 2 is not below --nodes 2"));
+}
+
+TEST(ArgumentsTest, HelpDescribesTheSubcommand) {
+  EXPECT_THAT(parse_line("run --help")->help_text, HasSubstr("--stage-out STORE_PATH ARCHIVE_DIR"));
+}
+
+}  // namespace
+}  // namespace mayfly

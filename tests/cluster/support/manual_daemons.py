@@ -1,0 +1,43 @@
+"""Starts `mayfly daemon` directly, as a foreign launcher does."""
+
+import secrets
+import socket
+
+
+
+class ManualDaemons:
+    def __init__(self, store, node_count):
+        self._store = store
+        self._node_count = node_count
+        self._secret_file = store.directory.with_name("secret")
+        self._secret_file.write_text(secrets.token_hex())
+        # A bound socket that does not listen keeps other tests from getting the port.
+        self._reservation = socket.socket()
+        self._reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._reservation.bind(("127.0.0.1", 0))
+        self._rendezvous = "{}:{}".format(*self._reservation.getsockname())
+
+    def close(self):
+        self._reservation.close()
+
+    def spawn_rank(self, rank, *options, **spawn_options):
+        return self._store.spawn_cli(
+            "daemon",
+            *self._store.get_options(self._node_count),
+            *("--rendezvous", self._rendezvous, "--secret-file", self._secret_file, "--rank", rank),
+            *options,
+            **spawn_options,
+        )
+
+    def start_all(self):
+        """Returns the supervisors once the store is ready."""
+        supervisors = [self.spawn_rank(rank) for rank in range(self._node_count)]
+        for supervisor in supervisors:
+            wait_until_ready(supervisor)
+        self._store.mounts = self._store.get_mounts()
+        return supervisors
+
+
+def wait_until_ready(supervisor):
+    line = supervisor.stderr.readline()
+    assert "is ready" in line, line

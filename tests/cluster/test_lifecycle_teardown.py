@@ -1,0 +1,151 @@
+"""Teardown leaves no process, mount or file, whatever was killed or paused before (P5)."""
+
+import errno
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+from support.store import wait_for_exit
+from support.system import find_mounts, find_processes, signal_processes, wait_until
+
+# The supervisor and the command line share the first name.
+PROCESS_NAMES = ["mayfly", "mayfly-data", "mount-watchdog", "mayfly-monitor", "mayfly-cleanup"]
+
+
+def find_pids(store, name):
+    return [pid for pid, other in find_processes(store.directory).items() if other == name]
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("launcher", ["local", "mpi"])
+def test_nothing_is_left_when_down_returns(start_store, launcher):
+    store = start_store(4, "--launcher", launcher)
+    assert set(find_processes(store.directory).values()) >= set(PROCESS_NAMES)
+    store.run_cli("down")
+    assert not store.find_leftovers()
+    assert "no store is running" in store.run_cli("status", expected_code=1).stderr
+
+
+def test_down_ends_calls_that_wait_for_a_paused_node(start_store):
+    store = start_store()
+    (store.mounts[0] / "file").write_text("data")
+    reader = subprocess.Popen(
+        ["sh", "-c", "exec 3<file; echo opened; read line; cat file"],
+        cwd=store.mounts[0],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    reader.stdout.readline()
+    store.pause_node(0)
+    with pytest.raises(subprocess.TimeoutExpired):
+        reader.communicate(b"\n", timeout=0.5)
+    store.run_cli("down")
+    assert not store.find_leftovers()
+    assert reader.wait(timeout=10) != 0
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("names", [*([name] for name in PROCESS_NAMES), PROCESS_NAMES], ids=str)
+def test_down_after_a_signal_to_processes(start_store, names, signal_number):
+    store = start_store()
+    pids = [pid for name in names for pid in find_pids(store, name)]
+    signal_processes(pids, signal.SIGSTOP)  # No victim may react to the death of another.
+    signal_processes(pids, signal_number)
+    store.run_cli("down")
+    store.assert_nothing_left()
+
+
+@pytest.mark.parametrize("name", ["mayfly", "mayfly-data"])
+def test_store_without_data_processes_removes_itself(start_store, name):
+    store = start_store()
+    signal_processes(find_pids(store, name), signal.SIGKILL)
+    store.assert_nothing_left()
+
+
+@pytest.mark.parametrize("name", PROCESS_NAMES)
+@pytest.mark.parametrize("delay_seconds", [0, 0.01, 0.03, 0.06, 0.1, 0.15])
+def test_sigkill_at_any_point_of_a_run_leaves_nothing(store, name, delay_seconds):
+    job = store.spawn_cli("run", *store.get_options(4), "--", "sleep", "0.05")
+    while not (pids := find_pids(store, name)) and job.poll() is None:
+        pass
+    time.sleep(delay_seconds)
+    signal_processes((find_pids(store, name) or pids)[-1:], signal.SIGKILL)
+    wait_for_exit(job, expected_code=None)
+    store.assert_nothing_left()
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 0.01, 0.03, 0.1, 0.5])
+def test_killed_run_without_a_plan_leaves_nothing(store, delay_seconds):
+    # The last argument lets the check for leftovers recognize the command.
+    command = ["sh", "-c", "sleep 600; true", store.state_directory]
+    job = store.spawn_cli("run", *store.get_options(4), "--", *command)
+    wait_until(store.state_directory.exists)
+    time.sleep(delay_seconds)
+    job.kill()
+    store.assert_nothing_left()
+
+
+def test_mount_of_a_killed_supervisor_refuses_access_while_the_store_runs(store, daemons):
+    own_state = store.directory / "state-of-rank-3"
+    supervisors = [daemons.spawn_rank(rank) for rank in range(3)]
+    supervisors.append(daemons.spawn_rank(3, "--state-dir", own_state))
+    assert all("is ready" in supervisor.stderr.readline() for supervisor in supervisors)
+    supervisors[3].kill()
+    store.wait_until_protected(3)
+    assert not find_mounts(own_state)
+    assert (own_state / "mnt").stat().st_mode & 0o777 == 0
+    store.run_cli("down")
+    store.assert_nothing_left()
+
+
+@pytest.mark.sanitizer
+def test_supervisor_of_a_dead_node_keeps_the_mount_failing_until_teardown(store, daemons):
+    supervisors = daemons.start_all()
+    store.kill_node(0)
+    store.wait_until_protected(3)
+    with pytest.raises(OSError) as failure:
+        (store.mounts[0] / "file").write_text("lost")
+    assert failure.value.errno == errno.ENOTCONN
+    assert supervisors[0].poll() is None
+    store.run_cli("down")
+    for supervisor in supervisors:
+        wait_for_exit(supervisor)
+
+
+def test_sigterm_tears_down_only_its_own_node(store, daemons):
+    supervisors = daemons.start_all()
+    (store.mounts[1] / "file").write_text("kept")
+    supervisors[1].terminate()
+    wait_for_exit(supervisors[1])
+    assert len(find_mounts(store.directory)) == 3
+    assert (store.mounts[2] / "file").read_text() == "kept"
+    for supervisor in supervisors:
+        supervisor.terminate()
+    store.assert_nothing_left()
+
+
+def test_existing_directories_keep_their_files_and_modes(store):
+    directories = [store.state_directory, store.directory / "disk", store.directory / "mounts/1"]
+    for directory in directories:
+        directory.mkdir(0o750, parents=True)
+    (store.state_directory / "notes").touch()
+    expected_modes = {path: path.stat().st_mode for path in store.directory.rglob("*")}
+    store.start(3, "--mount", store.directory / "mounts")
+    os.kill(store.get_node(1)["supervisor_pid"], signal.SIGKILL)
+    store.run_cli("down")
+    assert {path: path.stat().st_mode for path in store.directory.rglob("*")} == expected_modes
+    subprocess.run(["rm", "-r", *store.directory.iterdir()], check=True)
+
+
+def test_up_replaces_a_store_whose_processes_were_all_killed(start_store):
+    store = start_store()
+    (store.mounts[0] / "old").touch()
+    pids = find_processes(store.directory)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        signal_processes(pids, signal_number)
+    wait_until(lambda: not any(os.path.exists(f"/proc/{pid}") for pid in pids))
+    store.start(3)
+    assert os.listdir(store.mounts[0]) == []

@@ -1,0 +1,1 @@
+mayfly_add_test(daemon mayfly_daemon)

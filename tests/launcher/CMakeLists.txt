@@ -1,0 +1,1 @@
+mayfly_add_test(launcher mayfly_launcher)
