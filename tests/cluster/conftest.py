@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from support.manual_daemons import ManualDaemons
+from support.ports import reserve_port
 from support.store import Store
 
 
@@ -34,5 +35,5 @@ def start_store(tmp_path):
 @pytest.fixture
 def daemons(store):
     """Starts the four ranks of `store` one by one."""
-    with contextlib.closing(ManualDaemons(store, 4)) as manual_daemons:
-        yield manual_daemons
+    with reserve_port() as port:
+        yield ManualDaemons(store, 4, port)

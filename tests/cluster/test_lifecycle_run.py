@@ -47,7 +47,7 @@ def test_command_gets_its_arguments_and_the_stores_variables(store):
 
 
 @pytest.mark.parametrize("script, expected_code", [("true", 0), ("exit 3", 3), ("kill -9 $$", 137)])
-def test_results_are_staged_out_however_the_command_ends(spawn_job, tmp_path, script, expected_code):
+def test_run_stages_out_however_the_command_ends(spawn_job, tmp_path, script, expected_code):
     wait_for_exit(spawn_job(script), expected_code)
     assert_staged_out(tmp_path)
 

@@ -1,24 +1,15 @@
 """Starts `mayfly daemon` directly, as a foreign launcher does."""
 
 import secrets
-import socket
-
 
 
 class ManualDaemons:
-    def __init__(self, store, node_count):
+    def __init__(self, store, node_count, rendezvous_port):
         self._store = store
         self._node_count = node_count
         self._secret_file = store.directory.with_name("secret")
         self._secret_file.write_text(secrets.token_hex())
-        # A bound socket that does not listen keeps other tests from getting the port.
-        self._reservation = socket.socket()
-        self._reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._reservation.bind(("127.0.0.1", 0))
-        self._rendezvous = "{}:{}".format(*self._reservation.getsockname())
-
-    def close(self):
-        self._reservation.close()
+        self._rendezvous = f"127.0.0.1:{rendezvous_port}"
 
     def spawn_rank(self, rank, *options, **spawn_options):
         return self._store.spawn_cli(
