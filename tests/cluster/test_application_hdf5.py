@@ -52,7 +52,8 @@ def test_dataset_layouts_are_updated_in_place(clients):
 
 
 def test_next_client_locks_the_file_immediately_after_close(clients):
-    clients[-1].call(create_dataset, "scan.h5", VOLUME[:0], maxshape=(None, *VOLUME.shape[1:]))
+    layout = {"maxshape": VOLUME.shape, "chunks": VOLUME[:1].shape}
+    clients[-1].call(create_dataset, "scan.h5", VOLUME[:0], **layout)
     for index, image in enumerate(VOLUME):
         clients[index % len(clients)].call(extend_dataset, "scan.h5", image)
     assert_array_equal(clients[0].call(read_dataset, "scan.h5"), VOLUME)

@@ -1,10 +1,13 @@
 """MPI-IO and parallel HDF5, with one rank in the directory of each client."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+
+from support.posix import MIB
 
 pytest_plugins = ["application_fixtures"]
 
@@ -40,3 +43,15 @@ def test_mpi_io(clients, tmp_path, implementation, check_name):
         command += ["-n", "1", "-wdir", client.directory, *client.command_prefix, *RANK_COMMAND]
         command += [check_name, ":"]
     subprocess.run(command[:-1], stdin=subprocess.DEVNULL, check=True)
+
+
+@pytest.mark.sanitizer
+def test_read_write_descriptor_sees_unflushed_writes(clients):
+    """The system calls of parallel HDF5, which has only a barrier between a write and a read."""
+    descriptors = [client.call(os.open, "file", os.O_RDWR | os.O_CREAT) for client in clients]
+    for offset in (5 * MIB, 50 * MIB):
+        for index, writer in enumerate(clients):
+            data = b"client %d" % index
+            writer.call(os.pwrite, descriptors[index], data, offset)
+            for reader, descriptor in zip(clients, descriptors):
+                assert reader.call(os.pread, descriptor, 100, offset) == data
