@@ -17,6 +17,10 @@ Attributes FileState::get_attributes() const {
     attributes.size = std::max(attributes.size, activity->unpublished->end);
     attributes.mtime_ns = attributes.ctime_ns = activity->unpublished->mtime_ns;
   }
+  // After an eviction the inode no longer counts this node's writable handles.
+  if (activity && activity->writable_handle_count > 0 && !activity->is_writer) {
+    attributes.has_several_writers = attributes.has_writer;
+  }
   return attributes;
 }
 

@@ -68,7 +68,9 @@ Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
 Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryLimits limits) {
   if (length > kMaxIoSize || offset > kMaxFileSize) co_return Error{EINVAL};
   const auto attempt = [&](RequestScope scope) -> Task<Result<ReadResult>> {
-    if (is_writable_ && offset + length > file_->get_attributes().size) {
+    // Without a hold, the cached size may predate a truncate.
+    if (is_writable_ && (offset + length > file_->get_attributes().size ||
+                         !client_.cache.has_hold(*file_, Hold::kHeld))) {
       CO_RETURN_IF_ERROR(co_await get_measured_attributes(client_, *file_, scope));
     }
     Credit credit = co_await client_.memory.acquire(length);

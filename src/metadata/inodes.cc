@@ -106,7 +106,7 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetIno
     if (request.size_source == SizeSource::kWriters) {
       CO_RETURN_IF_ERROR(co_await poll_writers(operation.shard, request.file));
     } else if (request.size_source == SizeSource::kChunks) {
-      CO_RETURN_IF_ERROR(co_await measure_shared_file(operation.shard, request.file, arrival_time));
+      CO_RETURN_IF_ERROR(co_await measure_shared_file(operation, request.file, arrival_time));
     }
   }
   co_return co_await grant_inode(operation, request.file);

@@ -141,10 +141,14 @@ Task<Status> poll_writers(MetadataShard& shard, FileId file) {
   co_return co_await rebuild_size(shard, file, inode, active_writers);
 }
 
-Task<Status> measure_shared_file(MetadataShard& shard, FileId file, TimePoint arrival_time) {
+Task<Status> measure_shared_file(MetadataOperation operation, FileId file, TimePoint arrival_time) {
+  MetadataShard& shard = operation.shard;
   CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
   MetadataShard::SizeMeasurement& last = shard.get_last_measurement();
-  if (inode.writers.size() < 2 || (last.file == file && last.start_time > arrival_time)) {
+  // An eviction ends the sender's registration, but not its writable handle.
+  const bool has_other_writer = std::ranges::any_of(
+      inode.writers, [&](LeasedNode writer) { return writer != operation.get_sender(); });
+  if (!has_other_writer || (last.file == file && last.start_time > arrival_time)) {
     co_return {};
   }
   const TimePoint start_time = shard.get_context().executor.get_time();

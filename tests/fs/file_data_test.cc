@@ -93,6 +93,22 @@ TEST_F(FileDataTest, WritableHandleReadsUnflushedWritesOfAnotherNode) {
   }
 }
 
+TEST_F(FileDataTest, WritableHandleReadsUnflushedWritesAfterATruncate) {
+  const FileHandle reader = observer.open_file(file.id, kWritable).get();
+  observer.write_file(reader, 5 * chunk_size, "old end").get();
+  client.set_attributes(file.id, {.size = 0}).get();
+  client.write_file(handle, chunk_size, "tail").get();
+  EXPECT_EQ(observer.read_file(reader, chunk_size, 4).get(), "tail");
+}
+
+TEST_F(FileDataTest, WritableHandleReadsUnflushedWritesAfterItsNodeRejoins) {
+  cluster.pause_and_evict(kClient);
+  cluster.rejoin_node(kClient);
+  observer.write_file(observer.open_file(file.id, kWritable).get(), chunk_size, "tail").get();
+  EXPECT_EQ(client.read_file(handle, chunk_size).get(), "tail");
+  EXPECT_TRUE(client.call(&FileSystem::measure_attributes, file.id).get().has_several_writers);
+}
+
 TEST_F(FileDataTest, ConcurrentMeasurementsShareTheirQueries) {
   observer.open_file(file.id, kWritable).get();
   client.write_file(handle, 5 * chunk_size, "tail").get();

@@ -14,7 +14,7 @@ using enum checker::OperationKind;
 constexpr Duration kReclaimTimeout = 30s;
 
 /// An empty copy holds its counters, the root directory and the retry state of each node.
-constexpr uint64_t kIdleMetadataPerCopyAndNode = 4 * kKiB;
+constexpr uint64_t kIdleMetadataPerCopyAndNode = 2 * kKiB;
 
 /// Reads the whole tree through one node. It continues after an error.
 class TreeWalk {

@@ -23,8 +23,12 @@ std::optional<SizeRange> get_observed_size(const Operation& operation) {
            operation.data.size() < operation.length ? end : kMaxFileSize}};
 }
 
+bool is_read_through_writable_handle(const Operation& operation) {
+  return operation.kind == kRead && operation.opener->is_writable;
+}
+
 Instant get_synchronization_point(const Operation& observer) {
-  if (observer.kind != kRead) return observer.start;
+  if (observer.kind != kRead || is_read_through_writable_handle(observer)) return observer.start;
   return observer.held_lock ? observer.held_lock->start : observer.opener->start;
 }
 
@@ -88,7 +92,7 @@ class SizeBounds {
     if (update.end.tick > synchronized_.tick) return false;
     if (update.kind != kWrite && update.kind != kAppend) return true;
     return (update.kind == kAppend && observer_.kind == kAppend) ||
-           observer_.kind == kCollectAttributes ||
+           observer_.kind == kCollectAttributes || is_read_through_writable_handle(observer_) ||
            synchronized_.tick >= file_.history->quiescent_tick ||
            file_.history->has_lease_ended(update.node, update.end.epoch, synchronized_.epoch) ||
            is_flushed(update);

@@ -87,6 +87,21 @@ TEST_F(FileChecksTest, SizeIsVisibleLocallyAtOnceAndRemotelyAfterClose) {
   EXPECT_THAT(find_violation_with(make_stat(5)), StartsWith("size"));
 }
 
+TEST_F(FileChecksTest, UnflushedWriteIsVisibleThroughARemoteWritableHandle) {
+  Operation open = make_stat(0, kOpen);
+  const Operation* read_only = add_operation(open);
+  open.is_writable = true;
+  const Operation* writable = add_operation(open);
+  add_operation(make_write(0, "abcd"));
+  Operation read = make_read("");
+  read.opener = read_only;
+  EXPECT_EQ(find_violation_with(read), "");
+  read.opener = writable;
+  EXPECT_THAT(find_violation_with(read), StartsWith("size"));
+  read.data = "abcd";
+  EXPECT_EQ(find_violation_with(read), "");
+}
+
 TEST_F(FileChecksTest, SizeIsVisibleAfterTheWritersEviction) {
   add_operation(make_write(0, "abcd"));
   evict_writer();
