@@ -5,6 +5,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/planted_bug.h"
+
 namespace mayfly {
 
 ChangePlanner::Term::Term(const MembershipContext& context)
@@ -51,6 +53,8 @@ ViewChange ChangePlanner::plan_change(const RenewalRequests& requests) {
                          [&](ShardReport report) { return view.can_apply_synced(report); });
     std::ranges::copy_if(request.merged, std::back_inserter(change.merged),
                          [&](ShardReport report) { return view.can_apply_merged(report); });
+    std::ranges::copy_if(request.replaced, std::back_inserter(change.replaced),
+                         [&](BackupReplacement entry) { return view.can_apply_replaced(entry); });
   }
   change.evicted = select_evictions(view.get_member_count() - kMinMemberCount);
   return change;
@@ -97,7 +101,9 @@ std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {
   nodes.resize(max_count);
   const bool leaves_silent_member = std::ranges::count_if(context_.view.get_members(), is_silent) >
                                     std::ranges::count_if(nodes, is_silent);
-  if (leaves_silent_member && !nodes.empty()) nodes.pop_back();
+  if (leaves_silent_member && !nodes.empty() && !is_bug_planted("silent_member_kept")) {
+    nodes.pop_back();
+  }
   return nodes;
 }
 

@@ -24,6 +24,7 @@ class MembershipService final : public Membership {
   std::vector<NodeId> get_voters() const override { return context_.log.get_voters(); }
   LeaseId get_lease_id() const override { return context_.log.get_lease_id(); }
   bool has_lease() const override { return holder_.has_lease(); }
+  TimePoint get_lease_expiry() const override { return holder_.get_lease_expiry(); }
 
   // The members of a view of two are both voters, so a change of the members needs both votes.
   bool is_sole_survivor() const override {
@@ -43,6 +44,9 @@ class MembershipService final : public Membership {
 
   void report_synced(ShardReport report) override { holder_.report_synced(report); }
   void report_merged(ShardReport report) override { holder_.report_merged(report); }
+  void replace_backup(BackupReplacement replacement) override {
+    holder_.replace_backup(replacement);
+  }
 
  private:
   Task<Result<ExitNotice::Reply>> forward_exit_notice(ForwardedExitNotice notice) {

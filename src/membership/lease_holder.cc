@@ -29,8 +29,16 @@ LeaseHolder::LeaseHolder(MembershipContext& context)
   context_.executor.post([this] { context_.executor.spawn(run_requests()); });
 }
 
-bool LeaseHolder::has_lease() const {
-  return granted_lease_id_ == context_.log.get_lease_id() && context_.executor.get_time() < expiry_;
+TimePoint LeaseHolder::get_lease_expiry() const {
+  return granted_lease_id_ == context_.log.get_lease_id() ? expiry_ : TimePoint::min();
+}
+
+void LeaseHolder::replace_backup(BackupReplacement replacement) {
+  std::erase_if(replaced_, [&](BackupReplacement earlier) {
+    return earlier.report.shard == replacement.report.shard;
+  });
+  replaced_.push_back(replacement);
+  schedule_request(kReportDelay);
 }
 
 void LeaseHolder::add_report(PendingReports& reports, ShardReport report) {
@@ -89,6 +97,9 @@ Task<> LeaseHolder::run_requests() {
 }
 
 void LeaseHolder::send_requests() {
+  std::erase_if(replaced_, [this](BackupReplacement replacement) {
+    return !context_.view.can_apply_replaced(replacement);
+  });
   const RenewalRequest request{.epoch = context_.log.get_epoch(),
                                .lease_id = context_.log.get_lease_id(),
                                .is_urgent = !has_lease(),
@@ -96,7 +107,8 @@ void LeaseHolder::send_requests() {
                                .address = context_.options.address,
                                .unreachable_peers = probe_unreachable_members(),
                                .synced = prune_reports(synced_),
-                               .merged = prune_reports(merged_)};
+                               .merged = prune_reports(merged_),
+                               .replaced = replaced_};
   const NodeId leader = context_.leader_tracker.get_leader();
   context_.executor.spawn(request_lease(leader, request));
   if (attempt_count_ <= 1) return;

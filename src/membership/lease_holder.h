@@ -15,9 +15,11 @@ class LeaseHolder {
   explicit LeaseHolder(MembershipContext& context);
 
   /// See `Membership`.
-  bool has_lease() const;
+  bool has_lease() const { return context_.executor.get_time() < get_lease_expiry(); }
+  TimePoint get_lease_expiry() const;
   void report_synced(ShardReport report) { add_report(synced_, report); }
   void report_merged(ShardReport report) { add_report(merged_, report); }
+  void replace_backup(BackupReplacement replacement);
 
  private:
   using PendingReports = absl::btree_map<ShardId, Epoch>;
@@ -44,6 +46,7 @@ class LeaseHolder {
   uint32_t search_rank_;
   PendingReports synced_;
   PendingReports merged_;
+  std::vector<BackupReplacement> replaced_;  ///< At most one for each shard.
   Condition schedule_changed_;
 };
 

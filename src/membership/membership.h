@@ -34,6 +34,9 @@ class Membership {
   /// view has ended it. Call it after reading the value that it protects.
   virtual bool has_lease() const = 0;
 
+  /// Returns the time until which `has_lease()` holds unless the daemon exits.
+  virtual TimePoint get_lease_expiry() const = 0;
+
   /// Returns whether this node has no lease, but cannot be outvoted: the latest view that it has
   /// accepted has two members, both voters. It may then serve reads from its in-sync copies.
   virtual bool is_sole_survivor() const = 0;
@@ -51,6 +54,7 @@ class Membership {
   /// Propose the entries of `ViewChange`, and retry until the shard has changed in the view.
   virtual void report_synced(ShardReport report) = 0;
   virtual void report_merged(ShardReport report) = 0;
+  virtual void replace_backup(BackupReplacement replacement) = 0;
 };
 
 }  // namespace mayfly

@@ -83,6 +83,7 @@ struct RenewalRequest {
   std::vector<NodeId> unreachable_peers;
   std::vector<ShardReport> synced;
   std::vector<ShardReport> merged;
+  std::vector<BackupReplacement> replaced;
 
   bool is_valid() const { return address.size() <= kMaxAddressSize; }
 };

@@ -35,6 +35,17 @@ NodeId BackupSelector::select_node(NodeId primary, std::span<const CopyId> fallb
   return best.node;
 }
 
+std::vector<NodeId> BackupSelector::rank_nodes(NodeId primary,
+                                               std::span<const CopyId> fallback_copies) const {
+  std::vector<NodeId> nodes;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.node != primary) nodes.push_back(candidate.node);
+  }
+  std::ranges::stable_sort(
+      nodes, {}, [&](NodeId node) { return find_conflict(node, primary, fallback_copies); });
+  return nodes;
+}
+
 BackupSelector::Conflict BackupSelector::find_conflict(
     NodeId node, NodeId primary, std::span<const CopyId> fallback_copies) const {
   if (node == primary) return Conflict::kSameNode;

@@ -19,6 +19,9 @@ class BackupSelector {
   /// Returns a member other than `primary`, and counts the new copy toward its load.
   NodeId select_node(NodeId primary, std::span<const CopyId> fallback_copies);
 
+  /// Returns the members other than `primary`, in the order in which `select_node` prefers them.
+  std::vector<NodeId> rank_nodes(NodeId primary, std::span<const CopyId> fallback_copies) const;
+
  private:
   /// Ordered by preference.
   struct Candidate {

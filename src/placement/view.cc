@@ -69,6 +69,11 @@ std::vector<ShardId> View::apply_change(const ViewChange& change) {
   for (const ShardReport& report : change.merged) {
     if (can_apply_merged(report)) promote_fallback_copy(report.shard, transition);
   }
+  for (const BackupReplacement& replacement : change.replaced) {
+    if (!can_apply_replaced(replacement)) continue;
+    set_state(replacement.report.shard, ShardState::kSyncing, transition);
+    assign_backup(replacement.report.shard, replacement.node);
+  }
   assign_backups(transition.needing_backup);
   return {transition.changed.begin(), transition.changed.end()};
 }
@@ -102,6 +107,14 @@ bool View::can_apply_merged(ShardReport report) const {
   }
   const std::vector<CopyId>& copies = unprotected_.at(report.shard).fallback_copies;
   return !copies.empty() && is_member(copies.front().node);
+}
+
+bool View::can_apply_replaced(BackupReplacement replacement) const {
+  const auto [report, node] = replacement;
+  if (!is_current(report) || !is_member(node)) return false;
+  const ShardAssignment& assignment = get_assignment(report.shard);
+  return assignment.state == ShardState::kSyncing && node != assignment.primary.node &&
+         node != assignment.backup.node;
 }
 
 bool View::is_awaited(NodeId node) const {
@@ -185,12 +198,16 @@ void View::assign_backups(const absl::btree_set<ShardId>& shards) {
   if (shards.empty()) return;
   BackupSelector selector(*this, shards.size());
   for (const ShardId shard : shards) {
-    ShardAssignment& assignment = assignments_[shard.value];
-    std::vector<CopyId>& fallback_copies = unprotected_.at(shard).fallback_copies;
-    const NodeId node = selector.select_node(assignment.primary.node, fallback_copies);
-    replace_copy(assignment.backup, {node, epoch_});
-    if (!fallback_copies.empty()) fallback_copies.push_back(assignment.backup);
+    assign_backup(shard, selector.select_node(get_assignment(shard).primary.node,
+                                              unprotected_.at(shard).fallback_copies));
   }
+}
+
+void View::assign_backup(ShardId shard, NodeId node) {
+  CopyId& backup = assignments_[shard.value].backup;
+  replace_copy(backup, {node, epoch_});
+  std::vector<CopyId>& fallback_copies = unprotected_.at(shard).fallback_copies;
+  if (!fallback_copies.empty()) fallback_copies.push_back(backup);
 }
 
 void View::replace_copy(CopyId& copy, CopyId replacement) {

@@ -50,6 +50,12 @@ struct ShardReport {
   Epoch epoch;
 };
 
+/// The syncing backup of the report's shard has no space for the backfill, and `node` has.
+struct BackupReplacement {
+  ShardReport report;
+  NodeId node;
+};
+
 struct JoinedNode {
   NodeId node;
   Incarnation incarnation;
@@ -62,15 +68,19 @@ struct ViewChange {
   std::vector<JoinedNode> joined;
   std::vector<ShardReport> synced;  ///< The backfill is complete: kSyncing becomes kProtected.
   std::vector<ShardReport> merged;  ///< The first fallback copy is complete and becomes primary.
+  std::vector<BackupReplacement> replaced;
 
   bool changes_members() const { return !evicted.empty() || !joined.empty(); }
-  bool is_empty() const { return !changes_members() && synced.empty() && merged.empty(); }
+  bool is_empty() const {
+    return !changes_members() && synced.empty() && merged.empty() && replaced.empty();
+  }
 };
 
 /// The members and the shard table of one epoch: a pure function of the membership history.
 ///
 /// Invariant: the primary copy of a shard holds every acknowledged mutation. Only a copy that does
-/// too replaces it, so a shard waits for its last in-sync copy. Copies move only after an eviction.
+/// too replaces it, so a shard waits for its last in-sync copy. Only unprotected shards get new
+/// copies.
 class View {
  public:
   /// Builds the view of epoch 1. Nodes with equal `host_indexes[rank]` share a host.
@@ -81,8 +91,8 @@ class View {
   Status validate_change(const ViewChange& change) const;
 
   /// Advances to the next epoch, and returns the shards whose assignment, state or fallback copies
-  /// changed, in ascending order. `change` must be valid. Applies `synced`, `evicted`, `joined` and
-  /// `merged` in this order, and ignores a report if its shard has changed since its epoch.
+  /// changed, in ascending order. `change` must be valid. Applies `synced`, `evicted`, `joined`,
+  /// `merged` and `replaced` in this order, and ignores a report whose shard has changed since.
   std::vector<ShardId> apply_change(const ViewChange& change);
 
   Epoch get_epoch() const { return epoch_; }
@@ -116,9 +126,10 @@ class View {
   /// Returns whether the report's shard is unprotected and unchanged since the report's epoch.
   bool is_current(ShardReport report) const;
 
-  /// Return whether `report` would take effect as an entry of `synced` or `merged`.
+  /// Return whether an entry of `synced`, `merged` or `replaced` would take effect.
   bool can_apply_synced(ShardReport report) const;
   bool can_apply_merged(ShardReport report) const;
+  bool can_apply_replaced(BackupReplacement replacement) const;
 
   /// Returns whether `node` holds the primary or a fallback copy of a kWaiting shard.
   bool is_awaited(NodeId node) const;
@@ -162,6 +173,7 @@ class View {
   void update_shard_after_joins(ShardId shard, Transition& transition);
   void promote_fallback_copy(ShardId shard, Transition& transition);
   void assign_backups(const absl::btree_set<ShardId>& shards);
+  void assign_backup(ShardId shard, NodeId node);
   void replace_copy(CopyId& copy, CopyId replacement);
   void set_state(ShardId shard, ShardState state, Transition& transition);
 

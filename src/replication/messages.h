@@ -35,6 +35,15 @@ struct GrantSpace {
   bool is_for_overwrite = false;
 };
 
+/// Asks whether re-protection could add `amount` to a node's store. Fails with ENOSPC otherwise.
+struct CheckRepairSpace {
+  static constexpr std::string_view kName = "replication.check_repair_space";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  Space amount;
+};
+
 /// A mutation's position in the stream from a primary to one backup copy.
 struct StreamPosition {
   uint64_t sequence = 0;

@@ -1,6 +1,7 @@
 #include "replication/reprotector.h"
 
 #include "base/planted_bug.h"
+#include "placement/backup_selector.h"
 #include "replication/read_repair.h"
 
 namespace mayfly {
@@ -12,16 +13,49 @@ constexpr int kIdleFactor = 4;
 constexpr Duration kMaxIdleTime = 250ms;
 constexpr Duration kActivityWindow = 50ms;
 
+constexpr Duration kSpaceCheckTimeout = 1s;
+
+/// Times the searches for a replacement of a full backup. The first is delayed, because the backup
+/// may soon free the fallback copies of other shards.
+class SearchTimer {
+ public:
+  /// Notes that the backup refused a page at `now`, and returns whether a search is due.
+  bool record_refusal(TimePoint now) {
+    if (!search_time_) search_time_ = now + interval_;
+    if (now < *search_time_) return false;
+    interval_ = std::min(2 * interval_, kMaxInterval);
+    search_time_.reset();
+    return true;
+  }
+
+ private:
+  static constexpr Duration kMaxInterval = 16s;
+
+  Duration interval_ = 1s;
+  std::optional<TimePoint> search_time_;
+};
+
 }  // namespace
 
 Reprotector::Reprotector(const NodeContext& context, const SpaceLedger& ledger)
-    : context_(context), ledger_(ledger), window_(context.budget.backfill_bytes) {}
+    : context_(context), ledger_(ledger), window_(context.budget.backfill_bytes) {
+  context.endpoint.handle_calls<CheckRepairSpace>(
+      [this](CallContext&, CheckRepairSpace request) -> Task<Status> {
+        co_return ledger_.has_repair_space(request.amount) ? Status() : Error{ENOSPC};
+      });
+}
 
 Task<> Reprotector::backfill_shard(std::shared_ptr<PrimaryShard> shard, std::stop_token stop) {
   const ShardReport report{shard->get_id(), context_.get_epoch()};
   if (!co_await shard->wait_until_open()) co_return;
-  const auto transfer_page = [&](ExportCursor cursor) {
-    return send_page(*shard, std::move(cursor), stop);
+  SearchTimer timer;
+  const auto transfer_page = [&](ExportCursor cursor) -> Task<NextCursor> {
+    NextCursor next = co_await send_page(*shard, std::move(cursor), stop);
+    if (next.get_code() == ENOSPC && timer.record_refusal(context_.executor.get_time()) &&
+        !is_bug_planted("full_backup_kept")) {
+      co_await replace_full_backup(*shard, report);
+    }
+    co_return next;
   };
   if (!is_bug_planted("synced_without_backfill") && !co_await transfer_pages(transfer_page, stop)) {
     co_return;
@@ -79,6 +113,22 @@ Task<Reprotector::NextCursor> Reprotector::send_page(PrimaryShard& shard, Export
     co_await sleep_for(std::min(kIdleFactor * elapsed, kMaxIdleTime));
   }
   co_return cursor;
+}
+
+Task<> Reprotector::replace_full_backup(PrimaryShard& shard, ShardReport report) {
+  const View& view = context_.get_view();
+  const CheckRepairSpace request{shard.get_store().estimate_copy_space()};
+  const std::vector<NodeId> candidates = BackupSelector(view, 1).rank_nodes(
+      context_.get_self(), view.get_fallback_copies(report.shard));
+  for (const NodeId node : candidates) {
+    const BackupReplacement replacement{report, node};
+    if (!view.can_apply_replaced(replacement)) continue;
+    const TimePoint deadline = context_.executor.get_time() + kSpaceCheckTimeout;
+    if (co_await context_.endpoint.call(node, request, {.deadline = deadline})) {
+      context_.membership.replace_backup(replacement);
+      break;
+    }
+  }
 }
 
 Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId source,

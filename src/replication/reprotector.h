@@ -12,7 +12,8 @@ class Reprotector {
  public:
   Reprotector(const NodeContext& context, const SpaceLedger& ledger);
 
-  /// Copies the shard's contents to its syncing backup, and reports the backup in sync.
+  /// Copies the shard's contents to its syncing backup, and reports the backup in sync. If the
+  /// backup stays full, it proposes another.
   Task<> backfill_shard(std::shared_ptr<PrimaryShard> shard, std::stop_token stop);
 
   /// Brings `replica`, the first fallback copy of a waiting shard, up to date from the overlays of
@@ -30,6 +31,8 @@ class Reprotector {
   Task<bool> transfer_pages(std::function<Task<NextCursor>(ExportCursor)> transfer_page,
                             std::stop_token stop);
   Task<NextCursor> send_page(PrimaryShard& shard, ExportCursor cursor, std::stop_token stop);
+  /// Proposes the most preferred member that has space for the whole shard, if there is one.
+  Task<> replace_full_backup(PrimaryShard& shard, ShardReport report);
   Task<NextCursor> merge_page(ShardId shard, CopyId source, Replica& replica, ExportCursor cursor,
                               std::stop_token stop);
   bool is_application_active();

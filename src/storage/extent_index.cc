@@ -95,6 +95,24 @@ bool ExtentIndex::has_whole_blocks(FileRange range) const {
   return end == range.end;
 }
 
+Space ExtentIndex::estimate_copy_space() const {
+  // Data arrives in buffers, and a small buffer takes up to this much more than its disk slot.
+  constexpr uint64_t kBufferOverhead = 48;
+  uint64_t index_bytes = 0;
+  uint64_t data_bytes = 0;
+  BlockList blocks;
+  for (const auto& segment : segments_) {
+    blocks.clear();
+    for (const Extent& extent : segment->get_extents()) {
+      blocks.push_back({.offset = extent.offset, .length = extent.length});
+      data_bytes +=
+          extent.is_on_disk() ? extent.slot.size + kBufferOverhead : extent.buffer.get_footprint();
+    }
+    index_bytes += estimate_growth(blocks);
+  }
+  return {index_bytes + data_bytes, index_bytes};
+}
+
 void ExtentIndex::set_primary(bool is_primary) {
   if (std::exchange(is_primary_, is_primary) == is_primary) return;
   for (const auto& segment : std::views::reverse(segments_)) {

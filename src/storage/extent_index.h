@@ -26,6 +26,7 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   void erase_range(FileRange range);
   std::optional<FileRange> find_next_range(FileId file, uint64_t offset, uint64_t max_length) const;
   bool has_whole_blocks(FileRange range) const;
+  Space estimate_copy_space() const;
   void set_primary(bool is_primary);
 
   /// Returns the blocks in `range`, narrowed to it, and marks them as recently used.

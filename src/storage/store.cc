@@ -80,6 +80,17 @@ class TieredShardStore final : public ShardStore {
 
   bool has_whole_blocks(FileRange range) const override { return index_->has_whole_blocks(range); }
 
+  Space estimate_copy_space() const override {
+    Space space = index_->estimate_copy_space();
+    records_.scan_records("", [&](std::string_view key, std::string_view value) {
+      const uint64_t footprint = RecordSet::get_footprint(key, value);
+      space.total_bytes += footprint;
+      space.metadata_bytes += footprint;
+      return true;
+    });
+    return space;
+  }
+
   uint64_t get_data_end(FileId file) const override {
     return index_->find_data_end(file, std::numeric_limits<uint64_t>::max());
   }

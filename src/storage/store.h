@@ -24,6 +24,12 @@ struct FileRange {
   bool is_valid() const { return begin <= end; }
 };
 
+/// An amount of storage. Metadata cannot move to the disk, so it has a limit of its own.
+struct Space {
+  uint64_t total_bytes = 0;     ///< RAM and disk, `metadata_bytes` included.
+  uint64_t metadata_bytes = 0;  ///< Records and the block index.
+};
+
 /// The contents of one copy of one shard: ordered metadata records, and sparse file data.
 /// Mutations take effect at once and cannot fail, since their space was secured beforehand.
 /// Destroying it frees its space. All methods run on the executor.
@@ -63,14 +69,11 @@ class ShardStore {
   /// Returns the offset after the last stored byte of `file`, or 0.
   virtual uint64_t get_data_end(FileId file) const = 0;
 
+  /// Returns the space that a new copy of these contents needs. Takes time linear in their size.
+  virtual Space estimate_copy_space() const = 0;
+
   /// Data of copies that are not primary moves to the disk first. A new copy is not primary.
   virtual void set_primary(bool is_primary) = 0;
-};
-
-/// An amount of storage. Metadata cannot move to the disk, so it has a limit of its own.
-struct Space {
-  uint64_t total_bytes = 0;     ///< RAM and disk, `metadata_bytes` included.
-  uint64_t metadata_bytes = 0;  ///< Records and the block index.
 };
 
 /// Return upper bounds of the space that `put_record` and `write_blocks` add.

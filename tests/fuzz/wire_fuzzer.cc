@@ -17,10 +17,10 @@ namespace {
 using MessageTypes = boost::mp11::mp_list<
     RankReport, Result<Roster>, RequestHeader, VoteRequest, Vote, LeaderUpdate, RenewalRequest,
     HistoryRequest, LinkProbe, ExitNotice, ForwardedExitNotice, RequestBatch, GrantSpace, Replicate,
-    Backfill, ExportChanges, ReadBackup, ReadFallback, LookUp, CreateEntry, RemoveEntry,
-    RenameEntry, ListEntries, GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter,
-    PublishWrites, ReserveAppend, CancelAppend, WriteData, ReadData, Recall, ReportHolds, SetLock,
-    GetDataEnd, TrimData, DropLink, CheckEmpty, FreeDirectory, LockRenames, LinkEntry,
+    Backfill, ExportChanges, CheckRepairSpace, ReadBackup, ReadFallback, LookUp, CreateEntry,
+    RemoveEntry, RenameEntry, ListEntries, GetDirectory, AddEntryShard, GetInode, SetAttributes,
+    AddWriter, PublishWrites, ReserveAppend, CancelAppend, WriteData, ReadData, Recall, ReportHolds,
+    SetLock, GetDataEnd, TrimData, DropLink, CheckEmpty, FreeDirectory, LockRenames, LinkEntry,
     IsRenameCommitted, SetParent, ForgetRename>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 

@@ -77,6 +77,20 @@ TEST(RecoveryTest, RestartedVoterDoesNotCompleteAQuorum) {
   }
 }
 
+// The live node's lease is revoked first, and expires while the dead node still has one.
+TEST(RecoveryTest, DeadNodeIsNotLeftAsOneOfTheLastTwoMembers) {
+  for (const std::string_view bug : {"", "silent_member_kept"}) {
+    MembershipCluster cluster({.node_count = 3, .planted_bug = bug});
+    ASSERT_TRUE(cluster.wait_for_all_leases());
+    cluster.run_for(1s);
+    cluster.get_endpoint({1}).send({0}, RenewalRequest{.epoch = {1}, .incarnation = {1}});
+    cluster.run_for(600ms);
+    cluster.crash_node({2});
+    ASSERT_TRUE(wait_for_epoch(cluster, {0}, {2}));
+    EXPECT_EQ(cluster.wait_for_all_leases(30s), bug.empty());
+  }
+}
+
 TEST(RecoveryTest, DelayedExitNoticeDoesNotEvictTheNextIncarnation) {
   MembershipCluster cluster;
   crash_lowest_ranks(cluster, 1);

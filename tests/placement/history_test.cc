@@ -40,6 +40,10 @@ class ShardModel {
       contents_[fallback_copies.front()] = merge_copies(fallback_copies);
       merged_ = {shard_, view.get_epoch()};
     }
+    if (draw_one_in(4)) {
+      replaced_ = {{shard_, view.get_epoch()}, *rc::gen::elementOf(view.get_members())};
+    }
+    if (replaced_ && draw_one_in(2)) change.replaced.push_back(*replaced_);
     if (synced_ && draw_one_in(2)) change.synced.push_back(*synced_);
     if (merged_ && draw_one_in(2)) change.merged.push_back(*merged_);
     for (const JoinedNode& joined : change.joined) {
@@ -76,6 +80,7 @@ class ShardModel {
   std::map<CopyId, std::set<Epoch>> contents_;
   std::optional<ShardReport> synced_;
   std::optional<ShardReport> merged_;
+  std::optional<BackupReplacement> replaced_;
 };
 
 ViewChange draw_member_change(const View& view) {

@@ -97,6 +97,61 @@ TEST(ReprotectionRuleTest, PromotedBackupReplicatesBeforeAnsweringRetry) {
   EXPECT_EQ(run_with_bug("promotion_skips_uncertain_changes", scenario), "old");
 }
 
+/// A cluster whose main shard is syncing, with `kBackup` as its primary and backfill blocked.
+struct SyncingCluster : TestCluster {
+  SyncingCluster() {
+    filter_requests<Backfill>(kBackup, kDrop);
+    pause_and_evict(kPrimary);
+  }
+
+  NodeId get_backup_node() const {
+    return get_latest_view().get_assignment(get_inode_shard(file.id)).backup.node;
+  }
+
+  void fill_store(NodeId node) {
+    get_node(node).get_store().charge_metadata(
+        static_cast<int64_t>(get_options().budget.store_bytes));
+  }
+
+  const TestFile file = add_file("old old");
+};
+
+TEST(ReprotectionRuleTest, FullBackupIsReplacedByAMemberWithSpace) {
+  const auto scenario = [] {
+    SyncingCluster cluster;
+    for (const NodeId node : {kObserver, kSpare, kClient}) cluster.fill_store(node);
+    cluster.crash_node(kPrimary);
+    cluster.restart_node(kPrimary);
+    cluster.clear_filters();
+    return cluster.wait_until_protected() && cluster.compare_copies();
+  };
+  EXPECT_TRUE(scenario());
+  EXPECT_FALSE(run_with_bug("full_backup_kept", scenario));
+}
+
+TEST(ReprotectionTest, FullBackupStaysIfNoMemberHasSpace) {
+  SyncingCluster cluster;
+  cluster.run_for(1s);
+  for (const NodeId node : cluster.get_live_nodes()) cluster.fill_store(node);
+  const Epoch epoch = cluster.get_latest_view().get_epoch();
+  cluster.clear_filters();
+  EXPECT_FALSE(cluster.wait_until_protected());
+  EXPECT_EQ(cluster.get_latest_view().get_epoch(), epoch);
+}
+
+TEST(ReprotectionTest, ReplacedBackupKeepsItsOverlayForAMerge) {
+  SyncingCluster cluster;
+  cluster.client.store_file(cluster.file.name, "new").get();
+  const NodeId full_node = cluster.get_backup_node();
+  cluster.fill_store(full_node);
+  cluster.clear_filters();
+  ASSERT_TRUE(cluster.get_simulation().run_until(
+      [&] { return cluster.get_backup_node() != full_node; }, 60s));
+  cluster.crash_and_evict(kBackup);
+  cluster.resume_node(kPrimary);
+  EXPECT_EQ(cluster.observer.load_file(cluster.file.name).get(), "new old");
+}
+
 TEST(ReprotectionTest, ShardRecoversAfterBothHoldersPause) {
   TestCluster cluster;
   const TestFile file = cluster.add_file();

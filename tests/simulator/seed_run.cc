@@ -5,6 +5,7 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
+#include "replication/space.h"
 #include "simulator/checker/checks.h"
 #include "simulator/fault_injector.h"
 #include "simulator/final_checks.h"
@@ -129,13 +130,31 @@ class SeedRun {
                       describe_view(cluster_.get_latest_view()));
   }
 
-  /// In a tiny, full store, one shard may be larger than the reserve of its new backup.
+  /// Returns whether a live node could take a second copy of `shard`. Half of its free space is
+  /// left out, for the grants that it has made.
+  bool has_space_for_backup(ShardId shard) const {
+    const CopyId primary = cluster_.get_latest_view().get_assignment(shard).primary;
+    const Space required = cluster_.get_node(primary.node)
+                               .get_stack()
+                               .find_copy(shard, primary)
+                               ->estimate_copy_space();
+    return std::ranges::any_of(cluster_.get_live_nodes(), [&](NodeId node) {
+      const StoreUsage usage = cluster_.get_node(node).get_store().get_usage();
+      return node != primary.node && fits_in(required, (usage.capacity - usage.used) * 0.5);
+    });
+  }
+
+  /// In a tiny, full store, a shard may stay syncing if it fits on no other node.
   Status wait_for_availability() {
-    const Status protection = wait_for_protection();
+    Status protection = wait_for_protection();
+    if (protection || !history_.is_space_limited || !cluster_.is_stable()) return protection;
     const View& view = cluster_.get_latest_view();
-    const bool is_served = cluster_.is_stable() && view.count_shards(ShardState::kWaiting) == 0 &&
-                           view.count_shards(ShardState::kLost) == 0;
-    return history_.is_space_limited && is_served ? Status() : protection;
+    for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+      const ShardState state = view.get_assignment(shard).state;
+      if (state == ShardState::kProtected) continue;
+      if (state != ShardState::kSyncing || has_space_for_backup(shard)) return protection;
+    }
+    return {};
   }
 
   Status check_recovery() {
