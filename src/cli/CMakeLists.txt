@@ -6,3 +6,4 @@ target_compile_definitions(mayfly_cli PRIVATE MAYFLY_VERSION="${PROJECT_VERSION}
 
 add_executable(mayfly main.cc)
 target_link_libraries(mayfly PRIVATE mayfly_cli)
+add_dependencies(mayfly mayfly_preload)

@@ -158,6 +158,9 @@ class ArgumentParser {
         ->take_all()
         ->allow_extra_args(false);
     add_report_option(app, "Write one JSON line for each staged-out file");
+    app.add_flag("--no-preload", arguments_.disables_preload,
+                 "Run COMMAND without the preload library, through FUSE alone");
+    add_subcommand("exec", Subcommand::kExec, "Run -- COMMAND with the preload library");
   }
 
   void add_staging_subcommands() {
@@ -203,10 +206,12 @@ class ArgumentParser {
   Status complete_arguments() {
     const Subcommand subcommand = arguments_.subcommand;
     if (subcommand == Subcommand::kHelp) return Error{EINVAL, "a subcommand is required"};
-    if (subcommand == Subcommand::kRun && arguments_.command.empty()) {
-      return Error{EINVAL, "run needs a COMMAND after --"};
+    const bool needs_command = subcommand == Subcommand::kRun || subcommand == Subcommand::kExec;
+    if (needs_command && arguments_.command.empty()) {
+      return make_error(EINVAL, "{} needs a COMMAND after --",
+                        app_.get_subcommands().front()->get_name());
     }
-    if (subcommand != Subcommand::kRun && !arguments_.command.empty()) {
+    if (!needs_command && !arguments_.command.empty()) {
       return make_error(EINVAL, "unexpected argument '{}' after --", arguments_.command.front());
     }
     RETURN_IF_ERROR(complete_directories());

@@ -5,7 +5,17 @@
 
 namespace mayfly {
 
-enum class Subcommand : uint8_t { kHelp, kRun, kUp, kStatus, kStage, kVerify, kDown, kDaemon };
+enum class Subcommand : uint8_t {
+  kHelp,
+  kRun,
+  kExec,
+  kUp,
+  kStatus,
+  kStage,
+  kVerify,
+  kDown,
+  kDaemon
+};
 
 /// A parsed command line, with all defaults applied.
 struct Arguments {
@@ -16,6 +26,7 @@ struct Arguments {
   std::vector<Transfer> transfers;
   std::string report_path;
   CommandLine command;
+  bool disables_preload = false;
   bool prints_json = false;
 
   const std::filesystem::path& get_state_directory() const {

@@ -5,6 +5,7 @@
 
 #include "cli/arguments.h"
 #include "cli/exit_codes.h"
+#include "cli/preload.h"
 #include "cli/run_job.h"
 #include "cli/staging_commands.h"
 #include "cli/store_status.h"
@@ -51,6 +52,8 @@ int run_subcommand(const Arguments& arguments) {
   switch (arguments.subcommand) {
     case Subcommand::kRun:
       return run_job(arguments);
+    case Subcommand::kExec:
+      return execute_with_preload(arguments.command);
     case Subcommand::kHelp:
       status = print_text(arguments.help_text);
       break;

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "cli/exit_codes.h"
+#include "cli/preload.h"
 #include "cli/staging_commands.h"
 #include "cli/store_status.h"
 #include "launcher/launch_monitor.h"
@@ -81,6 +82,9 @@ class Job {
     ::setenv("MAYFLY_ROOT", store_.get_nearest_node().mount.c_str(), 1);
     ::setenv("MAYFLY_MOUNTS", fmt::format("{}", fmt::join(mounts, ":")).c_str(), 1);
     ::setenv("MAYFLY_STATE_DIR", arguments_.get_state_directory().c_str(), 1);
+    if (const Status status = arguments_.disables_preload ? Status() : enable_preload(); !status) {
+      report_error({ENOENT, status.get_error().to_string() + "; COMMAND uses FUSE alone"}, 0);
+    }
   }
 
   int run_command() const {

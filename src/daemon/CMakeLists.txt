@@ -1,1 +1,1 @@
-mayfly_add_library(daemon mayfly_fuse mayfly_node mayfly_runtime mayfly_staging absl::strings)
+mayfly_add_library(daemon mayfly_ipc mayfly_node mayfly_runtime mayfly_staging absl::strings)

@@ -47,7 +47,7 @@ Result<std::unique_ptr<DataProcess>> DataProcess::start(
     ::dup2(log.get(), STDERR_FILENO);
     ends.first.close();
     close_inherited_sockets();
-    run_data_server(std::move(options), secret, mount.take_device(), ends.second);
+    run_data_server(std::move(options), secret, mount, ends.second);
   }
   mount.close_device();
   return std::unique_ptr<DataProcess>(new DataProcess(pid, std::move(ends.first)));

@@ -4,6 +4,7 @@
 
 #include "daemon/control_server.h"
 #include "fuse/server.h"
+#include "ipc/server.h"
 #include "membership/factory.h"
 #include "node/node.h"
 #include "runtime/socket.h"
@@ -31,15 +32,22 @@ class DataServer {
         supervisor_(supervisor),
         staging_threads_(get_staging_concurrency(get_budget().staging_bytes)) {}
 
-  Status start_serving(FileDescriptor fuse_device) {
+  Status start_serving(FileDescriptor fuse_device, std::string_view socket_name) {
     limit_memory();
     ASSIGN_OR_RETURN(executor_, ThreadedExecutor::create({options_.resources.thread_count}));
     RETURN_IF_ERROR(create_transport());
     if (options_.disk_file) disk_ = create_file_disk(*executor_, std::move(options_.disk_file));
+    ASSIGN_OR_RETURN(block_memory_,
+                     ipc::SharedMemory::create("mayfly-blocks", get_budget().block_cache_bytes,
+                                               ipc::ClientAccess::kReadOnly));
     executor_->run_callback([this] { create_protocol_stack(); });
     ASSIGN_OR_RETURN(fuse_server_,
                      FuseServer::create(*executor_, node_->get_file_system(),
                                         std::move(fuse_device), get_budget().front_end_bytes));
+    const ipc::Context context{node_->get_file_system(), node_->get_file_cache(), *membership_,
+                               fuse_server_->get_kernel_files(), block_memory_.descriptor.get()};
+    ASSIGN_OR_RETURN(ipc_server_,
+                     ipc::Server::create(*executor_, context, socket_name, get_budget().ipc_bytes));
     control_server_.emplace(std::move(options_.control_listener.socket),
                             ControlService::kDataProcess, secret_, 0,
                             [this] { return open_control_session(); });
@@ -89,7 +97,8 @@ class DataServer {
                            .startup_grace = options_.settings.deadline,
                            .is_healthy = [this] { return !store_->is_disk_hung(kDiskTimeout); }});
     node_.emplace(*executor_, *endpoint_, *membership_, *store_,
-                  NodeOptions{layout, get_budget(), options_.settings.io_timeout});
+                  NodeOptions{layout, get_budget(), options_.settings.io_timeout,
+                              block_memory_.mapping.get_bytes()});
     staging_.emplace(StagingEnvironment{
         .executor = *executor_,
         .endpoint = *endpoint_,
@@ -152,18 +161,20 @@ class DataServer {
   std::optional<Endpoint> endpoint_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Membership> membership_;
+  ipc::SharedMemory block_memory_;
   std::optional<Node> node_;
   std::optional<StagingService> staging_;
   std::unique_ptr<FuseServer> fuse_server_;
+  std::unique_ptr<ipc::Server> ipc_server_;
   std::optional<ControlServer> control_server_;
 };
 
 }  // namespace
 
-void run_data_server(DataServerOptions options, const Secret& secret, FileDescriptor fuse_device,
+void run_data_server(DataServerOptions options, const Secret& secret, Mount& mount,
                      const MessagePipe& supervisor) {
   DataServer server(std::move(options), secret, supervisor);
-  const Status status = server.start_serving(std::move(fuse_device));
+  const Status status = server.start_serving(mount.take_device(), mount.get_source_name());
   supervisor.send_message(encode(status).bytes);
   // The supervisor sends nothing, so this returns only if it has died.
   if (status) std::ignore = supervisor.receive_message();

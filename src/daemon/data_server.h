@@ -3,6 +3,7 @@
 #include "daemon/listeners.h"
 #include "daemon/node_resources.h"
 #include "daemon/system.h"
+#include "fuse/mount.h"
 #include "runtime/rendezvous.h"
 
 namespace mayfly {
@@ -19,12 +20,12 @@ struct DataServerOptions {
   FileDescriptor disk_file;  ///< None without a disk tier.
 };
 
-/// Assembles a node on the real runtime, and serves `fuse_device`, peers and control connections
+/// Assembles a node on the real runtime, and serves `mount`, clients, peers and control connections
 /// until the process is killed. Sends `supervisor` the encoded `Status` of the start; a second
 /// message asks for teardown.
 ///
 /// There is no orderly exit: the kernel frees memory and the disk file faster than destructors do.
-[[noreturn]] void run_data_server(DataServerOptions options, const Secret& secret,
-                                  FileDescriptor fuse_device, const MessagePipe& supervisor);
+[[noreturn]] void run_data_server(DataServerOptions options, const Secret& secret, Mount& mount,
+                                  const MessagePipe& supervisor);
 
 }  // namespace mayfly

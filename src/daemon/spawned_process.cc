@@ -15,7 +15,12 @@ pid_t get_signal_target(pid_t pid, const SpawnOptions& options) {
   return options.has_own_group ? -pid : pid;
 }
 
-[[noreturn]] void execute_program(std::vector<char*>& arguments, const SpawnOptions& options) {
+}  // namespace
+
+void execute_program(const CommandLine& command, const SpawnOptions& options) {
+  std::vector<char*> arguments;
+  for (const std::string& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
+  arguments.push_back(nullptr);
   if (options.output_descriptor >= 0) {
     ::dup2(options.output_descriptor, STDOUT_FILENO);
     ::dup2(options.output_descriptor, STDERR_FILENO);
@@ -31,17 +36,11 @@ pid_t get_signal_target(pid_t pid, const SpawnOptions& options) {
   ::_exit(error.code == ENOENT ? kExitNotFound : kExitNotExecutable);
 }
 
-}  // namespace
-
 Result<SpawnedProcess> SpawnedProcess::start(const CommandLine& command,
                                              const SpawnOptions& options) {
-  std::vector<char*> arguments;
-  for (const std::string& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
-  arguments.push_back(nullptr);
-
   const pid_t pid = ::fork();
   if (pid < 0) return make_system_error(errno, "cannot fork to run " + command.front());
-  if (pid == 0) execute_program(arguments, options);
+  if (pid == 0) execute_program(command, options);
   if (options.has_own_group) ::setpgid(pid, pid);  // The child may not have run yet.
   return SpawnedProcess(pid, get_signal_target(pid, options));
 }

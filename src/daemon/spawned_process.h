@@ -20,6 +20,9 @@ struct SpawnOptions {
   std::function<void(pid_t signal_target)> before_exec;
 };
 
+/// Replaces this process. On failure, prints the cause and exits with 126 or 127, as a shell does.
+[[noreturn]] void execute_program(const CommandLine& command, const SpawnOptions& options = {});
+
 /// A child process that runs another program. Destroying the object does not end the process.
 /// Not thread-safe.
 class SpawnedProcess {

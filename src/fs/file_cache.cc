@@ -10,13 +10,15 @@ namespace {
 /// A `FileState`, its name and its two hash table slots.
 constexpr uint64_t kBytesPerFile = sizeof(FileState) + 160;
 constexpr size_t kMaxNotedRecalls = 1024;
+/// A reader of the observer closes a file silently.
+constexpr Duration kPinCheckInterval = 200ms;
 
 }  // namespace
 
 void FileReleaser::operator()(FileState* file) const { cache->remove_reference(*file); }
 
 PendingGrant::PendingGrant(FileCache& cache, ShardId shard, LeaseId lease, bool creates_file)
-    : shard_(shard), creates_file_(creates_file), is_void_(lease != cache.lease_) {
+    : cache_(cache), shard_(shard), creates_file_(creates_file), is_void_(lease != cache.lease_) {
   cache.pending_grants_.push_back(*this);
 }
 
@@ -73,11 +75,14 @@ void FileCache::install_name(const PendingGrant& pending, FileState& file, const
 
 void FileCache::install_inode(const PendingGrant& pending, FileState& file, InodeGrant grant) {
   file.update_inode(std::move(grant.state));
+  if (file.inode.attributes.has_writer) pending.cache_.withdraw_attributes(file);
   if (pending.is_valid_for(file.get_id())) file.hold = std::max(file.hold, grant.hold);
 }
 
 FileId FileCache::release_file(FileState* file, ShardId shard) {
-  if (file == nullptr || file->reference_count > 1) return {};
+  if (file == nullptr) return {};
+  withdraw_attributes(*file);
+  if (file->reference_count > 1) return {};
   take_back(file->get_id(), shard, true);
   return file->get_id();
 }
@@ -86,6 +91,43 @@ std::vector<FileRef> FileCache::get_files_in_use() {
   std::vector<FileRef> files;
   for (FileState& file : files_in_use_) files.push_back(add_reference(file));
   return files;
+}
+
+bool FileCache::has_unpublished_writes(FileId id) const {
+  const auto found = files_.find(id);
+  return found != files_.end() && found->second->activity && found->second->activity->unpublished;
+}
+
+bool FileCache::export_file(FileId id) {
+  const auto found = files_.find(id);
+  if (found == files_.end() || observer_ == nullptr) return false;
+  FileState& file = *found->second;
+  if (file.name) observer_->publish_name(file.name->directory, file.name->name, id);
+  if (!has_hold(file, Hold::kDelegated) || file.inode.attributes.has_writer) return false;
+  file.is_exported = true;
+  observer_->publish_attributes(file.get_attributes());
+  return true;
+}
+
+/// A pinned file gets a reference, so that the node reports it as in use from here on.
+void FileCache::withdraw_attributes(FileState& file) {
+  if (!std::exchange(file.is_exported, false) || observer_ == nullptr) return;
+  observer_->withdraw_attributes(file.get_id());
+  if (!observer_->is_file_pinned(file.get_id())) return;
+  if (pinned_files_.empty()) context_.executor.spawn(release_unpinned_files());
+  pinned_files_.try_emplace(file.get_id(), add_reference(file));
+}
+
+Task<> FileCache::release_unpinned_files() {
+  for (bool has_pinned_files = true; has_pinned_files;) {
+    co_await sleep_for(kPinCheckInterval);
+    std::vector<FileRef> unpinned;  // Releasing them can evict files, which can add to the map.
+    for (auto& [id, file] : pinned_files_) {
+      if (!observer_->is_file_pinned(id)) unpinned.push_back(std::move(file));
+    }
+    for (const FileRef& file : unpinned) pinned_files_.erase(file->get_id());
+    has_pinned_files = !pinned_files_.empty();
+  }
 }
 
 FileRef FileCache::add_reference(FileState& file) {
@@ -106,13 +148,18 @@ void FileCache::remove_reference(FileState& file) {
   }
   unused_files_.push_back(file);
   while (files_.size() > capacity_ && !unused_files_.empty()) {
-    drop_name(unused_files_.front());
-    files_.erase(unused_files_.front().get_id());
+    FileState& oldest = unused_files_.front();
+    withdraw_attributes(oldest);
+    if (oldest.reference_count > 0) continue;
+    drop_name(oldest);
+    files_.erase(oldest.get_id());
   }
 }
 
 void FileCache::drop_name(FileState& file) {
-  if (file.name) names_.erase({file.name->directory, file.name->name});
+  if (!file.name) return;
+  if (observer_ != nullptr) observer_->withdraw_name(file.name->directory, file.name->name);
+  names_.erase({file.name->directory, file.name->name});
   file.name.reset();
 }
 
@@ -130,6 +177,7 @@ void FileCache::take_back(FileId id, ShardId shard, bool ends_hold) {
   const FileRef file = get_file(id);
   if (file->name && get_entry_shard(context_.layout, *file->name) == shard) drop_name(*file);
   if (file->get_shard() != shard) return;
+  withdraw_attributes(*file);
   file->hold = std::min(file->hold, Hold::kHeld);
   if (ends_hold || file->reference_count == 1) end_hold(*file);
 }
@@ -145,9 +193,12 @@ void FileCache::apply_view_change(std::span<const ShardId> changed) {
   if (is_bug_planted("moved_delegations_kept")) return;
   for (PendingGrant& pending : pending_grants_) pending.is_void_ |= has_moved(pending.shard_);
   for (IntrusiveList<FileState>* files : {&files_in_use_, &unused_files_}) {
-    for (FileState& file : *files) {
+    for (auto next = files->begin(); next != files->end();) {
+      FileState& file = *next++;  // A pinned file moves to `files_in_use_`.
       if (file.name && has_moved(get_entry_shard(context_.layout, *file.name))) drop_name(file);
-      if (has_moved(file.get_shard())) end_hold(file);
+      if (!has_moved(file.get_shard())) continue;
+      withdraw_attributes(file);
+      end_hold(file);
     }
   }
 }

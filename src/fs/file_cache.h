@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "fs/cache_observer.h"
 #include "fs/file_state.h"
 #include "replication/node_context.h"
 
@@ -32,6 +34,7 @@ class PendingGrant : public ListHook {
 
   void note_recall(FileId file);
 
+  FileCache& cache_;
   const ShardId shard_;
   const bool creates_file_;
   bool is_void_;
@@ -64,6 +67,16 @@ class FileCache {
 
   std::vector<FileRef> get_files_in_use();
 
+  /// Returns whether closing a writable handle of file `id` would have to publish writes.
+  bool has_unpublished_writes(FileId id) const;
+
+  /// There is at most one observer. Null removes it.
+  void set_observer(CacheObserver* observer) { observer_ = observer; }
+
+  /// Passes what is delegated of file `id` to the observer, and withdraws it before the delegation
+  /// ends or the file gets a writer. Returns whether that includes the attributes.
+  bool export_file(FileId id);
+
  private:
   friend struct FileReleaser;
   friend class PendingGrant;
@@ -71,6 +84,8 @@ class FileCache {
   FileRef add_reference(FileState& file);
   void remove_reference(FileState& file);
   void drop_name(FileState& file);
+  void withdraw_attributes(FileState& file);
+  Task<> release_unpinned_files();
   static void end_hold(FileState& file);
   void apply_view_change(std::span<const ShardId> changed);
   Task<Result<Recall::Reply>> serve_recall(Recall recall);
@@ -84,6 +99,9 @@ class FileCache {
   IntrusiveList<FileState> files_in_use_;
   IntrusiveList<FileState> unused_files_;
   IntrusiveList<PendingGrant> pending_grants_;
+  CacheObserver* observer_ = nullptr;
+  /// The files that the observer's readers had open when their attributes were withdrawn.
+  absl::btree_map<FileId, FileRef> pinned_files_;
 };
 
 }  // namespace mayfly

@@ -30,6 +30,7 @@ struct FileActivity {
 struct FileState : ListHook {
   InodeState inode;  ///< Always has the id; the rest is current only under a delegation.
   Hold hold = Hold::kNone;
+  bool is_exported = false;  ///< The `CacheObserver` may have the attributes.
   uint32_t reference_count = 0;
   uint64_t hold_serial = 0;       ///< Increases whenever the hold ends.
   std::optional<EntryName> name;  ///< Set while the entry is delegated.

@@ -1,8 +1,6 @@
 #include "fuse/caller.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
+#include "fs/posix_attributes.h"
 
 namespace mayfly {
 namespace {
@@ -10,17 +8,10 @@ namespace {
 /// The kernel's __FMODE_EXEC, which execve sets in the open flags.
 constexpr int kOpenForExecution = 0x20;
 
-int get_granted_access(Caller caller, const Attributes& attributes) {
-  if (!caller.is_root()) return static_cast<int>((attributes.mode & S_IRWXU) >> 6);
-  const bool is_executable = attributes.type == FileType::kDirectory ||
-                             (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-  return R_OK | W_OK | (is_executable ? X_OK : 0);
-}
-
 }  // namespace
 
 Status check_permission(Caller caller, const Attributes& attributes, int access) {
-  if ((access & ~get_granted_access(caller, attributes)) != 0) return Error{EACCES};
+  if (!is_access_granted(caller.user, attributes, access)) return Error{EACCES};
   return {};
 }
 
@@ -29,6 +20,13 @@ int get_required_access(int open_flags) {
   const int mode = open_flags & O_ACCMODE;
   const bool writes = mode != O_RDONLY || (open_flags & O_TRUNC) != 0;
   return (mode != O_WRONLY ? R_OK : 0) | (writes ? W_OK : 0);
+}
+
+OpenOptions make_open_options(int flags) {
+  const bool truncates = (flags & O_TRUNC) != 0;
+  return {.is_writable = (flags & O_ACCMODE) != O_RDONLY || truncates,
+          .truncates = truncates,
+          .is_exclusive = (flags & O_EXCL) != 0};
 }
 
 }  // namespace mayfly

@@ -2,8 +2,7 @@
 
 #include <sys/types.h>
 
-#include "base/result.h"
-#include "metadata/attributes.h"
+#include "fs/file_system.h"
 
 namespace mayfly {
 
@@ -21,5 +20,7 @@ Status check_permission(Caller caller, const Attributes& attributes, int access)
 
 /// Returns the access mask that opening a file with `open_flags` requires.
 int get_required_access(int open_flags);
+
+OpenOptions make_open_options(int flags);
 
 }  // namespace mayfly

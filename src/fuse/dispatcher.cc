@@ -2,6 +2,7 @@
 
 #include <concepts>
 
+#include "fuse/client_interface.h"
 #include "fuse/lock_conversion.h"
 
 namespace mayfly {
@@ -178,7 +179,11 @@ void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
   callbacks.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
     post_request(request, &FileOperations::release_file, *info);
   };
-  callbacks.ioctl = [](fuse_req_t request, auto...) { FuseRequest(request).send_error(ENOTTY); };
+  callbacks.ioctl = [](fuse_req_t request, fuse_ino_t, unsigned command, void*,
+                       fuse_file_info* info, auto...) {
+    if (command != kGetHandleCommand) return FuseRequest(request).send_error(ENOTTY);
+    ::fuse_reply_ioctl(request, 0, &info->fh, sizeof(info->fh));
+  };
 }
 
 void add_lock_callbacks(fuse_lowlevel_ops& callbacks) {

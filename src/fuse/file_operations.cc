@@ -3,16 +3,6 @@
 #include <fcntl.h>
 
 namespace mayfly {
-namespace {
-
-OpenOptions make_open_options(int flags) {
-  const bool truncates = (flags & O_TRUNC) != 0;
-  return {.is_writable = (flags & O_ACCMODE) != O_RDONLY || truncates,
-          .truncates = truncates,
-          .is_exclusive = (flags & O_EXCL) != 0};
-}
-
-}  // namespace
 
 Task<Result<Attributes>> FileOperations::get_attributes(Caller caller, FileId file) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await resolver_.get_attributes(caller, file));
@@ -46,7 +36,9 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
 
 Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, int flags) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(caller, file));
-  CO_RETURN_IF_ERROR(check_permission(caller, attributes, get_required_access(flags)));
+  if (!resolver_.is_reopening(caller, file)) {
+    CO_RETURN_IF_ERROR(check_permission(caller, attributes, get_required_access(flags)));
+  }
   CO_ASSIGN_OR_RETURN(const OpenedFile opened,
                       co_await file_system_.open_file(file, make_open_options(flags)));
   co_return register_file(opened, flags);
@@ -112,6 +104,11 @@ Task<Status> FileOperations::set_lock(fuse_file_info info, FileLock lock, bool s
   CO_RETURN_IF_ERROR(co_await file_system_.set_lock(file.handle, lock, interruption));
   if (lock.range.type == LockType::kUnlocked) co_return {};
   co_return co_await page_cache_.drop_pages({file.id, 0, kMaxFileSize});
+}
+
+bool FileOperations::has_handle(FileId file, FileHandle handle) const {
+  const auto found = files_.find(handle.value);
+  return found != files_.end() && found->second.id == file;
 }
 
 OpenReply FileOperations::register_file(const OpenedFile& opened, int flags) {

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fuse/channel.h"
+#include "fuse/kernel_files.h"
 #include "fuse/page_cache.h"
 #include "fuse/path_resolver.h"
 #include "fuse/reply.h"
@@ -16,7 +17,7 @@ namespace mayfly {
 ///
 /// Readable files use the page cache, which the kernel revalidates with a GETATTR at each `read`,
 /// and writes through. Files opened with O_WRONLY or O_APPEND bypass it.
-class FileOperations {
+class FileOperations final : public KernelFiles {
  public:
   FileOperations(FileSystem& file_system, PathResolver& resolver, PageCache& page_cache)
       : file_system_(file_system), resolver_(resolver), page_cache_(page_cache) {}
@@ -43,6 +44,15 @@ class FileOperations {
   /// With `should_wait`, waits for conflicting locks until `interruption` is stopped.
   Task<Status> set_lock(fuse_file_info info, FileLock lock, bool should_wait,
                         std::stop_token interruption);
+
+  bool is_file_open(FileId file) const override { return page_cache_.is_file_open(file); }
+  bool has_handle(FileId file, FileHandle handle) const override;
+  Task<Status> write_back_pages(FileRange range) override {
+    return page_cache_.drop_dirty_pages(range);
+  }
+  Task<Status> report_write(FileRange range) override {
+    return page_cache_.apply_external_write(range);
+  }
 
  private:
   OpenReply register_file(const OpenedFile& opened, int flags);

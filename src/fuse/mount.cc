@@ -5,6 +5,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <random>
+
 #include <absl/base/config.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
@@ -21,7 +23,12 @@ namespace {
 
 // Without allow_other the kernel admits only the mounting user. Without default_permissions it
 // leaves mode checks to the server, and sends no GETATTR for each path component.
-constexpr const char* kMountOptions = "fsname=mayfly,subtype=mayfly,nosuid,nodev,noatime";
+constexpr const char* kMountOptions = "subtype=mayfly,nosuid,nodev,noatime";
+
+std::string generate_source_name() {
+  std::random_device random;
+  return fmt::format("mayfly-{:08x}{:08x}", random(), random());
+}
 
 bool is_program_on_path(std::string_view name) {
   const char* search_path = std::getenv("PATH");
@@ -81,7 +88,8 @@ Status check_fuse_access() {
   return {};
 }
 
-Mount::Mount(std::filesystem::path directory) : directory_(std::move(directory)) {}
+Mount::Mount(std::filesystem::path directory)
+    : directory_(std::move(directory)), source_name_(generate_source_name()) {}
 
 Result<std::unique_ptr<Mount>> Mount::create(const std::filesystem::path& directory) {
   RETURN_IF_ERROR(check_fuse_access());
@@ -136,7 +144,8 @@ Status Mount::attach_device() {
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
   const __lsan::ScopedDisabler disabler;  // libfuse 3.14 leaks its parsed options.
 #endif
-  device_.reset(::fuse_open_channel(directory_.c_str(), kMountOptions));
+  const std::string options = fmt::format("fsname={},{}", source_name_, kMountOptions);
+  device_.reset(::fuse_open_channel(directory_.c_str(), options.c_str()));
   if (!device_) {
     return make_error(EIO, "cannot mount over {}: {}", directory_.string(), capture.read_output());
   }

@@ -35,6 +35,10 @@ class Mount {
   /// Closes the supervisor's copy of the device, which would make a dead daemon's mount hang.
   void close_device();
 
+  /// Returns the mount's source in /proc/self/mountinfo. It is unique, and clients take it as the
+  /// name of the daemon's socket.
+  const std::string& get_source_name() const { return source_name_; }
+
  private:
   explicit Mount(std::filesystem::path directory);
 
@@ -42,6 +46,7 @@ class Mount {
   Status attach_device();
 
   std::filesystem::path directory_;
+  std::string source_name_;
   bool has_created_directory_ = false;
   FileDescriptor covered_directory_;
   mode_t covered_mode_ = 0;

@@ -6,6 +6,8 @@
 
 #include <absl/time/time.h>
 
+#include "fuse/client_interface.h"
+
 namespace mayfly {
 namespace {
 
@@ -25,6 +27,9 @@ Result<T> translate_removed_directory(Result<T> result) {
 
 Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId directory,
                                                       std::string name) {
+  if (const auto file = parse_reopen_name(name); file && directory == kRootDirectory) {
+    co_return make_entry_reply(co_await resolver_.begin_reopen(caller, *file));
+  }
   if (name.size() > kMaxNameLength) co_return Error{ENAMETOOLONG};
   CO_RETURN_IF_ERROR(
       translate_removed_directory(co_await resolver_.check_access(caller, directory, X_OK)));

@@ -103,6 +103,22 @@ void PageCache::record_size(FileId file, uint64_t size) {
   if (cached != files_.end()) cached->second.size = std::max(cached->second.size, size);
 }
 
+Task<Status> PageCache::drop_dirty_pages(FileRange range) {
+  const auto cached = files_.find(range.file);
+  if (cached == files_.end() || cached->second.read_write_count == 0) co_return {};
+  co_return co_await drop_pages(range);
+}
+
+Task<Status> PageCache::apply_external_write(FileRange range) {
+  const auto found = files_.find(range.file);
+  if (found == files_.end()) co_return {};
+  CachedFile& cached = found->second;
+  // The size matters even without pages: page faults and splice do not ask for it again.
+  if (!cached.has_pages && range.end <= cached.size) co_return {};
+  cached.size = std::max(cached.size, range.end);
+  co_return co_await invalidate_(range, range.end);
+}
+
 Task<Status> PageCache::revalidate_file(Attributes attributes) {
   const auto is_outdated = [&] {
     const auto cached = files_.find(attributes.id);

@@ -57,6 +57,11 @@ class PageCache {
   /// Makes the next `revalidate_file` treat the open `file` as changed, whatever its version.
   void mark_outdated(FileId file) { files_.at(file).version = 0; }
 
+  // For I/O that bypasses the kernel: see `KernelFiles`.
+  bool is_file_open(FileId file) const { return files_.contains(file); }
+  Task<Status> drop_dirty_pages(FileRange range);
+  Task<Status> apply_external_write(FileRange range);
+
   /// Brings the kernel's size and pages up to date if the file is open and has changed. A reply
   /// with `attributes` is not enough: the kernel compares only size and mtime, and ignores the
   /// reply if a local write has completed since it sent the request.

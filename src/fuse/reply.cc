@@ -6,8 +6,7 @@
 #include <array>
 #include <climits>
 
-#include <absl/time/time.h>
-
+#include "fs/posix_attributes.h"
 #include "fuse/lock_conversion.h"
 
 namespace mayfly {
@@ -19,32 +18,11 @@ static_assert(kRootDirectory.value == FUSE_ROOT_ID);
 /// FOPEN_PARALLEL_DIRECT_WRITES (Linux 6.2), for which libfuse 3.14 has no field.
 constexpr uint32_t kOpenParallelDirectWrites = 1 << 6;
 
-constexpr uint64_t kStatBlockSize = 512;
 constexpr uint64_t kUsageBlockSize = 4 * kKiB;
 
-mode_t get_type_bits(FileType type) {
-  if (type == FileType::kDirectory) return S_IFDIR;
-  return type == FileType::kSymlink ? S_IFLNK : S_IFREG;
-}
-
 struct stat make_stat(const Attributes& attributes) {
-  static const uid_t user = ::geteuid();
-  static const gid_t group = ::getegid();
-  struct stat status = {};
-  status.st_ino = attributes.id.value;
-  status.st_mode = get_type_bits(attributes.type) | attributes.mode;
-  // For a directory, 1 tells find that the number of subdirectories is unknown.
-  status.st_nlink = attributes.is_linked ? 1 : 0;
-  status.st_uid = user;
-  status.st_gid = group;
-  status.st_size = static_cast<off_t>(attributes.size);
-  status.st_blksize = kBlockSize;
-  // Holes count as allocated: tar --sparse stores a file with no blocks as zeros, unread.
-  status.st_blocks = static_cast<blkcnt_t>(divide_rounding_up(attributes.size, kStatBlockSize));
-  status.st_mtim = absl::ToTimespec(absl::FromUnixNanos(attributes.mtime_ns));
-  status.st_ctim = absl::ToTimespec(absl::FromUnixNanos(attributes.ctime_ns));
-  status.st_atim = status.st_mtim;
-  return status;
+  static const FileOwner owner = {::geteuid(), ::getegid()};
+  return make_stat(attributes, owner);
 }
 
 /// Both timeouts stay 0: the kernel would serve stale entries and attributes until they expire.

@@ -75,6 +75,8 @@ class SessionServer final : public FuseServer {
     return channel_.start_reading();
   }
 
+  KernelFiles& get_kernel_files() override { return files_; }
+
  private:
   void process_message(std::span<std::byte> message) {
     if (offers_direct_mappings(message)) {

@@ -4,6 +4,7 @@
 
 #include "base/file_descriptor.h"
 #include "fs/file_system.h"
+#include "fuse/kernel_files.h"
 #include "runtime/threaded_executor.h"
 
 namespace mayfly {
@@ -22,6 +23,8 @@ class FuseServer {
                                                     uint64_t memory_bytes);
 
   virtual ~FuseServer() = default;
+
+  virtual KernelFiles& get_kernel_files() = 0;
 };
 
 }  // namespace mayfly

@@ -34,6 +34,8 @@ Node::~Node() = default;
 
 FileSystem& Node::get_file_system() { return *components_->file_system; }
 
+FileCache& Node::get_file_cache() { return components_->cache; }
+
 std::unique_ptr<FileSystem> Node::create_fenced_file_system(LeaseId lease) {
   return create_cluster_file_system(components_->client, components_->io_timeout, lease);
 }

@@ -11,6 +11,8 @@
 
 namespace mayfly {
 
+class FileCache;
+
 struct NodeOptions {
   Layout layout;
   MemoryBudget budget;
@@ -31,6 +33,7 @@ class Node {
   ~Node();
 
   FileSystem& get_file_system();
+  FileCache& get_file_cache();
 
   /// Returns a file system whose operations fail with EIO, and whose mutations have no effect, once
   /// `lease` has ended. Close its handles before destroying it.

@@ -27,6 +27,12 @@ uint64_t compute_pool_bytes(uint64_t memory_bytes) {
                     kMaxPoolBytes);
 }
 
+/// From 256 MiB on it holds the smallest buffers of more than 64 clients.
+uint64_t compute_ipc_bytes(uint64_t memory_bytes) {
+  const uint64_t large_node_bytes = memory_bytes - std::min(memory_bytes, 512 * kMiB);
+  return std::min(std::min(memory_bytes, 256 * kMiB) / 48 + large_node_bytes / 32, 2 * kGiB);
+}
+
 /// Returns the total of the pools that hold `Buffer` objects.
 uint64_t sum_buffer_pools(const MemoryBudget& budget) {
   return budget.client_bytes + budget.readahead_bytes + budget.request_bytes +
@@ -34,8 +40,8 @@ uint64_t sum_buffer_pools(const MemoryBudget& budget) {
 }
 
 uint64_t sum_untracked_bytes(const MemoryBudget& budget) {
-  return budget.front_end_bytes + budget.block_cache_bytes + budget.staging_bytes +
-         budget.metadata_cache_bytes + budget.overhead_bytes;
+  return budget.front_end_bytes + budget.ipc_bytes + budget.block_cache_bytes +
+         budget.staging_bytes + budget.metadata_cache_bytes + budget.overhead_bytes;
 }
 
 MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
@@ -48,6 +54,7 @@ MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
                       .reply_bytes = pool_bytes,
                       .backfill_bytes = std::max(kMinPoolBytes, pool_bytes / 4),
                       .front_end_bytes = std::max(2 * kMinPoolBytes, pool_bytes),
+                      .ipc_bytes = compute_ipc_bytes(memory_bytes),
                       .staging_bytes = pool_bytes,
                       .metadata_cache_bytes = std::clamp(memory_bytes / 256, kMiB, kGiB),
                       .overhead_bytes = kProgramBytes + kRuntimeBytes + node_count * kBytesPerPeer +

@@ -5,21 +5,20 @@ import contextlib
 import pytest
 
 from support.client import Client
-from support.system import BIN_DIRECTORY
+from support.system import PRELOAD_PREFIX
 
 NODE_COUNT = 4
 PLAIN = ()
-PRELOADED = (BIN_DIRECTORY / "mayfly", "exec", "--")
 
 # The rank and the command prefix of each client. In "mixed", the first two share a node.
 CLIENT_LAYOUTS = {
     "fuse": [(rank, PLAIN) for rank in range(NODE_COUNT)],
-    "preload": [(rank, PRELOADED) for rank in range(NODE_COUNT)],
-    "mixed": [(0, PRELOADED), (0, PLAIN), (1, PLAIN), (1, PRELOADED)],
+    "preload": [(rank, PRELOAD_PREFIX) for rank in range(NODE_COUNT)],
+    "mixed": [(0, PRELOAD_PREFIX), (0, PLAIN), (1, PLAIN), (1, PRELOAD_PREFIX)],
 }
 
 
-@pytest.fixture(params=["fuse"])
+@pytest.fixture(params=CLIENT_LAYOUTS)
 def client_layout(request):
     return request.param
 

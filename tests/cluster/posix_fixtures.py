@@ -1,5 +1,6 @@
 """The pytest plugin of the POSIX tests. A module shares one store for each kernel cache mode."""
 
+import os
 import tempfile
 from pathlib import Path
 
@@ -10,6 +11,9 @@ from support.store import Store
 
 @pytest.fixture(scope="module", params=["page_cache", "direct_reads"])
 def shared_mounts(request, tmp_path_factory):
+    if "MAYFLY_MOUNTS" in os.environ:  # test_preload.py runs pytest under `mayfly run`.
+        yield [Path(mount) for mount in os.environ["MAYFLY_MOUNTS"].split(":")]
+        return
     with Store(tmp_path_factory.mktemp("posix") / "store") as store:
         store.environment["MAYFLY_FUSE_DIRECT_READS"] = str(int(request.param == "direct_reads"))
         store.start(3)

@@ -16,6 +16,7 @@ from support.ports import reserve_port
 from support.slurm import SlurmCluster
 from support.store import Store
 from support.system import BIN_DIRECTORY
+from support.unprivileged import copy_programs, get_unprivileged_prefix
 
 NODE_COUNT = 8
 MEMORY_BYTES_PER_NODE = 64 * 2**20
@@ -128,31 +129,10 @@ def test_slurm_launcher(store, archive, killed_rank):
     assert get_lost_rank(report) == killed_rank
 
 
-def get_unprivileged_prefix(user, device_directory):
-    """Returns a command prefix that changes to `user`, in a private mount namespace.
-
-    There, /dev/fuse has Debian's default mode 0666, which a machine without udev lacks.
-    """
-    script = (
-        'mount -t tmpfs none "$0" && cp --archive /dev/fuse "$0" && chmod 0666 "$0/fuse"'
-        ' && mount --bind "$0/fuse" /dev/fuse && exec "$@"'
-    )
-    return [
-        *("unshare", "--mount", "sh", "-c", script, device_directory),
-        *("setpriv", f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"),
-    ]
-
-
 @pytest.mark.skipif(os.geteuid() != 0, reason="every other test already runs without root")
 def test_user_who_is_not_root(archive, tmp_path, monkeypatch):
     user = pwd.getpwnam("nobody")
-    # The user may have no access to the build tree or to pytest's temporary directory.
-    bin_directory = archive / "bin"
-    bin_directory.mkdir()
-    for name in ["mayfly", "mayfly-bench"]:
-        shutil.copy(BIN_DIRECTORY / name, bin_directory)
-    monkeypatch.setattr("support.store.BIN_DIRECTORY", bin_directory)
-
+    bin_directory = copy_programs(archive, "mayfly-bench", monkeypatch)
     with Store(archive / "store") as store:
         for directory in [archive, store.directory]:
             os.chown(directory, user.pw_uid, user.pw_gid)

@@ -7,14 +7,15 @@ from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[3]
 BIN_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("MAYFLY_BUILD_DIR", "build/release") / "bin"
+PRELOAD_PREFIX = (BIN_DIRECTORY / "mayfly", "exec", "--")
 
 
-def wait_until(predicate, timeout_seconds=30):
+def wait_until(predicate, timeout_seconds=30, poll_seconds=0.02):
     """Returns the first true value of `predicate()`."""
     deadline = time.monotonic() + timeout_seconds
     while not (value := predicate()):
         assert time.monotonic() < deadline, f"{predicate} is false after {timeout_seconds} s"
-        time.sleep(0.02)
+        time.sleep(poll_seconds)
     return value
 
 

@@ -1,0 +1,37 @@
+#include "cli/preload.h"
+
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "cli/exit_codes.h"
+
+namespace mayfly {
+
+Status enable_preload() {
+  std::error_code error;
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error) return make_system_error(error.value(), "cannot read /proc/self/exe");
+  const std::string library = program.parent_path().parent_path() / "lib/libmayfly_preload.so";
+  if (::access(library.c_str(), R_OK) != 0)
+    return make_system_error(errno, "cannot read " + library);
+  if (library.find_first_of(" :") != std::string::npos) {
+    return make_error(EINVAL, "LD_PRELOAD cannot name '{}', which has a space or a colon", library);
+  }
+  // It comes last, so that a profiler or a sanitizer still sees the application's calls.
+  const char* const value = std::getenv("LD_PRELOAD");
+  std::string libraries = value != nullptr ? value : "";
+  if (libraries.find(library) != std::string::npos) return {};
+  libraries += (libraries.empty() ? "" : ":") + library;
+  ::setenv("LD_PRELOAD", libraries.c_str(), 1);
+  return {};
+}
+
+int execute_with_preload(const CommandLine& command) {
+  if (const Status status = enable_preload(); !status) {
+    return report_error(status.get_error(), kExitStoreFailed);
+  }
+  execute_program(command);
+}
+
+}  // namespace mayfly

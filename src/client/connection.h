@@ -1,0 +1,97 @@
+#pragma once
+
+#include "client/mirror_reader.h"
+#include "client/private_descriptor.h"
+#include "fs/block_table.h"
+#include "ipc/mapping.h"
+
+namespace mayfly::client {
+
+class Connection;
+
+/// One request, with its slot and its part of the buffer. Once submitted, it must be awaited or
+/// detached. It belongs to one thread.
+class Call {
+ public:
+  Call() = default;
+
+  /// Returns false for the result of a failed `Connection::begin_call`.
+  explicit operator bool() const { return connection_ != nullptr; }
+
+  std::byte* get_buffer() const;
+  void submit_request(const ipc::Request& request);
+
+  /// The error is ENOTCONN if the daemon has exited.
+  ipc::Reply wait_for_reply();
+
+  /// Leaves a request without a buffer to complete unobserved.
+  void detach_request();
+
+ private:
+  friend class Connection;
+
+  struct Releaser {
+    ipc::SlotMask slots;
+    void operator()(Connection* connection) const;
+  };
+
+  Call(Connection& connection, ipc::SlotMask slots) : connection_(&connection, Releaser{slots}) {}
+
+  size_t get_slot_index() const { return std::countr_zero(connection_.get_deleter().slots); }
+
+  std::unique_ptr<Connection, Releaser> connection_;
+};
+
+/// A process's session with one daemon, shared by its threads.
+class Connection {
+ public:
+  /// Constructs a connection at `storage`. Returns null if the daemon is absent, belongs to another
+  /// user or version, or has no memory for the client.
+  static Connection* connect_to_daemon(std::string_view socket_name, void* storage);
+
+  /// Once false, it stays false.
+  bool is_usable() const { return !is_socket_lost_ && mirror_.is_daemon_alive(); }
+
+  FileOwner get_owner() const { return owner_; }
+  const MirrorReader& get_mirror() const { return mirror_; }
+  const BlockTable& get_blocks() const { return blocks_; }
+  size_t get_buffer_size() const { return buffer_.size(); }
+
+  /// Reserves a slot with `buffer_size` bytes, at most `get_buffer_size()`. Fails if the connection
+  /// is unusable, or if none is free and `may_wait` is false. A thread that has a call must not
+  /// wait.
+  Call begin_call(size_t buffer_size, bool may_wait = true);
+
+  /// Sends `request` with `paths` as its path arguments, and waits for the reply.
+  ipc::Reply send_request(ipc::Request request, std::initializer_list<StorePath> paths = {});
+
+  /// Keeps the inode of `file` from being freed until the caller sets the result to 0. Returns null
+  /// unless the mirror has the file and the pin table has room.
+  std::atomic<uint64_t>* pin_file(FileId file);
+
+ private:
+  friend class Call;
+
+  Connection(PrivateDescriptor& socket, FileOwner owner,
+             std::array<ipc::Mapping, ipc::kRegionCount> regions);
+
+  ipc::SlotMask reserve_slots(size_t count);
+  void release_slots(ipc::SlotMask slots);
+  bool reclaim_detached_slots();
+  void ring_doorbell();
+  bool wait_for_completion(ipc::Slot& slot) const;
+
+  PrivateDescriptor& socket_;
+  const FileOwner owner_;
+  const std::array<ipc::Mapping, ipc::kRegionCount> regions_;
+  ipc::SessionHeader& header_;
+  const std::span<std::byte> buffer_;
+  const MirrorReader mirror_;
+  const BlockTable blocks_;
+  std::atomic<bool> is_socket_lost_ = false;
+  std::atomic<ipc::SlotMask> reserved_slots_ = 0;
+  std::atomic<ipc::SlotMask> detached_slots_ = 0;
+  std::atomic<uint32_t> slot_waiter_count_ = 0;
+};
+
+}  // namespace mayfly::client

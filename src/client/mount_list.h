@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <span>
+#include <string_view>
+
+namespace mayfly::client {
+
+struct MountEntry {
+  unsigned id = 0;
+  dev_t device = 0;
+  std::string_view directory;
+  std::string_view socket_name;
+};
+
+/// Parses /proc/self/mountinfo without allocating. It keeps the mounts that show a whole store and
+/// have no other mount on them, as far as it has room. Not thread-safe.
+class MountList {
+ public:
+  static constexpr size_t kMaxMountCount = 1024;
+
+  void read_file(int descriptor);
+  void clear() { entry_count_ = text_size_ = 0; }
+
+  /// The strings lie in this object.
+  std::span<const MountEntry> get_entries() const { return {entries_.data(), entry_count_}; }
+
+ private:
+  void parse_line(std::string_view line);
+
+  /// Copies `field` to `text_` and decodes its octal escapes.
+  std::string_view store_field(std::string_view field);
+
+  size_t entry_count_ = 0;
+  size_t text_size_ = 0;
+  std::array<MountEntry, kMaxMountCount> entries_;
+  std::array<char, 128 * kMaxMountCount> text_ = {};
+  std::array<char, 4096> input_ = {};
+  std::array<char, 4096> line_ = {};  ///< Longer lines lose their last fields.
+};
+
+}  // namespace mayfly::client

@@ -1,0 +1,32 @@
+#pragma once
+
+// The Mayfly mounts that existed when the process first used a path, and its connections to them.
+
+#include "client/connection.h"
+
+namespace mayfly::client {
+
+/// A mount whose daemon serves this process.
+struct ConnectedMount {
+  Connection* connection = nullptr;
+  dev_t device = 0;
+  std::string_view directory;  ///< Lasts as long as the process.
+
+  /// Returns what the kernel would report for a file with `attributes`.
+  struct stat make_status(const Attributes& attributes) const;
+};
+
+struct Location {
+  ConnectedMount mount;
+  StorePath path;
+};
+
+/// Returns false if `locate_path` would certainly find nothing. Needs no `CallScope`, and makes no
+/// system call.
+bool may_be_in_mount(const char* path);
+
+/// Finds the store of the path `path`, which is relative to the descriptor `directory` as for
+/// `openat`, and connects to its daemon. Returns nothing if the call must be left to the kernel.
+std::optional<Location> locate_path(int directory, const char* path);
+
+}  // namespace mayfly::client

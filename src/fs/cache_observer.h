@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string_view>
+
+#include "metadata/attributes.h"
+
+namespace mayfly {
+
+/// Keeps a copy of what `FileCache` exports, for readers that bypass the executor. The copy is
+/// current while the node's lease lasts. Methods run on the executor.
+class CacheObserver {
+ public:
+  virtual ~CacheObserver() = default;
+
+  /// May be called repeatedly with the same value. The observer may forget a value at any time.
+  virtual void publish_name(FileId directory, std::string_view name, FileId file) = 0;
+  virtual void publish_attributes(const Attributes& attributes) = 0;
+
+  /// No reader may find the value after these return.
+  virtual void withdraw_name(FileId directory, std::string_view name) = 0;
+  virtual void withdraw_attributes(FileId file) = 0;
+
+  /// Returns whether a reader has `file` open. It can open only a file with published attributes.
+  virtual bool is_file_pinned(FileId file) const = 0;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,58 @@
+#pragma once
+
+// How front ends present `Attributes`. Header-only, because the client library uses it too.
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/buffer.h"
+#include "metadata/attributes.h"
+
+namespace mayfly {
+
+/// The user and group to which every file of a store belongs.
+struct FileOwner {
+  uid_t user = 0;
+  gid_t group = 0;
+};
+
+inline mode_t get_type_bits(FileType type) {
+  if (type == FileType::kDirectory) return S_IFDIR;
+  return type == FileType::kSymlink ? S_IFLNK : S_IFREG;
+}
+
+inline timespec make_timespec(Duration time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return {.tv_sec = seconds.count(), .tv_nsec = ((time % 1s + 1s) % 1s).count()};
+}
+
+inline struct stat make_stat(const Attributes& attributes, FileOwner owner) {
+  struct stat status = {};
+  status.st_ino = attributes.id.value;
+  status.st_mode = get_type_bits(attributes.type) | attributes.mode;
+  // For a directory, 1 tells find that the number of subdirectories is unknown.
+  status.st_nlink = attributes.is_linked ? 1 : 0;
+  status.st_uid = owner.user;
+  status.st_gid = owner.group;
+  status.st_size = static_cast<off_t>(attributes.size);
+  status.st_blksize = kBlockSize;
+  // Holes count as allocated: tar --sparse stores a file with no blocks as zeros, unread.
+  status.st_blocks = static_cast<blkcnt_t>(divide_rounding_up(attributes.size, S_BLKSIZE));
+  status.st_mtim = make_timespec(Duration(attributes.mtime_ns));
+  status.st_ctim = make_timespec(Duration(attributes.ctime_ns));
+  status.st_atim = status.st_mtim;
+  return status;
+}
+
+/// Returns whether the mode grants `access`, a mask of R_OK, W_OK and X_OK. Only the store's user
+/// gets in, who owns every file, so only the owner's bits count.
+inline bool is_access_granted(uid_t user, const Attributes& attributes, int access) {
+  const bool is_executable = attributes.type == FileType::kDirectory ||
+                             (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  const int granted = user == 0 ? R_OK | W_OK | (is_executable ? X_OK : 0)
+                                : static_cast<int>((attributes.mode & S_IRWXU) >> 6);
+  return (access & ~granted) == 0;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "fs/file_system.h"
+#include "storage/store.h"
+
+namespace mayfly {
+
+/// The files that are open through the mount, for a front end that bypasses the kernel and must
+/// keep its page cache coherent. Methods run on the executor, and cost nothing for other files.
+class KernelFiles {
+ public:
+  virtual ~KernelFiles() = default;
+
+  virtual bool is_file_open(FileId file) const = 0;
+
+  /// Returns whether `handle` belongs to a descriptor of `file`.
+  virtual bool has_handle(FileId file, FileHandle handle) const = 0;
+
+  /// Stores the changes that mappings have made in `range`. Call it before reading or writing it.
+  virtual Task<Status> write_back_pages(FileRange range) = 0;
+
+  /// Brings the kernel's size and pages up to date after a write to `range`.
+  virtual Task<Status> report_write(FileRange range) = 0;
+};
+
+}  // namespace mayfly

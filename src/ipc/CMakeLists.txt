@@ -1,0 +1,1 @@
+mayfly_add_library(ipc mayfly_fuse absl::inlined_vector)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "fs/file_system.h"
+#include "fuse/caller.h"
+#include "fuse/kernel_files.h"
+#include "membership/membership.h"
+
+namespace mayfly {
+class FileCache;
+}
+
+namespace mayfly::ipc {
+
+/// The parts of a daemon that serve its clients.
+struct Context {
+  FileSystem& file_system;
+  FileCache& cache;
+  const Membership& membership;
+  KernelFiles& kernel_files;
+  int block_region;  ///< A read-only descriptor of the memory of the node's `BlockTable`.
+  Caller caller = {.user = ::geteuid()};  ///< Every client has the daemon's user.
+};
+
+}  // namespace mayfly::ipc

@@ -1,0 +1,159 @@
+#pragma once
+
+// The protocol between a client process and its node's daemon. Header-only.
+//
+// The client connects to an abstract socket, and receives `Hello` with the descriptors of the
+// shared regions. Afterwards the socket carries only doorbell bytes, and its end tells the daemon
+// that the client has exited.
+
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <climits>
+#include <string_view>
+
+#include "fs/posix_attributes.h"
+
+namespace mayfly::ipc {
+
+/// Increase it with every change of a shared layout. A client of another version uses the mount.
+inline constexpr uint32_t kProtocolVersion = 1;
+
+/// The error code of a request that had no effect, and that the client must repeat on the mount.
+inline constexpr int kUseMount = EREMOTE;
+
+/// `name` is the source field of the mount in /proc/self/mountinfo.
+inline sockaddr_un make_socket_address(std::string_view name) {
+  sockaddr_un address = {.sun_family = AF_UNIX};
+  std::copy_n(name.begin(), std::min(name.size(), sizeof(address.sun_path) - 1),
+              address.sun_path + 1);
+  return address;
+}
+
+/// Any user can bind or connect to an abstract socket, so both ends check.
+inline bool is_peer_same_user(int socket) {
+  ucred peer = {};
+  socklen_t size = sizeof(peer);
+  return ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         peer.uid == ::geteuid();
+}
+
+struct Hello {
+  uint32_t version = kProtocolVersion;
+  FileOwner owner;
+};
+
+/// The indexes of the descriptors that accompany `Hello`. Only the session region is writable.
+enum RegionIndex : uint8_t { kSessionRegion, kMirrorRegion, kBlockRegion, kRegionCount };
+
+/// The argument of `sendmsg` and `recvmsg` for `Hello`.
+struct HelloMessage {
+  HelloMessage() = default;
+  HelloMessage(const HelloMessage&) = delete;
+  HelloMessage& operator=(const HelloMessage&) = delete;
+
+  Hello hello;
+  iovec segment = {&hello, sizeof(hello)};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(kRegionCount * sizeof(int))> control = {};
+  msghdr header = {.msg_iov = &segment,
+                   .msg_iovlen = 1,
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
+};
+
+/// Each comment lists the fields of the request and, after the arrow, those of the reply.
+enum class Operation : uint8_t {
+  kLookUp,           ///< paths[0], flags (O_NOFOLLOW) -> attributes
+  kOpen,             ///< paths[0], flags (of open(2)), mode -> attributes, value (the handle)
+  kOpenForPin,       ///< As kOpen, but the handle is 0 if the client can pin the file instead
+  kMakeDirectory,    ///< paths[0], mode
+  kRemoveDirectory,  ///< paths[0]
+  kUnlink,           ///< paths[0]
+  kRename,           ///< paths, flags (RENAME_NOREPLACE)
+  kGetAttributes,    ///< file -> attributes
+  kMeasureSize,      ///< file -> attributes, as from `FileSystem::measure_attributes`
+  kRead,             ///< file, handle (0 if pinned), offset, length -> value (the length)
+  kWrite,            ///< file, handle, offset, length -> has_unpublished_writes
+  kAppend,           ///< file, handle, length -> has_unpublished_writes, value (the offset)
+  kTruncate,         ///< file, handle, length
+  kFlush,            ///< file, handle
+  kSetSharedLock,    ///< file, handle, flags (LOCK_SH or LOCK_UN); does not wait
+  kClose,            ///< file, handle
+};
+
+/// A path relative to `directory`. The texts of a request's paths lie in its buffer, in order.
+struct PathArgument {
+  FileId directory;
+  uint32_t length = 0;
+};
+
+/// Every bit pattern is a value of this type, since the daemon copies it from a client's memory.
+struct Request {
+  Operation operation = Operation::kLookUp;
+  int32_t flags = 0;
+  uint32_t mode = 0;
+  std::array<PathArgument, 2> paths;
+  FileId file;
+  uint64_t handle = 0;  ///< From kOpen, or that of a descriptor of the mount.
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+struct Reply {
+  int32_t error = 0;
+  bool has_unpublished_writes = false;  ///< If false, kClose has no effect that others could see.
+  uint64_t value = 0;
+  Attributes attributes;
+};
+
+// NOLINTNEXTLINE(performance-enum-size): a futex has 32 bits.
+enum class SlotState : uint32_t { kSubmitted, kClientSleeping, kCompleted };
+
+inline constexpr size_t kCacheLineSize = 64;
+
+struct alignas(kCacheLineSize) Slot {
+  std::atomic<SlotState> state;
+  Request request;
+  Reply reply;
+};
+
+using SlotMask = uint32_t;
+inline constexpr size_t kSlotCount = sizeof(SlotMask) * CHAR_BIT;
+
+/// Spreads file ids, which differ in their highest and their lowest bits, over table indexes.
+constexpr uint64_t hash_file_id(FileId file) {
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  return (file.value ^ (file.value >> 32)) * kGoldenRatio >> 32;
+}
+
+/// The ids of the files that a client has open without a handle; 0 marks a free element.
+class PinTable {
+ public:
+  using Set = std::array<std::atomic<uint64_t>, kCacheLineSize / sizeof(uint64_t)>;
+
+  Set& get_set(FileId file) { return sets_[hash_file_id(file) % sets_.size()]; }
+
+ private:
+  alignas(kCacheLineSize) std::array<Set, 31> sets_;
+};
+
+/// The start of the session region. The rest is the buffer, of which each slot owns an equal part.
+/// A large request also takes the parts of the following slots.
+struct alignas(4 * kKiB) SessionHeader {
+  /// The client that makes it non-zero sends a doorbell byte.
+  std::atomic<SlotMask> submitted_slots;
+  std::array<Slot, kSlotCount> slots;
+  PinTable pins;
+};
+
+static_assert(sizeof(SessionHeader) == 8 * kKiB);
+
+/// Buffer sizes are powers of two within these limits.
+inline constexpr uint64_t kMinBufferSize = 32 * kKiB;
+inline constexpr uint64_t kMaxBufferSize = 2 * kMiB;
+
+}  // namespace mayfly::ipc

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "ipc/context.h"
+#include "ipc/path_walk.h"
+#include "ipc/protocol.h"
+
+namespace mayfly::ipc {
+
+/// Executes the requests of one client, and owns its handles. Methods run on the executor.
+class RequestHandler {
+ public:
+  /// Further files of the client use the mount.
+  static constexpr size_t kMaxHandleCount = 1024;
+
+  explicit RequestHandler(const Context& context) : context_(context) {}
+
+  /// `request` may hold any values. `buffer` reaches from the request's part to the end of the
+  /// client's buffer, whose contents may change at any time.
+  Task<Reply> handle_request(Request request, std::span<std::byte> buffer);
+
+  /// Closes all handles. No request may be in progress.
+  Task<> close_handles();
+
+ private:
+  Task<Result<Reply>> handle_path_request(const Request& request, std::span<std::byte> buffer);
+  Task<Result<Reply>> handle_file_request(const Request& request, std::span<std::byte> buffer);
+  Task<Result<Reply>> open_path(const Request& request, PathWalk& walk);
+  Task<Result<OpenedFile>> create_new_file(const Request& request, PathWalk& walk);
+  Task<Result<OpenedFile>> open_existing_file(const Request& request, PathWalk& walk);
+  Task<Result<Reply>> read_pinned_file(const Request& request, std::span<std::byte> output);
+  Task<Result<Reply>> read_file(const Request& request, FileHandle handle,
+                                std::span<std::byte> output);
+  Task<Result<Reply>> write_file(const Request& request, std::span<const std::byte> bytes);
+
+  const Context& context_;
+  absl::btree_map<FileHandle, FileId> files_;
+};
+
+}  // namespace mayfly::ipc

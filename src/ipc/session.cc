@@ -1,0 +1,89 @@
+#include "ipc/session.h"
+
+#include "ipc/futex.h"
+
+namespace mayfly::ipc {
+namespace {
+
+Request copy_request(const Slot& slot) {
+  Request request = slot.request;
+  // Keeps the compiler from reading a field from the slot again after it has been validated.
+  asm volatile("" : : "r"(&request) : "memory");
+  return request;
+}
+
+void complete_slot(Slot& slot, const Reply& reply) {
+  slot.reply = reply;
+  if (slot.state.exchange(SlotState::kCompleted) == SlotState::kClientSleeping) {
+    wake_futex_waiters(slot.state);
+  }
+}
+
+}  // namespace
+
+Session::Session(Executor& executor, const Context& context, MirrorWriter& mirror,
+                 SessionBudget::Reservation reservation, Mapping region,
+                 std::unique_ptr<PolledDescriptor> socket)
+    : executor_(executor),
+      context_(context),
+      mirror_(mirror),
+      reservation_(std::move(reservation)),
+      region_(std::move(region)),
+      header_(*reinterpret_cast<SessionHeader*>(region_.get_bytes().data())),
+      socket_(std::move(socket)),
+      handler_(context) {}
+
+void Session::start_serving() {
+  executor_.post([this] {
+    mirror_.add_pin_table(header_.pins);
+    publish_lease();
+  });
+  receive_doorbell();
+}
+
+void Session::receive_doorbell() {
+  std::array<std::byte, 2 * kSlotCount> doorbells;
+  const ssize_t count = ::recv(socket_->get(), doorbells.data(), doorbells.size(), MSG_DONTWAIT);
+  if (count == 0 || (count < 0 && errno != EAGAIN)) {
+    executor_.post([this] { executor_.spawn(end_session(shared_from_this())); });
+    return;
+  }
+  if (const SlotMask slots = header_.submitted_slots.exchange(0)) {
+    executor_.post([this, slots] { start_requests(slots); });
+  }
+  socket_->wait_readable([self = shared_from_this()] { self->receive_doorbell(); });
+}
+
+void Session::start_requests(SlotMask slots) {
+  slots &= ~busy_slots_;
+  busy_slots_ |= slots;
+  for (; slots != 0; slots &= slots - 1) {
+    executor_.spawn(serve_slot(shared_from_this(), std::countr_zero(slots)));
+  }
+}
+
+// A client that finds the lease expired sends a request, so renewals need no notification.
+void Session::publish_lease() {
+  const Membership& membership = context_.membership;
+  mirror_.publish_lease({membership.get_lease_id(), membership.get_lease_expiry()});
+}
+
+Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
+  Slot& slot = header_.slots[index];
+  const std::span<std::byte> buffer = region_.get_bytes().subspan(sizeof(SessionHeader));
+  const Reply reply = co_await handler_.handle_request(
+      copy_request(slot), buffer.subspan(buffer.size() / kSlotCount * index));
+  publish_lease();
+  busy_slots_ &= ~(SlotMask{1} << index);
+  slot_finished_.notify_all();
+  executor_.post_unlocked([self = std::move(self), &slot, reply] { complete_slot(slot, reply); });
+}
+
+Task<> Session::end_session(std::shared_ptr<Session> self) {
+  mirror_.remove_pin_table(header_.pins);
+  while (busy_slots_ != 0) co_await slot_finished_.wait();
+  co_await handler_.close_handles();
+  executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
+}
+
+}  // namespace mayfly::ipc

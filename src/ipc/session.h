@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "ipc/mapping.h"
+#include "ipc/mirror_writer.h"
+#include "ipc/request_handler.h"
+#include "ipc/session_budget.h"
+#include "runtime/io_thread.h"
+
+namespace mayfly::ipc {
+
+/// The connection of one client process. The I/O thread that receives a doorbell starts the
+/// submitted requests, and whichever thread finishes a request wakes the client.
+///
+/// Its socket wait and its tasks own it, so it is destroyed once the client has disconnected and
+/// its handles are closed.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(Executor& executor, const Context& context, MirrorWriter& mirror,
+          SessionBudget::Reservation reservation, Mapping region,
+          std::unique_ptr<PolledDescriptor> socket);
+
+  /// Call it on the I/O thread of the socket, before the client gets the region.
+  void start_serving();
+
+ private:
+  void receive_doorbell();
+  void start_requests(SlotMask slots);
+  void publish_lease();
+  Task<> serve_slot(std::shared_ptr<Session> self, size_t index);
+  Task<> end_session(std::shared_ptr<Session> self);
+
+  Executor& executor_;
+  const Context& context_;
+  MirrorWriter& mirror_;
+  const SessionBudget::Reservation reservation_;
+  const Mapping region_;
+  SessionHeader& header_;  ///< The client can write anything here, at any time.
+  const std::unique_ptr<PolledDescriptor> socket_;
+
+  // Used on the executor.
+  RequestHandler handler_;
+  SlotMask busy_slots_ = 0;
+  Condition slot_finished_;
+};
+
+}  // namespace mayfly::ipc

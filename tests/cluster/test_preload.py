@@ -1,0 +1,99 @@
+"""The preload library and the C API against a live store: libc's calls, and the command line."""
+
+import os
+import pwd
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.store import Store
+from support.system import BIN_DIRECTORY, PRELOAD_PREFIX
+from support.unprivileged import copy_programs, get_unprivileged_prefix
+
+pytestmark = pytest.mark.sanitizer
+
+PRELOAD_LIBRARY = str((BIN_DIRECTORY / "../lib/libmayfly_preload.so").resolve())
+PRINT_PRELOAD_COMMAND = ("sh", "-c", 'printf %s "$LD_PRELOAD"')
+
+
+def run_test_program(store, command_prefix, name, test_filter="*"):
+    """Runs a program whose tests use the fixture of tests/preload/store_fixture.h."""
+    directories = {
+        "MAYFLY_TEST_DIRECTORY": store.mounts[0],
+        "MAYFLY_TEST_PEER_DIRECTORY": store.mounts[1],
+    }
+    command = [*command_prefix, BIN_DIRECTORY / name, f"--gtest_filter={test_filter}"]
+    subprocess.run(command, env=os.environ | directories, check=True, timeout=500)
+
+
+@pytest.mark.parametrize(
+    "command_prefix, test_filter",
+    [
+        pytest.param(PRELOAD_PREFIX, "*", id="placeholders"),
+        pytest.param(("env", "MAYFLY_REAL_DESCRIPTORS=1", *PRELOAD_PREFIX), "Store*", id="real"),
+        # Shows that the expected results are the kernel's.
+        pytest.param((), "Store*", id="without_library"),
+    ],
+)
+def test_libc_calls(start_store, command_prefix, test_filter):
+    run_test_program(start_store(), command_prefix, "preload_test", test_filter)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="every other test already runs without root")
+def test_libc_calls_without_root(tmp_path, monkeypatch):
+    user = pwd.getpwnam("nobody")
+    script = (
+        'MAYFLY_TEST_DIRECTORY="${MAYFLY_MOUNTS%%:*}" '
+        'MAYFLY_TEST_PEER_DIRECTORY="${MAYFLY_MOUNTS##*:}" exec "$0"'
+    )
+    with tempfile.TemporaryDirectory() as directory:
+        bin_directory = copy_programs(Path(directory), "preload_test", monkeypatch)
+        with Store(Path(directory) / "store") as store:
+            for path in [directory, store.directory]:
+                os.chown(path, user.pw_uid, user.pw_gid)
+            store.run_job(
+                *(3, "--", "sh", "-c", script, bin_directory / "preload_test"),
+                command_prefix=get_unprivileged_prefix(user, tmp_path),
+            )
+
+
+@pytest.mark.parametrize(
+    "module", sorted(Path(__file__).parent.glob("test_posix_*.py")), ids=lambda path: path.stem
+)
+def test_posix_semantics(store, tmp_path, module):
+    """Those tests make their calls in pytest's own process, which must start after the store."""
+    command = [sys.executable, "-m", "pytest", "-k", "not direct_reads", module]
+    store.run_job(3, "--", *command, "--basetemp", tmp_path / "inner", timeout=500)
+
+
+def test_c_api(start_store):
+    run_test_program(start_store(3, "--memory", "1G"), (), "c_api_test")
+
+
+def test_library_needs_only_libc_and_exports_no_cpp_symbols():
+    headers = subprocess.check_output(["objdump", "-p", PRELOAD_LIBRARY], text=True)
+    needed = {line.split()[1] for line in headers.splitlines() if "NEEDED" in line}
+    assert {name for name in needed if not name.startswith("ld-")} == {"libc.so.6"}
+    assert " _Z" not in subprocess.check_output(["nm", "-D", PRELOAD_LIBRARY], text=True)
+
+
+def test_run_preloads_unless_disabled(store):
+    assert store.run_job(2, "--", *PRINT_PRELOAD_COMMAND).stdout == PRELOAD_LIBRARY
+    assert store.run_job(2, "--no-preload", "--", *PRINT_PRELOAD_COMMAND).stdout == ""
+
+
+def test_exec_adds_library_once_and_needs_no_store(store):
+    result = store.run_cli(
+        *("exec", "--", *PRELOAD_PREFIX, *PRINT_PRELOAD_COMMAND),
+        command_prefix=("env", "LD_PRELOAD=libm.so.6"),
+    )
+    assert result.stdout == f"libm.so.6:{PRELOAD_LIBRARY}"
+
+
+def test_exec_reports_exit_codes(store):
+    store.run_cli("exec", "--", "sh", "-c", "exit 7", expected_code=7)
+    assert "/missing" in store.run_cli("exec", "--", "/missing", expected_code=127).stderr
+    assert "exec needs a COMMAND" in store.run_cli("exec", expected_code=2).stderr

@@ -1,0 +1,1 @@
+mayfly_add_test(ipc mayfly_fixture mayfly_ipc)
