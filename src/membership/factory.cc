@@ -25,7 +25,6 @@ class MembershipService final : public Membership {
   LeaseId get_lease_id() const override { return context_.log.get_lease_id(); }
   bool has_lease() const override { return holder_.has_lease(); }
   TimePoint get_lease_expiry() const override { return holder_.get_lease_expiry(); }
-  TimePoint get_lease_expiry() const override { return holder_.get_lease_expiry(); }
 
   // The members of a view of two are both voters, so a change of the members needs both votes.
   bool is_sole_survivor() const override {

@@ -37,9 +37,6 @@ class Membership {
   /// Returns the time until which `has_lease()` holds unless the daemon exits.
   virtual TimePoint get_lease_expiry() const = 0;
 
-  /// Returns the time until which `has_lease()` holds unless the daemon exits.
-  virtual TimePoint get_lease_expiry() const = 0;
-
   /// Returns whether this node has no lease, but cannot be outvoted: the latest view that it has
   /// accepted has two members, both voters. It may then serve reads from its in-sync copies.
   virtual bool is_sole_survivor() const = 0;
