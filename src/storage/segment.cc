@@ -18,6 +18,18 @@ size_t compute_capacity(size_t extent_count) {
   return divide_rounding_up(extent_count, kCapacityStep) * kCapacityStep;
 }
 
+/// A larger array also has spare capacity in proportion to its size, so that it is rarely copied.
+constexpr size_t kMaxCompactCount = 256;
+constexpr size_t kSpareDivisor = 8;
+
+size_t compute_max_spare_count(size_t extent_count) {
+  return (std::max(extent_count, kMaxCompactCount) - kMaxCompactCount) / kSpareDivisor;
+}
+
+size_t compute_max_capacity(size_t extent_count) {
+  return compute_capacity(extent_count) + compute_max_spare_count(extent_count);
+}
+
 Extent narrow_extent(Extent extent, uint32_t begin, uint32_t end) {
   const uint32_t first = std::max(extent.offset, begin);
   extent.length = static_cast<uint16_t>(std::min(extent.get_end(), end) - first);
@@ -29,7 +41,8 @@ Extent narrow_extent(Extent extent, uint32_t begin, uint32_t end) {
 }  // namespace
 
 uint64_t Segment::estimate_growth(size_t extent_count) {
-  return get_heap_footprint((extent_count + kCapacityStep - 1) * sizeof(Extent));
+  return get_heap_footprint((extent_count + extent_count / kSpareDivisor + kCapacityStep) *
+                            sizeof(Extent));
 }
 
 std::span<const Extent> Segment::find_extents(uint64_t begin, uint64_t end) const {
@@ -103,8 +116,10 @@ uint32_t Segment::to_segment_offset(uint64_t offset) const {
   return std::clamp(offset, key_.offset, key_.offset + kSegmentSize) - key_.offset;
 }
 
+/// Charges the largest permitted capacity, so that no single write pays for a reallocation.
 uint64_t Segment::get_array_footprint() const {
-  return extents_.empty() ? 0 : get_heap_footprint(extents_.capacity() * sizeof(Extent));
+  if (extents_.empty()) return 0;
+  return get_heap_footprint(compute_max_capacity(extents_.size()) * sizeof(Extent));
 }
 
 /// Covers whole aligned blocks, since the extents of one block may share buffers.
@@ -119,12 +134,19 @@ uint64_t Segment::get_buffer_footprint(uint64_t begin, uint64_t end) const {
 }
 
 void Segment::splice_extents(std::span<const Extent> old_extents, std::span<Extent> new_extents) {
+  // Replacing extents in place leaves the rest of the array where it is.
+  const size_t replaced_count = std::min(old_extents.size(), new_extents.size());
+  std::ranges::move(new_extents.first(replaced_count),
+                    extents_.begin() + (old_extents.data() - extents_.data()));
+  old_extents = old_extents.subspan(replaced_count);
+  new_extents = new_extents.subspan(replaced_count);
+
   const ptrdiff_t index = old_extents.data() - extents_.data();
   extents_.erase(extents_.begin() + index, extents_.begin() + index + std::ssize(old_extents));
-  const size_t capacity = compute_capacity(extents_.size() + new_extents.size());
-  if (capacity != extents_.capacity()) {
+  const size_t count = extents_.size() + new_extents.size();
+  if (extents_.capacity() < count || extents_.capacity() > compute_max_capacity(count)) {
     std::vector<Extent> resized;
-    resized.reserve(capacity);
+    resized.reserve(compute_capacity(count) + compute_max_spare_count(count) / 2);
     std::ranges::move(extents_, std::back_inserter(resized));
     extents_ = std::move(resized);
   }

@@ -75,6 +75,25 @@ TEST(StoreTest, RecentlyReadDataStaysInMemory) {
   EXPECT_EQ(fixture.disk.get_statistics().read_count, 0);
 }
 
+TEST(StoreTest, StridedFragmentsStayWithinTheirSpaceEstimates) {
+  constexpr size_t kFragmentCount = 70'000;
+  constexpr uint64_t kStride = 14;
+  StoreFixture fixture({.memory_bytes = 64 * kMiB});
+  const uint64_t empty_bytes = fixture.get_usage().used.total_bytes;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    BlockList blocks = make_blocks(index * kStride, Bytes(1));
+    const uint64_t limit =
+        fixture.get_usage().used.total_bytes + estimate_block_space(blocks).total_bytes;
+    fixture.shard->write_blocks(kFile, std::move(blocks));
+    ASSERT_LE(fixture.get_usage().used.total_bytes, limit) << "fragment " << index;
+  }
+  EXPECT_EQ(fixture.read_range({kFile, 0, kMiB})->size(), kFragmentCount);
+  EXPECT_LE(fixture.get_usage().used.total_bytes,
+            empty_bytes + fixture.shard->estimate_copy_space().total_bytes);
+  fixture.erase_file(kFile);
+  EXPECT_EQ(fixture.get_usage().used.total_bytes, empty_bytes);
+}
+
 TEST(StoreTest, MetadataPushesDataToDisk) {
   StoreFixture fixture(kSmallOptions);
   fixture.write_file(*fixture.shard, kFile, 3 * kMiB);
