@@ -77,6 +77,8 @@ void FileCache::install_inode(const PendingGrant& pending, FileState& file, Inod
   file.update_inode(std::move(grant.state));
   if (file.inode.attributes.has_writer) pending.cache_.withdraw_attributes(file);
   if (pending.is_valid_for(file.get_id())) file.hold = std::max(file.hold, grant.hold);
+  // A sole survivor's reply omits the writers, so an earlier delegation must not keep it cached.
+  if (grant.hold == Hold::kNone) file.hold = std::min(file.hold, Hold::kHeld);
 }
 
 FileId FileCache::release_file(FileState* file, ShardId shard) {

@@ -75,5 +75,22 @@ TEST_F(BlockCacheTest, FileLargerThanTheCacheReadsCorrectlyInSmallCalls) {
   EXPECT_LT(count_fetches(), kFileSize / kBlockSize);
 }
 
+TEST(BlockCacheSurvivorTest, WriterReadsItsOwnWritesAfterItsPeerReturns) {
+  ClusterOptions options{.node_count = 2};
+  options.budget.block_cache_bytes = kMiB;
+  TestCluster cluster(options);
+  const TestClient& writer = cluster.observer;
+  const FileId file = cluster.add_file("data", kOtherShard).id;
+  const FileHandle handle = writer.open_file(file, kWritable).get();
+  writer.write_file(handle, options.chunk_size, "old").get();
+  cluster.pause_node(kSpare);
+  cluster.run_for(5s);
+  writer.call(&FileSystem::get_attributes, file).get();
+  cluster.rejoin_node(kSpare);
+  for (int count = 0; count < 2; ++count) writer.read_file(handle, options.chunk_size).get();
+  writer.write_file(handle, options.chunk_size, "new").get();
+  EXPECT_EQ(writer.read_file(handle, options.chunk_size).get(), "new");
+}
+
 }  // namespace
 }  // namespace mayfly
