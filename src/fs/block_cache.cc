@@ -97,6 +97,7 @@ std::shared_ptr<BlockCache::Fetch> BlockCache::find_next_fetch(const Reader& rea
 std::shared_ptr<BlockCache::Fetch> BlockCache::start_fetch(const Reader& reader, uint64_t begin,
                                                            uint64_t end, bool is_readahead) {
   if (const auto next = find_next_fetch(reader, begin)) end = std::min(end, next->range.begin);
+  end = std::min(end, begin + kMaxIoSize);  // Rounding to blocks lengthens an unaligned read.
   auto fetch = std::make_shared<Fetch>();
   fetch->range = {reader.file.id, begin, end};
   fetch->version = reader.file.version;
