@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fs/file_cache.h"
+#include "fs/transfer_memory.h"
 #include "replication/shard_client.h"
 #include "replication/space_ledger.h"
 
@@ -18,7 +19,7 @@ struct Client {
   FileCache& cache;
   BlockCache& blocks;
   const SpaceLedger& ledger;
-  CreditPool memory{node.budget.client_bytes};  ///< Bounds the data of reads and writes in flight.
+  TransferMemory memory{node.budget.client_bytes};
   uint64_t handle_count = 0;
 };
 

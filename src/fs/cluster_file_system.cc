@@ -137,7 +137,12 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Status> write_file(FileHandle handle, uint64_t offset,
                           std::span<const std::byte> bytes) override {
-    return call_handle<Empty>(handle, &OpenFile::write, offset, bytes);
+    return call_handle<Empty>(handle, &OpenFile::write, offset, bytes, nullptr);
+  }
+
+  Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
+                                  std::span<const std::byte> bytes, const ByteMask& mask) override {
+    return call_handle<Empty>(handle, &OpenFile::write, offset, bytes, &mask);
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "metadata/attributes.h"
+#include "metadata/byte_mask.h"
 #include "metadata/file_lock.h"
 #include "placement/layout.h"
 
@@ -104,6 +105,11 @@ class FileSystem {
   /// Succeeds once two nodes hold all of `bytes`, which must stay valid until then.
   virtual Task<Status> write_file(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes) = 0;
+
+  /// As `write_file`, but changes only the offsets in `mask`, which starts at or before `offset`.
+  virtual Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
+                                          std::span<const std::byte> bytes,
+                                          const ByteMask& mask) = 0;
 
   /// Writes `bytes` at the end of the file, apart from all other appends. Returns their offset.
   virtual Task<Result<uint64_t>> append_file(FileHandle handle,

@@ -36,7 +36,7 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
   const bool is_known_owner = may_hold_locks(file, owner);
   // The owner is noted first: a request that times out may still take the lock.
   const bool held_locks = add_holder(file, owner, handle).lease != LeaseId{};
-  if (held_locks && owner.kind != LockKind::kWriteback && !is_bug_planted("unlock_skips_flush")) {
+  if (held_locks && !is_bug_planted("unlock_skips_flush")) {
     CO_RETURN_IF_ERROR(co_await publish_writes(client, file, scope));
   }
   Result<SetLock::Reply> reply = co_await client.shards.call(file.get_shard(), request, scope);

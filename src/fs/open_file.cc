@@ -73,7 +73,7 @@ Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryL
                          !client_.cache.has_hold(*file_, Hold::kHeld))) {
       CO_RETURN_IF_ERROR(co_await get_measured_attributes(client_, *file_, scope));
     }
-    Credit credit = co_await client_.memory.acquire(length);
+    Credit credit = co_await client_.memory.acquire_for_read(length);
     Result<ReadResult> result = co_await read_data(client_, *file_, offset, length, scope);
     CO_RETURN_IF_ERROR(check_locks(client_, *file_, handle_));
     if (result) result->credit = std::move(credit);
@@ -83,17 +83,17 @@ Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryL
 }
 
 Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
-                             RetryLimits limits) {
+                             const ByteMask* mask, RetryLimits limits) {
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
-  const Credit credit = co_await client_.memory.acquire(bytes.size());
+  const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
   co_return co_await retry_with_locks(limits, [&](RequestScope scope) {
-    return write_data(client_, *file_, offset, bytes, scope);
+    return write_data(client_, *file_, offset, bytes, mask, scope);
   });
 }
 
 Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryLimits limits) {
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
-  const Credit credit = co_await client_.memory.acquire(bytes.size());
+  const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
   std::optional<AppendReservation> reservation;
   co_return co_await retry_with_locks(limits, [&](RequestScope scope) {
     return append_data(client_, *file_, bytes, reservation, scope);

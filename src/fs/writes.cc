@@ -65,13 +65,19 @@ void note_unpublished(FileActivity& activity, WriteProgress progress) {
 }
 
 Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, uint64_t offset,
-                         std::span<const std::byte> bytes, RequestScope scope) {
+                         std::span<const std::byte> bytes, const ByteMask* mask,
+                         RequestScope scope) {
   const uint64_t chunk_index = offset / client.node.layout.chunk_size;
   const ShardId shard = client.node.layout.get_chunk_shard(file.get_id(), chunk_index);
   progress.end = offset + bytes.size();
   WriteData request{{{file.get_id(), offset, progress.end}}};
   if (chunk_index == 0) request.progress = progress;
-  co_await RunUnlocked([&] { request.update.blocks = make_blocks(offset, bytes); });
+  co_await RunUnlocked([&] {
+    request.update.blocks = make_blocks(offset, bytes);
+    if (mask != nullptr && !mask->contains_range(offset, progress.end)) {
+      request.mask = mask->slice_range(offset, progress.end);
+    }
+  });
   Result<WriteData::Reply> reply = co_await client.shards.call(shard, request, scope);
   if (!reply) {
     // The write may have changed the inode all the same.
@@ -85,7 +91,8 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
 
 /// The caller has registered the node, and holds a `MutationGuard`.
 Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, uint64_t offset,
-                          std::span<const std::byte> bytes, RequestScope scope) {
+                          std::span<const std::byte> bytes, const ByteMask* mask,
+                          RequestScope scope) {
   const WriteProgress progress{.generation = generation,
                                .mtime_ns = client.node.executor.get_wall_time_ns()};
   const auto ranges =
@@ -93,7 +100,7 @@ Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, 
   co_return co_await run_concurrently(ranges.size(), ranges.size(), [&](size_t index) {
     const FileRange& range = ranges[index];
     return write_chunk(client, file, progress, range.begin,
-                       bytes.subspan(range.begin - offset, range.end - range.begin), scope);
+                       bytes.subspan(range.begin - offset, range.end - range.begin), mask, scope);
   });
 }
 
@@ -107,12 +114,13 @@ Task<Status> register_writer(Client& client, FileState& file, uint64_t end, Requ
 }
 
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
-                        std::span<const std::byte> bytes, RequestScope scope) {
+                        std::span<const std::byte> bytes, const ByteMask* mask,
+                        RequestScope scope) {
   if (bytes.empty()) co_return {};
   if (offset > kMaxFileSize - bytes.size()) co_return Error{EFBIG};
   CO_RETURN_IF_ERROR(co_await register_writer(client, file, offset + bytes.size(), scope));
   const MutationGuard guard(file);
-  co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, scope);
+  co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, mask, scope);
 }
 
 Task<Result<uint64_t>> append_data(Client& client, FileState& file,
@@ -134,7 +142,8 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
     reservation = {offset, generation};
   }
   const FileRange range{file.get_id(), reservation->offset, reservation->offset + bytes.size()};
-  const Status status = co_await write_chunks(client, file, generation, range.begin, bytes, scope);
+  const Status status =
+      co_await write_chunks(client, file, generation, range.begin, bytes, nullptr, scope);
   if (status.get_code() == ENOSPC) {
     // Otherwise the next append would leave the range as zeros in the file.
     std::ignore =

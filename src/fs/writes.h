@@ -15,8 +15,9 @@ struct AppendReservation {
 /// Registers this node as a writer of the bytes before offset `end`, unless it is one already.
 Task<Status> register_writer(Client& client, FileState& file, uint64_t end, RequestScope scope);
 
+/// A null `mask` selects all of `bytes`.
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
-                        std::span<const std::byte> bytes, RequestScope scope);
+                        std::span<const std::byte> bytes, const ByteMask* mask, RequestScope scope);
 
 Task<Result<uint64_t>> append_data(Client& client, FileState& file,
                                    std::span<const std::byte> bytes,

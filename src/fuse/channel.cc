@@ -6,8 +6,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/condition.h"
 #include "fs/file_system.h"
 #include "fuse/message.h"
+#include "fuse/overflow_buffer.h"
 
 namespace mayfly {
 namespace {
@@ -20,8 +22,11 @@ constexpr size_t kMaxSmallIoSize = 64 * kKiB;
 /// The part of the memory, as a divisor, that holds copies of small writes.
 constexpr uint64_t kCopyMemoryDivisor = 4;
 
+constexpr Duration kStallTimeout = 100ms;
+
 /// The buffer of the message that this thread is handling.
 thread_local const std::shared_ptr<std::byte>* current_buffer = nullptr;
+thread_local bool is_current_buffer_in_file = false;
 
 bool is_large_io(std::span<const std::byte> message) {
   const auto read = parse_message<fuse_read_in>(message);
@@ -47,11 +52,15 @@ Status FuseChannel::start_reading() {
 }
 
 FuseChannel::Payload FuseChannel::retain_payload(std::span<std::byte> bytes) {
-  if (bytes.size() > kMaxSmallIoSize) return {bytes, *current_buffer};
+  const auto keep_buffer = [&] {
+    if (is_current_buffer_in_file) release_resident_pages(current_buffer->get(), kBufferSize);
+    return Payload{bytes, *current_buffer, is_current_buffer_in_file};
+  };
+  if (bytes.size() > kMaxSmallIoSize) return keep_buffer();
   const int64_t size = std::ssize(bytes);
   if (available_copy_bytes_.fetch_sub(size) < size) {
     available_copy_bytes_ += size;
-    return {bytes, *current_buffer};
+    return keep_buffer();
   }
   std::shared_ptr<std::byte> copy(new std::byte[size], [this, size](const std::byte* data) {
     delete[] data;
@@ -81,7 +90,7 @@ void FuseChannel::wait_for_request() {
 
 void FuseChannel::read_request() {
   const std::shared_ptr<std::byte> buffer = acquire_buffer();
-  if (!buffer) return;
+  if (!buffer) return executor_.post([this] { executor_.spawn(detect_stall()); });
   const ssize_t size = ::read(device_, buffer.get(), kBufferSize);
   if (size < 0) {
     // ENOENT means that the request was interrupted, and ENODEV that the mount is gone.
@@ -93,6 +102,9 @@ void FuseChannel::read_request() {
     return;
   }
   const std::span message(buffer.get(), static_cast<size_t>(size));
+  is_current_buffer_in_file = buffer == overflow_buffer_;
+  const bool is_write = parse_message<fuse_write_in>(message).header.opcode == FUSE_WRITE;
+  if (is_write || !is_current_buffer_in_file) overflow_buffer_.reset();
   const bool should_pass_device = executor_.get_thread_count() > 1 && is_large_io(message);
   if (!should_pass_device || !watch_device(thread_index_ + 1)) wait_for_request();
 
@@ -105,8 +117,9 @@ std::shared_ptr<std::byte> FuseChannel::acquire_buffer() {
   const std::lock_guard lock(mutex_);
   if (free_buffers_.empty()) {
     if (unallocated_buffer_count_ == 0) {
-      is_waiting_for_buffer_ = true;
-      return nullptr;
+      std::shared_ptr<std::byte> overflow = is_stalled_ ? get_overflow_buffer() : nullptr;
+      is_waiting_for_buffer_ = !overflow;
+      return overflow;
     }
     --unallocated_buffer_count_;
     free_buffers_.push_back(std::make_unique_for_overwrite<std::byte[]>(kBufferSize));
@@ -119,7 +132,34 @@ std::shared_ptr<std::byte> FuseChannel::acquire_buffer() {
 void FuseChannel::release_buffer(std::byte* buffer) {
   const std::lock_guard lock(mutex_);
   free_buffers_.emplace_back(buffer);
+  ++release_count_;
+  is_stalled_ = false;
   if (std::exchange(is_waiting_for_buffer_, false)) post_wait();
+}
+
+std::shared_ptr<std::byte> FuseChannel::get_overflow_buffer() {
+  if (overflow_buffer_) return overflow_buffer_;
+  Result<std::shared_ptr<std::byte>> created = create_overflow_buffer(kBufferSize);
+  if (created) {
+    overflow_buffer_ = *std::move(created);
+  } else {
+    spdlog::warn(created.get_error().to_string());
+  }
+  return overflow_buffer_;
+}
+
+Task<> FuseChannel::detect_stall() {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(is_detecting_stall_, true)) co_return;
+  while (is_waiting_for_buffer_ && !is_stalled_) {
+    const uint64_t release_count = release_count_;
+    lock.unlock();
+    co_await sleep_for(kStallTimeout);
+    lock.lock();
+    is_stalled_ = release_count == release_count_;
+    if (is_stalled_ && std::exchange(is_waiting_for_buffer_, false)) post_wait();
+  }
+  is_detecting_stall_ = false;
 }
 
 }  // namespace mayfly

@@ -58,6 +58,7 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t of
                                                 FuseChannel::Payload payload) {
   const KernelFile file = files_.at(info.fh);
   const size_t size = payload.bytes.size();
+  if (payload.is_in_file) payload.credit = co_await resident_overflow_.acquire(1);
   if (info.writepage) {
     CO_RETURN_IF_ERROR(co_await page_cache_.write_back(file, offset, payload.bytes));
     co_return size;
@@ -113,13 +114,13 @@ bool FileOperations::has_handle(FileId file, FileHandle handle) const {
 
 OpenReply FileOperations::register_file(const OpenedFile& opened, int flags) {
   const int access_mode = flags & O_ACCMODE;
-  const KernelFile file = {
-      .id = opened.attributes.id,
-      .handle = opened.handle,
-      .is_writable = access_mode != O_RDONLY,
-      .is_read_write = access_mode == O_RDWR,
-      // The page cache would split an append at page boundaries.
-      .is_direct = uses_direct_reads_ || access_mode == O_WRONLY || (flags & O_APPEND) != 0};
+  const KernelFile file = {.id = opened.attributes.id,
+                           .handle = opened.handle,
+                           .is_writable = access_mode != O_RDONLY,
+                           .is_read_write = access_mode == O_RDWR,
+                           // The page cache would split an append at page boundaries.
+                           .is_direct = uses_direct_reads_ || access_mode == O_WRONLY ||
+                                        (access_mode == O_RDWR && (flags & O_APPEND) != 0)};
   files_.emplace(file.handle.value, file);
   page_cache_.add_file(file, opened.attributes);
   return {file.handle.value, file.is_direct};

@@ -61,6 +61,7 @@ class FileOperations final : public KernelFiles {
   PathResolver& resolver_;
   PageCache& page_cache_;
   std::atomic<bool> uses_direct_reads_ = false;
+  CreditPool resident_overflow_{1};  ///< Using a payload in a file makes it resident.
   absl::flat_hash_map<uint64_t, KernelFile> files_;  ///< By handle.
 };
 

@@ -12,8 +12,7 @@ namespace {
 /// Waiting reads could take all of the kernel's background slots from the eviction's writebacks.
 constexpr Duration kEvictionTimeout = 5s;
 
-/// Small integers over zeros change every other byte, so a writeback bridges short gaps with the
-/// stored bytes. A lock keeps the writebacks of other nodes from changing those meanwhile.
+/// Small integers over zeros change every other byte, so one masked write spans short gaps.
 constexpr uint64_t kMaxWritebackGap = 64;
 
 constexpr size_t kWritebackConcurrency = 32;
@@ -82,8 +81,9 @@ Task<Status> PageCache::record_write(KernelFile file, uint64_t offset,
   co_return {};
 }
 
-Task<Status> PageCache::write_back(KernelFile file, uint64_t offset, std::span<std::byte> bytes) {
-  const Status status = co_await write_changes_under_lock(file, offset, bytes);
+Task<Status> PageCache::write_back(KernelFile file, uint64_t offset,
+                                   std::span<const std::byte> bytes) {
+  const Status status = co_await write_changes(file, offset, bytes);
   if (!status) {
     // The process may have exited, so the inode must carry the failure to stage-out.
     const auto marked = co_await file_system_.set_attributes(file.id, {.marks_damaged = true});
@@ -176,40 +176,27 @@ Task<Status> PageCache::record_partial_write(KernelFile file, uint64_t offset,
   co_return {};
 }
 
-Task<Status> PageCache::write_changes_under_lock(KernelFile file, uint64_t offset,
-                                                 std::span<std::byte> bytes) {
-  const LockOwner owner = {LockKind::kWriteback, next_lock_owner_++};
-  const LockRange range = {LockType::kExclusive, offset, offset + bytes.size()};
-  const std::stop_source never_stopped;
-  Status status =
-      co_await file_system_.set_lock(file.handle, {owner, range}, never_stopped.get_token());
-  if (status) status = co_await write_changes(file, offset, bytes);
-  // A request that failed may still have taken the lock.
-  const Status unlocked = co_await file_system_.set_lock(file.handle, {owner}, {});
-  co_return status ? unlocked : status;
-}
-
 Task<Status> PageCache::write_changes(KernelFile file, uint64_t offset,
-                                      std::span<std::byte> bytes) {
-  CO_ASSIGN_OR_RETURN(const ChangedRanges changes, co_await merge_pages(file, offset, bytes));
+                                      std::span<const std::byte> bytes) {
+  CO_ASSIGN_OR_RETURN(const ChangedRanges changes, co_await find_changes(file, offset, bytes));
   co_return co_await run_concurrently(
       changes.get_ranges().size(), kWritebackConcurrency, [&](size_t index) {
         const auto [begin, end] = changes.get_ranges()[index];
-        return file_system_.write_file(file.handle, begin,
-                                       bytes.subspan(begin - offset, end - begin));
+        return file_system_.write_masked_bytes(
+            file.handle, begin, bytes.subspan(begin - offset, end - begin), changes.get_mask());
       });
 }
 
-Task<Result<ChangedRanges>> PageCache::merge_pages(KernelFile file, uint64_t offset,
-                                                   std::span<std::byte> bytes) {
+Task<Result<ChangedRanges>> PageCache::find_changes(KernelFile file, uint64_t offset,
+                                                    std::span<const std::byte> bytes) {
   const size_t page_size = get_page_size();
   const uint64_t length = divide_rounding_up(bytes.size(), page_size) * page_size;
   CO_ASSIGN_OR_RETURN(const ReadResult data,
                       co_await file_system_.read_file(file.handle, offset, length));
-  ChangedRanges changes(kMaxWritebackGap);
+  ChangedRanges changes(offset, kMaxWritebackGap);
   for (; !bytes.empty(); offset += page_size) {
     // The kernel cuts the last page at the end of the file.
-    const std::span<std::byte> page_bytes = bytes.first(std::min(page_size, bytes.size()));
+    const PageView page_bytes = bytes.first(std::min(page_size, bytes.size()));
     bytes = bytes.subspan(page_bytes.size());
     Page modified(page_size);
     std::ranges::copy(page_bytes, modified.begin());
@@ -218,9 +205,8 @@ Task<Result<ChangedRanges>> PageCache::merge_pages(KernelFile file, uint64_t off
     if (!checksum) co_return make_error(EIO, "the page at offset {} has no record", offset);
     std::optional<Page> base = served_pages_.find_contents(*checksum);
     co_await RunUnlocked([&] {
-      const Page stored = copy_page(data, offset);
-      if (!base) base = reconstruct_base(*checksum, modified, stored);
-      if (base) changes.merge_page(offset, *base, stored, page_bytes);
+      if (!base) base = reconstruct_base(*checksum, modified, copy_page(data, offset));
+      if (base) changes.compare_page(offset, *base, page_bytes);
     });
     if (!base) {
       co_return make_error(EIO, "two nodes made interleaved changes to the page at offset {}",

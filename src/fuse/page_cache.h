@@ -43,9 +43,9 @@ class PageCache {
   /// Records `bytes` that a `write` has put into the kernel's pages. Call it before storing them.
   Task<Status> record_write(KernelFile file, uint64_t offset, std::span<const std::byte> bytes);
 
-  /// Stores the modified bytes of the dirty pages in `bytes`, which it uses as scratch space. On
-  /// failure, which is EIO if the modified bytes cannot be told, it marks the file as damaged.
-  Task<Status> write_back(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
+  /// Stores the modified bytes of the dirty pages in `bytes`. On failure, which is EIO if the
+  /// modified bytes cannot be told, it marks the file as damaged.
+  Task<Status> write_back(KernelFile file, uint64_t offset, std::span<const std::byte> bytes);
 
   /// Makes the kernel drop its pages in `range` of an open file.
   Task<Status> drop_pages(FileRange range);
@@ -80,11 +80,9 @@ class PageCache {
   Task<> evict_segment();
   Task<Status> record_partial_write(KernelFile file, uint64_t offset,
                                     std::span<const std::byte> bytes);
-  Task<Status> write_changes_under_lock(KernelFile file, uint64_t offset,
-                                        std::span<std::byte> bytes);
-  Task<Status> write_changes(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
-  Task<Result<ChangedRanges>> merge_pages(KernelFile file, uint64_t offset,
-                                          std::span<std::byte> bytes);
+  Task<Status> write_changes(KernelFile file, uint64_t offset, std::span<const std::byte> bytes);
+  Task<Result<ChangedRanges>> find_changes(KernelFile file, uint64_t offset,
+                                           std::span<const std::byte> bytes);
 
   Executor& executor_;
   FileSystem& file_system_;
@@ -93,7 +91,6 @@ class PageCache {
   ServedPages served_pages_;
   std::optional<FileRange> evicted_range_;  ///< Set while an eviction is in progress.
   Condition eviction_finished_;
-  uint64_t next_lock_owner_ = 0;
 };
 
 }  // namespace mayfly

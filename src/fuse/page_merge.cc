@@ -35,12 +35,11 @@ std::optional<Page> reconstruct_base(uint64_t base_checksum, PageView modified, 
   return find_splice(base_checksum, stored, modified);
 }
 
-void ChangedRanges::merge_page(uint64_t offset, PageView base, PageView stored,
-                               std::span<std::byte> modified) {
+void ChangedRanges::compare_page(uint64_t offset, PageView base, PageView modified) {
   for (size_t index = 0; index < modified.size(); ++index, ++offset) {
-    if (modified[index] == base[index]) {
-      modified[index] = stored[index];
-    } else if (ranges_.empty() || offset - ranges_.back().end > max_gap_) {
+    if (modified[index] == base[index]) continue;
+    mask_.add_offset(offset);
+    if (ranges_.empty() || offset - ranges_.back().end > max_gap_) {
       ranges_.push_back({offset, offset + 1});
     } else {
       ranges_.back().end = offset + 1;

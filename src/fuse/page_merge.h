@@ -9,6 +9,8 @@
 #include <span>
 #include <vector>
 
+#include "metadata/byte_mask.h"
+
 namespace mayfly {
 
 using Page = std::vector<std::byte>;
@@ -24,7 +26,7 @@ uint64_t hash_page(PageView page);
 /// the rest of the other.
 std::optional<Page> reconstruct_base(uint64_t base_checksum, PageView modified, PageView stored);
 
-/// The file ranges that a writeback must write, in ascending order.
+/// The file ranges that a writeback must write, in ascending order, and their changed bytes.
 class ChangedRanges {
  public:
   struct Range {
@@ -35,16 +37,17 @@ class ChangedRanges {
   };
 
   /// Two changed bytes share a range if at most `max_gap` unchanged ones separate them.
-  explicit ChangedRanges(uint64_t max_gap) : max_gap_(max_gap) {}
+  ChangedRanges(uint64_t first_offset, uint64_t max_gap) : max_gap_(max_gap), mask_{first_offset} {}
 
-  /// Adds the bytes of `modified`, which starts at file offset `offset`, that differ from `base`,
-  /// and replaces its other bytes with those of `stored`.
-  void merge_page(uint64_t offset, PageView base, PageView stored, std::span<std::byte> modified);
+  /// Adds the bytes of `modified`, which starts at file offset `offset`, that differ from `base`.
+  void compare_page(uint64_t offset, PageView base, PageView modified);
 
+  const ByteMask& get_mask() const { return mask_; }
   const std::vector<Range>& get_ranges() const { return ranges_; }
 
  private:
   uint64_t max_gap_;
+  ByteMask mask_;
   std::vector<Range> ranges_;
 };
 

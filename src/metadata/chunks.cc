@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "metadata/inodes.h"
 #include "metadata/writers.h"
@@ -23,20 +24,66 @@ std::vector<ShardId> list_chunk_shards(const Layout& layout, FileId file, uint64
   return shards;
 }
 
-}  // namespace
-
-Task<Result<WriteData::Reply>> serve_request(MetadataOperation operation, WriteData& request) {
+Result<WriteData::Reply> submit_write(MetadataOperation operation, WriteData& request) {
   const FileId file = request.update.range.file;
   Mutation mutation;
   WriteData::Reply reply;
   if (request.progress) {
-    CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(file));
-    if (!apply_write_progress(operation, inode, *request.progress)) co_return Error{kLeaseEnded};
+    ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(file));
+    if (!apply_write_progress(operation, inode, *request.progress)) return Error{kLeaseEnded};
     put_inode(mutation, file, inode);
     reply = make_inode_state(file, inode);
   }
   mutation.data.push_back(std::move(request.update));
-  co_return operation.attempt.submit_with_reply(std::move(mutation), std::move(reply));
+  return operation.attempt.submit_with_reply(std::move(mutation), std::move(reply));
+}
+
+/// Replaces the bytes of `block` that are outside `mask` with those of `stored`.
+Status merge_block(Block& block, const BlockList& stored, const ByteMask& mask) {
+  if (!verify_blocks({&block, 1})) {  // The new checksum would hide the corruption.
+    return make_error(EIO, "checksum mismatch in a masked write at offset {}", block.offset);
+  }
+  std::vector<std::byte> merged(block.length);
+  copy_blocks(stored, block.offset, merged);
+  const std::span<const std::byte> bytes = block.get_bytes();
+  for (size_t index = 0; index < merged.size(); ++index) {
+    if (mask.contains(block.offset + index)) merged[index] = bytes[index];
+  }
+  block = std::move(make_blocks(block.offset, merged).front());
+  return {};
+}
+
+Task<Result<WriteData::Reply>> submit_masked_write(MetadataOperation operation,
+                                                   WriteData& request) {
+  PrimaryShard& primary = operation.shard.get_primary();
+  if (!is_bug_planted("merge_skips_pending_writes")) {
+    CO_RETURN_IF_ERROR(co_await primary.wait_for_commit());  // File data changes only at commit.
+  }
+  for (Block& block : request.update.blocks) {
+    const FileRange range{request.update.range.file, block.offset, block.get_end()};
+    CO_ASSIGN_OR_RETURN(const BlockList stored,
+                        co_await read_with_repair(operation.shard.get_context(), primary, range));
+    Status status;
+    co_await RunUnlocked([&] { status = merge_block(block, stored, *request.mask); });
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return submit_write(operation, request);
+}
+
+}  // namespace
+
+Task<Result<WriteData::Reply>> serve_request(MetadataOperation operation, WriteData& request) {
+  MetadataShard& shard = operation.shard;
+  const FileId file = request.update.range.file;
+  while (shard.get_merging_files().contains(file) && !is_bug_planted("write_overtakes_merge")) {
+    co_await shard.get_release_condition().wait();
+  }
+  if (!request.mask) co_return submit_write(operation, request);
+  shard.get_merging_files().insert(file);
+  Result<WriteData::Reply> reply = co_await submit_masked_write(operation, request);
+  shard.get_merging_files().erase(file);
+  shard.get_release_condition().notify_all();
+  co_return reply;
 }
 
 Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadData& request) {

@@ -6,9 +6,8 @@ namespace mayfly {
 
 /// Locks conflict only with locks of their own kind.
 enum class LockKind : uint8_t {
-  kPosix,      ///< `fcntl` locks.
-  kFlock,      ///< `flock` locks.
-  kWriteback,  ///< Taken by front ends around the read-merge-write of mapped pages.
+  kPosix,  ///< `fcntl` locks.
+  kFlock,  ///< `flock` locks.
 };
 
 enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };

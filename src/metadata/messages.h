@@ -2,6 +2,7 @@
 
 // The requests of a node's file system client to shard primaries, and the calls back to it.
 
+#include "metadata/byte_mask.h"
 #include "metadata/file_lock.h"
 #include "metadata/records.h"
 #include "replication/space.h"
@@ -197,7 +198,9 @@ struct WriteData {
 
   DataUpdate update;
   std::optional<WriteProgress> progress;  ///< For chunk 0: is published in the same mutation.
+  std::optional<ByteMask> mask;           ///< The bytes outside it keep their stored values.
 
+  bool is_valid() const { return !mask || update.range.end - update.range.begin <= kMaxIoSize; }
   Space estimate_space() const {
     return estimate_block_space(update.blocks) + estimate_metadata_space();
   }

@@ -56,6 +56,10 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
   std::optional<FileLatch> try_latch_file(FileId file);
   Task<FileLatch> latch_file(FileId file);
 
+  /// The files with a masked write between its read and its submission. Other writes to them wait
+  /// for the release condition.
+  absl::flat_hash_set<FileId>& get_merging_files() { return merging_files_; }
+
   /// The latest `measure_shared_file` that succeeded.
   struct SizeMeasurement {
     FileId file;
@@ -119,6 +123,7 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
   const std::shared_ptr<PrimaryShard> primary_;
   const std::shared_ptr<HolderTable> holders_;
   absl::flat_hash_set<FileId> latched_files_;
+  absl::flat_hash_set<FileId> merging_files_;
   Condition released_;
   SizeMeasurement last_measurement_;
   std::map<UpdateKind, UpdateQueue> updates_;

@@ -1,6 +1,7 @@
 """Shared and private mappings of one file on several nodes."""
 
 import contextlib
+import itertools
 import mmap
 import os
 import random
@@ -80,6 +81,24 @@ def test_writeback_keeps_another_nodes_write(paths):
     assert paths[2].read_bytes() == b"[.ok.]"
 
 
+@pytest.mark.sanitizer
+def test_writeback_keeps_simultaneous_writes_between_its_bytes(paths):
+    size = 2 * KIB
+    paths[0].write_bytes(bytes(size))
+    values = itertools.cycle([b"a", b"b"])
+
+    def store_even_bytes():
+        mapping[::2] = next(values) * (size // 2)
+        os.fsync(mapped)
+
+    with open_descriptor(paths[0], os.O_RDWR) as mapped, mmap.mmap(mapped, 0) as mapping:
+        with open_descriptor(paths[1], os.O_WRONLY) as writer:
+            with repeat_in_background(store_even_bytes):
+                for offset in range(1, size, 2):
+                    os.pwrite(writer, b"w", offset)
+    assert paths[2].read_bytes() in (b"aw" * (size // 2), b"bw" * (size // 2))
+
+
 def test_stores_and_writes_on_one_node_are_coherent(paths):
     generator = random.Random(3)
     expected = bytearray(generator.randbytes(4 * MIB + 100))
@@ -114,12 +133,13 @@ def test_mapping_larger_than_the_page_records(paths):
 
 
 @pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
-def test_read_into_a_mapping_survives_concurrent_opens(directories, paths):
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDONLY | os.O_APPEND], ids=["plain", "append"])
+def test_read_into_a_mapping_survives_concurrent_opens(directories, paths, flags):
     expected = random.Random(4).randbytes(8 * MIB)
     (directories[1] / "source").write_bytes(expected)
     paths[0].touch()
     os.truncate(paths[0], len(expected))
-    with map_file(paths[0]) as mapping, (directories[0] / "source").open("rb") as source:
+    with map_file(paths[0]) as mapping, open_descriptor(directories[0] / "source", flags) as source:
         with repeat_in_background(lambda: paths[0].open("rb").close()):
-            assert source.readinto(mapping) == len(expected)
+            assert os.readv(source, [mapping]) == len(expected)
     assert paths[1].read_bytes() == expected

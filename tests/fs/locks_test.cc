@@ -35,7 +35,6 @@ TEST_F(LocksTest, OwnersOfOneNodeConflictWithinOneKind) {
   client.set_lock(handle, kWriteLock).get();
   EXPECT_EQ(client.set_lock(handle, {{LockKind::kPosix, 1}, kWriteLock.range}).get_code(), EAGAIN);
   EXPECT_EQ(try_remote_lock({{LockKind::kFlock}, kWriteLock.range}), 0);
-  EXPECT_EQ(try_remote_lock({{LockKind::kWriteback}, kWriteLock.range}), 0);
 }
 
 TEST_F(LocksTest, PartialUnlockSplitsRange) {

@@ -1,5 +1,6 @@
 #include "fuse/page_cache.h"
 
+#include "base/planted_bug.h"
 #include "fuse/simulated_store.h"
 
 namespace mayfly {
@@ -31,6 +32,28 @@ class PageCacheTest : public SimulatedStoreTest {
         remote.run_task(remote_files.write_file(remote_handle, offset, {&expected[offset], 1})));
   }
 
+  Task<> write_remote_byte_later(size_t offset, Duration delay) {
+    co_await sleep_for(delay);
+    expected[offset] = std::byte{'r'};
+    EXPECT_TRUE(co_await remote_files.write_file(remote_handle, offset, {&expected[offset], 1}));
+  }
+
+  void write_back_during_remote_writes(std::string_view bug = {}) {
+    PageCache copying_cache(local.get_executor(), local_files, kMiB, nullptr);
+    copying_cache.add_file(file, {});
+    EXPECT_TRUE(local.run_task(copying_cache.read_pages(file, 0, page.size())));
+    for (size_t index = 0; index < 500; ++index) {
+      store_byte(2 * index);
+      remote.get_executor().post([this, index] {
+        remote.get_executor().spawn(write_remote_byte_later(2 * index + 1, index * 10us));
+      });
+    }
+    planted_bug = bug;
+    EXPECT_TRUE(local.run_task(copying_cache.write_back(file, 0, page)));
+    local.run_task(sleep_for(1s));
+    planted_bug = {};
+  }
+
   Page read_stored_page() {
     Page stored(page.size());
     copy_blocks(remote.run_task(remote_files.read_file(remote_handle, 0, page.size()))->blocks, 0,
@@ -56,6 +79,21 @@ TEST_F(PageCacheTest, WritebackKeepsAdjacentBytesOfAnotherNode) {
   EXPECT_TRUE(local.run_task(cache.write_back(file, 0, page)));
   EXPECT_EQ(read_stored_page(), expected);
   EXPECT_FALSE(is_damaged());
+}
+
+TEST_F(PageCacheTest, WritebackKeepsSimultaneousWritesIntoItsGap) {
+  write_back_during_remote_writes();
+  EXPECT_EQ(read_stored_page(), expected);
+}
+
+TEST_F(PageCacheTest, MergeMustWaitForEarlierWrites) {
+  write_back_during_remote_writes("merge_skips_pending_writes");
+  EXPECT_NE(read_stored_page(), expected);
+}
+
+TEST_F(PageCacheTest, LaterWritesMustWaitForTheMerge) {
+  write_back_during_remote_writes("write_overtakes_merge");
+  EXPECT_NE(read_stored_page(), expected);
 }
 
 TEST_F(PageCacheTest, UnknownBaseFailsWithoutWritingAndMarksTheFile) {

@@ -35,20 +35,22 @@ TEST(ReconstructBaseTest, FailsForInterleavedOrOverlappingChanges) {
   EXPECT_FALSE(can_reconstruct("XXXXefgh", "abcYYYYY"));
 }
 
-TEST(ChangedRangesTest, FillsShortGapsWithStoredBytes) {
-  ChangedRanges changes(2);
-  Page modified = make_page("XbcXefgX");
-  changes.merge_page(80, make_page("abcdefgh"), make_page("aYcdeYgh"), modified);
-  EXPECT_EQ(modified, make_page("XYcXeYgX"));
+TEST(ChangedRangesTest, SpansShortGapsAndMasksThem) {
+  ChangedRanges changes(70, 2);
+  changes.compare_page(80, make_page("abcdefgh"), make_page("XbcXefgX"));
+  const ByteMask mask = changes.get_mask().slice_range(80, 88);
+  for (uint64_t offset = 60; offset < 100; ++offset) {
+    EXPECT_EQ(mask.contains(offset), offset == 80 || offset == 83 || offset == 87) << offset;
+  }
   EXPECT_THAT(changes.get_ranges(), ElementsAre(Range{80, 84}, Range{87, 88}));
 }
 
 TEST(ChangedRangesTest, JoinsAcrossPagesAndSkipsUnchangedOnes) {
-  ChangedRanges changes(0);
+  ChangedRanges changes(0, 0);
   const Page base = make_page("abcd");
   uint64_t offset = 0;
-  for (Page modified : {make_page("abXX"), make_page("Xbcd"), base}) {
-    changes.merge_page(offset, base, base, modified);
+  for (const Page& modified : {make_page("abXX"), make_page("Xbcd"), base}) {
+    changes.compare_page(offset, base, modified);
     offset += base.size();
   }
   EXPECT_THAT(changes.get_ranges(), ElementsAre(Range{2, 5}));
