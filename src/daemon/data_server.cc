@@ -41,9 +41,10 @@ class DataServer {
                      ipc::SharedMemory::create("mayfly-blocks", get_budget().block_cache_bytes,
                                                ipc::ClientAccess::kReadOnly));
     executor_->run_callback([this] { create_protocol_stack(); });
-    ASSIGN_OR_RETURN(fuse_server_,
-                     FuseServer::create(*executor_, node_->get_file_system(),
-                                        std::move(fuse_device), get_budget().front_end_bytes));
+    ASSIGN_OR_RETURN(
+        fuse_server_,
+        FuseServer::create(*executor_, node_->get_file_system(), node_->get_file_cache(),
+                           std::move(fuse_device), get_budget().front_end_bytes));
     const ipc::Context context{node_->get_file_system(), node_->get_file_cache(), *membership_,
                                fuse_server_->get_kernel_files(), block_memory_.descriptor.get()};
     ASSIGN_OR_RETURN(ipc_server_,

@@ -132,6 +132,19 @@ Task<> FileCache::release_unpinned_files() {
   }
 }
 
+std::optional<EntryLease> FileCache::begin_entry_lease(const EntryName& name, FileId id,
+                                                       Duration duration) {
+  FileRef file = find_name(name);
+  FileRef parent = get_file(name.directory);
+  if (!file || file->get_id() != id || !has_hold(*parent, Hold::kDelegated) ||
+      context_.membership.get_lease_expiry() < context_.executor.get_time() + duration) {
+    return std::nullopt;
+  }
+  const uint64_t serial = entry_leases_.add_lease({get_entry_shard(context_.layout, name), id},
+                                                  {parent->get_shard(), name.directory});
+  return EntryLease{serial, std::move(file), std::move(parent)};
+}
+
 FileRef FileCache::add_reference(FileState& file) {
   if (file.reference_count++ == 0) {
     file.unlink();
@@ -222,11 +235,13 @@ Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
       reply.files_in_use.push_back(id);
     }
   }
+  for (const FileId id : recall.files) co_await entry_leases_.wait_for_leases(recall.shard, id);
   co_return reply;
 }
 
 Task<Result<ReportHolds::Reply>> FileCache::report_holds(NodeId primary, ReportHolds request) {
   CO_RETURN_IF_ERROR(co_await context_.catch_up(primary, request.epoch, request.shard));
+  co_await entry_leases_.wait_for_leases(request.shard, std::nullopt);
   std::vector<FileId> files;
   for (const FileState& file : files_in_use_) {
     if (file.get_shard() == request.shard) files.push_back(file.get_id());

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fs/cache_observer.h"
+#include "fs/entry_leases.h"
 #include "fs/file_state.h"
 #include "replication/node_context.h"
 
@@ -18,6 +19,13 @@ struct FileReleaser {
 
 /// Keeps a file in the cache, and makes the node report it as in use.
 using FileRef = std::unique_ptr<FileState, FileReleaser>;
+
+/// See `EntryLeases`. The references keep the node from giving up the delegations without a recall.
+struct EntryLease {
+  uint64_t serial = 0;
+  FileRef file;
+  FileRef parent;
+};
 
 /// Watches for recalls while a request that may grant something is in flight. A recall can overtake
 /// the reply that it takes back, and the grant in that reply is then void.
@@ -67,6 +75,12 @@ class FileCache {
 
   std::vector<FileRef> get_files_in_use();
 
+  /// Keeps every node, this one included, from changing the entry `name` of file `id` and the mode
+  /// of its directory until `end_entry_lease`, provided that this is within `duration`. Returns
+  /// nothing unless both are delegated and the node's lease lasts that long.
+  std::optional<EntryLease> begin_entry_lease(const EntryName& name, FileId id, Duration duration);
+  void end_entry_lease(const EntryLease& lease) { entry_leases_.remove_lease(lease.serial); }
+
   /// Returns whether closing a writable handle of file `id` would have to publish writes.
   bool has_unpublished_writes(FileId id) const;
 
@@ -99,6 +113,7 @@ class FileCache {
   IntrusiveList<FileState> files_in_use_;
   IntrusiveList<FileState> unused_files_;
   IntrusiveList<PendingGrant> pending_grants_;
+  EntryLeases entry_leases_;
   CacheObserver* observer_ = nullptr;
   /// The files that the observer's readers had open when their attributes were withdrawn.
   absl::btree_map<FileId, FileRef> pinned_files_;

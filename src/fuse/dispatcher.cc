@@ -64,6 +64,7 @@ void post_request(fuse_req_t request, Method Component::* method, Arguments... a
           serve_request(dispatcher, std::move(request), caller, kIsForOpenFile, std::move(task)));
     };
     if constexpr (std::invocable<decltype(method), Component&, Caller, Arguments...>) {
+      dispatcher.entry_cache.confirm_replies(caller);
       serve((component.*method)(caller, std::move(arguments)...));
     } else if constexpr (std::invocable<decltype(method), Component&, Arguments...,
                                         std::stop_token>) {

@@ -12,6 +12,7 @@ namespace mayfly {
 struct Dispatcher {
   Executor& executor;
   FuseChannel& channel;
+  EntryCache& entry_cache;
   std::tuple<FileSystem&, PageCache&, PathResolver&, NamespaceOperations&, FileOperations&>
       components;
 };

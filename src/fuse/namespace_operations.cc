@@ -33,8 +33,12 @@ Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId dire
   if (name.size() > kMaxNameLength) co_return Error{ENAMETOOLONG};
   CO_RETURN_IF_ERROR(
       translate_removed_directory(co_await resolver_.check_access(caller, directory, X_OK)));
-  co_return make_entry_reply(
-      translate_removed_directory(co_await resolver_.look_up(caller, directory, std::move(name))));
+  CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      translate_removed_directory(co_await resolver_.look_up(caller, directory, name)));
+  if (attributes.type != FileType::kDirectory) co_return EntryReply{attributes};
+  co_return EntryReply{
+      attributes, entry_cache_.grant_timeout(caller, {directory, std::move(name)}, attributes.id)};
 }
 
 Task<Result<SymlinkReply>> NamespaceOperations::read_symlink(Caller caller, FileId file) {

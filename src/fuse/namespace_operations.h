@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "fuse/directory_stream.h"
+#include "fuse/entry_cache.h"
 #include "fuse/path_resolver.h"
 #include "fuse/reply.h"
 
@@ -14,8 +15,12 @@ namespace mayfly {
 /// its arguments and calls the file system. Methods run on the executor.
 class NamespaceOperations {
  public:
-  NamespaceOperations(Executor& executor, FileSystem& file_system, PathResolver& resolver)
-      : executor_(executor), file_system_(file_system), resolver_(resolver) {}
+  NamespaceOperations(Executor& executor, FileSystem& file_system, PathResolver& resolver,
+                      EntryCache& entry_cache)
+      : executor_(executor),
+        file_system_(file_system),
+        resolver_(resolver),
+        entry_cache_(entry_cache) {}
 
   Task<Result<EntryReply>> look_up(Caller caller, FileId directory, std::string name);
   Task<Result<SymlinkReply>> read_symlink(Caller caller, FileId file);
@@ -45,6 +50,7 @@ class NamespaceOperations {
   Executor& executor_;
   FileSystem& file_system_;
   PathResolver& resolver_;
+  EntryCache& entry_cache_;
   absl::node_hash_map<uint64_t, DirectoryStream> streams_;
   uint64_t next_stream_handle_ = 1;
 };

@@ -25,7 +25,7 @@ struct stat make_stat(const Attributes& attributes) {
   return make_stat(attributes, owner);
 }
 
-/// Both timeouts stay 0: the kernel would serve stale entries and attributes until they expire.
+/// The attribute timeout stays 0: the kernel would serve stale attributes until it expires.
 fuse_entry_param make_entry(const Attributes& attributes) {
   return {.ino = attributes.id.value, .attr = make_stat(attributes)};
 }
@@ -78,7 +78,8 @@ void FuseRequest::send_reply(const Attributes& attributes) {
 }
 
 void FuseRequest::send_reply(const EntryReply& reply) {
-  const fuse_entry_param entry = make_entry(reply.attributes);
+  fuse_entry_param entry = make_entry(reply.attributes);
+  entry.entry_timeout = std::chrono::duration<double>(reply.entry_timeout).count();
   ::fuse_reply_entry(request_.release(), &entry);
 }
 

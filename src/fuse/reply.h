@@ -14,6 +14,7 @@ namespace mayfly {
 
 struct EntryReply {
   Attributes attributes;
+  Duration entry_timeout{};
 };
 
 struct SymlinkReply {

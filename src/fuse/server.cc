@@ -45,17 +45,21 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* /*dispatcher
 
 class SessionServer final : public FuseServer {
  public:
-  SessionServer(ThreadedExecutor& executor, FileSystem& file_system, int device,
-                uint64_t memory_bytes)
+  SessionServer(ThreadedExecutor& executor, FileSystem& file_system, FileCache& file_cache,
+                int device, uint64_t memory_bytes)
       : channel_(executor, device, memory_bytes - memory_bytes / kPageMemoryDivisor,
                  std::bind_front(&SessionServer::process_message, this)),
         invalidator_(executor),
         page_cache_(executor, file_system, memory_bytes / kPageMemoryDivisor,
                     std::bind_front(&PageInvalidator::invalidate_pages, &invalidator_)),
         resolver_(executor, file_system),
-        names_(executor, file_system, resolver_),
+        entry_cache_(executor, file_cache),
+        names_(executor, file_system, resolver_, entry_cache_),
         files_(file_system, resolver_, page_cache_),
-        dispatcher_{executor, channel_, {file_system, page_cache_, resolver_, names_, files_}} {}
+        dispatcher_{executor,
+                    channel_,
+                    entry_cache_,
+                    {file_system, page_cache_, resolver_, names_, files_}} {}
 
   Status start_session(FileDescriptor device) {
     RETURN_IF_ERROR(invalidator_.start_thread(device.get()));
@@ -92,6 +96,7 @@ class SessionServer final : public FuseServer {
   PageInvalidator invalidator_;
   PageCache page_cache_;
   PathResolver resolver_;
+  EntryCache entry_cache_;
   NamespaceOperations names_;
   FileOperations files_;
   Dispatcher dispatcher_;
@@ -101,9 +106,10 @@ class SessionServer final : public FuseServer {
 
 Result<std::unique_ptr<FuseServer>> FuseServer::create(ThreadedExecutor& executor,
                                                        FileSystem& file_system,
-                                                       FileDescriptor device,
+                                                       FileCache& file_cache, FileDescriptor device,
                                                        uint64_t memory_bytes) {
-  auto server = std::make_unique<SessionServer>(executor, file_system, device.get(), memory_bytes);
+  auto server = std::make_unique<SessionServer>(executor, file_system, file_cache, device.get(),
+                                                memory_bytes);
   RETURN_IF_ERROR(server->start_session(std::move(device)));
   return server;
 }

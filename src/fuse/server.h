@@ -9,6 +9,8 @@
 
 namespace mayfly {
 
+class FileCache;
+
 /// Serves a `Mount` from a `FileSystem`. The executor's I/O threads read each request, run it as a
 /// task and write its reply.
 ///
@@ -19,8 +21,8 @@ class FuseServer {
   /// Starts serving `device`, using at most `memory_bytes` (`MemoryBudget::front_end_bytes`) for
   /// request buffers and the records of mapped pages. Thread-safe.
   static Result<std::unique_ptr<FuseServer>> create(ThreadedExecutor& executor,
-                                                    FileSystem& file_system, FileDescriptor device,
-                                                    uint64_t memory_bytes);
+                                                    FileSystem& file_system, FileCache& file_cache,
+                                                    FileDescriptor device, uint64_t memory_bytes);
 
   virtual ~FuseServer() = default;
 
