@@ -9,9 +9,9 @@ one process; "cluster" is three daemons on loopback. No older kernel was availab
 A FUSE round trip costs about 85 us, so every kernel cache is tempting. But the kernel cannot ask
 whether its copy is current, and an invalidation can block, so a recall must never wait for one.
 
-## Names and attributes: no kernel cache
+## Names and attributes: first no kernel cache
 
-Both timeouts are 0, so each path component costs one LOOKUP, which the daemon answers from its
+With both timeouts 0, each path component costs one LOOKUP, which the daemon answers from its
 delegations. The server checks modes itself, because `default_permissions` would add a GETATTR per
 component. Node ids are file ids, so there is no node table. Only reasoned about:
 
@@ -24,6 +24,45 @@ The kernel repeats a call after ESTALE only once, which is too few beside a loop
 renames. Pinning every looked-up inode would tax all opens, so only the lookups of a thread that has
 just got ESTALE pin. Wrong guess: that every call is repeated. `mkdirat` in a removed directory
 returned ESTALE to the program, so a lookup in a freed directory now says ENOENT.
+
+### Then a 20 ms timeout for directory entries
+
+Plain FUSE trailed the peers on create, stat and remove, and most requests were LOOKUPs of
+directories. Requests per operation on `a/b/c/FILE`, counted with `strace` on the daemon over 400
+operations of one process:
+
+| Operation | LOOKUP before | LOOKUP after | Other requests (unchanged) |
+|---|---|---|---|
+| Create and close | 4 | 1.98 | CREATE, FLUSH, RELEASE |
+| `stat` | 4 | 1.72 | GETATTR |
+| Open, read 4 KB, close | 4 | 1.99 | OPEN, GETATTR, READ, FLUSH, RELEASE |
+| `unlink` | 4 | 1.80 | UNLINK, FORGET |
+
+The caller does not wait for RELEASE and FORGET. The "after" column depends on the rate, since each
+directory is looked up once per timeout. Tracing on a busy machine allowed only 180 to 380
+operations a second; at 2,000 it should be below 1.1 (computed).
+
+A node grants the timeout only while the entry and the parent's attributes are delegated to it (the
+LOOKUP is also the check of the parent's search permission) and its lease outlasts the entry. It
+answers `Recall` and `ReportHolds` only after the entry has expired. Attributes stay uncached, so
+every call but an `O_PATH` open still reaches the daemon, and a dead daemon gives ENOTCONN.
+
+The kernel starts the timeout when the caller runs again, not when we reply. The same thread's next
+request proves that it has, so the usual wait is the timeout and 40 ms for clock ticks. Without such
+a request the node allows 1 s. That is an assumption about the scheduler, and the manual says so.
+
+Only reasoned about:
+
+- Invalidating the entry. It needs the parent's inode lock, whose holder may wait for the recall.
+- Exempting the node's own `rmdir` and `rename`, since the kernel updates its entry. One that fails
+  with ENOTEMPTY ends the delegation and leaves the entry. So all mutations wait, those of the
+  client library included, and only directories with 64 lookups in quick succession are cached:
+  `rm -r` and a `mkdir` followed by a `rename` stay below that.
+- A timeout of 100 ms saves few more requests, and more than doubles the wait.
+- Timeouts for files and attributes would save the GETATTR of `stat` and `read`, but every `unlink`
+  and every open for writing on another node would wait.
+- `FOPEN_NOFLUSH` must be chosen at `open`, before the server knows of any lock, and a larger
+  readahead needs root.
 
 ## File data: page cache or direct I/O
 
@@ -52,7 +91,12 @@ belong to the file. No call reports an error. Remedies that I only reasoned abou
 
 So readable files use the page cache, and `MAYFLY_FUSE_DIRECT_READS=1` selects the other design. The
 price is a GETATTR per `read`, a copy, and READ requests of 128 KiB, the readahead limit that only
-root can raise. `O_WRONLY` and `O_APPEND` files stay direct, with 1 MiB requests.
+root can raise. `O_WRONLY` and `O_RDWR | O_APPEND` files stay direct, with 1 MiB requests.
+
+Reads through the latter and through `O_DIRECT` keep the hazard. One flag makes both reads and
+writes direct, and appends need it to be atomic. Failing such a read needs its destination address,
+which FUSE does not send. `/proc/TID/syscall` has it, but needs the right to trace, and
+`/proc/TID/maps` takes a lock that a page fault on this mount may hold (reasoned, not run).
 
 ### The kernel's own revalidation is not enough
 
@@ -83,9 +127,13 @@ Checksums cost 0.2% of the mapped bytes. When they fill their budget, the oldest
 which writes it back, and then forgotten. A 4 GiB sparse mapping works with 512 KiB of checksums.
 
 Writing only the differing bytes would be 524,288 writes per MiB for small `uint16` values over
-zeros (computed, not run). So gaps of up to 64 bytes are filled from the store under a cluster-wide
-range lock. That data then goes at 84 to 101 MiB/s on the cluster. A plain `write` takes no such
-lock; a masked write at the primary would close that window and save three round trips.
+zeros (computed, not run). At first gaps of up to 64 bytes were filled from the store under a
+cluster-wide range lock, at 84 to 101 MiB/s. A plain `write` took no such lock, and
+`test_writeback_keeps_simultaneous_writes_between_its_bytes` failed in both of two runs.
+
+Now the write carries a bit mask. The chunk's primary holds back other writes to the file, waits for
+the earlier ones to commit, fills the gaps from its copy and replicates whole blocks. A test fails
+without either wait. The lock and its two round trips are gone; the new speed is not measured.
 
 ## The mount's lifetime
 
@@ -109,5 +157,14 @@ The thread now exchanges messages with an I/O thread.
 
 Every read of the device needs room for a 1 MiB write. Writes of up to 64 KiB are copied out, and
 larger ones keep their buffer. When all buffers are kept, requests wait in the kernel in arrival
-order, so on a small daemon a stalled write delays other calls on that mount. Only reasoned about:
-short writes break programs, and spilling to pipes or files hides memory from the budget.
+order. With 16 writers of 1 MiB on a 256 MiB daemon whose two peers were paused for 3 s, `statfs`
+took 2.3 s, the rest of the pause.
+
+Short writes would break programs, and pipes or anonymous memory would hide from the budget. So once
+no buffer has returned for 100 ms, requests are read into mappings of unlinked files in `/tmp`,
+whose pages leave the daemon until the write gets its turn. The same `statfs` then took 1.2 ms (one
+run each). Each blocked write takes 1 MiB there, which is RAM if `/tmp` is a tmpfs. If the file
+cannot be created, requests wait as before.
+
+The stalled writes also held all of the client's transfer memory, so reads of up to a sixteenth of
+it (at least 128 KiB) have a reserve. Larger reads and other writes still wait for the stall to end.

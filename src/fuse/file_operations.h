@@ -16,7 +16,7 @@ namespace mayfly {
 /// The FUSE operations on regular files. Methods run on the executor.
 ///
 /// Readable files use the page cache, which the kernel revalidates with a GETATTR at each `read`,
-/// and writes through. Files opened with O_WRONLY or O_APPEND bypass it.
+/// and writes through. Files opened with O_WRONLY or O_RDWR | O_APPEND bypass it.
 class FileOperations final : public KernelFiles {
  public:
   FileOperations(FileSystem& file_system, PathResolver& resolver, PageCache& page_cache)
