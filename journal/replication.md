@@ -66,6 +66,28 @@ Two counterexamples shaped it:
   So each copy keeps the footprints of what it cannot prove committed, and replicates those keys
   again whenever it becomes primary.
 
+## A damaged block during backfill
+
+Backfill copied a corrupt block as it was, and the rejoined node then freed the only intact one. The
+primary now reads such a block as a merge would build it: from the first fallback copy, with the
+overlays of the later ones on top. Application reads of a syncing shard do the same.
+
+Two options were only reasoned about. Accepting a fallback block whose stored checksum equals the
+damaged one's needs no overlays, but all blocks that end in their own CRC32C have the same checksum.
+Waiting for the evicted node would leave a whole shard with one copy for the sake of one block, and
+for ever if that node is dead. So a corrupt block is still lost if backfill reaches it first.
+
+## A backup without space
+
+The view knows copy counts, not bytes, so it can choose a backup that the shard does not fit on.
+Trying the members in turn was rejected on paper: each attempt costs an epoch, and leaves a partial
+copy that must be kept for its overlay. Instead, after 1 s of refusals, the primary asks the members
+whether the whole shard fits, and proposes the first that agrees. With no space anywhere the view
+does not change, and the search repeats at intervals of up to 16 s.
+
+One cost, known from reading: if the old backup rejects mutations in flight, their part of its grant
+stays promised until either node's lease id ends. That errs towards `ENOSPC`.
+
 ## Review by reading
 
 Each suspicion from a line-by-line review was reproduced as a deterministic test before its fix.
@@ -75,9 +97,9 @@ Each suspicion from a line-by-line review was reproduced as a deterministic test
 | A page was bounded in bytes but not in blocks | After 81,920 strided one-byte writes, a page had more buffers than a frame's 65,536. A read reply has the same limit | A page ends after 4,096 blocks, and a reader halves such a range |
 | A read held its memory while it waited for an unavailable shard | Four reads of a lost chunk took the pool; a read of an intact file failed with `EIO` after 60 s | Memory is taken for each attempt |
 
-Reproduced and not fixed: a disk whose reads keep failing. Promotion and backfill retry the read
-without end, so a shard that fails over to that node never opens, although the evicted node is back
-with an intact copy. Writes still hold their memory while they wait; that was not tested.
+Reproduced and not fixed: a disk whose reads keep failing. Promotion retries the read of the ranges
+that were in flight without end, so a shard that fails over to that node never opens if one of them
+is on the disk. Writes still hold their memory while they wait; that was not tested.
 
 Every rule with a `planted_bug` switch has a directed scenario that states the result with and
 without it. No rule turned out to be unnecessary. The one against attempts from an earlier term

@@ -46,6 +46,8 @@ Seed numbers belong to the build of that moment. The first run failed 62 of 200 
 | 57421 | Metadata never freed | Cleanup intents accumulated during a fault, and each used a retry slot |
 | 26292 | `ENOSPC` on an almost empty node | The unused part of each reservation never returned to the backup |
 | 74558 | Open file freed | The first fix for 3142 also ignored a timeout of the hold |
+| 231, 1833 | **Short read through a writable handle** | The reader trusted a cached size from before a truncate. The primary also did not measure for a reader whose registration had ended |
+| 13922 | **Stale read of a node's own write**, or an abort | A sole survivor's reply omits the writers, and the earlier delegation then let the block cache serve the file |
 
 ## Wrong guesses
 
@@ -61,8 +63,29 @@ Seed numbers belong to the build of that moment. The first run failed 62 of 200 
   and the checker mistook one for the other. Each write now has fresh random bytes.
 - The first "small" stores gave 4 `ENOSPC` results and 136 disk reads in 600 seeds. Only the printed
   totals showed that. With smaller stores and larger writes it is about 1,100 and 15,000.
-- In such a store one shard can exceed the re-protection reserve. The shard then stays syncing, even
-  when another node has room, so a full store need be protected only after the final deletion.
+- In such a store one shard can exceed the re-protection reserve. The shard then stayed syncing even
+  when another node had space, and the checker accepted that until the review below.
+
+## Review of the changed tests
+
+By an engineer who wrote neither the code nor these tests.
+
+| Change | Verdict |
+|---|---|
+| `RestartedVoterDoesNotCompleteAQuorum` | Stricter. It still forbids a new epoch, and now also a lease. The planted bug still changes the result |
+| `LateNodesAreNotEvicted` | Stricter: the same limits with 20 seeds, the original one included |
+| Causes judged by the latest view on any node | Sound. The namespace check still requires that the file had lost its name |
+| Lookups of two separated members | Acceptable. It needs a sole survivor and an unacknowledged mutation of that name. It is wider than necessary: the result is ignored, not limited to the two possible ones, and for an operation by file id any name counts |
+| `O_TRUNC` on a file that is not returned | Sound. It does not apply if the file is seen to exist afterwards |
+| `EIO` for an append cut by an eviction and a truncate | Sound. It needs both, and the alternative is a duplicate |
+| A dead node among the last two members is an excess fault | Necessary, but it would also excuse the bug of seed 4284, which had no other test. `DeadNodeIsNotLeftAsOneOfTheLastTwoMembers` now covers that. The allowance is a real exception to surviving one crash: the leader counts a node as alive for 1 s after its last renewal |
+| `EIO` for reads once a damaged disk held an only copy | A double fault, so acceptable. It is wider than necessary: it covers every later read of any file. Wrong bytes still fail |
+| A full store may stay syncing | Too weak: it hid the missing replacement of a full backup. A shard may now stay syncing only if it exceeds half the free space of every other node |
+| Leftover metadata of 4 KiB instead of 2 KiB | Not justified. 2 KiB is restored, and holds without a further fix |
+| `close` on a sole survivor gives `EIO`, not `EROFS` | Sound. `EROFS` means that nothing happened, but this close takes effect when the peer returns, which both tests still assert. It costs a wait of the whole I/O timeout. The earlier expectations were never committed, so only the present ones were read |
+
+The review also made the checker require that a read through a writable handle sees every
+acknowledged write. That failed 16 of 3,000 seeds, some before any eviction (seeds 231 and 1833 above).
 
 ## Planted bugs
 

@@ -36,6 +36,20 @@ checksums outside the mutex, and installs the result only if the run has not cha
 extents on disk. Holes are never filled, so a segment written with thousands of tiny gaps keeps a
 long array, and each insertion moves part of it.
 
+The array first grew by four extents at any size, which made even ascending writes quadratic. Above
+256 extents it now has up to an eighth to spare, which is always charged so that a write's space stays
+predictable. Overwrites replace extents in place. CPU seconds for 70,000 one-byte fragments in one
+segment, over three concurrent runs of each version on a busy machine:
+
+| Order | Before | After |
+|---|---|---|
+| Ascending | 9.6 to 12.3 | 0.21 to 0.32 |
+| Overwrite | 6.9 to 7.3 | 0.36 to 0.51 |
+| Random | 3.3 to 4.1 | 1.8 |
+
+Insertions in the middle are still quadratic within a segment. An array for each block would bound
+them, and was not built.
+
 ## Disk space
 
 Allocating 4 KiB sectors (reasoned about only) fails after deletes: the free space is large, but no
