@@ -67,7 +67,9 @@ int rename_entry(int directory, const char* path, int new_directory, const char*
   if (file && file->type == FileType::kDirectory) return kUseMount;
   connection.get_mirror().resolve_path(target->path);
   const ipc::Request request{Operation::kRename, static_cast<int32_t>(flags)};
-  return -connection.send_request(request, {source->path, target->path}).error;
+  const int error = connection.send_request(request, {source->path, target->path}).error;
+  // Several errors apply if one path is below the other, and the kernel has its own precedence.
+  return error == EINVAL || error == EISDIR ? kUseMount : -error;
 }
 
 }  // namespace mayfly::client
