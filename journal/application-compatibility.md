@@ -5,7 +5,7 @@ from the real programs, so the tests run them unmodified on four mounts. All tim
 on a shared 32-core machine with a load average of 50 to 140, and are no benchmarks.
 
 On the first run, tifffile, numpy, zarr, serial h5py, multiprocessing, `cp`, `mv` and `tar` passed.
-Three failures were the system's, and three were wrong tests.
+Through FUSE, three failures were the system's, and three were wrong tests.
 
 ## Parallel HDF5 needs more than close-to-open
 
@@ -49,6 +49,16 @@ between directories already holds that mutex, and fails before the server sees i
 documented; the test makes the lookup and retries, only for this errno and only for directories.
 Two fixes were only reasoned about. A node id that depends on the parent breaks `getcwd` after a
 local rename. Invalidating the dentry at a recall does not remove it while a file below is open.
+
+**Errno precedence in the preload library.** With the library, alone or beside plain processes, every
+application passed at once, but three of four seeds failed. Renaming a file onto its own parent gave
+`EISDIR` for `ENOTEMPTY`, and `RENAME_NOREPLACE` of a directory onto its descendant `EINVAL` for
+`EEXIST`. The library now leaves both to the kernel.
+
+## Limits
+
+Creating and listing a million entries with four processes took 432 s through FUSE and 177 s with the
+preload library, one run each. The test keeps only the second.
 
 ## Wrong tests
 

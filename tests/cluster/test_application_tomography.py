@@ -44,6 +44,7 @@ def assert_shows_phantom(scan_directory, middle_row):
         assert (preview.size, preview.getextrema()) == (image.shape, (0, 255))
 
 
+@pytest.mark.parametrize("client_layout", ["fuse", "preload"])
 def test_workers_of_a_killed_node_resume_from_checkpoints(tmp_path, client_layout):
     _, command_prefix = CLIENT_LAYOUTS[client_layout][0]
     command = ["./run_with_node_failure.sh", tmp_path / "output", *command_prefix]

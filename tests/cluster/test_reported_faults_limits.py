@@ -50,6 +50,7 @@ def verify_word_indices(path):
 
 
 @pytest.mark.parametrize("store_options", [["--disk", "2G"]], ids=["large"])
+@pytest.mark.parametrize("client_layout", ["fuse", "preload"])
 def test_single_2_gib_write_and_read(clients):
     """UnifyFS 752: a large transfer reads back with zeros near 1 GiB and 2 GiB."""
     writer, reader = clients[:2]
@@ -65,6 +66,7 @@ def create_entries(client_index, client_count):
 
 
 @pytest.mark.parametrize("store_options", [["--memory", "1G"]], ids=["large"])
+@pytest.mark.parametrize("client_layout", ["preload"])  # Creating them through FUSE takes minutes.
 def test_directory_of_a_million_entries(clients):
     call_concurrently(clients, create_entries, len(clients))
     indices = sorted(map(int, clients[0].call(os.listdir)))
