@@ -1,7 +1,6 @@
 """Faults in a store that is nearly or completely full. The fixture checks the peak RSS."""
 
 import shutil
-import statistics
 
 import pytest
 
@@ -28,12 +27,12 @@ def check_fault_at_peak_write_rate(cluster, inject_fault, fill):
 
 
 @pytest.mark.parametrize("inject_fault", SILENT_FAULTS)
-def test_fault_with_memory_85_percent_full(start_cluster, inject_fault):
+def test_fault_with_data_at_90_percent_of_the_memory(start_cluster, inject_fault):
     memory_bytes = 512 * MIB
     cluster = start_cluster(node_count=5, memory_bytes=memory_bytes, uses_cgroups=True)
-    fill = fill_nodes(cluster, 0.85 * memory_bytes)
-    rss_bytes = statistics.mean(node.get_memory_bytes("VmRSS") for node in cluster.nodes)
-    assert rss_bytes >= 0.85 * memory_bytes
+    fill = fill_nodes(cluster, 0.9 * memory_bytes)
+    # The daemon needs the rest of --memory, so the RAM tier is full and has begun to spill.
+    assert all(node["disk_used_bytes"] > 0 for node in cluster.get_status()["nodes"])
     check_fault_at_peak_write_rate(cluster, inject_fault, fill)
 
 

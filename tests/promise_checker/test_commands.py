@@ -66,8 +66,8 @@ def test_one_damaged_file_is_named(record_and_check, mix, subdirectory):
     assert all(f" of {targets[0]}" in line for line in violations)
 
 
-@pytest.mark.parametrize("directory, target", [("listed", "listed"), ("moved/*", "moved")])
-def test_lost_entries_are_reported(record_and_check, directory, target):
+@pytest.mark.parametrize("directory, kind", [("listed", Kind.LIST), ("moved/*", Kind.LIST_MOVED)])
+def test_lost_entries_are_reported(record_and_check, directory, kind):
     def remove_entries(store):
         for path in list(store.glob(directory)):
             shutil.rmtree(path)
@@ -75,7 +75,7 @@ def test_lost_entries_are_reported(record_and_check, directory, target):
 
     output, exit_code = record_and_check(remove_entries)
     assert exit_code == 1
-    assert f"durability: list of {target} " in output
+    assert f"durability: {kind} of " in output
 
 
 def test_log_without_a_complete_record_fails(start_command, tmp_path):

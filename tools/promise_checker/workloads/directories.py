@@ -1,5 +1,6 @@
 """Directories as targets, with a cell for each entry."""
 
+import itertools
 import os
 from collections import Counter
 from contextlib import suppress
@@ -112,8 +113,11 @@ class DirectoryMoves(Workload):
         if self.worker.random.random() < 0.2:
             self.read_target(self.subdirectory)
             return
-        old_cell, self.cell = self.cell, None  # After a failure, the next step starts afresh.
-        new_cell = f"{self.worker.random.choice(self.parents)}/{self.worker.create_token()}"
+        old_cell, self.cell = self.cell, None
+        if old_cell is None:  # At the start, and after a move with an unknown outcome.
+            name = self.worker.create_token()
+            self.destinations = itertools.cycle([f"{parent}/{name}" for parent in self.parents])
+        new_cell = next(self.destinations)
         writes = {new_cell: self.value} | ({old_cell: ABSENT} if old_cell else {})
         with self.worker.record_operation(Kind.MOVE_DIRECTORY, self.subdirectory, writes,
                                           publishes=True):
