@@ -1,0 +1,90 @@
+# Checking the promises on real daemons
+
+## Problem
+
+The simulator has no kernel, sockets, threads or memory limit. The promises had to be checked from
+outside, through POSIX calls, by a checker that shares no code with the store and that also runs on
+separate machines.
+
+## The promises and their checks
+
+Check names are those that `tools/promise_checker` prints. Tests are in `tests/cluster`.
+
+| Promise | Workload | Check |
+|---|---|---|
+| An acknowledged mutation survives one crash, pause or isolation | All | `durability` and `agreement`, on a final read-back from two nodes |
+| Also if the writer's node dies before `close` | Files that are never closed | `durability` |
+| After `close` or `fsync`, `open` and `stat` see data and size; nothing torn or stale | Own files, with holes and truncates | `visibility` |
+| Disjoint ranges are byte-exact, also through `MAP_SHARED` and `msync` | Interleaved cells of 47,008 and 1,501 bytes | `visibility` |
+| Appends are atomic and happen once | Shared logs | `append` |
+| `O_EXCL` has one winner, also across a retry | Names derived from the clock | `exclusive-create` |
+| A replacing rename is atomic | Eight names, skewed | `visibility`, without partial reads or reads that go back |
+| Listings show each lasting entry once; moved directories keep their contents | Shared directories | `visibility` |
+| A descriptor outlives its name | Files that are unlinked, or replaced from another node | `visibility` |
+| `flock` and `fcntl` exclude, publish and revalidate | Read-modify-write | `lock`, `visibility` |
+| Survivors get no error and do not hang; a resumed node loses only locks and unlinked files | All | `error`, `termination` |
+| `ENOSPC`, `EROFS` or `EIO`, never `ENOENT`, zeros or a short result | Full stores, 8 nodes down to 1, two crashes | `error`, with all others still on |
+| Stage-out copies what it can and names the rest | The last two of those | `test_faults_sequences.py`; more in `test_staging.py` |
+| Resident memory stays under `--memory` | Every fault test | Peak RSS; a memory cgroup in `test_faults_memory.py` |
+| Teardown leaves no process or mount | Every fault test | The fixture; more in `test_lifecycle_teardown.py` |
+| Bring-up deadline; access by the job's user only | Not here | `test_bring_up.py`, `test_lifecycle_access.py` |
+| Modes, `mtime`, `RENAME_NOREPLACE`, shared locks, rename cycles, disk faults | Not under real faults | |
+
+## Design
+
+The alternatives were only reasoned about.
+
+- **A regular register for each cell, not a search for a linearization.** The store promises
+  close-to-open consistency, and three prefix maximums decide each read in logarithmic time. The price
+  is that atomicity across two names is not checked.
+- **Contents name their write**, so a reader verifies every byte and logs one token for each cell.
+- **Counters hold tokens, not sums.** After one update with an unknown outcome, a sum hides a lost one.
+- **Races use names from the wall clock.** A barrier through the store would hang in every fault.
+- **A failed write stays concurrent for ever.** That is sound, and weakens the check of its own cells.
+
+## Findings
+
+No run returned a wrong byte, lost a write or exceeded `--memory`. Five findings were wrong errors.
+
+| Symptom | Cause | Outcome |
+|---|---|---|
+| A job that was suspended for 62 s got `EIO` from calls in flight | The I/O timeout ran during the pause | It now runs on `RunningClock` |
+| A resumed node read `ESTALE` from an unlinked file | The mount treated a descriptor like a path whose lookup can be repeated | `EIO` |
+| After two crashes, a listing returned `EIO` and no entry | The mount dropped the pages that it had already fetched | They are returned first |
+| Without an SSD, overwrites got `ENOSPC` after a node's death | Its copies took the fullest survivor from 270 to 286 MiB, and the limit, which already reserves for the next death, was 288 | Overwrites of whole blocks may borrow the reserve |
+| With no fault, `ESTALE` from the lookup of a directory that another node had moved | Inferred, not traced: the kernel only tries its rename mutex when it moves a cached entry | **Not fixed.** The checker allows this error in that one workload |
+
+For the last, an inode number for each parent would avoid the move, but would break `getcwd` after a
+local rename (reasoned about only).
+
+## Wrong guesses
+
+- **Memory can be 85% full.** With an SSD, a daemon of 256 MiB spills at 82% resident, and one of
+  512 MiB at 83.5% since the block cache has its share. Without one, 32 daemons of 512 MiB refuse writes
+  at 75%. The tests now store data of 90% of `--memory` and require that every node spills; without an
+  SSD they fill 85% of the capacity that `statfs` reports, which is less than was asked for.
+- **Backfill outlasts a status query.** `mayfly status` waits a second for a paused node, and backfill
+  had ended by then. The test now limits one node's send rate, and requires that a shard is unavailable.
+- **A new name for each directory move is harmless.** Each listing is checked against every name that
+  was ever used, so the check was quadratic. Moves now alternate between two names.
+
+## Measurements
+
+One run of `benchmarks/faults.py` for each, on a 32-core VM that was **busy with builds and other
+tests** (load average 3 to 200), before the block cache existed; the second run is of a later build.
+All rows but the last had 8 nodes of 1 GiB.
+
+| | Result | Target |
+|---|---|---|
+| Longest stall after a silent death of a follower, of the leader | 1.82 s, 2.66 s | 3 s |
+| After a pause | 1.89 s, 2.66 s | 3 s |
+| After a daemon crash | 0.09 s, 0.08 s | 0.5 s |
+| Writes during re-protection | 547 of 637 MiB/s, 86%; second run 491 of 649 MiB/s, **76%** | 80% |
+| Time to restore two copies of 904 MiB under that load | 6.5 s; second run 7.5 s | |
+| Evictions with every core busy | 0 in 2 minutes | 0 in 10 minutes |
+| Data at the first `ENOSPC`, 32 nodes of 512 MiB, no SSD | **68%** of the raw capacity | 85% |
+
+The capacity target is missed at this node size. In an earlier run that reached 69%, the daemon's own
+needs left 464 MiB of each node for data, and the reserve for re-protection 420 MiB. When every writer
+had been refused, the nodes held from 328 to 410 MiB: files of up to 1.5 MB fill so small a node
+unevenly. All three losses should shrink with larger nodes, which was not measured.
