@@ -53,7 +53,8 @@ local rename. Invalidating the dentry at a recall does not remove it while a fil
 **Errno precedence in the preload library.** With the library, alone or beside plain processes, every
 application passed at once, but three of four seeds failed. Renaming a file onto its own parent gave
 `EISDIR` for `ENOTEMPTY`, and `RENAME_NOREPLACE` of a directory onto its descendant `EINVAL` for
-`EEXIST`. The library now leaves both to the kernel.
+`EEXIST`. Twelve more seeds added a missing source with an overlong target: `ENAMETOOLONG` for
+`ENOENT`. The library now leaves these three errors to the kernel.
 
 ## Limits
 

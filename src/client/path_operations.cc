@@ -64,12 +64,13 @@ int rename_entry(int directory, const char* path, int new_directory, const char*
   Connection& connection = *source->mount.connection;
   const std::optional<Attributes> file = connection.get_mirror().resolve_path(source->path);
   // getcwd reports the new path of a working directory only if the kernel has seen the rename.
+  // A directory that the mirror lacks is renamed as if by another node.
   if (file && file->type == FileType::kDirectory) return kUseMount;
   connection.get_mirror().resolve_path(target->path);
   const ipc::Request request{Operation::kRename, static_cast<int32_t>(flags)};
   const int error = connection.send_request(request, {source->path, target->path}).error;
-  // Several errors apply if one path is below the other, and the kernel has its own precedence.
-  return error == EINVAL || error == EISDIR ? kUseMount : -error;
+  // A second error can apply beside these, and the kernel gives that one precedence.
+  return error == EINVAL || error == EISDIR || error == ENAMETOOLONG ? kUseMount : -error;
 }
 
 }  // namespace mayfly::client
