@@ -69,6 +69,7 @@ void PrimaryShard::set_backup(CopyId backup) {
   for (PendingMutation& pending : pending_) pending.message.spent = {};
   prefix_end_ = get_last_sequence();
   sent_ = committed_;
+  sent_as_metadata_ = 0;
   ++round_;
   is_backing_off_ = false;
   send_pending_mutations();
@@ -123,6 +124,8 @@ void PrimaryShard::repair_data(const DataUpdate& update) {
 void PrimaryShard::send_pending_mutations() {
   if (!has_prefix_ || is_backing_off_) return;
   sent_ = std::max(sent_, committed_);
+  // The next mutation would use another connection, and could arrive first.
+  if (sent_ > committed_ && sent_ == sent_as_metadata_) return;
   while (sent_ < get_last_sequence()) context_.executor.spawn(send_mutation(++sent_));
 }
 
@@ -133,12 +136,18 @@ Task<> PrimaryShard::send_mutation(uint64_t sequence) {
   Replicate& message = pending_[sequence - committed_ - 1].message;
   message.copy = get_backup_address();
   message.position = {sequence, committed_, prefix_end_};
-  const auto reply = co_await context_.endpoint.call(backup.node, message, {.flow = get_flow(id_)});
+  CallOptions options{.flow = get_flow(id_)};
+  // Records need not queue behind other shards' data if there is no earlier mutation to overtake.
+  if (pending_.size() == 1 && !message.mutation.has_blocks()) {
+    options.channel = Channel::kMetadata;
+    sent_as_metadata_ = sequence;
+  }
+  const auto reply = co_await context_.endpoint.call(backup.node, message, options);
   if (is_deposed_ || backup != backup_) co_return;
   if (reply) {
     ledger_.record_grant(backup.node, reply->granted);
     if (reply->applied_sequence >= prefix_end_) commit_through(reply->applied_sequence);
-    if (reply->applied_sequence >= sequence) co_return;
+    if (reply->applied_sequence >= sequence) co_return send_pending_mutations();
   }
   if (sequence <= committed_ || round != round_) co_return;
 

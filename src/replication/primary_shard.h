@@ -83,7 +83,8 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   CopyId backup_;
   uint64_t prefix_end_ = 0;
   uint64_t sent_ = 0;
-  uint64_t round_ = 0;  ///< Increases whenever sending starts again after `committed_`.
+  uint64_t sent_as_metadata_ = 0;  ///< The last mutation that used the metadata channel.
+  uint64_t round_ = 0;             ///< Increases whenever sending starts again after `committed_`.
   bool has_prefix_ = false;
   bool is_backing_off_ = false;
   Backoff backoff_;

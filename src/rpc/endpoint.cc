@@ -47,11 +47,11 @@ Task<Result<Encoded>> Endpoint::call_encoded(NodeId peer, uint32_t message_type,
   PendingCall call;
   call.call_id = next_call_id_++;
   call.peer = peer;
-  call.channel = channel;
+  call.channel = options.channel.value_or(channel);
   call.flow = options.flow;
   calls_in_order_.push_back(call);
   calls_by_id_[call.call_id] = &call;
-  send_frame(peer, channel, options.flow,
+  send_frame(peer, call.channel, options.flow,
              make_frame(FrameKind::kRequest, call.call_id, std::move(body), message_type));
   co_await call.completed.wait(options.deadline);
   calls_by_id_.erase(call.call_id);

@@ -35,7 +35,8 @@ consteval uint32_t get_message_type() {
 
 struct CallOptions {
   TimePoint deadline = kNoDeadline;
-  uint32_t flow = 0;  ///< Requests with equal flows use one connection.
+  uint32_t flow = 0;               ///< Requests with equal flows and channels use one connection.
+  std::optional<Channel> channel;  ///< Replaces the channel of the request's type.
 };
 
 /// What a handler knows about the call that it serves.
