@@ -4,13 +4,11 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <condition_variable>
 #include <deque>
 #include <fstream>
 #include <memory>
 #include <mutex>
 #include <span>
-#include <thread>
 
 #include <absl/base/config.h>
 #include <absl/cleanup/cleanup.h>
@@ -33,10 +31,6 @@ constexpr int64_t kPageBytes = kArenaPageSize;
 constexpr int64_t kMinTrimBytes = kMiB;
 constexpr size_t kMinBatchSize = 2;
 constexpr size_t kMaxBatchSize = 64;
-constexpr int64_t kHugePageBytes = 2 * kMiB;
-constexpr int64_t kMaxPrefaultBytes = 2 * kGiB;
-/// The arena grows this far by itself, so that an idle daemon stays small.
-constexpr int64_t kPrefaultThresholdBytes = 8 * kMiB;
 
 std::byte* map_region() {
   constexpr uint64_t kSize = ArenaRegion::kSize;
@@ -61,10 +55,6 @@ std::byte* pop_page(std::deque<std::byte*>& pages) {
   return page;
 }
 
-ABSL_ATTRIBUTE_NO_SANITIZE_ADDRESS void touch_page(std::byte* page) {
-  for (uint64_t offset = 0; offset < kArenaPageSize; offset += 4 * kKiB) page[offset] = {};
-}
-
 class PageArena {
  public:
   /// Returns how many pages a thread's cache exchanges at once. A cache holds twice as many, which
@@ -79,7 +69,6 @@ class PageArena {
     const bool is_growing = free_pages_.size() < pages.size();
     // The cache pops from the back, and ascending addresses help the hardware prefetcher.
     std::generate(pages.rbegin(), pages.rend(), [this] { return take_page(); });
-    if (get_prefault_deficit() > 4 * kHugePageBytes) needs_pages_.notify_one();
     const int64_t min_trim_bytes = std::max(kMinTrimBytes, get_tracked_bytes() / 256);
     if (is_growing && is_over_limit() && heap_peak_bytes_ - heap_bytes_ > min_trim_bytes) {
       heap_peak_bytes_ = heap_bytes_.load();
@@ -91,22 +80,6 @@ class PageArena {
   void return_pages(std::span<std::byte* const> pages) {
     const std::lock_guard lock(mutex_);
     free_pages_.insert(free_pages_.end(), pages.begin(), pages.end());
-  }
-
-  [[noreturn]] void prefault_pages() {
-    std::unique_lock lock(mutex_);
-    while (true) {
-      needs_pages_.wait(lock, [this] { return get_prefault_deficit() > kHugePageBytes; });
-      std::vector<std::byte*> pages;
-      do {
-        pages.push_back(take_new_page());
-      } while (ArenaRegion::get_offset(next_new_page_) % kHugePageBytes != 0);
-      arena_bytes_ += std::ssize(pages) * kPageBytes;
-      lock.unlock();
-      std::ranges::for_each(pages, touch_page);
-      lock.lock();
-      std::ranges::copy(pages, std::front_inserter(free_pages_));
-    }
   }
 
   void track_heap_bytes(int64_t delta_bytes) {
@@ -134,14 +107,6 @@ class PageArena {
   int64_t get_tracked_bytes() const { return arena_bytes_ + heap_peak_bytes_; }
   bool is_over_limit() const { return get_tracked_bytes() > tracked_limit_bytes_; }
 
-  /// Returns how many more resident free bytes the arena should have.
-  int64_t get_prefault_deficit() const {
-    if (arena_bytes_ < kPrefaultThresholdBytes || !released_pages_.empty()) return 0;
-    const int64_t free_bytes = std::ssize(free_pages_) * kPageBytes;
-    const int64_t headroom = tracked_limit_bytes_ - get_tracked_bytes();
-    return std::min({kMaxPrefaultBytes, 2 * (arena_bytes_ - free_bytes), headroom}) - free_bytes;
-  }
-
   std::byte* take_page() {
     if (!free_pages_.empty()) return pop_page(free_pages_);
     arena_bytes_ += kPageBytes;
@@ -151,10 +116,6 @@ class PageArena {
       if (--region.released_page_count == 0) madvise(&region, ArenaRegion::kSize, MADV_HUGEPAGE);
       return page;
     }
-    return take_new_page();
-  }
-
-  std::byte* take_new_page() {
     if (ArenaRegion::get_offset(next_new_page_) == 0) next_new_page_ = map_region() + kPageBytes;
     return std::exchange(next_new_page_, next_new_page_ + kPageBytes);
   }
@@ -170,7 +131,6 @@ class PageArena {
   }
 
   std::mutex mutex_;
-  std::condition_variable needs_pages_;
   std::deque<std::byte*> free_pages_;      ///< Resident.
   std::deque<std::byte*> released_pages_;  ///< Not resident.
   std::byte* next_new_page_ = nullptr;
@@ -250,10 +210,6 @@ void track_heap_bytes(int64_t delta_bytes) { get_arena().track_heap_bytes(delta_
 
 void set_resident_limits(uint64_t tracked_bytes, uint64_t untracked_bytes) {
   get_arena().set_limits(tracked_bytes, untracked_bytes);
-}
-
-void start_prefaulting() {
-  std::thread([] { get_arena().prefault_pages(); }).detach();
 }
 
 uint64_t measure_resident_bytes() {

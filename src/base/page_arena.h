@@ -76,8 +76,4 @@ uint64_t measure_excess_resident_bytes();
 /// Returns the heap's free pages to the kernel. The time grows with the heap's size.
 void trim_heap();
 
-/// Starts a thread that makes free pages resident ahead of need, within the resident limits. A page
-/// fault costs more than the copy that causes it, and would stall an I/O thread.
-void start_prefaulting();
-
 }  // namespace mayfly

@@ -67,7 +67,6 @@ class DataServer {
                              options_.resources.thread_count);
     ::mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
     enforce_memory_budget(get_budget());
-    start_prefaulting();
   }
 
   Status create_transport() {
