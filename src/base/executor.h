@@ -53,6 +53,9 @@ class Executor {
   /// concurrently with protocol code, and must not block.
   virtual void post_unlocked(Callback callback) = 0;
 
+  /// As `post_unlocked`, for long work, which an executor may move to another thread.
+  virtual void post_bulk(Callback callback) { post_unlocked(std::move(callback)); }
+
   /// Runs `callback` on the executor at or after `deadline`.
   virtual TimerId start_timer(TimePoint deadline, Callback callback) = 0;
 
@@ -86,11 +89,14 @@ class Executor {
 template <typename Function>
 class [[nodiscard]] RunUnlocked : public std::suspend_always {
  public:
-  explicit RunUnlocked(Function function) : function_(std::move(function)) {}
+  /// With `is_bulk`, it uses `Executor::post_bulk`.
+  explicit RunUnlocked(Function function, bool is_bulk = false)
+      : function_(std::move(function)), is_bulk_(is_bulk) {}
 
   template <typename Promise>
   void await_suspend(std::coroutine_handle<Promise> handle) {
-    handle.promise().executor->post_unlocked([this, handle] {
+    const auto post_method = is_bulk_ ? &Executor::post_bulk : &Executor::post_unlocked;
+    (handle.promise().executor->*post_method)([this, handle] {
       function_();
       handle.promise().executor->post([handle] { handle.resume(); });
     });
@@ -98,6 +104,7 @@ class [[nodiscard]] RunUnlocked : public std::suspend_always {
 
  private:
   Function function_;
+  bool is_bulk_;
 };
 
 }  // namespace mayfly

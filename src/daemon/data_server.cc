@@ -34,7 +34,9 @@ class DataServer {
 
   Status start_serving(FileDescriptor fuse_device, std::string_view socket_name) {
     limit_memory();
-    ASSIGN_OR_RETURN(executor_, ThreadedExecutor::create({options_.resources.thread_count}));
+    ASSIGN_OR_RETURN(executor_, ThreadedExecutor::create({options_.resources.thread_count,
+                                                          options_.resources.poll_duration,
+                                                          options_.resources.bulk_thread_count}));
     RETURN_IF_ERROR(create_transport());
     if (options_.disk_file) disk_ = create_file_disk(*executor_, std::move(options_.disk_file));
     ASSIGN_OR_RETURN(block_memory_,

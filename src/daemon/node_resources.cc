@@ -18,6 +18,7 @@ namespace {
 constexpr Size kDefaultDiskSize{.percent = 80};
 constexpr uint32_t kCoresPerThread = 2;
 constexpr uint32_t kMaxThreadCount = 8;
+constexpr Duration kPollDuration = 100us;
 constexpr uint32_t kMaxConnectionCount = 4;
 /// With this many connections to all peers together, every thread has several.
 constexpr uint32_t kSufficientConnectionCount = 32;
@@ -75,6 +76,11 @@ Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t lo
       settings.thread_count != 0
           ? settings.thread_count
           : std::clamp(host.core_count / local_node_count / kCoresPerThread, 1U, kMaxThreadCount);
+  // Daemons that share cores with each other gain nothing from polling or further threads.
+  if (host.core_count / local_node_count >= kCoresPerThread) {
+    node.bulk_thread_count = 2 * node.thread_count;
+    node.poll_duration = kPollDuration;
+  }
   node.connection_count = std::clamp(kSufficientConnectionCount / settings.node_count, 1U,
                                      std::min(node.thread_count, kMaxConnectionCount));
   return node;

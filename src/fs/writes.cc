@@ -72,12 +72,14 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
   progress.end = offset + bytes.size();
   WriteData request{{{file.get_id(), offset, progress.end}}};
   if (chunk_index == 0) request.progress = progress;
-  co_await RunUnlocked([&] {
-    request.update.blocks = make_blocks(offset, bytes);
-    if (mask != nullptr && !mask->contains_range(offset, progress.end)) {
-      request.mask = mask->slice_range(offset, progress.end);
-    }
-  });
+  co_await RunUnlocked(
+      [&] {
+        request.update.blocks = make_blocks(offset, bytes);
+        if (mask != nullptr && !mask->contains_range(offset, progress.end)) {
+          request.mask = mask->slice_range(offset, progress.end);
+        }
+      },
+      bytes.size() >= kMinBulkBytes);
   Result<WriteData::Reply> reply = co_await client.shards.call(shard, request, scope);
   if (!reply) {
     // The write may have changed the inode all the same.

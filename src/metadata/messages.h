@@ -205,6 +205,7 @@ struct WriteData {
     return estimate_block_space(update.blocks) + estimate_metadata_space();
   }
   FileRange get_written_range() const { return update.range; }
+  uint64_t count_data_bytes() const { return update.range.end - update.range.begin; }
 };
 
 /// Reads within one chunk. Fails with EMSGSIZE if the range has too many blocks for a frame.
@@ -216,6 +217,7 @@ struct ReadData {
   bool repairs = false;  ///< An earlier reply failed its checksums.
 
   bool is_valid() const { return range.end - range.begin <= kMaxIoSize; }
+  uint64_t count_data_bytes() const { return range.end - range.begin; }
 };
 
 /// Takes back what a node has cached about `files` from `shard`.

@@ -69,7 +69,7 @@ void PrimaryShard::set_backup(CopyId backup) {
   for (PendingMutation& pending : pending_) pending.message.spent = {};
   prefix_end_ = get_last_sequence();
   sent_ = committed_;
-  sent_as_metadata_ = 0;
+
   ++round_;
   is_backing_off_ = false;
   send_pending_mutations();
@@ -124,9 +124,15 @@ void PrimaryShard::repair_data(const DataUpdate& update) {
 void PrimaryShard::send_pending_mutations() {
   if (!has_prefix_ || is_backing_off_) return;
   sent_ = std::max(sent_, committed_);
-  // The next mutation would use another connection, and could arrive first.
-  if (sent_ > committed_ && sent_ == sent_as_metadata_) return;
+  // The metadata channel takes no payload, and on another the next mutation could arrive first.
+  if (sent_ > committed_ && route_.channel) return;
   while (sent_ < get_last_sequence()) context_.executor.spawn(send_mutation(++sent_));
+}
+
+CallOptions PrimaryShard::select_route(const Mutation& first) const {
+  CallOptions route{.flow = get_flow(id_, estimate_mutation_space(first).total_bytes)};
+  if (pending_.size() == 1 && !first.has_blocks()) route.channel = Channel::kMetadata;
+  return route;
 }
 
 Task<> PrimaryShard::send_mutation(uint64_t sequence) {
@@ -136,13 +142,8 @@ Task<> PrimaryShard::send_mutation(uint64_t sequence) {
   Replicate& message = pending_[sequence - committed_ - 1].message;
   message.copy = get_backup_address();
   message.position = {sequence, committed_, prefix_end_};
-  CallOptions options{.flow = get_flow(id_)};
-  // Records need not queue behind other shards' data if there is no earlier mutation to overtake.
-  if (pending_.size() == 1 && !message.mutation.has_blocks()) {
-    options.channel = Channel::kMetadata;
-    sent_as_metadata_ = sequence;
-  }
-  const auto reply = co_await context_.endpoint.call(backup.node, message, options);
+  if (sequence == committed_ + 1) route_ = select_route(message.mutation);
+  const auto reply = co_await context_.endpoint.call(backup.node, message, route_);
   if (is_deposed_ || backup != backup_) co_return;
   if (reply) {
     ledger_.record_grant(backup.node, reply->granted);
@@ -157,6 +158,7 @@ Task<> PrimaryShard::send_mutation(uint64_t sequence) {
   co_await backoff_.wait();
   if (round != round_) co_return;
   is_backing_off_ = false;
+  route_.channel.reset();
   sent_ = reply ? reply->applied_sequence : committed_;
   send_pending_mutations();
 }

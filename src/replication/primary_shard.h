@@ -66,6 +66,8 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
 
   Task<std::vector<Mutation>> export_uncertain_changes();
   void send_pending_mutations();
+  /// Keeps small mutations from queueing behind the data of other shards.
+  CallOptions select_route(const Mutation& first) const;
   Task<> send_mutation(uint64_t sequence);
   void commit_through(uint64_t sequence);
 
@@ -83,8 +85,8 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   CopyId backup_;
   uint64_t prefix_end_ = 0;
   uint64_t sent_ = 0;
-  uint64_t sent_as_metadata_ = 0;  ///< The last mutation that used the metadata channel.
-  uint64_t round_ = 0;             ///< Increases whenever sending starts again after `committed_`.
+  CallOptions route_;   ///< Of all mutations in flight, so that they arrive in order.
+  uint64_t round_ = 0;  ///< Increases whenever sending starts again after `committed_`.
   bool has_prefix_ = false;
   bool is_backing_off_ = false;
   Backoff backoff_;

@@ -66,7 +66,9 @@ struct RequestBatch {
 
 /// Selects the connection for a shard's traffic. The shards that two nodes share are evenly
 /// spaced, so their ids are mixed first.
-constexpr uint32_t get_flow(ShardId shard) { return (shard.value * 0x9e3779b1U) >> 16; }
+constexpr uint32_t get_flow(ShardId shard, uint64_t data_bytes) {
+  return (shard.value * 0x9e3779b1U) >> 16 | (data_bytes >= kMinBulkBytes ? kBulkFlow : 0);
+}
 
 /// Returns the stored result of `request`, if it was executed.
 std::optional<Result<std::string>> find_stored_result(const ShardStore& store,

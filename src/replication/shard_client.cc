@@ -48,7 +48,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
     }
     if (const std::optional<NodeId> server = find_server(shard, traits.access)) {
       header.epoch = context_.get_epoch();
-      CallOptions options{scope.deadline.get_earliest_time(), get_flow(shard)};
+      CallOptions options{scope.deadline.get_earliest_time(), get_flow(shard, traits.data_bytes)};
       if (!is_mutation && *server == context_.get_self()) {
         const Duration timeout = (header.attempt + 1) * kLocalReadTimeout;
         options.deadline = std::min(options.deadline, context_.executor.get_time() + timeout);

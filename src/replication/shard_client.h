@@ -37,8 +37,11 @@ class ShardClient {
     const auto encode_attempt = [&](const RequestHeader& header) {
       return encode(header, request);
     };
-    CO_ASSIGN_OR_RETURN(Encoded reply,
-                        co_await call_encoded(shard, get_traits<Request>(), encode_attempt, scope));
+    RequestTraits traits = get_traits<Request>();
+    if constexpr (requires { request.count_data_bytes(); }) {
+      traits.data_bytes = request.count_data_bytes();
+    }
+    CO_ASSIGN_OR_RETURN(Encoded reply, co_await call_encoded(shard, traits, encode_attempt, scope));
     co_return decode<typename Request::Reply>(std::move(reply));
   }
 
@@ -69,6 +72,7 @@ class ShardClient {
     uint32_t message_type;
     Channel channel;
     Access access;
+    uint64_t data_bytes = 0;
   };
 
   struct Fanout {

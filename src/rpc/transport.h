@@ -20,6 +20,11 @@ enum class Channel : uint8_t {
 };
 inline constexpr size_t kChannelCount = 4;
 
+/// Transfers of at least this size set `kBulkFlow` in their flow. A transport keeps them off the
+/// connections and threads that serve small requests.
+inline constexpr uint64_t kMinBulkBytes = 128 * kKiB;
+inline constexpr uint32_t kBulkFlow = 1U << 31;
+
 /// Limits of one frame. A transport closes a connection that exceeds them.
 inline constexpr uint64_t kMaxFrameBytes = 4 * kMiB;
 inline constexpr uint64_t kMaxFramePayloadBytes = 16 * kMiB;

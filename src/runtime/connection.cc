@@ -1,5 +1,6 @@
 #include "runtime/connection.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -42,26 +43,25 @@ void Connection::close() {
   std::unique_lock lock(mutex_);
   if (is_closed_.exchange(true)) return;
   const std::vector<Frame> dropped_frames = std::exchange(queued_frames_, {});
-  const PolledDescriptor* socket = socket_.get();
-  lock.unlock();
-  if (socket) {
+  if (const PolledDescriptor* socket = socket_.get()) {
     const linger discard_unsent{.l_onoff = 1, .l_linger = 0};
     ::setsockopt(socket->get(), SOL_SOCKET, SO_LINGER, &discard_unsent, sizeof(discard_unsent));
     ::shutdown(socket->get(), SHUT_RDWR);  // Completes the waits, which hold references.
   }
+  lock.unlock();
   owner_.get_executor().post([self = shared_from_this()] { self->owner_.handle_closed(*self); });
 }
 
 void Connection::start_outgoing(ConnectionKey key, std::string address, Duration delay) {
   key_ = key;
-  thread_.post_after(delay, [self = shared_from_this(), address = std::move(address)] {
+  thread_->post_after(delay, [self = shared_from_this(), address = std::move(address)] {
     if (!self->is_closed_) self->close_on_error(self->connect_socket(address));
   });
 }
 
 void Connection::start_incoming(FileDescriptor socket) {
   is_incoming_ = true;
-  thread_.post([self = shared_from_this(), socket = std::move(socket)]() mutable {
+  thread_->post([self = shared_from_this(), socket = std::move(socket)]() mutable {
     self->close_on_error(self->start_handshake(
         std::move(socket), std::make_unique<Handshake>(self->owner_.get_secret())));
   });
@@ -77,7 +77,7 @@ Status Connection::connect_socket(const std::string& address) {
 }
 
 Status Connection::start_handshake(FileDescriptor socket, std::unique_ptr<Handshake> handshake) {
-  ASSIGN_OR_RETURN(auto polled_socket, PolledDescriptor::create(thread_, std::move(socket)));
+  ASSIGN_OR_RETURN(auto polled_socket, PolledDescriptor::create(*thread_, std::move(socket)));
   {
     const std::lock_guard lock(mutex_);
     if (is_closed_) return {};
@@ -96,6 +96,24 @@ Status Connection::continue_handshake() {
   }
   if (is_incoming_) RETURN_IF_ERROR(accept_identity(handshake_->get_identity()));
   handshake_ = nullptr;
+  return key_.index >= kFirstBulkIndex ? move_to_bulk_thread() : start_frames();
+}
+
+Status Connection::move_to_bulk_thread() {
+  // Both directions of each peer and channel get different threads.
+  thread_ = &owner_.get_executor().get_bulk_thread(
+      key_.peer.value + key_.index + static_cast<size_t>(key_.channel) + (is_incoming_ ? 2 : 0));
+  FileDescriptor duplicate(::fcntl(socket_->get(), F_DUPFD_CLOEXEC, 0));
+  ASSIGN_OR_RETURN(auto socket, PolledDescriptor::create(*thread_, std::move(duplicate)));
+  {
+    const std::lock_guard lock(mutex_);
+    socket_.swap(socket);
+  }
+  thread_->post(bind_method(&Connection::start_frames));
+  return {};
+}
+
+Status Connection::start_frames() {
   owner_.get_executor().post(
       [self = shared_from_this()] { self->owner_.handle_authenticated(self); });
   socket_->wait_readable(bind_method(&Connection::receive_frames));
@@ -107,7 +125,7 @@ Status Connection::accept_identity(const ConnectionIdentity& identity) {
   if (identity.destination_rank != options.self.value ||
       identity.source_rank == options.self.value ||
       identity.source_rank >= options.addresses.size() || identity.channel >= kChannelCount ||
-      identity.index >= kMaxConnectionsPerChannel) {
+      identity.index % kFirstBulkIndex >= kMaxConnectionsPerChannel) {
     return make_error(EPROTO, "Invalid identity: from rank {} to rank {}, channel {}, index {}",
                       identity.source_rank.value(), identity.destination_rank.value(),
                       identity.channel, identity.index);
@@ -134,7 +152,7 @@ Status Connection::flush_frames() {
       ASSIGN_OR_RETURN(byte_count, send_bytes(socket_->get(), segments));
     }
     if (byte_count == 0) {
-      thread_.post(bind_method(&Connection::wait_writable));
+      thread_->post(bind_method(&Connection::wait_writable));
       break;
     }
     writer_.commit(byte_count);
@@ -241,7 +259,7 @@ Status Connection::request_admission() {
   const auto handle_grant = [weak_self = weak_from_this()](Credit credit) {
     const std::shared_ptr<Connection> self = weak_self.lock();
     if (!self) return;
-    self->thread_.post([self, credit = std::move(credit)]() mutable {
+    self->thread_->post([self, credit = std::move(credit)]() mutable {
       if (!self->is_closed_) self->close_on_error(self->resume_receiving(std::move(credit)));
     });
   };
@@ -262,7 +280,7 @@ bool Connection::is_waiting_for_credit() const {
 }
 
 void Connection::schedule_check(Duration delay, Status (Connection::*check)()) {
-  thread_.post_after(delay, [weak_self = weak_from_this(), check] {
+  thread_->post_after(delay, [weak_self = weak_from_this(), check] {
     if (const std::shared_ptr<Connection> self = weak_self.lock()) self->bind_method(check)();
   });
 }

@@ -11,6 +11,8 @@
 namespace mayfly {
 
 inline constexpr uint32_t kMaxConnectionsPerChannel = 16;
+/// Connections for bulk flows have the indexes from here on, and run on the bulk threads.
+inline constexpr uint32_t kFirstBulkIndex = 128;
 
 /// Identifies one of the connections that a node opens, or one of those that it accepts.
 struct ConnectionKey {
@@ -50,7 +52,7 @@ class ConnectionOwner {
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(ConnectionOwner& owner, IoThread& thread, uint64_t id)
-      : owner_(owner), thread_(thread), id_(id) {}
+      : owner_(owner), thread_(&thread), id_(id) {}
 
   /// Call exactly one of these, first.
   void start_outgoing(ConnectionKey key, std::string address, Duration delay);
@@ -75,6 +77,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Status connect_socket(const std::string& address);
   Status start_handshake(FileDescriptor socket, std::unique_ptr<Handshake> handshake);
   Status continue_handshake();
+  Status move_to_bulk_thread();
+  Status start_frames();
   Status accept_identity(const ConnectionIdentity& identity);
 
   Status flush_frames();
@@ -99,7 +103,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Status check_progress();
 
   ConnectionOwner& owner_;
-  IoThread& thread_;
+  IoThread* thread_;
   const uint64_t id_;
   bool is_incoming_ = false;
   ConnectionKey key_;

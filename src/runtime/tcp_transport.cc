@@ -41,7 +41,9 @@ class TcpTransport final : public Transport, private ConnectionOwner {
 
   void send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) override {
     if (peer.value >= peers_.size()) return;
-    const ConnectionKey key{peer, channel, static_cast<uint8_t>(flow % count_connections(channel))};
+    const uint32_t index =
+        flow % count_connections(channel) + ((flow & kBulkFlow) != 0 ? kFirstBulkIndex : 0);
+    const ConnectionKey key{peer, channel, static_cast<uint8_t>(index)};
     ConnectionPointer& connection = outgoing_[key];
     if (!connection) {
       connection = create_connection();

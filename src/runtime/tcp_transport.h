@@ -15,8 +15,8 @@ struct TcpTransportOptions {
   std::vector<std::string> addresses;         ///< The numeric HOST:PORT of each rank.
   uint64_t request_bytes = 16 * kMiB;         ///< `MemoryBudget::request_bytes`.
   uint64_t replication_bytes = 16 * kMiB;     ///< `MemoryBudget::replication_bytes`.
-  uint32_t data_connection_count = 1;         ///< To each peer, 1 to 16.
-  uint32_t replication_connection_count = 1;  ///< To each peer, 1 to 16.
+  uint32_t data_connection_count = 1;         ///< To each peer, 1 to 16, and as many for bulk.
+  uint32_t replication_connection_count = 1;  ///< To each peer, 1 to 16, and as many for bulk.
   Duration handshake_timeout = 10s;
   /// A peer that transfers no byte for this long, in the middle of a request's payload or of a
   /// reply, loses the connection, because the frame holds credit that other peers need.
@@ -24,7 +24,7 @@ struct TcpTransportOptions {
 
   /// Returns the number of sockets when all connections to and from all peers are open.
   uint64_t count_sockets() const {
-    return 2 * addresses.size() * (2 + data_connection_count + replication_connection_count);
+    return 2 * addresses.size() * (2 + 2 * (data_connection_count + replication_connection_count));
   }
 };
 

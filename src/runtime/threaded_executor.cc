@@ -67,6 +67,10 @@ Result<std::unique_ptr<ThreadedExecutor>> ThreadedExecutor::create(const Executo
   while (executor->threads_.size() < options.thread_count) {
     ASSIGN_OR_RETURN(executor->threads_.emplace_back(), IoThread::create(options.poll_duration));
   }
+  executor->thread_count_ = options.thread_count;
+  for (size_t count = 0; count < options.bulk_thread_count; ++count) {
+    ASSIGN_OR_RETURN(executor->threads_.emplace_back(), IoThread::create(0us));
+  }
   RETURN_IF_ERROR(executor->create_system_timer());
   return executor;
 }
@@ -122,6 +126,17 @@ void ThreadedExecutor::run_ready_callbacks() {
 void ThreadedExecutor::post_unlocked(Callback callback) {
   MAYFLY_CHECK(current_executor == this || is_stopped_);
   if (!is_stopped_) unlocked_queue.push_callback(std::move(callback), unlocked_callback_count_);
+}
+
+void ThreadedExecutor::post_bulk(Callback callback) {
+  if (threads_.size() == thread_count_) return post_unlocked(std::move(callback));
+  post_unlocked([&thread = get_bulk_thread(next_bulk_thread_++),
+                 callback = std::move(callback)]() mutable { thread.post(std::move(callback)); });
+}
+
+IoThread& ThreadedExecutor::get_bulk_thread(size_t index) const {
+  if (threads_.size() == thread_count_) return get_thread(index);
+  return *threads_[thread_count_ + index % (threads_.size() - thread_count_)];
 }
 
 TimerId ThreadedExecutor::start_timer(TimePoint deadline, Callback callback) {

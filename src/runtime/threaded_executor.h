@@ -20,10 +20,11 @@ namespace mayfly {
 
 struct ExecutorOptions {
   size_t thread_count = 1;
-  /// How long an I/O thread polls after an event before it sleeps. Polling saves a wake-up for each
-  /// message that arrives meanwhile, but takes processor time from the application, so it is off
-  /// unless the caller knows that each I/O thread has a core. See journal/threading.md.
+  /// How long those threads poll after an event before they sleep. Polling saves a wake-up for each
+  /// message that arrives meanwhile, and yields to other threads. See journal/data-path.md.
   Duration poll_duration = 0us;
+  /// Further I/O threads for large transfers, which never poll. With 0, the others do that work.
+  size_t bulk_thread_count = 0;
 };
 
 /// The executor of a daemon. It has no thread of its own: a thread that posts a callback takes the
@@ -43,12 +44,14 @@ class ThreadedExecutor final : public Executor {
   uint64_t get_random() override { return random_(); }
   void post(Callback callback) override;
   void post_unlocked(Callback callback) override;
+  void post_bulk(Callback callback) override;
   TimerId start_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override;
 
   /// Thread-safe. `index` is taken modulo the thread count.
-  IoThread& get_thread(size_t index) const { return *threads_[index % threads_.size()]; }
-  size_t get_thread_count() const { return threads_.size(); }
+  IoThread& get_thread(size_t index) const { return *threads_[index % thread_count_]; }
+  IoThread& get_bulk_thread(size_t index) const;
+  size_t get_thread_count() const { return thread_count_; }
 
   /// Runs `callback` on the executor before returning, for example to construct protocol objects.
   /// Returns false if the executor has stopped. Call it from outside every executor.
@@ -88,7 +91,8 @@ class ThreadedExecutor final : public Executor {
   void request_wakeup(TimePoint deadline);
   void arm_system_timer();
 
-  std::vector<std::unique_ptr<IoThread>> threads_;
+  std::vector<std::unique_ptr<IoThread>> threads_;  ///< The bulk threads come last.
+  size_t thread_count_ = 0;
   FileDescriptor system_timer_;
   std::unique_ptr<DescriptorWatch> system_timer_watch_;
   std::mutex system_timer_mutex_;
@@ -100,6 +104,7 @@ class ThreadedExecutor final : public Executor {
   std::deque<Callback> ready_callbacks_;
   absl::btree_map<TimerId, Callback> timers_;
   uint64_t next_timer_sequence_ = 1;
+  size_t next_bulk_thread_ = 0;
   std::mt19937_64 random_;
 };
 
