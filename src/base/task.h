@@ -5,8 +5,6 @@
 #include <optional>
 #include <utility>
 
-#include "base/frame_allocator.h"
-
 namespace mayfly {
 
 class Executor;
@@ -15,9 +13,6 @@ class Executor;
 struct PromiseBase {
   Executor* executor = nullptr;
   std::coroutine_handle<> continuation;
-
-  static void* operator new(size_t size) { return allocate_frame(size); }
-  static void operator delete(void* frame, size_t size) { free_frame(frame, size); }
 
   std::suspend_always initial_suspend() noexcept { return {}; }
   void unhandled_exception() noexcept { std::terminate(); }

@@ -19,21 +19,12 @@ bool enable_option(int socket, int level, int option) {
   return ::setsockopt(socket, level, option, &value, sizeof(value)) == 0;
 }
 
-/// Replaces a default such as BBR, whose pacing delays the bursts of a request-reply protocol. If
-/// the system does not allow CUBIC, Reno is always available.
-void select_congestion_control(int socket) {
-  for (const std::string_view name : {"cubic", "reno"}) {
-    if (::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
-  }
-}
-
 Result<FileDescriptor> create_socket(const SocketAddress& address) {
   FileDescriptor socket(
       ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket || !enable_option(socket.get(), IPPROTO_TCP, TCP_NODELAY)) {
     return make_system_error(errno, "Cannot create a socket");
   }
-  select_congestion_control(socket.get());  // Accepted sockets inherit it.
   return socket;
 }
 
