@@ -16,7 +16,8 @@ namespace mayfly {
 namespace {
 
 constexpr Size kDefaultDiskSize{.percent = 80};
-constexpr uint32_t kCoresPerThread = 2;
+constexpr uint32_t kCoresPerThread = 4;
+constexpr uint32_t kMaxBulkThreadCount = 16;
 constexpr uint32_t kMaxThreadCount = 8;
 constexpr Duration kPollDuration = 100us;
 constexpr uint32_t kMaxConnectionCount = 4;
@@ -76,9 +77,9 @@ Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t lo
       settings.thread_count != 0
           ? settings.thread_count
           : std::clamp(host.core_count / local_node_count / kCoresPerThread, 1U, kMaxThreadCount);
-  // Daemons that share cores with each other gain nothing from polling or further threads.
+  // With fewer cores, polling and further threads would only compete with the application.
   if (host.core_count / local_node_count >= kCoresPerThread) {
-    node.bulk_thread_count = 2 * node.thread_count;
+    node.bulk_thread_count = std::min(kCoresPerThread * node.thread_count, kMaxBulkThreadCount);
     node.poll_duration = kPollDuration;
   }
   node.connection_count = std::clamp(kSufficientConnectionCount / settings.node_count, 1U,
