@@ -68,9 +68,7 @@ int rename_entry(int directory, const char* path, int new_directory, const char*
   if (file && file->type == FileType::kDirectory) return kUseMount;
   connection.get_mirror().resolve_path(target->path);
   const ipc::Request request{Operation::kRename, static_cast<int32_t>(flags)};
-  const int error = connection.send_request(request, {source->path, target->path}).error;
-  // A second error can apply beside these, and the kernel gives that one precedence.
-  return error == EINVAL || error == EISDIR || error == ENAMETOOLONG ? kUseMount : -error;
+  return -connection.send_request(request, {source->path, target->path}).error;
 }
 
 }  // namespace mayfly::client

@@ -83,11 +83,8 @@ Task<Result<Reply>> RequestHandler::handle_path_request(const Request& request,
   const Status status =
       co_await file_system.rename_entry(entry.directory, entry.name, target.directory, target.name,
                                         !has_flag(request, RENAME_NOREPLACE));
-  // Which of these applies when one path is an ancestor of the other is the kernel's convention.
-  const int code = status.get_code();
-  if (code == EINVAL || code == EISDIR || code == ENOTDIR || code == ENOTEMPTY) {
-    co_return Error{kUseMount};
-  }
+  // The kernel has its own precedence among several refusals. Only EIO may have had an effect.
+  if (!status && status.get_code() != EIO) co_return Error{kUseMount};
   co_return make_reply(status);
 }
 

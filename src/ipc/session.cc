@@ -12,13 +12,6 @@ Request copy_request(const Slot& slot) {
   return request;
 }
 
-void complete_slot(Slot& slot, const Reply& reply) {
-  slot.reply = reply;
-  if (slot.state.exchange(SlotState::kCompleted) == SlotState::kClientSleeping) {
-    wake_futex_waiters(slot.state);
-  }
-}
-
 }  // namespace
 
 Session::Session(Executor& executor, const Context& context, MirrorWriter& mirror,
@@ -76,7 +69,10 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
   publish_lease();
   busy_slots_ &= ~(SlotMask{1} << index);
   slot_finished_.notify_all();
-  executor_.post_unlocked([self = std::move(self), &slot, reply] { complete_slot(slot, reply); });
+  slot.reply = reply;
+  if (slot.state.exchange(SlotState::kCompleted) == SlotState::kClientSleeping) {
+    executor_.post_unlocked([self = std::move(self), &slot] { wake_futex_waiters(slot.state); });
+  }
 }
 
 Task<> Session::end_session(std::shared_ptr<Session> self) {

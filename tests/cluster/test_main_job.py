@@ -3,7 +3,6 @@
 import os
 import pwd
 import shlex
-import shutil
 import subprocess
 import sys
 import tempfile
