@@ -10,6 +10,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror=unused
 
 if(MAYFLY_SANITIZE)
   add_compile_options(-O1 -fsanitize=${MAYFLY_SANITIZE} -fno-sanitize-recover=all)
+  # The vptr check needs a free descriptor, so it fails in tests that exhaust them.
+  add_compile_options(-fno-sanitize=vptr)
   add_link_options(-fsanitize=${MAYFLY_SANITIZE})
 endif()
 
