@@ -19,21 +19,107 @@ Each fault has its own two recordings of `tools/promise_checker`: two workers of
 of the `bulk` mix on each node. So `--crashed` and `--evicted` exempt only that fault's nodes. The check
 allows 50 ms of clock skew and no further errors. Files of the `fill` mix were written before the first
 fault and read back after the last. The destroyed machine ran no workers, since its log would be lost.
+Judging by which node logged the evictions, the second to sixth fault hit the consensus leader.
 Faults lasted 8 to 12 s. A power loss kills all processes without closing their connections, and drops
 unsynced disk writes.
 
 Round 1: commit 755271d, FUSE, 300 Mbit/s a node, MTU 60,000, 22 s of load for each fault.
-Operations include the read-backs, which are about 40% of them. Times are those of the other nodes.
+Operations include the read-backs, which are a third to a half of them. Times are those of the other nodes.
 An operation of the checker can consist of many system calls, and took up to 1.0 s without a fault.
 
 | Fault | Operations | Violations | Longest 1 MiB write | Longest operation |
 |---|---|---|---|---|
 | None, and `fill` | 7,945 | 0 | 0.58 s | 1.02 s |
 | Power loss, restart | 7,405 | 0 | 2.44 s | 2.84 s |
-| Partition, then power loss of the leader, restart | 6,880 | 0 | 2.95 s | 3.03 s |
-| Pause of the leader | 7,031 | 0 | 3.02 s | 7.25 s |
-| Two-way partition of the leader | 6,865 | 0 | 2.87 s | 3.44 s |
-| The leader cannot send | 6,736 | 0 | 3.24 s | 3.54 s |
-| The leader cannot receive | 6,940 | 0 | 3.34 s | 3.91 s |
+| Partition, then power loss, restart | 6,880 | 0 | 2.95 s | 3.03 s |
+| Pause | 7,031 | 0 | 3.02 s | 7.25 s |
+| Two-way partition | 6,865 | 0 | 2.87 s | 3.44 s |
+| One node cannot send | 6,736 | 0 | 3.24 s | 3.54 s |
+| One node cannot receive | 6,940 | 0 | 3.34 s | 3.91 s |
 | One link fails | 7,801 | 0 | 0.75 s | 2.35 s |
 | Machine destroyed | 6,556 | 0 | 2.05 s | 2.60 s |
+
+Round 2: commit cc4d233, even ranks under `mayfly exec` and odd ranks on FUSE, no rate limit, MTU 9,000,
+18 s of load for each fault.
+
+| Fault | Operations | Violations | Longest 1 MiB write | Longest operation |
+|---|---|---|---|---|
+| `fill` (1.6 GB) | 9,620 | 0 | | 0.34 s |
+| Power loss, restart | 16,030 | 0 | 0.16 s | 2.19 s |
+| Partition, then power loss, restart | 16,164 | 0 | 2.70 s | 2.94 s |
+| Pause | 13,705 | 0 | 2.87 s | 2.87 s |
+| Two-way partition | 16,056 | 0 | 2.75 s | 2.83 s |
+| One node cannot send | 14,997 | 0 | 2.69 s | 3.01 s |
+| One node cannot receive | 14,414 | 0 | 3.19 s | 3.49 s |
+| One link fails | 17,066 | 0 | 2.12 s | 2.12 s |
+| Machine destroyed | 19,836 | 0 | 2.03 s | 2.17 s |
+
+Every fault evicted exactly one node. The only errors were the documented ones: 15 `EIO` on evicted
+nodes (lost locks and unlinked files), and 4 `ESTALE` from the kernel's limit on moved directories.
+
+- The target of 3 s for the longest stall is missed by up to 0.34 s for single writes, and only when
+  the leader fails: the election precedes the lease's expiry.
+- The 7.25 s of round 1 were two reads of one file on one node, which began after the eviction. Other
+  nodes read that file meanwhile. TCP retransmission backoff at that MTU (see below) would explain
+  it, but **the cause is not established**. Round 2 did not show it.
+- The first check of round 2 reported thousands of violations, because the logs of two nodes were
+  missing: a timeout of the collecting command had interrupted their read-back of `fill`. That
+  read-back was repeated; the recordings were not.
+
+## Line rate
+
+Sixteen machines of 8 cores, each limited to 300 Mbit/s in each direction, `--memory 16GiB --disk 0`,
+a new store for each run:
+
+```sh
+mayfly-bench operations MOUNT --suites large,shared --processes 64 --large-size 4MiB \
+  --shared-records 40 --coordinator HOST:PORT --group R --groups 16
+```
+
+The links carry 572 MiB/s in all. A written byte crosses them 30/16 times and a byte read 15/16 times,
+so the rooflines are 305 MiB/s for writes and 610 MiB/s for reads.
+
+### Raw TCP
+
+A temporary program sent the same number of bytes from every machine to every other, timed to the last.
+
+| Segments | Congestion control | MiB/s |
+|---|---|---|
+| MTU 60,000 | BBR | 268, 322, 307, 259 |
+| MTU 60,000 | CUBIC; Reno | 446; 507 |
+| MTU 60,000, `TCP_MAXSEG` 8,960 | BBR; CUBIC | 536; 520 |
+| MTU 9,000 | BBR | 543, 527, 541 (92 to 95% of the line rate) |
+
+With 60 KB segments, BBR retransmitted hundreds of segments on each sampled node and had retransmission
+timeouts; with 9 KB segments it had no timeouts. At that large MTU **one of two benchmark runs evicted
+a healthy node**, probably because its lease renewals were lost in the same queue. It rejoined after
+0.6 s, but then received no data for the store's remaining life: a rejoined node gets copies only when
+another fails. All figures below use MTU 9,000. Limiting `TCP_MAXSEG` in the daemon was not built: its
+cost on IP over InfiniBand in connected mode, which has such an MTU, could not be measured.
+
+### Options tried
+
+One run each, in MiB/s, with temporary patches. None was adopted: each gain is near the variation
+between runs, and smaller chunks slowed the shared file.
+
+| Path | Change | Large write | Large read | Shared write |
+|---|---|---|---|---|
+| FUSE, 755271d | None (60 shared records) | 210 | 453 | 107 |
+| FUSE, 75185e8 | Chunks of 1 MiB instead of 4 | 215 | 487 | 98 |
+| FUSE, 75185e8 | Chunks of 256 KiB | 234 | 507 | 94 |
+| FUSE, 75185e8 | Chunks of 256 KiB, CUBIC | 234 | 539 | 89 |
+| FUSE, cc4d233 | `--large-size 12MiB` | 233 | 477 | 103 |
+| Preload, cc4d233 | Chunks of 256 KiB | 225 | 477 | 209 |
+| Preload, cc4d233 | Chunks of 1 MiB, one connection a channel instead of two | 231 | 514 | 237 |
+| Preload, cc4d233 | `--large-size 12MiB` | 250 | 444 | 210 |
+
+The first guess for the shared file was that 1,024 records fall into only 12 chunks and overload their
+primaries. Smaller chunks disproved it. Through FUSE a node completes a record every 7 ms, about the time
+of one replicated write, which fits the kernel's exclusive inode lock for writes that extend a file.
+The preload library avoids that lock.
+
+In the large phases with the preload library, sampled interfaces ran at 32 to 36 MiB/s, the line rate,
+until the last quarter of the time. The loss is in that tail, where a few ranks remain. Some
+connections had smoothed round trips of 0.7 to 1.6 s against a median below 0.1 s, and a rank cannot
+pass a slow connection. Limiting each node's bytes in flight to a small multiple of the
+bandwidth-delay product is the next option; it was only reasoned about.
