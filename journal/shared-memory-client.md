@@ -44,5 +44,23 @@ kept the load average at 54 to 90 on 32 cores.
 | 200 us, 1 MiB | 5916 (4008-9708) | 481 (391-620) | 1047 (1006-1166) | 670 |
 
 The piece size cannot affect `stat`, so those rows show the noise: about 50%. The table shows only
-that polling for 1 ms wastes CPU on a busy machine. Neither constant has a measured gain yet; both
-come from reasoning about the cost of a wake-up, and need a run on an idle machine.
+that polling for 1 ms wastes CPU on a busy machine. In a second run, at a load average of 31,
+polling for 200 us raised one process's creates from 1349 (904-1484) to 1684 (1560-1835) a second.
+The piece size has no measured gain: in both runs whole 1 MiB writes had the higher median. Both
+constants need a run on an idle machine.
+
+## Gain over FUSE
+
+`mayfly-bench operations` with 16 processes on 8 local nodes, thousands of operations a second, median
+(range) of three alternating runs, at a load average of 31 to 109 on 32 cores.
+
+| | FUSE | Real descriptors | Placeholders, no polling | Placeholders |
+|---|---|---|---|---|
+| Create | 3.5 (2.6-4.2) | 3.6 (3.3-4.0) | 7.1 (6.6-7.5) | 7.3 (5.9-7.7) |
+| `stat` | 12.0 (10.9-14.3) | 21.2 (21.1-22.5) | 18.4 (14.7-20.3) | 16.7 (13.4-23.6) |
+| Remove | 3.8 (3.5-4.3) | 7.1 (6.8-7.7) | 7.9 (7.6-8.4) | 8.4 (8.0-9.0) |
+| Write a small file | 2.6 (2.3-2.7) | 2.4 (2.2-2.5) | 4.2 (4.0-4.4) | 4.1 (3.7-4.2) |
+| Read a small file | 5.8 (5.2-6.2) | 5.9 (5.8-6.1) | 8.1 (7.6-8.6) | 9.2 (9.0-10.7) |
+| Write a shared file | 6.8 (4.9-6.8) | 7.6 (6.9-8.0) | 8.6 (8.5-9.5) | 9.7 (9.6-10.2) |
+| Read a shared file | 12.0 (11.7-12.3) | 16.8 (14.9-17.1) | 16.1 (15.4-17.0) | 20.4 (15.9-20.6) |
+| Open, read, close; cached | 20 (19-20) | 26 (23-31) | 357 (332-444) | 278 (91-382) |
