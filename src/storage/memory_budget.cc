@@ -17,20 +17,26 @@ constexpr uint64_t kRuntimeBytes = 6 * kMiB;
 /// Connections, and the peer's part of the shard table.
 constexpr uint64_t kBytesPerPeer = 8 * kKiB;
 constexpr uint64_t kMinStoreBytes = 8 * kMiB;
+constexpr uint64_t kSmallNodeBytes = 512 * kMiB;
 constexpr uint64_t kMinPoolBytes = 2 * kMiB;
 constexpr uint64_t kMaxPoolBytes = 256 * kMiB;
 
 /// A small node needs its memory for capacity, so the pools' share grows above 512 MiB.
 uint64_t compute_pool_bytes(uint64_t memory_bytes) {
-  const uint64_t small_node_bytes = std::min(memory_bytes, 512 * kMiB);
+  const uint64_t small_node_bytes = std::min(memory_bytes, kSmallNodeBytes);
   return std::clamp(small_node_bytes / 192 + (memory_bytes - small_node_bytes) / 64, kMinPoolBytes,
                     kMaxPoolBytes);
 }
 
 /// From 256 MiB on it holds the smallest buffers of more than 64 clients.
 uint64_t compute_ipc_bytes(uint64_t memory_bytes) {
-  const uint64_t large_node_bytes = memory_bytes - std::min(memory_bytes, 512 * kMiB);
+  const uint64_t large_node_bytes = memory_bytes - std::min(memory_bytes, kSmallNodeBytes);
   return std::min(std::min(memory_bytes, 256 * kMiB) / 48 + large_node_bytes / 32, 2 * kGiB);
+}
+
+uint64_t compute_block_cache_bytes(uint64_t memory_bytes) {
+  const uint64_t excess_bytes = memory_bytes - std::min(memory_bytes, kSmallNodeBytes);
+  return std::min(memory_bytes / 256 + excess_bytes / 8, memory_bytes / 64);
 }
 
 /// Returns the total of the pools that hold `Buffer` objects.
@@ -48,7 +54,7 @@ MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
   const uint64_t pool_bytes = compute_pool_bytes(memory_bytes);
   MemoryBudget budget{.client_bytes = pool_bytes,
                       .readahead_bytes = pool_bytes - kMinPoolBytes,
-                      .block_cache_bytes = memory_bytes / 64,
+                      .block_cache_bytes = compute_block_cache_bytes(memory_bytes),
                       .request_bytes = pool_bytes,
                       .replication_bytes = pool_bytes,
                       .reply_bytes = pool_bytes,
