@@ -51,8 +51,8 @@ only large differences mean anything.
 - Wrong guess: polling was expected to remove two 40 us wake-ups from a round trip. The sleeping
   round trip took only 31 to 44 us in all, and polling gained about 20%. In four of the six polling
   runs the process used one core, not two, which suggests that the kernel had put both threads on one
-  core, where they yielded to each other. The run that used 1.86 cores reached 52.7. Polling is off
-  by default until it is measured with real daemons.
+  core, where they yielded to each other. The run that used 1.86 cores reached 52.7. Polling stayed
+  off until it was measured with real daemons: see data-path.md.
 
 ## Details
 
