@@ -21,17 +21,14 @@ constexpr uint64_t kSmallNodeBytes = 512 * kMiB;
 constexpr uint64_t kMinPoolBytes = 2 * kMiB;
 constexpr uint64_t kMaxPoolBytes = 256 * kMiB;
 
-/// A small node needs its memory for capacity, so the pools' share grows above 512 MiB.
 uint64_t compute_pool_bytes(uint64_t memory_bytes) {
-  const uint64_t small_node_bytes = std::min(memory_bytes, kSmallNodeBytes);
-  return std::clamp(small_node_bytes / 192 + (memory_bytes - small_node_bytes) / 64, kMinPoolBytes,
-                    kMaxPoolBytes);
+  return std::clamp(memory_bytes / 256, kMinPoolBytes, kMaxPoolBytes);
 }
 
 /// From 256 MiB on it holds the smallest buffers of more than 64 clients.
 uint64_t compute_ipc_bytes(uint64_t memory_bytes) {
   const uint64_t large_node_bytes = memory_bytes - std::min(memory_bytes, kSmallNodeBytes);
-  return std::min(std::min(memory_bytes, 256 * kMiB) / 48 + large_node_bytes / 32, 2 * kGiB);
+  return std::min(std::min(memory_bytes, 256 * kMiB) / 48 + large_node_bytes / 128, 2 * kGiB);
 }
 
 uint64_t compute_block_cache_bytes(uint64_t memory_bytes) {
