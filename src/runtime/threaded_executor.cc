@@ -6,6 +6,8 @@
 #include <thread>
 #include <tuple>
 
+#include <spdlog/spdlog.h>
+
 namespace mayfly {
 namespace {
 
@@ -63,6 +65,8 @@ thread_local UnlockedQueue unlocked_queue;
 
 Result<std::unique_ptr<ThreadedExecutor>> ThreadedExecutor::create(const ExecutorOptions& options) {
   MAYFLY_CHECK(options.thread_count > 0);
+  // ThreadSanitizer cannot see how spdlog guards its lazy initialization, so do that first.
+  spdlog::default_logger_raw();
   std::unique_ptr<ThreadedExecutor> executor(new ThreadedExecutor());
   while (executor->threads_.size() < options.thread_count) {
     ASSIGN_OR_RETURN(executor->threads_.emplace_back(), IoThread::create(options.poll_duration));
