@@ -97,6 +97,18 @@ a healthy node**, probably because its lease renewals were lost in the same queu
 another fails. All figures below use MTU 9,000. Limiting `TCP_MAXSEG` in the daemon was not built: its
 cost on IP over InfiniBand in connected mode, which has such an MTU, could not be measured.
 
+### Results
+
+Commit cc4d233, in MiB/s. **The target of 90% of the roofline is missed.**
+
+| | Large write | Large read | Shared write | Shared read |
+|---|---|---|---|---|
+| `mayfly exec`, two runs | 227, 234 (74 to 77%) | 473, 450 (74 to 78%) | 261, 248 (81 to 86%) | 340, 360 |
+| FUSE, one run | 213 (70%) | 410 (67%) | 114 (37%) | 322 |
+
+Three runs of each were planned. The others were lost to errors in the driving script, which let some
+machines stop their daemons while the rest still used the store.
+
 ### Options tried
 
 One run each, in MiB/s, with temporary patches. None was adopted: each gain is near the variation
@@ -114,12 +126,24 @@ between runs, and smaller chunks slowed the shared file.
 | Preload, cc4d233 | `--large-size 12MiB` | 250 | 444 | 210 |
 
 The first guess for the shared file was that 1,024 records fall into only 12 chunks and overload their
-primaries. Smaller chunks disproved it. Through FUSE a node completes a record every 7 ms, about the time
+primaries. Smaller chunks did not help. Through FUSE a node completes a record every 7 ms, about the time
 of one replicated write, which fits the kernel's exclusive inode lock for writes that extend a file.
 The preload library avoids that lock.
 
 In the large phases with the preload library, sampled interfaces ran at 32 to 36 MiB/s, the line rate,
-until the last quarter of the time. The loss is in that tail, where a few ranks remain. Some
+until about the last quarter of the time. The loss is in that tail, where a few ranks remain. Some
 connections had smoothed round trips of 0.7 to 1.6 s against a median below 0.1 s, and a rank cannot
 pass a slow connection. Limiting each node's bytes in flight to a small multiple of the
 bandwidth-delay product is the next option; it was only reasoned about.
+
+## Bytes moved by slab reads
+
+`mayfly-bench run --projections 128 --slab-reads 128 --checkpoint-size 100KB` under `mayfly exec`, on
+the same 16 machines at commit cc4d233; one run each, one after the other on one store. Each machine
+sampled its interface's transmit counter every 10 ms, so the figures include TCP and IP headers and
+metadata. Moving the phase's boundaries by 50 ms changes a ratio by at most 0.06. The target is 1.5.
+
+| Processes a node | Requested in `read-slabs` | Sent | Ratio |
+|---|---|---|---|
+| 8 | 786 MB | 989 MB | 1.26 |
+| 64 | 6,291 MB | 7,669 MB | 1.22 |
