@@ -1,6 +1,7 @@
 """Several faults in one run, under the promise checker's load."""
 
 import json
+import shutil
 
 import pytest
 
@@ -75,15 +76,18 @@ def test_second_fault_during_backfill(start_cluster, first_fault, second_fault):
     fill.check_promises()
 
 
-@pytest.mark.parametrize("kill_node, rank", [
-    (Cluster.crash_daemon, 0),
-    (Cluster.power_off_node, 3),
+@pytest.mark.parametrize("kill_node, rank, has_state", [
+    (Cluster.crash_daemon, 0, True),
+    (Cluster.power_off_node, 3, True),
+    (Cluster.power_off_node, 3, False),
 ])
-def test_restarted_node_catches_up_before_it_answers(start_cluster, kill_node, rank):
+def test_restarted_node_catches_up_before_it_answers(start_cluster, kill_node, rank, has_state):
     cluster = start_cluster(node_count=4)
     recording = Recording(cluster)
     recording.wait_for_progress()
     kill_node(cluster, rank)
+    if not has_state:
+        shutil.rmtree(cluster.nodes[rank].state_directory)
     cluster.network.heal_partitions()
     cluster.restart_node(rank)
     later_recording = Recording(cluster)
