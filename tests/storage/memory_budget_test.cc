@@ -32,10 +32,10 @@ TEST(MemoryBudgetTest, SmallNodeLeavesMostMemoryToTheStore) {
 }
 
 TEST(MemoryBudgetTest, RejectsTooLittleMemoryAndNamesTheMinimum) {
-  const Result<MemoryBudget> budget = divide_memory(45 * kMiB, 8);
+  const Result<MemoryBudget> budget = divide_memory(44 * kMiB, 8);
   ASSERT_EQ(budget.get_code(), EINVAL);
-  EXPECT_THAT(budget.get_error().message, testing::HasSubstr("46 MiB"));
-  EXPECT_TRUE(divide_memory(46 * kMiB, 8));
+  EXPECT_THAT(budget.get_error().message, testing::HasSubstr("45 MiB"));
+  EXPECT_TRUE(divide_memory(45 * kMiB, 8));
 }
 
 class ResidentMemoryTest : public testing::Test {
