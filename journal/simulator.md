@@ -106,3 +106,10 @@ The other 11 have only directed tests:
 100,000 seeds (33 million operations, 95,000 evictions) took 63 CPU minutes: 8 min 43 s with 16 jobs
 on a 32-core machine whose load average was above 100. With less other load, 40,000 seeds took 83 s
 with 16 jobs. Under ASan and UBSan a seed takes about 0.4 CPU seconds.
+
+## A write that arrives after a truncate
+
+Of 100,000 seeds, only 98493 failed: 656 bytes stayed in an empty store. An append had timed out
+during a partition while another node truncated the file. A truncate lowered the inode's chunk limit,
+so the delete did not visit a chunk that the late write could still fill. The limit is no longer
+lowered. A timed-out write that arrives after its file is freed still takes space until the job ends.

@@ -14,9 +14,7 @@ Task<Status> finish_truncate(MetadataShard& shard, FileId file, Inode& inode) {
   CO_RETURN_IF_ERROR(co_await trim_chunks(shard, file, inode.size, inode.chunk_limit));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   inode.needs_trim = false;
-  const uint64_t chunk_count =
-      divide_rounding_up(inode.size, shard.get_context().layout.chunk_size);
-  inode.chunk_limit = std::clamp<uint64_t>(chunk_count, 1, inode.chunk_limit);
+  // `chunk_limit` stays: a write that timed out may still arrive, and must be freed with the file.
   Mutation mutation;
   put_inode(mutation, file, inode);
   co_return shard.get_primary().submit_mutation(std::move(mutation));
