@@ -13,6 +13,9 @@ pytest_plugins = ["fault_fixtures"]
 
 FOLLOWER_RANK = 3
 
+with_and_without_preload = pytest.mark.parametrize("is_preloaded", [False, True],
+                                                   ids=["mount", "preload"])
+
 
 def test_no_fault_means_no_error_and_no_eviction(start_cluster):
     cluster = start_cluster()
@@ -29,10 +32,11 @@ def test_no_fault_means_no_error_and_no_eviction(start_cluster):
     (Cluster.power_off_node, FIRST_LEADER_RANK),
     (Cluster.power_off_node, FOLLOWER_RANK),
 ])
-def test_node_dies_before_its_writers_close(start_cluster, kill_node, rank):
+@with_and_without_preload
+def test_node_dies_before_its_writers_close(start_cluster, kill_node, rank, is_preloaded):
     cluster = start_cluster()
-    recording = Recording(cluster)
-    unclosed_writes = Recording(cluster, "bulk", [rank])
+    recording = Recording(cluster, is_preloaded=is_preloaded)
+    unclosed_writes = Recording(cluster, "bulk", [rank], is_preloaded=is_preloaded)
     recording.wait_for_progress()
     unclosed_writes.wait_for_progress(operation_count=30)
     kill_node(cluster, rank)
@@ -48,9 +52,10 @@ def test_node_dies_before_its_writers_close(start_cluster, kill_node, rank):
     pytest.param([2, 6], marks=pytest.mark.sanitizer),
     [FIRST_LEADER_RANK, 1],
 ], ids=str)
-def test_paused_nodes_resume_with_open_descriptors(start_cluster, ranks):
+@with_and_without_preload
+def test_paused_nodes_resume_with_open_descriptors(start_cluster, ranks, is_preloaded):
     cluster = start_cluster()
-    recording = Recording(cluster)
+    recording = Recording(cluster, is_preloaded=is_preloaded)
     recording.wait_for_progress()
     for rank in ranks:
         cluster.pause_node(rank)

@@ -56,6 +56,9 @@ class Node:
         status = Path(f"/proc/{self._daemon_pid}/status").read_text()
         return int(re.findall(rf"{field}:\s*(\d+) kB", status)[0]) * 1024
 
+    def has_client_session(self) -> bool:
+        return "memfd:mayfly-session" in Path(f"/proc/{self._daemon_pid}/maps").read_text()
+
     def has_daemon(self) -> bool:
         return (self._daemon_pidfd is not None
                 and not select.select([self._daemon_pidfd], [], [], 0)[0])

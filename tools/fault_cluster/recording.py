@@ -9,7 +9,7 @@ from collections.abc import Collection
 from ..promise_checker.checks import Scenario, check_history
 from ..promise_checker.history import Operation, load_history
 from ..promise_checker.workloads.own_files import NewSmallFiles
-from .cluster import Cluster
+from .cluster import EXECUTABLE, Cluster
 from .polling import TIMEOUT_SECONDS, wait_until
 
 MAX_REPORTED_VIOLATIONS = 20
@@ -19,8 +19,10 @@ class Recording:
     """Starts `record` on `ranks`, by default on all live nodes, in a new directory of the store."""
 
     def __init__(self, cluster: Cluster, mix: str = "posix", ranks: Collection[int] | None = None,
-                 workers_per_node: int = 2, step_count: int = sys.maxsize) -> None:
+                 workers_per_node: int = 2, step_count: int = sys.maxsize,
+                 is_preloaded: bool = False) -> None:
         self._cluster = cluster
+        self._is_preloaded = is_preloaded
         self.name = f"{mix}-{len(list(cluster.directory.glob(f'{mix}-*')))}"
         self.log_directory = cluster.directory / self.name
         self.log_directory.mkdir()
@@ -28,6 +30,9 @@ class Recording:
                          f"--nodes={len(cluster.nodes)}"]
         self._recorders = {rank: self._start_command("record", rank, f"--steps={step_count}")
                            for rank in ranks or cluster.get_live_ranks()}
+        if is_preloaded:  # The library silently uses FUSE if it cannot connect.
+            for rank in self._recorders:
+                wait_until(cluster.nodes[rank].has_client_session, f"rank {rank} has a client")
 
     def wait_for_progress(self, ranks: Collection[int] | None = None,
                           operation_count: int = 300) -> None:
@@ -66,8 +71,11 @@ class Recording:
         return history
 
     def _start_command(self, command: str, rank: int, *options: str) -> subprocess.Popen[bytes]:
+        # The daemon's abstract socket exists only in its network namespace.
+        prefix = [*self._cluster.network.namespaces[rank].get_command_prefix(),
+                  EXECUTABLE, "exec", "--"] if self._is_preloaded else []
         return self._cluster.nodes[rank].start_application([
-            sys.executable, "-m", "tools.promise_checker", command,
+            *prefix, sys.executable, "-m", "tools.promise_checker", command,
             str(self._cluster.nodes[rank].mount / self.name), str(self.log_directory),
             f"--node={rank}", *self._options, *options])
 
