@@ -87,4 +87,54 @@ All rows but the last had 8 nodes of 1 GiB.
 The capacity target is missed at this node size. In an earlier run that reached 69%, the daemon's own
 needs left 464 MiB of each node for data, and the reserve for re-protection 420 MiB. When every writer
 had been refused, the nodes held from 328 to 410 MiB: files of up to 1.5 MB fill so small a node
-unevenly. All three losses should shrink with larger nodes, which was not measured.
+unevenly. The guess that all three losses shrink with larger nodes was wrong, as follows.
+
+## Capacity without an SSD
+
+One run each at commit 9d28210, on a busy machine, with the writers stopped at the first `ENOSPC`.
+Percentages are of `--memory`, and are means over the nodes unless stated.
+
+| Nodes | Largest file | Data | `memory_used_bytes` | Resident | Resident, fullest node |
+|---|---|---|---|---|---|
+| 32 of 2 GiB | 1.5 MB | **71.2%** | 71.6% | 72.3% | 77.9% |
+| 16 of 1 GiB | 262 kB | 72.9% | 73.4% | 74.5% | 76.0% |
+| 66 of 512 MiB | 262 kB | 76.5% | 77.2% | 79.4% | 84.0% |
+
+The first row divides as below. The first four losses are computed from `memory_budget.cc` and
+`space_ledger.cc`; they leave 1,592 MiB, which is what `statfs` reported.
+
+| | MiB of 2,048 | Share |
+|---|---|---|
+| Fixed overhead: pools 191, shared memory 53, runtime 50, block cache 32, metadata cache 8 | 335 | 16.4% |
+| Fixed overhead: space for deletes and size updates | 9 | 0.4% |
+| Re-protection reserve: 5 more shard copies beside 128 | 64 | 3.1% |
+| Re-protection reserve: three standard deviations | 48 | 2.3% |
+| Uneven filling, with unspent grants: nodes held 1,359 to 1,580 MiB | 127 | 6.2% |
+| Metadata and rounding to pages | 7 | 0.3% |
+| Data | 1,459 | 71.2% |
+
+**The fixed overhead alone exceeds the 15% that the target allows**, and its share grows with the node:
+by the formula it is 12% at 512 MiB, 15% at 1 GiB and 18% at 16 GiB. Only after the pools reach their
+limits does it fall, to 12% at 32 GiB and 9% at 64 GiB. With the writers stopped, 16 of the 335 MiB were
+resident. The other losses add up to 12.4%, so a smaller budget alone would not reach the target here.
+
+## Review of the tests that changed after a failure
+
+The reviewer wrote neither the store nor these changes. The additions named here are the reviewer's, and
+each passed its first run.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| With an SSD, "every node spills" replaced "85% resident" | As strict | It stores more data, and a RAM tier that spills cannot be fuller. With the overwriters running, one run had 85.1% resident and 81.9% used. But they rewrote 6 MiB each and needed no new memory, so the test now also creates files across the fault |
+| Without an SSD, 85% of the `statfs` capacity | **Weaker** | That is 63% of `--memory` used and 67% resident. No size above reaches 85% before `ENOSPC`, so **the literal case is unmet**, and the cause is in the store. `test_fault_without_ssd_after_enospc` adds the fullest state that applications can reach |
+| A send rate limit in the backfill test | As strict | It makes the second fault fall inside the backfill, which the required `unavailable` state proves. No error is allowed, and the limit ends before recovery |
+| The restart test keeps the state directory | Valid, with a gap that is now closed | The disk file is an `O_TMPFILE`, so an old disk equals an empty one. A restart without state was tested only without load; a follower now does it under load. Rank 0 without state still needs another node's address as `--rendezvous` |
+| The checker allows `ESTALE` for moved directories | **Weaker** | It exempts an error that reaches an application with no fault, whose cause is only inferred, and it has no bound on the rate. It is narrow: one error, one operation, never in the read-back, and successful listings are still checked. None of 490 such listings failed during this review |
+| `Store.pause_node` waits until all threads have stopped | Stricter | `kill` returns before the threads stop, so a "paused" daemon could still answer. It changes no assertion |
+
+## The preload library under faults
+
+The tests of a dying writer and of paused nodes also run their recorders under `mayfly exec`. The first
+version passed without testing the library: the recorders ran outside their daemon's network namespace,
+could not reach its abstract socket, and silently used FUSE. They now enter the namespace, and a
+recording fails unless each of its daemons has mapped a client's shared memory. All eight cases pass.
