@@ -113,3 +113,10 @@ Of 100,000 seeds, only 98493 failed: 656 bytes stayed in an empty store. An appe
 during a partition while another node truncated the file. A truncate lowered the inode's chunk limit,
 so the delete did not visit a chunk that the late write could still fill. The limit is no longer
 lowered. A timed-out write that arrives after its file is freed still takes space until the job ends.
+
+## A close that ends the creator's registration
+
+The next 100,000 seeds failed only 74238: a file was freed while its creator had it open. The reply
+to the create was delayed. A second process on that node opened and closed the file meanwhile, which
+removed the node's one writer registration. Now a node that has not seen a file's create reply waits
+for its pending creates in that shard before it unregisters. `PendingCreateTest` fails without the rule.

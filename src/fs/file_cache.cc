@@ -81,6 +81,12 @@ void FileCache::install_inode(const PendingGrant& pending, FileState& file, Inod
   if (grant.hold == Hold::kNone) file.hold = std::min(file.hold, Hold::kHeld);
 }
 
+bool FileCache::has_pending_create(ShardId shard) const {
+  return std::ranges::any_of(pending_grants_, [&](const PendingGrant& pending) {
+    return pending.creates_file_ && pending.shard_ == shard;
+  });
+}
+
 FileId FileCache::release_file(FileState* file, ShardId shard) {
   if (file == nullptr) return {};
   withdraw_attributes(*file);
@@ -220,10 +226,7 @@ void FileCache::apply_view_change(std::span<const ShardId> changed) {
 
 Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
   Recall::Reply reply;
-  // A create whose reply is still on its way has made this node a writer of a file unknown to it.
-  reply.may_be_writing = std::ranges::any_of(pending_grants_, [&](const PendingGrant& pending) {
-    return pending.creates_file_ && pending.shard_ == recall.shard;
-  });
+  reply.may_be_writing = has_pending_create(recall.shard);
   for (const FileId id : recall.files) {
     take_back(id, recall.shard, recall.drains);
     const FileRef file = get_file(id);

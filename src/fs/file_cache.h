@@ -69,6 +69,10 @@ class FileCache {
   /// Drops the delegations of `shard` for file `id`, those in flight included.
   void take_back(FileId id, ShardId shard, bool ends_hold);
 
+  /// A create whose reply is still on its way may have made this node a writer of any file of
+  /// `shard`.
+  bool has_pending_create(ShardId shard) const;
+
   /// Gives up what `shard` has granted of `file`, unless another reference exists. Returns the
   /// `released` field of a request, which must be started before the task suspends.
   FileId release_file(FileState* file, ShardId shard);

@@ -21,6 +21,7 @@ struct FileActivity {
   uint32_t mutation_count = 0;  ///< Writes to the file, or creates in the directory, in flight.
   bool is_writer = false;       ///< The node is registered and has not been drained since.
   bool is_changing_registration = false;
+  bool was_created_here = false;  ///< This node has received the reply to the file's create.
   std::optional<WriteProgress> unpublished;
   std::vector<LockHolder> lock_holders;
   Condition changed;

@@ -85,6 +85,7 @@ Task<Result<FileRef>> create_entry(Client& client, const CreateEntry& request, R
   FileRef file = client.cache.get_file(grant.state.attributes.id);
   if (grant.hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
   FileCache::install_inode(pending, *file, std::move(grant));
+  if (is_regular) file->get_activity().was_created_here = true;
   if (is_regular && pending.is_valid_for(file->get_id())) file->get_activity().is_writer = true;
   co_return file;
 }

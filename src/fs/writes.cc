@@ -41,6 +41,10 @@ Task<Status> send_publish(Client& client, FileState& file, bool may_unregister,
   FileActivity& activity = file.get_activity();
   PublishWrites request{file.get_id(), activity.unpublished};
   if (may_unregister && activity.writable_handle_count == 0) {
+    // The registration may also be that of the file's creator, whose handle does not exist yet.
+    if (!activity.was_created_here && client.cache.has_pending_create(file.get_shard())) {
+      co_return Error{kConflict};
+    }
     request.removes_writer = true;
     activity.is_writer = false;
     client.cache.take_back(file.get_id(), file.get_shard(), false);
