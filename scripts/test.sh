@@ -18,7 +18,7 @@ test_preset() {
   # Each cluster test runs up to 8 daemons and their clients.
   print_step "$preset: cluster tests"
   MAYFLY_BUILD_DIR="$PWD/build/$preset" \
-    "$python" -m pytest --numprocesses "$(get_job_count 8 8)" "$@"
+    "$python" -m pytest --numprocesses "$(get_job_count 4 8)" "$@"
 }
 
 stages=("$@")
