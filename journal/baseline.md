@@ -1,0 +1,38 @@
+# Baseline
+
+The tag `baseline-v1` is commit `136fdceba81050270afe38985798cac4819f67d5`.
+
+It was measured alternately with commit `9d28210` on one 32-core AMD EPYC VM: 8 nodes on loopback, 16 processes,
+the archive on tmpfs. Both ran their own release binaries under the comparison script of `9d28210`, with the same
+seed in each round. Each cell is seconds, the median (min-max) of three rounds. No run failed.
+
+```
+python3 -m benchmarks.comparison --projections 512 --systems mayfly \
+    --workloads main-job main-job-3x --bin-dir CHECKOUT/build/release/bin
+```
+
+## Figures of baseline-v1
+
+| Phase | `main-job` | `main-job-3x` |
+| --- | --- | --- |
+| launch to teardown | 7.49 (7.48-7.70) | 11.5 (9.65-11.9) |
+| read-projections | 0.61 (0.55-0.63) | 0.58 (0.57-0.64) |
+| read-slabs | 2.36 (2.26-2.39) | 2.37 (2.29-2.43) |
+| write-intermediates | 1.47 (1.42-1.58) | 3.29 (2.33-3.46) |
+| read-intermediates | 0.93 (0.92-1.10) | 1.12 (1.03-1.24) |
+| write-checkpoints | 0.10 (0.10-0.10) | 0.14 (0.13-0.14) |
+| write-shared-checkpoint | 0.47 (0.47-0.49) | 0.55 (0.53-0.58) |
+| read-checkpoints | 0.06 (0.06-0.06) | 0.07 (0.07-0.07) |
+| read-shared-checkpoint | 0.18 (0.18-0.19) | 0.20 (0.19-0.22) |
+| write-results | 0.32 (0.31-0.33) | 0.66 (0.54-0.71) |
+| remove-intermediates | 0.14 (0.13-0.16) | 0.10 (0.09-0.12) |
+
+## Gain of the current version
+
+| Launch to teardown | `baseline-v1` | `9d28210` | Speedup |
+| --- | --- | --- | --- |
+| `main-job` | 7.49 (7.48-7.70) | 4.32 (4.25-4.49) | 1.73x |
+| `main-job-3x` | 11.5 (9.65-11.9) | 9.03 (7.31-10.0) | 1.27x |
+
+The `main-job-3x` ranges overlap: both versions slowed from round to round. Within each round the speedup was
+1.32x, 1.27x and 1.19x. The phase times of `9d28210` were not recorded, and later commits were not measured.
