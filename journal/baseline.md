@@ -36,3 +36,9 @@ python3 -m benchmarks.comparison --projections 512 --systems mayfly \
 
 The `main-job-3x` ranges overlap: both versions slowed from round to round. Within each round the speedup was
 1.32x, 1.27x and 1.19x. The phase times of `9d28210` were not recorded, and later commits were not measured.
+
+## When the tag was set
+
+The tag was set once the end-to-end tests of the main job passed, so that work on speed could merge.
+The bring-up and access tests were committed later: 31 of those 36 pass against the tagged commit. The
+other five concern the port range, an absent interface, a wrong secret (two) and a rank that hangs.

@@ -67,3 +67,10 @@ allocations would make the upper bound for one insertion several nodes.
 The overhead (18 MiB, 8 KiB for each peer, and 1/64 of the memory) is an estimate that has not been
 checked against a whole daemon. At 512 MiB without a disk, a 5% reserve for re-protection leaves 86%
 of the raw capacity for data, provided that all nodes fill evenly.
+
+## Leaner pools
+
+With pools of 1/64 and client buffers of 1/32 of the memory above 512 MiB, 32 nodes of 2 GiB held
+data in 71% of their memory at the first `ENOSPC`. With 1/256 and 1/128 they hold 76% (one run each,
+with different writers). The main job has not been timed with the smaller pools. A run with an SSD
+tier gave no figure, because its read-back timed out on the busy machine.
