@@ -72,5 +72,6 @@ of the raw capacity for data, provided that all nodes fill evenly.
 
 With pools of 1/64 and client buffers of 1/32 of the memory above 512 MiB, 32 nodes of 2 GiB held
 data in 71% of their memory at the first `ENOSPC`. With 1/256 and 1/128 they hold 76% (one run each,
-with different writers). The main job has not been timed with the smaller pools. A run with an SSD
-tier gave no figure, because its read-back timed out on the busy machine.
+with different writers). A run with an SSD tier gave no figure, because its read-back timed out on the
+busy machine. In three alternating runs the main job took 4.3 to 4.5 s in RAM and 7.3 to 7.7 s on disk
+with the smaller pools, against 4.3 to 4.4 s (9.6 s in the first run on the VM) and 7.2 to 7.5 s before.
