@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 
 import pytest
 
@@ -41,10 +42,17 @@ def test_nodes_die_one_after_another_down_to_one(start_cluster):
         recording.wait_for_progress()
         (cluster.power_off_node if index % 2 else cluster.crash_daemon)(rank)
     wait_until(lambda: cluster.get_status()["state"] == "read_only", "the store is read-only")
+    read_only_time = time.time()
     recording.wait_for_progress(operation_count=100)
 
-    writes = [operation for operation in recording.check_promises(["EROFS"])
-              if operation.node == last_rank and operation.writes]
+    operations = [operation for operation in recording.check_promises(["EROFS", "EIO"])
+                  if operation.node == last_rank]
+    # Only a mutation that was in flight at the last death has an unknown outcome.
+    unknown = [operation for operation in operations if operation.error == "EIO"]
+    assert len(unknown) <= 1
+    for operation in unknown:
+        assert operation.start < read_only_time < operation.end
+    writes = [operation for operation in operations if operation.writes]
     assert {write.error for write in writes[-20:]} == {"EROFS"}
     copied_paths, failed_paths = stage_out_files(cluster, fill, fill.check_promises())
     assert (len(copied_paths), failed_paths) == (8 * len(cluster.nodes), set())
@@ -96,8 +104,12 @@ def test_restarted_node_catches_up_before_it_answers(start_cluster, kill_node, r
     cluster.crash_daemon(1)
     cluster.wait_until_protected()
     later_recording.wait_for_progress()
-    recording.check_promises(reader_ranks=[rank, 2])
-    later_recording.check_promises(reader_ranks=[rank, 2])
+    # A read-back allows no ESTALE, so the load beside it must not rename across directories.
+    bulk_recording = Recording(cluster, "bulk")
+    bulk_recording.wait_for_progress()
+    later_recording.stop_workers()
+    for checked_recording in (recording, later_recording, bulk_recording):
+        checked_recording.check_promises(reader_ranks=[rank, 2])
 
 
 def test_crash_of_both_holders_gives_eio_and_stage_out_names_the_loss(start_cluster):
