@@ -147,3 +147,7 @@ recording fails unless each of its daemons has mapped a client's shared memory. 
 - **A restarted node** read one recording back while a second still renamed across directories on that
   mount, and met the documented `ESTALE`. The load beside the read-backs is now the `bulk` mix, which
   is narrower; the assertions are the same.
+
+A further run of the first test gave a second `EIO` on the same file. From the code: after a `close`
+that cannot publish, the last node's next open for writing waited behind it for the whole timeout. That
+open now gives `EROFS`. The case has no directed test yet.

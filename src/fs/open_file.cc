@@ -50,6 +50,7 @@ auto OpenFile::retry_with_locks(RetryLimits limits, Attempt attempt) {
 
 Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
   bool has_truncated = false;
+  is_opening_ = true;
   const auto attempt = [&](RequestScope scope) -> Task<Result<Attributes>> {
     if (truncates && !has_truncated) {
       CO_RETURN_IF_ERROR(co_await change_attributes(client_, *file_, {.size = 0}, scope));
@@ -60,6 +61,7 @@ Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
     CO_RETURN_IF_ERROR(co_await (is_writable_ ? register_writer(client_, *file_, 0, scope)
                                               : hold_file(client_, *file_, scope)));
     CO_RETURN_IF_ERROR(check_regular_file(file_->inode.attributes.type));
+    is_opening_ = false;
     co_return co_await get_current_attributes(client_, *file_, scope);
   };
   co_return co_await retry_operation(client_.node, limits, attempt);
@@ -141,7 +143,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   if (!is_writable_ && !has_locks) co_return {};
   if (is_writable_) --file_->get_activity().writable_handle_count;
   note_flush(client_, *file_, handle_);
-  const bool has_visible_effect = has_locks || file_->get_activity().unpublished;
+  const bool has_visible_effect = has_locks || (!is_opening_ && file_->get_activity().unpublished);
   Task<Status> release = release_handle(client_, std::move(file_), handle_, is_writable_);
   if (has_visible_effect) co_return co_await run_detached(std::move(release), limits.deadline);
   client_.node.executor.spawn(discard_status(std::move(release)));

@@ -32,6 +32,7 @@ class OpenFile {
   const FileHandle handle_;
   FileRef file_;
   const bool is_writable_;
+  bool is_opening_ = false;  ///< Stays set if `open` fails, so that `close` does not wait.
 };
 
 }  // namespace mayfly

@@ -115,6 +115,10 @@ Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, 
 Task<Status> register_writer(Client& client, FileState& file, uint64_t end, RequestScope scope) {
   const uint64_t chunk_count = divide_rounding_up(end, client.node.layout.chunk_size);
   if (may_write(file, chunk_count)) co_return {};
+  // An earlier change cannot complete while this node is alone.
+  if (file.get_activity().is_changing_registration && client.node.membership.is_sole_survivor()) {
+    co_return Error{scope.is_refusable && client.shards.is_store_read_only() ? EROFS : kConflict};
+  }
   co_return co_await change_registration(file.get_activity(), scope.deadline,
                                          send_add_writer(client, file, chunk_count, scope));
 }

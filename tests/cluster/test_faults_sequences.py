@@ -52,6 +52,7 @@ def test_nodes_die_one_after_another_down_to_one(start_cluster):
     assert len(unknown) <= 1
     for operation in unknown:
         assert operation.start < read_only_time < operation.end
+        assert operation.end - operation.start > 59, "EIO came before the default I/O timeout"
     writes = [operation for operation in operations if operation.writes]
     assert {write.error for write in writes[-20:]} == {"EROFS"}
     copied_paths, failed_paths = stage_out_files(cluster, fill, fill.check_promises())
