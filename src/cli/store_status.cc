@@ -60,6 +60,7 @@ StoreStatus summarize_reports(const NodeTable& nodes,
     if (!report) continue;
     status.nodes.back().memory_used_bytes = report->memory_used_bytes;
     status.nodes.back().disk_used_bytes = report->disk_used_bytes;
+    status.nodes.back().counters = report->counters;
     has_sole_survivor = has_sole_survivor || report->is_sole_survivor;
   }
 
@@ -87,7 +88,7 @@ std::string format_status_table(const StoreStatus& status) {
                   get_state_name(status.state), status.epoch, status.under_replicated_shard_count,
                   status.unavailable_shard_count);
   text += fmt::format(kRow, "RANK", "STATE", "MEMORY", "LIMIT", "DISK", "PID", "ADDRESS", "MOUNT");
-  for (const auto& [node, state, memory_used_bytes, disk_used_bytes] : status.nodes) {
+  for (const auto& [node, state, memory_used_bytes, disk_used_bytes, counters] : status.nodes) {
     text += fmt::format(
         kRow, node.rank.value, get_state_name(state), format_byte_count(memory_used_bytes),
         format_byte_count(node.memory_limit_bytes), format_byte_count(disk_used_bytes), node.pid,
@@ -99,7 +100,7 @@ std::string format_status_table(const StoreStatus& status) {
 std::string format_status_json(const StoreStatus& status) {
   using Json = nlohmann::ordered_json;
   Json nodes = Json::array();
-  for (const auto& [node, state, memory_used_bytes, disk_used_bytes] : status.nodes) {
+  for (const auto& [node, state, memory_used_bytes, disk_used_bytes, counters] : status.nodes) {
     nodes.push_back({{"rank", node.rank.value},
                      {"state", get_state_name(state)},
                      {"pid", node.pid},
@@ -107,6 +108,9 @@ std::string format_status_json(const StoreStatus& status) {
                      {"memory_used_bytes", memory_used_bytes},
                      {"memory_limit_bytes", node.memory_limit_bytes},
                      {"disk_used_bytes", disk_used_bytes},
+                     {"requests_served", counters.requests_served},
+                     {"reprotection_sent_bytes", counters.reprotection_sent_bytes},
+                     {"reprotection_received_bytes", counters.reprotection_received_bytes},
                      {"host", node.host_name},
                      {"address", node.supervisor.to_string()},
                      {"supervisor_pid", node.supervisor_pid}});

@@ -15,6 +15,7 @@ struct NodeStatus {
   NodeState state = NodeState::kDead;
   uint64_t memory_used_bytes = 0;
   uint64_t disk_used_bytes = 0;
+  TrafficCounters counters;
 };
 
 struct StoreStatus {

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "replication/traffic_counters.h"
 #include "runtime/address.h"
 
 namespace mayfly {
@@ -75,6 +76,7 @@ struct NodeReport {
   std::vector<NodeId> evicted_nodes;
   uint32_t syncing_shard_count = 0;
   uint32_t unavailable_shard_count = 0;
+  TrafficCounters counters;
 };
 
 struct GetNodeReport {

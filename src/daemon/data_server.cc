@@ -147,7 +147,8 @@ class DataServer {
                       .epoch = view.get_epoch(),
                       .syncing_shard_count = view.count_shards(ShardState::kSyncing),
                       .unavailable_shard_count = view.count_shards(ShardState::kWaiting) +
-                                                 view.count_shards(ShardState::kLost)};
+                                                 view.count_shards(ShardState::kLost),
+                      .counters = node_->get_counters()};
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {
       if (!view.is_member(node)) report.evicted_nodes.push_back(node);
     }

@@ -36,6 +36,8 @@ FileSystem& Node::get_file_system() { return *components_->file_system; }
 
 FileCache& Node::get_file_cache() { return components_->cache; }
 
+TrafficCounters Node::get_counters() const { return components_->context.counters; }
+
 std::unique_ptr<FileSystem> Node::create_fenced_file_system(LeaseId lease) {
   return create_cluster_file_system(components_->client, components_->io_timeout, lease);
 }

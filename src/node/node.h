@@ -5,6 +5,7 @@
 #include "fs/file_system.h"
 #include "membership/membership.h"
 #include "placement/layout.h"
+#include "replication/traffic_counters.h"
 #include "rpc/endpoint.h"
 #include "storage/memory_budget.h"
 #include "storage/store.h"
@@ -34,6 +35,7 @@ class Node {
 
   FileSystem& get_file_system();
   FileCache& get_file_cache();
+  TrafficCounters get_counters() const;
 
   /// Returns a file system whose operations fail with EIO, and whose mutations have no effect, once
   /// `lease` has ended. Close its handles before destroying it.

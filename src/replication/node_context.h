@@ -2,6 +2,7 @@
 
 #include "membership/membership.h"
 #include "placement/layout.h"
+#include "replication/traffic_counters.h"
 #include "rpc/endpoint.h"
 #include "storage/memory_budget.h"
 #include "storage/store.h"
@@ -16,6 +17,7 @@ struct NodeContext {
   Store& store;
   Layout layout;
   MemoryBudget budget;
+  mutable TrafficCounters counters;
 
   NodeId get_self() const { return endpoint.get_self(); }
   const View& get_view() const { return membership.get_view(); }

@@ -143,7 +143,9 @@ Task<Result<Replicate::Reply>> ReplicaSet::serve(CallContext& call, Replicate re
 
 Task<Status> ReplicaSet::serve(CallContext& call, Backfill request) {
   CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
-  if (!ledger_.has_repair_space(estimate_mutation_space(request.page))) co_return Error{ENOSPC};
+  const Space space = estimate_mutation_space(request.page);
+  if (!ledger_.has_repair_space(space)) co_return Error{ENOSPC};
+  context_.counters.reprotection_received_bytes += space.total_bytes;
   replica->apply_backfill(std::move(request.page));
   co_await context_.store.wait_for_memory();
   co_return {};
@@ -162,6 +164,7 @@ Task<Result<ExportChanges::Reply>> ReplicaSet::serve(CallContext& call, ExportCh
                         co_await export_page(replica->get_store(), overlay, reply.cursor));
   }
   if (reply.page.is_empty()) reply.uncertain = replica->get_uncertain_changes().to_footprint();
+  context_.counters.reprotection_sent_bytes += estimate_mutation_space(reply.page).total_bytes;
   co_return reply;
 }
 

@@ -106,8 +106,10 @@ Task<Reprotector::NextCursor> Reprotector::send_page(PrimaryShard& shard, Export
   CO_ASSIGN_OR_RETURN(Mutation page,
                       co_await export_page(shard.get_store(), nullptr, cursor, reread_range));
   if (page.is_empty() || stop.stop_requested()) co_return std::nullopt;
+  const uint64_t page_bytes = estimate_mutation_space(page).total_bytes;
   CO_RETURN_IF_ERROR(co_await context_.endpoint.call(
       shard.get_backup().node, Backfill{shard.get_backup_address(), std::move(page)}));
+  context_.counters.reprotection_sent_bytes += page_bytes;
   if (yields) {
     const Duration elapsed = context_.executor.get_time() - start_time;
     co_await sleep_for(std::min(kIdleFactor * elapsed, kMaxIdleTime));
@@ -143,7 +145,9 @@ Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId sour
     replica.add_uncertain_footprint(std::move(reply.uncertain));
     co_return std::nullopt;
   }
-  if (!ledger_.has_repair_space(estimate_mutation_space(reply.page))) co_return Error{ENOSPC};
+  const Space space = estimate_mutation_space(reply.page);
+  if (!ledger_.has_repair_space(space)) co_return Error{ENOSPC};
+  context_.counters.reprotection_received_bytes += space.total_bytes;
   apply_mutation(replica.get_store(), std::move(reply.page));
   co_await context_.store.wait_for_memory();
   co_return std::move(reply.cursor);

@@ -40,6 +40,7 @@ void ShardServer::register_handler(uint32_t message_type, Endpoint::EncodedHandl
 Task<Result<Encoded>> ShardServer::serve_request(ShardOperation& operation, Access access,
                                                  Space space, Execute execute) {
   CO_RETURN_IF_ERROR(co_await open_shard(operation, access));
+  ++context_.counters.requests_served;
   Result<Encoded> result =
       co_await (access == Access::kMutate ? execute_once(operation, space, execute) : execute());
   if (operation.is_read_only_) {
