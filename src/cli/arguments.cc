@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint32_t kDefaultLocalNodeCount = 4;
 constexpr uint32_t kMaxThreadCount = 64;
+constexpr uint32_t kMaxArchiveConcurrency = 1'000'000;
 
 /// The variables for a task's rank and the task count. Slurm's are last, because they also reach
 /// the tasks of another launcher inside an allocation.
@@ -33,12 +34,22 @@ Result<uint32_t> parse_thread_count(std::string_view text) {
   return parse_integer(text, 1, kMaxThreadCount);
 }
 
+Result<uint32_t> parse_archive_concurrency(std::string_view text) {
+  return parse_integer(text, 0, kMaxArchiveConcurrency);
+}
+
 Result<std::optional<Launcher>> parse_launcher(std::string_view text) {
   if (text == "auto") return std::nullopt;
   if (text == "slurm") return Launcher::kSlurm;
   if (text == "mpi") return Launcher::kMpi;
   if (text == "local") return Launcher::kLocal;
   return make_error(EINVAL, "'{}' is not auto, slurm, mpi or local", text);
+}
+
+Result<StagingMode> parse_staging_mode(std::string_view text) {
+  if (text == "blocking") return StagingMode::kBlocking;
+  if (text == "overlapped") return StagingMode::kOverlapped;
+  return make_error(EINVAL, "'{}' is not blocking or overlapped", text);
 }
 
 template <typename Target, typename Parser>
@@ -74,6 +85,12 @@ void add_settings_options(CLI::App& app, ClusterSettings& settings) {
                     "TCP ports to listen on; each daemon needs 3 (default: any)");
   add_parsed_option(app, "--threads", "N", settings.thread_count, parse_thread_count,
                     "I/O threads of each daemon (default: half its cores, at most 8)");
+  add_parsed_option(app, "--archive-bandwidth", "RATE", settings.archive_limits.bytes_per_second,
+                    parse_bandwidth,
+                    "Limit of all nodes' archive reads and writes (default: none)");
+  add_parsed_option(app, "--archive-concurrency", "N", settings.archive_limits.concurrency,
+                    parse_archive_concurrency,
+                    "Limit of all nodes' concurrent archive operations (default: none)");
   add_parsed_option(app, "--log-dir", "DIR", settings.log_directory, parse_directory,
                     "Keep logs here (default: the state directory, until teardown)");
 }
@@ -157,6 +174,9 @@ class ArgumentParser {
         ->type_name("STORE_PATH ARCHIVE_DIR")
         ->take_all()
         ->allow_extra_args(false);
+    add_parsed_option(app, "--staging", "blocking|overlapped", arguments_.staging_mode,
+                      parse_staging_mode,
+                      "Whether staging runs during COMMAND (default: blocking)");
     add_report_option(app, "Write one JSON line for each staged-out file");
     app.add_flag("--no-preload", arguments_.disables_preload,
                  "Run COMMAND without the preload library, through FUSE alone");

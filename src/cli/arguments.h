@@ -17,6 +17,8 @@ enum class Subcommand : uint8_t {
   kDaemon
 };
 
+enum class StagingMode : uint8_t { kBlocking, kOverlapped };
+
 /// A parsed command line, with all defaults applied.
 struct Arguments {
   Subcommand subcommand = Subcommand::kHelp;
@@ -24,6 +26,7 @@ struct Arguments {
   LaunchOptions launch;   ///< Its state directory is set for every subcommand.
   DaemonOptions daemon;
   std::vector<Transfer> transfers;
+  StagingMode staging_mode = StagingMode::kBlocking;
   std::string report_path;
   CommandLine command;
   bool disables_preload = false;

@@ -12,6 +12,8 @@ namespace mayfly {
 namespace {
 
 constexpr double kMaxSizeBytes = 1e18;
+/// A lower rate is probably a number whose unit is missing.
+constexpr uint64_t kMinBytesPerSecond = 100 * kKiB;
 constexpr Duration kMaxDuration = 8760h;
 
 struct Quantity {
@@ -53,6 +55,19 @@ Result<Size> parse_size(std::string_view text) {
   const double bytes = quantity->number * *unit_bytes;
   if (bytes > kMaxSizeBytes) return make_error(EINVAL, "'{}' is too large", text);
   return Size{.bytes = static_cast<uint64_t>(std::llround(bytes))};
+}
+
+Result<uint64_t> parse_bandwidth(std::string_view text) {
+  const Result<Size> size =
+      parse_size(text.substr(0, text.size() - (text.ends_with("/s") ? 2 : 0)));
+  // "Gb/s" usually counts bits, although the "gb" of a size counts bytes.
+  if (!size || size->percent != 0 || text.ends_with("b/s")) {
+    return make_error(EINVAL, "'{}' is not a rate in bytes, such as 500M or 50GB/s", text);
+  }
+  if (size->bytes != 0 && size->bytes < kMinBytesPerSecond) {
+    return make_error(EINVAL, "'{}' is below {} KiB/s", text, kMinBytesPerSecond / kKiB);
+  }
+  return size->bytes;
 }
 
 Result<Duration> parse_duration(std::string_view text) {

@@ -11,6 +11,9 @@ namespace mayfly {
 /// Accepts "512M", "4 GiB", "1.5g", "2TB" and "80%". Only units such as "GB" are decimal.
 Result<Size> parse_size(std::string_view text);
 
+/// Accepts a size other than a percentage, with or without "/s". Returns bytes per second.
+Result<uint64_t> parse_bandwidth(std::string_view text);
+
 /// Accepts "30s", "1.5 min", "500ms", "1h", and a number of seconds.
 Result<Duration> parse_duration(std::string_view text);
 

@@ -102,6 +102,10 @@ class DataServer {
     node_.emplace(*executor_, *endpoint_, *membership_, *store_,
                   NodeOptions{layout, get_budget(), options_.settings.io_timeout,
                               block_memory_.mapping.get_bytes()});
+    archive_throttle_.emplace(
+        *executor_, *endpoint_, *membership_, staging_threads_,
+        ArchiveThrottleOptions{options_.settings.archive_limits,
+                               get_staging_concurrency(get_budget().staging_bytes)});
     staging_.emplace(StagingEnvironment{
         .executor = *executor_,
         .endpoint = *endpoint_,
@@ -110,6 +114,7 @@ class DataServer {
         .create_fenced_file_system = std::bind_front(&Node::create_fenced_file_system, &*node_),
         .archive = get_posix_archive(),
         .runner = staging_threads_,
+        .throttle = *archive_throttle_,
         .layout = layout,
         .memory_bytes = get_budget().staging_bytes,
         .on_plan_finished = [this] { supervisor_.send_message("tear down"); }});
@@ -167,6 +172,7 @@ class DataServer {
   std::unique_ptr<Membership> membership_;
   ipc::SharedMemory block_memory_;
   std::optional<Node> node_;
+  std::optional<ArchiveThrottle> archive_throttle_;
   std::optional<StagingService> staging_;
   std::unique_ptr<FuseServer> fuse_server_;
   std::unique_ptr<ipc::Server> ipc_server_;

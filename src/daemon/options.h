@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "runtime/address.h"
+#include "staging/archive_limits.h"
 
 namespace mayfly {
 
@@ -45,6 +46,7 @@ struct ClusterSettings {
   std::string interface;
   PortRange ports;
   uint32_t thread_count = 0;  ///< 0 derives it from the cores.
+  ArchiveLimits archive_limits;
 };
 
 /// Exactly one of `rendezvous` and `launch_monitor` is set.

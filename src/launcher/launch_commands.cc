@@ -29,6 +29,10 @@ CommandLine make_daemon_command(const ClusterSettings& settings, const std::stri
   if (settings.disk) add_option("--disk", format_size_option(*settings.disk));
   if (settings.node_count != 0) add_option("--nodes", fmt::to_string(settings.node_count));
   if (settings.thread_count != 0) add_option("--threads", fmt::to_string(settings.thread_count));
+  if (!settings.archive_limits.is_unlimited()) {
+    add_option("--archive-bandwidth", fmt::to_string(settings.archive_limits.bytes_per_second));
+    add_option("--archive-concurrency", fmt::to_string(settings.archive_limits.concurrency));
+  }
   if (settings.ports.first != 0) {
     add_option("--ports", fmt::format("{}-{}", settings.ports.first, settings.ports.last));
   }

@@ -8,7 +8,7 @@
 #include "membership/membership.h"
 #include "rpc/endpoint.h"
 #include "staging/archive.h"
-#include "staging/blocking_runner.h"
+#include "staging/archive_throttle.h"
 #include "staging/paths.h"
 
 namespace mayfly {
@@ -22,7 +22,8 @@ struct StagingEnvironment {
   /// Returns a file system whose mutations take effect only under the given lease id.
   std::function<std::unique_ptr<FileSystem>(LeaseId)> create_fenced_file_system;
   Archive& archive;
-  BlockingRunner& runner;
+  BlockingRunner& runner;     ///< For blocking work that does not touch the archive.
+  ArchiveThrottle& throttle;  ///< For every call of `archive`.
   Layout layout;
   uint64_t memory_bytes = 0;  ///< `MemoryBudget::staging_bytes`.
   /// Is called on the executor of every reachable node, at most once, after the daemons have run
@@ -32,7 +33,7 @@ struct StagingEnvironment {
 };
 
 /// Returns the number of files that a node copies at once, which is also a suitable thread count.
-constexpr size_t get_staging_concurrency(uint64_t memory_bytes) {
+constexpr uint32_t get_staging_concurrency(uint64_t memory_bytes) {
   return std::clamp<uint64_t>(memory_bytes / (512 * kKiB), 2, 32);
 }
 

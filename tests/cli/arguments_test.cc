@@ -71,12 +71,12 @@ TEST(ArgumentsTest, LaunchedDaemonGetsEverySetting) {
   const Arguments up = *parse_line(
       "up --nodes 3 --memory 12.5% --disk 0 --disk-dir /ssd --mount /mnt --log-dir /logs "
       "--state-dir /state --deadline 1.5s --io-timeout 2m --interface ib0 --ports 70-80 --threads "
-      "5");
+      "5 --archive-bandwidth 2GB/s --archive-concurrency 7");
   const CommandLine command = make_launch_commands(up.launch, "", {"::1", 9}).back();
   const DaemonOptions daemon = parse_line(fmt::format("{}", fmt::join(command, " ")))->daemon;
-  EXPECT_THAT(daemon.settings,
-              FieldsAre(3, FieldsAre(0, 12.5), testing::Optional(FieldsAre(0, 0)), "/state", "/mnt",
-                        "/ssd", "/logs", 1500ms, 2min, "ib0", FieldsAre(70, 80), 5));
+  EXPECT_THAT(daemon.settings, FieldsAre(3, FieldsAre(0, 12.5), testing::Optional(FieldsAre(0, 0)),
+                                         "/state", "/mnt", "/ssd", "/logs", 1500ms, 2min, "ib0",
+                                         FieldsAre(70, 80), 5, FieldsAre(2'000'000'000, 7)));
   EXPECT_EQ(daemon.rank.value, 2);
   EXPECT_EQ(daemon.launch_monitor->to_string(), "[::1]:9");
 }

@@ -43,11 +43,13 @@ class StagingCluster::Runner final : public BlockingRunner {
 
 struct StagingCluster::Services {
   Runner runner;
+  std::optional<ArchiveThrottle> throttle;
   std::optional<StagingService> service;
 };
 
-StagingCluster::StagingCluster(uint32_t node_count, uint64_t seed)
-    : simulation_(seed),
+StagingCluster::StagingCluster(uint32_t node_count, uint64_t seed, ArchiveLimits limits)
+    : limits_(limits),
+      simulation_(seed),
       nodes_(simulation_,
              {.node_count = node_count,
               .shard_count = 4 * node_count,
@@ -58,6 +60,9 @@ StagingCluster::StagingCluster(uint32_t node_count, uint64_t seed)
 
 std::shared_ptr<void> StagingCluster::attach_services(SimulatedNode& node) {
   auto services = std::make_shared<Services>(Runner(*this, node.get_id()));
+  services->throttle.emplace(
+      node.get_executor(), node.get_endpoint(), node.get_membership(), services->runner,
+      ArchiveThrottleOptions{limits_, get_staging_concurrency(kStagingBytes)});
   services->service.emplace(StagingEnvironment{
       .executor = node.get_executor(),
       .endpoint = node.get_endpoint(),
@@ -67,6 +72,7 @@ std::shared_ptr<void> StagingCluster::attach_services(SimulatedNode& node) {
           [&node](LeaseId lease) { return node.get_stack().create_fenced_file_system(lease); },
       .archive = archive_,
       .runner = services->runner,
+      .throttle = *services->throttle,
       .layout = {node.get_view().get_shard_count(), ClusterOptions().chunk_size},
       .memory_bytes = kStagingBytes,
       .on_plan_finished = [this, id = node.get_id()] { finished_nodes_.insert(id); },

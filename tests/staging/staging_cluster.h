@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/simulated_cluster.h"
+#include "staging/archive_limits.h"
 #include "staging/client.h"
 #include "staging/report_files.h"
 #include "staging/store_tree.h"
@@ -17,7 +18,7 @@ namespace mayfly {
 /// it to /data in the store, and `stage_out` copies that to /output in the archive.
 class StagingCluster {
  public:
-  explicit StagingCluster(uint32_t node_count = 4, uint64_t seed = 1);
+  explicit StagingCluster(uint32_t node_count = 4, uint64_t seed = 1, ArchiveLimits limits = {});
 
   Simulation& get_simulation() { return simulation_; }
   SimulatedCluster& get_nodes() { return nodes_; }
@@ -68,6 +69,7 @@ class StagingCluster {
   std::shared_ptr<void> attach_services(SimulatedNode& node);
   Tree make_input();
 
+  const ArchiveLimits limits_;
   Simulation simulation_;
   SimulatedArchive archive_;
   ReportFiles files_;

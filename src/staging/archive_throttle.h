@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "membership/membership.h"
+#include "rpc/endpoint.h"
+#include "staging/admission_queue.h"
+#include "staging/blocking_runner.h"
+
+namespace mayfly {
+
+struct ArchiveThrottleOptions {
+  ArchiveLimits limits;       ///< Equal on all nodes.
+  uint32_t thread_count = 0;  ///< Of the runner; at least 2.
+  /// Returns a number that changes whenever this node's applications read or write the store.
+  std::function<uint64_t()> get_application_io_count = [] { return 0; };
+};
+
+/// Runs a node's archive operations within the store-wide `ArchiveLimits`, by priority.
+///
+/// The limits are divided among a few grantors, the lowest-ranked members, and each operation waits
+/// for a permit from one of them. So one busy node can use the whole limit. A permit is a call from
+/// the grantor that returns when the operation ends, so the failure of either node frees it; the
+/// operations that are running then may exceed the limit. Without limits, no message is sent.
+///
+/// Background operations never occupy all threads, and only a quarter of them while the node's
+/// applications use the store. Construct and use the throttle on the executor.
+class ArchiveThrottle {
+ public:
+  ArchiveThrottle(Executor& executor, Endpoint& endpoint, const Membership& membership,
+                  BlockingRunner& runner, ArchiveThrottleOptions options);
+
+  /// As `BlockingRunner::run_callback`, once `operation` is admitted. Requesting a stop of
+  /// `promotion`, on the executor, raises the priority of a waiting operation to `kDemand`.
+  Task<> run_callback(ArchiveOperation operation, Callback function,
+                      std::stop_token promotion = {});
+
+  /// As `run_callback`, and yields the result of `function`.
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> run_function(ArchiveOperation operation, Function function,
+                                                    std::stop_token promotion = {}) {
+    std::optional<std::invoke_result_t<Function>> result;
+    co_await run_callback(operation, [&] { result.emplace(function()); }, std::move(promotion));
+    co_return std::move(*result);
+  }
+
+ private:
+  using PermitId = Id<struct PermitTag, uint64_t>;
+  struct RequestPermit;
+  struct GrantPermit;
+  struct Permit {
+    bool is_granted = false;
+    Condition changed;
+  };
+
+  Task<bool> acquire_background_slot(std::stop_token promotion);
+  uint32_t count_grantors() const;
+  NodeId choose_grantor();
+  Task<PermitId> acquire_permit(ArchiveOperation operation, std::stop_token promotion);
+  void release_permit(PermitId permit);
+  Task<> request_until_granted(RequestPermit request);
+  Task<Status> serve_request(NodeId sender, RequestPermit request);
+  Task<Status> serve_grant(GrantPermit grant);
+
+  Executor& executor_;
+  Endpoint& endpoint_;
+  const Membership& membership_;
+  BlockingRunner& runner_;
+  const ArchiveThrottleOptions options_;
+  AdmissionQueue background_queue_;
+  AdmissionQueue thread_queue_;
+  AdmissionQueue grantor_queue_;
+  std::map<PermitId, Permit> permits_;  ///< At most one for each thread.
+  uint64_t request_count_ = 0;
+  uint64_t application_io_count_ = 0;
+  TimePoint application_active_until_ = TimePoint::min();
+};
+
+}  // namespace mayfly
