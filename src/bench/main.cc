@@ -139,7 +139,9 @@ void add_main_job_options(CLI::App& command, MainJobOptions& options) {
 
 void add_operations_options(CLI::App& command, OperationsOptions& options) {
   command.add_option("--seed", options.seed, "Seed of all contents")->capture_default_str();
-  command.add_option("--suites", options.suites, "Comma-separated suites (default: all)")
+  command
+      .add_option("--suites", options.suites,
+                  "Comma-separated suites (default: all but checkpoint)")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::IsMember(get_suite_names()));

@@ -22,6 +22,7 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kConnectRetryInterval = 100ms;
+constexpr int64_t kMaxKeepaliveSeconds = 32767;  // The kernel's limit.
 
 Error convert_error(const error_code& error, std::string_view context) {
   return make_error(ECONNABORTED, "{}: {}", context, error.message());
@@ -38,7 +39,9 @@ struct Connection {
     };
     set_option(IPPROTO_TCP, TCP_NODELAY, 1);
     set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-    set_option(IPPROTO_TCP, TCP_KEEPIDLE, 1);
+    // With a probe each second, 16,384 idle ranks would send the coordinator as many packets.
+    const int64_t idle_seconds = std::clamp<int64_t>(peer_timeout / 2s, 1, kMaxKeepaliveSeconds);
+    set_option(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle_seconds));
     set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
     set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(peer_timeout / 1ms));
   }

@@ -93,6 +93,21 @@ std::vector<Phase> make_shared_suite(const std::string& directory,
           make_unlink_phase("remove-shared", make_single_file_set({path}))};
 }
 
+/// The first checkpoint is the longer one, so that the size check detects a missing truncate.
+std::vector<Phase> make_checkpoint_suite(const std::string& directory,
+                                         const OperationsOptions& options) {
+  const std::string path = directory + "/records";
+  const auto created = make_shared_layout(path, options.shared_record_count + 1, options.seed);
+  const auto truncated = make_shared_layout(path, options.shared_record_count, options.seed + 1);
+  Workload suite;
+  suite.add_phases({make_record_write_phase("write-created", created),
+                    make_record_read_phase("read-created", created)});
+  suite.add_phases(make_truncating_write_phases("open-truncated", "write-truncated", truncated));
+  suite.add_phases({make_record_read_phase("read-truncated", truncated),
+                    make_unlink_phase("remove-checkpoint", make_single_file_set({path}))});
+  return suite.phases;
+}
+
 std::vector<Phase> make_cached_suite(const std::string& directory,
                                      const OperationsOptions& options) {
   const FileSpec file = {directory + "/projection", Dataset().mean_projection_size, options.seed};
@@ -108,11 +123,12 @@ struct Suite {
   std::vector<Phase> (*make_phases)(const std::string& directory, const OperationsOptions&);
 };
 
-constexpr std::array<Suite, 5> kSuites = {{{"empty", make_empty_suite},
+constexpr std::array<Suite, 6> kSuites = {{{"empty", make_empty_suite},
                                            {"small", make_small_suite},
                                            {"large", make_large_suite},
                                            {"shared", make_shared_suite},
-                                           {"cached", make_cached_suite}}};
+                                           {"cached", make_cached_suite},
+                                           {"checkpoint", make_checkpoint_suite}}};
 
 }  // namespace
 

@@ -14,7 +14,8 @@ std::vector<std::string> get_suite_names();
 /// All counts and sizes are for each rank.
 struct OperationsOptions {
   uint64_t seed = 1;
-  std::vector<std::string> suites = get_suite_names();
+  /// Without "checkpoint": some file systems fail concurrent O_CREAT opens of a new file.
+  std::vector<std::string> suites = {"empty", "small", "large", "shared", "cached"};
   uint64_t empty_file_count = 2000;
   uint64_t small_file_count = 1000;
   uint64_t large_file_size = 256 * kMiB;  ///< Rounded up to a multiple of 1 MiB.

@@ -4,6 +4,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+
 namespace mayfly::bench {
 namespace {
 
@@ -32,6 +37,33 @@ Status transfer_records(const StepContext& context, const Records& records, Chec
   }
   return {};
 }
+
+Status write_records_and_close(const StepContext& context, const Records& records,
+                               CheckedFile file) {
+  RETURN_IF_ERROR(transfer_records(context, records, file, &CheckedFile::write_range));
+  RETURN_IF_ERROR(file.sync());
+  return file.close();
+}
+
+/// The files that the ranks of this process keep open across a barrier. Thread-safe.
+class OpenFileTable {
+ public:
+  void add_file(const Rank& rank, CheckedFile file) {
+    const std::lock_guard lock(mutex_);
+    files_.insert_or_assign(rank.index, std::move(file));
+  }
+
+  /// Returns nothing if the rank has moved here from a lost node.
+  std::optional<CheckedFile> take_file(const Rank& rank) {
+    const std::lock_guard lock(mutex_);
+    auto entry = files_.extract(rank.index);
+    return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<uint64_t, CheckedFile> files_;
+};
 
 }  // namespace
 
@@ -107,11 +139,30 @@ Phase make_record_write_phase(std::string name, RecordLayout layout) {
   const auto run_step = [=](const StepContext& context, uint64_t) -> Status {
     const Records records = layout(context.rank);
     ASSIGN_OR_RETURN(CheckedFile file, context.tree.open_file(records.file, O_WRONLY | O_CREAT));
-    RETURN_IF_ERROR(transfer_records(context, records, file, &CheckedFile::write_range));
-    RETURN_IF_ERROR(file.sync());
-    return file.close();
+    return write_records_and_close(context, records, std::move(file));
   };
   return {std::move(name), make_fixed_count(1), run_step};
+}
+
+std::vector<Phase> make_truncating_write_phases(std::string open_name, std::string write_name,
+                                                RecordLayout layout) {
+  const auto open_files = std::make_shared<OpenFileTable>();
+  const auto open_file = [=](const StepContext& context, uint64_t) {
+    return context.statistics.measure_operation(0, [&]() -> Status {
+      ASSIGN_OR_RETURN(CheckedFile file, context.tree.open_file(layout(context.rank).file,
+                                                                O_WRONLY | O_CREAT | O_TRUNC));
+      open_files->add_file(context.rank, std::move(file));
+      return {};
+    });
+  };
+  Phase write_phase = make_record_write_phase(std::move(write_name), layout);
+  write_phase.run_step = [=, reopen_and_write = write_phase.run_step](const StepContext& context,
+                                                                      uint64_t step_index) {
+    std::optional<CheckedFile> file = open_files->take_file(context.rank);
+    return file ? write_records_and_close(context, layout(context.rank), *std::move(file))
+                : reopen_and_write(context, step_index);
+  };
+  return {{std::move(open_name), make_fixed_count(1), open_file}, std::move(write_phase)};
 }
 
 Phase make_record_read_phase(std::string name, RecordLayout layout) {

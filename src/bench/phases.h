@@ -70,6 +70,10 @@ Phase make_shared_create_phase(std::string name, const std::string& path);
 
 /// Each rank opens the file with O_CREAT, writes its records, calls fsync and closes the file.
 Phase make_record_write_phase(std::string name, RecordLayout layout);
+/// Two phases: each rank opens the file with O_CREAT and O_TRUNC, and after the barrier continues
+/// as above on that descriptor. Without the barrier, a late open would erase other ranks' records.
+std::vector<Phase> make_truncating_write_phases(std::string open_name, std::string write_name,
+                                                RecordLayout layout);
 /// Each rank checks the file's size and the records of its peer on the next node.
 Phase make_record_read_phase(std::string name, RecordLayout layout);
 

@@ -1,0 +1,1 @@
+"""The failures that appear only at scale, on one machine or on one machine for each node."""

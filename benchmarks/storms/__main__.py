@@ -1,0 +1,114 @@
+"""Runs one storm and prints a JSON line for each measurement (docs/benchmarks.md).
+
+Words after `--` are options of the store, such as `--memory 64M`.
+"""
+
+import argparse
+import resource
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+from .bring_up import run_bring_up_storm
+from .create import CreateOptions, run_create_storm
+from .hosts import Hosts
+from .node_death import NodeDeathOptions, run_node_death
+from .raw_tcp import measure_raw_tcp
+from .store import StoreOptions, StormFailure
+
+
+def parse_address(text: str) -> tuple[str, int]:
+    host, _, port = text.rpartition(":")
+    if not host or not port.isdecimal():
+        raise argparse.ArgumentTypeError(f"'{text}' is not HOST:PORT")
+    return host, int(port)
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python3 -m benchmarks.storms", description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("storm", choices=["bring-up", "create", "node-death", "raw-tcp"])
+    parser.add_argument("--nodes", type=int, required=True)
+    parser.add_argument("--repeats", type=int, default=1, help="runs, each with a new store")
+    parser.add_argument("--launcher", choices=["local", "mpi"], default="local",
+                        help="on one machine")
+
+    group = parser.add_argument_group("separate machines: start the command once on each")
+    group.add_argument("--coordinator", type=parse_address, metavar="HOST:PORT",
+                       help="address of host 0; the next two ports are used too")
+    group.add_argument("--host-index", type=int, default=0, help="from 0 to --nodes minus 1")
+    group.add_argument("--secret-file", type=Path, help="for `mayfly daemon`")
+
+    group = parser.add_argument_group("create and raw-tcp")
+    group.add_argument("--processes", type=int, default=64, help="of each node")
+    group.add_argument("--suites", default="small,empty,checkpoint,large",
+                       help="of `mayfly-bench operations`, in order")
+    group.add_argument("--empty-files", type=int, default=100, help="of each process")
+    group.add_argument("--shared-records", type=int, default=32, help="of each process")
+    group.add_argument("--large-size", default="8MiB", help="of each process's file")
+    group.add_argument("--no-preload", action="store_true", help="use FUSE alone")
+    group.add_argument("--raw-seconds", type=float, default=5.0, help="for each message size")
+
+    group = parser.add_argument_group("node-death")
+    group.add_argument("--victim", type=int, default=0, help="a rank; 0 is the consensus leader")
+    group.add_argument("--fill", type=float, default=0.85,
+                       help="both copies of the stored data, as a fraction of --memory")
+    group.add_argument("--steady-seconds", type=float, default=8.0,
+                       help="of warm-up, and again of load before the fault")
+    group.add_argument("--clock-skew", type=float, default=0.0, metavar="SECONDS",
+                       help="the largest difference between the clocks of two machines")
+    group.add_argument("--external-fault", action="store_true",
+                       help="after the line fault-due, wait for the victim's machine to fail")
+    return parser
+
+
+def check_arguments(parser: argparse.ArgumentParser, arguments: argparse.Namespace) -> None:
+    host_count = arguments.nodes if arguments.coordinator else 1
+    if not 0 <= arguments.host_index < host_count:
+        parser.error(f"--host-index {arguments.host_index} is outside 0 to {host_count - 1}")
+    if not 0 <= arguments.victim < arguments.nodes - 1:  # The last rank runs on host 0.
+        parser.error(f"--victim {arguments.victim} is outside 0 to {arguments.nodes - 2}")
+    if arguments.storm == "raw-tcp" and not arguments.coordinator:
+        parser.error("raw-tcp needs --coordinator")
+    if arguments.storm != "raw-tcp" and arguments.coordinator and not arguments.secret_file:
+        parser.error("--coordinator needs --secret-file")
+
+
+def run_storm(hosts: Hosts, arguments: argparse.Namespace, store_arguments: list[str]) -> None:
+    store = StoreOptions(arguments.nodes, arguments.launcher, arguments.secret_file,
+                         store_arguments)
+    if arguments.storm == "bring-up":
+        run_bring_up_storm(hosts, store)
+    elif arguments.storm == "create":
+        run_create_storm(hosts, store, CreateOptions(
+            arguments.suites.split(","), arguments.processes, arguments.empty_files,
+            arguments.shared_records, arguments.large_size, not arguments.no_preload))
+    elif arguments.storm == "node-death":
+        run_node_death(hosts, store, NodeDeathOptions(
+            arguments.victim, arguments.fill, arguments.steady_seconds, arguments.clock_skew,
+            arguments.external_fault))
+    else:
+        measure_raw_tcp(hosts, arguments.processes, arguments.raw_seconds)
+
+
+def main() -> None:
+    words = sys.argv[1:]
+    separator_index = words.index("--") if "--" in words else len(words)
+    parser = create_parser()
+    arguments = parser.parse_args(words[:separator_index])
+    check_arguments(parser, arguments)
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    try:
+        with ExitStack() as cleanup:
+            hosts = Hosts(arguments.host_index, arguments.nodes if arguments.coordinator else 1,
+                          arguments.coordinator or ("", 0), cleanup)
+            for _ in range(arguments.repeats):
+                run_storm(hosts, arguments, words[separator_index + 1:])
+    except (StormFailure, OSError, subprocess.SubprocessError) as error:
+        sys.exit(f"{arguments.storm} failed: {error}")
+
+
+if __name__ == "__main__":
+    main()
