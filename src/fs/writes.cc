@@ -1,5 +1,6 @@
 #include "fs/writes.h"
 
+#include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "fs/chunk_reads.h"
 
@@ -68,6 +69,12 @@ void note_unpublished(FileActivity& activity, WriteProgress progress) {
   activity.unpublished = progress;
 }
 
+/// Keeps a file in use, so that it is not freed before a timed-out write arrives at `shard`.
+/// Nothing would erase that write's data.
+Task<> hold_until_cancelled(Client& client, [[maybe_unused]] FileRef file, ShardId shard) {
+  co_await client.shards.wait_for_cancellations(shard);
+}
+
 Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, uint64_t offset,
                          std::span<const std::byte> bytes, const ByteMask* mask,
                          RequestScope scope) {
@@ -85,6 +92,10 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
       },
       bytes.size() >= kMinBulkBytes);
   Result<WriteData::Reply> reply = co_await client.shards.call(shard, request, scope);
+  if (reply.get_code() == ETIMEDOUT && !is_bug_planted("timed_out_write_forgotten")) {
+    client.node.executor.spawn(
+        hold_until_cancelled(client, client.cache.get_file(file.get_id()), shard));
+  }
   if (!reply) {
     // The write may have changed the inode all the same.
     file.hold = std::min(file.hold, Hold::kHeld);

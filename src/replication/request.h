@@ -65,6 +65,16 @@ struct RequestBatch {
   bool is_valid() const { return requests.size() <= kMaxSize; }
 };
 
+/// Makes the primary reject every attempt of request `id` that it has not executed yet.
+struct CancelRequest {
+  static constexpr std::string_view kName = "replication.cancel_request";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  static constexpr Access kAccess = Access::kReadRecords;
+  using Reply = Empty;
+
+  RequestId id;
+};
+
 /// Selects the connection for a shard's traffic. The shards that two nodes share are evenly
 /// spaced, so their ids are mixed first.
 constexpr uint32_t get_flow(ShardId shard, uint64_t data_bytes) {

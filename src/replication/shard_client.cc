@@ -63,9 +63,24 @@ Task<Result<Encoded>> ShardClient::call_encoded(
       co_return make_error(kConflict, "shard {} is unavailable", shard);
     }
     if (scope.deadline.has_passed()) {
+      if (is_mutation && traits.data_bytes > 0 && header.attempt > 0) {
+        context_.executor.spawn(cancel_request(shard, header.id));
+      }
       co_return make_error(ETIMEDOUT, "shard {} did not answer within the I/O timeout", shard);
     }
   }
+}
+
+Task<> ShardClient::cancel_request(ShardId shard, RequestId id) {
+  const auto entry = cancelling_shards_.insert(shard);
+  // Without a deadline the call fails only if the shard is lost.
+  std::ignore = co_await call(shard, CancelRequest{id}, {});
+  cancelling_shards_.erase(entry);
+  request_cancelled_.notify_all();
+}
+
+Task<> ShardClient::wait_for_cancellations(ShardId shard) {
+  while (cancelling_shards_.contains(shard)) co_await request_cancelled_.wait();
 }
 
 Task<Status> ShardClient::call_fanout(Fanout& fanout) {

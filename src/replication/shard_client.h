@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
@@ -64,6 +66,9 @@ class ShardClient {
     co_return replies;
   }
 
+  /// Waits until no write to `shard` that has failed with ETIMEDOUT can take effect any more.
+  Task<> wait_for_cancellations(ShardId shard);
+
   /// Returns whether refusable mutations fail with EROFS now.
   bool is_store_read_only();
 
@@ -92,6 +97,7 @@ class ShardClient {
   Task<Result<Encoded>> call_encoded(
       ShardId shard, RequestTraits traits,
       absl::FunctionRef<Encoded(const RequestHeader&)> encode_attempt, RequestScope scope);
+  Task<> cancel_request(ShardId shard, RequestId id);
   Task<Status> call_fanout(Fanout& fanout);
   Task<Status> call_batch(Fanout& fanout, std::span<const size_t> indexes);
   std::optional<NodeId> find_server(ShardId shard, Access access) const;
@@ -102,6 +108,8 @@ class ShardClient {
   uint64_t next_serial_ = 1;
   absl::flat_hash_set<std::pair<ShardId, uint16_t>> used_slots_;
   std::optional<TimePoint> sole_survivor_since_;
+  std::multiset<ShardId> cancelling_shards_;  ///< One element for each running `cancel_request`.
+  Condition request_cancelled_;
 };
 
 }  // namespace mayfly

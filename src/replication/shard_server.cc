@@ -1,5 +1,7 @@
 #include "replication/shard_server.h"
 
+#include <limits>
+
 #include "base/planted_bug.h"
 
 namespace mayfly {
@@ -30,6 +32,12 @@ std::optional<Result<Encoded>> ShardOperation::find_stored_reply() const {
 ShardServer::ShardServer(const NodeContext& context, ReplicaSet& replicas, SpaceLedger& ledger)
     : context_(context), replicas_(replicas), ledger_(ledger) {
   context.endpoint.handle_calls<RequestBatch>(std::bind_front(&ShardServer::serve_batch, this));
+  handle_requests<CancelRequest>(
+      [](ShardOperation& operation, CancelRequest& request) -> Task<Status> {
+        if (operation.is_read_only()) co_return Error{kNotServing};
+        operation.get_shard().begin_attempt(request.id, std::numeric_limits<uint32_t>::max());
+        co_return {};
+      });
 }
 
 void ShardServer::register_handler(uint32_t message_type, Endpoint::EncodedHandler handler) {

@@ -1,0 +1,49 @@
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+#include "metadata/messages.h"
+
+namespace mayfly {
+namespace {
+
+uint64_t count_data_bytes(TestCluster& cluster) {
+  uint64_t byte_count = 0;
+  for (const NodeId node : cluster.get_live_nodes()) {
+    const Space used = cluster.get_node(node).get_store().get_usage().used;
+    byte_count += used.total_bytes - used.metadata_bytes;
+  }
+  return byte_count;
+}
+
+/// A write times out, its file is deleted, and only then does the write reach its chunk's primary.
+/// Until then `cancellation` applies to the requests that cancel it. Returns the data that remains.
+uint64_t delete_file_before_write_arrives(FrameAction cancellation) {
+  ClusterOptions options = make_test_options();
+  options.io_timeout = 3s;
+  TestCluster cluster(options);
+  const TestFile file = cluster.add_file();
+  const uint64_t offset = cluster.find_chunk_offset(file.id, kOtherShard);
+  const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+  cluster.filter_requests<WriteData>(kClient, FrameAction::kHold);
+  cluster.filter_requests<CancelRequest>(kClient, cancellation);
+  EXPECT_EQ(cluster.client.write_file(handle, offset, "late").get_code(), EIO);
+  cluster.client.close_file(handle).get();
+  cluster.observer.unlink_file(file.name).get();
+  cluster.run_for(5s);
+  cluster.release_frames();
+  cluster.run_for(30s);
+  return count_data_bytes(cluster);
+}
+
+TEST(TimedOutWriteTest, IsRejectedAfterItsCancellation) {
+  EXPECT_EQ(delete_file_before_write_arrives(FrameAction::kDeliver), 0);
+}
+
+TEST(TimedOutWriteTest, KeepsItsFileUntilItIsCancelled) {
+  const auto scenario = [] { return delete_file_before_write_arrives(FrameAction::kDrop); };
+  EXPECT_EQ(scenario(), 0);
+  EXPECT_GT(run_with_bug("timed_out_write_forgotten", scenario), 0);
+}
+
+}  // namespace
+}  // namespace mayfly
