@@ -2,6 +2,8 @@
 
 // The messages between the holders of a shard's copies.
 
+#include <algorithm>
+
 #include "placement/view.h"
 #include "replication/page_export.h"
 #include "rpc/transport.h"
@@ -63,6 +65,7 @@ struct Replicate {
   StreamPosition position;
   AccountedSpace spent;
   Mutation mutation;
+  std::vector<FileRange> skipped_ranges;  ///< See `Replica::get_skipped_ranges`.
 };
 
 /// Carries a page of a shard's older contents to a syncing backup, which may refuse it with ENOSPC.
@@ -82,7 +85,14 @@ struct ExportChanges {
   struct Reply {
     Mutation page;
     ExportCursor cursor;
-    Footprint uncertain;  ///< Set with the last, empty page.
+    Footprint uncertain;                    ///< Set with the last, empty page.
+    std::vector<FileRange> skipped_ranges;  ///< Set with the first page.
+
+    bool is_valid() const {
+      return std::ranges::all_of(skipped_ranges, [](const FileRange& range) {
+        return range.end - range.begin <= kMaxPageBytes;
+      });
+    }
   };
 
   CopyAddress copy;

@@ -16,6 +16,8 @@ struct ExportCursor {
   std::optional<std::string> next_key = "";  ///< Nothing once all records are exported.
   FileId file;
   uint64_t offset = 0;
+
+  bool is_at_start() const { return next_key && next_key->empty(); }
 };
 
 using RangeReader = std::function<Task<Result<BlockList>>(FileRange)>;

@@ -5,6 +5,12 @@
 #include "base/planted_bug.h"
 
 namespace mayfly {
+namespace {
+
+/// How long a promotion repeats failed disk reads before it opens the shard without their data.
+constexpr Duration kPromotionReadTimeout = 500ms;
+
+}  // namespace
 
 PrimaryShard::PrimaryShard(const NodeContext& context, SpaceLedger& ledger, ShardId id,
                            std::shared_ptr<Replica> replica)
@@ -20,8 +26,13 @@ Task<> PrimaryShard::activate(CreditPool& memory) {
   get_store().set_primary(true);
   const size_t range_count = replica_->get_uncertain_changes().to_footprint().ranges.size();
   const Credit credit = co_await memory.acquire(range_count * kMaxPageBytes);
-  for (Mutation& page : co_await export_uncertain_changes()) {
+  std::vector<FileRange> skipped_ranges;
+  for (Mutation& page : co_await export_uncertain_changes(skipped_ranges)) {
     if (!submit_mutation(std::move(page))) co_return;
+  }
+  if (!pending_.empty()) {
+    pending_.back().message.skipped_ranges = skipped_ranges;
+    replica_->set_skipped_ranges(std::move(skipped_ranges));
   }
   has_prefix_ = true;
   prefix_end_ = get_last_sequence();
@@ -32,20 +43,31 @@ Task<> PrimaryShard::activate(CreditPool& memory) {
   progressed_.notify_all();
 }
 
-Task<std::vector<Mutation>> PrimaryShard::export_uncertain_changes() {
+Task<std::vector<Mutation>> PrimaryShard::export_uncertain_changes(
+    std::vector<FileRange>& skipped_ranges) {
   std::vector<Mutation> pages;
   if (is_bug_planted("promotion_skips_uncertain_changes")) co_return pages;
   const ChangeSet changes = replica_->get_uncertain_changes();
-  Backoff backoff(context_);
-  for (ExportCursor cursor; !is_deposed_;) {
-    Result<Mutation> page = co_await export_page(get_store(), &changes, cursor);
-    if (!page) {
-      co_await backoff.wait();
-    } else if (page->is_empty()) {
-      break;
-    } else {
-      pages.push_back(*std::move(page));
+  ChangeSet skipped;
+  const TimePoint deadline = context_.executor.get_time() + kPromotionReadTimeout;
+  const auto reread_range = [&](FileRange range) -> Task<Result<BlockList>> {
+    for (Backoff backoff(context_);; co_await backoff.wait()) {
+      if (Result<BlockList> blocks = co_await get_store().read_blocks(range)) co_return blocks;
+      if (is_deposed_) co_return Error{kNotServing};
+      if (context_.executor.get_time() >= deadline && !is_bug_planted("promotion_awaits_disk"))
+        break;
     }
+    // The range may begin with a hole of any length, which needs no read.
+    range.begin =
+        get_store().find_next_range(range.file, range.begin, kBlockSize).value_or(range).begin;
+    skipped.add_footprint({.ranges = {range}});
+    skipped_ranges.push_back(range);
+    co_return BlockList();
+  };
+  for (ExportCursor cursor; !is_deposed_;) {
+    Result<Mutation> page = co_await export_page(get_store(), &changes, cursor, reread_range);
+    if (!page || page->is_empty()) break;
+    pages.push_back(skipped.subtract_from(*std::move(page)));
   }
   co_return pages;
 }
@@ -113,6 +135,12 @@ void PrimaryShard::expose_pending_data() {
       apply_data_update(get_store(), update);
     }
   }
+}
+
+bool PrimaryShard::has_skipped(FileRange range) const {
+  return std::ranges::any_of(replica_->get_skipped_ranges(), [&](const FileRange& skipped) {
+    return skipped.file == range.file && skipped.begin < range.end && range.begin < skipped.end;
+  });
 }
 
 void PrimaryShard::repair_data(const DataUpdate& update) {

@@ -48,6 +48,9 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   /// Applies the file data of uncommitted mutations, so that it matches the records.
   void expose_pending_data();
 
+  /// Returns whether a write to `range` from before this term may be in no readable copy.
+  bool has_skipped(FileRange range) const;
+
   /// Replaces corrupt data in this copy alone, if the store has room for it.
   void repair_data(const DataUpdate& update);
 
@@ -64,7 +67,8 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   };
   using AttemptOrder = std::pair<RequestId::Order, uint32_t>;
 
-  Task<std::vector<Mutation>> export_uncertain_changes();
+  /// Leaves out the ranges that the disk keeps failing to read, and adds them to `skipped_ranges`.
+  Task<std::vector<Mutation>> export_uncertain_changes(std::vector<FileRange>& skipped_ranges);
   void send_pending_mutations();
   /// Keeps small mutations from queueing behind the data of other shards.
   CallOptions select_route(const Mutation& first) const;

@@ -40,6 +40,7 @@ void Replica::apply_backfill(Mutation page) {
 }
 
 void Replica::mark_in_sync() {
+  skipped_ranges_.clear();
   overlay_.reset();
   overlay_charge_.set_bytes(0);
 }
@@ -62,6 +63,19 @@ ChangeSet Replica::get_uncertain_changes() const {
 
 void Replica::add_uncertain_footprint(Footprint footprint) {
   uncertain_.push_back({.footprint = std::move(footprint)});
+}
+
+Mutation Replica::make_invalidation(std::span<const FileRange> skipped_ranges) const {
+  const ChangeSet uncertain = get_uncertain_changes();
+  Mutation mutation;
+  for (const FileRange& skipped : skipped_ranges) {
+    for (const FileRange& range : uncertain.intersect_range(skipped)) {
+      BlockList blocks = make_blocks(range.begin, std::vector<std::byte>(range.end - range.begin));
+      for (Block& block : blocks) block.checksum = ~block.checksum;
+      mutation.data.push_back({range, std::move(blocks)});
+    }
+  }
+  return mutation;
 }
 
 }  // namespace mayfly

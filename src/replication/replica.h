@@ -44,6 +44,15 @@ class Replica {
   void add_uncertain_footprint(Footprint footprint);
   void clear_uncertain_changes() { uncertain_.clear(); }
 
+  /// Uncertain ranges that the primary could not read at its promotion, and that the stream
+  /// therefore lacks. They are forgotten when the shard is protected again.
+  const std::vector<FileRange>& get_skipped_ranges() const { return skipped_ranges_; }
+  void set_skipped_ranges(std::vector<FileRange> ranges) { skipped_ranges_ = std::move(ranges); }
+
+  /// Returns a mutation that makes `skipped_ranges` unreadable wherever this fallback copy may
+  /// differ from its successor, whose data there may have been acknowledged.
+  Mutation make_invalidation(std::span<const FileRange> skipped_ranges) const;
+
  private:
   struct SequencedFootprint {
     uint64_t sequence = 0;
@@ -54,6 +63,7 @@ class Replica {
   uint64_t applied_sequence_ = 0;
   bool has_prefix_ = false;
   std::vector<SequencedFootprint> uncertain_;
+  std::vector<FileRange> skipped_ranges_;
   std::optional<ChangeSet> overlay_;
   MetadataCharge overlay_charge_;
 };

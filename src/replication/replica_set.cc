@@ -135,6 +135,7 @@ Task<Result<Replicate::Reply>> ReplicaSet::serve(CallContext& call, Replicate re
   Replicate::Reply reply;
   if (replica->apply_in_order(request.position, std::move(request.mutation))) {
     reply.granted = ledger_.record_spending(call.sender, request.spent);
+    if (!request.skipped_ranges.empty()) replica->set_skipped_ranges(request.skipped_ranges);
   }
   reply.applied_sequence = replica->get_applied_sequence();
   if (has_blocks) co_await context_.store.wait_for_memory();
@@ -160,6 +161,7 @@ Task<Result<ExportChanges::Reply>> ReplicaSet::serve(CallContext& call, ExportCh
   if (!replica) co_return Error{kNotServing};
   ExportChanges::Reply reply{.cursor = std::move(request.cursor)};
   if (const ChangeSet* overlay = replica->get_complete_overlay()) {
+    if (reply.cursor.is_at_start()) reply.skipped_ranges = replica->get_skipped_ranges();
     CO_ASSIGN_OR_RETURN(reply.page,
                         co_await export_page(replica->get_store(), overlay, reply.cursor));
   }

@@ -141,6 +141,11 @@ Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId sour
   const ExportChanges request{{shard, source.created, context_.get_epoch()}, std::move(cursor)};
   CO_ASSIGN_OR_RETURN(auto reply, co_await context_.endpoint.call(source.node, request));
   if (stop.stop_requested()) co_return std::nullopt;
+  if (!reply.skipped_ranges.empty() && !is_bug_planted("merge_trusts_skipped_ranges")) {
+    Mutation invalidation = replica.make_invalidation(reply.skipped_ranges);
+    if (!ledger_.has_repair_space(estimate_mutation_space(invalidation))) co_return Error{ENOSPC};
+    apply_mutation(replica.get_store(), std::move(invalidation));
+  }
   if (reply.page.is_empty()) {
     replica.add_uncertain_footprint(std::move(reply.uncertain));
     co_return std::nullopt;

@@ -91,6 +91,11 @@ Task<Result<Encoded>> ShardServer::execute_once(ShardOperation& operation, Space
   const RequestHeader& header = operation.header_;
   if (!shard.begin_attempt(header.id, header.attempt)) co_return Error{kNotServing};
   if (header.attempt > 0) {
+    // The stored reply would acknowledge data that only a failed disk holds.
+    if (operation.written_range_ && shard.has_skipped(*operation.written_range_) &&
+        operation.find_stored_reply()) {
+      co_return Error{kNotServing};
+    }
     if (auto stored = operation.find_stored_reply()) co_return *std::move(stored);
   }
   if (space.total_bytes > 0 && !is_bug_planted("space_not_secured")) {

@@ -108,6 +108,70 @@ TEST(ReadRepairTest, BackfillTakesUnreadableBlocksFromFallbackCopyOnceItsNodeRej
   EXPECT_TRUE(cluster.client.load_file(file.name).get() == contents);
 }
 
+/// Moves what `kBackup` holds so far to its disk, and then makes every read of that disk fail.
+void spill_and_fail_backup_disk(TestCluster& cluster) {
+  for (int index = 0; index < 24; ++index) {
+    cluster.add_file(make_contents(4 * kBlockSize), {kBackup, kSpare});
+  }
+  cluster.get_node(kBackup).get_disk().set_faults({.read_error_probability = 1});
+}
+
+/// Makes `kBackup` the main shard's primary, and returns the error code of a new file there.
+int fail_over_and_store_file(TestCluster& cluster) {
+  const EntryName name = cluster.make_name();
+  cluster.pause_and_evict(kPrimary);
+  return cluster.observer.store_file(name, "other").get_code();
+}
+
+TEST(ReadRepairTest, PromotionOpensTheShardAlthoughItsLastWriteIsUnreadable) {
+  const auto scenario = [] {
+    TestCluster cluster(make_spilling_options());
+    const EntryName name = cluster.make_name();
+    cluster.client.write_file(cluster.client.create_file(name).get(), 0, "data").get();
+    spill_and_fail_backup_disk(cluster);
+    if (const int code = fail_over_and_store_file(cluster)) return code;
+    EXPECT_EQ(cluster.observer.load_file(name).get_code(), EIO);
+    cluster.rejoin_node(kPrimary);
+    EXPECT_EQ(cluster.observer.load_file(name).get(), "data");
+    return 0;
+  };
+  EXPECT_EQ(scenario(), 0);
+  EXPECT_EQ(run_with_bug("promotion_awaits_disk", scenario), EIO);
+}
+
+TEST(ReadRepairTest, MergeKeepsACommittedWriteThatThePromotionSkipped) {
+  TestCluster cluster(make_spilling_options());
+  const EntryName name = cluster.make_name();
+  cluster.client.write_file(cluster.client.create_file(name).get(), 0, "data").get();
+  spill_and_fail_backup_disk(cluster);
+  ASSERT_EQ(fail_over_and_store_file(cluster), 0);
+  cluster.crash_and_evict(kBackup);
+  cluster.rejoin_node(kPrimary);
+  EXPECT_EQ(cluster.observer.load_file(name).get(), "data");
+}
+
+TEST(ReadRepairTest, MergeInvalidatesAWriteThatOnlyTheFailedDiskHeld) {
+  const auto scenario = [] {
+    TestCluster cluster(make_spilling_options());
+    const TestFile file = cluster.add_file("old");
+    const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+    cluster.get_network().set_link_blocked(kBackup, kPrimary, true);
+    const auto write = cluster.client.write_file(handle, 0, "new");
+    cluster.run_briefly();
+    spill_and_fail_backup_disk(cluster);
+    EXPECT_EQ(fail_over_and_store_file(cluster), 0);
+    cluster.heal_partitions();
+    cluster.run_for(1s);
+    EXPECT_FALSE(write.is_ready());
+    cluster.crash_and_evict(kBackup);
+    cluster.rejoin_node(kPrimary);
+    write.get();
+    return cluster.observer.load_file(file.name).get_code();
+  };
+  EXPECT_EQ(scenario(), EIO);
+  EXPECT_EQ(run_with_bug("merge_trusts_skipped_ranges", scenario), 0);
+}
+
 TEST(ReadRepairTest, FallbackReadIncludesWritesSinceTheEviction) {
   const auto scenario = [] {
     TestCluster cluster;
