@@ -4,6 +4,7 @@
 #include "fs/locks.h"
 #include "fs/names.h"
 #include "fs/open_file.h"
+#include "fs/sorted_listing.h"
 #include "fs/writes.h"
 
 namespace mayfly {
@@ -39,6 +40,12 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<Attributes>> get_attributes(FileId id) override {
     CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
     co_return co_await run_operation(get_current_attributes, std::ref(*file));
+  }
+
+  Task<Result<AnnotatedAttributes>> get_annotated_attributes(FileId id) override {
+    CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(id));
+    co_return AnnotatedAttributes{attributes, file->inode.annotation};
   }
 
   Task<Result<Attributes>> measure_attributes(FileId id) override {
@@ -88,6 +95,12 @@ class ClusterFileSystem final : public FileSystem {
     return run_operation(remove_entry, RemoveEntry{{directory, std::move(name)}, true});
   }
 
+  Task<Status> unlink_file_if(FileId directory, std::string name,
+                              EntryCondition condition) override {
+    return run_operation(remove_entry,
+                         RemoveEntry{.name = {directory, std::move(name)}, .condition = condition});
+  }
+
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                             std::string new_name, bool may_replace) override {
     const auto attempt = [](Client& client, const RenameEntry& request, RequestScope scope) {
@@ -101,6 +114,11 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) override {
     return run_operation(list_entries, std::ref(cursor));
+  }
+
+  Task<Result<DirectoryPage>> read_sorted_entries(FileId directory, std::string after_name,
+                                                  uint32_t max_count) override {
+    return run_operation(list_sorted_entries, directory, std::move(after_name), max_count);
   }
 
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
@@ -129,6 +147,21 @@ class ClusterFileSystem final : public FileSystem {
     if (attributes) co_return OpenedFile{handle, *attributes};
     std::ignore = co_await close_file(handle);
     co_return attributes.get_error();
+  }
+
+  Task<Result<OpenedFile>> create_unnamed_file(FileId directory, std::string name,
+                                               uint32_t mode) override {
+    CO_ASSIGN_OR_RETURN(
+        FileRef file,
+        co_await run_operation(create_unnamed_inode, EntryName{directory, std::move(name)}, mode));
+    co_return co_await open_created(std::move(file), {.is_writable = true});
+  }
+
+  Task<Status> link_file(FileHandle handle, FileId directory, std::string name,
+                         std::string annotation, EntryCondition condition) override {
+    return call_handle<Empty>(
+        handle, &OpenFile::link,
+        LinkFile{{directory, std::move(name)}, std::move(annotation), condition});
   }
 
   Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {

@@ -13,6 +13,10 @@ constexpr size_t kMaxNotedRecalls = 1024;
 /// A reader of the observer closes a file silently.
 constexpr Duration kPinCheckInterval = 200ms;
 
+uint64_t count_text_bytes(const FileState& file) {
+  return file.inode.symlink_target.size() + file.inode.annotation.size();
+}
+
 }  // namespace
 
 void FileReleaser::operator()(FileState* file) const { cache->remove_reference(*file); }
@@ -153,6 +157,7 @@ std::optional<EntryLease> FileCache::begin_entry_lease(const EntryName& name, Fi
 
 FileRef FileCache::add_reference(FileState& file) {
   if (file.reference_count++ == 0) {
+    unused_text_bytes_ -= count_text_bytes(file);
     file.unlink();
     files_in_use_.push_back(file);
   }
@@ -168,11 +173,13 @@ void FileCache::remove_reference(FileState& file) {
     return;
   }
   unused_files_.push_back(file);
-  while (files_.size() > capacity_ && !unused_files_.empty()) {
+  unused_text_bytes_ += count_text_bytes(file);
+  while (files_.size() + unused_text_bytes_ / kBytesPerFile > capacity_ && !unused_files_.empty()) {
     FileState& oldest = unused_files_.front();
     withdraw_attributes(oldest);
     if (oldest.reference_count > 0) continue;
     drop_name(oldest);
+    unused_text_bytes_ -= count_text_bytes(oldest);
     files_.erase(oldest.get_id());
   }
 }

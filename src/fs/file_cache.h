@@ -116,6 +116,7 @@ class FileCache {
   absl::flat_hash_map<std::pair<FileId, std::string_view>, FileState*> names_;
   IntrusiveList<FileState> files_in_use_;
   IntrusiveList<FileState> unused_files_;
+  uint64_t unused_text_bytes_ = 0;  ///< The symlink targets and annotations of `unused_files_`.
   IntrusiveList<PendingGrant> pending_grants_;
   EntryLeases entry_leases_;
   CacheObserver* observer_ = nullptr;

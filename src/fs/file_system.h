@@ -66,6 +66,9 @@ class FileSystem {
   virtual Task<Result<Attributes>> look_up(FileId directory, std::string name) = 0;
   virtual Task<Result<Attributes>> get_attributes(FileId file) = 0;
 
+  /// As `get_attributes`, with the annotation of the same state of the inode.
+  virtual Task<Result<AnnotatedAttributes>> get_annotated_attributes(FileId file) = 0;
+
   /// As `get_attributes`, but if this node has the file open for writing, the size covers the
   /// unflushed writes of all nodes. That costs a query to the chunks only if others write too.
   virtual Task<Result<Attributes>> measure_attributes(FileId file) = 0;
@@ -84,6 +87,10 @@ class FileSystem {
   virtual Task<Status> unlink_file(FileId directory, std::string name) = 0;
   virtual Task<Status> remove_directory(FileId directory, std::string name) = 0;
 
+  /// As `unlink_file`, but fails with ECANCELED unless `condition` holds.
+  virtual Task<Status> unlink_file_if(FileId directory, std::string name,
+                                      EntryCondition condition) = 0;
+
   /// Fails with EEXIST if the new name exists and `may_replace` is false.
   virtual Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                                     std::string new_name, bool may_replace) = 0;
@@ -92,11 +99,27 @@ class FileSystem {
   /// `cursor`. An empty result is the end of the listing. Unavailable shards are listed last.
   virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) = 0;
 
+  /// Returns up to `max_count` entries that follow `after_name`. The cost depends on `max_count`
+  /// and on the number of shards, not on the directory's size. Fails if a shard is unavailable.
+  virtual Task<Result<DirectoryPage>> read_sorted_entries(FileId directory, std::string after_name,
+                                                          uint32_t max_count) = 0;
+
   /// Creates and opens a regular file, or opens the existing one. Fails with EISDIR if the name is
   /// a directory and with EEXIST if it is a symlink.
   virtual Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                                OpenOptions options) = 0;
   virtual Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) = 0;
+
+  /// Creates a writable file that no lookup finds. It is freed when it is closed or this node is
+  /// evicted, unless `link_file` has been called with the same `directory` and `name`.
+  virtual Task<Result<OpenedFile>> create_unnamed_file(FileId directory, std::string name,
+                                                       uint32_t mode) = 0;
+
+  /// Atomically gives an unnamed file its name and `annotation`, replacing any file of that name.
+  /// Fails with ECANCELED unless `condition` holds, and may then be repeated. No write may be in
+  /// flight, and `handle` is read-only from the first call on.
+  virtual Task<Status> link_file(FileHandle handle, FileId directory, std::string name,
+                                 std::string annotation, EntryCondition condition) = 0;
 
   /// Through a writable `handle`, it also returns the unflushed writes of other nodes.
   virtual Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset,

@@ -26,6 +26,12 @@ Task<Result<MutationGuard>> begin_create(Client& client, FileState& directory, S
   co_return MutationGuard(directory);
 }
 
+/// Records that the request of `pending` has made this node the first writer of `file`.
+void note_creation(const PendingGrant& pending, FileState& file) {
+  file.get_activity().was_created_here = true;
+  if (pending.is_valid_for(file.get_id())) file.get_activity().is_writer = true;
+}
+
 Task<Status> begin_listing(Client& client, DirectoryCursor& cursor, RequestScope scope) {
   CO_ASSIGN_OR_RETURN(const GetDirectory::Reply directory,
                       co_await client.shards.call(get_inode_shard(cursor.directory),
@@ -85,9 +91,38 @@ Task<Result<FileRef>> create_entry(Client& client, const CreateEntry& request, R
   FileRef file = client.cache.get_file(grant.state.attributes.id);
   if (grant.hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
   FileCache::install_inode(pending, *file, std::move(grant));
-  if (is_regular) file->get_activity().was_created_here = true;
-  if (is_regular && pending.is_valid_for(file->get_id())) file->get_activity().is_writer = true;
+  if (is_regular) note_creation(pending, *file);
   co_return file;
+}
+
+Task<Result<FileRef>> create_unnamed_inode(Client& client, const EntryName& name, uint32_t mode,
+                                           RequestScope scope) {
+  CO_RETURN_IF_ERROR(check_name(name.name));
+  const ShardId shard = get_entry_shard(client.node.layout, name);
+  const PendingGrant pending(client.cache, shard, scope.lease, true);
+  CO_ASSIGN_OR_RETURN(InodeGrant grant,
+                      co_await client.shards.call(shard, CreateUnnamedFile{mode}, scope));
+  FileRef file = client.cache.get_file(grant.state.attributes.id);
+  FileCache::install_inode(pending, *file, std::move(grant));
+  note_creation(pending, *file);
+  co_return file;
+}
+
+Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope) {
+  const FileRef file = client.cache.get_file(request.file);
+  const FileRef directory = client.cache.get_file(request.name.directory);
+  const ShardId shard = file->get_shard();
+  if (shard != get_entry_shard(client.node.layout, request.name)) co_return Error{EXDEV};
+  CO_ASSIGN_OR_RETURN(const MutationGuard guard,
+                      co_await begin_create(client, *directory, shard, scope));
+  FileActivity& activity = file->get_activity();
+  activity.is_writer = false;
+  request.progress = activity.unpublished;
+  client.cache.take_back(request.file, shard, false);
+  request.released = client.cache.release_file(client.cache.find_name(request.name).get(), shard);
+  CO_RETURN_IF_ERROR(co_await client.shards.call(shard, request, scope));
+  if (activity.unpublished == request.progress) activity.unpublished.reset();
+  co_return {};
 }
 
 Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope) {

@@ -12,6 +12,13 @@ Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, Reques
 /// Returns the new file. This node is a writer of a regular one, and must close it.
 Task<Result<FileRef>> create_entry(Client& client, const CreateEntry& request, RequestScope scope);
 
+/// As above, for a file that may later become `name`.
+Task<Result<FileRef>> create_unnamed_inode(Client& client, const EntryName& name, uint32_t mode,
+                                           RequestScope scope);
+
+/// Keeps the directory alive until the request is decided, so `scope` must have no deadline.
+Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope);
+
 Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope);
 
 /// Keeps the target directory alive until the rename is decided, so `scope` must have no deadline.

@@ -1,6 +1,7 @@
 #include "fs/open_file.h"
 
 #include "fs/locks.h"
+#include "fs/names.h"
 #include "fs/reads.h"
 #include "fs/writes.h"
 
@@ -99,6 +100,16 @@ Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryL
   std::optional<AppendReservation> reservation;
   co_return co_await retry_with_locks(limits, [&](RequestScope scope) {
     return append_data(client_, *file_, bytes, reservation, scope);
+  });
+}
+
+Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
+  // If the request does not end the registration, the primary's polls of the unnamed file do.
+  if (std::exchange(is_writable_, false)) --file_->get_activity().writable_handle_count;
+  request.file = file_->get_id();
+  co_return co_await retry_operation(client_.node, limits, [&](RequestScope scope) {
+    return run_detached(link_inode(client_, request, {.lease = scope.lease, .is_refusable = true}),
+                        scope.deadline);
   });
 }
 

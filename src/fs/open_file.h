@@ -19,6 +19,7 @@ class OpenFile {
   Task<Status> write(uint64_t offset, std::span<const std::byte> bytes, const ByteMask* mask,
                      RetryLimits limits);
   Task<Result<uint64_t>> append(std::span<const std::byte> bytes, RetryLimits limits);
+  Task<Status> link(LinkFile request, RetryLimits limits);
   Task<Status> flush(RetryLimits limits);
   Task<Status> set_lock(FileLock lock, std::stop_token wait, RetryLimits limits);
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock, RetryLimits limits);
@@ -31,7 +32,7 @@ class OpenFile {
   Client& client_;
   const FileHandle handle_;
   FileRef file_;
-  const bool is_writable_;
+  bool is_writable_;
   bool is_opening_ = false;  ///< Stays set if `open` fails, so that `close` does not wait.
 };
 

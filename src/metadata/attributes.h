@@ -4,6 +4,7 @@
 #include <limits>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
@@ -12,6 +13,7 @@ namespace mayfly {
 
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
+inline constexpr size_t kMaxAnnotationLength = 16 * kKiB;
 inline constexpr uint32_t kModeMask = 07777;
 inline constexpr uint64_t kMaxFileSize = std::numeric_limits<int64_t>::max();
 
@@ -36,18 +38,39 @@ struct Attributes {
   bool is_damaged = false;  ///< A writeback of mapped pages failed; truncating to 0 clears it.
 };
 
+/// An annotation is an opaque description of a file's contents, such as a checksum. It is stored in
+/// the inode, and is dropped when the file is opened for writing or truncated.
+struct AnnotatedAttributes {
+  Attributes attributes;
+  std::string annotation;
+};
+
+/// What a name must refer to when a request takes effect. The default accepts everything.
+struct EntryCondition {
+  bool must_be_absent = false;
+  std::optional<FileId> file;
+  int64_t ctime_ns = 0;  ///< Of `file`.
+};
+
 /// The fields to change; the others keep their values.
 struct AttributeChange {
   std::optional<uint32_t> mode;
   std::optional<uint64_t> size;
   std::optional<int64_t> mtime_ns;
   bool marks_damaged = false;
+  std::optional<std::string> annotation;  ///< For directories only.
 };
 
 struct DirectoryEntry {
   std::string name;
   FileId id;
   FileType type = FileType::kRegular;
+};
+
+/// Consecutive entries in the byte order of their names.
+struct DirectoryPage {
+  std::vector<DirectoryEntry> entries;
+  std::optional<std::string> resume_after;  ///< Set if more entries may follow.
 };
 
 }  // namespace mayfly

@@ -1,6 +1,7 @@
 #include "metadata/entries.h"
 
 #include "base/planted_bug.h"
+#include "metadata/entry_condition.h"
 #include "metadata/inodes.h"
 #include "metadata/intents.h"
 #include "metadata/orphans.h"
@@ -142,6 +143,7 @@ Task<Status> serve_request(MetadataOperation operation, const RemoveEntry& reque
   CO_ASSIGN_OR_RETURN(LatchedEntry latched, co_await latch_entry(shard, request.name));
   if (!latched.entry) co_return Error{ENOENT};
   CO_RETURN_IF_ERROR(check_removable(latched.entry->type, request.is_directory));
+  CO_RETURN_IF_ERROR(co_await check_condition(shard, latched.entry, request.condition));
   if (request.is_directory) {
     co_return co_await run_transaction(
         operation, request.name, std::move(latched),
@@ -169,7 +171,9 @@ Task<Result<ListEntries::Reply>> serve_request(MetadataOperation operation,
     } else {
       reply.entries.push_back({std::string(name), entry.file, entry.type});
     }
-    if (prepared || byte_count >= kMaxListingBytes) reply.resume_after = name;
+    const bool is_full =
+        byte_count >= kMaxListingBytes || reply.entries.size() == request.max_count;
+    if (prepared || is_full) reply.resume_after = name;
     return !reply.resume_after;
   };
   scan_prefix(operation.shard.get_store(), make_entry_key({request.directory}).bytes,

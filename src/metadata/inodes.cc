@@ -24,6 +24,7 @@ Task<Status> finish_truncate(MetadataShard& shard, FileId file, Inode& inode) {
 void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size) {
   inode.size = size;
   inode.append_end = 0;
+  inode.annotation.clear();
   inode.mtime_ns = inode.ctime_ns;
   inode.is_damaged = inode.is_damaged && size > 0;
   inode.needs_trim = inode.chunk_limit > 1;
@@ -65,8 +66,8 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .has_writer = !inode.writers.empty(),
                               .has_several_writers = inode.writers.size() > 1,
                               .is_damaged = inode.is_damaged};
-  return {attributes, inode.generation, inode.emptied_generation, inode.chunk_limit,
-          inode.symlink_target};
+  return {attributes,        inode.generation,     inode.emptied_generation,
+          inode.chunk_limit, inode.symlink_target, inode.annotation};
 }
 
 Task<Result<Inode>> settle_inode(MetadataShard& shard, FileId file) {
@@ -118,6 +119,8 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
   if (change.size) CO_RETURN_IF_ERROR(check_regular_file(inode.type));
   if (change.size > kMaxFileSize) co_return Error{EFBIG};
+  if (change.annotation && inode.type != FileType::kDirectory) co_return Error{ENOTDIR};
+  if (change.annotation && change.annotation->size() > kMaxAnnotationLength) co_return Error{E2BIG};
   if (can_share_truncate(change, on_arrival, inode) && !is_bug_planted("truncates_not_coalesced")) {
     co_return make_inode_state(file, inode);
   }
@@ -134,6 +137,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   inode.mode = change.mode.value_or(inode.mode) & kModeMask;
   inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);
   inode.is_damaged = inode.is_damaged || change.marks_damaged;
+  if (change.annotation) inode.annotation = *change.annotation;
   put_inode(mutation, file, inode);
   CO_ASSIGN_OR_RETURN(InodeState reply, operation.attempt.submit_with_reply(
                                             std::move(mutation), make_inode_state(file, inode)));

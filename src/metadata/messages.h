@@ -27,6 +27,7 @@ struct InodeState {
   uint64_t emptied_generation = 0;
   uint64_t chunk_limit = 0;
   std::string symlink_target;
+  std::string annotation;
 };
 
 enum class Hold : uint8_t {
@@ -77,6 +78,7 @@ struct RemoveEntry {
   EntryName name;
   bool is_directory = false;
   FileId released;  ///< The sender has given up this file, which saves a `Recall`.
+  EntryCondition condition;
 };
 
 /// Goes to the shard of `source`. The sender must hold the target directory as for `CreateEntry`.
@@ -92,13 +94,11 @@ struct RenameEntry {
 
 struct ListEntries {
   MAYFLY_SHARD_REQUEST("metadata.list_entries", kMetadata, kReadRecords);
-  struct Reply {
-    std::vector<DirectoryEntry> entries;
-    std::optional<std::string> resume_after;  ///< Set if the shard may have more entries.
-  };
+  using Reply = DirectoryPage;
 
   FileId directory;
   std::string after_name;
+  std::optional<uint32_t> max_count;
 };
 
 struct GetDirectory {
@@ -143,6 +143,11 @@ struct SetAttributes {
 
   FileId file;
   AttributeChange change;
+
+  Space estimate_space() const {
+    const size_t length = change.annotation ? change.annotation->size() : 0;
+    return length > 0 ? estimate_metadata_space(2 * length) : Space();
+  }
 };
 
 /// Allows the sender to write the first `chunk_count` chunks, until a draining `Recall`.
@@ -171,6 +176,34 @@ struct PublishWrites {
   std::optional<WriteProgress> progress;
   bool removes_writer = false;
   FileId released;
+};
+
+/// Creates a regular file without an entry, and makes the sender its writer.
+struct CreateUnnamedFile {
+  MAYFLY_SHARD_REQUEST("metadata.create_unnamed_file", kMetadata, kMutate);
+  using Reply = InodeGrant;
+
+  uint32_t mode = 0;
+
+  static Space estimate_space() { return estimate_metadata_space(); }
+};
+
+/// Publishes the sender's writes to an unnamed file of this shard, ends its registration, and makes
+/// `name` refer to the file. The sender must hold the directory as for `CreateEntry`.
+struct LinkFile {
+  MAYFLY_SHARD_REQUEST("metadata.link_file", kMetadata, kMutate);
+  using Reply = Empty;
+
+  EntryName name;
+  std::string annotation;
+  EntryCondition condition;
+  FileId file;
+  std::optional<WriteProgress> progress;
+  FileId released;
+
+  Space estimate_space() const {
+    return estimate_metadata_space(name.name.size() + annotation.size());
+  }
 };
 
 struct ReserveAppend {

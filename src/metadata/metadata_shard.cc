@@ -18,9 +18,9 @@ Result<Inode> MetadataShard::load_inode(FileId file) const {
   if (std::optional<Inode> inode = load_record(get_store(), make_inode_key(file))) {
     return *std::move(inode);
   }
-  // The root has no record until it first changes.
-  if (file != kRootDirectory) return Error{ESTALE};
-  return Inode{.type = FileType::kDirectory, .mode = 0700, .version = 1, .parent = kRootDirectory};
+  // A root has no record until it first changes.
+  if (file != kRootDirectory && file != kHiddenDirectory) return Error{ESTALE};
+  return Inode{.type = FileType::kDirectory, .mode = 0700, .version = 1, .parent = file};
 }
 
 std::optional<Entry> MetadataShard::load_entry(const EntryName& name) const {
@@ -29,7 +29,7 @@ std::optional<Entry> MetadataShard::load_entry(const EntryName& name) const {
 
 uint64_t MetadataShard::allocate_id(Mutation& mutation) const {
   const uint64_t serial =
-      load_record(get_store(), make_serial_key()).value_or(kRootDirectory.value) + 1;
+      load_record(get_store(), make_serial_key()).value_or(kHiddenDirectory.value) + 1;
   put_record(mutation, make_serial_key(), serial);
   return make_file_id(primary_->get_id(), serial).value;
 }

@@ -63,6 +63,7 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const DropLinkIn
 
 Task<Status> run_intent(MetadataShard& shard, TransactionId id, const OrphanIntent& intent) {
   const FileLatch latch = co_await shard.latch_file(intent.file);
+  if (!load_record(shard.get_store(), make_intent_key(id))) co_return {};  // See `LinkFile`.
   CO_RETURN_IF_ERROR(co_await poll_writers(shard, intent.file));
   CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(intent.file, RecallScope::kAll));
   CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(intent.file));

@@ -88,6 +88,7 @@ struct Inode {
   EntryShards entry_shards;
 
   std::string symlink_target;
+  std::string annotation;
 };
 
 /// Tells the inode of `file`, in another shard, that its entry is gone.

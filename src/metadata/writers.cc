@@ -35,7 +35,11 @@ Task<Result<bool>> extend_over_chunks(MetadataShard& shard, FileId file, Inode& 
 Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
                           std::span<const LeasedNode> kept) {
   CO_RETURN_IF_ERROR(co_await extend_over_chunks(shard, file, inode));
-  std::erase_if(inode.writers, [&](LeasedNode writer) { return !contains_node(kept, writer); });
+  const auto is_removed = [&](LeasedNode writer) { return !contains_node(kept, writer); };
+  // A removed writer may have overwritten data without publishing it.
+  if (std::erase_if(inode.writers, is_removed) > 0) {
+    inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
+  }
   Mutation mutation;
   put_inode(mutation, file, inode);
   co_return shard.get_primary().submit_mutation(std::move(mutation));
@@ -55,6 +59,10 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
 
   const bool is_new = !contains_node(inode.writers, sender);
   if (is_new) inode.writers.push_back(sender);
+  if (!inode.annotation.empty()) {  // Such a file has had no writer.
+    inode.annotation.clear();
+    inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
+  }
   if (raise_chunk_limit(inode, request.chunk_count) || is_new) {
     Mutation mutation;
     put_inode(mutation, file, inode);

@@ -25,6 +25,8 @@ constexpr ShardId get_inode_shard(FileId file) {
 }
 
 inline constexpr FileId kRootDirectory = make_file_id({0}, 1);
+/// The root of a second tree, for the front ends' own files. No path leads to it.
+inline constexpr FileId kHiddenDirectory = make_file_id({0}, 2);
 
 struct Layout {
   uint32_t shard_count = 0;

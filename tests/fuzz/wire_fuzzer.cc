@@ -21,7 +21,7 @@ using MessageTypes = boost::mp11::mp_list<
     RemoveEntry, RenameEntry, ListEntries, GetDirectory, AddEntryShard, GetInode, SetAttributes,
     AddWriter, PublishWrites, ReserveAppend, CancelAppend, WriteData, ReadData, Recall, ReportHolds,
     SetLock, GetDataEnd, TrimData, DropLink, CheckEmpty, FreeDirectory, LockRenames, LinkEntry,
-    IsRenameCommitted, SetParent, ForgetRename>;
+    IsRenameCommitted, SetParent, ForgetRename, CreateUnnamedFile, LinkFile>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.
