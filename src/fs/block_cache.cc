@@ -21,7 +21,10 @@ BlockCache::BlockCache(std::span<std::byte> region, uint64_t readahead_bytes)
     : table_(region), history_(table_.get_capacity()), readahead_limit_(readahead_bytes) {}
 
 bool BlockCache::is_cacheable(const Client& client, const FileState& file) {
-  return !file.inode.attributes.has_writer && client.cache.has_hold(file, Hold::kDelegated);
+  // Readahead would take a chunk that is not yet imported for a hole.
+  const Attributes& attributes = file.inode.attributes;
+  if (attributes.is_importing && !is_bug_planted("importing_file_cached")) return false;
+  return !attributes.has_writer && client.cache.has_hold(file, Hold::kDelegated);
 }
 
 Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, uint64_t begin,

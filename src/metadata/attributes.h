@@ -36,6 +36,9 @@ struct Attributes {
   bool has_writer = false;           ///< Some node has the file open for writing.
   bool has_several_writers = false;  ///< More than one node has.
   bool is_damaged = false;  ///< A writeback of mapped pages failed; truncating to 0 clears it.
+  /// Some data or entries are still only in the archive. It is cleared without a recall or a new
+  /// version, and is never set again.
+  bool is_importing = false;
 };
 
 /// An annotation is an opaque description of a file's contents, such as a checksum. It is stored in

@@ -65,7 +65,8 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .is_linked = inode.is_linked,
                               .has_writer = !inode.writers.empty(),
                               .has_several_writers = inode.writers.size() > 1,
-                              .is_damaged = inode.is_damaged};
+                              .is_damaged = inode.is_damaged,
+                              .is_importing = inode.is_importing};
   return {attributes,        inode.generation,     inode.emptied_generation,
           inode.chunk_limit, inode.symlink_target, inode.annotation};
 }

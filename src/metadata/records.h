@@ -9,6 +9,7 @@
 //   D transaction            Status       a rename's decision, beside its target entry
 //   R 0                      transaction  the holder of the directory rename lock, in shard 0
 //   N 0                      uint64_t     the last serial number of a file or transaction
+//   M ...                    imports      see import_records.h
 
 #include <variant>
 
@@ -73,6 +74,7 @@ struct Inode {
   int64_t ctime_ns = 0;
   uint64_t version = 0;
   bool is_linked = true;
+  bool is_importing = false;
 
   // Regular files.
   bool is_damaged = false;
