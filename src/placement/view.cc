@@ -7,16 +7,22 @@
 
 namespace mayfly {
 
-View::View(std::vector<uint32_t> host_indexes, uint32_t shard_count)
-    : member_count_(host_indexes.size()) {
+View::View(std::vector<uint32_t> host_indexes, uint32_t shard_count) {
+  nodes_.reserve(host_indexes.size());
+  for (const uint32_t host_index : host_indexes) {
+    nodes_.push_back({.host_index = host_index});
+    if (host_index == kExcludedHostIndex) nodes_.back().lease_id = {};
+  }
+  const std::vector<NodeId> members = get_members();
+  member_count_ = members.size();
   MAYFLY_CHECK(member_count_ >= kMinMemberCount);
-  nodes_.reserve(member_count_);
-  for (const uint32_t host_index : host_indexes) nodes_.push_back({.host_index = host_index});
-  const InitialPairing pairing(host_indexes);
+  std::erase(host_indexes, kExcludedHostIndex);
+  const InitialPairing pairing(host_indexes);  // Its ranks are indexes into `members`.
   assignments_.reserve(shard_count);
   for (uint32_t index = 0; index < shard_count; ++index) {
-    const NodeId primary{index % member_count_};
-    const NodeId backup = pairing.get_backup(primary, index / member_count_);
+    const uint32_t member_index = index % member_count_;
+    const NodeId primary = members[member_index];
+    const NodeId backup = members[pairing.get_backup({member_index}, index / member_count_).value];
     assignments_.push_back({{primary, epoch_}, {backup, epoch_}, epoch_});
     ++nodes_[primary.value].copy_count;
     ++nodes_[backup.value].copy_count;

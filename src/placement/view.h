@@ -16,6 +16,9 @@ namespace mayfly {
 
 inline constexpr uint32_t kMinMemberCount = 2;
 
+/// The host index of a rank that bring-up excluded. It is no member until a daemon joins for it.
+inline constexpr uint32_t kExcludedHostIndex = UINT32_MAX;
+
 /// One copy of a shard. A node that is assigned a shard again starts a new, empty copy.
 struct CopyId {
   NodeId node;
@@ -178,7 +181,7 @@ class View {
   void set_state(ShardId shard, ShardState state, Transition& transition);
 
   Epoch epoch_{1};
-  uint32_t member_count_;
+  uint32_t member_count_ = 0;
   std::vector<NodeRecord> nodes_;
   std::vector<ShardAssignment> assignments_;
   absl::btree_map<ShardId, UnprotectedShard> unprotected_;

@@ -38,6 +38,15 @@ class ViewTest : public testing::Test {
   const CopyId backup = get_assignment().backup;
 };
 
+TEST(ExcludedRanksTest, HoldNoCopyAndCanJoinLater) {
+  View view({0, kExcludedHostIndex, kExcludedHostIndex, 1, 2}, 30);
+  EXPECT_EQ(view.get_members(), (std::vector<NodeId>{{0}, {3}, {4}}));
+  EXPECT_EQ(view.count_shards(ShardState::kProtected), 30);
+  for (const NodeId member : view.get_members()) EXPECT_EQ(view.count_copies(member), 20);
+  view.apply_change({.joined = {{.node = {1}, .incarnation = {7}}}});
+  EXPECT_EQ(view.get_member_count(), 4);
+}
+
 TEST_F(ViewTest, EvictedBackupIsReplaced) {
   EXPECT_THAT(evict_holder(backup), ElementsAre(kShard));
   const CopyId replacement{get_assignment().backup.node, {2}};
