@@ -67,6 +67,8 @@ CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, const std
 void add_settings_options(CLI::App& app, ClusterSettings& settings) {
   add_parsed_option(app, "--nodes", "N", settings.node_count, parse_node_count,
                     "Number of daemons (default: one for each node of the job; 4 if local)");
+  add_parsed_option(app, "--min-nodes", "N", settings.min_node_count, parse_node_count,
+                    "Continue without failed or late nodes while N remain (default: all nodes)");
   add_parsed_option(app, "--memory", "SIZE", settings.memory, parse_size,
                     "Limit of each daemon's resident memory (default: 50%)");
   add_parsed_option(app, "--disk", "SIZE", settings.disk, parse_size,
@@ -236,11 +238,14 @@ class ArgumentParser {
     }
     RETURN_IF_ERROR(complete_directories());
     collect_transfers();
-    if (subcommand == Subcommand::kDaemon) return complete_daemon_options();
+    if (subcommand == Subcommand::kDaemon) RETURN_IF_ERROR(complete_daemon_options());
     if (subcommand == Subcommand::kRun || subcommand == Subcommand::kUp) {
-      return complete_launch_options();
+      RETURN_IF_ERROR(complete_launch_options());
     }
-    return {};
+    const ClusterSettings& settings = get_settings();
+    if (settings.node_count == 0 || settings.min_node_count <= settings.node_count) return {};
+    return make_error(EINVAL, "--min-nodes {} exceeds the node count {}", settings.min_node_count,
+                      settings.node_count);
   }
 
   Status complete_directories() {

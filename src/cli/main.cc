@@ -27,8 +27,9 @@ Status start_store(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto monitor, LaunchMonitor::launch_store(arguments.launch, signals));
   ASSIGN_OR_RETURN(const StoreAccess store, load_store(arguments.get_state_directory()));
   monitor.set_exit_policy({.keeps_store = true});
-  return print_text(fmt::format("ready: {} nodes, mounted at {}\n", store.nodes.size(),
-                                store.get_nearest_node().mount));
+  const size_t ready_count = store.nodes.size() - report_excluded_ranks(store.nodes);
+  return print_text(
+      fmt::format("ready: {} nodes, mounted at {}\n", ready_count, store.get_nearest_node().mount));
 }
 
 Status print_status(const Arguments& arguments) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <csignal>
+#include <set>
 
 #include "cli/exit_codes.h"
 #include "cli/preload.h"
@@ -44,6 +45,7 @@ class Job {
         plan_{select_transfers(arguments.transfers, Direction::kStageOut), arguments.report_path} {}
 
   int run_phases() {
+    report_excluded_ranks(store_.nodes);
     if (const Status status = check_destinations(store_, plan_.transfers); !status) {
       return report_error(status.get_error(), kExitUsage);
     }
@@ -79,6 +81,11 @@ class Job {
   void export_variables() const {
     std::vector<std::string> mounts;
     for (const NodeDescription& node : store_.get_local_nodes()) mounts.push_back(node.mount);
+    std::set<std::string> hosts;
+    for (const NodeDescription& node : store_.nodes) {
+      if (!node.is_excluded()) hosts.insert(node.host_name);
+    }
+    ::setenv("MAYFLY_HOSTS", fmt::format("{}", fmt::join(hosts, ",")).c_str(), 1);
     ::setenv("MAYFLY_ROOT", store_.get_nearest_node().mount.c_str(), 1);
     ::setenv("MAYFLY_MOUNTS", fmt::format("{}", fmt::join(mounts, ":")).c_str(), 1);
     ::setenv("MAYFLY_STATE_DIR", arguments_.get_state_directory().c_str(), 1);

@@ -16,7 +16,7 @@ std::string_view get_state_name(StoreState state) {
 }
 
 std::string_view get_state_name(NodeState state) {
-  constexpr std::array kNames = {"ready", "joining", "no_lease", "unreachable", "dead"};
+  constexpr std::array kNames = {"ready", "joining", "no_lease", "unreachable", "dead", "excluded"};
   return kNames.at(static_cast<size_t>(state));
 }
 
@@ -56,7 +56,8 @@ StoreStatus summarize_reports(const NodeTable& nodes,
   for (const NodeDescription& node : nodes) {
     const Result<NodeReport>& report = reports[node.rank.value];
     const bool is_evicted = std::ranges::binary_search(latest.evicted_nodes, node.rank);
-    status.nodes.push_back({node, classify_node(report, is_evicted)});
+    status.nodes.push_back(
+        {node, node.is_excluded() ? NodeState::kExcluded : classify_node(report, is_evicted)});
     if (!report) continue;
     status.nodes.back().memory_used_bytes = report->memory_used_bytes;
     status.nodes.back().disk_used_bytes = report->disk_used_bytes;
@@ -79,6 +80,13 @@ StoreStatus summarize_reports(const NodeTable& nodes,
     status.state = StoreState::kReady;
   }
   return status;
+}
+
+size_t report_excluded_ranks(const NodeTable& nodes) {
+  for (const NodeDescription& node : nodes) {
+    if (node.is_excluded()) fmt::print(stderr, "mayfly: excluded {}\n", node.exclusion_cause);
+  }
+  return std::ranges::count_if(nodes, &NodeDescription::is_excluded);
 }
 
 std::string format_status_table(const StoreStatus& status) {

@@ -8,7 +8,7 @@ namespace mayfly {
 
 /// See docs/command-line.md for the meaning of the states.
 enum class StoreState : uint8_t { kReady, kDegraded, kReadOnly, kUnavailable };
-enum class NodeState : uint8_t { kReady, kJoining, kNoLease, kUnreachable, kDead };
+enum class NodeState : uint8_t { kReady, kJoining, kNoLease, kUnreachable, kDead, kExcluded };
 
 struct NodeStatus {
   NodeDescription description;
@@ -32,6 +32,9 @@ StoreStatus query_store_status(const StoreAccess& store);
 /// Combines each node's answer, or the error of the call to it.
 StoreStatus summarize_reports(const NodeTable& nodes,
                               const std::vector<Result<NodeReport>>& reports);
+
+/// Prints a warning for each rank that bring-up excluded, and returns their number.
+size_t report_excluded_ranks(const NodeTable& nodes);
 
 std::string format_status_table(const StoreStatus& status);
 std::string format_status_json(const StoreStatus& status);

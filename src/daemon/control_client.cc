@@ -12,6 +12,7 @@ constexpr Duration kTimeoutPerConnection = 2ms;
 
 Result<std::unique_ptr<RendezvousLink>> open_link(const Address& address, ControlService service,
                                                   const Secret& secret) {
+  if (address.host.empty()) return Error{ECONNREFUSED};  // An excluded rank has no process.
   ASSIGN_OR_RETURN(FileDescriptor socket, start_connecting(address));
   const ConnectionIdentity identity{0, 0, static_cast<uint8_t>(service), 0};
   return std::make_unique<RendezvousLink>(std::move(socket),

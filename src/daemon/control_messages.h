@@ -31,7 +31,11 @@ struct NodeDescription {
   uint32_t host_index = 0;  ///< Of the rank's first incarnation, since placement depends on it.
   std::string mount;
   uint64_t memory_limit_bytes = 0;
+  /// Why bring-up excluded the rank. Of the other fields, only `rank` and `host_index` are then
+  /// set.
+  std::string exclusion_cause;
 
+  bool is_excluded() const { return !exclusion_cause.empty(); }
   Address get_control_address() const { return {transport.host, control_port}; }
 };
 
@@ -104,7 +108,7 @@ struct LocateRendezvous {
   std::optional<Address> address;
 };
 
-/// Success comes from rank 0, a failure from any rank.
+/// Success comes from rank 0. A failure comes from any rank, but with --min-nodes only from rank 0.
 struct ReportBringUp {
   using Reply = Empty;
   Result<NodeTable> verdict;

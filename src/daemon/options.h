@@ -34,7 +34,8 @@ struct PortRange {
 
 /// The options that all daemons of a store share (docs/command-line.md). Paths are absolute.
 struct ClusterSettings {
-  uint32_t node_count = 0;  ///< 0 leaves it to the launcher.
+  uint32_t node_count = 0;      ///< 0 leaves it to the launcher.
+  uint32_t min_node_count = 0;  ///< 0 requires all nodes.
   Size memory{.percent = 50};
   std::optional<Size> disk;
   std::filesystem::path state_directory;

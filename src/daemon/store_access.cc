@@ -47,6 +47,10 @@ Status StoreAccess::refresh_nodes() {
   return {};
 }
 
+Secret derive_transport_secret(const Secret& secret, std::span<const uint32_t> host_indexes) {
+  return secret.derive_secret(std::as_bytes(host_indexes));
+}
+
 bool is_process_gone(const Error& error) {
   // With the last two, another program has taken the port.
   return error.code == ECONNREFUSED || error.code == ECONNRESET || error.code == EPIPE ||
@@ -55,6 +59,7 @@ bool is_process_gone(const Error& error) {
 
 Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_descriptor) {
   std::vector<Address> addresses = store.get_supervisor_addresses();
+  std::erase_if(addresses, [](const Address& address) { return address.host.empty(); });
   std::ranges::shuffle(addresses, std::minstd_rand(std::random_device{}()));
   const auto middle = addresses.begin() + std::min(kSampleSize, std::ssize(addresses));
   bool is_certain = true;

@@ -26,6 +26,10 @@ struct StoreAccess {
   Status refresh_nodes();
 };
 
+/// Returns the secret of the data processes' connections. It depends on the first view: an excluded
+/// rank may resume with the view of an abandoned roster, and must not reach the store.
+Secret derive_transport_secret(const Secret& secret, std::span<const uint32_t> host_indexes);
+
 /// Returns whether `error`, from a control call, proves that the called process does not exist.
 bool is_process_gone(const Error& error);
 

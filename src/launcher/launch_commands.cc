@@ -28,6 +28,9 @@ CommandLine make_daemon_command(const ClusterSettings& settings, const std::stri
   add_option("--io-timeout", fmt::format("{}ms", settings.io_timeout / 1ms));
   if (settings.disk) add_option("--disk", format_size_option(*settings.disk));
   if (settings.node_count != 0) add_option("--nodes", fmt::to_string(settings.node_count));
+  if (settings.min_node_count != 0) {
+    add_option("--min-nodes", fmt::to_string(settings.min_node_count));
+  }
   if (settings.thread_count != 0) add_option("--threads", fmt::to_string(settings.thread_count));
   if (!settings.archive_limits.is_unlimited()) {
     add_option("--archive-bandwidth", fmt::to_string(settings.archive_limits.bytes_per_second));

@@ -103,8 +103,12 @@ class MonitorProcess {
     siginfo_t child = {};
     ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT);
     if (child.si_pid == 0) return std::nullopt;
-    const auto launcher = std::ranges::find_if(launchers_, &SpawnedProcess::has_exited);
-    if (launcher == launchers_.end()) return std::nullopt;
+    // With --min-nodes, rank 0 decides what the exit of another rank means.
+    const auto end =
+        options_.settings.min_node_count == 0 ? launchers_.end() : launchers_.begin() + 1;
+    const auto launcher =
+        std::ranges::find_if(launchers_.begin(), end, &SpawnedProcess::has_exited);
+    if (launcher == end) return std::nullopt;
     const std::string name = options_.launcher == Launcher::kLocal
                                  ? fmt::format("rank {}", launcher - launchers_.begin())
                                  : "the launcher";

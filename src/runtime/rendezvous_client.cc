@@ -92,6 +92,13 @@ class RendezvousClient final : public Rendezvous {
     return wait_for_events(entries, deadline, options_.interrupt_descriptor);
   }
 
+  /// Only a verdict can follow an answer. A rank that was excluded during a pause must not act on
+  /// the answer, for example by replacing the node table of its host.
+  Encoded skip_to_latest_message(Encoded message) {
+    Result<std::optional<Encoded>> verdict = link_->receive_message();
+    return verdict && *verdict ? **std::move(verdict) : std::move(message);
+  }
+
   template <typename Answer>
   Result<Answer> request_answer(const RankReport& report, TimePoint deadline) {
     MAYFLY_CHECK(link_ != nullptr);
@@ -99,7 +106,7 @@ class RendezvousClient final : public Rendezvous {
     while (true) {
       link_->flush_messages();
       ASSIGN_OR_RETURN(std::optional<Encoded> message, link_->receive_message());
-      if (message) return decode<Answer>(std::move(*message));
+      if (message) return decode<Answer>(skip_to_latest_message(std::move(*message)));
       RETURN_IF_ERROR(wait_until(deadline + kVerdictGracePeriod));
     }
   }

@@ -2,6 +2,8 @@
 #include <list>
 #include <set>
 
+#include <absl/functional/function_ref.h>
+
 #include "runtime/rendezvous_roles.h"
 #include "runtime/rendezvous_state.h"
 #include "runtime/socket.h"
@@ -26,7 +28,7 @@ class RendezvousServer final : public Rendezvous {
         secret_(std::move(secret)),
         listener_(std::move(listener)),
         deadline_(Clock::now() + options.timeout),
-        state_(options.node_count) {}
+        state_(options.node_count, options.min_node_count) {}
 
   Result<Roster> register_rank(const Registration& registration) override {
     state_.apply_report(options_.rank, RegistrationReport{options_.node_count, 0, registration});
@@ -44,7 +46,7 @@ class RendezvousServer final : public Rendezvous {
     // Past the deadline some ranks may have given up, so success would not be a common verdict.
     if (Clock::now() >= deadline_) state_.record_failure(state_.make_timeout_error());
     state_.apply_report(options_.rank, ReadyReport{});
-    wait_for_ranks(Progress::kReady);
+    RETURN_IF_ERROR(wait_for_ranks(Progress::kReady));
     return announce_verdict();
   }
 
@@ -63,24 +65,49 @@ class RendezvousServer final : public Rendezvous {
 
     RendezvousLink link;
     bool has_reported = false;  ///< Until then it may disconnect and try again.
+    bool is_excluded = false;
   };
 
   /// Waits until all ranks have reached `progress`, and sends them the result of `make_answer`.
   template <typename Answer>
-  Result<Answer> complete_phase(Progress progress, absl::AnyInvocable<Answer()> make_answer) {
-    wait_for_ranks(progress);
-    if (state_.get_failure()) return announce_verdict().get_error();
+  Result<Answer> complete_phase(Progress progress, absl::FunctionRef<Answer()> make_answer) {
+    RETURN_IF_ERROR(wait_for_ranks(progress));
     Result<Answer> answer = make_answer();
-    broadcast_message(encode(answer));
-    // No rank may wait for its answer while rank 0 does its own part of the next phase.
-    record_wait_status(serve_until([&] { return state_.get_failure() || is_all_sent(); }));
-    if (state_.get_failure()) return announce_verdict().get_error();
+    RETURN_IF_ERROR(start_next_phase(encode(answer)));
     return answer;
   }
 
-  void wait_for_ranks(Progress progress) {
-    record_wait_status(
-        serve_until([&] { return state_.get_failure() || state_.have_all_reached(progress); }));
+  /// Announces its error to all ranks.
+  Status wait_for_ranks(Progress progress) {
+    const auto is_complete = [&] {
+      return state_.get_failure() || state_.have_all_reached(progress);
+    };
+    serve_until_cutoff(is_complete);
+    record_wait_status(serve_until_deadline([&] {
+      state_.exclude_late_ranks(progress);
+      return is_complete();
+    }));
+    if (state_.get_failure()) return announce_verdict();
+    if (!state_.discard_obsolete_roster()) return {};
+    Status restart = Error{kRosterChanged};
+    RETURN_IF_ERROR(start_next_phase(encode(restart)));
+    return restart;
+  }
+
+  Status start_next_phase(const Encoded& answer) {
+    phase_start_time_ = Clock::now();
+    broadcast_message(answer);
+    // No rank may wait for its answer while rank 0 does its own part of the next phase.
+    serve_until_cutoff([&] { return state_.get_failure() || is_all_sent(); });
+    return state_.get_failure() ? announce_verdict() : Status();
+  }
+
+  /// From the cutoff on, late ranks may be excluded. It leaves as much time for the later phases.
+  void serve_until_cutoff(absl::FunctionRef<bool()> predicate) {
+    const Status status = serve_until(
+        [this] { return phase_start_time_ + (deadline_ - phase_start_time_) / 2; }, predicate);
+    if (status.get_code() != ETIMEDOUT) return record_wait_status(status);
+    serve_all_clients();  // Rank 0 itself may have been slow.
   }
 
   void record_wait_status(const Status& status) {
@@ -95,8 +122,8 @@ class RendezvousServer final : public Rendezvous {
     broadcast_message(encode(*verdict_));
     deadline_ = std::min(deadline_, Clock::now() + kFailureRetention);
     // The verdict stands even if it does not reach every rank.
-    std::ignore =
-        serve_until([&] { return is_all_sent() && seen_ranks_.size() == options_.node_count; });
+    std::ignore = serve_until_deadline(
+        [&] { return is_all_sent() && (*verdict_ || seen_ranks_.size() == options_.node_count); });
     clients_.clear();
     listener_.reset();
     return *verdict_;
@@ -104,24 +131,43 @@ class RendezvousServer final : public Rendezvous {
 
   void broadcast_message(const Encoded& message) {
     for (Client& client : clients_) {
-      if (!client.has_reported) continue;
-      client.link.queue_message(message);
-      client.link.flush_messages();
+      notify_if_excluded(client);
+      if (client.has_reported && !client.is_excluded) send_message(client, message);
     }
   }
 
-  bool is_all_sent() const {
-    return std::ranges::none_of(
-        clients_, [](const Client& client) { return client.link.has_unsent_messages(); });
+  void notify_if_excluded(Client& client) {
+    if (!client.has_reported || client.is_excluded) return;
+    if (const std::optional<Error> cause = state_.find_exclusion(client.get_rank())) {
+      client.is_excluded = true;
+      send_message(client, encode(Status(make_error(cause->code, "excluded {}", cause->message))));
+    }
   }
 
-  Status serve_until(absl::AnyInvocable<bool()> predicate) {
+  static void send_message(Client& client, const Encoded& message) {
+    client.link.queue_message(message);
+    client.link.flush_messages();
+  }
+
+  bool is_all_sent() const {
+    return std::ranges::all_of(clients_, [](const Client& client) {
+      return client.is_excluded || !client.link.has_unsent_messages();
+    });
+  }
+
+  Status serve_until_deadline(absl::FunctionRef<bool()> predicate) {
+    return serve_until([this] { return deadline_; }, predicate);
+  }
+
+  /// Any registration can bring the result of `get_end_time` forward.
+  Status serve_until(absl::FunctionRef<TimePoint()> get_end_time,
+                     absl::FunctionRef<bool()> predicate) {
     std::vector<pollfd> entries;
     while (!predicate()) {
       entries.clear();
       for (const Client& client : clients_) entries.push_back(client.link.get_poll_entry());
       entries.push_back({listener_.get(), POLLIN});
-      RETURN_IF_ERROR(wait_for_events(entries, deadline_, options_.interrupt_descriptor));
+      RETURN_IF_ERROR(wait_for_events(entries, get_end_time(), options_.interrupt_descriptor));
       auto entry = entries.begin();
       for (auto client = clients_.begin(); client != clients_.end(); ++entry) {
         const bool is_open = entry->revents == 0 || serve_client(*client);
@@ -156,9 +202,10 @@ class RendezvousServer final : public Rendezvous {
     if (client.has_reported && Clock::now() >= deadline_) {
       state_.record_failure(state_.make_timeout_error());
     } else if (client.has_reported) {
-      state_.record_failure(make_error(status.get_code(),
-                                       "rank {} disconnected during bring-up: {}",
-                                       client.get_rank(), status.get_error().to_string()));
+      state_.record_rank_failure(
+          client.get_rank(),
+          make_error(status.get_code(), "rank {} disconnected during bring-up: {}",
+                     client.get_rank(), status.get_error().to_string()));
     } else if (status.get_code() == EACCES) {
       state_.record_wrong_secret(client.get_rank());
     }
@@ -186,6 +233,7 @@ class RendezvousServer final : public Rendezvous {
       return;
     }
     state_.apply_report(client.get_rank(), report);
+    notify_if_excluded(client);
     // A rank that started before rank 0 must still learn which ranks are missing.
     if (const auto* registration = std::get_if<RegistrationReport>(&report)) {
       deadline_ = std::min<TimePoint>(deadline_, Clock::now() + registration->remaining_ms * 1ms);
@@ -196,6 +244,7 @@ class RendezvousServer final : public Rendezvous {
   const Secret secret_;
   FileDescriptor listener_;
   TimePoint deadline_;
+  TimePoint phase_start_time_ = Clock::now();
   RendezvousState state_;
   std::optional<Status> verdict_;
   std::set<NodeId> seen_ranks_ = {NodeId{0}};

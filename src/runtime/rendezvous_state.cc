@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "placement/view.h"
+
 namespace mayfly {
 
 std::string format_ranks(const std::vector<size_t>& ranks) {
@@ -16,11 +18,12 @@ std::string format_ranks(const std::vector<size_t>& ranks) {
 }
 
 void RendezvousState::apply_report(NodeId rank, const RankReport& report) {
+  if (find_exclusion(rank)) return;
   if (const auto* registration = std::get_if<RegistrationReport>(&report)) {
     const Status status = register_rank(rank, *registration);
     if (!status) record_failure(status.get_error());
   } else if (const auto* cause = std::get_if<Error>(&report)) {
-    record_failure(make_rank_failure(rank, *cause));
+    record_rank_failure(rank, make_rank_failure(rank, *cause));
   } else if (const auto* started = std::get_if<StartedReport>(&report)) {
     if (advance_rank(rank, Progress::kStarted)) ranks_[rank.value].details = started->details;
   } else {
@@ -73,26 +76,71 @@ void RendezvousState::record_wrong_secret(NodeId rank) {
 }
 
 void RendezvousState::record_failure(Error error) {
-  if (!failure_) failure_ = std::move(error);
+  if (failure_) return;
+  std::vector<size_t> excluded_ranks;
+  for (size_t index = 0; index < ranks_.size(); ++index) {
+    if (ranks_[index].exclusion) excluded_ranks.push_back(index);
+  }
+  if (!excluded_ranks.empty()) {
+    error.message += fmt::format("; --min-nodes is {}, and bring-up had already excluded {}",
+                                 min_node_count_, format_ranks(excluded_ranks));
+  }
+  failure_ = std::move(error);
+}
+
+void RendezvousState::record_rank_failure(NodeId rank, const Error& error) {
+  if (failure_ || find_exclusion(rank)) return;
+  if (rank.value == 0 || rank.value >= ranks_.size() || count_included_ranks() <= min_node_count_) {
+    return record_failure(error);
+  }
+  ranks_[rank.value].exclusion = error;
+}
+
+std::optional<Error> RendezvousState::find_exclusion(NodeId rank) const {
+  return rank.value < ranks_.size() ? ranks_[rank.value].exclusion : std::nullopt;
+}
+
+size_t RendezvousState::count_included_ranks() const {
+  return std::ranges::count_if(ranks_, [](const Rank& rank) { return !rank.exclusion; });
 }
 
 bool RendezvousState::have_all_reached(Progress progress) const {
-  return std::ranges::all_of(ranks_, [&](const Rank& rank) { return rank.progress >= progress; });
+  return std::ranges::none_of(ranks_, [&](const Rank& rank) { return rank.is_behind(progress); });
+}
+
+void RendezvousState::exclude_late_ranks(Progress progress) {
+  const size_t late_count =
+      std::ranges::count_if(ranks_, [&](const Rank& rank) { return rank.is_behind(progress); });
+  if (count_included_ranks() - late_count < min_node_count_) return;
+  for (NodeId rank; rank.value < ranks_.size(); ++rank.value) {
+    if (!ranks_[rank.value].is_behind(progress)) continue;
+    const char* cause = progress == Progress::kRegistered ? "missing" : "not ready in time";
+    record_rank_failure(rank, make_rank_failure(rank, {ETIMEDOUT, cause}));
+  }
+}
+
+bool RendezvousState::discard_obsolete_roster() {
+  if (!roster_size_ || roster_size_ == count_included_ranks()) return false;
+  roster_size_.reset();
+  for (Rank& rank : ranks_) rank.progress = Progress::kMissing;
+  return true;
 }
 
 Error RendezvousState::make_timeout_error() const {
-  const Progress least_progress =
-      std::min(std::ranges::min(ranks_, {}, &Rank::progress).progress, Progress::kStarted);
+  Progress awaited = Progress::kReady;
+  for (const Progress earlier : {Progress::kStarted, Progress::kRegistered}) {
+    if (!have_all_reached(earlier)) awaited = earlier;
+  }
   std::vector<size_t> late_ranks;
   std::vector<size_t> refused_ranks;
   for (size_t index = 0; index < ranks_.size(); ++index) {
     const Rank& rank = ranks_[index];
-    if (rank.progress == least_progress) late_ranks.push_back(index);
+    if (rank.is_behind(awaited)) late_ranks.push_back(index);
     if (rank.progress == Progress::kMissing && rank.had_wrong_secret)
       refused_ranks.push_back(index);
   }
   Error error = make_error(ETIMEDOUT, "{} at the deadline: {}",
-                           least_progress == Progress::kMissing ? "missing" : "not ready",
+                           awaited == Progress::kRegistered ? "missing" : "not ready",
                            format_ranks(late_ranks));
   if (!refused_ranks.empty()) {
     error.message += "; a wrong secret was presented for " + format_ranks(refused_ranks);
@@ -100,7 +148,8 @@ Error RendezvousState::make_timeout_error() const {
   return error;
 }
 
-Roster RendezvousState::make_roster() const {
+Roster RendezvousState::make_roster() {
+  roster_size_ = count_included_ranks();
   Roster roster;
   std::map<std::string_view, uint32_t> host_indexes;
   std::map<std::pair<std::string_view, std::string_view>, uint32_t> mount_user_counts;
@@ -110,9 +159,12 @@ Roster RendezvousState::make_roster() const {
   for (const Rank& rank : ranks_) ++get_mount_user_count(rank);
   for (const Rank& rank : ranks_) {
     roster.mount_user_counts.push_back(get_mount_user_count(rank));
-    const auto host = host_indexes.emplace(rank.registration.host_name, host_indexes.size()).first;
-    roster.addresses.push_back(rank.registration.listen_address);
-    roster.host_indexes.push_back(host->second);
+    roster.exclusion_causes.push_back(rank.exclusion ? rank.exclusion->message : "");
+    roster.addresses.push_back(rank.exclusion ? "" : rank.registration.listen_address);
+    roster.host_indexes.push_back(
+        rank.exclusion
+            ? kExcludedHostIndex
+            : host_indexes.emplace(rank.registration.host_name, host_indexes.size()).first->second);
   }
   return roster;
 }

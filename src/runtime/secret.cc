@@ -86,4 +86,9 @@ Secret::Mac Secret::compute_mac(std::span<const std::byte> message) const {
   return mac;
 }
 
+Secret Secret::derive_secret(std::span<const std::byte> context) const {
+  // Handshakes publish MACs under this secret, so the MAC alone would not be safe as a key.
+  return Secret(fmt::format("{}{:02x}", text_, fmt::join(compute_mac(context), "")));
+}
+
 }  // namespace mayfly

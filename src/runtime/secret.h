@@ -34,6 +34,9 @@ class Secret {
   /// Returns the HMAC-SHA-256 of `message`.
   Mac compute_mac(std::span<const std::byte> message) const;
 
+  /// Returns a secret that only the holders of this one and of the same `context` share.
+  Secret derive_secret(std::span<const std::byte> context) const;
+
  private:
   explicit Secret(std::string text);
 
