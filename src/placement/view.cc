@@ -69,8 +69,16 @@ std::vector<ShardId> View::apply_change(const ViewChange& change) {
     if (can_apply_synced(report)) set_state(report.shard, ShardState::kProtected, transition);
   }
   if (change.changes_members()) {
+    while (!migration_targets_.empty()) {
+      const auto [shard, target] = *migration_targets_.begin();
+      apply_step({MigrationAction::kAbort, shard, target}, transition);
+    }
     evict_nodes(change, transition);
     join_nodes(change.joined, transition);
+  } else {
+    for (const MigrationStep& step : change.migration_steps) {
+      if (can_apply_step(step)) apply_step(step, transition);
+    }
   }
   for (const ShardReport& report : change.merged) {
     if (can_apply_merged(report)) promote_fallback_copy(report.shard, transition);
@@ -121,6 +129,31 @@ bool View::can_apply_replaced(BackupReplacement replacement) const {
   const ShardAssignment& assignment = get_assignment(report.shard);
   return assignment.state == ShardState::kSyncing && node != assignment.primary.node &&
          node != assignment.backup.node;
+}
+
+bool View::can_apply_step(MigrationStep step) const {
+  const std::optional<CopyId> target = find_migration_target(step.shard);
+  if (step.action != MigrationAction::kBegin) return target == step.target;
+  const NodeId node = step.target.node;
+  if (target || step.shard.value >= get_shard_count() || !is_member(node)) return false;
+  const auto& [primary, backup, primary_since, state] = get_assignment(step.shard);
+  if (!is_open_to_migrations() || state != ShardState::kProtected) return false;
+  if (node == primary.node || node == backup.node) return false;
+  const uint32_t primary_host = get_host_index(primary.node);
+  if (get_host_index(node) == primary_host && get_host_index(backup.node) != primary_host) {
+    return false;
+  }
+  // A backup holds receive credit while it forwards. If a node could be a source and a target at
+  // once, two nodes could wait for each other's credit.
+  const int32_t outgoing_count = -get_migration_balance(backup.node);
+  const int32_t incoming_count = get_migration_balance(node);
+  return std::min(outgoing_count, incoming_count) >= 0 &&
+         std::max(outgoing_count, incoming_count) < kMaxMigrationsPerNode;
+}
+
+std::optional<CopyId> View::find_migration_target(ShardId shard) const {
+  const auto found = migration_targets_.find(shard);
+  return found == migration_targets_.end() ? std::nullopt : std::optional(found->second);
 }
 
 bool View::is_awaited(NodeId node) const {
@@ -214,6 +247,20 @@ void View::assign_backup(ShardId shard, NodeId node) {
   replace_copy(backup, {node, epoch_});
   std::vector<CopyId>& fallback_copies = unprotected_.at(shard).fallback_copies;
   if (!fallback_copies.empty()) fallback_copies.push_back(backup);
+}
+
+void View::apply_step(MigrationStep step, Transition& transition) {
+  CopyId& backup = assignments_[step.shard.value].backup;
+  const int32_t delta = step.action == MigrationAction::kBegin ? 1 : -1;
+  nodes_[step.target.node.value].migration_balance += delta;
+  nodes_[backup.node.value].migration_balance -= delta;
+  if (step.action == MigrationAction::kBegin) {
+    migration_targets_[step.shard] = {step.target.node, epoch_};
+  } else {
+    migration_targets_.erase(step.shard);
+  }
+  if (step.action == MigrationAction::kCommit) replace_copy(backup, step.target);
+  transition.changed.insert(step.shard);
 }
 
 void View::replace_copy(CopyId& copy, CopyId replacement) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,7 @@
 namespace mayfly {
 
 inline constexpr uint32_t kMinMemberCount = 2;
+inline constexpr int32_t kMaxMigrationsPerNode = 4;
 
 /// The host index of a rank that bring-up excluded. It is no member until a daemon joins for it.
 inline constexpr uint32_t kExcludedHostIndex = UINT32_MAX;
@@ -59,6 +61,18 @@ struct BackupReplacement {
   NodeId node;
 };
 
+enum class MigrationAction : uint8_t {
+  kBegin,   ///< Creates a third copy of a protected shard, the target, which the backup fills.
+  kCommit,  ///< The target is in sync and replaces the backup.
+  kAbort,   ///< Removes the target.
+};
+
+struct MigrationStep {
+  MigrationAction action = MigrationAction::kAbort;
+  ShardId shard;
+  CopyId target;  ///< kBegin uses only the node.
+};
+
 struct JoinedNode {
   NodeId node;
   Incarnation incarnation;
@@ -72,18 +86,20 @@ struct ViewChange {
   std::vector<ShardReport> synced;  ///< The backfill is complete: kSyncing becomes kProtected.
   std::vector<ShardReport> merged;  ///< The first fallback copy is complete and becomes primary.
   std::vector<BackupReplacement> replaced;
+  std::vector<MigrationStep> migration_steps;
 
   bool changes_members() const { return !evicted.empty() || !joined.empty(); }
   bool is_empty() const {
-    return !changes_members() && synced.empty() && merged.empty() && replaced.empty();
+    return !changes_members() && synced.empty() && merged.empty() && replaced.empty() &&
+           migration_steps.empty();
   }
 };
 
 /// The members and the shard table of one epoch: a pure function of the membership history.
 ///
 /// Invariant: the primary copy of a shard holds every acknowledged mutation. Only a copy that does
-/// too replaces it, so a shard waits for its last in-sync copy. Only unprotected shards get new
-/// copies.
+/// too replaces it, so a shard waits for its last in-sync copy. A protected shard's
+/// backup is replaced only by a migration, which keeps two in-sync copies at all times.
 class View {
  public:
   /// Builds the view of epoch 1. Nodes with equal `host_indexes[rank]` share a host.
@@ -96,6 +112,7 @@ class View {
   /// Advances to the next epoch, and returns the shards whose assignment, state or fallback copies
   /// changed, in ascending order. `change` must be valid. Applies `synced`, `evicted`, `joined`,
   /// `merged` and `replaced` in this order, and ignores a report whose shard has changed since.
+  /// A change of members aborts all migrations and ignores `migration_steps`.
   std::vector<ShardId> apply_change(const ViewChange& change);
 
   Epoch get_epoch() const { return epoch_; }
@@ -129,10 +146,21 @@ class View {
   /// Returns whether the report's shard is unprotected and unchanged since the report's epoch.
   bool is_current(ShardReport report) const;
 
-  /// Return whether an entry of `synced`, `merged` or `replaced` would take effect.
+  /// Return whether an entry of a `ViewChange` would take effect.
   bool can_apply_synced(ShardReport report) const;
   bool can_apply_merged(ShardReport report) const;
   bool can_apply_replaced(BackupReplacement replacement) const;
+  bool can_apply_step(MigrationStep step) const;
+
+  /// Returns whether migrations may begin. They would take space and time from re-protection.
+  bool is_open_to_migrations() const {
+    return count_shards(ShardState::kSyncing) + count_shards(ShardState::kWaiting) == 0;
+  }
+
+  std::optional<CopyId> find_migration_target(ShardId shard) const;
+
+  /// Returns the number of migrations to `node`, or minus the number from it.
+  int32_t get_migration_balance(NodeId node) const { return get_node(node).migration_balance; }
 
   /// Returns whether `node` holds the primary or a fallback copy of a kWaiting shard.
   bool is_awaited(NodeId node) const;
@@ -149,6 +177,7 @@ class View {
   struct NodeRecord {
     uint32_t host_index = 0;
     uint32_t copy_count = 0;
+    int32_t migration_balance = 0;
     LeaseId lease_id{1};
     Epoch first_epoch{1};  ///< The epoch in which `incarnation` first joined.
     Incarnation incarnation;
@@ -177,6 +206,7 @@ class View {
   void promote_fallback_copy(ShardId shard, Transition& transition);
   void assign_backups(const absl::btree_set<ShardId>& shards);
   void assign_backup(ShardId shard, NodeId node);
+  void apply_step(MigrationStep step, Transition& transition);
   void replace_copy(CopyId& copy, CopyId replacement);
   void set_state(ShardId shard, ShardState state, Transition& transition);
 
@@ -185,6 +215,7 @@ class View {
   std::vector<NodeRecord> nodes_;
   std::vector<ShardAssignment> assignments_;
   absl::btree_map<ShardId, UnprotectedShard> unprotected_;
+  absl::btree_map<ShardId, CopyId> migration_targets_;
   std::array<uint32_t, static_cast<size_t>(ShardState::kLost) + 1> state_counts_{};
 };
 
