@@ -25,6 +25,7 @@ size_t count_run_blocks(std::span<const Block> blocks) {
 ExtentIndex::~ExtentIndex() {
   for (const auto& segment : segments_) segment->replace_range(tiers_, 0, kMaxOffset, {});
   tiers_.resize_metadata(segments_.size() * kSegmentFootprint, 0);
+  tiers_.resize_data(is_primary_, data_bytes_, 0);
 }
 
 uint64_t ExtentIndex::estimate_growth(std::span<const Block> blocks) {
@@ -45,7 +46,7 @@ void ExtentIndex::write_blocks(FileId file, std::span<Block> blocks) {
     const uint64_t begin = run.front().offset;
     const uint64_t end = run.back().get_end();
     QueuedSegment& segment = find_or_create_segment(SegmentKey::from_offset(file, begin));
-    segment.replace_range(tiers_, begin, end, run);
+    replace_range(segment, begin, end, run);
     spill_queue_.advance_clock(end - begin);
     spill_queue_.push_as_hottest(segment, is_primary_);
     blocks = blocks.subspan(run.size());
@@ -56,7 +57,7 @@ void ExtentIndex::erase_range(FileRange range) {
   auto position = segments_.lower_bound(SegmentKey::from_offset(range.file, range.begin));
   while (is_segment_in_range(position, range)) {
     Segment& segment = **position;
-    segment.replace_range(tiers_, range.begin, range.end, {});
+    replace_range(segment, range.begin, range.end, {});
     if (segment.get_extents().empty()) {
       position = segments_.erase(position);
       tiers_.resize_metadata(kSegmentFootprint, 0);
@@ -64,6 +65,17 @@ void ExtentIndex::erase_range(FileRange range) {
       ++position;
     }
   }
+}
+
+void ExtentIndex::replace_range(Segment& segment, uint64_t begin, uint64_t end,
+                                std::span<Block> blocks) {
+  uint64_t data_bytes = data_bytes_ + count_visible_bytes(blocks);
+  const uint64_t base = segment.get_key().offset;
+  for (const Extent& extent : segment.find_extents(begin, end)) {
+    data_bytes -= std::min(end, base + extent.get_end()) - std::max(begin, base + extent.offset);
+  }
+  tiers_.resize_data(is_primary_, std::exchange(data_bytes_, data_bytes), data_bytes);
+  segment.replace_range(tiers_, begin, end, blocks);
 }
 
 std::optional<FileRange> ExtentIndex::find_next_range(FileId file, uint64_t offset,
@@ -95,6 +107,15 @@ bool ExtentIndex::has_whole_blocks(FileRange range) const {
   return end == range.end;
 }
 
+bool ExtentIndex::is_resident(FileRange range) const {
+  auto position = segments_.lower_bound(SegmentKey::from_offset(range.file, range.begin));
+  for (; is_segment_in_range(position, range); ++position) {
+    const std::span<const Extent> extents = (*position)->find_extents(range.begin, range.end);
+    if (std::ranges::any_of(extents, &Extent::is_on_disk)) return false;
+  }
+  return true;
+}
+
 Space ExtentIndex::estimate_copy_space() const {
   // Data arrives in buffers, and a small buffer takes up to this much more than its disk slot.
   constexpr uint64_t kBufferOverhead = 48;
@@ -115,6 +136,8 @@ Space ExtentIndex::estimate_copy_space() const {
 
 void ExtentIndex::set_primary(bool is_primary) {
   if (std::exchange(is_primary_, is_primary) == is_primary) return;
+  tiers_.resize_data(!is_primary, data_bytes_, 0);
+  tiers_.resize_data(is_primary, 0, data_bytes_);
   for (const auto& segment : std::views::reverse(segments_)) {
     if (segment->is_linked()) spill_queue_.push_as_coldest(*segment, is_primary);
   }

@@ -26,6 +26,7 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   void erase_range(FileRange range);
   std::optional<FileRange> find_next_range(FileId file, uint64_t offset, uint64_t max_length) const;
   bool has_whole_blocks(FileRange range) const;
+  bool is_resident(FileRange range) const;
   Space estimate_copy_space() const;
   void set_primary(bool is_primary);
 
@@ -56,11 +57,13 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   using SegmentSet = absl::btree_set<std::unique_ptr<QueuedSegment>, KeyOrder>;
 
   QueuedSegment& find_or_create_segment(SegmentKey key);
+  void replace_range(Segment& segment, uint64_t begin, uint64_t end, std::span<Block> blocks);
   bool is_segment_in_range(SegmentSet::const_iterator segment, FileRange range) const;
 
   Tiers& tiers_;
   SpillQueue& spill_queue_;
   SegmentSet segments_;
+  uint64_t data_bytes_ = 0;
   bool is_primary_ = false;
 };
 

@@ -80,6 +80,8 @@ class TieredShardStore final : public ShardStore {
 
   bool has_whole_blocks(FileRange range) const override { return index_->has_whole_blocks(range); }
 
+  bool is_resident(FileRange range) const override { return index_->is_resident(range); }
+
   Space estimate_copy_space() const override {
     Space space = index_->estimate_copy_space();
     records_.scan_records("", [&](std::string_view key, std::string_view value) {

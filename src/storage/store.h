@@ -66,6 +66,9 @@ class ShardStore {
   /// Returns whether `range` has no hole and cuts no block, so that overwriting it adds nothing.
   virtual bool has_whole_blocks(FileRange range) const = 0;
 
+  /// Returns whether reading `range` needs no disk access.
+  virtual bool is_resident(FileRange range) const = 0;
+
   /// Returns the offset after the last stored byte of `file`, or 0.
   virtual uint64_t get_data_end(FileId file) const = 0;
 
@@ -85,6 +88,8 @@ struct StoreUsage {
   Space capacity;  ///< Shrinks if the disk fails or fills early.
   uint64_t memory_used_bytes = 0;
   uint64_t disk_used_bytes = 0;
+  uint64_t primary_data_bytes = 0;  ///< File data in the copies that are primary.
+  uint64_t backup_data_bytes = 0;   ///< File data in the other copies.
 };
 
 /// A node's RAM and SSD tiers, shared by all its shard copies. It must outlive them.

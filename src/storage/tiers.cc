@@ -72,7 +72,9 @@ StoreUsage Tiers::get_usage() const {
           .capacity = {memory_capacity + disk_allocator_.get_capacity_bytes(),
                        memory_capacity - transit_bytes},
           .memory_used_bytes = get_memory_used_bytes(),
-          .disk_used_bytes = disk_used_bytes};
+          .disk_used_bytes = disk_used_bytes,
+          .primary_data_bytes = primary_data_bytes_,
+          .backup_data_bytes = backup_data_bytes_};
 }
 
 void Tiers::record_turnover(uint64_t old_bytes, uint64_t new_bytes) {

@@ -37,6 +37,11 @@ class Tiers {
   void resize_metadata(uint64_t old_bytes, uint64_t new_bytes);
   void resize_buffers(uint64_t old_bytes, uint64_t new_bytes);
 
+  /// Records that the file data of a primary copy, or of another, changed in length.
+  void resize_data(bool is_primary, uint64_t old_bytes, uint64_t new_bytes) {
+    (is_primary ? primary_data_bytes_ : backup_data_bytes_) += new_bytes - old_bytes;
+  }
+
   uint64_t get_buffer_bytes() const { return buffer_bytes_; }
   uint64_t get_memory_used_bytes() const { return metadata_bytes_ + buffer_bytes_; }
 
@@ -54,6 +59,8 @@ class Tiers {
   DiskAllocator disk_allocator_;
   uint64_t metadata_bytes_ = 0;
   uint64_t buffer_bytes_ = 0;
+  uint64_t primary_data_bytes_ = 0;
+  uint64_t backup_data_bytes_ = 0;
   uint64_t excess_bytes_ = 0;
   uint64_t turnover_bytes_ = 0;  ///< RAM allocated or freed since `excess_bytes_` was measured.
   std::optional<TimerId> measurement_timer_;
