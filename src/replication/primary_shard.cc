@@ -19,7 +19,7 @@ PrimaryShard::PrimaryShard(const NodeContext& context, SpaceLedger& ledger, Shar
       id_(id),
       replica_(std::move(replica)),
       backoff_(context),
-      attempts_charge_(context.store) {}
+      retry_slots_(context) {}
 
 Task<> PrimaryShard::activate(CreditPool& memory) {
   const auto self = shared_from_this();
@@ -201,21 +201,6 @@ void PrimaryShard::commit_through(uint64_t sequence) {
     backoff_.reset();
   }
   progressed_.notify_all();
-}
-
-bool PrimaryShard::begin_attempt(const RequestId& request, uint32_t attempt) {
-  AttemptOrder& latest = latest_attempts_[{request.node, request.slot}];
-  attempts_charge_.set_bytes(latest_attempts_.capacity() *
-                             sizeof(decltype(latest_attempts_)::value_type));
-  const AttemptOrder order{request.get_order(), attempt};
-  if (order <= latest && !is_bug_planted("delayed_duplicates_accepted")) return false;
-  latest = order;
-  return true;
-}
-
-bool PrimaryShard::is_latest_attempt(const RequestId& request, uint32_t attempt) const {
-  return latest_attempts_.at({request.node, request.slot}) ==
-         AttemptOrder{request.get_order(), attempt};
 }
 
 }  // namespace mayfly

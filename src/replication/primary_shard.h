@@ -2,11 +2,10 @@
 
 #include <memory>
 
-#include <absl/container/flat_hash_map.h>
 #include <boost/container/deque.hpp>
 
 #include "replication/replica.h"
-#include "replication/request.h"
+#include "replication/retry_slots.h"
 #include "replication/space_ledger.h"
 
 namespace mayfly {
@@ -54,9 +53,7 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   /// Replaces corrupt data in this copy alone, if the store has room for it.
   void repair_data(const DataUpdate& update);
 
-  /// Notes an attempt, and returns false if it is a duplicate or a later one has used its slot.
-  bool begin_attempt(const RequestId& request, uint32_t attempt);
-  bool is_latest_attempt(const RequestId& request, uint32_t attempt) const;
+  RetrySlots& get_retry_slots() { return retry_slots_; }
 
  private:
   struct PendingMutation {
@@ -65,7 +62,6 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
     Reservation reservation;
     bool is_data_applied = false;
   };
-  using AttemptOrder = std::pair<RequestId::Order, uint32_t>;
 
   /// Leaves out the ranges that the disk keeps failing to read, and adds them to `skipped_ranges`.
   Task<std::vector<Mutation>> export_uncertain_changes(std::vector<FileRange>& skipped_ranges);
@@ -95,8 +91,7 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   bool is_backing_off_ = false;
   Backoff backoff_;
 
-  absl::flat_hash_map<std::pair<NodeId, uint16_t>, AttemptOrder> latest_attempts_;
-  MetadataCharge attempts_charge_;
+  RetrySlots retry_slots_;
 };
 
 }  // namespace mayfly

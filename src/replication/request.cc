@@ -12,8 +12,10 @@ struct SlotRecord {
 };
 
 /// Keys of other components start with an upper-case letter.
+constexpr std::string_view kSlotPrefix = "s";
+
 std::string make_slot_key(const RequestId& request) {
-  return encode(uint8_t{'s'}, request.node, request.slot).bytes;
+  return encode(uint8_t{kSlotPrefix.front()}, request.node, request.slot).bytes;
 }
 
 SlotRecord load_slot(const ShardStore& store, std::string_view key) {
@@ -38,6 +40,20 @@ void store_result(const ShardStore& store, Mutation& mutation, const RequestId& 
   if (std::pair(previous.lease, previous.serial) > request.get_order()) return;
   mutation.records.push_back(
       {std::move(key), encode(SlotRecord{request.lease, request.serial, std::move(result)}).bytes});
+}
+
+Mutation erase_results(const ShardStore& store,
+                       absl::FunctionRef<bool(NodeId, RequestId::Order)> is_finished) {
+  Mutation mutation;
+  store.scan_records(kSlotPrefix, [&](std::string_view key, std::string_view value) {
+    if (!key.starts_with(kSlotPrefix)) return false;
+    const auto sender = Decoder(key.substr(kSlotPrefix.size())).read_value<NodeId>();
+    const SlotRecord slot = *decode<SlotRecord>(value);
+    if (is_finished(sender, {slot.lease, slot.serial}))
+      mutation.records.push_back({std::string(key)});
+    return true;
+  });
+  return mutation;
 }
 
 }  // namespace mayfly

@@ -28,8 +28,8 @@ concept ShardRequest = Message<T> && requires {
 /// Identifies a request across its attempts.
 ///
 /// A node has at most one mutating request per shard and `slot` in flight. The shard stores the
-/// last reply of each slot with the mutation, so the table of retry results needs no expiry, and
-/// a request that is older than the slot's last is a delayed duplicate.
+/// last reply of each slot with the mutation, and a request that is older than the slot's last is
+/// a delayed duplicate. See `RetrySlots` for their expiry.
 struct RequestId {
   using Order = std::pair<LeaseId, uint64_t>;
 
@@ -50,6 +50,9 @@ struct RequestHeader {
   Epoch epoch;
   RequestId id;
   uint32_t attempt = 0;
+  /// In a mutating request: the sender's oldest one, to any shard, that it may still repeat.
+  LeaseId oldest_lease;
+  uint64_t oldest_serial = 0;
 };
 
 /// Carries read requests of one type for several shards of one node.
@@ -88,5 +91,9 @@ std::optional<Result<std::string>> find_stored_result(const ShardStore& store,
 /// Makes `mutation` store `result`, an encoded reply or an error, unless the slot was reused.
 void store_result(const ShardStore& store, Mutation& mutation, const RequestId& request,
                   Result<std::string> result);
+
+/// Returns a mutation that erases each stored result for which `is_finished(sender, order)` holds.
+Mutation erase_results(const ShardStore& store,
+                       absl::FunctionRef<bool(NodeId, RequestId::Order)> is_finished);
 
 }  // namespace mayfly

@@ -41,6 +41,8 @@ Task<Result<Encoded>> ShardClient::call_encoded(
   const absl::Cleanup free_slot = [&] {
     if (is_mutation) used_slots_.erase({shard, header.id.slot});
   };
+  PendingMutation pending{.order = header.id.get_order()};
+  if (is_mutation) pending_mutations_.push_back(pending);
 
   for (Backoff backoff(context_);; co_await backoff.wait()) {
     if (context_.get_view().get_assignment(shard).state == ShardState::kLost) {
@@ -48,6 +50,9 @@ Task<Result<Encoded>> ShardClient::call_encoded(
     }
     if (const std::optional<NodeId> server = find_server(shard, traits.access)) {
       header.epoch = context_.get_epoch();
+      if (is_mutation) {
+        std::tie(header.oldest_lease, header.oldest_serial) = pending_mutations_.front().order;
+      }
       CallOptions options{scope.deadline.get_earliest_time(), get_flow(shard, traits.data_bytes)};
       if (!is_mutation && *server == context_.get_self()) {
         const Duration timeout = (header.attempt + 1) * kLocalReadTimeout;

@@ -80,6 +80,10 @@ class ShardClient {
     uint64_t data_bytes = 0;
   };
 
+  struct PendingMutation : ListHook {
+    RequestId::Order order;
+  };
+
   struct Fanout {
     std::span<const ShardId> shards;
     RequestTraits traits;
@@ -107,6 +111,7 @@ class ShardClient {
   RunningClock clock_{context_.executor};
   uint64_t next_serial_ = 1;
   absl::flat_hash_set<std::pair<ShardId, uint16_t>> used_slots_;
+  IntrusiveList<PendingMutation> pending_mutations_;  ///< Oldest first.
   std::optional<TimePoint> sole_survivor_since_;
   std::multiset<ShardId> cancelling_shards_;  ///< One element for each running `cancel_request`.
   Condition request_cancelled_;

@@ -12,7 +12,7 @@ Task<> ShardOperation::acquire_reply_memory(uint64_t bytes) {
 
 Status ShardOperation::submit_mutation(Mutation mutation) {
   const RequestId& id = header_.id;
-  if (!shard_->is_latest_attempt(id, header_.attempt) || find_stored_reply()) {
+  if (!shard_->get_retry_slots().is_latest_attempt(id, header_.attempt) || find_stored_reply()) {
     return Error{kNotServing};
   }
   if (!context_.is_lease_current(id.node, id.lease) && !is_bug_planted("ended_lease_accepted")) {
@@ -35,7 +35,8 @@ ShardServer::ShardServer(const NodeContext& context, ReplicaSet& replicas, Space
   handle_requests<CancelRequest>(
       [](ShardOperation& operation, CancelRequest& request) -> Task<Status> {
         if (operation.is_read_only()) co_return Error{kNotServing};
-        operation.get_shard().begin_attempt(request.id, std::numeric_limits<uint32_t>::max());
+        operation.get_shard().get_retry_slots().begin_attempt(request.id,
+                                                              std::numeric_limits<uint32_t>::max());
         co_return {};
       });
 }
@@ -56,6 +57,7 @@ Task<Result<Encoded>> ShardServer::serve_request(ShardOperation& operation, Acce
   }
   PrimaryShard& shard = *operation.shard_;
   if (access != Access::kReadData) CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());
+  if (access == Access::kMutate) expire_retry_slots(shard);
   if (operation.has_written_blocks_) co_await context_.store.wait_for_memory();
 
   // The backup's acknowledgement proves that a mutation met no successor. Any other result needs
@@ -89,7 +91,13 @@ Task<Result<Encoded>> ShardServer::execute_once(ShardOperation& operation, Space
                                                 Execute execute) {
   PrimaryShard& shard = *operation.shard_;
   const RequestHeader& header = operation.header_;
-  if (!shard.begin_attempt(header.id, header.attempt)) co_return Error{kNotServing};
+  watermarks_.advance_watermark(header);
+  const bool is_finished = watermarks_.is_finished(header.id.node, header.id.get_order()) &&
+                           !is_bug_planted("finished_request_accepted") &&
+                           !is_bug_planted("delayed_duplicates_accepted");
+  if (is_finished || !shard.get_retry_slots().begin_attempt(header.id, header.attempt)) {
+    co_return Error{kNotServing};
+  }
   if (header.attempt > 0) {
     // The stored reply would acknowledge data that only a failed disk holds.
     if (operation.written_range_ && shard.has_skipped(*operation.written_range_) &&
@@ -106,6 +114,14 @@ Task<Result<Encoded>> ShardServer::execute_once(ShardOperation& operation, Space
   if (operation.has_stored_reply_) co_return result;
   // A transaction that this or an earlier attempt began may have stored the result meanwhile.
   co_return operation.find_stored_reply().value_or(std::move(result));
+}
+
+void ShardServer::expire_retry_slots(PrimaryShard& shard) const {
+  RetrySlots& slots = shard.get_retry_slots();
+  if (!slots.is_expiry_due() || is_bug_planted("retry_slots_kept")) return;
+  Mutation mutation = slots.expire_slots(shard.get_store(), watermarks_);
+  // If the term has ended, the next primary's first expiry erases these results.
+  if (!mutation.is_empty()) std::ignore = shard.submit_mutation(std::move(mutation));
 }
 
 Task<Result<Reservation>> ShardServer::reserve_space(const ShardOperation& operation, Space space) {

@@ -88,12 +88,14 @@ class ShardServer {
                                       Execute execute);
   Task<Status> open_shard(ShardOperation& operation, Access access);
   Task<Result<Encoded>> execute_once(ShardOperation& operation, Space space, Execute execute);
+  void expire_retry_slots(PrimaryShard& shard) const;
   Task<Result<Reservation>> reserve_space(const ShardOperation& operation, Space space);
   Task<Result<RequestBatch::Reply>> serve_batch(CallContext& call, RequestBatch batch);
 
   const NodeContext& context_;
   ReplicaSet& replicas_;
   SpaceLedger& ledger_;
+  RequestWatermarks watermarks_{context_.get_view().get_node_count()};
   std::map<uint32_t, Endpoint::EncodedHandler> handlers_;
 };
 
