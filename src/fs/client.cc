@@ -28,12 +28,21 @@ Task<> discard_status(Task<Status> task) { std::ignore = co_await task; }
 
 Task<Status> fetch_inode(Client& client, FileState& file, SizeSource size_source,
                          RequestScope scope) {
-  const PendingGrant pending(client.cache, file.get_shard(), scope.lease);
-  CO_ASSIGN_OR_RETURN(
-      InodeGrant grant,
-      co_await client.shards.call(file.get_shard(), GetInode{file.get_id(), size_source}, scope));
-  FileCache::install_inode(pending, file, std::move(grant));
-  co_return {};
+  const auto send_request = [&]() -> Task<Status> {
+    // The request that this call has waited for may have brought a delegation.
+    if (size_source != SizeSource::kWriters && client.cache.has_hold(file, Hold::kDelegated)) {
+      co_return {};
+    }
+    const PendingGrant pending(client.cache, file.get_shard(), scope.lease);
+    CO_ASSIGN_OR_RETURN(
+        InodeGrant grant,
+        co_await client.shards.call(file.get_shard(), GetInode{file.get_id(), size_source}, scope));
+    FileCache::install_inode(pending, file, std::move(grant));
+    co_return {};
+  };
+  co_return co_await client.coalescer.share_request(
+      RequestCoalescer::make_key<GetInode>(file.get_id(), encode(size_source).bytes),
+      scope.deadline, send_request);
 }
 
 Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "fs/file_cache.h"
+#include "fs/listing_cache.h"
+#include "fs/request_coalescer.h"
 #include "fs/transfer_memory.h"
 #include "replication/shard_client.h"
 #include "replication/space_ledger.h"
@@ -20,6 +22,8 @@ struct Client {
   BlockCache& blocks;
   const SpaceLedger& ledger;
   TransferMemory memory{node.budget.client_bytes};
+  RequestCoalescer coalescer{node};
+  ListingCache listings{node.budget.metadata_cache_bytes / 8};
   uint64_t handle_count = 0;
 };
 

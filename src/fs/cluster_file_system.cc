@@ -1,6 +1,7 @@
 #include "fs/cluster_file_system.h"
 
 #include "base/planted_bug.h"
+#include "fs/listing.h"
 #include "fs/locks.h"
 #include "fs/names.h"
 #include "fs/open_file.h"

@@ -38,7 +38,7 @@ void PendingGrant::note_recall(FileId file) {
 
 FileCache::FileCache(const NodeContext& context)
     : context_(context),
-      capacity_(context.budget.metadata_cache_bytes * 3 / 4 / kBytesPerFile),
+      capacity_(context.budget.metadata_cache_bytes * 5 / 8 / kBytesPerFile),
       lease_(context.membership.get_lease_id()) {
   context.membership.add_observer(
       [this](const ViewChange&, std::span<const ShardId> changed) { apply_view_change(changed); });

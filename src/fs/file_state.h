@@ -24,6 +24,7 @@ struct FileActivity {
   bool was_created_here = false;  ///< This node has received the reply to the file's create.
   std::optional<WriteProgress> unpublished;
   std::vector<LockHolder> lock_holders;
+  std::vector<ShardId> missing_entry_shards;  ///< For the next `AddEntryShard`.
   Condition changed;
 };
 

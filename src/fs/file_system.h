@@ -9,6 +9,7 @@
 #include "base/credit_pool.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "fs/directory_cursor.h"
 #include "metadata/attributes.h"
 #include "metadata/byte_mask.h"
 #include "metadata/file_lock.h"
@@ -34,18 +35,6 @@ struct ReadResult {
   uint64_t length = 0;  ///< Less than requested only at the end of the file.
   BlockList blocks;     ///< Verified. The rest of the `length` bytes are holes.
   Credit credit;        ///< Other reads and writes wait for it: do not hold it across one.
-};
-
-/// The position of a listing. A new cursor has only `directory` set.
-struct DirectoryCursor {
-  struct ShardPosition {
-    ShardId shard;
-    std::string last_name;
-  };
-
-  FileId directory;
-  bool has_started = false;
-  std::vector<ShardPosition> remaining;
 };
 
 /// Bytes of file data as an application counts them: one copy.

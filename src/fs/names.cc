@@ -1,27 +1,40 @@
 #include "fs/names.h"
 
-#include <algorithm>
-
 #include "base/planted_bug.h"
 
 namespace mayfly {
 namespace {
 
-constexpr size_t kShardsPerListingRound = 4 * RequestBatch::kMaxSize;
+/// Bounds the memory of a cached directory.
+constexpr size_t kMaxCachedEntryShards = 64;
+
+/// Registers the shards of all creates that wait for `directory`.
+Task<Status> add_entry_shards(Client& client, FileState& directory, RequestScope scope) {
+  const AddEntryShard request{directory.get_id(),
+                              std::exchange(directory.get_activity().missing_entry_shards, {})};
+  if (request.shards.empty() || directory.entry_shards.is_all) co_return {};
+  const PendingGrant pending(client.cache, directory.get_shard(), scope.lease);
+  auto reply = co_await client.shards.call(directory.get_shard(), request, scope);
+  if (!reply) co_return reply.get_code() == ESTALE ? Error{ENOENT} : reply.get_error();
+  if (!pending.is_valid_for(directory.get_id()) || reply->grant.hold == Hold::kNone) {
+    co_return Error{kConflict};
+  }
+  FileCache::install_inode(pending, directory, std::move(reply->grant));
+  EntryShards& known = directory.entry_shards;
+  if (reply->is_spread || known.shards.size() >= kMaxCachedEntryShards) known = {reply->is_spread};
+  for (const ShardId shard : request.shards) known.insert(shard);
+  co_return {};
+}
 
 /// Permits creating an entry of `directory` in `shard`, and delays `rmdir` until the guard ends.
 Task<Result<MutationGuard>> begin_create(Client& client, FileState& directory, ShardId shard,
                                          RequestScope scope) {
   if (!directory.entry_shards.contains(shard)) {
-    const PendingGrant pending(client.cache, directory.get_shard(), scope.lease);
-    auto reply = co_await client.shards.call(directory.get_shard(),
-                                             AddEntryShard{directory.get_id(), shard}, scope);
-    if (!reply) co_return reply.get_code() == ESTALE ? Error{ENOENT} : reply.get_error();
-    if (!pending.is_valid_for(directory.get_id()) || reply->grant.hold == Hold::kNone) {
-      co_return Error{kConflict};
-    }
-    FileCache::install_inode(pending, directory, std::move(reply->grant));
-    if (!directory.entry_shards.is_all) directory.entry_shards = std::move(reply->entry_shards);
+    directory.get_activity().missing_entry_shards.push_back(shard);
+    CO_RETURN_IF_ERROR(co_await client.coalescer.share_request(
+        RequestCoalescer::make_key<AddEntryShard>(directory.get_id()), scope.deadline,
+        [&] { return add_entry_shards(client, directory, scope); }));
+    if (!directory.entry_shards.contains(shard)) co_return Error{kConflict};
   }
   co_return MutationGuard(directory);
 }
@@ -32,43 +45,55 @@ void note_creation(const PendingGrant& pending, FileState& file) {
   if (pending.is_valid_for(file.get_id())) file.get_activity().is_writer = true;
 }
 
-Task<Status> begin_listing(Client& client, DirectoryCursor& cursor, RequestScope scope) {
-  CO_ASSIGN_OR_RETURN(const GetDirectory::Reply directory,
-                      co_await client.shards.call(get_inode_shard(cursor.directory),
-                                                  GetDirectory{cursor.directory}, scope));
-  std::vector<ShardId> shards = directory.entry_shards.to_list(client.node.layout.shard_count);
-  std::ranges::sort(shards, {}, [&](ShardId shard) {
-    return client.node.get_view().get_assignment(shard).primary.node;
-  });
-  for (const ShardId shard : shards) cursor.remaining.push_back({shard});
-  cursor.has_started = true;
+struct FoundFile {
+  FileRef file;
+  bool has_current_inode = false;
+};
+
+Task<Status> send_look_up(Client& client, const EntryName& name, RequestScope scope,
+                          FoundFile& found) {
+  found.file = client.cache.find_name(name);
+  if (found.file) co_return {};
+  const ShardId shard = get_entry_shard(client.node.layout, name);
+  const PendingGrant pending(client.cache, shard, scope.lease);
+  CO_ASSIGN_OR_RETURN(EntryGrant grant, co_await client.shards.call(shard, LookUp{name}, scope));
+  found = {client.cache.get_file(grant.file), grant.inode.has_value()};
+  if (grant.is_delegated) client.cache.install_name(pending, *found.file, name);
+  if (grant.inode) FileCache::install_inode(pending, *found.file, *std::move(grant.inode));
   co_return {};
 }
 
-/// Moves the shards for the next round to the end of `cursor.remaining`, and returns their count.
-size_t select_round(const View& view, DirectoryCursor& cursor) {
-  const auto served = std::ranges::partition(cursor.remaining, [&](const auto& position) {
-    return !view.get_assignment(position.shard).is_served();
-  });
-  return std::clamp<size_t>(served.size(), 1, kShardsPerListingRound);
+Task<Status> send_create(Client& client, const CreateEntry& request, RequestScope scope,
+                         FileRef& file) {
+  if (client.cache.find_name(request.name)) co_return Error{EEXIST};
+  const ShardId shard = get_entry_shard(client.node.layout, request.name);
+  const FileRef directory = client.cache.get_file(request.name.directory);
+  CO_ASSIGN_OR_RETURN(const MutationGuard guard,
+                      co_await begin_create(client, *directory, shard, scope));
+  const bool is_regular = request.type == FileType::kRegular;
+  const PendingGrant pending(client.cache, shard, scope.lease, is_regular);
+  CO_ASSIGN_OR_RETURN(InodeGrant grant, co_await client.shards.call(shard, request, scope));
+
+  file = client.cache.get_file(grant.state.attributes.id);
+  if (grant.hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
+  FileCache::install_inode(pending, *file, std::move(grant));
+  if (is_regular) note_creation(pending, *file);
+  co_return {};
 }
 
 }  // namespace
 
 Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, RequestScope scope) {
-  FileRef file = client.cache.find_name(name);
-  if (!file) {
+  FoundFile found{client.cache.find_name(name)};
+  while (!found.file) {
     CO_RETURN_IF_ERROR(check_name(name.name));
-    const ShardId shard = get_entry_shard(client.node.layout, name);
-    const PendingGrant pending(client.cache, shard, scope.lease);
-    CO_ASSIGN_OR_RETURN(EntryGrant grant, co_await client.shards.call(shard, LookUp{name}, scope));
-    file = client.cache.get_file(grant.file);
-    if (grant.is_delegated) client.cache.install_name(pending, *file, name);
-    if (grant.inode) {
-      FileCache::install_inode(pending, *file, *std::move(grant.inode));
-      co_return file;
-    }
+    CO_RETURN_IF_ERROR(co_await client.coalescer.share_request(
+        RequestCoalescer::make_key<LookUp>(name.directory, name.name), scope.deadline,
+        [&] { return send_look_up(client, name, scope, found); }));
+    if (!found.file) found.file = client.cache.find_name(name);
   }
+  FileRef file = std::move(found.file);
+  if (found.has_current_inode) co_return file;
   const Result<Attributes> attributes = co_await get_current_attributes(client, *file, scope);
   // A freed inode means that the entry has changed since it was read.
   if (attributes.get_code() == ESTALE && !is_bug_planted("lookup_not_repeated")) {
@@ -80,18 +105,11 @@ Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, Reques
 
 Task<Result<FileRef>> create_entry(Client& client, const CreateEntry& request, RequestScope scope) {
   CO_RETURN_IF_ERROR(check_name(request.name.name));
-  const ShardId shard = get_entry_shard(client.node.layout, request.name);
-  const FileRef directory = client.cache.get_file(request.name.directory);
-  CO_ASSIGN_OR_RETURN(const MutationGuard guard,
-                      co_await begin_create(client, *directory, shard, scope));
-  const bool is_regular = request.type == FileType::kRegular;
-  const PendingGrant pending(client.cache, shard, scope.lease, is_regular);
-  CO_ASSIGN_OR_RETURN(InodeGrant grant, co_await client.shards.call(shard, request, scope));
-
-  FileRef file = client.cache.get_file(grant.state.attributes.id);
-  if (grant.hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
-  FileCache::install_inode(pending, *file, std::move(grant));
-  if (is_regular) note_creation(pending, *file);
+  FileRef file;
+  CO_RETURN_IF_ERROR(co_await client.coalescer.share_request(
+      RequestCoalescer::make_key<CreateEntry>(request.name.directory, request.name.name),
+      scope.deadline, [&] { return send_create(client, request, scope, file); }));
+  if (!file) co_return Error{EEXIST};  // Another caller's request has created it.
   co_return file;
 }
 
@@ -146,39 +164,6 @@ Task<Status> move_entry(Client& client, RenameEntry request, RequestScope scope)
   const ShardId shard = get_entry_shard(client.node.layout, request.source);
   request.released = client.cache.release_file(client.cache.find_name(request.source).get(), shard);
   co_return co_await client.shards.call(shard, request, scope);
-}
-
-Task<Result<std::vector<DirectoryEntry>>> list_entries(Client& client, DirectoryCursor& cursor,
-                                                       RequestScope scope) {
-  if (!cursor.has_started) CO_RETURN_IF_ERROR(co_await begin_listing(client, cursor, scope));
-  std::vector<DirectoryEntry> entries;
-  while (entries.empty() && !cursor.remaining.empty()) {
-    const auto round =
-        std::span(cursor.remaining).last(select_round(client.node.get_view(), cursor));
-    std::vector<ShardId> shards(round.size());
-    std::ranges::transform(round, shards.begin(), &DirectoryCursor::ShardPosition::shard);
-    const auto make_request = [&](size_t index) {
-      return ListEntries{cursor.directory, round[index].last_name};
-    };
-    // A shard that fails during the round must not hide the entries of the others, so time remains
-    // for selecting the round again.
-    const bool is_divisible = shards.size() > 1;
-    RequestScope round_scope = scope;
-    if (is_divisible)
-      round_scope.deadline = client.shards.make_deadline(scope.deadline.get_remaining_time() / 2);
-    auto result = co_await client.shards.call_many(shards, make_request, round_scope);
-    if (is_divisible && (result.get_code() == ETIMEDOUT || result.get_code() == ENODATA)) {
-      co_return Error{kConflict, result.get_error().message};
-    }
-    CO_ASSIGN_OR_RETURN(auto pages, std::move(result));
-    cursor.remaining.resize(cursor.remaining.size() - shards.size());
-    for (size_t index = 0; index < shards.size(); ++index) {
-      auto& [page_entries, resume_after] = pages[index];
-      std::ranges::move(page_entries, std::back_inserter(entries));
-      if (resume_after) cursor.remaining.push_back({shards[index], *std::move(resume_after)});
-    }
-  }
-  co_return entries;
 }
 
 }  // namespace mayfly

@@ -24,7 +24,4 @@ Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scop
 /// Keeps the target directory alive until the rename is decided, so `scope` must have no deadline.
 Task<Status> move_entry(Client& client, RenameEntry request, RequestScope scope);
 
-Task<Result<std::vector<DirectoryEntry>>> list_entries(Client& client, DirectoryCursor& cursor,
-                                                       RequestScope scope);
-
 }  // namespace mayfly

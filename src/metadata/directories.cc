@@ -10,10 +10,10 @@ namespace mayfly {
 namespace {
 
 /// Returns how many entry shards a directory lists before it counts as spread over all. Listing
-/// all costs a message to each node, so a longer list pays off in a larger cluster.
+/// all costs a message to each node, so a listing never costs more messages than there were
+/// entries.
 size_t get_entry_shard_limit(const Layout& layout) {
-  return std::min(std::clamp(layout.shard_count / kShardsPerNode, 16U, 64U),
-                  layout.shard_count / 2);
+  return std::min(std::max(layout.shard_count / kShardsPerNode, 16U), layout.shard_count / 2);
 }
 
 }  // namespace
@@ -32,8 +32,9 @@ Task<Result<AddEntryShard::Reply>> serve_request(MetadataOperation operation,
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(directory));
   if (inode.type != FileType::kDirectory) co_return Error{ENOTDIR};
   EntryShards& entry_shards = inode.entry_shards;
-  if (!entry_shards.contains(request.shard)) {
-    entry_shards.shards.push_back(request.shard);
+  const size_t previous_count = entry_shards.shards.size();
+  for (const ShardId shard : request.shards) entry_shards.insert(shard);
+  if (entry_shards.shards.size() > previous_count) {
     if (entry_shards.shards.size() > get_entry_shard_limit(operation.shard.get_context().layout)) {
       entry_shards = {.is_all = true};
     }
@@ -42,7 +43,8 @@ Task<Result<AddEntryShard::Reply>> serve_request(MetadataOperation operation,
     CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
   }
   co_return AddEntryShard::Reply{
-      {make_inode_state(directory, inode), grant_hold(operation, directory, inode)}, entry_shards};
+      {make_inode_state(directory, inode), grant_hold(operation, directory, inode)},
+      entry_shards.is_all};
 }
 
 Task<Status> serve_request(MetadataOperation operation, const SetParent& request) {

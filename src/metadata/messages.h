@@ -115,11 +115,11 @@ struct AddEntryShard {
   MAYFLY_SHARD_REQUEST("metadata.add_entry_shard", kMetadata, kMutate);
   struct Reply {
     InodeGrant grant;
-    EntryShards entry_shards;
+    bool is_spread = false;  ///< The sender may create in every shard.
   };
 
   FileId directory;
-  ShardId shard;
+  std::vector<ShardId> shards;
 };
 
 /// Where the size of a file with writers comes from.

@@ -30,6 +30,10 @@ bool EntryShards::contains(ShardId shard) const {
   return is_all || std::ranges::count(shards, shard) > 0;
 }
 
+void EntryShards::insert(ShardId shard) {
+  if (!contains(shard)) shards.push_back(shard);
+}
+
 std::vector<ShardId> EntryShards::to_list(uint32_t shard_count) const {
   if (!is_all) return shards;
   std::vector<ShardId> list(shard_count);

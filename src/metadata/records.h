@@ -63,6 +63,7 @@ struct EntryShards {
   std::vector<ShardId> shards;
 
   bool contains(ShardId shard) const;
+  void insert(ShardId shard);
   std::vector<ShardId> to_list(uint32_t shard_count) const;
 };
 

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "metadata/attributes.h"
+
+namespace mayfly {
+
+struct ShardPosition {
+  ShardId shard;
+  std::string last_name;
+};
+
+/// The result of one round of a listing. The first round reads only the directory's entry shards.
+struct ListingPage {
+  std::vector<DirectoryEntry> entries;
+  std::vector<ShardPosition> unfinished;
+  bool is_spread = false;  ///< Set in the first round if any shard may hold entries.
+};
+
+/// The position of a listing. A new cursor has only `directory` set.
+struct DirectoryCursor {
+  FileId directory;
+  bool has_started = false;
+  uint64_t serial = 0;  ///< See `ListingCache`.
+  std::vector<ShardPosition> remaining;
+  /// The shards whose first primary has this rank or a higher one are not yet in `remaining`.
+  std::optional<uint32_t> next_rank;
+  std::shared_ptr<const ListingPage> page;
+  size_t returned_count = 0;  ///< Of the entries of `page`.
+};
+
+}  // namespace mayfly
