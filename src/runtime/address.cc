@@ -2,14 +2,18 @@
 
 #include <ifaddrs.h>
 #include <net/if.h>
+#include <net/if_arp.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <netpacket/packet.h>
 
 #include <array>
 #include <charconv>
 #include <cstring>
 #include <map>
+#include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include <absl/cleanup/cleanup.h>
@@ -54,6 +58,14 @@ bool is_reachable_by_peers(const ifaddrs& interface) {
           !IN6_IS_ADDR_LINKLOCAL(&reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr));
 }
 
+using InterfaceList = std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)>;
+
+Result<InterfaceList> list_interfaces() {
+  ifaddrs* list = nullptr;
+  if (::getifaddrs(&list) != 0) return make_system_error(errno, "Cannot list network interfaces");
+  return InterfaceList(list, ::freeifaddrs);
+}
+
 }  // namespace
 
 std::string Address::to_string() const {
@@ -95,11 +107,9 @@ Result<Address> resolve_address(const Address& address) {
 }
 
 Result<std::string> find_interface_host(std::string_view name) {
-  ifaddrs* list = nullptr;
-  if (::getifaddrs(&list) != 0) return make_system_error(errno, "Cannot list network interfaces");
-  const absl::Cleanup free_list = [list] { ::freeifaddrs(list); };
+  ASSIGN_OR_RETURN(const InterfaceList list, list_interfaces());
   std::map<std::string_view, const sockaddr*> addresses;
-  for (const ifaddrs* entry = list; entry; entry = entry->ifa_next) {
+  for (const ifaddrs* entry = list.get(); entry; entry = entry->ifa_next) {
     if (!is_reachable_by_peers(*entry)) continue;
     const sockaddr*& best = addresses[entry->ifa_name];
     if (!best || (best->sa_family != AF_INET && entry->ifa_addr->sa_family == AF_INET)) {
@@ -115,6 +125,24 @@ Result<std::string> find_interface_host(std::string_view name) {
   for (const auto& entry : addresses) names.push_back(entry.first);
   return make_error(ENODEV, "No network interface '{}' is up and has an address; available: {}",
                     name, fmt::join(names, ", "));
+}
+
+bool is_on_lossless_interface(std::string_view host) {
+  const Result<InterfaceList> list = list_interfaces();
+  if (!list) return false;
+  std::set<std::string_view> lossless_names;
+  std::string_view owner_name;
+  for (const ifaddrs* entry = list->get(); entry; entry = entry->ifa_next) {
+    if (is_reachable_by_peers(*entry)) {
+      const Result<Address> address = to_address(*entry->ifa_addr);
+      if (address && address->host == host) owner_name = entry->ifa_name;
+    } else if (entry->ifa_addr && entry->ifa_addr->sa_family == AF_PACKET) {
+      const uint16_t type = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr)->sll_hatype;
+      if (type == ARPHRD_LOOPBACK || type == ARPHRD_INFINIBAND)
+        lossless_names.insert(entry->ifa_name);
+    }
+  }
+  return lossless_names.contains(owner_name);
 }
 
 Result<std::string> find_source_host(const Address& destination) {

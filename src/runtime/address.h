@@ -27,6 +27,10 @@ Result<Address> resolve_address(const Address& address);
 /// interfaces that have an address.
 Result<std::string> find_interface_host(std::string_view name);
 
+/// Returns whether the numeric `host` belongs to a loopback or InfiniBand interface. Their links
+/// drop no packets under congestion.
+bool is_on_lossless_interface(std::string_view host);
+
 /// Returns the numeric local host from which packets to `destination` leave. Sends nothing to it,
 /// but may block on a name server.
 Result<std::string> find_source_host(const Address& destination);

@@ -14,15 +14,28 @@ namespace {
 
 constexpr int kBacklog = std::numeric_limits<int>::max();  // Reduced to net.core.somaxconn.
 
-bool enable_option(int socket, int level, int option) {
-  const int value = 1;
+/// That of an MTU of 9,000. TCP keeps several segments in flight on each connection, so larger ones
+/// overflow a bottleneck's queue, and lease renewals are lost in it (journal/failover-stall.md).
+constexpr int kMaxSegmentBytes = 8960;
+
+bool set_option(int socket, int level, int option, int value) {
   return ::setsockopt(socket, level, option, &value, sizeof(value)) == 0;
+}
+
+bool enable_option(int socket, int level, int option) {
+  return set_option(socket, level, option, 1);
+}
+
+/// Small frames leave at once, and their retransmission timeout does not double after each loss.
+bool minimize_latency(int socket) {
+  enable_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS);
+  return enable_option(socket, IPPROTO_TCP, TCP_NODELAY);
 }
 
 Result<FileDescriptor> create_socket(const SocketAddress& address) {
   FileDescriptor socket(
       ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!socket || !enable_option(socket.get(), IPPROTO_TCP, TCP_NODELAY)) {
+  if (!socket || !minimize_latency(socket.get())) {
     return make_system_error(errno, "Cannot create a socket");
   }
   return socket;
@@ -46,6 +59,10 @@ Result<FileDescriptor> bind_listener(const Address& address) {
   ASSIGN_OR_RETURN(SocketAddress local, to_socket_address(numeric_address));
   ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(local));
   const std::string context = "Cannot listen on " + address.to_string();
+  // The handshake of each accepted connection applies the limit to both directions.
+  if (!is_on_lossless_interface(numeric_address.host)) {
+    set_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, kMaxSegmentBytes);
+  }
   // With port 0, SO_REUSEADDR could give two processes the same port before either listens.
   if ((address.port != 0 && !enable_option(socket.get(), SOL_SOCKET, SO_REUSEADDR)) ||
       ::bind(socket.get(), local.get(), local.size) != 0 || ::listen(socket.get(), kBacklog) != 0) {
@@ -81,7 +98,7 @@ Result<FileDescriptor> start_connecting(const Address& address) {
 Result<FileDescriptor> accept_connection(int listener) {
   FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (socket) {
-    enable_option(socket.get(), IPPROTO_TCP, TCP_NODELAY);
+    minimize_latency(socket.get());
   } else if (errno != EAGAIN && errno != EINTR && errno != ECONNABORTED) {
     return make_system_error(errno, "Cannot accept a connection");
   }
