@@ -155,7 +155,12 @@ class BringUp {
         call_server(previous.supervisor, secret_, ReplaceNode{options_.rank}, kReplacementTimeouts);
     if (replacement.get_code() == EEXIST) return replacement;
     RETURN_IF_ERROR(acquire_state_directory());
-    if (previous.host_name == get_local_host_name()) detach_dead_mount(previous.mount);
+    const bool is_same_host = previous.host_name == get_local_host_name();
+    if (is_same_host) detach_dead_mount(previous.mount);
+    // A refusal proves the exit only on this host: between hosts it may come from a firewall.
+    if (replacement || (is_same_host && replacement.get_code() == ECONNREFUSED)) {
+      server_.exited_predecessor = previous.incarnation;
+    }
     if (is_first_rank()) claim_rendezvous_port();
     RETURN_IF_ERROR(check_node(*options_.rendezvous));
 

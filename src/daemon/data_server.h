@@ -13,6 +13,7 @@ struct DataServerOptions {
   ClusterSettings settings;
   NodeId rank;
   Incarnation incarnation;
+  std::optional<Incarnation> exited_predecessor;  ///< See `MembershipOptions`.
   Roster roster;
   NodeResources resources;
   Listener transport_listener;

@@ -21,7 +21,14 @@ ChangePlanner::ChangePlanner(MembershipContext& context)
       [this](const ViewChange& change, std::span<const ShardId>) { record_change(change); });
 }
 
-void ChangePlanner::start_term() { term_.emplace(context_); }
+void ChangePlanner::start_term(Duration min_lease_age) {
+  term_.emplace(context_);
+  const NodeId previous_leader = context_.leader_tracker.get_leader();
+  if (previous_leader == context_.self) return;
+  // Its silence counts against it alone, since the others could not renew. Any silence beyond the
+  // election timeout may be a pause of the voters themselves.
+  term_->leases.backdate_lease(previous_leader, std::min(min_lease_age, kElectionTimeout));
+}
 
 GrantedLeases ChangePlanner::grant_leases(const RenewalRequests& requests) {
   const TimePoint now = context_.executor.get_time();
@@ -58,6 +65,16 @@ ViewChange ChangePlanner::plan_change(const RenewalRequests& requests) {
   }
   change.evicted = select_evictions(view.get_member_count() - kMinMemberCount);
   return change;
+}
+
+ViewChange ChangePlanner::plan_replacement(NodeId node, const RenewalRequest& request) const {
+  const View& view = context_.view;
+  const bool is_member = view.is_member(node) && request.incarnation == view.get_incarnation(node);
+  if (is_member || !has_caught_up(node, request)) return {};
+  ViewChange change{view.get_members(), {{node, request.incarnation, request.address}}};
+  std::erase_if(change.evicted,
+                [&](NodeId member) { return !context_.processes.has_exited(member); });
+  return view.validate_change(change) ? change : ViewChange();
 }
 
 void ChangePlanner::record_change(const ViewChange& change) {
@@ -107,10 +124,14 @@ std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {
   return nodes;
 }
 
+bool ChangePlanner::has_caught_up(NodeId node, const RenewalRequest& request) const {
+  const View& view = context_.view;
+  return request.epoch == view.get_epoch() && request.incarnation >= view.get_incarnation(node);
+}
+
 bool ChangePlanner::can_join(NodeId node, const RenewalRequest& request) const {
   const View& view = context_.view;
-  if (view.is_member(node) || request.epoch != view.get_epoch()) return false;
-  if (request.incarnation < view.get_incarnation(node)) return false;
+  if (view.is_member(node) || !has_caught_up(node, request)) return false;
   const bool has_failed_link = std::ranges::any_of(request.unreachable_peers, [&](NodeId peer) {
     return view.is_member(peer) && term_->leases.is_renewing(peer);
   });

@@ -18,14 +18,19 @@ class ChangePlanner {
  public:
   explicit ChangePlanner(MembershipContext& context);
 
-  /// Treats every lease as just renewed. It must precede the other methods.
-  void start_term();
+  /// Treats every lease as just renewed, except that of the previous leader, which is at least
+  /// `min_lease_age` old. It must precede the other methods.
+  void start_term(Duration min_lease_age);
 
   /// Renews leases. A quorum must just have confirmed the leader, after `requests` arrived.
   GrantedLeases grant_leases(const RenewalRequests& requests);
 
   /// Returns the next change, which may be empty. Call it after `grant_leases`.
   ViewChange plan_change(const RenewalRequests& requests);
+
+  /// Returns the change that replaces the exited members by the sender of `request`, or an empty
+  /// one if that `node` cannot join. It needs no term.
+  ViewChange plan_replacement(NodeId node, const RenewalRequest& request) const;
 
  private:
   /// The state of one uninterrupted leadership.
@@ -39,6 +44,7 @@ class ChangePlanner {
   void record_change(const ViewChange& change);
   void revoke_leases(const RenewalRequests& requests);
   std::vector<NodeId> select_evictions(size_t max_count) const;
+  bool has_caught_up(NodeId node, const RenewalRequest& request) const;
   bool can_join(NodeId node, const RenewalRequest& request) const;
 
   MembershipContext& context_;

@@ -1,5 +1,7 @@
 #include "membership/consensus.h"
 
+#include "base/planted_bug.h"
+
 namespace mayfly {
 namespace {
 
@@ -8,26 +10,30 @@ constexpr Duration kRoundTimeout = 1s;
 
 }  // namespace
 
-void Consensus::Round::merge_accepted(const std::optional<Proposal>& accepted) {
+void Consensus::Promises::add_promise(const std::optional<Proposal>& accepted,
+                                      Duration idle_duration) {
+  min_lease_age = std::min(min_lease_age, idle_duration);
   if (accepted && (!newest_accepted || newest_accepted->is_older_than(*accepted))) {
     newest_accepted = accepted;
   }
 }
 
 Consensus::Consensus(MembershipContext& context)
-    // A random start keeps a restarted node from counting the votes for its predecessor.
-    : context_(context), round_{.id = context.executor.get_random()} {
+    : context_(context),
+      state_{.idle_since = context.executor.get_time()},
+      // A random start keeps a restarted node from counting the votes for its predecessor.
+      round_{.id = context.executor.get_random()} {
   context_.endpoint.handle_messages<VoteRequest>(
       [this](NodeId sender, const VoteRequest& request) { receive_request(sender, request); });
   context_.endpoint.handle_messages<Vote>(
       [this](NodeId sender, const Vote& vote) { receive_vote(sender, vote); });
   context_.log.add_observer([this](const ViewChange&, std::span<const ShardId>) {
-    state_ = {};
+    state_ = {.idle_since = context_.executor.get_time()};
     round_changed_.notify_all();
   });
 }
 
-Task<Result<std::optional<Proposal>>> Consensus::prepare_ballot() {
+Task<Result<Consensus::Promises>> Consensus::prepare_ballot() {
   const Ballot ballot{state_.highest_ballot.number + 1, context_.self};
   state_.highest_ballot = ballot;
   // The own promise comes last: after a failed election, this node still accepts the old leader.
@@ -35,16 +41,26 @@ Task<Result<std::optional<Proposal>>> Consensus::prepare_ballot() {
   if (!has_quorum || !state_.acceptor.promise_ballot(ballot) || state_.highest_ballot != ballot) {
     co_return Error{kConflict};
   }
-  round_.merge_accepted(state_.acceptor.get_accepted());
+  round_.promises.add_promise(state_.acceptor.get_accepted(), get_idle_duration());
+  if (is_bug_planted("own_idle_time_suffices")) round_.promises.min_lease_age = get_idle_duration();
   state_.prepared_ballot = ballot;
-  co_return round_.newest_accepted;
+  co_return round_.promises;
 }
 
 Task<bool> Consensus::confirm_quorum() { return run_accept_phase(std::nullopt); }
 
 Task<bool> Consensus::decide_change(const ViewChange& change) {
-  if (!co_await run_accept_phase(change)) co_return false;
-  context_.log.append_change({context_.log.get_epoch().value + 1}, change);
+  ViewLog& log = context_.log;
+  const Epoch epoch = log.get_epoch();
+  // With two voters every later ballot needs this node's promise, and so adopts `change`. If the
+  // members stay the same, a decision without the peer's vote cannot outvote the peer. It keeps
+  // the survivor from missing a `synced` report that only the peer knew to be decided.
+  const bool is_own_vote_sufficient = log.get_voters().size() == 2 && !change.changes_members();
+  const bool has_quorum = co_await run_accept_phase(change);
+  if (log.get_epoch() != epoch || !(has_quorum || is_own_vote_sufficient)) co_return false;
+  log.append_change({epoch.value + 1}, change);
+  // If this node exits before the peer learns the change, the peer decides another.
+  if (!has_quorum && !is_bug_planted("publish_unshared_change")) log.withhold_last_change();
   co_return true;
 }
 
@@ -53,23 +69,37 @@ bool Consensus::has_accepted_member_change() const {
   return accepted && accepted->change && accepted->change->changes_members();
 }
 
+bool Consensus::is_last_voter() const {
+  const std::vector<NodeId>& voters = context_.log.get_voters();
+  return voters.size() == 2 && context_.log.can_vote() &&
+         context_.processes.has_exited(voters[voters[0] == context_.self ? 1 : 0]);
+}
+
+ViewChange Consensus::decide_alone(ViewChange change) {
+  MAYFLY_CHECK(is_last_voter());
+  const std::optional<Proposal>& accepted = state_.acceptor.get_accepted();
+  if (accepted && accepted->change && !is_bug_planted("ignore_accepted_change")) {
+    change = *accepted->change;
+  }
+  if (!change.is_empty()) context_.log.append_change({context_.log.get_epoch().value + 1}, change);
+  return change;
+}
+
+void Consensus::record_accepted_round(NodeId leader) {
+  state_.idle_since = context_.executor.get_time();
+  context_.leader_tracker.record_contact(leader);
+}
+
 Task<bool> Consensus::run_accept_phase(std::optional<ViewChange> change) {
   MAYFLY_CHECK(is_prepared());
-  const Epoch epoch = context_.log.get_epoch();
-  // With two voters every later ballot needs this node's promise, and so adopts `change`. If the
-  // members stay the same, a decision without the peer's vote cannot outvote the peer. It keeps
-  // the survivor from missing a `synced` report that only the peer knew to be decided.
-  const bool is_own_vote_sufficient =
-      context_.log.get_voters().size() == 2 && change && !change->changes_members();
   const Proposal proposal{*state_.prepared_ballot, std::move(change)};
   // The own vote comes first, so that a receiver of the request can count it.
   const bool is_accepted = state_.acceptor.accept_proposal(proposal);
   MAYFLY_CHECK(is_accepted);
-  context_.leader_tracker.record_contact(context_.self);
+  record_accepted_round(context_.self);
   if (co_await collect_votes({.proposal = proposal})) co_return true;
   state_.prepared_ballot.reset();
-  if (context_.log.get_epoch() != epoch) co_return false;
-  co_return is_own_vote_sufficient;
+  co_return false;
 }
 
 /// Returns true once the granted votes and this node's form a quorum in the unchanged epoch.
@@ -104,11 +134,13 @@ void Consensus::receive_request(NodeId sender, const VoteRequest& request) {
   ViewLog& log = context_.log;
   context_.processes.merge_unstarted_nodes(request.unstarted_nodes);
   log.request_changes(request.epoch, sender);
+  if (request.epoch == log.get_epoch()) log.release_last_change();
   const bool is_granted =
       request.epoch == log.get_epoch() && log.can_vote() && grant_request(sender, request);
   Vote vote{request.round_id, log.get_epoch(), is_granted, state_.acceptor.get_promised()};
   if (is_granted && request.is_prepare) vote.accepted = state_.acceptor.get_accepted();
   vote.unstarted_nodes = context_.processes.get_unstarted_nodes();
+  vote.idle_ms = std::min(get_idle_duration(), context_.options.lease_duration) / 1ms;
   context_.endpoint.send(sender, vote);
 }
 
@@ -120,7 +152,9 @@ bool Consensus::grant_request(NodeId sender, const VoteRequest& request) {
   state_.highest_ballot = std::max(state_.highest_ballot, ballot);
   if (request.is_prepare) return state_.acceptor.promise_ballot(ballot);
   if (!state_.acceptor.accept_proposal(request.proposal)) return false;
-  context_.leader_tracker.record_contact(sender);
+  // A leader that receives no votes repeats its round, which must not postpone its replacement.
+  const std::pair round(sender, request.round_id);
+  if (std::exchange(state_.accepted_round, round) != round) record_accepted_round(sender);
   // The sender's vote and this one are a quorum, so this node learns the view of two members even
   // if the sender dies now.
   if (change && get_quorum_size() == 2) {
@@ -131,13 +165,14 @@ bool Consensus::grant_request(NodeId sender, const VoteRequest& request) {
 
 void Consensus::receive_vote(NodeId sender, const Vote& vote) {
   context_.processes.merge_unstarted_nodes(vote.unstarted_nodes);
+  if (vote.epoch == context_.log.get_epoch()) context_.log.release_last_change();
   if (!vote.is_granted) {
     context_.log.request_changes(vote.epoch, sender);
     if (vote.epoch != context_.log.get_epoch()) return;
     state_.highest_ballot = std::max(state_.highest_ballot, vote.promised);
   } else if (vote.round_id == round_.id) {
     round_.granted.insert(sender);
-    round_.merge_accepted(vote.accepted);
+    round_.promises.add_promise(vote.accepted, std::chrono::milliseconds(vote.idle_ms));
   }
   round_changed_.notify_all();
 }

@@ -15,11 +15,22 @@ namespace mayfly {
 /// fails on a timeout, a higher ballot or a new epoch, and the ballot is then no longer prepared.
 class Consensus {
  public:
+  /// What a quorum knows about the lower ballots.
+  struct Promises {
+    /// If it has a change, the leader must pass that to `decide_change` next.
+    std::optional<Proposal> newest_accepted;
+
+    /// Every lease was requested at least this long ago: either before this epoch was decided, or
+    /// before a confirmation that one of the quorum has accepted.
+    Duration min_lease_age = Duration::max();
+
+    void add_promise(const std::optional<Proposal>& accepted, Duration idle_duration);
+  };
+
   explicit Consensus(MembershipContext& context);
 
-  /// Obtains a quorum's promises for a new ballot. Returns the newest proposal that the quorum has
-  /// accepted; if that has a change, the caller must pass it to `decide_change` next.
-  Task<Result<std::optional<Proposal>>> prepare_ballot();
+  /// Obtains a quorum's promises for a new ballot.
+  Task<Result<Promises>> prepare_ballot();
 
   /// Returns whether `confirm_quorum` and `decide_change` may be called.
   bool is_prepared() const { return state_.prepared_ballot == state_.highest_ballot; }
@@ -33,23 +44,33 @@ class Consensus {
   /// Returns whether this node has accepted a change of the members that may have been decided.
   bool has_accepted_member_change() const;
 
+  /// Returns whether this node is one of two voters and the other has exited. Every change that a
+  /// living node knows to be decided then has this node's vote.
+  bool is_last_voter() const;
+
+  /// Decides the change that this node has accepted, or else `change` unless that is empty.
+  /// Returns the decision. Requires `is_last_voter()`, and may be called while another method runs.
+  ViewChange decide_alone(ViewChange change);
+
  private:
   /// The votes that peers have granted to one request.
   struct Round {
     uint64_t id = 0;
     absl::btree_set<NodeId> granted;
-    std::optional<Proposal> newest_accepted;
-
-    void merge_accepted(const std::optional<Proposal>& accepted);
+    Promises promises;
   };
 
   struct EpochState {
+    TimePoint idle_since;                                       ///< See `Vote::idle_ms`.
+    std::optional<std::pair<NodeId, uint64_t>> accepted_round;  ///< Its sender and id.
     Acceptor acceptor;
     Ballot highest_ballot;
     std::optional<Ballot> prepared_ballot;
   };
 
   size_t get_quorum_size() const { return context_.log.get_voters().size() / 2 + 1; }
+  Duration get_idle_duration() const { return context_.executor.get_time() - state_.idle_since; }
+  void record_accepted_round(NodeId leader);
   Task<bool> run_accept_phase(std::optional<ViewChange> change);
   Task<bool> collect_votes(VoteRequest request);
   void receive_request(NodeId sender, const VoteRequest& request);

@@ -17,6 +17,9 @@ struct MembershipOptions {
   Incarnation incarnation;
   std::string address;  ///< Of this daemon. Peers learn it from a restarted daemon's join.
 
+  /// An earlier incarnation of this node that has certainly exited. It counts as an exit notice.
+  std::optional<Incarnation> exited_predecessor;
+
   /// A silent node is evicted slightly more than this long after its last renewal.
   Duration lease_duration = 2s;
 

@@ -12,6 +12,15 @@ namespace {
 constexpr Duration kMinRoundPause = 10ms;
 constexpr Duration kMaxRoundPause = 30ms;
 
+void log_change(const ViewChange& change, Epoch epoch) {
+  for (const NodeId node : change.evicted) {
+    spdlog::info("node {} is evicted in epoch {}", node, epoch);
+  }
+  for (const JoinedNode& joined : change.joined) {
+    spdlog::info("node {} joins in epoch {}", joined.node, epoch);
+  }
+}
+
 }  // namespace
 
 Leader::Leader(MembershipContext& context, Consensus& consensus)
@@ -34,6 +43,9 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
   if (sender.value >= context_.view.get_node_count()) co_return Error{EINVAL};
   context_.processes.record_start(sender);
   context_.log.request_changes(request.epoch, sender);
+  if (request.exited_predecessor)
+    context_.processes.record_exit(sender, *request.exited_predecessor);
+  if (consensus_.is_last_voter()) replace_exited_peer(sender, request);
   bool is_granted = false;
   if (context_.log.can_vote() && context_.leader_tracker.get_leader() == context_.self) {
     if (request.is_urgent) request_round();
@@ -45,6 +57,11 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
   }
   co_return RenewalRequest::Reply{context_.log.get_epoch(), is_granted,
                                   context_.leader_tracker.get_active_leader()};
+}
+
+void Leader::replace_exited_peer(NodeId sender, const RenewalRequest& request) {
+  const ViewChange change = consensus_.decide_alone(planner_.plan_replacement(sender, request));
+  log_change(change, context_.log.get_epoch());
 }
 
 Task<> Leader::run_rounds() {
@@ -66,13 +83,15 @@ Task<> Leader::run_rounds() {
 }
 
 Task<> Leader::run_election() {
-  const Result<std::optional<Proposal>> result = co_await consensus_.prepare_ballot();
-  if (!result) co_return;
-  const std::optional<Proposal>& accepted = *result;
+  const Result<Consensus::Promises> promises = co_await consensus_.prepare_ballot();
+  if (!promises) co_return;
+  const std::optional<Proposal>& accepted = promises->newest_accepted;
   const Epoch epoch = context_.log.get_epoch();
   if (term_epoch_ != epoch || (accepted && accepted->ballot.proposer != context_.self)) {
     spdlog::debug("node {} is the leader in epoch {}", context_.self, epoch);
-    if (term_epoch_ == Epoch{} || !is_bug_planted("keep_old_lease_table")) planner_.start_term();
+    if (term_epoch_ == Epoch{} || !is_bug_planted("keep_old_lease_table")) {
+      planner_.start_term(promises->min_lease_age);
+    }
     term_epoch_ = epoch;
     send_to_members({.epoch = epoch});
   }
@@ -96,12 +115,7 @@ Task<> Leader::publish_change(const ViewChange& change) {
   if (!co_await consensus_.decide_change(change)) co_return;
   term_epoch_ = context_.log.get_epoch();
   send_to_members({term_epoch_, change});
-  for (const NodeId node : change.evicted) {
-    spdlog::info("node {} is evicted in epoch {}", node, term_epoch_);
-  }
-  for (const JoinedNode& joined : change.joined) {
-    spdlog::info("node {} joins in epoch {}", joined.node, term_epoch_);
-  }
+  log_change(change, term_epoch_);
 }
 
 void Leader::send_to_members(const LeaderUpdate& update) {

@@ -27,6 +27,7 @@ class Leader {
   };
 
   Task<Result<RenewalRequest::Reply>> serve_renewal(NodeId sender, RenewalRequest request);
+  void replace_exited_peer(NodeId sender, const RenewalRequest& request);
   Task<> run_rounds();
   Task<> run_election();
   Task<> serve_batch();

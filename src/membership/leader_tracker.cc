@@ -3,7 +3,6 @@
 namespace mayfly {
 namespace {
 
-constexpr Duration kElectionTimeout = 6 * kHeartbeatInterval;
 constexpr Duration kElectionStagger = 2 * kHeartbeatInterval;
 
 // Shorter than `kElectionTimeout`, so that the other voters accept the first candidate.

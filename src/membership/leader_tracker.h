@@ -11,6 +11,9 @@ namespace mayfly {
 /// The leader confirms its quorum at least this often.
 inline constexpr Duration kHeartbeatInterval = 100ms;
 
+/// The first voter starts an election when the leader has been silent for this long.
+inline constexpr Duration kElectionTimeout = 6 * kHeartbeatInterval;
+
 /// The node that this node assumes to be the leader. A wrong assumption costs only time.
 class LeaderTracker {
  public:

@@ -104,6 +104,7 @@ void LeaseHolder::send_requests() {
                                .lease_id = context_.log.get_lease_id(),
                                .is_urgent = !has_lease(),
                                .incarnation = context_.options.incarnation,
+                               .exited_predecessor = context_.options.exited_predecessor,
                                .address = context_.options.address,
                                .unreachable_peers = probe_unreachable_members(),
                                .synced = prune_reports(synced_),

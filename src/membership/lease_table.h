@@ -33,6 +33,11 @@ class LeaseTable {
   /// Gives `node` a full lease duration for its first renewal.
   void reset_lease(NodeId node) { leases_[node.value] = {.renewed_at = service_time_}; }
 
+  /// Records that `node` requested its last renewal at least `age` ago.
+  void backdate_lease(NodeId node, Duration age) {
+    leases_[node.value].renewed_at = service_time_ - age;
+  }
+
   /// Returns whether `node` asked for a renewal within half the lease duration.
   bool is_responsive(NodeId node) const;
 

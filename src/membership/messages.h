@@ -52,6 +52,7 @@ struct Vote {
   Ballot promised;
   std::optional<Proposal> accepted;     ///< Only in the answer to a prepare request.
   std::vector<NodeId> unstarted_nodes;  ///< For a leader that has never received a request.
+  uint32_t idle_ms = 0;  ///< Since the voter last accepted a round, or else learned the epoch.
 };
 
 /// From the leader to every member, after its election and after each decision.
@@ -79,6 +80,7 @@ struct RenewalRequest {
   LeaseId lease_id;
   bool is_urgent = false;  ///< The sender has no lease.
   Incarnation incarnation;
+  std::optional<Incarnation> exited_predecessor;  ///< See `MembershipOptions`.
   std::string address;
   std::vector<NodeId> unreachable_peers;
   std::vector<ShardReport> synced;

@@ -19,6 +19,7 @@ void ProcessTable::merge_unstarted_nodes(std::vector<NodeId> unstarted_nodes) {
 
 void ProcessTable::record_exit(NodeId node, Incarnation incarnation) {
   if (node.value >= view_.get_node_count()) return;
+  if (has_exited(node)) return;  // A successor that never joined must not hide the member's exit.
   Incarnation& latest = latest_exits_[node];
   latest = std::max(latest, incarnation);
 }

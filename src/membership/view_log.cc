@@ -37,8 +37,8 @@ ViewLog::ViewLog(Executor& executor, Endpoint& endpoint, const MembershipOptions
       view_(options.host_indexes, options.shard_count) {
   update_voters(view_, voters_);
   endpoint_.handle_calls<HistoryRequest>(
-      [this](CallContext&, HistoryRequest request) -> Task<Result<HistoryRequest::Reply>> {
-        co_return HistoryRequest::Reply{get_epoch(), read_page(request.epoch)};
+      [this](CallContext& call, HistoryRequest request) -> Task<Result<HistoryRequest::Reply>> {
+        co_return HistoryRequest::Reply{get_epoch(), read_page(call.sender, request.epoch)};
       });
 }
 
@@ -57,6 +57,7 @@ void ViewLog::append_change(Epoch epoch, const ViewChange& change) {
   }
   update_connections(change);
   changes_.push_back(change);
+  release_last_change();
   const std::vector<ShardId> changed_shards = view_.apply_change(change);
   update_voters(view_, voters_);
   for (const auto& observer : observers_) observer(change, changed_shards);
@@ -85,10 +86,12 @@ Task<bool> ViewLog::wait_for_epoch(Epoch epoch, NodeId source, TimePoint deadlin
   co_return get_epoch() >= epoch;
 }
 
-std::vector<ViewChange> ViewLog::read_page(Epoch known_epoch) const {
+std::vector<ViewChange> ViewLog::read_page(NodeId reader, Epoch known_epoch) const {
+  const size_t end_index =
+      changes_.size() - (is_last_change_withheld_ && !view_.is_member(reader) ? 1 : 0);
   std::vector<ViewChange> page;
   size_t byte_count = 0;
-  for (size_t index = known_epoch.value - 1; index < changes_.size() && byte_count < kPageBytes;
+  for (size_t index = known_epoch.value - 1; index < end_index && byte_count < kPageBytes;
        ++index) {
     page.push_back(changes_[index]);
     byte_count += encode(page.back()).bytes.size();

@@ -18,7 +18,7 @@ void update_voters(const View& view, std::vector<NodeId>& voters);
 /// The decided view changes that this node knows, and the view and the voters that result.
 ///
 /// Invariant: the log is a gapless prefix of the one membership history, so any node can serve it
-/// to any other.
+/// to any other. The exception is a withheld change, which may vanish with this node.
 class ViewLog {
  public:
   ViewLog(Executor& executor, Endpoint& endpoint, const MembershipOptions& options);
@@ -37,6 +37,10 @@ class ViewLog {
   /// Appends the decided `change` if `epoch` is the next epoch. Ignores an invalid change.
   void append_change(Epoch epoch, const ViewChange& change);
 
+  /// Serves the last change only to members, until its release or the next change.
+  void withhold_last_change() { is_last_change_withheld_ = true; }
+  void release_last_change() { is_last_change_withheld_ = false; }
+
   /// Starts to fetch the changes that `source` has, if its `epoch` is ahead of this log.
   void request_changes(Epoch epoch, NodeId source);
 
@@ -47,7 +51,7 @@ class ViewLog {
   Task<bool> wait_for_epoch(Epoch epoch, NodeId source, TimePoint deadline);
 
  private:
-  std::vector<ViewChange> read_page(Epoch known_epoch) const;
+  std::vector<ViewChange> read_page(NodeId reader, Epoch known_epoch) const;
   Task<> fetch_changes(NodeId source);
   void update_connections(const ViewChange& change);
 
@@ -57,6 +61,7 @@ class ViewLog {
   View view_;
   std::vector<NodeId> voters_;
   std::vector<ViewChange> changes_;  ///< Element `i` follows epoch `i + 1`.
+  bool is_last_change_withheld_ = false;
   std::vector<Membership::ViewObserver> observers_;
   absl::btree_set<NodeId> fetch_sources_;
   Condition changed_;

@@ -40,6 +40,23 @@ TEST(SoleSurvivorTest, LastOfEightNodesReadsEverythingAndRefusesMutations) {
   EXPECT_EQ(survivor.unlink_file(existing).get_code(), EROFS);
 }
 
+TEST(SoleSurvivorTest, StoreIsWritableAndProtectedAgainAfterTheOtherNodeRestarts) {
+  TestCluster cluster({.node_count = 2});
+  const TestFile file = cluster.add_file("data", kOtherShard);
+  std::string contents = "data";
+  for (const NodeId node : {kSpare, kObserver}) {
+    cluster.crash_node(node, true);
+    cluster.run_for(10s);
+    const TestClient survivor = cluster.get_client({1 - node.value});
+    EXPECT_EQ(survivor.unlink_file(file.name).get_code(), EROFS);
+    cluster.restart_node(node);
+    cluster.restore_protection();
+    survivor.store_file(file.name, "more", contents.size()).get();
+    contents += "more";
+    EXPECT_EQ(cluster.get_client(node).load_file(file.name).get(), contents);
+  }
+}
+
 /// The observer is a sole survivor only while the other of two nodes is paused.
 class TwoNodePauseTest : public testing::Test {
  protected:
@@ -62,6 +79,19 @@ TEST_F(TwoNodePauseTest, CloseDuringPausePublishesSizeAfterwards) {
   pause_peer();
   EXPECT_EQ(survivor.write_file(handle, 0, "refused").get_code(), EROFS);
   EXPECT_EQ(survivor.close_file(handle).get_code(), EIO);
+  cluster.rejoin_node(kSpare);
+  EXPECT_EQ(peer.load_file(file.name, kMiB).get(), "tail");
+}
+
+TEST_F(TwoNodePauseTest, OpenForWritingBehindAStalledCloseGivesErofs) {
+  const FileHandle handle = survivor.open_file(file.id, kWritable).get();
+  survivor.write_file(handle, kMiB, "tail").get();
+  pause_peer();
+  ASSERT_EQ(survivor.close_file(handle).get_code(), EIO);
+  const auto open = survivor.open_file(file.id, kWritable);
+  cluster.run_for(6s);
+  ASSERT_TRUE(open.is_ready());
+  EXPECT_EQ(open.get_code(), EROFS);
   cluster.rejoin_node(kSpare);
   EXPECT_EQ(peer.load_file(file.name, kMiB).get(), "tail");
 }

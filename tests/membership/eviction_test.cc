@@ -24,7 +24,7 @@ class FaultyNodeTest : public testing::TestWithParam<std::tuple<uint32_t, int>> 
 
   const NodeId faulty{std::get<0>(GetParam())};
   const NodeId observer{6};
-  const Duration eviction_timeout = faulty == kLeader ? 3s : 2300ms;
+  const Duration eviction_timeout = 2300ms;
   MembershipCluster cluster{{.seed = static_cast<uint64_t>(std::get<1>(GetParam()))}};
 };
 
@@ -116,6 +116,60 @@ TEST_F(EvictionTest, SchedulingDelaysEvictNobody) {
     cluster.run_for(10ms);
   }
   EXPECT_EQ(get_latest_epoch(), Epoch{1});
+}
+
+TEST_F(EvictionTest, LeaderThatCannotReceiveIsEvictedLikeASilentOne) {
+  for (const NodeId peer : cluster.get_running_nodes()) {
+    cluster.get_network().set_link_blocked(peer, kLeader, true);
+  }
+  EXPECT_TRUE(cluster.wait_for_eviction(kLeader, 2400ms));
+}
+
+// A follower whose renewal is just due outlasts the same pause.
+TEST_F(EvictionTest, LeaderThatPausesForThreeQuartersOfALeaseIsOnlyDeposed) {
+  cluster.get_executor(kLeader).set_paused(true);
+  cluster.run_for(1500ms);
+  cluster.get_executor(kLeader).set_paused(false);
+  cluster.run_for(10s);
+  EXPECT_EQ(get_latest_epoch(), Epoch{1});
+}
+
+TEST_F(EvictionTest, SuspensionDoesNotCountAgainstALeaderThatResumesLast) {
+  set_all_paused(true, 0ms);
+  cluster.run_for(60s);
+  for (const NodeId node : cluster.get_running_nodes()) {
+    cluster.get_executor(node).set_paused(node == kLeader);
+  }
+  cluster.run_for(1200ms);
+  cluster.get_executor(kLeader).set_paused(false);
+  cluster.run_for(10s);
+  EXPECT_EQ(get_latest_epoch(), Epoch{1});
+}
+
+// The candidate has missed the term of node 2, which renewed the lease of the first leader.
+TEST(ElectionTest, CandidateAgesTheOldLeadersLeaseOnlyAsFarAsItsQuorumAllows) {
+  for (const std::string_view bug : {"", "own_idle_time_suffices"}) {
+    int violation_count = 0;
+    for (uint64_t seed = 1; seed <= 10; ++seed) {
+      MembershipCluster cluster({.seed = seed, .drift_ppm = 15'000, .planted_bug = bug});
+      cluster.run_for(cluster.get_simulation().get_random_duration(1s, 2s));
+      cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+        const bool is_dropped = frame.message_type == get_message_type<VoteRequest>() &&
+                                (frame.source == kVoter || frame.destination == kVoter);
+        return is_dropped ? FrameAction::kDrop : FrameAction::kDeliver;
+      });
+      cluster.get_executor(kLeader).set_paused(true);
+      cluster.run_for(1s);
+      cluster.get_executor(kLeader).set_paused(false);
+      cluster.run_for(150ms);
+      cluster.isolate_node(kLeader);
+      cluster.crash_node_with_notice({2});
+      cluster.get_network().set_frame_filter(nullptr);
+      ASSERT_TRUE(cluster.wait_for_eviction(kLeader, 3s));
+      if (!cluster.take_violation().empty()) ++violation_count;
+    }
+    EXPECT_EQ(violation_count == 0, bug.empty()) << bug;
+  }
 }
 
 TEST_F(EvictionTest, NodeWithTheMostFailedLinksIsEvictedUntilTheyRecover) {

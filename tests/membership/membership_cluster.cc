@@ -61,19 +61,29 @@ Membership& MembershipCluster::find_latest_membership() {
                                          [&](NodeId node) { return get_view(node).get_epoch(); }));
 }
 
-void MembershipCluster::start_node(NodeId node) {
+void MembershipCluster::start_node(NodeId node, bool knows_predecessor_exit) {
   crash_node(node);
   NodeState& state = nodes_[node.value];
+  std::optional<Incarnation> exited_predecessor;
+  if (knows_predecessor_exit) exited_predecessor = {state.start_count - 1};
   state.process = std::make_unique<Process>(*this, node, TransportRole::kDaemon);
   state.process->membership =
       create_membership(get_executor(node), get_endpoint(node),
                         {.host_indexes = std::vector<uint32_t>(nodes_.size()),
                          .shard_count = 4 * options_.node_count,
                          .incarnation = {state.start_count++},
+                         .exited_predecessor = exited_predecessor,
                          .is_healthy = [&state] { return state.is_healthy; }});
-  get_membership(node).add_observer([this, node](const ViewChange& change, auto) {
-    record_change(get_view(node).get_epoch(), change);
-  });
+  get_membership(node).add_observer(
+      [this, node](const ViewChange& change, auto) { record_change(get_view(node), change); });
+}
+
+void MembershipCluster::crash_node(NodeId node) {
+  nodes_[node.value].process.reset();
+  if (decisions_.empty() || !decisions_.back().may_be_unilateral) return;
+  if (find_latest_membership().get_view().get_epoch().value == decisions_.size()) {
+    decisions_.pop_back();
+  }
 }
 
 void MembershipCluster::crash_node_with_notice(NodeId node) {
@@ -128,10 +138,12 @@ void MembershipCluster::run_for(Duration duration) {
   run_until([] { return false; }, duration);
 }
 
-void MembershipCluster::record_change(Epoch epoch, const ViewChange& change) {
+void MembershipCluster::record_change(const View& view, const ViewChange& change) {
+  const Epoch epoch = view.get_epoch();
   const size_t index = epoch.value - 2;
   if (index == decisions_.size()) {
-    decisions_.push_back({encode(change).bytes, simulation_.get_time()});
+    decisions_.push_back({encode(change).bytes, simulation_.get_time(),
+                          view.get_member_count() == 2 && !change.changes_members()});
     for (const NodeId node : change.evicted) nodes_[node.value].last_eviction = epoch;
   } else if (decisions_.at(index).encoded_change != encode(change).bytes) {
     record_violation(fmt::format("nodes disagree on epoch {}", epoch));
@@ -148,7 +160,9 @@ void MembershipCluster::check_leases() {
         membership.has_lease()) {
       record_violation(fmt::format("node {} has a lease with an old view", node));
     }
-    if (membership.get_lease_id().value > nodes_[node.value].last_eviction.value) continue;
+    // One change can evict a node and admit its next incarnation.
+    const uint64_t join_epoch = membership.get_lease_id().value;
+    if (join_epoch != 0 && join_epoch >= nodes_[node.value].last_eviction.value) continue;
     if (membership.has_lease() || membership.is_sole_survivor()) {
       record_violation(fmt::format("node {} serves under an ended lease id", node));
     }

@@ -18,7 +18,7 @@ struct MembershipClusterOptions {
 };
 
 /// Simulated nodes that run only membership. After every event it checks that:
-/// - all nodes agree on the change of each epoch;
+/// - all running nodes agree on the change of each epoch;
 /// - no node has a lease, or is the sole survivor, once any view has ended its lease id;
 /// - a node with a lease knows every view that is older than one lease duration.
 class MembershipCluster {
@@ -44,9 +44,9 @@ class MembershipCluster {
   /// Returns the running node with the highest epoch.
   Membership& find_latest_membership();
 
-  /// Starts the next incarnation of `node`.
-  void start_node(NodeId node);
-  void crash_node(NodeId node) { nodes_[node.value].process.reset(); }
+  /// Starts the next incarnation of `node`, which may know that its predecessor has exited.
+  void start_node(NodeId node, bool knows_predecessor_exit = false);
+  void crash_node(NodeId node);
 
   /// Crashes `node`, and sends the exit notice as its supervisor does.
   void crash_node_with_notice(NodeId node);
@@ -87,9 +87,10 @@ class MembershipCluster {
   struct Decision {
     std::string encoded_change;
     TimePoint time;
+    bool may_be_unilateral = false;  ///< One of two members may have decided it alone.
   };
 
-  void record_change(Epoch epoch, const ViewChange& change);
+  void record_change(const View& view, const ViewChange& change);
   void check_leases();
   void record_violation(std::string violation);
 

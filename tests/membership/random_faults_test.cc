@@ -118,7 +118,7 @@ class RandomFaultRun {
   void restart_nodes() {
     for (NodeId node; node.value < node_count_; ++node.value) {
       if (cluster_.is_running(node)) continue;
-      cluster_.start_node(node);
+      cluster_.start_node(node, simulation_.draw_bool(0.5));
       ++incarnations_[node].value;
     }
   }

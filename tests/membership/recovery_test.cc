@@ -18,6 +18,18 @@ void drop_messages(MembershipCluster& cluster) {
   });
 }
 
+/// Drops the frames to `voter`, beginning with the first proposal of a change: the only request
+/// that follows a vote without a pause.
+void drop_frames_from_first_proposal(MembershipCluster& cluster, NodeId voter) {
+  cluster.get_network().set_frame_filter([&cluster, voter, vote_time = TimePoint(),
+                                          is_dropping = false](const FrameSummary& frame) mutable {
+    const TimePoint now = cluster.get_simulation().get_time();
+    if (frame.message_type == get_message_type<Vote>()) vote_time = now;
+    is_dropping |= frame.message_type == get_message_type<VoteRequest>() && now < vote_time + 1ms;
+    return is_dropping && frame.destination == voter ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+}
+
 /// Crashes the nodes below `end_rank`, each after the eviction of the previous one.
 void crash_lowest_ranks(MembershipCluster& cluster, uint32_t end_rank) {
   ASSERT_TRUE(cluster.wait_for_all_leases());
@@ -25,6 +37,12 @@ void crash_lowest_ranks(MembershipCluster& cluster, uint32_t end_rank) {
     cluster.crash_node(node);
     ASSERT_TRUE(cluster.wait_for_all_leases(3s)) << node.value;
   }
+}
+
+void evict_isolated_node(MembershipCluster& cluster, NodeId node) {
+  ASSERT_TRUE(cluster.wait_for_all_leases());
+  cluster.isolate_node(node);
+  ASSERT_TRUE(cluster.wait_for_eviction(node, 3s));
 }
 
 void report_all_synced(MembershipCluster& cluster) {
@@ -153,7 +171,7 @@ TEST(ReportTest, LostMergeReportIsRetried) {
   EXPECT_TRUE(cluster.run_until([&] { return assignment.primary == backup; }, 1s));
 }
 
-TEST(SoleSurvivorTest, EitherNodeOfTwoSurvivesTheRestartOfTheOther) {
+TEST(SoleSurvivorTest, RestartDoesNotReplaceAMemberThatMayStillRun) {
   for (const uint32_t rank : {0, 1}) {
     MembershipCluster cluster({.node_count = 2});
     ASSERT_TRUE(cluster.wait_for_all_leases());
@@ -192,6 +210,68 @@ TEST(SoleSurvivorTest, NodeThatAcceptedAThirdMemberCanBeOutvoted) {
   ASSERT_TRUE(cluster.wait_for_eviction({1}, 5s));
   EXPECT_EQ(cluster.get_view({1}).get_epoch(), Epoch{2});
   EXPECT_FALSE(cluster.get_membership({1}).is_sole_survivor());
+}
+
+TEST(LastVoterTest, RestartedNodeReplacesItsExitedPredecessor) {
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) {
+    MembershipCluster cluster({.node_count = 2});
+    for (const bool has_notice : {true, false}) {
+      ASSERT_TRUE(cluster.wait_for_all_leases());
+      has_notice ? cluster.crash_node_with_notice(node) : cluster.crash_node(node);
+      cluster.run_for(10s);
+      EXPECT_TRUE(cluster.get_membership({1 - node.value}).is_sole_survivor());
+      cluster.start_node(node, !has_notice);
+      EXPECT_TRUE(cluster.wait_for_all_leases(2s));
+    }
+  }
+}
+
+TEST(LastVoterTest, EvictedNodeReplacesOnlyAMemberThatIsKnownToHaveExited) {
+  for (const bool has_notice : {true, false}) {
+    MembershipCluster cluster({.node_count = 3});
+    evict_isolated_node(cluster, {2});
+    has_notice ? cluster.crash_node_with_notice({0}) : cluster.isolate_node({0});
+    cluster.get_network().set_link_blocked({1}, {2}, false);
+    cluster.get_network().set_link_blocked({2}, {1}, false);
+    EXPECT_EQ(cluster.run_until([&] { return cluster.get_membership({2}).has_lease(); }, 20s),
+              has_notice);
+  }
+}
+
+TEST(LastVoterTest, AcceptedJoinOfAThirdMemberIsCompleted) {
+  for (const std::string_view bug : {"", "ignore_accepted_change"}) {
+    MembershipCluster cluster({.node_count = 3, .planted_bug = bug});
+    crash_lowest_ranks(cluster, 1);
+    cluster.start_node({0});
+    ASSERT_TRUE(wait_for_epoch(cluster, {2}, {3}));
+    cluster.isolate_node({1});
+    ASSERT_TRUE(wait_for_epoch(cluster, {0}, {3}));
+    cluster.start_node({2}, true);
+    cluster.get_network().unblock_all_links();
+    cluster.isolate_node({0});
+    ASSERT_TRUE(wait_for_epoch(cluster, {1}, {3}));
+    EXPECT_EQ(cluster.take_violation().empty(), bug.empty());
+  }
+}
+
+TEST(LastVoterTest, UnilateralDecisionVanishesWithItsNode) {
+  for (const std::string_view bug : {"", "publish_unshared_change"}) {
+    MembershipCluster cluster({.node_count = 3, .planted_bug = bug});
+    evict_isolated_node(cluster, {2});
+    cluster.run_for(1s);
+    report_all_synced(cluster);
+    drop_frames_from_first_proposal(cluster, {1});
+    ASSERT_TRUE(wait_for_epoch(cluster, {0}, {3}));
+    cluster.get_network().unblock_all_links();
+    cluster.run_for(5s);
+    ASSERT_EQ(cluster.get_view({1}).get_epoch(), Epoch{2});
+    cluster.get_network().set_frame_filter(nullptr);
+    cluster.start_node({0}, true);
+    cluster.get_network().unblock_all_links();
+    cluster.isolate_node({2});
+    ASSERT_TRUE(wait_for_epoch(cluster, {1}, {3}));
+    EXPECT_EQ(cluster.take_violation().empty(), bug.empty());
+  }
 }
 
 }  // namespace

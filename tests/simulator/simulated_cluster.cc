@@ -16,12 +16,17 @@ int64_t draw_drift_ppm(Simulation& simulation, int64_t limit) {
   return static_cast<int64_t>(simulation.get_random_below(2 * limit + 1)) - limit;
 }
 
-MembershipOptions make_membership_options(const ClusterOptions& options, Incarnation incarnation) {
+MembershipOptions make_membership_options(Simulation& simulation, const ClusterOptions& options,
+                                          Incarnation incarnation) {
   std::vector<uint32_t> host_indexes(options.node_count);
   std::iota(host_indexes.begin(), host_indexes.end(), 0);
+  std::optional<Incarnation> exited_predecessor;
+  if (incarnation.value > 0 && simulation.draw_bool(0.5))
+    exited_predecessor = {incarnation.value - 1};
   return {.host_indexes = std::move(host_indexes),
           .shard_count = options.shard_count,
           .incarnation = incarnation,
+          .exited_predecessor = exited_predecessor,
           .lease_duration = options.lease_duration};
 }
 
@@ -48,8 +53,8 @@ SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedNetwork& network,
       executor_(simulation, draw_drift_ppm(simulation, options.max_drift_ppm)),
       transport_(network.create_transport(id, executor_)),
       endpoint_(executor_, *transport_, id),
-      membership_(
-          create_membership(executor_, endpoint_, make_membership_options(options, incarnation))),
+      membership_(create_membership(executor_, endpoint_,
+                                    make_membership_options(simulation, options, incarnation))),
       disk_(simulation),
       store_(create_store(executor_, &disk_, {options.budget.store_bytes, options.disk_bytes})),
       block_cache_region_(options.budget.block_cache_bytes),
