@@ -9,8 +9,10 @@ build_packages=(
   cmake
   fuse3
   libabsl-dev
+  libboost-url1.81-dev
   libboost1.81-dev
   libcli11-dev
+  libexpat1-dev
   libfmt-dev
   libfuse3-dev
   libgmock-dev
@@ -19,6 +21,7 @@ build_packages=(
   librapidcheck-dev
   libsodium-dev
   libspdlog-dev
+  libssl-dev
   libxxhash-dev
   ninja-build
   nlohmann-json3-dev
@@ -37,6 +40,7 @@ demo_packages=(
 )
 
 test_packages=(
+  awscli
   clang-format-19
   clang-tidy-19
   fio
@@ -48,6 +52,7 @@ test_packages=(
   mypy
   nftables
   openmpi-bin
+  python3-boto3
   python3-h5py
   python3-h5py-mpi
   python3-h5py-serial
@@ -56,6 +61,7 @@ test_packages=(
   python3-pytest-timeout
   python3-pytest-xdist
   python3-zarr
+  rclone
   rsync
   shellcheck
   slurm-client

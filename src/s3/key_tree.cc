@@ -1,0 +1,242 @@
+#include "s3/key_tree.h"
+
+#include <algorithm>
+
+#include "s3/text.h"
+
+namespace mayfly::s3 {
+namespace {
+
+constexpr uint32_t kEntriesPerPage = 128;
+constexpr int kMaxConditionalAttempts = 4;
+
+Error make_missing_key_error() { return {kNoSuchKey, "the key does not exist"}; }
+
+Task<Result<Attributes>> find_or_make_directory(FileSystem& file_system, const EntryName& entry) {
+  while (true) {
+    Result<Attributes> found = co_await file_system.look_up(entry.directory, entry.name);
+    if (found.get_code() != ENOENT) co_return found;
+    found = co_await file_system.make_directory(entry.directory, entry.name, kDirectoryMode);
+    if (found.get_code() != EEXIST) co_return found;
+  }
+}
+
+Task<Result<Object>> find_marker(FileSystem& file_system, FileId directory) {
+  const auto found = co_await file_system.get_annotated_attributes(directory);
+  if (!found && found.get_code() != ESTALE) co_return found.get_error();
+  if (!found || found->annotation.empty()) co_return make_missing_key_error();
+  co_return make_object(*found);
+}
+
+/// Evaluates `conditions` now, and returns what must still hold when the write takes effect.
+Task<Result<EntryCondition>> check_write_conditions(FileSystem& file_system, const EntryName& entry,
+                                                    const WriteConditions& conditions) {
+  EntryCondition condition{conditions.must_be_absent};
+  if (!conditions.if_match) co_return condition;
+  CO_ASSIGN_OR_RETURN(const Object object, co_await find_object(file_system, entry));
+  CO_RETURN_IF_ERROR(check_if_match(*conditions.if_match, object));
+  condition.file = object.attributes.id;
+  condition.ctime_ns = object.attributes.ctime_ns;
+  co_return condition;
+}
+
+Task<Status> delete_marker(FileSystem& file_system, FileId bucket, std::string_view key) {
+  CO_ASSIGN_OR_RETURN(const EntryName marker, co_await find_entry(file_system, bucket, key));
+  CO_RETURN_IF_ERROR(co_await file_system.set_attributes(marker.directory, {.annotation = ""}));
+  key.remove_suffix(1);
+  CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_entry(file_system, bucket, key));
+  const Status status = co_await file_system.remove_directory(entry.directory, entry.name);
+  co_return status.get_code() == ENOTEMPTY ? Status() : status;
+}
+
+Task<Status> delete_file(FileSystem& file_system, FileId bucket, std::string_view key,
+                         WriteConditions conditions) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_entry(file_system, bucket, key));
+  co_return co_await write_conditionally(file_system, entry, conditions, [&](auto condition) {
+    return file_system.unlink_file_if(entry.directory, entry.name, condition);
+  });
+}
+
+Task<Status> remove_directories(FileSystem& file_system, FileId parent,
+                                const DirectoryEntry& directory) {
+  if (directory.type != FileType::kDirectory) co_return Error{ENOTEMPTY};
+  CO_RETURN_IF_ERROR(co_await visit_pages(
+      file_system, directory.id, "", [&](const auto& entries) -> Task<Result<bool>> {
+        for (const DirectoryEntry& entry : entries) {
+          CO_RETURN_IF_ERROR(co_await remove_directories(file_system, directory.id, entry));
+        }
+        co_return true;
+      }));
+  const Status status = co_await file_system.remove_directory(parent, directory.name);
+  co_return status.get_code() == ENOENT ? Status() : status;
+}
+
+}  // namespace
+
+Status check_bucket_name(std::string_view name) {
+  const bool is_printable =
+      remove_invalid_utf8(name) == name && std::ranges::none_of(name, is_control_character);
+  if (is_printable && check_name(name)) return {};
+  return make_error(kInvalidBucketName, "'{}' is not a printable name of a directory", name);
+}
+
+Error make_marker_data_error(std::string_view key) {
+  return make_error(kInvalidArgument, "key '{}' names a directory, which cannot hold data", key);
+}
+
+Status check_key(std::string_view key, size_t max_length) {
+  if (key.size() > max_length) {
+    return make_error(kKeyTooLongError, "the key has {} bytes; the limit is {}", key.size(),
+                      max_length);
+  }
+  if (key.empty()) return Error{kInvalidArgument, "the key is empty"};
+  const std::string_view path = key.substr(0, key.size() - (key.ends_with('/') ? 1 : 0));
+  for (const std::string_view name : split_text(path, '/')) {
+    const Status status = check_name(name);
+    if (status) continue;
+    if (status.get_code() == ENAMETOOLONG) {
+      return make_error(kKeyTooLongError, "key '{}' cannot be a path: a component exceeds {} bytes",
+                        key, kMaxNameLength);
+    }
+    return make_error(kInvalidArgument,
+                      "key '{}' cannot be a path: a component is empty, '.' or '..', or has a NUL",
+                      key);
+  }
+  return {};
+}
+
+Task<Result<FileId>> find_file(FileSystem& file_system, const EntryName& entry, FileType type) {
+  if (!entry.is_valid()) co_return make_missing_key_error();
+  const Result<Attributes> found = co_await file_system.look_up(entry.directory, entry.name);
+  if (!found && found.get_code() != ENOENT) co_return found.get_error();
+  if (!found || found->type != type) co_return make_missing_key_error();
+  co_return found->id;
+}
+
+Task<Result<FileId>> find_bucket(FileSystem& file_system, std::string name) {
+  CO_RETURN_IF_ERROR(check_bucket_name(name));
+  auto bucket = co_await find_file(file_system, {kRootDirectory, name}, FileType::kDirectory);
+  if (bucket.get_code() != kNoSuchKey) co_return bucket;
+  co_return make_error(kNoSuchBucket, "bucket '{}' does not exist", name);
+}
+
+Task<Result<EntryName>> find_entry(FileSystem& file_system, FileId bucket, std::string_view path) {
+  FileId directory = bucket;
+  while (path.find('/') != std::string_view::npos) {
+    const auto [name, rest] = split_pair(path, '/');
+    const EntryName entry{directory, std::string(name)};
+    CO_ASSIGN_OR_RETURN(directory, co_await find_file(file_system, entry, FileType::kDirectory));
+    path = rest;
+  }
+  co_return EntryName{directory, std::string(path)};
+}
+
+Task<Result<EntryName>> create_directories(FileSystem& file_system, FileId bucket,
+                                           std::string_view key) {
+  FileId directory = bucket;
+  size_t begin = 0;
+  for (size_t end = key.find('/'); end != std::string_view::npos; end = key.find('/', begin)) {
+    const EntryName entry{directory, std::string(key.substr(begin, end - begin))};
+    CO_ASSIGN_OR_RETURN(const Attributes found,
+                        co_await find_or_make_directory(file_system, entry));
+    if (found.type != FileType::kDirectory) {
+      co_return make_error(kInvalidArgument, "key '{}' cannot be a path: '{}' is not a directory",
+                           key, key.substr(0, end));
+    }
+    directory = found.id;
+    begin = end + 1;
+  }
+  co_return EntryName{directory, std::string(key.substr(begin))};
+}
+
+Task<Result<Object>> find_object(FileSystem& file_system, const EntryName& entry) {
+  if (entry.name.empty()) co_return co_await find_marker(file_system, entry.directory);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const FileId id,
+                        co_await find_file(file_system, entry, FileType::kRegular));
+    const auto file = co_await file_system.get_annotated_attributes(id);
+    if (file) co_return make_object(*file);
+    if (file.get_code() != ESTALE) co_return file.get_error();
+  }
+}
+
+Task<Result<Object>> find_key(FileSystem& file_system, FileId bucket, std::string_view key) {
+  CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_entry(file_system, bucket, key));
+  co_return co_await find_object(file_system, entry);
+}
+
+Task<Result<Object>> find_listed_object(FileSystem& file_system, FileId directory,
+                                        const DirectoryEntry& entry) {
+  if (entry.type == FileType::kDirectory) co_return co_await find_marker(file_system, entry.id);
+  co_return co_await find_object(file_system, {directory, entry.name});
+}
+
+Task<Status> write_conditionally(FileSystem& file_system, const EntryName& entry,
+                                 const WriteConditions& conditions,
+                                 std::function<Task<Status>(EntryCondition)> write) {
+  for (int attempt = 0; attempt < kMaxConditionalAttempts; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const EntryCondition condition,
+                        co_await check_write_conditions(file_system, entry, conditions));
+    const Status status = co_await write(condition);
+    if (status.get_code() != ECANCELED) co_return status;
+    if (conditions.must_be_absent) co_return Error{kPreconditionFailed, "the key exists"};
+  }
+  co_return Error{kConditionalRequestConflict, "the object is being changed concurrently"};
+}
+
+Task<Status> delete_key(FileSystem& file_system, FileId bucket, std::string_view key,
+                        std::optional<std::string_view> if_match) {
+  CO_RETURN_IF_ERROR(check_key(key, kMaxReadableKeyLength));
+  const bool is_marker = key.ends_with('/');
+  if (is_marker && if_match) {
+    co_return Error{kNotImplemented, "a directory marker cannot be deleted conditionally"};
+  }
+  const Status status =
+      co_await (is_marker ? delete_marker(file_system, bucket, key)
+                          : delete_file(file_system, bucket, key, {.if_match = if_match}));
+  const int code = status.get_code();
+  if (code != kNoSuchKey && code != ENOENT && code != ESTALE && code != EISDIR) co_return status;
+  co_return if_match ? make_missing_key_error() : Status();
+}
+
+Task<Result<bool>> contains_object(FileSystem& file_system, FileId directory) {
+  // An unsorted listing can stop after a few shards.
+  for (DirectoryCursor cursor{directory};;) {
+    const auto entries = co_await file_system.read_directory(cursor);
+    if (entries.get_code() == ESTALE) co_return false;
+    CO_RETURN_IF_ERROR(entries);
+    if (entries->empty()) break;
+    if (std::ranges::count(*entries, FileType::kRegular, &DirectoryEntry::type) > 0) co_return true;
+    for (const DirectoryEntry& entry : *entries) {
+      if (entry.type != FileType::kDirectory) continue;
+      CO_ASSIGN_OR_RETURN(const bool has_object, co_await contains_object(file_system, entry.id));
+      if (has_object) co_return true;
+    }
+  }
+  const Result<Object> marker = co_await find_marker(file_system, directory);
+  if (!marker && marker.get_code() != kNoSuchKey) co_return marker.get_error();
+  co_return marker.is_ok();
+}
+
+Task<Status> remove_empty_tree(FileSystem& file_system, const EntryName& entry) {
+  const Result<FileId> id = co_await find_file(file_system, entry, FileType::kDirectory);
+  if (!id) co_return id.get_code() == kNoSuchKey ? Status() : id.get_error();
+  CO_ASSIGN_OR_RETURN(const bool has_object, co_await contains_object(file_system, *id));
+  if (has_object) co_return Error{ENOTEMPTY};
+  co_return co_await remove_directories(file_system, entry.directory,
+                                        {entry.name, *id, FileType::kDirectory});
+}
+
+Task<Status> visit_pages(FileSystem& file_system, FileId directory, std::string after_name,
+                         PageVisitor visitor) {
+  while (true) {
+    auto page = co_await file_system.read_sorted_entries(directory, after_name, kEntriesPerPage);
+    if (page.get_code() == ESTALE) co_return {};
+    CO_RETURN_IF_ERROR(page);
+    CO_ASSIGN_OR_RETURN(const bool continues, co_await visitor(page->entries));
+    if (!continues || !page->resume_after) co_return {};
+    after_name = *std::move(page->resume_after);
+  }
+}
+
+}  // namespace mayfly::s3

@@ -1,0 +1,95 @@
+#include "s3/routes.h"
+
+#include "s3/operations.h"
+#include "s3/text.h"
+#include "s3/uploads.h"
+#include "s3/write_steps.h"
+
+namespace mayfly::s3 {
+namespace {
+
+using enum Resource;
+
+constexpr std::string_view kReadParameters =
+    "partNumber response-cache-control response-content-disposition response-content-encoding "
+    "response-content-language response-content-type response-expires";
+constexpr XmlSchema kDeleteSchema{"Delete", "Object", 1000};
+constexpr XmlSchema kCompleteSchema{"CompleteMultipartUpload", "Part", kMaxPartNumber};
+
+constexpr auto kRoutes = std::to_array<Route>({
+    {"GET", kObject, get_object, "", kReadParameters},
+    {"HEAD", kObject, get_object, "", kReadParameters},
+    {"PUT", kObject, put_object},
+    {"PUT", kObject, copy_object, "", "", DataSource::kCopySource},
+    {"DELETE", kObject, delete_object},
+    {"GET", kObject, get_object_tagging, "tagging"},
+    {"POST", kObject, create_multipart_upload, "uploads"},
+    {"PUT", kObject, upload_part, "uploadId", "partNumber"},
+    {"PUT", kObject, upload_part_copy, "uploadId", "partNumber", DataSource::kCopySource},
+    {"POST", kObject, complete_multipart_upload, "uploadId", "", DataSource::kParts,
+     kCompleteSchema},
+    {"DELETE", kObject, abort_multipart_upload, "uploadId"},
+    {"GET", kObject, list_parts, "uploadId", "max-parts part-number-marker"},
+    {"GET", kBucket, list_objects, "", "delimiter encoding-type marker max-keys prefix"},
+    {"GET", kBucket, list_objects_v2, "list-type",
+     "continuation-token delimiter encoding-type fetch-owner max-keys prefix start-after"},
+    {"GET", kBucket, list_multipart_uploads, "uploads",
+     "delimiter encoding-type key-marker max-uploads prefix upload-id-marker"},
+    {"GET", kBucket, get_bucket_location, "location"},
+    {"GET", kBucket, get_bucket_versioning, "versioning"},
+    {"HEAD", kBucket, head_bucket},
+    {"PUT", kBucket, create_bucket},
+    {"DELETE", kBucket, delete_bucket},
+    {"POST", kBucket, delete_objects, "delete", "", DataSource::kRequest, kDeleteSchema},
+    {"GET", kService, list_buckets, "", "continuation-token max-buckets prefix"},
+});
+
+bool accepts_parameters(const Route& route, const FieldMap& parameters) {
+  if (!route.selector.empty() && !parameters.contains(route.selector)) return false;
+  static constexpr auto kCommonNames = std::to_array<std::string_view>(
+      {"x-id", "X-Amz-Algorithm", "X-Amz-Content-Sha256", "X-Amz-Credential", "X-Amz-Date",
+       "X-Amz-Expires", "X-Amz-Security-Token", "X-Amz-Signature", "X-Amz-SignedHeaders"});
+  return std::ranges::all_of(parameters, [&](const auto& parameter) {
+    const std::string& name = parameter.first;
+    return name == route.selector || std::ranges::count(kCommonNames, name) > 0 ||
+           std::ranges::count(split_text(route.parameters, ' '), name) > 0;
+  });
+}
+
+bool is_header_supported(std::string_view name, std::string_view value) {
+  static constexpr auto kUnsupportedPrefixes = std::to_array<std::string_view>(
+      {"x-amz-copy-source-server-side-encryption", "x-amz-grant-", "x-amz-if-match-",
+       "x-amz-object-lock-", "x-amz-server-side-encryption", "x-amz-website-redirect-location",
+       "x-amz-write-offset-bytes"});
+  if (value.empty()) return true;
+  if (name == "x-amz-acl") return value == "private" || value.starts_with("bucket-owner-");
+  if (name == "x-amz-bucket-object-lock-enabled") return to_lower_case(value) == "false";
+  return name != "x-amz-tagging" && std::ranges::none_of(kUnsupportedPrefixes, [&](auto prefix) {
+           return name.starts_with(prefix);
+         });
+}
+
+}  // namespace
+
+Result<const Route*> find_route(const Request& request) {
+  const auto& [method, target, headers] = request;
+  for (const auto& [name, value] : headers) {
+    if (is_header_supported(name, value)) continue;
+    return make_error(kNotImplemented, "header {} requests an unsupported feature", name);
+  }
+  Resource resource = target.key.empty() ? kBucket : kObject;
+  if (target.path == "/") resource = kService;
+  for (const Route& route : kRoutes) {
+    if (route.method == method && route.resource == resource &&
+        (route.data_source == DataSource::kCopySource) == headers.contains(kCopySourceHeader) &&
+        accepts_parameters(route, target.parameters)) {
+      return &route;
+    }
+  }
+  std::vector<std::string_view> names;
+  for (const auto& [name, value] : target.parameters) names.push_back(name);
+  return make_error(kNotImplemented, "{} {} with the parameters [{}] is not supported", method,
+                    target.path, fmt::join(names, ", "));
+}
+
+}  // namespace mayfly::s3

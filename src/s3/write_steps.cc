@@ -1,0 +1,76 @@
+#include "s3/write_steps.h"
+
+#include "s3/key_tree.h"
+#include "s3/text.h"
+
+namespace mayfly::s3 {
+
+Task<Result<ObjectWriter>> begin_object(Call& call) {
+  CO_RETURN_IF_ERROR(parse_write_conditions(call.headers));
+  CO_ASSIGN_OR_RETURN(EntryName entry, co_await create_directories(call.context.file_system,
+                                                                   call.bucket, call.target.key));
+  co_return co_await ObjectWriter::create_object(call.context, std::move(entry));
+}
+
+Task<Status> finish_object(Call& call, ObjectWriter& writer, const ObjectMetadata& metadata) {
+  FileSystem& file_system = call.context.file_system;
+  CO_ASSIGN_OR_RETURN(const WriteConditions conditions, parse_write_conditions(call.headers));
+  CO_ASSIGN_OR_RETURN(const FileId bucket, co_await find_bucket(file_system, call.target.bucket));
+  const Result<EntryName> entry = co_await find_entry(file_system, bucket, call.target.key);
+  if (!entry && entry.get_code() != kNoSuchKey) co_return entry.get_error();
+  if (entry && *entry == writer.get_entry()) {
+    const Status status = co_await writer.publish_object(metadata, conditions);
+    if (status.get_code() != ENOENT) co_return status;
+  }
+  co_return make_error(kServiceUnavailable,
+                       "a directory of key '{}' was moved or removed during the upload",
+                       call.target.key);
+}
+
+Task<Result<ObjectReader>> open_copy_source(Call& call) {
+  FileSystem& file_system = call.context.file_system;
+  const std::string text(call.headers.get_value(kCopySourceHeader));
+  CO_ASSIGN_OR_RETURN(const Target source, parse_target(text.starts_with('/') ? text : '/' + text));
+  if (!source.parameters.empty()) {
+    co_return make_error(kNotImplemented, "copy source '{}' names a version", text);
+  }
+  CO_RETURN_IF_ERROR(check_key(source.key, kMaxReadableKeyLength));
+  CO_ASSIGN_OR_RETURN(const FileId bucket, co_await find_bucket(file_system, source.bucket));
+  CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_entry(file_system, bucket, source.key));
+  CO_ASSIGN_OR_RETURN(ObjectReader reader, co_await ObjectReader::open_object(call.context, entry));
+  CO_ASSIGN_OR_RETURN(
+      const bool is_modified,
+      evaluate_read_conditions(call.headers, "x-amz-copy-source-", reader.get_object()));
+  if (is_modified) co_return reader;
+  co_return make_error(kPreconditionFailed, "copy source '{}' is not modified", text);
+}
+
+Task<Result<ObjectMetadata>> copy_contents(ObjectReader& reader, ObjectWriter& writer,
+                                           std::optional<Algorithm> algorithm) {
+  ContentHasher hasher(algorithm);
+  CO_RETURN_IF_ERROR(co_await writer.append_object(reader, &hasher));
+  co_return hasher.take_metadata();
+}
+
+Response make_put_response(const ObjectMetadata& metadata) {
+  Response response{.headers = {{"ETag", metadata.format_etag()}}};
+  if (metadata.checksum) response.headers.push_back(metadata.checksum->make_header());
+  return response;
+}
+
+XmlBuilder format_digests(const ObjectMetadata& metadata) {
+  XmlBuilder content;
+  content.add_text("ETag", metadata.format_etag());
+  if (const std::optional<Checksum>& checksum = metadata.checksum) {
+    content.add_text(checksum->get_element_name(), checksum->format_value());
+  }
+  return content;
+}
+
+Response make_copy_response(Call& call, std::string_view root_name,
+                            const ObjectMetadata& metadata) {
+  const std::string time = format_time(kXmlTimeFormat, call.context.executor.get_wall_time_ns());
+  return make_xml_response(root_name, format_digests(metadata).add_text("LastModified", time));
+}
+
+}  // namespace mayfly::s3
