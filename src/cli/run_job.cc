@@ -7,6 +7,7 @@
 
 #include "cli/exit_codes.h"
 #include "cli/preload.h"
+#include "cli/stage_in_monitor.h"
 #include "cli/staging_commands.h"
 #include "cli/store_status.h"
 #include "launcher/launch_monitor.h"
@@ -56,26 +57,46 @@ class Job {
     export_variables();
     const auto heartbeat = start_plan_heartbeat(make_daemon_connector(store_), plan_);
     if (!heartbeat) return report_error(heartbeat.get_error(), kExitStoreFailed);
-    const int exit_code = run_command();
+    int exit_code = run_command();
 
     std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress lines may have ended with COMMAND.
     StoreAccess current_store = store_;
     std::ignore = current_store.refresh_nodes();  // The next steps report a failed store.
     const Status stage_out_status = stage_out(current_store);
     monitor_.set_exit_policy({.keeps_store = false});
+    const bool is_store_available = wait_until_available(current_store);
+    if (stage_in_monitor_ && is_store_available) {
+      const Status status = stage_in_monitor_->finish_stage_in(plan_.report_path);
+      if (!status) exit_code = report_error(status.get_error(), kExitStageInFailed);
+    }
     if (!stage_out_status) return report_error(stage_out_status.get_error(), kExitStageOutFailed);
-    if (!wait_until_available(current_store)) {
+    if (!is_store_available) {
       return report_error({EIO, "the store has lost data or is unavailable"}, kExitStoreFailed);
     }
     return exit_code;
   }
 
  private:
-  Status stage_in() const {
-    const auto transfers = select_transfers(arguments_.transfers, Direction::kStageIn);
+  Status stage_in() {
+    auto transfers = select_transfers(arguments_.transfers, Direction::kStageIn);
     if (transfers.empty()) return {};
-    return run_transfers(make_daemon_connector(store_), transfers,
-                         {.is_interrupted = [this] { return signals_.is_pending(); }});
+    const StagingClientOptions options{.is_interrupted = [this] { return signals_.is_pending(); }};
+    if (!can_overlap_stage_in()) {
+      return run_transfers(make_daemon_connector(store_), transfers, options);
+    }
+    RETURN_IF_ERROR(normalize_transfers(transfers));
+    stage_in_monitor_.emplace(make_daemon_connector(store_), std::move(transfers), options);
+    return stage_in_monitor_->begin_stage_in();
+  }
+
+  bool can_overlap_stage_in() const {
+    if (arguments_.staging_mode == StagingMode::kBlocking) return false;
+    const Status support = check_overlap_support(arguments_.transfers);
+    if (!support) {
+      report_error({ENOTSUP, support.get_error().to_string() + "; COMMAND waits for the stage-in"},
+                   0);
+    }
+    return support.is_ok();
   }
 
   void export_variables() const {
@@ -112,7 +133,9 @@ class Job {
     TimePoint kill_time = kNoDeadline;
     while (!command.has_exited()) {
       wait_for_input({signals_.get_descriptor()}, get_steady_time() + kCommandPollInterval);
-      if (const int number = signals_.take_signal()) {
+      const bool is_input_too_large = stage_in_monitor_ && stage_in_monitor_->is_input_too_large();
+      if (const int number =
+              is_input_too_large && kill_time == kNoDeadline ? SIGTERM : signals_.take_signal()) {
         command.send_signal(number);
         kill_time = std::min(kill_time, get_steady_time() + kCommandExitTimeout);
       }
@@ -147,6 +170,7 @@ class Job {
   const LaunchMonitor& monitor_;
   const TerminationSignals& signals_;
   const StageOutPlan plan_;
+  std::optional<StageInMonitor> stage_in_monitor_;
 };
 
 Status check_staging_arguments(const Arguments& arguments) {

@@ -112,6 +112,7 @@ class DataServer {
         .membership = *membership_,
         .file_system = node_->get_file_system(),
         .create_fenced_file_system = std::bind_front(&Node::create_fenced_file_system, &*node_),
+        .imports = node_->get_import_control(),
         .archive = get_posix_archive(),
         .runner = staging_threads_,
         .throttle = *archive_throttle_,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/arrived_chunks.h"
 #include "fs/file_cache.h"
 #include "fs/listing_cache.h"
 #include "fs/request_coalescer.h"
@@ -24,6 +25,7 @@ struct Client {
   TransferMemory memory{node.budget.client_bytes};
   RequestCoalescer coalescer{node};
   ListingCache listings{node.budget.metadata_cache_bytes / 8};
+  ArrivedChunks arrived_chunks;
   uint64_t handle_count = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "fs/cluster_file_system.h"
 
 #include "base/planted_bug.h"
+#include "fs/import_waits.h"
 #include "fs/listing.h"
 #include "fs/locks.h"
 #include "fs/names.h"
@@ -29,13 +30,21 @@ Task<Result<Attributes>> get_attributes_of(Task<Result<FileRef>> task) {
   co_return file->get_attributes();
 }
 
+/// Awaits `condition` and, if that succeeds, `start()`.
+template <typename Start>
+std::invoke_result_t<Start> run_after(Task<Status> condition, Start start) {
+  CO_RETURN_IF_ERROR(co_await condition);
+  co_return co_await start();
+}
+
 class ClusterFileSystem final : public FileSystem {
  public:
   ClusterFileSystem(Client& client, Duration io_timeout, std::optional<LeaseId> required_lease)
       : client_(client), io_timeout_(io_timeout), required_lease_(required_lease) {}
 
   Task<Result<Attributes>> look_up(FileId directory, std::string name) override {
-    return get_attributes_of(run_operation(look_up_name, EntryName{directory, std::move(name)}));
+    if (may_be_importing(client_, directory)) return look_up_or_import(directory, std::move(name));
+    return look_up_stored(directory, std::move(name));
   }
 
   Task<Result<Attributes>> get_attributes(FileId id) override {
@@ -69,8 +78,9 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> make_directory(FileId directory, std::string name,
                                           uint32_t mode) override {
-    return get_attributes_of(run_operation(
-        create_entry, CreateEntry{{directory, std::move(name)}, FileType::kDirectory, mode}));
+    return get_attributes_of(
+        run_in_directory(directory, kChange, create_entry,
+                         CreateEntry{{directory, std::move(name)}, FileType::kDirectory, mode}));
   }
 
   Task<Result<Attributes>> make_symlink(FileId directory, std::string name,
@@ -78,7 +88,8 @@ class ClusterFileSystem final : public FileSystem {
     if (target.size() > kMaxSymlinkLength) co_return Error{ENAMETOOLONG};
     const CreateEntry request{
         {directory, std::move(name)}, FileType::kSymlink, 0777, std::move(target)};
-    co_return co_await get_attributes_of(run_operation(create_entry, request));
+    co_return co_await get_attributes_of(
+        run_in_directory(directory, kChange, create_entry, request));
   }
 
   Task<Result<std::string>> read_symlink(FileId id) override {
@@ -89,17 +100,20 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Status> unlink_file(FileId directory, std::string name) override {
-    return run_operation(remove_entry, RemoveEntry{{directory, std::move(name)}, false});
+    return run_in_directory(directory, kChange, remove_entry,
+                            RemoveEntry{{directory, std::move(name)}, false});
   }
 
   Task<Status> remove_directory(FileId directory, std::string name) override {
-    return run_operation(remove_entry, RemoveEntry{{directory, std::move(name)}, true});
+    return run_in_directory(directory, kChange, remove_entry,
+                            RemoveEntry{{directory, std::move(name)}, true});
   }
 
   Task<Status> unlink_file_if(FileId directory, std::string name,
                               EntryCondition condition) override {
-    return run_operation(remove_entry,
-                         RemoveEntry{.name = {directory, std::move(name)}, .condition = condition});
+    return run_in_directory(
+        directory, kChange, remove_entry,
+        RemoveEntry{.name = {directory, std::move(name)}, .condition = condition});
   }
 
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
@@ -108,25 +122,31 @@ class ClusterFileSystem final : public FileSystem {
       return run_detached(move_entry(client, request, {.lease = scope.lease, .is_refusable = true}),
                           scope.deadline);
     };
-    return run_operation(attempt, RenameEntry{{directory, std::move(name)},
-                                              {new_directory, std::move(new_name)},
-                                              may_replace});
+    if (may_be_importing(client_, new_directory)) {
+      CO_RETURN_IF_ERROR(co_await wait_for_part(client_, {new_directory}, kChange, io_timeout_));
+    }
+    co_return co_await run_in_directory(
+        directory, kChange, attempt,
+        RenameEntry{
+            {directory, std::move(name)}, {new_directory, std::move(new_name)}, may_replace});
   }
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) override {
-    return run_operation(list_entries, std::ref(cursor));
+    return run_in_directory(cursor.directory, kRead, list_entries, std::ref(cursor));
   }
 
   Task<Result<DirectoryPage>> read_sorted_entries(FileId directory, std::string after_name,
                                                   uint32_t max_count) override {
-    return run_operation(list_sorted_entries, directory, std::move(after_name), max_count);
+    return run_in_directory(directory, kRead, list_sorted_entries, directory, std::move(after_name),
+                            max_count);
   }
 
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                        OpenOptions options) override {
     const CreateEntry request{{directory, std::move(name)}, FileType::kRegular, mode};
     while (true) {
-      Result<FileRef> created = co_await run_operation(create_entry, std::cref(request));
+      Result<FileRef> created =
+          co_await run_in_directory(directory, kChange, create_entry, std::cref(request));
       if (created) co_return co_await open_created(*std::move(created), options);
       const int code = created.get_code();
       if (options.is_exclusive || (code != EEXIST && code != ENOSPC && code != EROFS)) {
@@ -152,9 +172,9 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<OpenedFile>> create_unnamed_file(FileId directory, std::string name,
                                                uint32_t mode) override {
-    CO_ASSIGN_OR_RETURN(
-        FileRef file,
-        co_await run_operation(create_unnamed_inode, EntryName{directory, std::move(name)}, mode));
+    CO_ASSIGN_OR_RETURN(FileRef file,
+                        co_await run_in_directory(directory, kChange, create_unnamed_inode,
+                                                  EntryName{directory, std::move(name)}, mode));
     co_return co_await open_created(std::move(file), {.is_writable = true});
   }
 
@@ -166,17 +186,20 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {
-    return call_handle<ReadResult>(handle, &OpenFile::read, offset, length);
+    return call_on_range<ReadResult>(handle, {kRead, offset, length}, &OpenFile::read, offset,
+                                     length);
   }
 
   Task<Status> write_file(FileHandle handle, uint64_t offset,
                           std::span<const std::byte> bytes) override {
-    return call_handle<Empty>(handle, &OpenFile::write, offset, bytes, nullptr);
+    return call_on_range<Empty>(handle, {kChange, offset, bytes.size()}, &OpenFile::write, offset,
+                                bytes, nullptr);
   }
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
-    return call_handle<Empty>(handle, &OpenFile::write, offset, bytes, &mask);
+    return call_on_range<Empty>(handle, {kChange, offset, bytes.size()}, &OpenFile::write, offset,
+                                bytes, &mask);
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
@@ -211,6 +234,14 @@ class ClusterFileSystem final : public FileSystem {
   }
 
  private:
+  using enum ImportAccess;
+
+  struct AccessedRange {
+    ImportAccess access;
+    uint64_t offset;
+    uint64_t length;
+  };
+
   RetryLimits make_limits() const {
     return {client_.shards.make_deadline(io_timeout_), required_lease_};
   }
@@ -224,13 +255,51 @@ class ClusterFileSystem final : public FileSystem {
                         std::bind_front(attempt, std::ref(client_), std::move(arguments)...)));
   }
 
+  /// As `run_operation`, once all entries of `directory` are imported.
+  template <typename Attempt, typename... Arguments>
+  std::invoke_result_t<Attempt, Client&, Arguments&..., RequestScope> run_in_directory(
+      FileId directory, ImportAccess access, Attempt attempt, Arguments... arguments) {
+    if (!may_be_importing(client_, directory)) {
+      return run_operation(attempt, std::move(arguments)...);
+    }
+    return run_after(wait_for_part(client_, {directory}, access, io_timeout_),
+                     [=, this] { return run_operation(attempt, arguments...); });
+  }
+
+  Task<Result<Attributes>> look_up_stored(FileId directory, std::string name) {
+    return get_attributes_of(run_operation(look_up_name, EntryName{directory, std::move(name)}));
+  }
+
+  Task<Result<Attributes>> look_up_or_import(FileId directory, std::string name) {
+    Result<Attributes> attributes = co_await look_up_stored(directory, name);
+    if (attributes.get_code() != ENOENT) co_return attributes;
+    CO_RETURN_IF_ERROR(co_await wait_for_part(client_, {directory, 0, name}, kRead, io_timeout_));
+    co_return co_await look_up_stored(directory, std::move(name));
+  }
+
   template <typename T, typename Method, typename... Arguments>
   Task<Result<T>> call_handle(FileHandle handle, Method method, Arguments... arguments) {
+    return call_on_range<T>(handle, {}, method, std::move(arguments)...);
+  }
+
+  /// Calls `method` of the handle's `OpenFile` once `range` is imported.
+  template <typename T, typename Method, typename... Arguments>
+  Task<Result<T>> call_on_range(FileHandle handle, AccessedRange range, Method method,
+                                Arguments... arguments) {
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return Error{EBADF};
     const std::shared_ptr<OpenFile> file = found->second;
-    Result<T> result =
-        co_await translate_errors(std::invoke(method, *file, arguments..., make_limits()), true);
+    const auto start = [&] {
+      return translate_errors(std::invoke(method, *file, arguments..., make_limits()), true);
+    };
+    const auto start_after_import = [&] {
+      const Attributes& attributes = file->get_state().inode.attributes;
+      if (!attributes.is_importing) return start();
+      return run_after(wait_for_range(client_, attributes.id, range.offset, range.length,
+                                      range.access, io_timeout_),
+                       start);
+    };
+    Result<T> result = co_await start_after_import();
     handle_released_.notify_all();
     co_return result;
   }

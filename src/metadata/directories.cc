@@ -16,7 +16,37 @@ size_t get_entry_shard_limit(const Layout& layout) {
   return std::min(std::max(layout.shard_count / kShardsPerNode, 16U), layout.shard_count / 2);
 }
 
+/// Adds `shards` to the entry shards of `inode`. Returns the mutation, unless none is new.
+std::optional<Mutation> add_entry_shards(const Layout& layout, FileId directory, Inode& inode,
+                                         std::span<const ShardId> shards) {
+  EntryShards& entry_shards = inode.entry_shards;
+  const size_t previous_count = entry_shards.shards.size();
+  for (const ShardId shard : shards) entry_shards.insert(shard);
+  if (entry_shards.shards.size() == previous_count) return std::nullopt;
+  if (entry_shards.shards.size() > get_entry_shard_limit(layout)) entry_shards = {.is_all = true};
+  Mutation mutation;
+  put_inode(mutation, directory, inode);
+  return mutation;
+}
+
+/// Returns the error of removing `directory`, whose import may still add entries.
+Error refuse_removal_during_import(MetadataShard& shard, FileId directory) {
+  const std::optional<Import> import = load_import(shard.get_store(), directory);
+  if (import && import->has_failed) return {EIO, "the stage-in of the directory has failed"};
+  shard.get_imports().demand_part({directory});
+  return {kConflict};
+}
+
 }  // namespace
+
+Task<Status> register_entry_shard(MetadataShard& shard, FileId directory, ShardId entry_shard) {
+  CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(directory));
+  if (auto mutation =
+          add_entry_shards(shard.get_context().layout, directory, inode, {&entry_shard, 1})) {
+    CO_RETURN_IF_ERROR(shard.get_primary().submit_mutation(*std::move(mutation)));
+  }
+  co_return co_await shard.get_primary().wait_for_commit();
+}
 
 Task<Result<GetDirectory::Reply>> serve_request(MetadataOperation operation,
                                                 const GetDirectory& request) {
@@ -31,20 +61,13 @@ Task<Result<AddEntryShard::Reply>> serve_request(MetadataOperation operation,
   const FileLatch latch = co_await operation.shard.latch_file(directory);
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(directory));
   if (inode.type != FileType::kDirectory) co_return Error{ENOTDIR};
-  EntryShards& entry_shards = inode.entry_shards;
-  const size_t previous_count = entry_shards.shards.size();
-  for (const ShardId shard : request.shards) entry_shards.insert(shard);
-  if (entry_shards.shards.size() > previous_count) {
-    if (entry_shards.shards.size() > get_entry_shard_limit(operation.shard.get_context().layout)) {
-      entry_shards = {.is_all = true};
-    }
-    Mutation mutation;
-    put_inode(mutation, directory, inode);
-    CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
+  if (auto mutation = add_entry_shards(operation.shard.get_context().layout, directory, inode,
+                                       request.shards)) {
+    CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(*std::move(mutation)));
   }
   co_return AddEntryShard::Reply{
       {make_inode_state(directory, inode), grant_hold(operation, directory, inode)},
-      entry_shards.is_all};
+      inode.entry_shards.is_all};
 }
 
 Task<Status> serve_request(MetadataOperation operation, const SetParent& request) {
@@ -76,6 +99,7 @@ Task<Status> serve_request(MetadataOperation operation, const FreeDirectory& req
   }
   const auto entry_shards = inode->entry_shards.to_list(shard.get_context().layout.shard_count);
   CO_RETURN_IF_ERROR(co_await shard.call_shards(entry_shards, CheckEmpty{request.directory}));
+  if (inode->is_importing) co_return refuse_removal_during_import(shard, request.directory);
   Mutation mutation;
   erase_record(mutation, make_inode_key(request.directory));
   co_return operation.attempt.submit_mutation(std::move(mutation));

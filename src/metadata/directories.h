@@ -8,6 +8,9 @@
 
 namespace mayfly {
 
+/// Adds `entry_shard` to those of `directory`, without a hold, and waits for the commit.
+Task<Status> register_entry_shard(MetadataShard& shard, FileId directory, ShardId entry_shard);
+
 Task<Result<GetDirectory::Reply>> serve_request(MetadataOperation operation,
                                                 const GetDirectory& request);
 Task<Result<AddEntryShard::Reply>> serve_request(MetadataOperation operation,

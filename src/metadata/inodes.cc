@@ -130,11 +130,15 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   } else {
     CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kAttributes));
   }
+  if (change.size && inode.is_importing) co_await shard.get_imports().drain_steps(file);
 
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   Mutation mutation;
   inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
-  if (change.size) begin_truncate(mutation, file, inode, *change.size);
+  if (change.size) {
+    begin_truncate(mutation, file, inode, *change.size);
+    truncate_import(shard, mutation, file, inode);
+  }
   inode.mode = change.mode.value_or(inode.mode) & kModeMask;
   inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);
   inode.is_damaged = inode.is_damaged || change.marks_damaged;

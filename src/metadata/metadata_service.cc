@@ -4,6 +4,7 @@
 #include "metadata/chunks.h"
 #include "metadata/directories.h"
 #include "metadata/entries.h"
+#include "metadata/import_requests.h"
 #include "metadata/inodes.h"
 #include "metadata/intents.h"
 #include "metadata/locks.h"
@@ -36,6 +37,8 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<GetInode, SetAttributes, DropLink, SetLock>(server);
   handle_requests<AddWriter, PublishWrites, ReserveAppend, CancelAppend>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, TrimData>(server);
+  handle_requests<BeginImport, AwaitImport, ImportEntry, ImportChunk>(server);
+  handle_requests<GetImportState, ListImportFailures>(server);
   replicas.start(std::bind_front(&MetadataService::begin_term, this));
   context.membership.add_observer(
       [this](const ViewChange&, std::span<const ShardId> changed) { remove_ended_terms(changed); });
@@ -43,7 +46,8 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
 
 std::shared_ptr<MetadataShard> MetadataService::create_shard(
     std::shared_ptr<PrimaryShard> primary) {
-  return std::make_shared<MetadataShard>(context_, client_, std::move(primary), holder_total_);
+  return std::make_shared<MetadataShard>(context_, client_, std::move(primary), holder_total_,
+                                         importer_);
 }
 
 std::shared_ptr<MetadataShard> MetadataService::get_shard(const ShardOperation& attempt) {
@@ -57,6 +61,7 @@ void MetadataService::begin_term(const std::shared_ptr<PrimaryShard>& primary) {
   shards_[primary->get_id()] = shard;
   context_.executor.spawn(shard->get_holders().recover_holders());
   if (!is_bug_planted("intents_not_resumed")) resume_intents(*shard);
+  if (!is_bug_planted("imports_not_resumed")) shard->get_imports().start_background_imports();
 }
 
 void MetadataService::remove_ended_terms(std::span<const ShardId> changed) {

@@ -10,6 +10,8 @@ class MetadataService {
   MetadataService(const NodeContext& context, ReplicaSet& replicas, ShardServer& server,
                   ShardClient& client);
 
+  Importer& get_importer() { return importer_; }
+
  private:
   template <ShardRequest... Requests>
   void handle_requests(ShardServer& server);
@@ -22,6 +24,7 @@ class MetadataService {
   const NodeContext& context_;
   ShardClient& client_;
   size_t holder_total_ = 0;
+  Importer importer_{context_};
   absl::flat_hash_map<ShardId, std::shared_ptr<MetadataShard>> shards_;
 };
 

@@ -8,11 +8,13 @@ void FileLatch::Releaser::operator()(MetadataShard* shard) const {
 }
 
 MetadataShard::MetadataShard(const NodeContext& context, ShardClient& client,
-                             std::shared_ptr<PrimaryShard> primary, size_t& holder_total)
+                             std::shared_ptr<PrimaryShard> primary, size_t& holder_total,
+                             Importer& importer)
     : context_(context),
       client_(client),
       primary_(std::move(primary)),
-      holders_(std::make_shared<HolderTable>(context, primary_, holder_total)) {}
+      holders_(std::make_shared<HolderTable>(context, primary_, holder_total)),
+      imports_(*this, importer) {}
 
 Result<Inode> MetadataShard::load_inode(FileId file) const {
   if (std::optional<Inode> inode = load_record(get_store(), make_inode_key(file))) {

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "metadata/holder_table.h"
+#include "metadata/import_scheduler.h"
 #include "metadata/internal_messages.h"
 #include "replication/shard_client.h"
 #include "replication/shard_server.h"
@@ -38,12 +39,14 @@ class FileLatch {
 class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
  public:
   MetadataShard(const NodeContext& context, ShardClient& client,
-                std::shared_ptr<PrimaryShard> primary, size_t& holder_total);
+                std::shared_ptr<PrimaryShard> primary, size_t& holder_total, Importer& importer);
 
   const NodeContext& get_context() const { return context_; }
   PrimaryShard& get_primary() const { return *primary_; }
   ShardStore& get_store() const { return primary_->get_store(); }
   HolderTable& get_holders() const { return *holders_; }
+  ImportScheduler& get_imports() { return imports_; }
+  const ImportScheduler& get_imports() const { return imports_; }
   bool has_inode_of(FileId file) const { return get_inode_shard(file) == primary_->get_id(); }
 
   /// Returns ESTALE if the inode does not exist.
@@ -122,6 +125,7 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
   ShardClient& client_;
   const std::shared_ptr<PrimaryShard> primary_;
   const std::shared_ptr<HolderTable> holders_;
+  ImportScheduler imports_;
   absl::flat_hash_set<FileId> latched_files_;
   absl::flat_hash_set<FileId> merging_files_;
   Condition released_;

@@ -10,7 +10,8 @@ namespace {
 
 bool is_in_use(const MetadataShard& shard, FileId file, const Inode& inode) {
   if (is_bug_planted("open_file_freed")) return false;
-  return !inode.writers.empty() || shard.get_holders().has_holders(file);
+  return !inode.writers.empty() || shard.get_holders().has_holders(file) ||
+         (inode.is_importing && shard.get_imports().has_running_steps(file));
 }
 
 /// Erases what this shard holds of `file`. Returns the intent for its chunks in other shards.
@@ -22,6 +23,7 @@ std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation
     mutation.records.push_back({lock_prefix + std::string(suffix)});
     return true;
   });
+  if (inode.is_importing) erase_import(shard.get_store(), mutation, file);
   add_trim(mutation, file, 0);
   if (inode.chunk_limit <= 1) return std::nullopt;
   return EraseChunksIntent{file, inode.chunk_limit};

@@ -2,6 +2,7 @@
 
 #include "fs/block_cache.h"
 #include "fs/cluster_file_system.h"
+#include "fs/import_control.h"
 #include "metadata/metadata_service.h"
 
 namespace mayfly {
@@ -18,6 +19,7 @@ struct Node::Components {
   MetadataService metadata{context, replicas, shard_server, shard_client};
   BlockCache blocks{block_cache_region, context.budget.readahead_bytes};
   Client client{context, shard_client, cache, blocks, ledger};
+  ImportControl import_control{client, metadata.get_importer()};
   std::unique_ptr<FileSystem> file_system = create_cluster_file_system(client, io_timeout);
 };
 
@@ -35,6 +37,8 @@ Node::~Node() = default;
 FileSystem& Node::get_file_system() { return *components_->file_system; }
 
 FileCache& Node::get_file_cache() { return components_->cache; }
+
+ImportControl& Node::get_import_control() { return components_->import_control; }
 
 TrafficCounters Node::get_counters() const { return components_->context.counters; }
 

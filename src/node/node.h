@@ -13,6 +13,7 @@
 namespace mayfly {
 
 class FileCache;
+class ImportControl;
 
 struct NodeOptions {
   Layout layout;
@@ -35,6 +36,7 @@ class Node {
 
   FileSystem& get_file_system();
   FileCache& get_file_cache();
+  ImportControl& get_import_control();
   TrafficCounters get_counters() const;
 
   /// Returns a file system whose operations fail with EIO, and whose mutations have no effect, once

@@ -10,6 +10,18 @@ Task<> ShardOperation::acquire_reply_memory(uint64_t bytes) {
   call_.reply_credit = co_await replicas_.get_reply_memory().acquire(bytes);
 }
 
+Task<Status> ShardOperation::reserve_space(Space space) {
+  CO_ASSIGN_OR_RETURN(reservation_,
+                      co_await ledger_.reserve_space(shard_->get_backup().node, space));
+  co_return {};
+}
+
+Task<Status> ShardOperation::check_space(Space space) {
+  const Status status = co_await reserve_space(space);
+  reservation_ = {};
+  co_return status;
+}
+
 Status ShardOperation::submit_mutation(Mutation mutation) {
   const RequestId& id = header_.id;
   if (!shard_->get_retry_slots().is_latest_attempt(id, header_.attempt) || find_stored_reply()) {

@@ -17,6 +17,12 @@ class ShardOperation {
   /// Accounts for `bytes` of reply payload until the reply is sent.
   Task<> acquire_reply_memory(uint64_t bytes);
 
+  /// Secures `space` for the next mutation, for a request whose size only its handler knows.
+  Task<Status> reserve_space(Space space);
+
+  /// Returns the error that `reserve_space` would, and keeps nothing.
+  Task<Status> check_space(Space space);
+
   /// Submits `mutation` together with `reply`, which every later attempt receives. Fails if a later
   /// attempt has arrived, the request was executed meanwhile, or the sender's lease id has ended.
   template <typename Reply = Empty>
@@ -33,14 +39,15 @@ class ShardOperation {
  private:
   friend class ShardServer;
 
-  ShardOperation(const NodeContext& context, ReplicaSet& replicas, CallContext& call,
-                 const RequestHeader& header)
-      : context_(context), replicas_(replicas), call_(call), header_(header) {}
+  ShardOperation(const NodeContext& context, ReplicaSet& replicas, SpaceLedger& ledger,
+                 CallContext& call, const RequestHeader& header)
+      : context_(context), replicas_(replicas), ledger_(ledger), call_(call), header_(header) {}
 
   std::optional<Result<Encoded>> find_stored_reply() const;
 
   const NodeContext& context_;
   ReplicaSet& replicas_;
+  SpaceLedger& ledger_;
   CallContext& call_;
   const RequestHeader header_;
   std::shared_ptr<PrimaryShard> shard_;
@@ -60,24 +67,26 @@ class ShardServer {
   /// Serves `Request` with `handler(ShardOperation&, Request&) -> Task<Result<Request::Reply>>`.
   template <ShardRequest Request, typename Handler>
   void handle_requests(Handler handler) {
-    register_handler(
-        get_message_type<Request>(),
-        [this, handler](CallContext& call, Encoded body) -> Task<Result<Encoded>> {
-          Decoder decoder(body.bytes, body.payload);
-          ShardOperation operation(context_, replicas_, call, decoder.read_value<RequestHeader>());
-          CO_ASSIGN_OR_RETURN(auto request, decoder.read_last<Request>());
-          Space space;
-          if constexpr (requires { request.estimate_space(); }) space = request.estimate_space();
-          if constexpr (requires { request.get_written_range(); }) {
-            operation.written_range_ = request.get_written_range();
-          }
-          const auto execute = [&]() -> Task<Result<Encoded>> {
-            CO_ASSIGN_OR_RETURN(const typename Request::Reply reply,
-                                co_await handler(operation, request));
-            co_return encode(reply);
-          };
-          co_return co_await serve_request(operation, Request::kAccess, space, execute);
-        });
+    register_handler(get_message_type<Request>(),
+                     [this, handler](CallContext& call, Encoded body) -> Task<Result<Encoded>> {
+                       Decoder decoder(body.bytes, body.payload);
+                       ShardOperation operation(context_, replicas_, ledger_, call,
+                                                decoder.read_value<RequestHeader>());
+                       CO_ASSIGN_OR_RETURN(auto request, decoder.read_last<Request>());
+                       Space space;
+                       if constexpr (requires { request.estimate_space(); })
+                         space = request.estimate_space();
+                       if constexpr (requires { request.get_written_range(); }) {
+                         operation.written_range_ = request.get_written_range();
+                       }
+                       const auto execute = [&]() -> Task<Result<Encoded>> {
+                         CO_ASSIGN_OR_RETURN(const typename Request::Reply reply,
+                                             co_await handler(operation, request));
+                         co_return encode(reply);
+                       };
+                       co_return co_await serve_request(operation, Request::kAccess, space,
+                                                        execute);
+                     });
   }
 
  private:

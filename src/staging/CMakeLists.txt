@@ -1,2 +1,2 @@
-mayfly_add_library(staging mayfly_rpc mayfly_placement absl::strings nlohmann_json::nlohmann_json
+mayfly_add_library(staging mayfly_fs absl::strings nlohmann_json::nlohmann_json
                    PkgConfig::xxhash)

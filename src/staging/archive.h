@@ -34,8 +34,13 @@ struct ArchiveAttributes {
   PreservedAttributes preserved;
   uint64_t size = 0;
   int64_t ctime_ns = 0;
+  uint64_t allocated_bytes = 0;
 
-  friend bool operator==(const ArchiveAttributes&, const ArchiveAttributes&) = default;
+  /// Ignores `allocated_bytes`, which delayed allocation changes while the contents stay the same.
+  bool operator==(const ArchiveAttributes& other) const {
+    return type == other.type && preserved == other.preserved && size == other.size &&
+           ctime_ns == other.ctime_ns;
+  }
 };
 
 /// The file offsets from `begin` up to but excluding `end`.

@@ -13,6 +13,8 @@
 
 namespace mayfly {
 
+class ImportControl;
+
 /// What staging uses of its node. The referenced objects must outlive the `StagingService`.
 struct StagingEnvironment {
   Executor& executor;
@@ -21,6 +23,7 @@ struct StagingEnvironment {
   FileSystem& file_system;
   /// Returns a file system whose mutations take effect only under the given lease id.
   std::function<std::unique_ptr<FileSystem>(LeaseId)> create_fenced_file_system;
+  ImportControl& imports;
   Archive& archive;
   BlockingRunner& runner;     ///< For blocking work that does not touch the archive.
   ArchiveThrottle& throttle;  ///< For every call of `archive`.

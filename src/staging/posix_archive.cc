@@ -44,7 +44,8 @@ ArchiveAttributes convert_attributes(const struct stat& status) {
   return {.type = get_entry_type(status.st_mode),
           .preserved = {status.st_mode & ALLPERMS, to_nanoseconds(status.st_mtim)},
           .size = static_cast<uint64_t>(status.st_size),
-          .ctime_ns = to_nanoseconds(status.st_ctim)};
+          .ctime_ns = to_nanoseconds(status.st_ctim),
+          .allocated_bytes = static_cast<uint64_t>(status.st_blocks) * kStatBlockSize};
 }
 
 Status apply_attributes(int descriptor, PreservedAttributes attributes) {

@@ -21,19 +21,19 @@ double to_seconds(Duration duration) {
   return std::chrono::duration<double>(std::max<Duration>(duration, 1ms)).count();
 }
 
-std::string format_bytes(double byte_count) {
-  constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB"};
-  size_t index = 0;
-  for (; byte_count >= kKiB && index + 1 < kUnits.size(); ++index) byte_count /= kKiB;
-  return fmt::format("{:.{}f} {}", byte_count, index == 0 ? 0 : 1, kUnits.at(index));
-}
-
 std::string format_time_left(double seconds) {
   const auto total = static_cast<uint64_t>(std::min(seconds, 1e9));
   return fmt::format("{}:{:02}:{:02}", total / 3600, total / 60 % 60, total % 60);
 }
 
 }  // namespace
+
+std::string format_bytes(double byte_count) {
+  constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB"};
+  size_t index = 0;
+  for (; byte_count >= kKiB && index + 1 < kUnits.size(); ++index) byte_count /= kKiB;
+  return fmt::format("{:.{}f} {}", byte_count, index == 0 ? 0 : 1, kUnits.at(index));
+}
 
 void Progress::add_counters(const Progress& other) {
   found_file_count += other.found_file_count;

@@ -21,6 +21,9 @@ struct Progress {
   void add_counters(const Progress& other);
 };
 
+/// Returns a text such as "1.5 GiB".
+std::string format_bytes(double byte_count);
+
 /// Describes files, bytes, rate and, once the total is known, the time left.
 std::string format_progress(const Progress& progress, Duration elapsed);
 

@@ -1,5 +1,6 @@
 #include "staging/service.h"
 
+#include "staging/archive_source.h"
 #include "staging/plan_guard.h"
 
 namespace mayfly {
@@ -22,6 +23,9 @@ class Session final : public StagingSession {
       if (renewal->host_name == environment_.host_name)
         owner_token_ = plan_guard_.attach_local_owner();
       co_return encode(co_await plan_guard_.renew_plan(std::move(*renewal))).bytes;
+    }
+    if (auto* import = std::get_if<ImportRequest>(&*decoded)) {
+      co_return co_await serve_import_request(environment_, std::move(*import));
     }
     if (!job_) co_return encode(Status(Error{EINVAL, "the session has no job"})).bytes;
     co_return encode(co_await job_->poll_update()).bytes;
@@ -49,10 +53,13 @@ struct StagingService::Components {
   staging::Worker worker{environment};
   staging::Coordinator coordinator{environment, worker};
   staging::PlanGuard plan_guard{environment, coordinator};
+  std::unique_ptr<ImportSource> import_source = staging::create_archive_source(environment);
 };
 
 StagingService::StagingService(StagingEnvironment environment)
-    : components_(std::make_unique<Components>(std::move(environment))) {}
+    : components_(std::make_unique<Components>(std::move(environment))) {
+  components_->environment.imports.set_source(*components_->import_source);
+}
 
 StagingService::~StagingService() = default;
 

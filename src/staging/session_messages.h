@@ -3,6 +3,7 @@
 // The messages between a client process and its `StagingSession`. Each reply is a `Result`.
 
 #include "staging/daemon_channel.h"
+#include "staging/import_session.h"
 #include "staging/messages.h"
 
 namespace mayfly::staging {
@@ -38,17 +39,21 @@ struct RenewPlan {
   std::string host_name;
 };
 
-using SessionRequest = std::variant<OpenJob, PollJob, RenewPlan>;
+using SessionRequest = std::variant<OpenJob, PollJob, RenewPlan, ImportRequest>;
+
+template <typename Request>
+Result<typename Request::Reply> decode_session_reply(const Result<std::string>& bytes) {
+  RETURN_IF_ERROR(bytes);
+  Decoder decoder(*bytes);
+  auto reply = decoder.read_value<Result<typename Request::Reply>>();
+  if (decoder.has_failed()) return Error{EBADMSG};
+  return reply;
+}
 
 template <typename Request>
 Result<typename Request::Reply> call_session(DaemonChannel& channel, const Request& request,
                                              Duration timeout) {
-  ASSIGN_OR_RETURN(const std::string bytes,
-                   channel(encode(SessionRequest(request)).bytes, timeout));
-  Decoder decoder(bytes);
-  auto reply = decoder.read_value<Result<typename Request::Reply>>();
-  if (decoder.has_failed()) return Error{EBADMSG};
-  return reply;
+  return decode_session_reply<Request>(channel(encode(SessionRequest(request)).bytes, timeout));
 }
 
 }  // namespace mayfly::staging

@@ -47,7 +47,9 @@ struct SimulatedArchive::Inode : TreeEntry {
   bool is_synced = true;
   bool is_entry_synced = true;
 
-  ArchiveAttributes get_attributes() const { return {type, attributes, contents.size(), ctime_ns}; }
+  ArchiveAttributes get_attributes() const {
+    return {type, attributes, contents.size(), ctime_ns, allocated_pages.size() * kPageSize};
+  }
 
   void set_attributes(PreservedAttributes new_attributes) {
     attributes = new_attributes;

@@ -70,6 +70,7 @@ std::shared_ptr<void> StagingCluster::attach_services(SimulatedNode& node) {
       .file_system = node.get_file_system(),
       .create_fenced_file_system =
           [&node](LeaseId lease) { return node.get_stack().create_fenced_file_system(lease); },
+      .imports = node.get_stack().get_import_control(),
       .archive = archive_,
       .runner = services->runner,
       .throttle = *services->throttle,

@@ -58,6 +58,12 @@ Task<Result<FileId>> resolve_store_path(FileSystem& file_system, std::string pat
   co_return attributes.id;
 }
 
+Task<Result<std::string>> read_store_file(FileSystem& file_system, std::string path) {
+  CO_ASSIGN_OR_RETURN(const FileId file, co_await resolve_store_path(file_system, path));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system.get_attributes(file));
+  co_return co_await read_contents(file_system, attributes);
+}
+
 Task<Result<Tree>> read_store_tree(FileSystem& file_system, std::string path) {
   CO_ASSIGN_OR_RETURN(const FileId directory, co_await resolve_store_path(file_system, path));
   Tree tree;

@@ -9,6 +9,7 @@ namespace mayfly {
 
 Task<Result<FileId>> resolve_store_path(FileSystem& file_system, std::string path);
 
+Task<Result<std::string>> read_store_file(FileSystem& file_system, std::string path);
 Task<Result<Tree>> read_store_tree(FileSystem& file_system, std::string path);
 
 /// Creates or truncates the file, writes `contents`, and returns the open handle.

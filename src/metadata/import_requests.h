@@ -1,0 +1,17 @@
+#pragma once
+
+#include "metadata/metadata_shard.h"
+
+namespace mayfly {
+
+Task<Result<FileId>> serve_request(MetadataOperation operation, const BeginImport& request);
+Task<Result<AwaitImport::Reply>> serve_request(MetadataOperation operation,
+                                               const AwaitImport& request);
+Task<Status> serve_request(MetadataOperation operation, const ImportEntry& request);
+Task<Status> serve_request(MetadataOperation operation, const ImportChunk& request);
+Task<Result<GetImportState::Reply>> serve_request(MetadataOperation operation,
+                                                  const GetImportState& request);
+Task<Result<ListImportFailures::Reply>> serve_request(MetadataOperation operation,
+                                                      const ListImportFailures& request);
+
+}  // namespace mayfly

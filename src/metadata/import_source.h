@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <stop_token>
+
+#include "base/block.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "metadata/attributes.h"
+
+namespace mayfly {
+
+/// A file of an `ImportSource`, in the version that its inode was created from.
+struct SourceFile {
+  std::string path;
+  uint64_t size = 0;
+  int64_t mtime_ns = 0;
+  int64_t ctime_ns = 0;
+
+  friend bool operator==(const SourceFile&, const SourceFile&) = default;
+};
+
+struct SourceEntry {
+  SourceFile file;
+  FileType type = FileType::kRegular;
+  uint32_t mode = 0;
+  uint64_t allocated_bytes = 0;  ///< The size without holes.
+  std::string symlink_target;
+};
+
+/// The file system from which overlapped stage-in imports. Its own errors are EIO, with a message,
+/// unless a method says otherwise. An error of a handler ends the call and is its result. Methods
+/// run on the executor, may overlap freely, and limit their own memory and concurrency.
+class ImportSource {
+ public:
+  using NameHandler = std::function<Task<Status>(std::string)>;
+  using BlockHandler = std::function<Task<Status>(BlockList)>;
+
+  virtual ~ImportSource() = default;
+
+  virtual Task<Status> list_directory(std::string path, NameHandler on_name) = 0;
+
+  /// Fails with ENOENT if `path` does not exist, and with ENOTSUP for a device, FIFO or socket.
+  virtual Task<Result<SourceEntry>> read_entry(std::string path, bool is_demanded) = 0;
+
+  /// Passes the data between the offsets `begin` and `end` to `on_blocks`, in non-empty pieces of
+  /// at most `kMaxIoSize` bytes. The data is that of `file`'s version only if the call succeeds.
+  /// The call has background priority until a stop is requested of `promotion`.
+  virtual Task<Status> read_range(SourceFile file, uint64_t begin, uint64_t end,
+                                  std::stop_token promotion, BlockHandler on_blocks) = 0;
+};
+
+}  // namespace mayfly

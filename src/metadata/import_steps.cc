@@ -1,0 +1,99 @@
+#include "metadata/import_steps.h"
+
+#include <filesystem>
+
+#include "base/task_group.h"
+#include "metadata/directories.h"
+
+namespace mayfly {
+namespace {
+
+/// Awaits `start()`, and once more after an error of the source, which may be transient.
+template <typename Start>
+Task<Status> retry_once(Start start) {
+  const Status status = co_await start();
+  if (status.get_code() != EIO) co_return status;
+  co_return co_await start();
+}
+
+/// Returns whether `status` is an error that a later step or a later primary would not avoid.
+bool is_permanent_failure(const Status& status) {
+  return !status && status.get_code() != ENOSPC && status.get_code() != kNotServing;
+}
+
+Status convert_permanent_failure(const Status& status) {
+  return is_permanent_failure(status) ? Error{EIO, status.get_error().to_string()} : status;
+}
+
+ImportEntry make_entry_request(const Import& directory, std::string name, bool is_demanded) {
+  std::string path = std::filesystem::path(directory.source.path) / name;
+  return {{directory.file, std::move(name)}, std::move(path), is_demanded};
+}
+
+Task<Status> send_entry_request(MetadataShard& shard, const ImportEntry& request) {
+  CO_RETURN_IF_ERROR(check_name(request.name.name));
+  const ShardId entry_shard = get_entry_shard(shard.get_context().layout, request.name);
+  CO_RETURN_IF_ERROR(co_await register_entry_shard(shard, request.name.directory, entry_shard));
+  co_return co_await retry_once([&] { return shard.call_shard(entry_shard, request); });
+}
+
+Task<Status> import_listed_entry(MetadataShard& shard, ImportEntry request, Credit /*window_slot*/,
+                                 const bool& is_demanded, uint64_t& failure_count) {
+  const Status status = co_await send_entry_request(shard, request);
+  if (is_demanded) ++shard.get_imports().get_importer().progress_count;
+  if (!is_permanent_failure(status)) co_return status;
+  // The store cannot hold such a file, so the directory is complete without it.
+  if (status.get_code() != ENOTSUP) ++failure_count;
+  Mutation mutation;
+  add_import_failure(mutation, request.name.directory, request.name.name,
+                     {.source_path = request.source_path, .error = status.get_error().to_string()});
+  co_return shard.get_primary().submit_mutation(std::move(mutation));
+}
+
+}  // namespace
+
+Task<Status> import_chunk(MetadataShard& shard, const Import& import, uint64_t chunk_index,
+                          const bool& is_demanded) {
+  const Layout& layout = shard.get_context().layout;
+  const uint64_t begin = chunk_index * layout.chunk_size;
+  const FileRange range{import.file, begin, std::min(begin + layout.chunk_size, import.end)};
+  const Status status = co_await retry_once([&] {
+    return shard.call_shard(layout.get_chunk_shard(import.file, chunk_index),
+                            ImportChunk{range, import.source, is_demanded});
+  });
+  if (status && is_demanded) ++shard.get_imports().get_importer().progress_count;
+  co_return convert_permanent_failure(status);
+}
+
+Task<Status> import_name(MetadataShard& shard, const Import& directory, std::string name) {
+  const ImportEntry request = make_entry_request(directory, std::move(name), true);
+  const Status status = co_await send_entry_request(shard, request);
+  if (status.get_code() == ENOENT || status.get_code() == ENOTSUP) co_return {};
+  co_return convert_permanent_failure(status);
+}
+
+Task<Status> import_directory(MetadataShard& shard, const Import& directory,
+                              const bool& is_demanded) {
+  Importer& importer = shard.get_imports().get_importer();
+  CO_ASSIGN_OR_RETURN(ImportSource* const source, importer.get_source());
+  TaskGroup entries(shard.get_context().executor);
+  uint64_t failure_count = 0;
+  const auto start_entry = [&](std::string name) -> Task<Status> {
+    co_await entries.wait_for_capacity(importer.window_size);
+    Credit window_slot;
+    if (!is_demanded) window_slot = co_await importer.background_entries.acquire(1);
+    if (entries.has_failed()) co_return Error{ECANCELED};
+    entries.spawn(import_listed_entry(shard,
+                                      make_entry_request(directory, std::move(name), is_demanded),
+                                      std::move(window_slot), is_demanded, failure_count));
+    co_return {};
+  };
+  const Status listing_status = co_await retry_once(
+      [&] { return source->list_directory(directory.source.path, start_entry); });
+  CO_RETURN_IF_ERROR(co_await entries.join());
+  CO_RETURN_IF_ERROR(listing_status);
+  if (failure_count > 0) co_return make_error(EIO, "{} of its entries failed", failure_count);
+  co_return {};
+}
+
+}  // namespace mayfly

@@ -1,0 +1,169 @@
+#include "staging/archive_source.h"
+
+#include <bit>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "staging/range_reader.h"
+
+namespace mayfly::staging {
+namespace {
+
+Error make_source_error(const Error& error) { return {EIO, error.to_string()}; }
+
+SourceFile make_source_file(std::string path, const ArchiveAttributes& attributes) {
+  return {std::move(path), attributes.type == EntryType::kRegular ? attributes.size : 0,
+          attributes.preserved.mtime_ns, attributes.ctime_ns};
+}
+
+Result<SourceEntry> read_archive_entry(Archive& archive, const std::string& path) {
+  ASSIGN_OR_RETURN(const ArchiveAttributes attributes, archive.get_attributes(path));
+  SourceEntry entry{.file = make_source_file(path, attributes), .mode = attributes.preserved.mode};
+  entry.allocated_bytes = std::min(entry.file.size, attributes.allocated_bytes);
+  if (attributes.type == EntryType::kOther) {
+    return Error{ENOTSUP, "not a regular file, a directory or a symlink"};
+  }
+  if (attributes.type == EntryType::kDirectory) entry.type = FileType::kDirectory;
+  if (attributes.type == EntryType::kSymlink) {
+    entry.type = FileType::kSymlink;
+    ASSIGN_OR_RETURN(entry.symlink_target, archive.read_symlink(path));
+    entry.file.size = entry.symlink_target.size();
+  }
+  return entry;
+}
+
+/// Reads a range of one version of an archive file. The methods block.
+class VersionReader {
+ public:
+  VersionReader(Archive& archive, SourceFile version, ByteRange range, uint64_t piece_size)
+      : archive_(archive),
+        version_(std::move(version)),
+        unread_(range),
+        buffer_(std::min(piece_size, range.get_length())) {}
+
+  bool is_open() const { return file_ != nullptr; }
+  void close_file() { file_.reset(); }
+
+  /// Returns how much `read_piece` may read. It is 0 at the end.
+  uint64_t get_max_piece_length() const {
+    return std::min(unread_.get_length(), buffer_.get_bytes().size());
+  }
+
+  /// Returns the next data, or nothing if only a hole remained. The first call opens the file, the
+  /// last one closes it, and both check its version.
+  Result<BlockList> read_piece() {
+    if (!file_) {
+      ASSIGN_OR_RETURN(file_, archive_.open_file(version_.path, OpenMode::kRead));
+      RETURN_IF_ERROR(check_version());
+      reader_.emplace(*file_, unread_, buffer_, checksum_);
+    }
+    ASSIGN_OR_RETURN(const ByteRange piece, reader_->read_piece());
+    unread_.begin = piece.end;
+    if (unread_.get_length() == 0) {
+      RETURN_IF_ERROR(check_version());
+      close_file();
+    }
+    return make_blocks(piece.begin, buffer_.get_bytes().first(piece.get_length()));
+  }
+
+ private:
+  Status check_version() {
+    ASSIGN_OR_RETURN(const ArchiveAttributes attributes, file_->get_attributes());
+    if (make_source_file(version_.path, attributes) == version_) return {};
+    return Error{EIO, "the file changed in the archive during the stage-in"};
+  }
+
+  Archive& archive_;
+  const SourceFile version_;
+  ByteRange unread_;
+  const CopyBuffer buffer_;
+  FileChecksum checksum_{version_.size};
+  std::unique_ptr<ArchiveFile> file_;
+  std::optional<RangeReader> reader_;
+};
+
+class ArchiveSource final : public ImportSource {
+ public:
+  explicit ArchiveSource(const StagingEnvironment& environment)
+      : environment_(environment),
+        slot_count_(std::clamp<uint64_t>(environment.memory_bytes / (2 * kMiB), 2, 16)),
+        // The buffers and the blocks of all slots take half of the budget.
+        piece_size_(std::clamp(std::bit_floor(environment.memory_bytes / 8 / slot_count_),
+                               kBlockSize, kMaxIoSize)),
+        page_size_(std::clamp<uint64_t>(environment.memory_bytes / (4 * kKiB), 16, 4096)) {}
+
+  Task<Status> list_directory(std::string path, NameHandler on_name) override {
+    std::unique_ptr<ArchiveListing> listing;
+    const Status status = co_await list_pages(path, listing, on_name);
+    co_await environment_.runner.run_callback([&] { listing.reset(); });
+    co_return status;
+  }
+
+  // Names always have the highest priority: a listing that becomes demanded waits for its earlier
+  // entries, and the size of the input is known sooner. The slots keep them from delaying reads.
+  Task<Result<SourceEntry>> read_entry(std::string path, bool is_demanded) override {
+    const Credit slot = co_await (is_demanded ? demanded_entries_ : background_entries_).acquire(1);
+    Result<SourceEntry> entry = co_await environment_.throttle.run_function(
+        {ArchivePriority::kDemand}, [&] { return read_archive_entry(environment_.archive, path); });
+    if (entry || entry.get_code() == ENOENT || entry.get_code() == ENOTSUP) co_return entry;
+    co_return make_source_error(entry.get_error());
+  }
+
+  Task<Status> read_range(SourceFile file, uint64_t begin, uint64_t end, std::stop_token promotion,
+                          BlockHandler on_blocks) override {
+    const bool is_background = co_await background_reads_.acquire_slot({}, promotion);
+    if (!is_background) co_await demanded_reads_.acquire_slot({});
+    const absl::Cleanup release_slot = [&] {
+      (is_background ? background_reads_ : demanded_reads_).release_slot();
+    };
+    VersionReader reader(environment_.archive, std::move(file), {begin, end}, piece_size_);
+    Status status;
+    while (status && reader.get_max_piece_length() > 0) {
+      Result<BlockList> blocks = co_await environment_.throttle.run_function(
+          {ArchivePriority::kBackground, reader.get_max_piece_length()},
+          [&] { return reader.read_piece(); }, promotion);
+      if (!blocks) status = make_source_error(blocks.get_error());
+      if (blocks && !blocks->empty()) status = co_await on_blocks(*std::move(blocks));
+    }
+    if (reader.is_open()) co_await environment_.runner.run_callback([&] { reader.close_file(); });
+    co_return status;
+  }
+
+ private:
+  Task<Status> list_pages(const std::string& path, std::unique_ptr<ArchiveListing>& listing,
+                          const NameHandler& on_name) {
+    const auto read_page = [&]() -> Result<std::vector<ListedEntry>> {
+      if (!listing) {
+        ASSIGN_OR_RETURN(listing, environment_.archive.open_directory(path));
+      }
+      ASSIGN_OR_RETURN(std::vector<ListedEntry> page, listing->read_entries(page_size_));
+      // Files are copied in this order, which is the likeliest order of their use.
+      std::ranges::sort(page, {}, &ListedEntry::name);
+      return page;
+    };
+    while (true) {
+      auto page =
+          co_await environment_.throttle.run_function({ArchivePriority::kDemand}, read_page);
+      if (!page) co_return make_source_error(page.get_error());
+      if (page->empty()) co_return {};
+      for (ListedEntry& entry : *page) CO_RETURN_IF_ERROR(co_await on_name(std::move(entry.name)));
+    }
+  }
+
+  const StagingEnvironment& environment_;
+  const uint32_t slot_count_;
+  const uint64_t piece_size_;
+  const size_t page_size_;
+  CreditPool background_entries_{slot_count_};
+  CreditPool demanded_entries_{slot_count_};
+  AdmissionQueue background_reads_{environment_.executor, {.concurrency = slot_count_}};
+  AdmissionQueue demanded_reads_{environment_.executor, {.concurrency = slot_count_}};
+};
+
+}  // namespace
+
+std::unique_ptr<ImportSource> create_archive_source(const StagingEnvironment& environment) {
+  return std::make_unique<ArchiveSource>(environment);
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "metadata/import_source.h"
+#include "staging/environment.h"
+
+namespace mayfly::staging {
+
+/// Returns the source through which overlapped stage-in reads the archive, within the limits of
+/// `environment.throttle`. `environment` must outlive it.
+std::unique_ptr<ImportSource> create_archive_source(const StagingEnvironment& environment);
+
+}  // namespace mayfly::staging

@@ -1,0 +1,194 @@
+#include "staging/overlapped_stage_in.h"
+
+#include <filesystem>
+#include <fstream>
+
+#include "staging/paths.h"
+#include "staging/session_messages.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kReplyTimeout = staging::kImportRequestTimeout + 1s;
+/// How long a request is repeated while daemons or shards are unavailable.
+constexpr Duration kUnavailableTimeout = 60s;
+constexpr Duration kSleepInterval = 10ms;
+constexpr Duration kMaxPollInterval = 1s;
+
+bool are_paths_nested(std::string_view first, std::string_view second) {
+  first.remove_prefix(1);  // The leading slash.
+  second.remove_prefix(1);
+  return is_path_within(first, second) || is_path_within(second, first);
+}
+
+std::string resolve_symlinks(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = std::filesystem::weakly_canonical(path, error);
+  return error ? path : resolved.native();
+}
+
+Status check_capacity(const ImportState& state, uint64_t capacity_bytes) {
+  if (state.totals.allocated_bytes <= capacity_bytes) return {};
+  return make_error(ENOSPC, "the input does not fit: {} files{} need {}, and the store holds {}",
+                    state.totals.file_count, state.has_pending_directories ? " listed so far" : "",
+                    format_bytes(static_cast<double>(state.totals.allocated_bytes)),
+                    format_bytes(static_cast<double>(capacity_bytes)));
+}
+
+EntryType get_entry_type(std::optional<FileType> type) {
+  if (type == FileType::kRegular) return EntryType::kRegular;
+  return type == FileType::kDirectory ? EntryType::kDirectory : EntryType::kOther;
+}
+
+}  // namespace
+
+Status check_overlap_support(std::vector<Transfer> transfers) {
+  RETURN_IF_ERROR(normalize_transfers(transfers));
+  for (const Transfer& input : transfers) {
+    if (input.direction != Direction::kStageIn) continue;
+    for (const Transfer& other : transfers) {
+      if (other.direction == Direction::kStageIn && &other != &input &&
+          are_paths_nested(input.store_path, other.store_path)) {
+        return make_error(ENOTSUP, "the destinations {:?} and {:?} overlap", input.store_path,
+                          other.store_path);
+      }
+      // The stage-out could replace the only copy of a file that has not arrived.
+      if (other.direction == Direction::kStageOut &&
+          are_paths_nested(resolve_symlinks(input.archive_directory),
+                           resolve_symlinks(other.archive_directory))) {
+        return make_error(ENOTSUP, "the stage-out to {:?} overlaps the input {:?}",
+                          other.archive_directory, input.archive_directory);
+      }
+    }
+  }
+  return {};
+}
+
+OverlappedStageIn::OverlappedStageIn(DaemonConnector connector, std::vector<Transfer> transfers,
+                                     StagingClientOptions options)
+    : connector_(std::move(connector)),
+      transfers_(std::move(transfers)),
+      options_(std::move(options)),
+      start_time_(options_.runtime.get_time()),
+      node_(connector_.local_node) {}
+
+template <typename Request>
+Result<typename Request::Reply> OverlappedStageIn::call_daemon(const Request& request) {
+  const TimePoint deadline = options_.runtime.get_time() + kUnavailableTimeout;
+  const std::string bytes = encode(staging::SessionRequest(request)).bytes;
+  for (uint32_t refusal_count = 0;;) {
+    const Result<std::string> encoded = send_request(bytes);
+    auto reply = staging::decode_session_reply<Request>(encoded);
+    const bool is_transient =
+        !encoded || reply.get_code() == ETIMEDOUT || reply.get_code() >= kOutcomeUnknown;
+    refusal_count = encoded.get_code() == ECONNREFUSED ? refusal_count + 1 : 0;
+    if (!is_transient || refusal_count == connector_.node_count) return reply;
+    // kConflict comes from a daemon that is working on the request.
+    if (reply.get_code() != kConflict && options_.runtime.get_time() > deadline) return reply;
+    RETURN_IF_ERROR(sleep_unless_interrupted(kSleepInterval));
+  }
+}
+
+Result<std::string> OverlappedStageIn::send_request(const std::string& request) {
+  const auto call_channel = [&]() -> Result<std::string> {
+    if (!channel_) {
+      ASSIGN_OR_RETURN(channel_, connector_.open_channel(node_, kReplyTimeout));
+    }
+    return channel_(request, kReplyTimeout);
+  };
+  Result<std::string> reply = call_channel();
+  if (!reply) {
+    channel_ = nullptr;
+    node_ = {(node_.value + 1) % connector_.node_count};
+  }
+  return reply;
+}
+
+Status OverlappedStageIn::sleep_unless_interrupted(Duration duration) const {
+  for (; duration > Duration::zero(); duration -= kSleepInterval) {
+    if (options_.is_interrupted()) return Error{ECANCELED, "staging was interrupted"};
+    options_.runtime.sleep_for(kSleepInterval);
+  }
+  return {};
+}
+
+Status OverlappedStageIn::begin_imports() {
+  for (const Transfer& transfer : transfers_) {
+    if (const Status status = begin_import(transfer); !status) {
+      return make_error(status.get_code(), "cannot stage in {:?}: {}", transfer.archive_directory,
+                        status.get_error().to_string());
+    }
+  }
+  return {};
+}
+
+Status OverlappedStageIn::begin_import(const Transfer& transfer) {
+  RETURN_IF_ERROR(call_daemon(staging::CheckImportSource{transfer.archive_directory}));
+  std::vector<std::string> names = split_path(transfer.store_path);
+  if (names.empty()) names.emplace_back();
+  FileId directory = kRootDirectory;
+  for (const std::string& name : names) {
+    BeginImport request{options_.runtime.get_random(), directory, name};
+    if (&name == &names.back()) request.source_path = transfer.archive_directory;
+    ASSIGN_OR_RETURN(directory, call_daemon(request));
+  }
+  return {};
+}
+
+Status OverlappedStageIn::wait_for_imports() {
+  std::optional<ImportState> previous;
+  uint64_t capacity_bytes = 0;
+  for (Duration interval = kSleepInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
+    ASSIGN_OR_RETURN(const auto reply, call_daemon(staging::QueryImportState{}));
+    const ImportState& state = reply.state;
+    // The capacity falls while nodes are evicted, which is no reason to end the job.
+    capacity_bytes = std::max(capacity_bytes, reply.capacity_bytes);
+    RETURN_IF_ERROR(check_capacity(state, capacity_bytes));
+    if (state.has_pending_directories || state.has_pending_files) {
+      RETURN_IF_ERROR(sleep_unless_interrupted(interval));
+    } else if (state == previous) {
+      ProgressRenderer(options_.output, "stage-in", start_time_)
+          .show_summary(state.totals.file_count, state.totals.size_bytes,
+                        options_.runtime.get_time());
+      return {};
+    }
+    previous = state;
+  }
+}
+
+Status OverlappedStageIn::report_failures(const std::string& report_path) {
+  ASSIGN_OR_RETURN(const auto reply, call_daemon(staging::QueryImportState{}));
+  if (reply.state.shards_with_failures.empty()) return {};
+  std::ofstream report;
+  if (!report_path.empty()) report.open(report_path, std::ios::app);
+  uint64_t failure_count = 0;
+  for (const ShardId shard : reply.state.shards_with_failures) {
+    for (staging::QueryImportFailures query{shard};;) {
+      ASSIGN_OR_RETURN(const auto page, call_daemon(query));
+      if (page.failures.empty()) break;
+      for (const ImportFailure& failure : page.failures) {
+        const ReportLine line = make_report_line(failure);
+        std::fprintf(options_.output, "%s\n", describe_failure(line).c_str());
+        if (report.is_open()) report << format_report_line(line) << '\n';
+      }
+      failure_count += page.failures.size();
+      query.page.after_key = page.last_key;
+    }
+  }
+  return make_error(EIO, "stage-in failed for {} files or directories{}", failure_count,
+                    report.flush() ? "" : "; they could not be added to the report");
+}
+
+ReportLine OverlappedStageIn::make_report_line(const ImportFailure& failure) const {
+  ReportLine line{.record = {.type = get_entry_type(failure.type), .error = failure.error}};
+  for (const Transfer& transfer : transfers_) {
+    const std::string& directory = transfer.archive_directory;
+    if (!is_path_within(failure.source_path.substr(1), directory.substr(1))) continue;
+    line.archive_directory = directory;
+    line.record.path = failure.source_path.substr(directory.size());
+    if (line.record.path.starts_with('/')) line.record.path.erase(0, 1);
+  }
+  return line;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "staging/client.h"
+#include "staging/import_session.h"
+#include "staging/report_format.h"
+
+namespace mayfly {
+
+/// Returns an error with the reason if the stage-ins among `transfers` must
+/// end before COMMAND starts.
+Status check_overlap_support(std::vector<Transfer> transfers);
+
+/// The client of an overlapped stage-in. The daemons do the work, and continue it without the
+/// client. The methods block, and pass over failed daemons; call one at a time.
+class OverlappedStageIn {
+ public:
+  /// `transfers` are normalized stage-ins that pass `check_overlap_support`.
+  OverlappedStageIn(DaemonConnector connector, std::vector<Transfer> transfers,
+                    StagingClientOptions options);
+
+  /// Returns once applications may use the destinations. The store must be empty and unused.
+  Status begin_imports();
+
+  /// Waits until every file has arrived or failed, and prints a summary. Fails with ENOSPC as soon
+  /// as the files found need more than the store holds, and with ECANCELED if it is interrupted.
+  Status wait_for_imports();
+
+  /// Prints the failures so far and appends them to `report_path`, unless that is empty.
+  /// Fails if there is one.
+  Status report_failures(const std::string& report_path);
+
+ private:
+  template <typename Request>
+  Result<typename Request::Reply> call_daemon(const Request& request);
+
+  /// After a failure, the next request goes to the next rank.
+  Result<std::string> send_request(const std::string& request);
+  Status sleep_unless_interrupted(Duration duration) const;
+  Status begin_import(const Transfer& transfer);
+  ReportLine make_report_line(const ImportFailure& failure) const;
+
+  const DaemonConnector connector_;
+  const std::vector<Transfer> transfers_;
+  const StagingClientOptions options_;
+  const TimePoint start_time_;
+  NodeId node_;
+  DaemonChannel channel_;
+};
+
+}  // namespace mayfly
