@@ -5,10 +5,12 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
+#include "fs/import_control.h"
 #include "replication/space.h"
 #include "simulator/checker/checks.h"
 #include "simulator/fault_injector.h"
 #include "simulator/final_checks.h"
+#include "simulator/imported_input.h"
 #include "simulator/workload.h"
 
 namespace mayfly {
@@ -73,6 +75,7 @@ class SeedRun {
                  .io_timeout = scenario_.cluster.io_timeout,
                  .is_space_limited = scenario_.is_space_limited,
                  .recovery_deadline = TimePoint(kWorkloadDuration + kRecoveryTimeout)},
+        input_(draw_input(simulation_, scenario_, history_)),
         workload_(simulation_, scenario_, history_),
         cluster_(simulation_, make_cluster_options()),
         injector_(cluster_, scenario_, history_, [this] { workload_.start_burst(); }) {
@@ -81,13 +84,18 @@ class SeedRun {
   }
 
   SeedResult run_scenario() {
+    if (input_) input_->begin_import(cluster_);
+    start_clients();
     for (uint32_t index = 0; index < kFaultlessBurstCount; ++index) {
       simulation_.schedule_event(
           simulation_.get_random_duration(0s, kInjectionPeriod / (index + 1)),
           [this] { workload_.start_burst(); });
     }
     injector_.schedule_faults(kInjectionPeriod);
-    simulation_.run_for(kWorkloadDuration);
+    const TimePoint end_time(kWorkloadDuration);
+    if (input_)
+      std::ignore = input_->run_until_imported(cluster_, end_time - simulation_.get_time());
+    simulation_.run_for(end_time - simulation_.get_time());
     injector_.heal_faults();
     workload_.stop_clients();
     const Status recovery = check_recovery();
@@ -97,6 +105,14 @@ class SeedRun {
   }
 
  private:
+  void start_clients() {
+    has_clients_ = true;
+    for (const NodeId id : cluster_.get_live_nodes()) {
+      SimulatedNode& node = cluster_.get_node(id);
+      node.get_executor().post([this, &node] { workload_.start_clients(node); });
+    }
+  }
+
   ClusterOptions make_cluster_options() {
     ClusterOptions options = scenario_.cluster;
     options.attach_services = [this](SimulatedNode& node) {
@@ -106,7 +122,8 @@ class SeedRun {
         if (simulation_.draw_bool(0.3)) workload_.start_burst();
         injector_.handle_new_view();
       });
-      workload_.start_clients(node);
+      if (input_) node.get_stack().get_import_control().set_source(*input_);
+      if (has_clients_) workload_.start_clients(node);
       return nullptr;
     };
     return options;
@@ -158,6 +175,13 @@ class SeedRun {
   }
 
   Status check_recovery() {
+    if (input_) {
+      input_->end_delays();
+      if (!input_->run_until_imported(cluster_, kRecoveryTimeout) &&
+          history_.data_loss_tick == checker::kNever) {
+        return make_error(ETIMEDOUT, "recovery: the import or the re-protection does not end");
+      }
+    }
     const Status availability = wait_for_availability();
     if (history_.data_loss_tick == checker::kNever) RETURN_IF_ERROR(availability);
     if (!simulation_.run_until([this] { return !workload_.has_clients(); },
@@ -206,6 +230,8 @@ class SeedRun {
   checker::History history_;
   std::map<NodeId, LeaseId> lease_ids_;  ///< In `history_.latest_epoch`.
   bool has_lost_data_ = false;
+  bool has_clients_ = false;
+  const std::unique_ptr<ImportedInput> input_;
   Workload workload_;
   SimulatedCluster cluster_;
   FaultInjector injector_;

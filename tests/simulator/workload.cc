@@ -30,6 +30,12 @@ void add_recent(std::vector<T>& recent, T value) {
 
 }  // namespace
 
+std::string draw_data(Simulation& random, uint64_t length) {
+  std::vector<uint64_t> words(divide_rounding_up(length, sizeof(uint64_t)));
+  std::ranges::generate(words, [&] { return random.get_random() | 0x8080808080808080; });
+  return {reinterpret_cast<const char*>(words.data()), length};
+}
+
 class Workload::Client {
  public:
   /// `rank` is unique among the live clients.
@@ -171,7 +177,7 @@ class Workload::Client {
               .length = is_whole ? 2 * scenario_.file_span : draw_length()};
     }
     if (action == Action::kAppend) {
-      return {.kind = Kind::kAppend, .opener = opener, .data = draw_data(draw_length())};
+      return {.kind = Kind::kAppend, .opener = opener, .data = draw_data(random_, draw_length())};
     }
     const uint64_t own_length = scenario_.file_span / (uint64_t{scenario_.cluster.node_count} *
                                                        scenario_.clients_per_node) +
@@ -180,7 +186,7 @@ class Workload::Client {
     return {.kind = Kind::kWrite,
             .opener = opener,
             .offset = is_own_range ? rank_ * own_length : draw_offset(),
-            .data = draw_data(is_own_range ? own_length : draw_length())};
+            .data = draw_data(random_, is_own_range ? own_length : draw_length())};
   }
 
   Operation draw_lock_operation(const Operation* opener) {
@@ -225,13 +231,6 @@ class Workload::Client {
     const int shift = scenario_.has_only_large_writes ? 0 : random_.draw_element({0, 2, 4, 7});
     const uint64_t length = random_.draw_between(1, limit >> shift);
     return random_.draw_bool(0.1) ? divide_rounding_up(length, kBlockSize) * kBlockSize : length;
-  }
-
-  /// Random bytes identify their write. None is zero, which identifies a hole.
-  std::string draw_data(uint64_t length) {
-    std::vector<uint64_t> words(divide_rounding_up(length, sizeof(uint64_t)));
-    std::ranges::generate(words, [&] { return random_.get_random() | 0x8080808080808080; });
-    return {reinterpret_cast<const char*>(words.data()), length};
   }
 
   Workload& workload_;

@@ -5,6 +5,9 @@
 
 namespace mayfly {
 
+/// Random bytes identify their write. None is zero, which identifies a hole.
+std::string draw_data(Simulation& random, uint64_t length);
+
 /// Random clients that contend for a few names.
 ///
 /// Faults last seconds and operations about a millisecond, so evenly spread operations would seldom

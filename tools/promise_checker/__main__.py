@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .checks import Scenario, check_history
 from .history import load_history
-from .recorder import record_load, record_read_back
+from .recorder import record_input, record_load, record_read_back
 from .worker import RecorderOptions
 from .workloads import MIXES
 
@@ -28,6 +28,9 @@ def add_recorder_options(parser: argparse.ArgumentParser) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tools.promise_checker", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
+
+    add_recorder_options(commands.add_parser(
+        "create-input", help="write this node's input into an archive directory, for a stage-in"))
 
     record = commands.add_parser("record", help="run this node's workers until a limit or SIGTERM")
     add_recorder_options(record)
@@ -77,7 +80,7 @@ def main() -> int:
                                  for field in fields(RecorderOptions)})
     if arguments.command == "record":
         return 0 if record_load(options, arguments.duration, arguments.steps) else 1
-    record_read_back(options)
+    (record_input if arguments.command == "create-input" else record_read_back)(options)
     return 0
 
 

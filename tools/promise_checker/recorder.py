@@ -18,10 +18,10 @@ ERROR_DELAY_SECONDS = 0.05
 
 
 @contextmanager
-def open_worker(options: RecorderOptions, local_index: int, is_final: bool) -> Iterator[Worker]:
+def open_worker(options: RecorderOptions, local_index: int, name: str,
+                is_final: bool = False) -> Iterator[Worker]:
     """The log is unbuffered, so that it is complete if the process is killed."""
     options.log_directory.mkdir(parents=True, exist_ok=True)
-    name = "read-back" if is_final else f"worker{local_index}"
     with open(options.log_directory / f"node{options.node}-{name}.jsonl", "xb", buffering=0) as log:
         worker = Worker(options, local_index, log, is_final)
         yield worker
@@ -29,9 +29,19 @@ def open_worker(options: RecorderOptions, local_index: int, is_final: bool) -> I
             pass
 
 
+def record_input(options: RecorderOptions) -> None:
+    """Creates the input of this node's workers in `options.directory`, which is in the archive."""
+    for local_index in range(options.workers_per_node):
+        with open_worker(options, local_index, f"input{local_index}") as worker:
+            for create_workload in MIXES[options.mix]:
+                workload = create_workload(worker)
+                workload.set_up()
+                workload.create_input()
+
+
 def run_worker(options: RecorderOptions, local_index: int, deadline: float, step_count: int,
                stop: Event) -> None:
-    with open_worker(options, local_index, is_final=False) as worker:
+    with open_worker(options, local_index, f"worker{local_index}") as worker:
         workloads = [create_workload(worker) for create_workload in MIXES[options.mix]]
         weights = list(MIXES[options.mix].values())
         with worker.record_operation(Kind.SET_UP, "."):
@@ -69,7 +79,7 @@ def record_load(options: RecorderOptions, duration_seconds: float, step_count: i
 
 def record_read_back(options: RecorderOptions) -> None:
     """Reads every target. All workers must have ended, and dead nodes must have been evicted."""
-    with open_worker(options, 0, is_final=True) as worker:
+    with open_worker(options, 0, "read-back", is_final=True) as worker:
         for create_workload in MIXES[options.mix]:
             workload = create_workload(worker)
             for target in workload.list_targets():

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from ..worker import Worker
 from .base import Workload
 from .directories import DirectoryMoves, Listings
+from .imported import ImportedFiles, ImportedListings
 from .names import ExclusiveCreates, ReplacingRenames, UnlinkedFiles
 from .own_files import BulkWrites, NewFiles, NewSmallFiles, OwnFiles
 from .shared_files import Appends, DisjointRanges, FcntlCounters, FlockCounters, MappedSlabs
@@ -24,6 +25,7 @@ MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
         Listings: 4,
         DirectoryMoves: 1,
     },
+    "imported": {ImportedFiles: 3, ImportedListings: 1},
     "bulk": {BulkWrites: 1},
     "fill": {NewFiles: 1},
     "fill_evenly": {NewSmallFiles: 1},

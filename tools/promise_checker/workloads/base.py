@@ -41,6 +41,9 @@ class Workload(ABC):
         """Creates what the steps need, while other workers may be doing the same, or steps."""
         self.get_path(self.subdirectory).mkdir(parents=True, exist_ok=True)
 
+    def create_input(self) -> None:
+        """Records the creation, outside the store, of the files that a stage-in must provide."""
+
     @abstractmethod
     def run_step(self) -> None:
         """Runs a few operations. After an OSError, further steps must still be possible."""
