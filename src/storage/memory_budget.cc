@@ -44,7 +44,8 @@ uint64_t sum_buffer_pools(const MemoryBudget& budget) {
 
 uint64_t sum_untracked_bytes(const MemoryBudget& budget) {
   return budget.front_end_bytes + budget.ipc_bytes + budget.block_cache_bytes +
-         budget.staging_bytes + budget.metadata_cache_bytes + budget.overhead_bytes;
+         budget.staging_bytes + budget.s3_bytes + budget.metadata_cache_bytes +
+         budget.overhead_bytes;
 }
 
 MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
@@ -59,6 +60,7 @@ MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
                       .front_end_bytes = std::max(2 * kMinPoolBytes, pool_bytes),
                       .ipc_bytes = compute_ipc_bytes(memory_bytes),
                       .staging_bytes = pool_bytes,
+                      .s3_bytes = std::clamp(memory_bytes / 512, 512 * kKiB, kMaxPoolBytes),
                       .metadata_cache_bytes = std::clamp(memory_bytes / 256, kMiB, kGiB),
                       .overhead_bytes = kProgramBytes + kRuntimeBytes + node_count * kBytesPerPeer +
                                         memory_bytes / 64};

@@ -19,6 +19,7 @@ struct MemoryBudget {
   uint64_t front_end_bytes = 0;       ///< Request buffers of the FUSE mount.
   uint64_t ipc_bytes = 0;             ///< Memory shared with clients: their buffers and the mirror.
   uint64_t staging_bytes = 0;         ///< Copy buffers of stage-in and stage-out.
+  uint64_t s3_bytes = 0;              ///< Body buffers and listings of the S3 endpoint.
   uint64_t metadata_cache_bytes = 0;  ///< Cached entries and inodes, and their primaries' tables.
   uint64_t overhead_bytes = 0;        ///< Code, stacks, connections and allocator overhead.
 };

@@ -14,7 +14,7 @@ TEST(MemoryBudgetTest, PartsAddUpToTheLimit) {
   for (const uint64_t memory_bytes : {64 * kMiB, 512 * kMiB, 4 * kGiB, 384 * kGiB}) {
     const MemoryBudget budget = *divide_memory(memory_bytes, 1000);
     uint64_t total_bytes = budget.store_bytes + budget.ipc_bytes + budget.block_cache_bytes +
-                           budget.readahead_bytes + budget.metadata_cache_bytes +
+                           budget.readahead_bytes + budget.metadata_cache_bytes + budget.s3_bytes +
                            budget.overhead_bytes;
     for (const uint64_t pool_bytes :
          {budget.client_bytes, budget.request_bytes, budget.replication_bytes, budget.reply_bytes,
@@ -32,10 +32,10 @@ TEST(MemoryBudgetTest, SmallNodeLeavesMostMemoryToTheStore) {
 }
 
 TEST(MemoryBudgetTest, RejectsTooLittleMemoryAndNamesTheMinimum) {
-  const Result<MemoryBudget> budget = divide_memory(44 * kMiB, 8);
+  const Result<MemoryBudget> budget = divide_memory(45 * kMiB, 8);
   ASSERT_EQ(budget.get_code(), EINVAL);
-  EXPECT_THAT(budget.get_error().message, testing::HasSubstr("45 MiB"));
-  EXPECT_TRUE(divide_memory(45 * kMiB, 8));
+  EXPECT_THAT(budget.get_error().message, testing::HasSubstr("46 MiB"));
+  EXPECT_TRUE(divide_memory(46 * kMiB, 8));
 }
 
 class ResidentMemoryTest : public testing::Test {
