@@ -14,7 +14,14 @@ constexpr size_t kMinEntriesPerRead = 8;
 
 KeyWalker::KeyWalker(FileSystem& file_system, FileId directory, std::string prefix)
     : file_system_(file_system), prefix_(std::move(prefix)), lowest_key_(prefix_) {
-  levels_.push_back({directory, prefix_.substr(0, prefix_.rfind('/') + 1)});
+  const size_t last_slash = prefix_.rfind('/');
+  if (last_slash == std::string::npos) {
+    levels_.push_back({directory});
+    return;
+  }
+  // The directory itself can be a marker, so it is the only entry of an artificial parent.
+  const DirectoryEntry entry{prefix_.substr(0, last_slash), directory, FileType::kDirectory};
+  levels_.push_back({.resume_after = std::nullopt, .entries = {entry}});
 }
 
 void KeyWalker::skip_to_key(std::string key) {

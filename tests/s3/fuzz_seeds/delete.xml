@@ -1,0 +1,1 @@
+<Delete><Quiet>true</Quiet><Object><Key>a&amp;&#13;b</Key></Object></Delete>
