@@ -6,6 +6,7 @@ import random
 import shutil
 import socket
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -88,6 +89,20 @@ def test_another_user_cannot_enter_the_mount(start_store):
         ["cat", "file"], cwd=mount, user="nobody", capture_output=True, text=True, timeout=30
     )
     assert (result.stdout, "Permission denied" in result.stderr) == ("", True)
+
+
+@needs_root
+def test_daemon_shares_no_memory_with_another_user(start_store):
+    mount = start_store().mounts[0]
+    socket_name = subprocess.check_output(["findmnt", "-no", "SOURCE", mount], text=True).strip()
+    script = (
+        "import socket, sys; client = socket.socket(socket.AF_UNIX);"
+        "client.connect('\\0' + sys.argv[1].ljust(107, '\\0'));"
+        "print(bool(socket.recv_fds(client, 4096, 16)[1]))"
+    )
+    for user, expected_output in [("root", b"True\n"), ("nobody", b"False\n")]:
+        command = [sys.executable, "-c", script, socket_name]
+        assert subprocess.check_output(command, user=user, cwd="/", timeout=30) == expected_output
 
 
 @needs_root
