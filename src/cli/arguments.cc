@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/option_values.h"
+#include "cli/staging_options.h"
 
 namespace mayfly {
 namespace {
@@ -160,43 +161,28 @@ class ArgumentParser {
     add_settings_options(app, get_settings());
   }
 
-  void add_report_option(CLI::App& app, const std::string& description) {
-    app.add_option("--report", arguments_.report_path, description)->type_name("FILE");
-  }
-
   void add_run_subcommand() {
     CLI::App& app = add_subcommand("run", Subcommand::kRun,
                                    "Start a store, stage in, run -- COMMAND, stage out, tear down");
     add_launch_options(app);
-    app.add_option("--stage-in", stage_in_paths_, "Copy a directory in first; repeatable")
-        ->type_name("ARCHIVE_DIR STORE_PATH")
-        ->take_all()
-        ->allow_extra_args(false);
-    app.add_option("--stage-out", stage_out_paths_, "Copy a directory out at the end; repeatable")
-        ->type_name("STORE_PATH ARCHIVE_DIR")
-        ->take_all()
-        ->allow_extra_args(false);
+    add_run_staging_options(app, arguments_);
     add_parsed_option(app, "--staging", "blocking|overlapped", arguments_.staging_mode,
                       parse_staging_mode,
                       "Whether staging runs during COMMAND (default: blocking)");
-    add_report_option(app, "Write one JSON line for each staged-out file");
     app.add_flag("--no-preload", arguments_.disables_preload,
                  "Run COMMAND without the preload library, through FUSE alone");
     add_subcommand("exec", Subcommand::kExec, "Run -- COMMAND with the preload library");
   }
 
   void add_staging_subcommands() {
-    CLI::App& in =
-        add_subcommand("stage-in", Subcommand::kStage, "Copy a directory into the store");
-    in.add_option("ARCHIVE_DIR", transfer_.archive_directory, "Source")->required();
-    in.add_option("STORE_PATH", transfer_.store_path, "Destination")->required();
-    CLI::App& out =
-        add_subcommand("stage-out", Subcommand::kStage, "Copy a directory out and verify it");
-    out.add_option("STORE_PATH", transfer_.store_path, "Source")->required();
-    out.add_option("ARCHIVE_DIR", transfer_.archive_directory, "Destination")->required();
-    for (CLI::App* app : {&in, &out}) add_report_option(*app, "Write one JSON line for each file");
+    add_transfer_options(
+        add_subcommand("stage-in", Subcommand::kStage, "Copy a directory into the store"),
+        Direction::kStageIn, arguments_);
+    add_transfer_options(
+        add_subcommand("stage-out", Subcommand::kStage, "Copy a directory out and verify it"),
+        Direction::kStageOut, arguments_);
     add_subcommand("verify", Subcommand::kVerify, "Check the archive against a report")
-        .add_option("REPORT", arguments_.report_path, "Written by --report")
+        .add_option("REPORT", arguments_.staging.report_paths.report, "Written by --report")
         ->required();
   }
 
@@ -237,7 +223,7 @@ class ArgumentParser {
       return make_error(EINVAL, "unexpected argument '{}' after --", arguments_.command.front());
     }
     RETURN_IF_ERROR(complete_directories());
-    collect_transfers();
+    RETURN_IF_ERROR(complete_staging_options(arguments_));
     if (subcommand == Subcommand::kDaemon) RETURN_IF_ERROR(complete_daemon_options());
     if (subcommand == Subcommand::kRun || subcommand == Subcommand::kUp) {
       RETURN_IF_ERROR(complete_launch_options());
@@ -269,17 +255,6 @@ class ArgumentParser {
     std::ranges::replace(job_id, '/', '_');
     // Not below TMPDIR, which can differ between the nodes and the steps of one job.
     return fmt::format("/tmp/mayfly-{}-{}", ::geteuid(), job_id.empty() ? "default" : job_id);
-  }
-
-  void collect_transfers() {
-    if (app_.got_subcommand("stage-out")) transfer_.direction = Direction::kStageOut;
-    if (arguments_.subcommand == Subcommand::kStage) arguments_.transfers.push_back(transfer_);
-    for (const auto& [archive_directory, store_path] : stage_in_paths_) {
-      arguments_.transfers.push_back({Direction::kStageIn, archive_directory, store_path});
-    }
-    for (const auto& [store_path, archive_directory] : stage_out_paths_) {
-      arguments_.transfers.push_back({Direction::kStageOut, archive_directory, store_path});
-    }
   }
 
   Status complete_launch_options() {
@@ -327,9 +302,6 @@ class ArgumentParser {
   Arguments arguments_;
   std::optional<Launcher> launcher_;
   std::optional<NodeId> rank_;
-  Transfer transfer_;
-  std::vector<std::pair<std::string, std::string>> stage_in_paths_;
-  std::vector<std::pair<std::string, std::string>> stage_out_paths_;
 };
 
 }  // namespace

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "launcher/launch_commands.h"
-#include "staging/transfer.h"
+#include "staging/client.h"
 
 namespace mayfly {
 
@@ -27,7 +27,8 @@ struct Arguments {
   DaemonOptions daemon;
   std::vector<Transfer> transfers;
   StagingMode staging_mode = StagingMode::kBlocking;
-  std::string report_path;
+  StagingClientOptions staging;
+  bool computes_sha256 = false;
   CommandLine command;
   bool disables_preload = false;
   bool prints_json = false;

@@ -43,9 +43,9 @@ Status stage_directory(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const StoreAccess store, connect_to_store(arguments.get_state_directory()));
   RETURN_IF_ERROR(check_destinations(store, arguments.transfers));
   const TerminationSignals signals;
-  return run_transfers(make_daemon_connector(store), arguments.transfers,
-                       {.report_path = arguments.report_path,
-                        .is_interrupted = [&] { return signals.is_pending(); }});
+  StagingClientOptions options = arguments.staging;
+  options.is_interrupted = [&] { return signals.is_pending(); };
+  return run_transfers(make_daemon_connector(store), arguments.transfers, options);
 }
 
 int run_subcommand(const Arguments& arguments) {
@@ -68,7 +68,7 @@ int run_subcommand(const Arguments& arguments) {
       status = stage_directory(arguments);
       break;
     case Subcommand::kVerify:
-      status = verify_report(arguments.report_path);
+      status = verify_report(arguments.staging.report_paths.report);
       break;
     case Subcommand::kDown:
       status = shut_down_store(arguments.get_state_directory());

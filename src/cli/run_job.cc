@@ -12,6 +12,7 @@
 #include "cli/store_status.h"
 #include "launcher/launch_monitor.h"
 #include "launcher/teardown.h"
+#include "staging/background_stage_out.h"
 #include "staging/paths.h"
 #include "staging/plan_heartbeat.h"
 #include "staging/report_writer.h"
@@ -43,7 +44,8 @@ class Job {
         store_(std::move(store)),
         monitor_(monitor),
         signals_(signals),
-        plan_{select_transfers(arguments.transfers, Direction::kStageOut), arguments.report_path} {}
+        plan_{select_transfers(arguments.transfers, Direction::kStageOut),
+              arguments.staging.report_paths} {}
 
   int run_phases() {
     report_excluded_ranks(store_.nodes);
@@ -55,7 +57,7 @@ class Job {
     if (!stage_in_status) return report_error(stage_in_status.get_error(), kExitStageInFailed);
 
     export_variables();
-    const auto heartbeat = start_plan_heartbeat(make_daemon_connector(store_), plan_);
+    const auto heartbeat = prepare_stage_out();
     if (!heartbeat) return report_error(heartbeat.get_error(), kExitStoreFailed);
     int exit_code = run_command();
 
@@ -66,7 +68,7 @@ class Job {
     monitor_.set_exit_policy({.keeps_store = false});
     const bool is_store_available = wait_until_available(current_store);
     if (stage_in_monitor_ && is_store_available) {
-      const Status status = stage_in_monitor_->finish_stage_in(plan_.report_path);
+      const Status status = stage_in_monitor_->finish_stage_in(plan_.report_paths.report);
       if (!status) exit_code = report_error(status.get_error(), kExitStageInFailed);
     }
     if (!stage_out_status) return report_error(stage_out_status.get_error(), kExitStageOutFailed);
@@ -115,6 +117,20 @@ class Job {
     }
   }
 
+  /// Gives the plan to the daemons before anything exists in the archive that it has to remove.
+  Result<std::unique_ptr<PlanHeartbeat>> prepare_stage_out() {
+    if (arguments_.staging_mode == StagingMode::kOverlapped && !plan_.transfers.empty()) {
+      RETURN_IF_ERROR(normalize_transfers(plan_.transfers));
+      background_stage_out_.emplace(make_daemon_connector(store_), plan_.transfers);
+      plan_.transfers = background_stage_out_->get_transfers();
+    }
+    ASSIGN_OR_RETURN(auto heartbeat, start_plan_heartbeat(make_daemon_connector(store_), plan_));
+    const Status status = background_stage_out_ ? background_stage_out_->start_passes() : Status();
+    if (!status)
+      report_error({EIO, status.get_error().to_string() + "; stage-out waits for COMMAND"}, 0);
+    return heartbeat;
+  }
+
   int run_command() const {
     const bool has_plan = !plan_.transfers.empty();
     const SpawnOptions options{
@@ -144,12 +160,15 @@ class Job {
     return command.get_exit_code();
   }
 
-  Status stage_out(const StoreAccess& store) const {
+  Status stage_out(const StoreAccess& store) {
     if (plan_.transfers.empty()) return {};
     // A scheduler may repeat SIGTERM, so only a user's SIGINT abandons the data.
-    const StagingClientOptions options{.report_path = plan_.report_path, .is_interrupted = [this] {
-                                         return signals_.take_signal() == SIGINT;
-                                       }};
+    const StagingClientOptions options{
+        .report_paths = plan_.report_paths,
+        .is_interrupted = [this] { return signals_.take_signal() == SIGINT; }};
+    if (background_stage_out_) {
+      RETURN_IF_ERROR(background_stage_out_->finish_passes(options.is_interrupted));
+    }
     for (int attempt = 1;; ++attempt) {
       Status status = run_transfers(make_daemon_connector(store), plan_.transfers, options);
       if (status || status.get_code() == ECANCELED || attempt == kStageOutAttemptCount) {
@@ -169,14 +188,15 @@ class Job {
   const StoreAccess store_;
   const LaunchMonitor& monitor_;
   const TerminationSignals& signals_;
-  const StageOutPlan plan_;
+  StageOutPlan plan_;
   std::optional<StageInMonitor> stage_in_monitor_;
+  std::optional<BackgroundStageOut> background_stage_out_;
 };
 
 Status check_staging_arguments(const Arguments& arguments) {
   std::vector<Transfer> transfers = arguments.transfers;
   RETURN_IF_ERROR(normalize_transfers(transfers));
-  return check_report_path(arguments.report_path);
+  return check_report_paths(arguments.staging.report_paths);
 }
 
 }  // namespace

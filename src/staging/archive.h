@@ -35,8 +35,10 @@ struct ArchiveAttributes {
   uint64_t size = 0;
   int64_t ctime_ns = 0;
   uint64_t allocated_bytes = 0;
+  uint64_t inode = 0;
 
-  /// Ignores `allocated_bytes`, which delayed allocation changes while the contents stay the same.
+  /// Ignores `allocated_bytes`, which delayed allocation changes while the contents stay the same,
+  /// and `inode`, which some file systems number differently on each node.
   bool operator==(const ArchiveAttributes& other) const {
     return type == other.type && preserved == other.preserved && size == other.size &&
            ctime_ns == other.ctime_ns;
@@ -80,7 +82,8 @@ class ArchiveListing {
  public:
   virtual ~ArchiveListing() = default;
 
-  /// Returns up to `max_count` entries, without "." and "..". An empty result is the end.
+  /// Returns up to `max_count` entries, without ".", ".." and the precopy directories of
+  /// stage-outs. An empty result is the end.
   virtual Result<std::vector<ListedEntry>> read_entries(size_t max_count) = 0;
 };
 
@@ -107,6 +110,7 @@ class Archive {
 
   /// The process's umask applies to `mode`.
   virtual Status make_directory(const std::string& path, uint32_t mode) = 0;
+  virtual Status remove_directory(const std::string& path) = 0;
   virtual Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) = 0;
 
   /// Sets `attributes`, if present, and makes them and the directory's entries durable.

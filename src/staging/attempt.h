@@ -27,6 +27,16 @@ class Attempt : public ListHook {
   /// Returns the archive's path for `path`, which is relative to the staged directory.
   std::string get_archive_path(std::string_view path) const;
 
+  /// Yields `function(Archive&)`, which blocks and transfers up to `byte_count` bytes, once the
+  /// throttle admits it.
+  template <typename Function>
+  auto call_archive(Function function, uint64_t byte_count = 0) const {
+    const bool is_background = job_.mode == JobMode::kPrecopy;
+    return environment_.throttle.run_function(
+        {is_background ? ArchivePriority::kBackground : ArchivePriority::kForeground, byte_count},
+        std::bind_front(std::move(function), std::ref(environment_.archive)));
+  }
+
   void mark_revoked() { is_revoked_ = true; }
   bool has_lease_ended() const { return environment_.membership.get_lease_id() != lease_; }
 

@@ -3,110 +3,136 @@
 #include <random>
 #include <thread>
 
+#include <absl/strings/escaping.h>
+
+#include "staging/job_client.h"
+#include "staging/path_selection.h"
 #include "staging/paths.h"
-#include "staging/session_messages.h"
 
 namespace mayfly {
 namespace {
 
-/// A daemon that is silent for this long has lost its lease, which ends its jobs anyway.
-constexpr Duration kReplyTimeout = 5s;
-/// Longer than a change of the consensus leader, during which no node may have a lease.
-constexpr Duration kLeaseTimeout = 10s;
-/// How long the client looks for a daemon that accepts the job.
-constexpr Duration kUnavailableTimeout = 60s;
-constexpr Duration kReconnectDelay = 50ms;
-constexpr size_t kMaxStartCount = 32;
-
-/// Drives one transfer to its end, through as many coordinators as that takes.
-class TransferClient {
+/// Runs the jobs of one command, and collects their records.
+class TransferRunner {
  public:
-  TransferClient(const DaemonConnector& connector, const Transfer& transfer,
-                 const StagingClientOptions& options, ReportWriter& writer)
+  TransferRunner(const DaemonConnector& connector, const StagingClientOptions& options)
       : connector_(connector),
         options_(options),
-        runtime_(options.runtime),
-        writer_(writer),
-        renderer_(options.output,
-                  fmt::format("{} {:?}",
-                              transfer.direction == Direction::kStageIn ? "stage-in" : "stage-out",
-                              transfer.store_path),
-                  runtime_.get_time()),
-        request_{{runtime_.get_random()}, transfer},
-        node_(connector.local_node) {}
+        writer_(options.is_dry_run ? ReportPaths() : options.report_paths, options.is_dry_run) {}
 
-  Result<staging::Totals> run_transfer() {
-    while (true) {
-      ASSIGN_OR_RETURN(DaemonChannel channel, find_coordinator());
-      writer_.add_event(Retraction{});
-      Result<staging::Totals> totals = poll_until_finished(channel);
-      if (totals) {
-        renderer_.show_summary(totals->copied_file_count, totals->copied_bytes,
-                               runtime_.get_time());
-        return totals;
-      }
-      RETURN_IF_ERROR(check_interruption());
-      request_.earlier_root_attempts.push_back(request_.root_attempt);
-      if (request_.earlier_root_attempts.size() == kMaxStartCount) return totals;
-      renderer_.show_message(fmt::format("restarting: the coordinator, rank {}, failed: {}", node_,
-                                         totals.get_error().to_string()));
-      select_next_node();
+  /// Starts the report with the lines that a retry of `selection` does not repeat.
+  Status begin_report(const std::vector<Transfer>& transfers, const PathSelection& selection) {
+    // The retried report may be the one to replace, so it stays until the new one is complete.
+    if (options_.retry_report_path) {
+      return copy_unselected_lines(*options_.retry_report_path, transfers.front(), selection,
+                                   writer_);
     }
+    writer_.remove_old_files();
+    return {};
+  }
+
+  void run_transfer(const Transfer& transfer, const PathSelection& selection) {
+    archive_directories_.insert(transfer.archive_directory);
+    if (job_status_) job_status_ = run_parts(transfer, selection);
+    if (job_status_) return;
+    writer_.begin_transfer(transfer.archive_directory);
+    writer_.add_event(make_unlisted_record("", job_status_.get_error().to_string()));
+  }
+
+  Status finish_report() {
+    Status report_status =
+        writer_.write_report([this](const ReportLine& line) { print_line(line); });
+    RETURN_IF_ERROR(job_status_);
+    if (failure_count_ == 0) return report_status;
+    return make_error(EIO, "staging failed for {} files or directories{}", failure_count_,
+                      report_status ? "" : "; " + report_status.get_error().to_string());
   }
 
  private:
-  Status check_interruption() {
-    is_interrupted_ = is_interrupted_ || options_.is_interrupted();
-    return is_interrupted_ ? Error{ECANCELED, "staging was interrupted"} : Status();
+  Status run_parts(const Transfer& transfer, const PathSelection& selection) {
+    const std::string label = fmt::format(
+        "{} {:?}{}", transfer.direction == Direction::kStageIn ? "stage-in" : "stage-out",
+        transfer.store_path, options_.is_dry_run ? " (dry run)" : "");
+    ProgressRenderer renderer(options_.output, label, options_.runtime.get_time());
+    staging::Totals totals;
+    const staging::JobObserver observer{
+        .on_event = [&](const ReportEvent& event) { writer_.add_event(event); },
+        .on_progress =
+            [&](const Progress& progress) {
+              renderer.show_progress(add_finished_parts(progress, totals),
+                                     options_.runtime.get_time());
+            },
+        .on_message = [&](std::string_view message) { renderer.show_message(message); }};
+    const auto mode = options_.is_dry_run ? staging::JobMode::kDryRun : staging::JobMode::kCopy;
+    for (std::vector<std::string>& paths : selection.split_into_parts()) {
+      writer_.begin_transfer(transfer.archive_directory);
+      ASSIGN_OR_RETURN(
+          const staging::Totals part_totals,
+          staging::run_job(connector_,
+                           {.transfer = transfer, .mode = mode, .selected_paths = std::move(paths)},
+                           options_, observer));
+      totals.add_totals(part_totals);
+    }
+    failure_count_ += totals.failure_count;
+    show_totals(renderer, totals);
+    return {};
   }
 
-  void select_next_node() { node_ = {(node_.value + 1) % connector_.node_count}; }
-
-  Result<DaemonChannel> open_job() {
-    ASSIGN_OR_RETURN(DaemonChannel channel, connector_.open_channel(node_, kReplyTimeout));
-    request_.root_attempt = {runtime_.get_random()};
-    RETURN_IF_ERROR(call_session(channel, request_, kReplyTimeout));
-    return channel;
+  static Progress add_finished_parts(Progress progress, const staging::Totals& totals) {
+    progress.add_counters({totals.found_file_count, totals.copied_file_count, totals.copied_bytes,
+                           totals.found_file_count, totals.copied_bytes});
+    if (progress.total_file_count) *progress.total_file_count += totals.found_file_count;
+    return progress;
   }
 
-  Result<DaemonChannel> find_coordinator() {
-    const TimePoint deadline = runtime_.get_time() + kUnavailableTimeout;
-    for (uint32_t refusal_count = 0;; select_next_node()) {
-      RETURN_IF_ERROR(check_interruption());
-      Result<DaemonChannel> channel = open_job();
-      if (channel) return channel;
-      refusal_count = channel.get_code() == ECONNREFUSED ? refusal_count + 1 : 0;
-      if (refusal_count == connector_.node_count || runtime_.get_time() > deadline) {
-        return make_error(EIO, "no daemon accepts the staging job (rank {}: {})", node_,
-                          channel.get_error().to_string());
-      }
-      if (refusal_count == 0) runtime_.sleep_for(kReconnectDelay);
+  void show_totals(ProgressRenderer& renderer, const staging::Totals& totals) const {
+    if (totals.skipped_file_count != 0) {
+      renderer.show_message(
+          fmt::format("skipped {} files that are already verified", totals.skipped_file_count));
+    }
+    if (totals.precopied_file_count != 0) {
+      renderer.show_message(fmt::format("published {} files that were copied in the background",
+                                        totals.precopied_file_count));
+    }
+    if (options_.is_dry_run) {
+      renderer.show_message(fmt::format("would copy {} files, {} bytes", totals.copied_file_count,
+                                        totals.copied_bytes));
+    } else {
+      renderer.show_summary(totals.copied_file_count, totals.copied_bytes,
+                            options_.runtime.get_time());
     }
   }
 
-  Result<staging::Totals> poll_until_finished(DaemonChannel& channel) {
-    TimePoint available_time = runtime_.get_time();
-    while (true) {
-      RETURN_IF_ERROR(check_interruption());
-      ASSIGN_OR_RETURN(const auto update, call_session(channel, staging::PollJob{}, kReplyTimeout));
-      for (const ReportEvent& event : update.events) writer_.add_event(event);
-      if (update.totals) return *update.totals;
-      const TimePoint now = runtime_.get_time();
-      if (update.is_available) available_time = now;
-      if (now - available_time > kLeaseTimeout) return Error{kLeaseEnded};
-      renderer_.show_progress(update.progress, now);
+  void print_line(const ReportLine& line) const {
+    if (!archive_directories_.contains(line.archive_directory)) return;
+    if (line.record.error) {
+      std::fprintf(options_.output, "%s\n", describe_failure(line).c_str());
+    } else if (options_.is_dry_run && line.record.method == CopyMethod::kCopied) {
+      std::fprintf(options_.dry_run_output, "%s\n",
+                   absl::Utf8SafeCEscape(line.record.path).c_str());
     }
   }
 
   const DaemonConnector& connector_;
   const StagingClientOptions& options_;
-  const ClientRuntime& runtime_;
-  ReportWriter& writer_;
-  ProgressRenderer renderer_;
-  staging::OpenJob request_;
-  NodeId node_;
-  bool is_interrupted_ = false;
+  ReportWriter writer_;
+  std::set<std::string> archive_directories_;
+  Status job_status_;
+  uint64_t failure_count_ = 0;
 };
+
+Result<PathSelection> select_paths(const std::vector<Transfer>& transfers,
+                                   const StagingClientOptions& options) {
+  if (options.retry_report_path) {
+    MAYFLY_CHECK(transfers.size() == 1);
+    return select_failed_paths(*options.retry_report_path, transfers.front());
+  }
+  if (options.file_list_path)
+    return read_file_list(*options.file_list_path, options.file_list_delimiter);
+  PathSelection everything;
+  RETURN_IF_ERROR(everything.add_path(""));
+  return everything;
+}
 
 }  // namespace
 
@@ -122,32 +148,15 @@ ClientRuntime make_system_client_runtime() {
 Status run_transfers(const DaemonConnector& connector, std::vector<Transfer> transfers,
                      const StagingClientOptions& options) {
   RETURN_IF_ERROR(normalize_transfers(transfers));
+  ASSIGN_OR_RETURN(const PathSelection selection, select_paths(transfers, options));
   // The store may be about to end, so the files are copied even if the report cannot be written.
-  if (const Status status = check_report_path(options.report_path); !status) {
+  if (const Status status = check_report_paths(options.report_paths); !status) {
     std::fprintf(options.output, "warning: %s\n", status.get_error().to_string().c_str());
   }
-  ReportWriter writer(options.report_path);
-  Status job_status;
-  uint64_t failure_count = 0;
-  for (const Transfer& transfer : transfers) {
-    writer.begin_transfer(transfer.archive_directory);
-    if (job_status) {
-      const auto totals = TransferClient(connector, transfer, options, writer).run_transfer();
-      if (totals) {
-        failure_count += totals->failure_count;
-        continue;
-      }
-      job_status = totals.get_error();
-    }
-    writer.add_event(make_unlisted_record("", job_status.get_error().to_string()));
-  }
-  Status report_status = writer.write_report([&](const ReportLine& line) {
-    std::fprintf(options.output, "%s\n", describe_failure(line).c_str());
-  });
-  RETURN_IF_ERROR(job_status);
-  if (failure_count == 0) return report_status;
-  return make_error(EIO, "staging failed for {} files or directories{}", failure_count,
-                    report_status ? "" : "; " + report_status.get_error().to_string());
+  TransferRunner runner(connector, options);
+  if (!options.is_dry_run) RETURN_IF_ERROR(runner.begin_report(transfers, selection));
+  for (const Transfer& transfer : transfers) runner.run_transfer(transfer, selection);
+  return runner.finish_report();
 }
 
 }  // namespace mayfly

@@ -2,6 +2,7 @@
 
 #include <cstdio>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "staging/daemon_channel.h"
@@ -19,7 +20,14 @@ struct ClientRuntime {
 ClientRuntime make_system_client_runtime();
 
 struct StagingClientOptions {
-  std::string report_path;     ///< One report for all transfers. Empty for no report.
+  ReportPaths report_paths;                   ///< Cover all transfers.
+  std::optional<std::string> file_list_path;  ///< Only the paths in this file are copied.
+  char file_list_delimiter = '\n';
+  /// If present, there is one transfer, and only its failed paths in this report are copied. The
+  /// new report also has the other lines.
+  std::optional<std::string> retry_report_path;
+  bool is_dry_run = false;  ///< Copies nothing, and prints the paths to `dry_run_output`.
+  std::FILE* dry_run_output = stdout;
   std::FILE* output = stderr;  ///< Receives progress, the failed files and a summary.
   /// Is polled about once a second. Returning true cancels the job, which fails with ECANCELED.
   std::function<bool()> is_interrupted = [] { return false; };

@@ -1,6 +1,7 @@
 #include "staging/coordinator.h"
 
 #include "base/task_group.h"
+#include "staging/precopy.h"
 
 namespace mayfly::staging {
 namespace {
@@ -22,9 +23,10 @@ CoordinatedJob::CoordinatedJob(const StagingEnvironment& environment, Worker& wo
       worker_(worker),
       root_(environment,
             {request.job, request.transfer, environment.endpoint.get_self(),
-             environment.membership.get_lease_id()},
+             environment.membership.get_lease_id(), request.mode},
             {request.root_attempt}),
-      earlier_root_attempts_(request.earlier_root_attempts) {}
+      earlier_root_attempts_(request.earlier_root_attempts),
+      selected_paths_(request.selected_paths) {}
 
 Task<Result<JobUpdate>> CoordinatedJob::poll_update() {
   unpolled_tick_count_ = 0;
@@ -47,10 +49,13 @@ Task<> CoordinatedJob::supervise_job() {
   TaskGroup tasks(environment_.executor);
   scheduler.register_attempt(root_);
   tasks.spawn(run_job());
+  const bool shows_progress = root_.get_job().mode != JobMode::kPrecopy;
   size_t tick_count = 0;
   while (!outcome_ && root_.check_active() && !is_cancellation_requested_ &&
          ++unpolled_tick_count_ < kMaxUnpolledTickCount) {
-    if (is_polled_ && ++tick_count == kSurveyStartTick) tasks.spawn(count_files(survey_attempt));
+    if (is_polled_ && shows_progress && ++tick_count == kSurveyStartTick) {
+      tasks.spawn(count_files(survey_attempt));
+    }
     co_await finished_.wait(environment_.executor.get_time() + kCancellationPollInterval);
   }
   if (!outcome_ || !*outcome_) {
@@ -65,24 +70,44 @@ Task<> CoordinatedJob::supervise_job() {
 
 Task<Status> CoordinatedJob::run_job() {
   while (!is_polled_ && root_.check_active()) co_await polled_.wait();
-  outcome_ = co_await copy_tree();
+  outcome_ = co_await run_phases();
   root_.unlink();
   finished_.notify_all();
   update_ready_.notify_all();
   co_return {};
 }
 
-Task<Result<Totals>> CoordinatedJob::copy_tree() {
+Task<Result<Totals>> CoordinatedJob::run_phases() {
   CO_RETURN_IF_ERROR(root_.check_active());
   for (const AttemptId attempt : earlier_root_attempts_) {
     CO_RETURN_IF_ERROR(co_await worker_.get_scheduler().revoke_attempt(root_, attempt));
   }
+  const Job& job = root_.get_job();
+  if (job.transfer.direction == Direction::kStageIn || job.mode != JobMode::kCopy) {
+    CO_ASSIGN_OR_RETURN(const Totals totals,
+                        co_await worker_.walk_root_directory(root_, selected_paths_));
+    if (job.mode == JobMode::kPrecopy) worker_.get_precopies().sweep_all_nodes(job);
+    co_return totals;
+  }
+  CO_ASSIGN_OR_RETURN(Totals totals, co_await stage_out_tree());
+  const Status status =
+      co_await remove_precopy_directory(root_, get_staging_concurrency(environment_.memory_bytes));
+  if (!status) {
+    CO_RETURN_IF_ERROR(root_.check_active());
+    events_.emplace_back(
+        FileRecord{.type = EntryType::kDirectory,
+                   .error = fmt::format("cannot remove {:?}: {}", job.transfer.precopy_directory,
+                                        status.get_error().to_string())});
+    ++totals.failure_count;
+  }
+  co_return totals;
+}
+
+Task<Result<Totals>> CoordinatedJob::stage_out_tree() {
   for (size_t pass_count = 1;; ++pass_count) {
-    CO_ASSIGN_OR_RETURN(Totals totals, co_await worker_.walk_root_directory(root_));
-    if (root_.get_job().transfer.direction == Direction::kStageIn ||
-        totals.unlisted_directory_count != 0) {
-      co_return totals;
-    }
+    CO_ASSIGN_OR_RETURN(Totals totals,
+                        co_await worker_.walk_root_directory(root_, selected_paths_));
+    if (totals.unlisted_directory_count != 0) co_return totals;
     // A listing is no snapshot: the walk misses a file that is renamed into a part that it has
     // passed. A second listing of the whole tree exposes that.
     CO_ASSIGN_OR_RETURN(const Totals current,
@@ -102,10 +127,10 @@ Task<Result<Totals>> CoordinatedJob::copy_tree() {
 Task<Result<Totals>> CoordinatedJob::survey_tree(AttemptId survey_attempt) {
   CO_RETURN_IF_ERROR(root_.check_active());
   Job job = root_.get_job();
-  job.is_survey = true;
+  job.mode = JobMode::kSurvey;
   Attempt attempt(environment_, std::move(job), {root_.get_id(), survey_attempt});
   worker_.get_scheduler().register_attempt(attempt);
-  co_return co_await worker_.walk_root_directory(attempt);
+  co_return co_await worker_.walk_root_directory(attempt, selected_paths_);
 }
 
 // The copying walk lists only slightly ahead of the copies, so it learns the total too late.

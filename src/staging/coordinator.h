@@ -24,7 +24,8 @@ class CoordinatedJob {
 
   Task<> supervise_job();
   Task<Status> run_job();
-  Task<Result<Totals>> copy_tree();
+  Task<Result<Totals>> run_phases();
+  Task<Result<Totals>> stage_out_tree();
   Task<Result<Totals>> survey_tree(AttemptId survey_attempt);
   Task<Status> count_files(AttemptId survey_attempt);
   Task<Status> accept_events(NodeId sender, PublishEvents request);
@@ -33,6 +34,7 @@ class CoordinatedJob {
   Worker& worker_;
   Attempt root_;
   const std::vector<AttemptId> earlier_root_attempts_;
+  const std::vector<std::string> selected_paths_;
   bool is_polled_ = false;
   bool is_cancellation_requested_ = false;
   size_t unpolled_tick_count_ = 0;

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "staging/attempt.h"
+#include "staging/lazy_archive_file.h"
 
 namespace mayfly::staging {
 
@@ -21,6 +21,9 @@ class DirectoryCopier {
   /// Returns the next entries of the source. An empty result is the end.
   virtual Task<Result<std::vector<ListedEntry>>> read_entries() = 0;
 
+  /// Returns one entry of the source. It replaces `read_entries` if only some are selected.
+  virtual Task<Result<ListedEntry>> look_up_entry(const std::string& name) = 0;
+
   /// Ensures that the lost `attempt` to copy `entries` cannot take effect any more.
   virtual Task<> discard_attempt(AttemptId attempt, const std::vector<ListedEntry>& entries) = 0;
 
@@ -38,6 +41,7 @@ class Copier {
 
   /// Tries once to copy `entry` of `batch`, and returns its record without the path. Fails with
   /// kConflict if a later try may succeed, and with kOutcomeUnknown if another node was lost.
+  /// A dry run only returns the type and the size.
   virtual Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) = 0;
 
   /// Makes the copied files of `batch` durable.
@@ -62,19 +66,6 @@ Task<Result<T>> call_store(std::string_view name, Task<Result<T>> operation) {
   if (result) co_return result;
   co_return make_error(result.get_code(), "{} in the store: {}", name,
                        result.get_error().to_string());
-}
-
-/// Opens an archive file, awaits `use(ArchiveFile&)`, and closes the file outside the executor.
-template <typename Use>
-std::invoke_result_t<Use, ArchiveFile&> use_archive_file(const StagingEnvironment& environment,
-                                                         const std::string& path, OpenMode mode,
-                                                         Use use) {
-  CO_ASSIGN_OR_RETURN(std::unique_ptr<ArchiveFile> file,
-                      co_await environment.runner.run_function(
-                          [&] { return environment.archive.open_file(path, mode); }));
-  auto result = co_await use(*file);
-  co_await environment.runner.run_callback([&] { file.reset(); });
-  co_return result;
 }
 
 /// Awaits `open` and then `use(const OpenedFile&)`, and closes the store's file.

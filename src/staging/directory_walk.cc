@@ -11,6 +11,21 @@ namespace {
 /// The files of one batch share a call and, in stage-out, an fsync of their directory.
 constexpr size_t kMaxBatchSize = 32;
 
+using PathList = std::vector<std::string>;
+
+bool is_everything(const PathList& paths) { return paths.size() == 1 && paths.front().empty(); }
+
+/// Returns each first component of `paths`, with the remainders of the paths that start with it.
+std::vector<std::pair<std::string, PathList>> group_by_first_component(const PathList& paths) {
+  std::map<std::string, PathList> groups;
+  for (const std::string& path : paths) {
+    const size_t slash_index = path.find('/');
+    groups[path.substr(0, slash_index)].push_back(
+        slash_index == std::string::npos ? "" : path.substr(slash_index + 1));
+  }
+  return {std::move_iterator(groups.begin()), std::move_iterator(groups.end())};
+}
+
 class DirectoryWalk {
  public:
   DirectoryWalk(WorkerContext& context, Attempt& attempt, Copier& copier, const DirectoryWork& work)
@@ -18,7 +33,8 @@ class DirectoryWalk {
         attempt_(attempt),
         copier_(copier),
         path_(work.path),
-        is_survey_(attempt.get_job().is_survey),
+        selected_paths_(work.selected_paths),
+        mode_(attempt.get_job().mode),
         directory_(copier.create_directory_copier(work)),
         destination_status_(work.destination_status),
         batches_(context.environment.executor),
@@ -38,22 +54,25 @@ class DirectoryWalk {
     } else if (!destination_status_) {
       record.error = destination_status_.get_error().to_string();
     }
-    if (record.error && !is_survey_) {
+    if (record.error) {
       CO_RETURN_IF_ERROR(co_await publish_records(std::vector(1, record)));
     }
     co_return totals_;
   }
 
  private:
+  bool has_report() const { return mode_ == JobMode::kCopy || mode_ == JobMode::kDryRun; }
+
   Task<Status> distribute_entries() {
     if (path_.size() >= PATH_MAX) co_return Error{ENAMETOOLONG};
     CO_RETURN_IF_ERROR(co_await directory_->open_source());
-    if (!is_survey_ && destination_status_) {
+    if (mode_ == JobMode::kCopy && destination_status_) {
       CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
       destination_status_ = co_await directory_->create_destination();
       has_destination_ = destination_status_.is_ok();
     }
-    const Status status = co_await list_source();
+    const Status status =
+        co_await (is_everything(selected_paths_) ? list_source() : look_up_selected_entries());
     co_await send_pending_files();
     co_return status;
   }
@@ -63,18 +82,50 @@ class DirectoryWalk {
       CO_RETURN_IF_ERROR(attempt_.check_active());
       CO_ASSIGN_OR_RETURN(std::vector<ListedEntry> entries, co_await directory_->read_entries());
       if (entries.empty()) co_return {};
-      for (ListedEntry& entry : entries) {
-        std::string path = join_path(path_, entry.name);
-        totals_.tree_digest += hash_name(path, entry.inode);
-        if (entry.type == EntryType::kDirectory) {
-          co_await start_subdirectory(std::move(path));
-          continue;
-        }
-        ++totals_.found_file_count;
-        if (!is_survey_) pending_files_.push_back(std::move(entry));
-      }
-      if (pending_files_.size() >= context_.page_size) co_await send_pending_files();
+      for (ListedEntry& entry : entries) co_await add_entry(std::move(entry), PathList(1));
     }
+  }
+
+  Task<Status> look_up_selected_entries() {
+    auto groups = group_by_first_component(selected_paths_);
+    CreditPool entry_mutex(1);
+    co_return co_await run_concurrently(
+        groups.size(), context_.concurrency, [&](size_t index) -> Task<Status> {
+          auto& [name, remainders] = groups[index];
+          Result<ListedEntry> entry = co_await directory_->look_up_entry(name);
+          if (entry && entry->type != EntryType::kDirectory && !is_everything(remainders)) {
+            entry = make_error(ENOTDIR, "{:?} is not a directory", join_path(path_, name));
+          }
+          if (!entry)
+            co_return co_await fail_paths(join_path(path_, name), remainders, entry.get_error());
+          const Credit lock = co_await entry_mutex.acquire(1);
+          co_await add_entry(*std::move(entry), std::move(remainders));
+          co_return attempt_.check_active();
+        });
+  }
+
+  Task<Status> fail_paths(std::string directory, const PathList& paths, Error error) {
+    for (const std::string& path : paths) {
+      const FileRecord record{.path = join_path(directory, path), .error = error.to_string()};
+      CO_RETURN_IF_ERROR(co_await publish_records(std::vector(1, record)));
+    }
+    co_return {};
+  }
+
+  Task<> add_entry(ListedEntry entry, PathList selected_paths) {
+    std::string path = join_path(path_, entry.name);
+    const bool is_directory = entry.type == EntryType::kDirectory;
+    // As in rsync, the filter does not apply to the directories that lead to a selected path.
+    if (is_everything(selected_paths) &&
+        attempt_.get_job().transfer.filter.is_excluded(path, is_directory)) {
+      co_return;
+    }
+    totals_.tree_digest += hash_name(path, entry.inode);
+    ++(is_directory ? totals_.found_directory_count : totals_.found_file_count);
+    if (is_directory)
+      co_return co_await start_subdirectory(std::move(path), std::move(selected_paths));
+    if (mode_ != JobMode::kSurvey) pending_files_.push_back(std::move(entry));
+    if (pending_files_.size() >= context_.page_size) co_await send_pending_files();
   }
 
   Task<> send_pending_files() {
@@ -123,21 +174,21 @@ class DirectoryWalk {
   Task<Status> publish_records(std::vector<FileRecord> records) {
     std::vector<ReportEvent> events;
     for (FileRecord& record : records) {
-      ++(record.error ? totals_.failure_count : totals_.copied_file_count);
-      totals_.copied_bytes += record.size;
+      totals_.add_record(record);
       events.emplace_back(std::move(record));
     }
-    return context_.publisher.publish_events(attempt_, std::move(events));
+    if (!has_report()) co_return {};
+    co_return co_await context_.publisher.publish_events(attempt_, std::move(events));
   }
 
   // Each directory may have one subdirectory in progress whatever the node's count is, because the
   // others that are counted may be its ancestors.
-  Task<> start_subdirectory(std::string path) {
+  Task<> start_subdirectory(std::string path, PathList selected_paths) {
     while (subdirectory_count_ > 0 && context_.sent_directory_count >= context_.window_size) {
       co_await subdirectories_.wait_for_capacity(subdirectory_count_);
     }
-    subdirectories_.spawn(add_subdirectory(
-        {std::move(path), directory_->get_store_directory(), destination_status_}));
+    subdirectories_.spawn(add_subdirectory({std::move(path), directory_->get_store_directory(),
+                                            destination_status_, std::move(selected_paths)}));
   }
 
   Task<Status> add_subdirectory(DirectoryWork work) {
@@ -153,7 +204,7 @@ class DirectoryWalk {
 
   Task<Result<Totals>> copy_subdirectory(const DirectoryWork& work) {
     const auto retract_records = [&](AttemptId) -> Task<Status> {
-      if (is_survey_) co_return {};
+      if (!has_report()) co_return {};
       co_return co_await context_.publisher.publish_events(
           attempt_, std::vector<ReportEvent>(1, Retraction{work.path}));
     };
@@ -173,7 +224,8 @@ class DirectoryWalk {
   Attempt& attempt_;
   Copier& copier_;
   const std::string& path_;
-  const bool is_survey_;
+  const PathList& selected_paths_;
+  const JobMode mode_;
   const std::unique_ptr<DirectoryCopier> directory_;
   Status destination_status_;
   bool has_destination_ = false;

@@ -24,19 +24,30 @@ using AttemptId = Id<struct AttemptTag, uint64_t>;
 /// An attempt and its ancestors, starting with the coordinator's root attempt.
 using Lineage = std::vector<AttemptId>;
 
+enum class JobMode : uint8_t {
+  kCopy,
+  kDryRun,   ///< Reports what `kCopy` would copy, and changes nothing.
+  kPrecopy,  ///< A background pass of stage-out (see staging/precopy.h). It reports nothing.
+  kSurvey,   ///< Lists and counts the source, but copies and reports nothing.
+};
+
 struct Job {
   JobId id;
   Transfer transfer;
   NodeId coordinator;
   LeaseId coordinator_lease;
-  bool is_survey = false;  ///< Lists and counts the source, but copies and reports nothing.
+  JobMode mode = JobMode::kCopy;
+
+  bool is_valid() const { return mode <= JobMode::kSurvey; }
 };
 
-/// Copies a directory and everything below it.
+/// Copies a directory and what is selected below it.
 struct DirectoryWork {
   std::string path;  ///< Relative to the staged directory.
   FileId store_parent;
   Status destination_status;  ///< The failure to create an ancestor, which fails every file.
+  /// What to copy, relative to this directory, which is "". No path lies within another.
+  std::vector<std::string> selected_paths = {""};
 };
 
 /// Copies some entries of one directory, none of which is a directory.
@@ -52,6 +63,7 @@ struct ChunkWork {
   FileId store_file;
   uint64_t file_size = 0;
   std::vector<ByteRange> chunks;
+  uint64_t store_version = 0;  ///< The version of `store_file` that a stage-out copies.
 
   bool is_valid() const {
     return std::ranges::all_of(chunks, [this](ByteRange chunk) {
@@ -65,14 +77,31 @@ using Work = std::variant<DirectoryWork, BatchWork, ChunkWork>;
 /// The exact outcome of a directory tree.
 struct Totals {
   uint64_t found_file_count = 0;
+  uint64_t found_directory_count = 0;
+  uint64_t skipped_file_count = 0;
+  uint64_t precopied_file_count = 0;
   uint64_t copied_file_count = 0;
   uint64_t copied_bytes = 0;
   uint64_t failure_count = 0;
   uint64_t unlisted_directory_count = 0;
   uint64_t tree_digest = 0;  ///< The sum of the hashes of all listed paths and their inodes.
 
+  void add_record(const FileRecord& record) {
+    if (record.error) {
+      ++failure_count;
+    } else if (record.method == CopyMethod::kCopied) {
+      ++copied_file_count;
+      copied_bytes += record.size;
+    } else {
+      ++(record.method == CopyMethod::kSkipped ? skipped_file_count : precopied_file_count);
+    }
+  }
+
   void add_totals(const Totals& other) {
     found_file_count += other.found_file_count;
+    found_directory_count += other.found_directory_count;
+    skipped_file_count += other.skipped_file_count;
+    precopied_file_count += other.precopied_file_count;
     copied_file_count += other.copied_file_count;
     copied_bytes += other.copied_bytes;
     failure_count += other.failure_count;

@@ -46,6 +46,9 @@ Status check_overlap_support(std::vector<Transfer> transfers) {
   RETURN_IF_ERROR(normalize_transfers(transfers));
   for (const Transfer& input : transfers) {
     if (input.direction != Direction::kStageIn) continue;
+    if (!input.filter.rules.empty()) {
+      return make_error(ENOTSUP, "the input {:?} is filtered", input.archive_directory);
+    }
     for (const Transfer& other : transfers) {
       if (other.direction == Direction::kStageIn && &other != &input &&
           are_paths_nested(input.store_path, other.store_path)) {

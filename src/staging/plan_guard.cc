@@ -123,14 +123,15 @@ Task<> PlanGuard::run_plan_once() {
 Task<Status> PlanGuard::run_plan(StageOutPlan plan) {
   BlockingRunner& runner = environment_.runner;
   std::optional<ReportWriter> writer;
-  co_await runner.run_callback([&] { writer.emplace(plan.report_path); });
+  co_await runner.run_callback([&] { writer.emplace(plan.report_paths).remove_old_files(); });
   for (const Transfer& transfer : plan.transfers) {
     writer->begin_transfer(transfer.archive_directory);
     CO_RETURN_IF_ERROR(co_await run_transfer(transfer, *writer));
   }
   const Status status = co_await runner.run_function([&] {
-    return writer->write_report(
-        [](const ReportLine& line) { spdlog::error("stage-out: {}", describe_failure(line)); });
+    return writer->write_report([](const ReportLine& line) {
+      if (line.record.error) spdlog::error("stage-out: {}", describe_failure(line));
+    });
   });
   if (!status) spdlog::error("stage-out: {}", status.get_error().to_string());
   co_return {};

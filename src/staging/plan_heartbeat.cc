@@ -83,9 +83,10 @@ class HeartbeatThread final : public PlanHeartbeat {
 Result<std::unique_ptr<PlanHeartbeat>> start_plan_heartbeat(DaemonConnector connector,
                                                             StageOutPlan plan) {
   RETURN_IF_ERROR(normalize_transfers(plan.transfers));
-  RETURN_IF_ERROR(check_report_path(plan.report_path));
-  if (!plan.report_path.empty()) {
-    ASSIGN_OR_RETURN(plan.report_path, make_absolute_path(plan.report_path));
+  RETURN_IF_ERROR(check_report_paths(plan.report_paths));
+  for (std::string* path : {&plan.report_paths.report, &plan.report_paths.checksum_list}) {
+    if (path->empty()) continue;
+    ASSIGN_OR_RETURN(*path, make_absolute_path(*path));
   }
   auto heartbeat = std::make_unique<HeartbeatThread>(std::move(connector), std::move(plan));
   RETURN_IF_ERROR(heartbeat->start_thread());

@@ -10,6 +10,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly {
 namespace {
@@ -45,7 +46,8 @@ ArchiveAttributes convert_attributes(const struct stat& status) {
           .preserved = {status.st_mode & ALLPERMS, to_nanoseconds(status.st_mtim)},
           .size = static_cast<uint64_t>(status.st_size),
           .ctime_ns = to_nanoseconds(status.st_ctim),
-          .allocated_bytes = static_cast<uint64_t>(status.st_blocks) * kStatBlockSize};
+          .allocated_bytes = static_cast<uint64_t>(status.st_blocks) * kStatBlockSize,
+          .inode = status.st_ino};
 }
 
 Status apply_attributes(int descriptor, PreservedAttributes attributes) {
@@ -142,7 +144,7 @@ class PosixListing final : public ArchiveListing {
         break;
       }
       const std::string_view name = entry->d_name;
-      if (name == "." || name == "..") continue;
+      if (name == "." || name == ".." || staging::is_precopy_directory_name(name)) continue;
       entries.push_back({std::string(name), get_type(*entry), entry->d_ino});
     }
     if (entries.empty()) RETURN_IF_ERROR(status_);
@@ -211,6 +213,10 @@ class PosixArchive final : public Archive {
 
   Status make_directory(const std::string& path, uint32_t mode) override {
     return check_call(::mkdir(path.c_str(), mode), "mkdir");
+  }
+
+  Status remove_directory(const std::string& path) override {
+    return check_call(::rmdir(path.c_str()), "rmdir");
   }
 
   Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) override {

@@ -5,7 +5,9 @@
 #include <charconv>
 #include <cmath>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <nlohmann/json.hpp>
 
 #include "staging/paths.h"
@@ -75,6 +77,13 @@ Result<uint64_t> get_checksum(const Json& object) {
   return checksum;
 }
 
+Result<std::string> get_sha256(const Json& object) {
+  if (object.value("sha256", Json()).is_null()) return "";
+  ASSIGN_OR_RETURN(std::string text, get_string(object, "sha256"));
+  if (text.size() == 64 && std::ranges::all_of(text, absl::ascii_isxdigit)) return text;
+  return make_field_error(object, "sha256", "64 hexadecimal digits");
+}
+
 Status parse_outcome(const Json& object, FileRecord& record) {
   ASSIGN_OR_RETURN(const std::string status, get_string(object, "status"));
   if (status == "failed") {
@@ -91,6 +100,7 @@ Status parse_outcome(const Json& object, FileRecord& record) {
   }
   record.size = size.get<uint64_t>();
   ASSIGN_OR_RETURN(record.checksum, get_checksum(object));
+  ASSIGN_OR_RETURN(record.sha256, get_sha256(object));
   return {};
 }
 
@@ -113,8 +123,16 @@ std::string format_report_line(const ReportLine& line) {
   object["error"] = record.error ? Json(*record.error) : Json();
   object["type"] = kTypeNames.at(static_cast<size_t>(record.type));
   set_path(object, "archive", line.archive_directory);
+  if (!record.sha256.empty()) object["sha256"] = record.sha256;
   object["version"] = kFormatVersion;
   return dump_json(object);
+}
+
+std::string format_checksum_line(const ReportLine& line) {
+  std::string path = join_path(line.archive_directory, line.record.path);
+  const int escape_count =
+      absl::StrReplaceAll({{"\\", "\\\\"}, {"\n", "\\n"}, {"\r", "\\r"}}, &path);
+  return fmt::format("{}{}  {}", escape_count == 0 ? "" : "\\", line.record.sha256, path);
 }
 
 Result<ReportLine> parse_report_line(std::string_view text) {

@@ -10,6 +10,13 @@
 
 namespace mayfly {
 
+/// How a job dealt with a file. A report does not store it.
+enum class CopyMethod : uint8_t {
+  kCopied,
+  kPrecopied,  ///< It published a copy that a background pass had made.
+  kSkipped,
+};
+
 /// The outcome for one file. A directory has a record only if it failed.
 struct FileRecord {
   std::string path;  ///< Relative to the staged directory; empty for that directory.
@@ -17,8 +24,10 @@ struct FileRecord {
   uint64_t size = 0;
   uint64_t checksum = 0;  ///< CRC-64/XZ of the contents, or of a symlink's target.
   std::optional<std::string> error;
+  std::string sha256;  ///< In hexadecimal; empty if it was not computed.
+  CopyMethod method = CopyMethod::kCopied;
 
-  bool is_valid() const { return type <= EntryType::kOther; }
+  bool is_valid() const { return type <= EntryType::kOther && method <= CopyMethod::kSkipped; }
   friend bool operator==(const FileRecord&, const FileRecord&) = default;
 };
 
@@ -34,6 +43,9 @@ struct ReportLine {
 
 /// Returns one JSON object, without a line terminator.
 std::string format_report_line(const ReportLine& line);
+
+/// Returns what `sha256sum` prints for the absolute path of `line`, without a line terminator.
+std::string format_checksum_line(const ReportLine& line);
 
 /// Fails with EINVAL and names the field if `text` is malformed.
 Result<ReportLine> parse_report_line(std::string_view text);

@@ -29,15 +29,27 @@ bool is_replaceable(const std::string& path) {
   return !attributes || attributes->type == EntryType::kRegular;
 }
 
+Status check_report_path(const std::string& report_path) {
+  if (report_path.empty()) return {};
+  std::error_code ignored;
+  if (std::filesystem::is_directory(report_path, ignored)) {
+    return make_report_error(EISDIR, report_path);
+  }
+  const std::string path =
+      is_replaceable(report_path) ? get_parent_directory(report_path) : report_path;
+  if (::access(path.c_str(), W_OK) != 0) return make_report_error(errno, report_path);
+  return {};
+}
+
 /// The destination of a report. It remembers its first error for `commit_lines`.
 class ReportFile {
  public:
-  explicit ReportFile(const std::string& path)
+  ReportFile(const std::string& path, std::string_view kind)
       : path_(path),
         written_path_(is_replaceable(path)
                           ? join_path(get_parent_directory(path),
-                                      fmt::format(".mayfly-report-{}-{}.tmp", get_local_host_name(),
-                                                  ::getpid()))
+                                      fmt::format(".mayfly-{}-{}-{}.tmp", kind,
+                                                  get_local_host_name(), ::getpid()))
                           : path),
         file_(std::fopen(written_path_.c_str(), "we"), std::fclose) {
     if (!file_) error_code_ = errno;
@@ -73,8 +85,15 @@ class ReportFile {
 
 }  // namespace
 
-ReportWriter::ReportWriter(std::string report_path) : report_path_(std::move(report_path)) {
-  if (!report_path_.empty() && is_replaceable(report_path_)) ::unlink(report_path_.c_str());
+ReportWriter::ReportWriter(ReportPaths paths, bool collects_all_records)
+    : paths_(std::move(paths)),
+      collects_all_records_(collects_all_records || !paths_.report.empty() ||
+                            !paths_.checksum_list.empty()) {}
+
+void ReportWriter::remove_old_files() const {
+  for (const std::string& path : {paths_.report, paths_.checksum_list}) {
+    if (!path.empty() && is_replaceable(path)) ::unlink(path.c_str());
+  }
 }
 
 void ReportWriter::begin_transfer(std::string archive_directory) {
@@ -99,7 +118,7 @@ void ReportWriter::add_event(const ReportEvent& event) {
     return;
   }
   const auto& record = std::get<FileRecord>(event);
-  if (report_path_.empty() && !record.error) return;
+  if (!collects_all_records_ && !record.error) return;
   if (spool_status_ && !spool_) spool_status_ = create_spool();
   if (!spool_status_) return;
   const std::string bytes = encode(record).bytes;
@@ -135,26 +154,25 @@ Status ReportWriter::read_lines(const LineHandler& on_line) {
   return {};
 }
 
-Status ReportWriter::write_report(const LineHandler& on_failure) {
-  std::optional<ReportFile> file;
-  if (!report_path_.empty()) file.emplace(report_path_);
+Status ReportWriter::write_report(const LineHandler& on_line) {
+  std::optional<ReportFile> report;
+  std::optional<ReportFile> checksum_list;
+  if (!paths_.report.empty()) report.emplace(paths_.report, "report");
+  if (!paths_.checksum_list.empty()) checksum_list.emplace(paths_.checksum_list, "checksums");
   RETURN_IF_ERROR(read_lines([&](const ReportLine& line) {
-    if (line.record.error) on_failure(line);
-    if (file) file->write_line(format_report_line(line));
+    on_line(line);
+    if (report) report->write_line(format_report_line(line));
+    if (checksum_list && !line.record.sha256.empty())
+      checksum_list->write_line(format_checksum_line(line));
   }));
-  return file ? file->commit_lines() : Status();
+  const Status list_status = checksum_list ? checksum_list->commit_lines() : Status();
+  if (report) RETURN_IF_ERROR(report->commit_lines());
+  return list_status;
 }
 
-Status check_report_path(const std::string& report_path) {
-  if (report_path.empty()) return {};
-  std::error_code ignored;
-  if (std::filesystem::is_directory(report_path, ignored)) {
-    return make_report_error(EISDIR, report_path);
-  }
-  const std::string path =
-      is_replaceable(report_path) ? get_parent_directory(report_path) : report_path;
-  if (::access(path.c_str(), W_OK) != 0) return make_report_error(errno, report_path);
-  return {};
+Status check_report_paths(const ReportPaths& paths) {
+  RETURN_IF_ERROR(check_report_path(paths.report));
+  return check_report_path(paths.checksum_list);
 }
 
 }  // namespace mayfly

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "staging/report_format.h"
+#include "staging/transfer.h"
 
 namespace mayfly {
 
@@ -26,16 +27,18 @@ class ReportWriter {
  public:
   using LineHandler = std::function<void(const ReportLine&)>;
 
-  /// Removes an older report at `report_path`, which could be mistaken for this one. If
-  /// `report_path` is empty, only the failures are collected.
-  explicit ReportWriter(std::string report_path);
+  /// If both `paths` are empty, only the failures are collected, unless `collects_all_records`.
+  explicit ReportWriter(ReportPaths paths, bool collects_all_records = false);
+
+  /// Removes older files at the paths, which could be mistaken for the new ones.
+  void remove_old_files() const;
 
   /// Assigns the following events to a new transfer.
   void begin_transfer(std::string archive_directory);
   void add_event(const ReportEvent& event);
 
-  /// Passes each failed record to `on_failure`, and makes the report appear complete and durable.
-  Status write_report(const LineHandler& on_failure);
+  /// Passes each collected record to `on_line`, and makes the files appear complete and durable.
+  Status write_report(const LineHandler& on_line);
 
  private:
   struct SpooledRetraction {
@@ -52,13 +55,14 @@ class ReportWriter {
   Result<FileRecord> read_record();
   Status read_lines(const LineHandler& on_line);
 
-  const std::string report_path_;
+  const ReportPaths paths_;
+  const bool collects_all_records_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> spool_{nullptr, std::fclose};
   Status spool_status_;
   std::vector<SpooledTransfer> transfers_;
 };
 
-/// Fails if a report could not be written to `report_path` now. An empty path passes.
-Status check_report_path(const std::string& report_path);
+/// Fails if one of `paths` could not be written now.
+Status check_report_paths(const ReportPaths& paths);
 
 }  // namespace mayfly

@@ -17,6 +17,10 @@ struct OpenJob {
   Transfer transfer;
   AttemptId root_attempt;
   std::vector<AttemptId> earlier_root_attempts;
+  JobMode mode = JobMode::kCopy;
+  std::vector<std::string> selected_paths = {""};  ///< As in `DirectoryWork`.
+
+  bool is_valid() const { return mode <= JobMode::kSurvey; }
 };
 
 struct JobUpdate {

@@ -5,6 +5,11 @@ namespace {
 
 constexpr uint32_t kDefaultDirectoryMode = 0755;
 
+Task<Result<ArchiveAttributes>> get_archive_attributes(const Attempt& attempt,
+                                                       const std::string& path) {
+  return attempt.call_archive([path](Archive& archive) { return archive.get_attributes(path); });
+}
+
 class StageInDirectory final : public DirectoryCopier {
  public:
   StageInDirectory(WorkerContext& context, const Attempt& attempt, FileSystem& file_system,
@@ -12,10 +17,10 @@ class StageInDirectory final : public DirectoryCopier {
       : context_(context), attempt_(attempt), file_system_(file_system), work_(work) {}
 
   Task<Status> open_source() override {
-    return context_.environment.runner.run_function(
-        [this, path = attempt_.get_archive_path(work_.path)]() -> Status {
-          ASSIGN_OR_RETURN(listing_, context_.environment.archive.open_directory(path));
-          ASSIGN_OR_RETURN(source_, context_.environment.archive.get_attributes(path));
+    return attempt_.call_archive(
+        [this, path = attempt_.get_archive_path(work_.path)](Archive& archive) -> Status {
+          ASSIGN_OR_RETURN(listing_, archive.open_directory(path));
+          ASSIGN_OR_RETURN(source_, archive.get_attributes(path));
           return {};
         });
   }
@@ -31,11 +36,18 @@ class StageInDirectory final : public DirectoryCopier {
   FileId get_store_directory() const override { return directory_; }
 
   Task<Result<std::vector<ListedEntry>>> read_entries() override {
-    return context_.environment.runner.run_function([this] {
+    return attempt_.call_archive([this](Archive&) {
       auto entries = listing_->read_entries(context_.page_size);
       if (!entries || entries->empty()) listing_.reset();
       return entries;
     });
+  }
+
+  Task<Result<ListedEntry>> look_up_entry(const std::string& name) override {
+    const std::string path = attempt_.get_archive_path(join_path(work_.path, name));
+    CO_ASSIGN_OR_RETURN(const ArchiveAttributes attributes,
+                        co_await get_archive_attributes(attempt_, path));
+    co_return ListedEntry{name, attributes.type, attributes.inode};
   }
 
   // The store itself refuses the mutations of an evicted node.
@@ -70,25 +82,26 @@ class StageInDirectory final : public DirectoryCopier {
 
 class StageInCopier final : public Copier {
  public:
-  StageInCopier(WorkerContext& context, Attempt& attempt, std::shared_ptr<FileSystem> file_system)
-      : context_(context),
-        archive_(context.environment.archive),
-        runner_(context.environment.runner),
-        attempt_(attempt),
-        file_system_(std::move(file_system)) {}
+  StageInCopier(WorkerContext& context, Attempt& attempt, FileSystem& file_system)
+      : context_(context), attempt_(attempt), file_system_(file_system) {}
 
   std::unique_ptr<DirectoryCopier> create_directory_copier(const DirectoryWork& work) override {
-    return std::make_unique<StageInDirectory>(context_, attempt_, *file_system_, work);
+    return std::make_unique<StageInDirectory>(context_, attempt_, file_system_, work);
   }
 
   Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) override {
     const Location location{attempt_.get_archive_path(join_path(batch.directory_path, entry.name)),
                             batch.store_directory, entry.name};
+    if (entry.type != EntryType::kSymlink) CO_RETURN_IF_ERROR(check_regular_file(entry.type));
+    if (attempt_.get_job().mode == JobMode::kDryRun) {
+      CO_ASSIGN_OR_RETURN(const ArchiveAttributes source,
+                          co_await get_archive_attributes(attempt_, location.archive_path));
+      co_return FileRecord{.type = source.type, .size = source.size};
+    }
     if (entry.type == EntryType::kSymlink) co_return co_await copy_symlink(location);
-    CO_RETURN_IF_ERROR(check_regular_file(entry.type));
     co_return co_await use_archive_file(
-        context_.environment, location.archive_path, OpenMode::kRead,
-        [&](ArchiveFile& source) { return copy_regular_file(location, source); });
+        attempt_, location.archive_path, OpenMode::kRead,
+        [&](LazyArchiveFile& source) { return copy_regular_file(location, source); });
   }
 
   // Two nodes hold every completed mutation.
@@ -96,9 +109,9 @@ class StageInCopier final : public Copier {
 
   Task<Result<FileChecksum>> copy_chunks(const ChunkWork& work) override {
     co_return co_await use_archive_file(
-        context_.environment, work.archive_path, OpenMode::kRead, [&](ArchiveFile& source) {
+        attempt_, work.archive_path, OpenMode::kRead, [&](LazyArchiveFile& source) {
           return use_store_file(
-              *file_system_, file_system_->open_file(work.store_file, {.is_writable = true}),
+              file_system_, file_system_.open_file(work.store_file, {.is_writable = true}),
               [&](const OpenedFile& file) { return copy_ranges(work, source, file.handle); });
         });
   }
@@ -117,19 +130,20 @@ class StageInCopier final : public Copier {
 
   Task<Result<FileRecord>> copy_symlink(const Location& location) {
     std::string target;
-    CO_ASSIGN_OR_RETURN(const ArchiveAttributes source,
-                        co_await runner_.run_function([&]() -> Result<ArchiveAttributes> {
-                          ASSIGN_OR_RETURN(target, archive_.read_symlink(location.archive_path));
-                          return archive_.get_attributes(location.archive_path);
-                        }));
+    CO_ASSIGN_OR_RETURN(
+        const ArchiveAttributes source,
+        co_await attempt_.call_archive([&](Archive& archive) -> Result<ArchiveAttributes> {
+          ASSIGN_OR_RETURN(target, archive.read_symlink(location.archive_path));
+          return archive.get_attributes(location.archive_path);
+        }));
     CO_ASSIGN_OR_RETURN(const Attributes symlink,
                         co_await call_store("symlink", replace_entry(location, [&] {
-                                              return file_system_->make_symlink(
+                                              return file_system_.make_symlink(
                                                   location.directory, location.name, target);
                                             })));
     const AttributeChange change{.mtime_ns = source.preserved.mtime_ns};
     CO_RETURN_IF_ERROR(
-        co_await call_store("setattr", file_system_->set_attributes(symlink.id, change)));
+        co_await call_store("setattr", file_system_.set_attributes(symlink.id, change)));
     co_return make_symlink_record(target);
   }
 
@@ -138,23 +152,23 @@ class StageInCopier final : public Copier {
   std::invoke_result_t<Create> replace_entry(const Location& location, Create create) {
     auto result = co_await create();
     if (result.get_code() != EEXIST) co_return result;
-    CO_RETURN_IF_ERROR(co_await file_system_->unlink_file(location.directory, location.name));
+    CO_RETURN_IF_ERROR(co_await file_system_.unlink_file(location.directory, location.name));
     co_return co_await create();
   }
 
-  Task<Result<FileRecord>> copy_regular_file(const Location& location, ArchiveFile& source) {
+  Task<Result<FileRecord>> copy_regular_file(const Location& location, LazyArchiveFile& source) {
     CO_ASSIGN_OR_RETURN(const ArchiveAttributes attributes,
-                        co_await runner_.run_function([&] { return source.get_attributes(); }));
+                        co_await source.run_function(std::mem_fn(&ArchiveFile::get_attributes)));
     CO_RETURN_IF_ERROR(check_regular_file(attributes.type));
     context_.publisher.add_progress(attempt_,
                                     {.opened_file_count = 1, .opened_bytes = attributes.size});
     const auto create_file = [&] {
-      return file_system_->create_file(location.directory, location.name, attributes.preserved.mode,
-                                       {.is_writable = true, .truncates = true});
+      return file_system_.create_file(location.directory, location.name, attributes.preserved.mode,
+                                      {.is_writable = true, .truncates = true});
     };
     ChunkWork work{.archive_path = location.archive_path, .file_size = attributes.size};
     const Result<FileChecksum> checksum = co_await use_store_file(
-        *file_system_, replace_entry(location, create_file), [&](const OpenedFile& file) {
+        file_system_, replace_entry(location, create_file), [&](const OpenedFile& file) {
           work.store_file = file.attributes.id;
           return copy_contents(work, source, file.handle);
         });
@@ -163,12 +177,13 @@ class StageInCopier final : public Copier {
     if (status) co_return FileRecord{.size = attributes.size, .checksum = checksum->get_value()};
     // An application would read the missing parts of the file as zeros.
     if (work.store_file != FileId()) {
-      std::ignore = co_await file_system_->unlink_file(location.directory, location.name);
+      std::ignore = co_await file_system_.unlink_file(location.directory, location.name);
     }
     co_return status.get_error();
   }
 
-  Task<Result<FileChecksum>> copy_contents(ChunkWork work, ArchiveFile& source, FileHandle handle) {
+  Task<Result<FileChecksum>> copy_contents(ChunkWork work, LazyArchiveFile& source,
+                                           FileHandle handle) {
     CO_ASSIGN_OR_RETURN(FileChecksum checksum,
                         co_await context_.distribute_chunks(attempt_, work, nullptr));
     work.chunks = {context_.get_first_chunk(work.file_size)};
@@ -177,20 +192,26 @@ class StageInCopier final : public Copier {
     co_return checksum;
   }
 
-  Task<Result<FileChecksum>> copy_ranges(const ChunkWork& work, ArchiveFile& source,
+  Task<Result<FileChecksum>> copy_ranges(const ChunkWork& work, LazyArchiveFile& source,
                                          FileHandle handle) {
     const BudgetedBuffer memory = co_await context_.acquire_buffer(work.file_size);
     FileChecksum checksum{work.file_size};
     for (const ByteRange chunk : work.chunks) {
-      RangeReader reader(source, chunk, memory.buffer, checksum);
-      while (!reader.is_finished()) {
+      std::optional<RangeReader> reader;
+      const auto read_piece = [&](ArchiveFile& file) {
+        if (!reader) reader.emplace(file, chunk, memory.buffer, checksum);
+        return reader->read_piece();
+      };
+      for (uint64_t offset = chunk.begin; offset < chunk.end;) {
+        const uint64_t max_length = std::min(chunk.end - offset, memory.buffer.get_bytes().size());
         CO_RETURN_IF_ERROR(attempt_.check_active());
         CO_ASSIGN_OR_RETURN(const ByteRange piece,
-                            co_await runner_.run_function([&] { return reader.read_piece(); }));
+                            co_await source.run_function(read_piece, max_length));
+        offset = piece.end;
         const auto bytes = memory.buffer.get_bytes().first(piece.get_length());
         if (bytes.empty()) continue;
         CO_RETURN_IF_ERROR(
-            co_await call_store("write", file_system_->write_file(handle, piece.begin, bytes)));
+            co_await call_store("write", file_system_.write_file(handle, piece.begin, bytes)));
       }
       context_.publisher.add_progress(attempt_, {.copied_bytes = chunk.get_length()});
     }
@@ -198,39 +219,39 @@ class StageInCopier final : public Copier {
   }
 
   /// Checks that the source still has `attributes`, and copies them to the closed file.
-  Task<Status> finish_file(const ChunkWork& work, ArchiveFile& source,
+  Task<Status> finish_file(const ChunkWork& work, LazyArchiveFile& source,
                            const ArchiveAttributes& attributes) {
     // Other nodes opened the file by its path, which might have named another file by then.
     const bool was_shared = work.file_size > context_.environment.layout.chunk_size;
-    CO_ASSIGN_OR_RETURN(const ArchiveAttributes current, co_await runner_.run_function([&] {
-      return was_shared ? archive_.get_attributes(work.archive_path) : source.get_attributes();
-    }));
+    CO_ASSIGN_OR_RETURN(
+        const ArchiveAttributes current, co_await source.run_and_close([&](ArchiveFile& file) {
+          return was_shared ? context_.environment.archive.get_attributes(work.archive_path)
+                            : file.get_attributes();
+        }));
     if (current != attributes) co_return Error{kConflict, "the file changed during the copy"};
     const AttributeChange change{.mode = attributes.preserved.mode,
                                  .mtime_ns = attributes.preserved.mtime_ns};
     CO_ASSIGN_OR_RETURN(
         const Attributes stored,
-        co_await call_store("setattr", file_system_->set_attributes(work.store_file, change)));
+        co_await call_store("setattr", file_system_.set_attributes(work.store_file, change)));
     if (stored.size == attributes.size) co_return {};
     // The file ends with a hole. Setting a size is expensive, so other files avoid it.
     const AttributeChange extension{.size = attributes.size, .mtime_ns = change.mtime_ns};
     CO_RETURN_IF_ERROR(
-        co_await call_store("truncate", file_system_->set_attributes(work.store_file, extension)));
+        co_await call_store("truncate", file_system_.set_attributes(work.store_file, extension)));
     co_return {};
   }
 
   WorkerContext& context_;
-  Archive& archive_;
-  BlockingRunner& runner_;
   Attempt& attempt_;
-  const std::shared_ptr<FileSystem> file_system_;
+  FileSystem& file_system_;
 };
 
 }  // namespace
 
 std::unique_ptr<Copier> create_stage_in_copier(WorkerContext& context, Attempt& attempt,
-                                               std::shared_ptr<FileSystem> file_system) {
-  return std::make_unique<StageInCopier>(context, attempt, std::move(file_system));
+                                               FileSystem& file_system) {
+  return std::make_unique<StageInCopier>(context, attempt, file_system);
 }
 
 }  // namespace mayfly::staging

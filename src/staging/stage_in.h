@@ -8,6 +8,6 @@ namespace mayfly::staging {
 /// Returns the copier from the archive into the store. `file_system` must be fenced by the lease id
 /// of `attempt`: then an attempt that resumes after its eviction cannot change the store.
 std::unique_ptr<Copier> create_stage_in_copier(WorkerContext& context, Attempt& attempt,
-                                               std::shared_ptr<FileSystem> file_system);
+                                               FileSystem& file_system);
 
 }  // namespace mayfly::staging

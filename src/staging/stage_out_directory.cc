@@ -44,9 +44,8 @@ EntryType convert_type(FileType type) {
 
 class StageOutDirectory final : public DirectoryCopier {
  public:
-  StageOutDirectory(const StagingEnvironment& environment, const Attempt& attempt,
-                    const DirectoryWork& work)
-      : environment_(environment),
+  StageOutDirectory(FileSystem& file_system, const Attempt& attempt, const DirectoryWork& work)
+      : file_system_(file_system),
         attempt_(attempt),
         work_(work),
         archive_path_(attempt.get_archive_path(work.path)) {}
@@ -60,25 +59,30 @@ class StageOutDirectory final : public DirectoryCopier {
 
   Task<Status> create_destination() override {
     CO_RETURN_IF_ERROR(co_await (work_.path.empty() ? create_root() : create_subdirectory()));
-    co_return co_await environment_.runner.run_function([this] { return scan_temporary_files(); });
+    co_return co_await attempt_.call_archive(
+        [this](Archive& archive) { return scan_temporary_files(archive); });
   }
 
   FileId get_store_directory() const override { return cursor_.directory; }
 
   Task<Result<std::vector<ListedEntry>>> read_entries() override {
-    CO_ASSIGN_OR_RETURN(
-        std::vector<DirectoryEntry> page,
-        co_await call_store("readdir", environment_.file_system.read_directory(cursor_)));
+    CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> page,
+                        co_await call_store("readdir", file_system_.read_directory(cursor_)));
     std::vector<ListedEntry> entries;
-    std::vector<TemporaryName> superseded;
+    entries.reserve(page.size());
     for (DirectoryEntry& entry : page) {
-      while (auto element = foreign_temporaries_.extract(hash_name(entry.name))) {
-        superseded.push_back(element.mapped());
-      }
+      if (!foreign_temporaries_.empty()) co_await unlink_foreign_temporary_files(entry.name);
       entries.push_back({std::move(entry.name), convert_type(entry.type), entry.id.value});
     }
-    co_await unlink_temporary_files(std::move(superseded));
     co_return entries;
+  }
+
+  Task<Result<ListedEntry>> look_up_entry(const std::string& name) override {
+    CO_ASSIGN_OR_RETURN(
+        const Attributes entry,
+        co_await call_store("lookup", file_system_.look_up(cursor_.directory, name)));
+    co_await unlink_foreign_temporary_files(name);
+    co_return ListedEntry{name, convert_type(entry.type), entry.id.value};
   }
 
   Task<> discard_attempt(AttemptId attempt, const std::vector<ListedEntry>& entries) override {
@@ -92,48 +96,45 @@ class StageOutDirectory final : public DirectoryCopier {
 
   Task<Status> finish_destination() override {
     const auto attributes = work_.path.empty() ? std::nullopt : std::optional(attributes_);
-    CO_RETURN_IF_ERROR(co_await environment_.runner.run_function(
-        [&] { return environment_.archive.sync_directory(archive_path_, attributes); }));
+    CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
+        [&](Archive& archive) { return archive.sync_directory(archive_path_, attributes); }));
     co_return unlink_status_;
   }
 
  private:
   Task<Result<Attributes>> look_up_source() {
-    FileSystem& file_system = environment_.file_system;
     const std::vector<std::string> names = get_store_components(attempt_.get_job(), work_);
-    if (names.empty()) co_return co_await file_system.get_attributes(kRootDirectory);
+    if (names.empty()) co_return co_await file_system_.get_attributes(kRootDirectory);
     Attributes source{.id = work_.store_parent};
     for (const std::string& name : names) {
-      CO_ASSIGN_OR_RETURN(source, co_await file_system.look_up(source.id, name));
+      CO_ASSIGN_OR_RETURN(source, co_await file_system_.look_up(source.id, name));
       if (source.type != FileType::kDirectory) co_return Error{ENOTDIR};
     }
     co_return source;
   }
 
   Task<Status> create_root() {
-    return environment_.runner.run_function([this] {
-      return create_directories(environment_.archive, archive_path_, attributes_.mode | S_IRWXU);
+    return attempt_.call_archive([this](Archive& archive) {
+      return create_directories(archive, archive_path_, attributes_.mode | S_IRWXU);
     });
   }
 
   /// Makes an existing directory writable until it gets its final mode.
   Task<Status> create_subdirectory() {
-    Archive& archive = environment_.archive;
-    BlockingRunner& runner = environment_.runner;
-    CO_ASSIGN_OR_RETURN(const uint32_t mode, co_await runner.run_function([&] {
+    CO_ASSIGN_OR_RETURN(const uint32_t mode, co_await attempt_.call_archive([&](Archive& archive) {
       return ensure_subdirectory(archive, archive_path_);
     }));
     if ((mode & S_IRWXU) == S_IRWXU) co_return {};
     // After a pause, `mode` may be the final mode that a successor has set.
     CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
-    co_return co_await runner.run_function(
-        [&] { return archive.set_mode(archive_path_, mode | S_IRWXU); });
+    co_return co_await attempt_.call_archive(
+        [&](Archive& archive) { return archive.set_mode(archive_path_, mode | S_IRWXU); });
   }
 
   /// Unlinks what this job's earlier attempts left. Another job may still be running, so its files
   /// are unlinked only when this job reaches the same name.
-  Status scan_temporary_files() {
-    ASSIGN_OR_RETURN(const auto listing, environment_.archive.open_directory(archive_path_));
+  Status scan_temporary_files(Archive& archive) {
+    ASSIGN_OR_RETURN(const auto listing, archive.open_directory(archive_path_));
     while (true) {
       ASSIGN_OR_RETURN(const std::vector<ListedEntry> entries,
                        listing->read_entries(kScanPageSize));
@@ -143,7 +144,7 @@ class StageOutDirectory final : public DirectoryCopier {
         if (!name) continue;
         if (name->job == attempt_.get_job().id ||
             foreign_temporaries_.size() == kMaxForeignTemporaryCount) {
-          RETURN_IF_ERROR(unlink_temporary_file(*name));
+          RETURN_IF_ERROR(unlink_temporary_file(archive, *name));
         } else {
           foreign_temporaries_.emplace(name->name_hash, *name);
         }
@@ -151,21 +152,29 @@ class StageOutDirectory final : public DirectoryCopier {
     }
   }
 
-  Status unlink_temporary_file(const TemporaryName& name) const {
+  Status unlink_temporary_file(Archive& archive, const TemporaryName& name) const {
     if (is_bug_planted("staging_keeps_temporary_files")) return {};
-    Status status = environment_.archive.unlink_file(join_path(archive_path_, name.to_string()));
+    Status status = archive.unlink_file(join_path(archive_path_, name.to_string()));
     return status.get_code() == ENOENT ? Status() : status;
+  }
+
+  Task<> unlink_foreign_temporary_files(std::string_view final_name) {
+    std::vector<TemporaryName> names;
+    while (auto element = foreign_temporaries_.extract(hash_name(final_name))) {
+      names.push_back(element.mapped());
+    }
+    return unlink_temporary_files(std::move(names));
   }
 
   Task<> unlink_temporary_files(std::vector<TemporaryName> names) {
     for (const TemporaryName& name : names) {
-      Status status =
-          co_await environment_.runner.run_function([&] { return unlink_temporary_file(name); });
+      Status status = co_await attempt_.call_archive(
+          [&](Archive& archive) { return unlink_temporary_file(archive, name); });
       if (!status) unlink_status_ = std::move(status);
     }
   }
 
-  const StagingEnvironment& environment_;
+  FileSystem& file_system_;
   const Attempt& attempt_;
   const DirectoryWork& work_;
   const std::string archive_path_;
@@ -177,10 +186,10 @@ class StageOutDirectory final : public DirectoryCopier {
 
 }  // namespace
 
-std::unique_ptr<DirectoryCopier> create_stage_out_directory(const StagingEnvironment& environment,
+std::unique_ptr<DirectoryCopier> create_stage_out_directory(FileSystem& file_system,
                                                             const Attempt& attempt,
                                                             const DirectoryWork& work) {
-  return std::make_unique<StageOutDirectory>(environment, attempt, work);
+  return std::make_unique<StageOutDirectory>(file_system, attempt, work);
 }
 
 }  // namespace mayfly::staging

@@ -5,7 +5,7 @@
 namespace mayfly::staging {
 
 /// Returns the directory steps of stage-out. The arguments must outlive the result.
-std::unique_ptr<DirectoryCopier> create_stage_out_directory(const StagingEnvironment& environment,
+std::unique_ptr<DirectoryCopier> create_stage_out_directory(FileSystem& file_system,
                                                             const Attempt& attempt,
                                                             const DirectoryWork& work);
 

@@ -1,18 +1,14 @@
 #include "staging/verify.h"
 
 #include <filesystem>
-#include <fstream>
 #include <mutex>
 #include <thread>
-
-#include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
 
 #include "staging/paths.h"
 #include "staging/posix_archive.h"
 #include "staging/progress.h"
 #include "staging/range_reader.h"
-#include "staging/report_format.h"
+#include "staging/report_reader.h"
 
 namespace mayfly {
 namespace {
@@ -24,45 +20,6 @@ constexpr size_t kThreadCount = 32;
 constexpr uint64_t kBufferSize = kMiB;
 /// Threads share a larger file in segments of this size.
 constexpr uint64_t kSegmentSize = 64 * kMiB;
-constexpr std::streamsize kMaxLineLength = kMiB;
-
-/// Reads a report as users save it: with CRLF, blank lines and byte order marks.
-class ReportReader {
- public:
-  explicit ReportReader(const std::string& path)
-      : path_(path), buffer_(kMaxLineLength), input_(path), open_error_code_(errno) {}
-
-  /// Returns nothing at the end of the report.
-  Result<std::optional<ReportLine>> read_line() {
-    if (!input_.is_open()) return make_read_error(open_error_code_);
-    while (input_.getline(buffer_.data(), kMaxLineLength)) {
-      ++line_number_;
-      const absl::string_view line(buffer_.data(), input_.gcount() - (input_.eof() ? 0 : 1));
-      const auto text = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF"));
-      if (text.empty()) continue;
-      Result<ReportLine> parsed = parse_report_line({text.data(), text.size()});
-      if (!parsed) return make_line_error(line_number_, parsed.get_error().message);
-      return *std::move(parsed);
-    }
-    if (input_.bad()) return make_read_error(errno);
-    if (input_.eof()) return std::nullopt;
-    return make_line_error(line_number_ + 1, fmt::format("longer than {} bytes", kMaxLineLength));
-  }
-
- private:
-  Error make_read_error(int code) const {
-    return make_system_error(code, fmt::format("cannot read the report {:?}", path_));
-  }
-  Error make_line_error(uint64_t line_number, std::string_view message) const {
-    return make_error(EINVAL, "report {:?}, line {}: {}", path_, line_number, message);
-  }
-
-  const std::string path_;
-  std::vector<char> buffer_;
-  std::ifstream input_;
-  const int open_error_code_;
-  uint64_t line_number_ = 0;
-};
 
 /// Checks the type and the size of the file of `line`, and returns the checksum of `range`.
 Result<FileChecksum> read_segment(const ReportLine& line, ByteRange range,

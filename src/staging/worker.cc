@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "staging/directory_walk.h"
+#include "staging/precopy.h"
 #include "staging/stage_in.h"
 #include "staging/stage_out.h"
 
@@ -37,26 +38,35 @@ Worker::Worker(const StagingEnvironment& environment)
     : context_(environment,
                [this](Attempt& attempt, const Work& work) { return run_work(attempt, work); }) {}
 
-Task<Result<Totals>> Worker::walk_root_directory(Attempt& attempt) {
-  CO_ASSIGN_OR_RETURN(const WorkResult result,
-                      co_await run_work(attempt, DirectoryWork{.store_parent = kRootDirectory}));
+Task<Result<Totals>> Worker::walk_root_directory(Attempt& attempt,
+                                                 std::vector<std::string> selected_paths) {
+  const Work work =
+      DirectoryWork{.store_parent = kRootDirectory, .selected_paths = std::move(selected_paths)};
+  CO_ASSIGN_OR_RETURN(const WorkResult result, co_await run_work(attempt, work));
   co_return result.totals;
 }
 
-std::unique_ptr<Copier> Worker::create_copier(Attempt& attempt) {
-  if (attempt.get_job().transfer.direction == Direction::kStageOut) {
-    return create_stage_out_copier(context_, attempt);
+std::shared_ptr<FileSystem> Worker::get_fenced_file_system(LeaseId lease) {
+  if (!fenced_file_system_ || fenced_lease_ != lease) {
+    fenced_lease_ = lease;
+    fenced_file_system_ = context_.environment.create_fenced_file_system(lease);
   }
-  if (!fenced_file_system_ || fenced_lease_ != attempt.get_lease()) {
-    fenced_lease_ = attempt.get_lease();
-    fenced_file_system_ = context_.environment.create_fenced_file_system(fenced_lease_);
+  return fenced_file_system_;
+}
+
+std::unique_ptr<Copier> Worker::create_copier(Attempt& attempt, FileSystem& file_system) {
+  const Job& job = attempt.get_job();
+  if (job.transfer.direction == Direction::kStageIn) {
+    return create_stage_in_copier(context_, attempt, file_system);
   }
-  return create_stage_in_copier(context_, attempt, fenced_file_system_);
+  return job.mode == JobMode::kPrecopy ? create_precopier(context_, attempt, file_system)
+                                       : create_stage_out_copier(context_, attempt, file_system);
 }
 
 Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
   CO_RETURN_IF_ERROR(attempt.check_active());
-  const std::unique_ptr<Copier> copier = create_copier(attempt);
+  const std::shared_ptr<FileSystem> file_system = get_fenced_file_system(attempt.get_lease());
+  const std::unique_ptr<Copier> copier = create_copier(attempt, *file_system);
   WorkResult result;
   if (const auto* directory = std::get_if<DirectoryWork>(&work)) {
     CO_ASSIGN_OR_RETURN(result.totals,
@@ -103,7 +113,7 @@ Task<Result<FileRecord>> Worker::copy_with_retries(const Attempt& attempt, Copie
   while (true) {
     CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
     Result<FileRecord> result = co_await copier.copy_file(batch, entry);
-    if (result) co_return result;
+    if (result || attempt.get_job().mode == JobMode::kPrecopy) co_return result;
     const std::optional<Duration> delay = policy.get_next_delay(result.get_code());
     if (!delay) co_return result;
     file_slot = {};

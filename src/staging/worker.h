@@ -11,12 +11,15 @@ class Worker {
   explicit Worker(const StagingEnvironment& environment);
 
   Scheduler& get_scheduler() { return context_.scheduler; }
+  PrecopyTable& get_precopies() { return context_.precopies; }
 
   /// Walks the staged directory of a job. Fails only if `attempt` is cancelled.
-  Task<Result<Totals>> walk_root_directory(Attempt& attempt);
+  Task<Result<Totals>> walk_root_directory(Attempt& attempt,
+                                           std::vector<std::string> selected_paths);
 
  private:
-  std::unique_ptr<Copier> create_copier(Attempt& attempt);
+  std::shared_ptr<FileSystem> get_fenced_file_system(LeaseId lease);
+  std::unique_ptr<Copier> create_copier(Attempt& attempt, FileSystem& file_system);
   Task<Result<WorkResult>> run_work(Attempt& attempt, const Work& work);
   Task<std::vector<FileRecord>> copy_batch(const Attempt& attempt, Copier& copier,
                                            const BatchWork& batch);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "staging/precopy_table.h"
 #include "staging/range_reader.h"
 #include "staging/scheduler.h"
 
@@ -11,8 +12,8 @@ struct BudgetedBuffer {
   CopyBuffer buffer;
 };
 
-/// What all attempts on a node share. Half of the memory budget is for copy buffers; the other
-/// limits keep the state of waiting work within the rest.
+/// What all attempts on a node share. Half of the memory budget is for copy buffers and a quarter
+/// for the tables of copies; the other limits keep the state of waiting work within the rest.
 ///
 /// A holder of one pool's credit waits only for pools that are declared later, on any node, so the
 /// pools cannot deadlock.
@@ -35,6 +36,8 @@ struct WorkerContext {
   const StagingEnvironment& environment;
   Publisher publisher;
   Scheduler scheduler;
+  PublishedCopies published_copies;
+  PrecopyTable precopies;
   const size_t concurrency;
   const size_t window_size;  ///< The limit on this node's outstanding calls of each kind of work.
   const size_t page_size;    ///< The number of directory entries that are distributed together.

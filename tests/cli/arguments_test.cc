@@ -23,20 +23,49 @@ std::string get_parse_error(const std::string& line, const Variables& variables 
   return arguments ? "" : arguments.get_error().message;
 }
 
+MATCHER_P3(IsTransfer, direction, archive_directory, store_path, "") {
+  return arg.direction == direction && arg.archive_directory == archive_directory &&
+         arg.store_path == store_path;
+}
+
 TEST(ArgumentsTest, RunCollectsTransfersAndLeavesTheCommandAlone) {
   const Arguments arguments =
-      *parse_line("run --stage-in a /a --stage-out /c c --stage-in b /b -- job --nodes 1");
-  EXPECT_THAT(arguments.transfers, ElementsAre(FieldsAre(Direction::kStageIn, "a", "/a"),
-                                               FieldsAre(Direction::kStageIn, "b", "/b"),
-                                               FieldsAre(Direction::kStageOut, "c", "/c")));
+      *parse_line("run --stage-in a /a --stage-in b /b --stage-out /c c -- job --nodes 1");
+  EXPECT_THAT(arguments.transfers, ElementsAre(IsTransfer(Direction::kStageIn, "a", "/a"),
+                                               IsTransfer(Direction::kStageIn, "b", "/b"),
+                                               IsTransfer(Direction::kStageOut, "c", "/c")));
   EXPECT_THAT(arguments.command, ElementsAre("job", "--nodes", "1"));
 }
 
 TEST(ArgumentsTest, StagingSubcommandsTakeTheSourceFirst) {
   EXPECT_THAT(parse_line("stage-in a /b")->transfers,
-              ElementsAre(FieldsAre(Direction::kStageIn, "a", "/b")));
+              ElementsAre(IsTransfer(Direction::kStageIn, "a", "/b")));
   EXPECT_THAT(parse_line("stage-out /b a")->transfers,
-              ElementsAre(FieldsAre(Direction::kStageOut, "a", "/b")));
+              ElementsAre(IsTransfer(Direction::kStageOut, "a", "/b")));
+}
+
+TEST(ArgumentsTest, PatternsApplyInOrderToThePrecedingTransfer) {
+  const Arguments arguments = *parse_line(
+      "run --stage-in a /a --exclude [a,b] --include=*.tif --exclude * --stage-out /c c -- job");
+  EXPECT_THAT(
+      arguments.transfers.at(0).filter.rules,
+      ElementsAre(FieldsAre(false, "[a,b]"), FieldsAre(true, "*.tif"), FieldsAre(false, "*")));
+  EXPECT_THAT(arguments.transfers.at(1).filter.rules, testing::IsEmpty());
+  EXPECT_THAT(get_parse_error("run --exclude x --stage-out /c c -- job"), HasSubstr("must follow"));
+}
+
+TEST(ArgumentsTest, ChecksumListIsNextToTheReport) {
+  const std::string line = "stage-out /b a --checksum sha256";
+  EXPECT_THAT(parse_line(line)->staging.report_paths, FieldsAre("", "mayfly.sha256"));
+  EXPECT_THAT(parse_line(line + " --report r")->staging.report_paths, FieldsAre("r", "r.sha256"));
+  EXPECT_THAT(get_parse_error(line + " --report r --checksum-file r"), HasSubstr("both 'r'"));
+  EXPECT_THAT(get_parse_error("stage-out /b a --checksum md5"), HasSubstr("md5"));
+}
+
+TEST(ArgumentsTest, RefusesAmbiguousArchiveBandwidth) {
+  EXPECT_THAT(get_parse_error("up --archive-bandwidth 10Gb/s"), HasSubstr("not a rate in bytes"));
+  EXPECT_THAT(get_parse_error("up --archive-bandwidth 50%"), HasSubstr("not a rate in bytes"));
+  EXPECT_THAT(get_parse_error("up --archive-bandwidth 500"), HasSubstr("'500' is below"));
 }
 
 TEST(ArgumentsTest, StateDirectoryComesFromTheOptionThenTheVariableThenTheJob) {
@@ -71,12 +100,13 @@ TEST(ArgumentsTest, LaunchedDaemonGetsEverySetting) {
   const Arguments up = *parse_line(
       "up --nodes 3 --memory 12.5% --disk 0 --disk-dir /ssd --mount /mnt --log-dir /logs "
       "--state-dir /state --deadline 1.5s --io-timeout 2m --interface ib0 --ports 70-80 --threads "
-      "5 --archive-bandwidth 2GB/s --archive-concurrency 7");
+      "5 --archive-bandwidth 2GB/s --archive-concurrency 7 --min-nodes 2");
   const CommandLine command = make_launch_commands(up.launch, "", {"::1", 9}).back();
   const DaemonOptions daemon = parse_line(fmt::format("{}", fmt::join(command, " ")))->daemon;
-  EXPECT_THAT(daemon.settings, FieldsAre(3, FieldsAre(0, 12.5), testing::Optional(FieldsAre(0, 0)),
-                                         "/state", "/mnt", "/ssd", "/logs", 1500ms, 2min, "ib0",
-                                         FieldsAre(70, 80), 5, FieldsAre(2'000'000'000, 7)));
+  EXPECT_THAT(daemon.settings,
+              FieldsAre(3, 2, FieldsAre(0, 12.5), testing::Optional(FieldsAre(0, 0)), "/state",
+                        "/mnt", "/ssd", "/logs", 1500ms, 2min, "ib0", FieldsAre(70, 80), 5,
+                        FieldsAre(2'000'000'000, 7)));
   EXPECT_EQ(daemon.rank.value, 2);
   EXPECT_EQ(daemon.launch_monitor->to_string(), "[::1]:9");
 }

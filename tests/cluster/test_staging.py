@@ -1,23 +1,22 @@
 """Stage-in, stage-out and verify through the command line, on real daemons."""
 
-import base64
-import ctypes
-import json
 import os
-import random
 import signal
-import stat
 import subprocess
 
 import pytest
 
+from support.staging import (
+    assert_report_matches,
+    read_failures,
+    read_report,
+    read_tree,
+    write_files,
+)
 from support.store import wait_for_exit
 from support.system import wait_until
 
 MIB = 1 << 20
-LZMA_CRC64 = ctypes.CFUNCTYPE(ctypes.c_uint64, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64)(
-    ("lzma_crc64", ctypes.CDLL("liblzma.so.5"))
-)
 CORRUPTED_SIZE = 123457
 CORRUPTING_LIBRARY_SOURCE = f"""
 #include <sys/stat.h>
@@ -31,60 +30,6 @@ ssize_t pread(int descriptor, void *buffer, size_t size, off_t offset) {{
   return count;
 }}
 """
-
-
-def write_files(directory, sizes):
-    """Creates a file of seeded random bytes for each item of {relative path: size}."""
-    generator = random.Random(1)
-    for name, size in sizes.items():
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_bytes(generator.randbytes(size))
-    return directory
-
-
-def read_tree(directory, has_directory_mtimes=True):
-    """Returns {relative path: (mode, mtime, size, CRC-64/XZ)}."""
-    tree = {}
-    for path in directory.rglob("*"):
-        status = path.lstat()
-        if stat.S_ISDIR(status.st_mode):
-            details = (status.st_mtime_ns if has_directory_mtimes else None, None, None)
-        else:
-            contents = os.fsencode(os.readlink(path)) if path.is_symlink() else path.read_bytes()
-            details = (status.st_mtime_ns, len(contents), compute_checksum(contents))
-        tree[str(path.relative_to(directory))] = (status.st_mode, *details)
-    return tree
-
-
-def compute_checksum(contents):
-    """Uses liblzma, which is independent of the product's implementation."""
-    return f"crc64-xz:{LZMA_CRC64(contents, len(contents), 0):016x}"
-
-
-def read_report(report):
-    """Returns the lines by their exact path, and asserts that no path has two."""
-    lines = {}
-    for line in map(json.loads, report.read_bytes().splitlines()):
-        path = line["path"]
-        if "path_base64" in line:
-            path = os.fsdecode(base64.b64decode(line["path_base64"]))
-        assert path not in lines
-        lines[path] = line
-    return lines
-
-
-def read_failures(report):
-    return {path: line["error"] for path, line in read_report(report).items() if line["error"]}
-
-
-def assert_report_matches(report, tree):
-    actual = {
-        path: (line["status"], line["size"], line["checksum"])
-        for path, line in read_report(report).items()
-    }
-    assert actual == {
-        path: ("ok", size, checksum) for path, (_, _, size, checksum) in tree.items() if checksum
-    }
 
 
 def signal_node_during(store, arguments, destination, rank, signal_number):
@@ -199,7 +144,7 @@ def test_full_or_read_only_archive(start_store, tmp_path, small_archive, report)
     subprocess.run(["mount", "-o", "remount,ro", small_archive], check=True)
     store.run_cli("stage-out", "/", small_archive, "--report", report, expected_code=1)
     failures = read_failures(report)
-    assert set(failures) == {"large", "scan", "scan/empty"}
+    assert set(failures) == {"large", "scan"}  # The first run has verified scan/empty.
     assert all("Read-only file system" in error for error in failures.values())
 
 

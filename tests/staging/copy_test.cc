@@ -39,9 +39,17 @@ class StageOutTest : public StageInTest {
 
   /// Starts `make_task()` on rank 0 whenever a copy of the file "large" starts, `count` times.
   void run_during_copies(int count, std::function<Task<Status>()> make_task) {
-    set_archive_hook([=, this](const Operation& operation) mutable -> Status {
-      if (operation.name == "creat" && is_temporary_file_of(operation.path, "large") &&
-          count-- > 0) {
+    const auto is_trigger = [count](const Operation& operation) mutable {
+      return operation.name == "creat" && is_temporary_file_of(operation.path, "large") &&
+             count-- > 0;
+    };
+    run_at_operations(is_trigger, std::move(make_task));
+  }
+
+  void run_at_operations(std::function<bool(const Operation&)> is_trigger,
+                         std::function<Task<Status>()> make_task) {
+    set_archive_hook([=, this](const Operation& operation) -> Status {
+      if (is_trigger(operation)) {
         Executor& executor = get_nodes().get_node({}).get_executor();
         executor.post([&executor, make_task] { executor.spawn(expect_success(make_task())); });
       }
@@ -143,7 +151,38 @@ TEST_F(StageOutTest, CopiesEveryKindOfEntryDurably) {
     EXPECT_TRUE(compare_report(get_input()));
     EXPECT_THAT(get_archive().get_unsynced_paths(), IsEmpty());
     EXPECT_EQ(get_archive().get_allocated_bytes("/new/output/sparse"), kBlockSize);
+    Tree edited = get_input();
+    for (auto& [path, entry] : edited) std::ranges::reverse(entry.contents);
+    get_archive().add_tree("/new/output", edited);
   }
+}
+
+TEST_F(StageOutTest, RepetitionCopiesOnlyFailedChangedAndMissingFiles) {
+  set_archive_hook([](const Operation& operation) {
+    return is_temporary_file_of(operation.path, "large") ? Error{ENOSPC} : Status();
+  });
+  expect_only_failure("large", "No space left");
+  ASSERT_TRUE(run_task(write_store_file(get_file_system(), "/data/small", "new")));
+  ASSERT_TRUE(get_archive().unlink_file("/output/sparse"));
+  std::set<std::string> copied_paths;
+  set_archive_hook([&](const Operation& operation) {
+    if (operation.name == "rename") copied_paths.insert(operation.new_path);
+    return Status();
+  });
+  ASSERT_TRUE(check_success(stage_out()));
+  EXPECT_THAT(copied_paths, ElementsAre("/output/large", "/output/small", "/output/sparse"));
+  EXPECT_TRUE(compare_trees(get_output(), read_store()));
+  EXPECT_TRUE(compare_report(read_store()));
+}
+
+TEST_F(StageOutTest, RepetitionOfMoreFilesThanTheNodesRememberSkipsSome) {
+  Tree tree;
+  for (int index = 0; index < 1000; ++index) tree[std::to_string(index)] = make_random_file(10);
+  get_archive().add_tree("/input", tree);
+  ASSERT_TRUE(check_success(stage_in()));
+  for (int run_index = 0; run_index < 2; ++run_index) ASSERT_TRUE(check_success(stage_out()));
+  EXPECT_THAT(get_files().read_log(), HasSubstr("already verified"));
+  EXPECT_TRUE(compare_report(get_input()));
 }
 
 TEST_F(StageOutTest, FullArchiveFailsOnlyTheFileThatDoesNotFit) {
@@ -244,7 +283,11 @@ TEST_F(StageOutTest, FileThatIsRenamedDuringWalkIsCopiedUnderItsNewName) {
 
 TEST_F(StageOutTest, TreeThatKeepsChangingIsReported) {
   std::string path = "/data/small";
-  run_during_copies(INT_MAX, [&] {
+  // Each pass examines the published file once, whether it copies or skips it.
+  const auto is_trigger = [](const Operation& operation) {
+    return operation.name == "lstat" && operation.path == "/output/large";
+  };
+  run_at_operations(is_trigger, [&] {
     const std::string old_path = std::exchange(path, path + "+");
     return rename_store_file(get_file_system(), old_path, path);
   });

@@ -1,34 +1,15 @@
 // Staging while nodes crash, pause or are isolated.
 
-#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
-#include "base/planted_bug.h"
 #include "staging/paths.h"
+#include "staging/seeded_fault.h"
 #include "staging/session_messages.h"
-#include "staging/staging_cluster.h"
 
 namespace mayfly {
 namespace {
 
 using Operation = SimulatedArchive::Operation;
-
-enum class Fault : uint8_t {
-  kSilentCrash,
-  kAnnouncedCrash,
-  kPause,
-  kIsolation,
-  kUnreliableNetwork
-};
-constexpr uint64_t kFaultCount = 5;
-
-/// A resumed node may still create and remove a temporary file, which sets a directory's mtime.
-Tree clear_directory_mtimes(Tree tree) {
-  for (auto& [path, entry] : tree) {
-    if (entry.type == EntryType::kDirectory) entry.attributes.mtime_ns = 0;
-  }
-  return tree;
-}
 
 void overwrite_all_files(StagingCluster& cluster, NodeId node) {
   for (const auto& [path, entry] : cluster.get_input()) {
@@ -38,58 +19,12 @@ void overwrite_all_files(StagingCluster& cluster, NodeId node) {
   }
 }
 
-/// Injects one fault at a seeded operation of the archive. Every other seed hits the coordinator.
-class SeededFaultTest : public testing::TestWithParam<uint64_t>, public StagingCluster {
+class SeededFaultTest : public testing::TestWithParam<uint64_t>,
+                        public StagingCluster,
+                        public SeededFault {
  protected:
   SeededFaultTest()
-      : StagingCluster(3 + GetParam() % 3, GetParam()),
-        fault_(static_cast<Fault>(GetParam() % kFaultCount)),
-        victim_{static_cast<uint32_t>(GetParam() % 2)} {}
-
-  void schedule_fault() {
-    const uint64_t operation_index = get_simulation().get_random_below(200);
-    get_archive().set_faults({.before_operation = [=, this](const Operation&) {
-      if (operation_count_++ == operation_index) {
-        get_simulation().schedule_event(0s, [this] { inject_fault(); });
-      }
-      return Status();
-    }});
-  }
-
-  void end_fault() {
-    ASSERT_TRUE(has_injected_fault_);
-    SimulatedCluster& nodes = get_nodes();
-    nodes.is_alive(victim_) ? nodes.resume_node(victim_) : nodes.restart_node(victim_);
-    nodes.heal_partitions();
-    nodes.get_network().set_conditions({});
-    get_simulation().run_for(10s);
-    ASSERT_TRUE(nodes.wait_until_protected());
-  }
-
-  static constexpr NodeId kSurvivor{2};
-
- private:
-  void inject_fault() {
-    has_injected_fault_ = true;
-    switch (fault_) {
-      case Fault::kSilentCrash:
-      case Fault::kAnnouncedCrash:
-        return get_nodes().crash_node(victim_, fault_ == Fault::kAnnouncedCrash);
-      case Fault::kPause:
-        return get_nodes().pause_node(victim_);
-      case Fault::kIsolation:
-        return get_nodes().partition_nodes({victim_});
-      case Fault::kUnreliableNetwork:
-        return get_nodes().get_network().set_conditions({.loss_probability = 0.005,
-                                                         .duplicate_probability = 0.1,
-                                                         .reorder_probability = 0.005});
-    }
-  }
-
-  const Fault fault_;
-  const NodeId victim_;
-  uint64_t operation_count_ = 0;
-  bool has_injected_fault_ = false;
+      : StagingCluster(3 + GetParam() % 3, GetParam()), SeededFault(*this, GetParam()) {}
 };
 
 TEST_P(SeededFaultTest, StageInCompletesAndReturningNodeOverwritesNothing) {
@@ -121,20 +56,7 @@ TEST_P(SeededFaultTest, StageOutCompletesAndReturningNodeOverwritesNothing) {
       compare_trees(clear_directory_mtimes(get_output()), clear_directory_mtimes(expected)));
 }
 
-uint64_t get_seed_count() {
-  const char* text = std::getenv("MAYFLY_STAGING_SEEDS");
-  return text != nullptr ? std::stoull(text) : 30;
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededFaultTest, testing::Range<uint64_t>(0, get_seed_count()));
-
-/// Checks that `scenario` passes, and that it fails without the protocol rule `bug_name`.
-void expect_rule_is_needed(std::string_view bug_name, testing::AssertionResult (*scenario)()) {
-  EXPECT_TRUE(scenario());
-  planted_bug = bug_name;
-  const absl::Cleanup restore_rule = [] { planted_bug = {}; };
-  EXPECT_FALSE(scenario());
-}
 
 TEST(StagingRuleTest, SuccessorUnlinksTemporaryFileOfNodePausedBeforeRename) {
   expect_rule_is_needed("staging_keeps_temporary_files", [] {
@@ -154,6 +76,8 @@ TEST(StagingRuleTest, SuccessorUnlinksTemporaryFileOfNodePausedBeforeRename) {
     EXPECT_TRUE(cluster.stage_out());
     overwrite_all_files(cluster, {});
     EXPECT_TRUE(cluster.stage_out());
+    // A read-only directory would refuse the rename even without the rule.
+    EXPECT_TRUE(cluster.get_archive().set_mode(delayed_rename->path.substr(0, delayed_rename->path.rfind('/')), 0700));
     std::ignore = cluster.get_archive().rename_file(delayed_rename->path, delayed_rename->new_path);
     const std::string path = delayed_rename->new_path.substr(std::string_view("/output/").size());
     return testing::AssertionResult(cluster.get_output()[path].contents == "new");

@@ -21,7 +21,8 @@ class PlanTest : public testing::Test, public StagingCluster {
   void send_heartbeat(NodeId node, bool withdraws_plan = false) {
     staging::RenewPlan request{.sequence = ++sequence_, .host_name = "host0"};
     if (!withdraws_plan) {
-      request.plan = {{{Direction::kStageOut, "/output", "/data"}}, get_files().get_report_path()};
+      request.plan = {{{Direction::kStageOut, "/output", "/data"}},
+                      {get_files().get_report_path()}};
     }
     channel_ = *open_channel(node);
     ASSERT_TRUE(check_success(call_session(channel_, request, 2s)));

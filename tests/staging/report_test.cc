@@ -108,7 +108,7 @@ TEST_F(VerifyTest, NamesLineAndFieldOfMalformedReport) {
 
 TEST(ReportWriterTest, RetractionRemovesOnlyEarlierRecordsOfItsSubtreeAndTransfer) {
   const ReportFiles files;
-  ReportWriter writer(files.get_report_path());
+  ReportWriter writer({files.get_report_path()});
   writer.begin_transfer("/first");
   writer.add_event(FileRecord{"scan/file"});
   writer.begin_transfer("/second");
@@ -116,7 +116,8 @@ TEST(ReportWriterTest, RetractionRemovesOnlyEarlierRecordsOfItsSubtreeAndTransfe
   writer.add_event(FileRecord{"scan2/file"});
   writer.add_event(Retraction{"scan"});
   writer.add_event(FileRecord{"scan/file"});
-  ASSERT_TRUE(writer.write_report([](const ReportLine& line) { FAIL() << line.record.path; }));
+  ASSERT_TRUE(writer.write_report(
+      [](const ReportLine& line) { EXPECT_FALSE(line.record.error) << line.record.path; }));
   EXPECT_THAT(files.read_report(), ElementsAre(ReportLine{"/first", {"scan/file"}},
                                                ReportLine{"/second", {"scan2/file"}},
                                                ReportLine{"/second", {"scan/file"}}));
@@ -124,7 +125,7 @@ TEST(ReportWriterTest, RetractionRemovesOnlyEarlierRecordsOfItsSubtreeAndTransfe
 
 TEST(ReportWriterTest, NamesFailuresEvenIfReportCannotBeWritten) {
   const ReportFiles files;
-  ReportWriter writer(files.get_path("missing/report"));
+  ReportWriter writer({files.get_path("missing/report")});
   writer.begin_transfer("/archive");
   writer.add_event(FileRecord{.path = "file", .error = "lost"});
   std::vector<std::string> failures;

@@ -270,6 +270,14 @@ Status SimulatedArchive::make_directory(const std::string& path, uint32_t mode) 
   return {};
 }
 
+Status SimulatedArchive::remove_directory(const std::string& path) {
+  RETURN_IF_ERROR(find_inode({"rmdir", path}, true));
+  if (!list_directory(path).empty()) return Error{ENOTEMPTY};
+  RETURN_IF_ERROR(modify_parent(path));
+  inodes_.erase(path);
+  return {};
+}
+
 Result<std::unique_ptr<ArchiveListing>> SimulatedArchive::open_directory(const std::string& path) {
   ASSIGN_OR_RETURN(const auto inode, find_inode({"opendir", path}));
   if (inode->type != EntryType::kDirectory) return Error{ENOTDIR};

@@ -58,6 +58,7 @@ class SimulatedArchive final : public Archive {
   Status rename_file(const std::string& path, const std::string& new_path) override;
   Status unlink_file(const std::string& path) override;
   Status make_directory(const std::string& path, uint32_t mode) override;
+  Status remove_directory(const std::string& path) override;
   Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) override;
   Status sync_directory(const std::string& path,
                         std::optional<PreservedAttributes> attributes) override;

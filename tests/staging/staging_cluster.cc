@@ -135,20 +135,26 @@ Result<DaemonChannel> StagingCluster::open_channel(NodeId node) {
   });
 }
 
+DaemonConnector StagingCluster::make_connector() {
+  return {.node_count = nodes_.get_options().node_count,
+          .open_channel = [this](NodeId node, Duration) { return open_channel(node); }};
+}
+
+StagingClientOptions StagingCluster::make_client_options(std::function<bool()> is_interrupted) {
+  const TimePoint deadline = simulation_.get_time() + 1h;
+  return {
+      .report_paths = {files_.get_report_path()},
+      .output = files_.get_log(),
+      .is_interrupted = [=, this] { return is_interrupted() || simulation_.get_time() > deadline; },
+      .runtime = {[this] { return simulation_.get_time(); },
+                  [this](Duration duration) { simulation_.run_for(duration); },
+                  [this] { return simulation_.get_random(); }}};
+}
+
 Status StagingCluster::run_transfer(const Transfer& transfer,
                                     std::function<bool()> is_interrupted) {
-  const DaemonConnector connector{
-      .node_count = nodes_.get_options().node_count,
-      .open_channel = [this](NodeId node, Duration) { return open_channel(node); }};
-  const TimePoint deadline = simulation_.get_time() + 1h;
-  return run_transfers(
-      connector, {transfer},
-      {.report_path = files_.get_report_path(),
-       .output = files_.get_log(),
-       .is_interrupted = [&] { return is_interrupted() || simulation_.get_time() > deadline; },
-       .runtime = {[this] { return simulation_.get_time(); },
-                   [this](Duration duration) { simulation_.run_for(duration); },
-                   [this] { return simulation_.get_random(); }}});
+  return run_transfers(make_connector(), {transfer},
+                       make_client_options(std::move(is_interrupted)));
 }
 
 Tree StagingCluster::read_store(NodeId node) {

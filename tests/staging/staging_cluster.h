@@ -39,6 +39,12 @@ class StagingCluster {
 
   /// Calls through the channel run the simulation.
   Result<DaemonChannel> open_channel(NodeId node);
+  DaemonConnector make_connector();
+
+  /// Uses `get_files()` and the simulated time. Interrupts the client after an hour at the latest.
+  StagingClientOptions make_client_options(std::function<bool()> is_interrupted = [] {
+    return false;
+  });
 
   /// Both start with rank 0 as the coordinator, and write the report of `get_files()`.
   Status stage_in() { return run_transfer({Direction::kStageIn, "/input", "/data"}); }

@@ -1,0 +1,124 @@
+#include "cli/staging_options.h"
+
+#include <CLI/CLI.hpp>
+
+#include "staging/path_selection.h"
+
+namespace mayfly {
+namespace {
+
+void add_filter_options(CLI::App& app, Arguments& arguments, std::string_view scope) {
+  const auto add_option = [&](const std::string& name, const std::string& type_name,
+                              const std::string& description, auto add_rules) {
+    const auto apply_value = [name, add_rules, &arguments](const std::string& value) {
+      if (arguments.transfers.empty()) {
+        throw CLI::ValidationError(name,
+                                   "must follow the --stage-in or --stage-out that it filters");
+      }
+      const Status status = add_rules(value, arguments.transfers.back().filter);
+      if (!status) throw CLI::ValidationError(name, status.get_error().to_string());
+    };
+    app.add_option_function<std::string>(name, apply_value, description)
+        ->type_name(type_name)
+        ->trigger_on_parse();
+  };
+  for (const bool is_include : {true, false}) {
+    const std::string name = is_include ? "--include" : "--exclude";
+    add_option(name, "PATTERN", fmt::format("As in rsync: the first match decides{}", scope),
+               [=](const std::string& text, PathFilter& filter) {
+                 return filter.add_rule(is_include, text);
+               });
+    add_option(name + "-from", "FILE", fmt::format("Read one {} pattern from each line", name),
+               [=](const std::string& path, PathFilter& filter) {
+                 return read_filter_rules(path, is_include, filter);
+               });
+  }
+}
+
+void add_report_options(CLI::App& app, Direction direction, Arguments& arguments) {
+  ReportPaths& paths = arguments.staging.report_paths;
+  const bool is_stage_out = direction == Direction::kStageOut;
+  app.add_option(
+         "--report", paths.report,
+         fmt::format("Write one JSON line for each {}file", is_stage_out ? "staged-out " : ""))
+      ->type_name("FILE");
+  if (!is_stage_out) return;
+  CLI::Option* checksum =
+      app.add_option_function<std::string>(
+             "--checksum", [&arguments](const std::string&) { arguments.computes_sha256 = true; },
+             "Write a list of the staged-out files for `sha256sum -c`")
+          ->check(CLI::IsMember({"sha256"}, CLI::ignore_case));
+  app.add_option("--checksum-file", paths.checksum_list,
+                 "The list's path (default: REPORT.sha256, or mayfly.sha256 without --report)")
+      ->type_name("FILE")
+      ->needs(checksum);
+}
+
+}  // namespace
+
+void add_run_staging_options(CLI::App& app, Arguments& arguments) {
+  using PathPair = std::pair<std::string, std::string>;
+  std::vector<Transfer>& transfers = arguments.transfers;
+  const auto add_stage_in = [&transfers](const PathPair& paths) {
+    transfers.push_back({Direction::kStageIn, paths.first, paths.second});
+  };
+  const auto add_stage_out = [&transfers](const PathPair& paths) {
+    transfers.push_back({Direction::kStageOut, paths.second, paths.first});
+  };
+  app.add_option_function<PathPair>("--stage-in", add_stage_in, "Copy a directory in; repeatable")
+      ->type_name("ARCHIVE_DIR STORE_PATH")
+      ->trigger_on_parse();
+  app.add_option_function<PathPair>("--stage-out", add_stage_out,
+                                    "Copy a directory out; repeatable")
+      ->type_name("STORE_PATH ARCHIVE_DIR")
+      ->trigger_on_parse();
+  add_filter_options(app, arguments, "; for the preceding --stage-in or --stage-out");
+  add_report_options(app, Direction::kStageOut, arguments);
+}
+
+void add_transfer_options(CLI::App& app, Direction direction, Arguments& arguments) {
+  std::vector<Transfer>& transfers = arguments.transfers;
+  app.preparse_callback([&transfers, direction](size_t) { transfers.push_back({direction}); });
+  const auto add_path = [&](bool is_archive, const std::string& description) {
+    const auto set_path = [&transfers, is_archive](const std::string& path) {
+      (is_archive ? transfers.back().archive_directory : transfers.back().store_path) = path;
+    };
+    app.add_option_function<std::string>(is_archive ? "ARCHIVE_DIR" : "STORE_PATH", set_path,
+                                         description)
+        ->required();
+  };
+  add_path(direction == Direction::kStageIn, "Source");
+  add_path(direction == Direction::kStageOut, "Destination");
+  add_filter_options(app, arguments, "");
+  add_report_options(app, direction, arguments);
+
+  StagingClientOptions& options = arguments.staging;
+  CLI::Option* files_from =
+      app.add_option(
+             "--files-from", options.file_list_path,
+             "Copy only these paths below the source, one on each line; - is standard input")
+          ->type_name("FILE");
+  app.add_flag_callback(
+         "-0,--from0", [&options] { options.file_list_delimiter = '\0'; },
+         "The paths of --files-from end with NUL")
+      ->needs(files_from);
+  app.add_option("--retry", options.retry_report_path, "Copy only what failed in this report")
+      ->type_name("REPORT")
+      ->excludes(files_from);
+  app.add_flag("-n,--dry-run", options.is_dry_run, "Print what would be copied, and write nothing");
+}
+
+Status complete_staging_options(Arguments& arguments) {
+  if (!arguments.computes_sha256) return {};
+  for (Transfer& transfer : arguments.transfers) {
+    transfer.computes_sha256 = transfer.direction == Direction::kStageOut;
+  }
+  ReportPaths& paths = arguments.staging.report_paths;
+  if (paths.checksum_list.empty()) {
+    paths.checksum_list = (paths.report.empty() ? "mayfly" : paths.report) + ".sha256";
+  }
+  if (paths.checksum_list != paths.report) return {};
+  return make_error(EINVAL, "--report and --checksum-file are both '{}'", paths.report);
+}
+
+}  // namespace mayfly

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "staging/attempt.h"
+
+namespace mayfly::staging {
+
+/// An archive file that the first blocking call on it opens and the last one may close, because a
+/// switch to a blocking thread and back costs more than copying a small file.
+class LazyArchiveFile {
+ public:
+  LazyArchiveFile(const Attempt& attempt, std::string path, OpenMode mode)
+      : attempt_(attempt), path_(std::move(path)), mode_(mode) {}
+
+  const std::string& get_path() const { return path_; }
+
+  /// Returns the sum of the `byte_count` of all calls so far.
+  uint64_t get_transferred_bytes() const { return transferred_bytes_; }
+
+  /// Yields the `Result` of `function(ArchiveFile&)`, which transfers up to `byte_count` bytes, or
+  /// the error of opening the file. Await one call at a time.
+  template <typename Function>
+  auto run_function(Function function, uint64_t byte_count = 0) {
+    transferred_bytes_ += byte_count;
+    return attempt_.call_archive(
+        [this, function](Archive& archive) -> std::invoke_result_t<Function, ArchiveFile&> {
+          if (!file_) {
+            ASSIGN_OR_RETURN(file_, archive.open_file(path_, mode_));
+          }
+          return function(*file_);
+        },
+        byte_count);
+  }
+
+  /// As `run_function`, and closes the file.
+  template <typename Function>
+  auto run_and_close(Function function, uint64_t byte_count = 0) {
+    return run_function(
+        [this, function](ArchiveFile& file) {
+          const std::unique_ptr<ArchiveFile> owner = std::move(file_);
+          return function(file);
+        },
+        byte_count);
+  }
+
+  /// Does nothing unless the file is open.
+  Task<> close_file() {
+    if (file_) std::ignore = co_await run_and_close([](ArchiveFile&) { return Status(); });
+  }
+
+ private:
+  const Attempt& attempt_;
+  const std::string path_;
+  const OpenMode mode_;
+  std::unique_ptr<ArchiveFile> file_;
+  uint64_t transferred_bytes_ = 0;
+};
+
+/// Awaits `use(LazyArchiveFile&)`, and closes the file outside the executor.
+template <typename Use>
+std::invoke_result_t<Use, LazyArchiveFile&> use_archive_file(const Attempt& attempt,
+                                                             std::string path, OpenMode mode,
+                                                             Use use) {
+  LazyArchiveFile file(attempt, std::move(path), mode);
+  auto result = co_await use(file);
+  co_await file.close_file();
+  co_return result;
+}
+
+}  // namespace mayfly::staging

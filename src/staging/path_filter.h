@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace mayfly {
+
+/// Include and exclude rules with rsync's patterns (see docs/staging.md).
+struct PathFilter {
+  struct Rule {
+    bool is_include = false;
+    std::string pattern;
+  };
+
+  std::vector<Rule> rules;
+
+  /// Appends the value of `--include` or `--exclude`. The prefixes "+ " and "- " override
+  /// `is_include`, and "!" removes all earlier rules. Fails if the rules exceed 64 KiB.
+  Status add_rule(bool is_include, std::string_view text);
+
+  /// Returns whether the first rule that matches `path`, which is relative to the staged directory,
+  /// excludes it. The caller does not descend into an excluded directory.
+  bool is_excluded(std::string_view path, bool is_directory) const;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,122 @@
+#include "staging/path_selection.h"
+
+#include <algorithm>
+#include <climits>
+#include <filesystem>
+
+#include "base/units.h"
+#include "staging/paths.h"
+#include "staging/report_reader.h"
+
+namespace mayfly {
+namespace {
+
+constexpr size_t kMaxPartBytes = 512 * kKiB;
+
+std::string_view get_parent_path(std::string_view path) {
+  const size_t slash_index = path.rfind('/');
+  return path.substr(0, slash_index == std::string_view::npos ? 0 : slash_index);
+}
+
+}  // namespace
+
+Status PathSelection::add_path(std::string_view path) {
+  if (path.size() >= PATH_MAX) {
+    return make_error(EINVAL, "a path of {} bytes exceeds the limit of {}", path.size(),
+                      PATH_MAX - 1);
+  }
+  const std::vector<std::string> components = split_path(path);
+  if (std::ranges::count(components, "..") != 0) {
+    return make_error(EINVAL, "the path {:?} contains \"..\"", path);
+  }
+  paths_.insert(fmt::to_string(fmt::join(components, "/")));
+  return {};
+}
+
+bool PathSelection::contains_path(std::string_view path) const {
+  while (!path.empty() && !paths_.contains(path)) path = get_parent_path(path);
+  return paths_.contains(path);
+}
+
+std::vector<std::vector<std::string>> PathSelection::split_into_parts() const {
+  std::vector<std::vector<std::string>> parts;
+  size_t part_bytes = kMaxPartBytes;
+  for (const std::string& path : paths_) {
+    if (!path.empty() && contains_path(get_parent_path(path))) continue;
+    if (part_bytes >= kMaxPartBytes) {
+      parts.emplace_back();
+      part_bytes = 0;
+    }
+    parts.back().push_back(path);
+    part_bytes += sizeof(std::string) + path.size();
+  }
+  return parts;
+}
+
+Result<PathSelection> read_file_list(const std::string& list_path, char delimiter) {
+  LineReader reader("file list", list_path, delimiter);
+  PathSelection selection;
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<std::string_view> line, reader.read_list_entry());
+    if (!line) return selection;
+    const Status status = selection.add_path(*line);
+    if (!status) return reader.make_line_error(status.get_error().message);
+  }
+}
+
+Status read_filter_rules(const std::string& list_path, bool is_include, PathFilter& filter) {
+  LineReader reader("pattern list", list_path);
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<std::string_view> line, reader.read_list_entry());
+    if (!line) return {};
+    // rsync takes the space literally, and the pattern then silently matches nothing.
+    if (line->ends_with(' ') || line->ends_with('\t')) {
+      return reader.make_line_error(fmt::format(
+          "the pattern {:?} ends with white space; write \"[ ]\" to match a space", *line));
+    }
+    RETURN_IF_ERROR(filter.add_rule(is_include, *line));
+  }
+}
+
+Result<PathSelection> select_failed_paths(const std::string& report_path,
+                                          const Transfer& transfer) {
+  if (std::error_code error; report_path == "-" || std::filesystem::is_other(report_path, error)) {
+    return make_error(EINVAL, "the report {:?} is read twice, so it must be a regular file",
+                      report_path);
+  }
+  ReportReader reader(report_path);
+  PathSelection selection;
+  bool has_line = false;
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader.read_line());
+    if (!line) break;
+    if (line->archive_directory != transfer.archive_directory) continue;
+    has_line = true;
+    const FileRecord& record = line->record;
+    const bool lacks_sha256 =
+        transfer.computes_sha256 && record.type == EntryType::kRegular && record.sha256.empty();
+    if (record.error || lacks_sha256) RETURN_IF_ERROR(selection.add_path(record.path));
+  }
+  if (has_line) return selection;
+  return make_error(EINVAL, "the report {:?} has no line for the archive directory {:?}",
+                    report_path, transfer.archive_directory);
+}
+
+Status copy_unselected_lines(const std::string& report_path, const Transfer& transfer,
+                             const PathSelection& selection, ReportWriter& writer) {
+  ReportReader reader(report_path);
+  std::string archive_directory;
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader.read_line());
+    if (!line) return {};
+    if (std::exchange(archive_directory, line->archive_directory) != line->archive_directory) {
+      writer.begin_transfer(archive_directory);
+    }
+    if (archive_directory != transfer.archive_directory ||
+        !selection.contains_path(line->record.path)) {
+      writer.add_event(line->record);
+    }
+  }
+}
+
+}  // namespace mayfly

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "staging/report_writer.h"
+#include "staging/transfer.h"
+
+namespace mayfly {
+
+/// Paths relative to a staged directory, each of which stands for everything at and below it.
+class PathSelection {
+ public:
+  /// Ignores "." and extra slashes, so "" selects everything. Fails if `path` contains "..".
+  Status add_path(std::string_view path);
+
+  /// Returns whether the normalized `path` or one of its ancestors was added.
+  bool contains_path(std::string_view path) const;
+
+  /// Divides the paths into lists that fit into one message each. No path lies within another.
+  std::vector<std::vector<std::string>> split_into_parts() const;
+
+ private:
+  std::set<std::string, std::less<>> paths_;
+};
+
+/// Reads the value of `--files-from`, whose paths end with `delimiter`.
+Result<PathSelection> read_file_list(const std::string& list_path, char delimiter);
+
+/// Adds each line of the value of `--include-from` or `--exclude-from` to `filter`.
+Status read_filter_rules(const std::string& list_path, bool is_include, PathFilter& filter);
+
+/// Returns the paths that the report lists for the archive directory of the normalized `transfer`
+/// as failed, or without a checksum that `transfer` needs. Fails if it has no line of `transfer`.
+Result<PathSelection> select_failed_paths(const std::string& report_path, const Transfer& transfer);
+
+/// Adds the lines of the report to `writer`, except those that `selection` of `transfer` repeats.
+Status copy_unselected_lines(const std::string& report_path, const Transfer& transfer,
+                             const PathSelection& selection, ReportWriter& writer);
+
+}  // namespace mayfly
