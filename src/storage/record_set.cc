@@ -27,10 +27,14 @@ std::string_view RecordSet::Record::get_value() const {
   return {bytes_.get() + sizeof(Header) + header.key_size, header.value_size};
 }
 
-RecordSet::~RecordSet() {
-  uint64_t footprint = 0;
-  for (const Record& record : records_) footprint += record.get_footprint();
-  tiers_.resize_metadata(footprint, 0);
+RecordSet::~RecordSet() { erase_last_records(records_.size()); }
+
+void RecordSet::erase_last_records(size_t max_count) {
+  for (size_t count = 0; count < max_count && !is_empty(); ++count) {
+    const auto record = std::prev(records_.end());
+    tiers_.resize_metadata(record->get_footprint(), 0);
+    records_.erase(record);
+  }
 }
 
 uint64_t RecordSet::get_footprint(std::string_view key, std::string_view value) {

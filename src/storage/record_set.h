@@ -24,6 +24,9 @@ class RecordSet {
   void erase_record(std::string_view key);
   void scan_records(std::string_view first_key, ShardStore::RecordVisitor visitor) const;
 
+  bool is_empty() const { return records_.empty(); }
+  void erase_last_records(size_t max_count);
+
  private:
   /// One allocation that holds a `Header`, the key and the value.
   class Record {

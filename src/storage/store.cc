@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "storage/copy_reclaimer.h"
 #include "storage/extent_index.h"
 #include "storage/extent_merger.h"
 #include "storage/record_set.h"
@@ -19,7 +20,8 @@ struct StoreComponents {
         spill_queue(tiers.get_limits().headroom_bytes),
         spiller(executor, tiers, spill_queue, page_io),
         loader(page_io, tiers.get_limits().max_packed_pages_in_reads),
-        merger(executor, tiers, loader, spiller) {}
+        merger(executor, tiers, loader, spiller),
+        reclaimer(executor) {}
 
   Tiers tiers;
   PageIo page_io;
@@ -27,6 +29,7 @@ struct StoreComponents {
   Spiller spiller;
   SnapshotLoader loader;
   ExtentMerger merger;
+  CopyReclaimer reclaimer;
 };
 
 Task<Result<BlockList>> read_snapshot(SnapshotLoader& loader, Snapshot snapshot) {
@@ -39,22 +42,25 @@ class TieredShardStore final : public ShardStore {
  public:
   explicit TieredShardStore(StoreComponents& components)
       : components_(components),
-        records_(components.tiers),
+        records_(std::make_unique<RecordSet>(components.tiers)),
         index_(std::make_shared<ExtentIndex>(components.tiers, components.spill_queue)) {}
+  ~TieredShardStore() override {
+    components_.reclaimer.free_copy({std::move(records_), std::move(index_)});
+  }
 
   std::optional<std::string_view> get_record(std::string_view key) const override {
-    return records_.get_record(key);
+    return records_->get_record(key);
   }
 
   void put_record(std::string_view key, std::string_view value) override {
-    records_.put_record(key, value);
+    records_->put_record(key, value);
     components_.spiller.start_batches();
   }
 
-  void erase_record(std::string_view key) override { records_.erase_record(key); }
+  void erase_record(std::string_view key) override { records_->erase_record(key); }
 
   void scan_records(std::string_view first_key, RecordVisitor visitor) const override {
-    records_.scan_records(first_key, visitor);
+    records_->scan_records(first_key, visitor);
   }
 
   void write_blocks(FileId file, BlockList blocks) override {
@@ -84,7 +90,7 @@ class TieredShardStore final : public ShardStore {
 
   Space estimate_copy_space() const override {
     Space space = index_->estimate_copy_space();
-    records_.scan_records("", [&](std::string_view key, std::string_view value) {
+    records_->scan_records("", [&](std::string_view key, std::string_view value) {
       const uint64_t footprint = RecordSet::get_footprint(key, value);
       space.total_bytes += footprint;
       space.metadata_bytes += footprint;
@@ -101,7 +107,7 @@ class TieredShardStore final : public ShardStore {
 
  private:
   StoreComponents& components_;
-  RecordSet records_;
+  std::unique_ptr<RecordSet> records_;
   std::shared_ptr<ExtentIndex> index_;
 };
 

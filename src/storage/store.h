@@ -32,7 +32,7 @@ struct Space {
 
 /// The contents of one copy of one shard: ordered metadata records, and sparse file data.
 /// Mutations take effect at once and cannot fail, since their space was secured beforehand.
-/// Destroying it frees its space. All methods run on the executor.
+/// Destroying it frees its space, gradually if it is large. All methods run on the executor.
 class ShardStore {
  public:
   using RecordVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;

@@ -1,1 +1,4 @@
 mayfly_add_test(storage mayfly_runtime mayfly_storage)
+
+add_executable(store_benchmark benchmark_main.cc)
+target_link_libraries(store_benchmark PRIVATE mayfly_metadata mayfly_support)
