@@ -62,6 +62,8 @@ ViewChange ChangePlanner::plan_change(const RenewalRequests& requests) {
                          [&](ShardReport report) { return view.can_apply_merged(report); });
     std::ranges::copy_if(request.replaced, std::back_inserter(change.replaced),
                          [&](BackupReplacement entry) { return view.can_apply_replaced(entry); });
+    std::ranges::copy_if(request.migration_steps, std::back_inserter(change.migration_steps),
+                         [&](MigrationStep step) { return view.can_apply_step(step); });
   }
   change.evicted = select_evictions(view.get_member_count() - kMinMemberCount);
   return change;

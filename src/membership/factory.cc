@@ -47,6 +47,7 @@ class MembershipService final : public Membership {
   void replace_backup(BackupReplacement replacement) override {
     holder_.replace_backup(replacement);
   }
+  void propose_migration_step(MigrationStep step) override { holder_.propose_migration_step(step); }
 
  private:
   Task<Result<ExitNotice::Reply>> forward_exit_notice(ForwardedExitNotice notice) {

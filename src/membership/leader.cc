@@ -48,7 +48,7 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
   if (consensus_.is_last_voter()) replace_exited_peer(sender, request);
   bool is_granted = false;
   if (context_.log.can_vote() && context_.leader_tracker.get_leader() == context_.self) {
-    if (request.is_urgent) request_round();
+    if (request.is_urgent || !request.migration_steps.empty()) request_round();
     const std::pair lease(sender, request.lease_id);
     const std::shared_ptr<Batch> batch = open_batch_;
     batch->requests[sender] = std::move(request);

@@ -41,6 +41,13 @@ void LeaseHolder::replace_backup(BackupReplacement replacement) {
   schedule_request(kReportDelay);
 }
 
+void LeaseHolder::propose_migration_step(MigrationStep step) {
+  if (!context_.view.can_apply_step(step)) return;
+  std::erase_if(migration_steps_, [&](MigrationStep other) { return other.shard == step.shard; });
+  migration_steps_.push_back(step);
+  schedule_request(kReportDelay);
+}
+
 void LeaseHolder::add_report(PendingReports& reports, ShardReport report) {
   Epoch& epoch = reports[report.shard];
   epoch = std::max(epoch, report.epoch);
@@ -100,6 +107,8 @@ void LeaseHolder::send_requests() {
   std::erase_if(replaced_, [this](BackupReplacement replacement) {
     return !context_.view.can_apply_replaced(replacement);
   });
+  std::erase_if(migration_steps_,
+                [this](MigrationStep step) { return !context_.view.can_apply_step(step); });
   const RenewalRequest request{.epoch = context_.log.get_epoch(),
                                .lease_id = context_.log.get_lease_id(),
                                .is_urgent = !has_lease(),
@@ -109,7 +118,8 @@ void LeaseHolder::send_requests() {
                                .unreachable_peers = probe_unreachable_members(),
                                .synced = prune_reports(synced_),
                                .merged = prune_reports(merged_),
-                               .replaced = replaced_};
+                               .replaced = replaced_,
+                               .migration_steps = migration_steps_};
   const NodeId leader = context_.leader_tracker.get_leader();
   context_.executor.spawn(request_lease(leader, request));
   if (attempt_count_ <= 1) return;

@@ -20,6 +20,7 @@ class LeaseHolder {
   void report_synced(ShardReport report) { add_report(synced_, report); }
   void report_merged(ShardReport report) { add_report(merged_, report); }
   void replace_backup(BackupReplacement replacement);
+  void propose_migration_step(MigrationStep step);
 
  private:
   using PendingReports = absl::btree_map<ShardId, Epoch>;
@@ -46,7 +47,8 @@ class LeaseHolder {
   uint32_t search_rank_;
   PendingReports synced_;
   PendingReports merged_;
-  std::vector<BackupReplacement> replaced_;  ///< At most one for each shard.
+  std::vector<BackupReplacement> replaced_;     ///< At most one for each shard.
+  std::vector<MigrationStep> migration_steps_;  ///< At most one for each shard.
   Condition schedule_changed_;
 };
 

@@ -55,6 +55,9 @@ class Membership {
   virtual void report_synced(ShardReport report) = 0;
   virtual void report_merged(ShardReport report) = 0;
   virtual void replace_backup(BackupReplacement replacement) = 0;
+
+  /// Proposes `step` for as long as it is applicable, in place of an earlier step for its shard.
+  virtual void propose_migration_step(MigrationStep step) = 0;
 };
 
 }  // namespace mayfly

@@ -86,6 +86,7 @@ struct RenewalRequest {
   std::vector<ShardReport> synced;
   std::vector<ShardReport> merged;
   std::vector<BackupReplacement> replaced;
+  std::vector<MigrationStep> migration_steps;
 
   bool is_valid() const { return address.size() <= kMaxAddressSize; }
 };

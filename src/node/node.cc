@@ -4,6 +4,7 @@
 #include "fs/cluster_file_system.h"
 #include "fs/import_control.h"
 #include "metadata/metadata_service.h"
+#include "replication/rebalancer.h"
 
 namespace mayfly {
 
@@ -15,6 +16,7 @@ struct Node::Components {
   FileCache cache{context};
   SpaceLedger ledger{context};
   ReplicaSet replicas{context, ledger};
+  Rebalancer rebalancer{context, ledger, replicas};
   ShardServer shard_server{context, replicas, ledger};
   MetadataService metadata{context, replicas, shard_server, shard_client};
   BlockCache blocks{block_cache_region, context.budget.readahead_bytes};
@@ -30,6 +32,7 @@ Node::Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store
                          options.io_timeout,
                          options.block_cache_region}) {
   start_client(components_->client);
+  if (options.rebalances) executor.spawn(components_->rebalancer.run_rounds());
 }
 
 Node::~Node() = default;

@@ -78,6 +78,31 @@ struct Backfill {
   Mutation page;
 };
 
+/// Asks a node to become the target of a migration. Fails with ENOSPC if it declines.
+struct OfferBackup {
+  static constexpr std::string_view kName = "replication.offer_backup";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  Space space;
+  /// Set if the sender is short of space: the migration helps if the target keeps more than this.
+  std::optional<uint64_t> min_free_bytes;
+  bool evens_copy_counts = false;
+};
+
+/// Ends the backfill of a migration's target. Fails with EAGAIN until the target has applied the
+/// mutations after `start_sequence` up to `end_sequence`.
+struct SealMigration {
+  static constexpr std::string_view kName = "replication.seal_migration";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  CopyAddress copy;
+  uint64_t start_sequence = 0;
+  uint64_t end_sequence = 0;
+  Footprint uncertain;  ///< Of the backup at `end_sequence`.
+};
+
 /// Reads a page of the mutations that a syncing backup has received.
 struct ExportChanges {
   static constexpr std::string_view kName = "replication.export_changes";

@@ -39,6 +39,14 @@ void Replica::apply_backfill(Mutation page) {
   apply_mutation(*store_, std::move(page));
 }
 
+bool Replica::seal_migration(SealMigration seal) {
+  applied_sequence_ = std::max(applied_sequence_, seal.start_sequence);
+  if (applied_sequence_ < seal.end_sequence) return false;
+  // Forwarded mutations state `start_sequence` as committed, which `end_sequence` may equal.
+  uncertain_.push_back({seal.end_sequence + 1, std::move(seal.uncertain)});
+  return true;
+}
+
 void Replica::mark_in_sync() {
   skipped_ranges_.clear();
   overlay_.reset();

@@ -30,6 +30,10 @@ class Replica {
   /// Does nothing if the copy is in sync, as it still is after both holders were evicted at once.
   void apply_backfill(Mutation page);
 
+  /// Takes over the stream position and the uncertain changes of the backup that this copy will
+  /// replace. Returns false if some forwarded mutations are still missing.
+  bool seal_migration(SealMigration seal);
+
   void mark_in_sync();
 
   /// Returns null unless the overlay includes the stream's whole prefix. Until then it may be

@@ -16,6 +16,7 @@ ReplicaSet::ReplicaSet(const NodeContext& context, SpaceLedger& ledger)
   };
   context.endpoint.handle_calls<Replicate>(handler);
   context.endpoint.handle_calls<Backfill>(handler);
+  context.endpoint.handle_calls<SealMigration>(handler);
   context.endpoint.handle_calls<ExportChanges>(handler);
   context.endpoint.handle_calls<ReadBackup>(handler);
   context.endpoint.handle_calls<ReadFallback>(handler);
@@ -55,11 +56,12 @@ std::shared_ptr<Replica> ReplicaSet::find_replica(ShardId shard, Epoch created) 
 void ReplicaSet::update_shard(ShardId id) {
   const ShardAssignment& assignment = context_.get_view().get_assignment(id);
   const CopyId new_copy{context_.get_self(), context_.get_epoch()};
+  const bool is_new_target = is_migration_target({id, new_copy.created});
   // A restarted daemon has no lease id while it replays the assignments of its predecessor.
-  if ((assignment.primary == new_copy || assignment.backup == new_copy) &&
+  if ((assignment.primary == new_copy || assignment.backup == new_copy || is_new_target) &&
       context_.membership.get_lease_id() != LeaseId{}) {
-    shards_[id].replicas[new_copy.created] =
-        std::make_shared<Replica>(context_.store, assignment.state == ShardState::kProtected);
+    shards_[id].replicas[new_copy.created] = std::make_shared<Replica>(
+        context_.store, assignment.state == ShardState::kProtected && !is_new_target);
   }
   const auto found = shards_.find(id);
   if (found == shards_.end()) return;
@@ -77,11 +79,14 @@ void ReplicaSet::update_replicas(ShardId id, LocalShard& shard) {
   if (assignment.state != ShardState::kLost) {
     copies.insert(copies.end(), {assignment.primary, assignment.backup});
   }
+  if (const auto target = context_.get_view().find_migration_target(id)) copies.push_back(*target);
   std::erase_if(shard.replicas, [&](const auto& element) {
     return std::ranges::count(copies, CopyId{context_.get_self(), element.first}) == 0;
   });
   if (assignment.state != ShardState::kProtected) return;
-  for (const auto& [created, replica] : shard.replicas) replica->mark_in_sync();
+  for (const auto& [created, replica] : shard.replicas) {
+    if (!is_migration_target({id, created})) replica->mark_in_sync();
+  }
 }
 
 void ReplicaSet::update_primary(ShardId id, LocalShard& shard) {
@@ -105,7 +110,14 @@ void ReplicaSet::restart_reprotection(ShardId id, LocalShard& shard) {
   const ShardState state = context_.get_view().get_assignment(id).state;
   std::exchange(shard.reprotection, std::stop_source()).request_stop();
   const std::stop_token stop = shard.reprotection.get_token();
-  if (state == ShardState::kSyncing && shard.primary) {
+  shard.migration.reset();
+  if (const std::optional<CopyId> target = context_.get_view().find_migration_target(id)) {
+    const CopyId backup = context_.get_view().get_assignment(id).backup;
+    auto replica = find_replica(id, backup.created);
+    if (backup.node != context_.get_self() || !replica) return;
+    shard.migration = std::make_shared<Migration>(context_, id, std::move(replica), *target);
+    context_.executor.spawn(shard.migration->copy_to_target(reprotector_, stop));
+  } else if (state == ShardState::kSyncing && shard.primary) {
     context_.executor.spawn(reprotector_.backfill_shard(shard.primary, stop));
   } else if (state == ShardState::kWaiting) {
     const std::vector<CopyId> copies = context_.get_view().get_fallback_copies(id);
@@ -116,11 +128,19 @@ void ReplicaSet::restart_reprotection(ShardId id, LocalShard& shard) {
   }
 }
 
+bool ReplicaSet::is_migration_target(CopyAddress copy) const {
+  return context_.get_view().find_migration_target(copy.shard) ==
+         CopyId{context_.get_self(), copy.created};
+}
+
 Task<Result<std::shared_ptr<Replica>>> ReplicaSet::find_backup(NodeId sender, CopyAddress copy) {
   CO_RETURN_IF_ERROR(co_await context_.catch_up(sender, copy.sender_epoch, copy.shard));
   const ShardAssignment& assignment = context_.get_view().get_assignment(copy.shard);
-  const bool is_current_pair = assignment.is_served() && assignment.primary.node == sender &&
-                               assignment.backup == CopyId{context_.get_self(), copy.created};
+  const bool is_current_pair =
+      is_migration_target(copy)
+          ? assignment.backup.node == sender
+          : assignment.is_served() && assignment.primary.node == sender &&
+                assignment.backup == CopyId{context_.get_self(), copy.created};
   auto replica = find_replica(copy.shard, copy.created);
   if (!replica || (!is_current_pair && !is_bug_planted("backup_accepts_deposed_primary"))) {
     co_return Error{kNotServing};
@@ -132,12 +152,20 @@ Task<Result<Replicate::Reply>> ReplicaSet::serve(CallContext& call, Replicate re
   CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
   note_application_request();
   const bool has_blocks = request.mutation.has_blocks();
+  // Nobody has secured space on a target, but it may refuse, since the shard does not need it.
+  if (is_migration_target(request.copy) &&
+      !ledger_.has_application_space(estimate_mutation_space(request.mutation))) {
+    co_return Error{ENOSPC};
+  }
+  const std::shared_ptr<Migration> migration = shards_.at(request.copy.shard).migration;
   Replicate::Reply reply;
-  if (replica->apply_in_order(request.position, std::move(request.mutation))) {
+  if (replica->apply_in_order(request.position,
+                              migration ? request.mutation : std::move(request.mutation))) {
     reply.granted = ledger_.record_spending(call.sender, request.spent);
     if (!request.skipped_ranges.empty()) replica->set_skipped_ranges(request.skipped_ranges);
   }
   reply.applied_sequence = replica->get_applied_sequence();
+  if (migration) reply.applied_sequence = co_await migration->forward_mutation(std::move(request));
   if (has_blocks) co_await context_.store.wait_for_memory();
   co_return reply;
 }
@@ -145,11 +173,19 @@ Task<Result<Replicate::Reply>> ReplicaSet::serve(CallContext& call, Replicate re
 Task<Status> ReplicaSet::serve(CallContext& call, Backfill request) {
   CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
   const Space space = estimate_mutation_space(request.page);
-  if (!ledger_.has_repair_space(space)) co_return Error{ENOSPC};
+  const bool has_space = is_migration_target(request.copy) ? ledger_.has_application_space(space)
+                                                           : ledger_.has_repair_space(space);
+  if (!has_space) co_return Error{ENOSPC};
   context_.counters.reprotection_received_bytes += space.total_bytes;
   replica->apply_backfill(std::move(request.page));
   co_await context_.store.wait_for_memory();
   co_return {};
+}
+
+Task<Status> ReplicaSet::serve(CallContext& call, SealMigration request) {
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
+  if (!is_migration_target(request.copy)) co_return Error{kNotServing};
+  co_return replica->seal_migration(std::move(request)) ? Status() : Error{EAGAIN};
 }
 
 Task<Result<ExportChanges::Reply>> ReplicaSet::serve(CallContext& call, ExportChanges request) {

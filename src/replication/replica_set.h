@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "replication/reprotector.h"
+#include "replication/migration.h"
 
 namespace mayfly {
 
@@ -36,6 +36,7 @@ class ReplicaSet {
   struct LocalShard {
     std::map<Epoch, std::shared_ptr<Replica>> replicas;
     std::shared_ptr<PrimaryShard> primary;
+    std::shared_ptr<Migration> migration;  ///< Of this node's backup.
     std::stop_source reprotection{std::nostopstate};
   };
 
@@ -44,9 +45,12 @@ class ReplicaSet {
   void update_primary(ShardId id, LocalShard& shard);
   void restart_reprotection(ShardId id, LocalShard& shard);
 
+  bool is_migration_target(CopyAddress copy) const;
+  /// Returns `copy` if `sender` feeds it: as the shard's primary, or as a migrating backup.
   Task<Result<std::shared_ptr<Replica>>> find_backup(NodeId sender, CopyAddress copy);
   Task<Result<Replicate::Reply>> serve(CallContext& call, Replicate request);
   Task<Status> serve(CallContext& call, Backfill request);
+  Task<Status> serve(CallContext& call, SealMigration request);
   Task<Result<ExportChanges::Reply>> serve(CallContext& call, ExportChanges request);
   Task<Result<DataUpdate>> serve(CallContext& call, ReadBackup request);
   Task<Result<ReadFallback::Reply>> serve(CallContext& call, ReadFallback request);

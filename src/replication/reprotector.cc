@@ -49,8 +49,12 @@ Task<> Reprotector::backfill_shard(std::shared_ptr<PrimaryShard> shard, std::sto
   const ShardReport report{shard->get_id(), context_.get_epoch()};
   if (!co_await shard->wait_until_open()) co_return;
   SearchTimer timer;
+  const auto reread_range = [&](FileRange range) {
+    return read_with_repair(context_, *shard, range, /*keeps_corrupt_blocks=*/true);
+  };
   const auto transfer_page = [&](ExportCursor cursor) -> Task<NextCursor> {
-    NextCursor next = co_await send_page(*shard, std::move(cursor), stop);
+    NextCursor next = co_await send_page(shard->get_store(), reread_range, shard->get_backup().node,
+                                         shard->get_backup_address(), std::move(cursor), stop);
     if (next.get_code() == ENOSPC && timer.record_refusal(context_.executor.get_time()) &&
         !is_bug_planted("full_backup_kept")) {
       co_await replace_full_backup(*shard, report);
@@ -95,20 +99,16 @@ Task<bool> Reprotector::transfer_pages(std::function<Task<NextCursor>(ExportCurs
   co_return !stop.stop_requested();
 }
 
-Task<Reprotector::NextCursor> Reprotector::send_page(PrimaryShard& shard, ExportCursor cursor,
-                                                     std::stop_token stop) {
+Task<Reprotector::NextCursor> Reprotector::send_page(ShardStore& store, RangeReader reread_range,
+                                                     NodeId node, CopyAddress copy,
+                                                     ExportCursor cursor, std::stop_token stop) {
   const bool yields = is_application_active() && !is_bug_planted("backfill_never_yields");
   const Credit credit = co_await window_.acquire(yields ? window_.get_capacity() : kMaxPageBytes);
   const TimePoint start_time = context_.executor.get_time();
-  const auto reread_range = [&](FileRange range) {
-    return read_with_repair(context_, shard, range, /*keeps_corrupt_blocks=*/true);
-  };
-  CO_ASSIGN_OR_RETURN(Mutation page,
-                      co_await export_page(shard.get_store(), nullptr, cursor, reread_range));
+  CO_ASSIGN_OR_RETURN(Mutation page, co_await export_page(store, nullptr, cursor, reread_range));
   if (page.is_empty() || stop.stop_requested()) co_return std::nullopt;
   const uint64_t page_bytes = estimate_mutation_space(page).total_bytes;
-  CO_RETURN_IF_ERROR(co_await context_.endpoint.call(
-      shard.get_backup().node, Backfill{shard.get_backup_address(), std::move(page)}));
+  CO_RETURN_IF_ERROR(co_await context_.endpoint.call(node, Backfill{copy, std::move(page)}));
   context_.counters.reprotection_sent_bytes += page_bytes;
   if (yields) {
     const Duration elapsed = context_.executor.get_time() - start_time;

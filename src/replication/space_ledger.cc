@@ -121,6 +121,10 @@ Space SpaceLedger::get_application_limit() const {
                                                 context_.layout.chunk_size));
 }
 
+bool SpaceLedger::has_application_space(Space amount) const {
+  return fits_in(amount, get_free_space());
+}
+
 bool SpaceLedger::has_repair_space(Space amount) const {
   const StoreUsage usage = context_.store.get_usage();
   return fits_in(amount, usage.capacity * kRepairFraction - usage.used - promised_);
@@ -131,7 +135,7 @@ Space SpaceLedger::get_free_space() const {
 }
 
 bool SpaceLedger::has_space(Space amount, bool is_overwrite) const {
-  return is_overwrite ? has_repair_space(amount) : fits_in(amount, get_free_space());
+  return is_overwrite ? has_repair_space(amount) : has_application_space(amount);
 }
 
 LeaseId SpaceLedger::get_account_id(NodeId peer) const {

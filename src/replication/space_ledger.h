@@ -54,7 +54,8 @@ class SpaceLedger {
   /// Returns how much of this node's store applications may fill. The rest is for re-protection.
   Space get_application_limit() const;
 
-  /// Returns whether re-protection may add `amount` to this node's store.
+  /// Return whether applications, and re-protection, may add `amount` to this node's store.
+  bool has_application_space(Space amount) const;
   bool has_repair_space(Space amount) const;
 
  private:

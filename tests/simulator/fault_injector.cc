@@ -48,6 +48,8 @@ void FaultInjector::schedule_faults(Duration period) {
   for (uint32_t index = 0; index < scenario_.fault_count; ++index) {
     simulation_.schedule_event(simulation_.get_random_duration(0s, period),
                                [this] { inject_fault_soon(); });
+    simulation_.schedule_event(simulation_.get_random_duration(0s, period),
+                               [this] { start_migration(); });
   }
 }
 
@@ -195,6 +197,15 @@ void FaultInjector::damage_disk() {
     is_disk_failing_ = false;
     if (cluster_.is_alive(node)) cluster_.get_node(node).get_disk().set_faults({});
   });
+}
+
+void FaultInjector::start_migration() {
+  const std::vector<NodeId> nodes = cluster_.get_live_nodes();
+  const ShardId shard{
+      static_cast<uint32_t>(simulation_.get_random_below(scenario_.cluster.shard_count))};
+  const MigrationStep step{MigrationAction::kBegin, shard, {simulation_.draw_element(nodes)}};
+  SimulatedNode& node = cluster_.get_node(simulation_.draw_element(nodes));
+  node.get_executor().post([&node, step] { node.get_membership().propose_migration_step(step); });
 }
 
 void FaultInjector::note_excess_faults() {

@@ -37,6 +37,8 @@ class FaultInjector {
   void pause_node(NodeId node);
   void crash_node(NodeId node);
   void damage_disk();
+  /// The rebalancer alone would rarely start a migration while clients are active.
+  void start_migration();
 
   void note_excess_faults();
   bool has_dead_member() const;

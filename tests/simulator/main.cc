@@ -24,11 +24,12 @@ bool run_sweep(const SweepOptions& options) {
   for (const auto& [seed, failure] : result.failures) fmt::print("seed {}: {}\n", seed, failure);
   const RunStatistics& totals = result.statistics;
   fmt::print(
-      "{} operations ({} successful, {} indeterminate, {} ENOSPC), {} evictions, {} disk reads, "
+      "{} operations ({} successful, {} indeterminate, {} ENOSPC), {} evictions, {} migrations, {} "
+      "disk reads, "
       "{} seeds with data or quorum lost to excess crashes\n{} of {} seeds failed\n",
       totals.operation_count, totals.success_count, totals.indeterminate_count,
-      totals.no_space_count, totals.eviction_count, totals.disk_read_count, totals.data_loss_count,
-      result.failures.size(), result.completed_count);
+      totals.no_space_count, totals.eviction_count, totals.migration_count, totals.disk_read_count,
+      totals.data_loss_count, result.failures.size(), result.completed_count);
   return result.failures.empty();
 }
 

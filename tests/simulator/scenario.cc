@@ -16,7 +16,7 @@ void add_weighted_subset(Simulation& simulation, double probability, std::vector
 }
 
 ClusterOptions draw_cluster_options(Simulation& simulation) {
-  ClusterOptions options;
+  ClusterOptions options{.rebalances = true};
   options.node_count = simulation.draw_element({2, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6, 7});
   options.shard_count = simulation.draw_between(2, 10);
   options.chunk_size = simulation.draw_between(2, 4) * kBlockSize;

@@ -61,6 +61,8 @@ std::string describe_view(const View& view) {
     const ShardAssignment& assignment = view.get_assignment(shard);
     text += fmt::format(" {}=({},{}{})", shard, assignment.primary.node, assignment.backup.node,
                         kStateNames.at(static_cast<size_t>(assignment.state)));
+    if (const auto target = view.find_migration_target(shard))
+      text += fmt::format("->{}", target->node);
   }
   return text;
 }
@@ -116,9 +118,11 @@ class SeedRun {
   ClusterOptions make_cluster_options() {
     ClusterOptions options = scenario_.cluster;
     options.attach_services = [this](SimulatedNode& node) {
-      node.get_membership().add_observer([this, &node](const ViewChange&, auto /*changed*/) {
+      node.get_membership().add_observer([this, &node](const ViewChange& change, auto /*changed*/) {
         if (node.get_view().get_epoch() <= history_.latest_epoch) return;
         record_view(node.get_view());
+        migration_count_ += std::ranges::count(change.migration_steps, MigrationAction::kCommit,
+                                               &MigrationStep::action);
         if (simulation_.draw_bool(0.3)) workload_.start_burst();
         injector_.handle_new_view();
       });
@@ -202,6 +206,7 @@ class SeedRun {
   RunStatistics collect_statistics() const {
     RunStatistics statistics{.operation_count = history_.operations.size(),
                              .eviction_count = history_.lease_ends.size(),
+                             .migration_count = migration_count_,
                              .data_loss_count = has_lost_data_ ? 1U : 0U};
     for (const checker::Operation& operation : history_.operations) {
       if (operation.has_succeeded()) ++statistics.success_count;
@@ -229,6 +234,7 @@ class SeedRun {
   const Scenario scenario_;
   checker::History history_;
   std::map<NodeId, LeaseId> lease_ids_;  ///< In `history_.latest_epoch`.
+  uint64_t migration_count_ = 0;
   bool has_lost_data_ = false;
   bool has_clients_ = false;
   const std::unique_ptr<ImportedInput> input_;
@@ -245,6 +251,7 @@ RunStatistics& RunStatistics::operator+=(const RunStatistics& other) {
   indeterminate_count += other.indeterminate_count;
   no_space_count += other.no_space_count;
   eviction_count += other.eviction_count;
+  migration_count += other.migration_count;
   disk_read_count += other.disk_read_count;
   data_loss_count += other.data_loss_count;
   return *this;

@@ -13,6 +13,7 @@ struct RunStatistics {
   uint64_t indeterminate_count = 0;  ///< Operations that ended with EIO or with a crash.
   uint64_t no_space_count = 0;
   uint64_t eviction_count = 0;
+  uint64_t migration_count = 0;  ///< Committed ones.
   uint64_t disk_read_count = 0;
   uint64_t data_loss_count = 0;  ///< Runs in which excess crashes lost a shard or the quorum.
 

@@ -29,6 +29,7 @@ TEST_F(SimulatorTest, SeedsAreCleanAndExerciseFaults) {
   EXPECT_GT(totals.indeterminate_count, 0U);
   EXPECT_GT(totals.no_space_count, 0U);
   EXPECT_GT(totals.eviction_count, 0U);
+  EXPECT_GT(totals.migration_count, 0U);
   EXPECT_GT(totals.disk_read_count, 0U);
 }
 
@@ -76,12 +77,12 @@ INSTANTIATE_TEST_SUITE_P(
                     "backup_accepts_gaps", "cache_skips_lease_check", "delayed_duplicates_accepted",
                     "directory_renames_not_serialized", "ended_lease_accepted",
                     "evicted_copy_freed", "intents_not_resumed", "lost_lock_ignored",
-                    "merge_skips_overlays", "moved_delegations_kept", "mutation_skips_recall",
-                    "new_primary_skips_recovery", "old_generation_published", "open_file_freed",
-                    "overtaken_grant_used", "primary_skips_lease_check", "reader_skips_checksums",
-                    "reply_before_backup", "retry_executes_again", "rmdir_skips_drain",
-                    "size_not_rebuilt", "synced_without_backfill", "truncate_skips_drain",
-                    "unlock_skips_flush"),
+                    "merge_skips_overlays", "migration_skips_forwarding", "moved_delegations_kept",
+                    "mutation_skips_recall", "new_primary_skips_recovery",
+                    "old_generation_published", "open_file_freed", "overtaken_grant_used",
+                    "primary_skips_lease_check", "reader_skips_checksums", "reply_before_backup",
+                    "retry_executes_again", "rmdir_skips_drain", "size_not_rebuilt",
+                    "synced_without_backfill", "truncate_skips_drain", "unlock_skips_flush"),
     [](const auto& info) { return info.param; });
 
 }  // namespace

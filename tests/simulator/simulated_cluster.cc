@@ -62,7 +62,8 @@ SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedNetwork& network,
              {.layout = {options.shard_count, options.chunk_size},
               .budget = options.budget,
               .io_timeout = options.io_timeout,
-              .block_cache_region = block_cache_region_}) {
+              .block_cache_region = block_cache_region_,
+              .rebalances = options.rebalances}) {
   if (options.attach_services) services_ = options.attach_services(*this);
 }
 

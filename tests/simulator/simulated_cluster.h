@@ -29,6 +29,7 @@ struct ClusterOptions {
   Duration io_timeout = 60s;
   Duration lease_duration = 2s;
   int64_t max_drift_ppm = 0;  ///< Each daemon's clock gains or loses a random part of this.
+  bool rebalances = false;
 
   /// Called on the executor of each daemon as it starts, restarts included. The result is destroyed
   /// after that executor has stopped and before the node's other parts.

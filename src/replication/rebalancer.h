@@ -1,0 +1,41 @@
+#pragma once
+
+#include "replication/replica_set.h"
+
+namespace mayfly {
+
+/// Decides which of this node's backups migrate to other nodes, and which offers it accepts.
+///
+/// A backup moves for one of two reasons. It evens out the copy counts, which gives a node that has
+/// rejoined its share back, as long as the target is less than half full. Or it evens out the free
+/// space once this node is well over half full, because the store is full when its fullest node is.
+/// The two ranges do not overlap, so neither rule undoes the other.
+class Rebalancer {
+ public:
+  Rebalancer(const NodeContext& context, const SpaceLedger& ledger, const ReplicaSet& replicas);
+
+  /// Offers backups whenever that is due. Never returns.
+  Task<> run_rounds();
+
+ private:
+  /// Proposes a batch of migrations, and returns whether there was any.
+  Task<bool> propose_migrations();
+  /// Returns a node that has accepted `offer` for `shard`.
+  Task<std::optional<NodeId>> find_target(ShardId shard, OfferBackup offer,
+                                          std::span<const NodeId> earlier_targets);
+  Status accept_offer(const OfferBackup& offer);
+
+  std::vector<ShardId> list_backups() const;
+  /// Returns the copies that `node` will hold after the migrations in the view, minus the mean.
+  double get_copy_surplus(NodeId node) const;
+  uint64_t get_free_bytes() const;
+  bool is_short_of_space() const;
+
+  const NodeContext& context_;
+  const SpaceLedger& ledger_;
+  const ReplicaSet& replicas_;
+  Space accepted_space_;  ///< Of the offers whose migrations may not have ended yet.
+  TimePoint acceptance_time_;
+};
+
+}  // namespace mayfly

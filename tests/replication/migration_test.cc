@@ -1,0 +1,122 @@
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+#include "membership/messages.h"
+#include "replication/messages.h"
+
+namespace mayfly {
+namespace {
+
+using enum FrameAction;
+
+/// A migration of the main shard's backup to `kSpare`.
+struct MigrationScenario {
+  MigrationScenario() { cluster.filter_replies<SealMigration>(kSpare, kHold); }
+
+  const View& get_view() const { return cluster.get_latest_view(); }
+  NodeId get_backup_node() const { return get_view().get_assignment(shard).backup.node; }
+
+  /// Runs until the target has its backfill. The backup has not proposed the commit yet.
+  void begin_migration() {
+    SimulatedNode& node = cluster.get_node(kBackup);
+    node.get_executor().post([this, &node] {
+      node.get_membership().propose_migration_step({MigrationAction::kBegin, shard, {kSpare}});
+    });
+    wait_for_migration(true);
+    cluster.run_briefly();
+  }
+
+  void wait_for_migration(bool is_running) {
+    EXPECT_TRUE(cluster.get_simulation().run_until(
+        [&] { return get_view().find_migration_target(shard).has_value() == is_running; }, 10s));
+  }
+
+  std::string read_after_primary_crash() {
+    cluster.crash_and_evict(kPrimary);
+    return cluster.observer.load_file(file.name).get();
+  }
+
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("old old");
+  const ShardId shard = get_inode_shard(file.id);
+  const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+};
+
+TEST(MigrationTest, TargetGetsTheWritesDuringTheMigration) {
+  const auto run_scenario = [] {
+    MigrationScenario scenario;
+    scenario.begin_migration();
+    scenario.cluster.client.write_file(scenario.handle, 0, "new").get();
+    scenario.cluster.release_frames();
+    scenario.wait_for_migration(false);
+    EXPECT_EQ(scenario.get_backup_node(), kSpare);
+    return scenario.read_after_primary_crash();
+  };
+  EXPECT_EQ(run_scenario(), "new old");
+  EXPECT_EQ(run_with_bug("migration_skips_forwarding", run_scenario), "old old");
+}
+
+/// Applies `action` to the backup's messages to the leader, and delivers all other frames.
+void filter_proposals(TestCluster& cluster, FrameAction action) {
+  cluster.get_network().set_frame_filter([action](const FrameSummary& frame) {
+    const bool is_renewal = frame.message_type == get_message_type<RenewalRequest>();
+    return is_renewal && frame.source == kBackup ? action : kDeliver;
+  });
+}
+
+TEST(MigrationTest, BackupAcknowledgesNothingWithoutTheTargetOnceItHasProposedTheCommit) {
+  const auto run_scenario = [] {
+    MigrationScenario scenario;
+    TestCluster& cluster = scenario.cluster;
+    scenario.begin_migration();
+    // The full target refuses the write, and the leader does not hear of the abort.
+    const auto filler_bytes = static_cast<int64_t>(cluster.get_options().budget.store_bytes);
+    cluster.get_node(kSpare).get_store().charge_metadata(filler_bytes);
+    cluster.release_frames();
+    filter_proposals(cluster, kHold);
+    cluster.run_briefly();
+    filter_proposals(cluster, kDrop);
+    const auto write = cluster.client.write_file(scenario.handle, 0, "new");
+    cluster.run_briefly();
+    cluster.get_network().release_held_frames();
+    scenario.wait_for_migration(false);
+    EXPECT_EQ(scenario.get_backup_node(), kSpare);
+    filter_proposals(cluster, kDeliver);
+    cluster.get_node(kSpare).get_store().charge_metadata(-filler_bytes);
+    write.get();
+    return scenario.read_after_primary_crash();
+  };
+  EXPECT_EQ(run_scenario(), "new old");
+  EXPECT_EQ(run_with_bug("abort_is_assumed", run_scenario), "old old");
+}
+
+TEST(MigrationTest, CrashOfAnyOfTheThreeNodesLosesNothing) {
+  for (const NodeId victim : {kPrimary, kBackup, kSpare}) {
+    MigrationScenario scenario;
+    TestCluster& cluster = scenario.cluster;
+    scenario.begin_migration();
+    cluster.client.write_file(scenario.handle, 0, "new").get();
+    cluster.crash_and_evict(victim);
+    EXPECT_EQ(scenario.get_view().count_shards(ShardState::kWaiting), 0);
+    EXPECT_EQ(cluster.observer.load_file(scenario.file.name).get(), "new old");
+    cluster.restore_protection();
+    EXPECT_TRUE(cluster.compare_copies());
+  }
+}
+
+TEST(MigrationTest, UnreachableTargetAbortsTheMigrationAndIsFreed) {
+  MigrationScenario scenario;
+  TestCluster& cluster = scenario.cluster;
+  scenario.begin_migration();
+  const CopyId target = *scenario.get_view().find_migration_target(scenario.shard);
+  cluster.filter_requests<Replicate>(kBackup, kDrop);
+  cluster.client.write_file(scenario.handle, 0, "new").get();
+  cluster.release_frames();
+  scenario.wait_for_migration(false);
+  cluster.run_briefly();
+  EXPECT_EQ(scenario.get_backup_node(), kBackup);
+  EXPECT_EQ(cluster.get_node(kSpare).get_stack().find_copy(scenario.shard, target), nullptr);
+}
+
+}  // namespace
+}  // namespace mayfly
