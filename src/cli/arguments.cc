@@ -86,6 +86,11 @@ void add_settings_options(CLI::App& app, ClusterSettings& settings) {
       ->type_name("NAME");
   add_parsed_option(app, "--ports", "FIRST[-LAST]", settings.ports, parse_port_range,
                     "TCP ports to listen on; each daemon needs 3 (default: any)");
+  app.add_option("--s3-interface", settings.s3_interface,
+                 "Network interface of the S3 endpoint (default: loopback)")
+      ->type_name("NAME");
+  add_parsed_option(app, "--s3-ports", "FIRST[-LAST]", settings.s3_ports, parse_port_range,
+                    "Each S3 endpoint listens on the first free one (default: any)");
   add_parsed_option(app, "--threads", "N", settings.thread_count, parse_thread_count,
                     "I/O threads of each daemon (default: half its cores, at most 8)");
   add_parsed_option(app, "--archive-bandwidth", "RATE", settings.archive_limits.bytes_per_second,
@@ -109,6 +114,7 @@ class ArgumentParser {
     add_launch_options(add_subcommand("up", Subcommand::kUp, "Start a store; return when ready"));
     add_subcommand("status", Subcommand::kStatus, "Show the state of the store and its nodes")
         .add_flag("--json", arguments_.prints_json, "Print one JSON object");
+    add_s3_subcommand();
     add_staging_subcommands();
     add_subcommand("down", Subcommand::kDown, "Tear the store down, discarding its contents");
     add_daemon_subcommand();
@@ -184,6 +190,14 @@ class ArgumentParser {
     add_subcommand("verify", Subcommand::kVerify, "Check the archive against a report")
         .add_option("REPORT", arguments_.staging.report_paths.report, "Written by --report")
         ->required();
+  }
+
+  void add_s3_subcommand() {
+    CLI::App& app = add_subcommand("s3-env", Subcommand::kS3Environment,
+                                   "Print the environment variables for S3 clients");
+    app.add_flag("--json", arguments_.prints_json, "Print one JSON object");
+    add_parsed_option(app, "--rank", "R", arguments_.endpoint_rank, parse_rank,
+                      "The endpoint's node (default: the first live one on this host)");
   }
 
   void add_daemon_subcommand() {

@@ -11,6 +11,7 @@ enum class Subcommand : uint8_t {
   kExec,
   kUp,
   kStatus,
+  kS3Environment,
   kStage,
   kVerify,
   kDown,
@@ -32,6 +33,7 @@ struct Arguments {
   CommandLine command;
   bool disables_preload = false;
   bool prints_json = false;
+  std::optional<NodeId> endpoint_rank;
 
   const std::filesystem::path& get_state_directory() const {
     return launch.settings.state_directory;

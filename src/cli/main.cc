@@ -7,6 +7,7 @@
 #include "cli/exit_codes.h"
 #include "cli/preload.h"
 #include "cli/run_job.h"
+#include "cli/s3_environment.h"
 #include "cli/staging_commands.h"
 #include "cli/store_status.h"
 #include "daemon/supervisor.h"
@@ -39,6 +40,13 @@ Status print_status(const Arguments& arguments) {
                                           : format_status_table(status));
 }
 
+Status print_s3_environment(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const StoreAccess store, connect_to_store(arguments.get_state_directory()));
+  ASSIGN_OR_RETURN(const auto environment, query_s3_environment(store, arguments.endpoint_rank));
+  return print_text(arguments.prints_json ? format_s3_json(environment)
+                                          : format_s3_exports(environment));
+}
+
 Status stage_directory(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const StoreAccess store, connect_to_store(arguments.get_state_directory()));
   RETURN_IF_ERROR(check_destinations(store, arguments.transfers));
@@ -63,6 +71,9 @@ int run_subcommand(const Arguments& arguments) {
       break;
     case Subcommand::kStatus:
       status = print_status(arguments);
+      break;
+    case Subcommand::kS3Environment:
+      status = print_s3_environment(arguments);
       break;
     case Subcommand::kStage:
       status = stage_directory(arguments);

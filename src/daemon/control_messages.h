@@ -93,7 +93,11 @@ struct CallStaging {
   std::string request;
 };
 
-using DataProcessRequest = std::variant<GetNodeReport, CallStaging>;
+struct GetS3Address {
+  using Reply = Address;
+};
+
+using DataProcessRequest = std::variant<GetNodeReport, GetS3Address, CallStaging>;
 
 struct RendezvousLocation {
   Address address;

@@ -9,6 +9,7 @@
 #include "node/node.h"
 #include "runtime/socket.h"
 #include "runtime/tcp_transport.h"
+#include "s3/server.h"
 #include "staging/posix_archive.h"
 #include "staging/service.h"
 #include "staging/thread_pool.h"
@@ -51,6 +52,7 @@ class DataServer {
                                fuse_server_->get_kernel_files(), block_memory_.descriptor.get()};
     ASSIGN_OR_RETURN(ipc_server_,
                      ipc::Server::create(*executor_, context, socket_name, get_budget().ipc_bytes));
+    RETURN_IF_ERROR(create_s3_server());
     control_server_.emplace(std::move(options_.control_listener.socket),
                             ControlService::kDataProcess, secret_, 0,
                             [this] { return open_control_session(); });
@@ -121,6 +123,20 @@ class DataServer {
         .on_plan_finished = [this] { supervisor_.send_message("tear down"); }});
   }
 
+  Status create_s3_server() {
+    const ClusterSettings& settings = options_.settings;
+    ASSIGN_OR_RETURN(const std::string host, settings.s3_interface.empty()
+                                                 ? "127.0.0.1"
+                                                 : find_interface_host(settings.s3_interface));
+    ASSIGN_OR_RETURN(Listener listener, open_listener(host, settings.s3_ports));
+    s3_address_ = listener.address;
+    ASSIGN_OR_RETURN(
+        s3_server_,
+        s3::Server::create(*executor_, node_->get_file_system(), std::move(listener.socket),
+                           s3::derive_credentials(secret_), get_budget().s3_bytes));
+    return {};
+  }
+
   ControlServer::Session open_control_session() {
     const StagingSlot staging(new StagingSlot::element_type, [this](auto* session) {
       executor_->post([session] { delete session; });
@@ -141,6 +157,10 @@ class DataServer {
   Task<> serve_request(GetNodeReport, StagingSlot, ControlServer::Responder respond) {
     const Result<NodeReport> reply = make_report();
     co_await RunUnlocked([&] { respond(encode(reply)); });
+  }
+
+  Task<> serve_request(GetS3Address, StagingSlot, ControlServer::Responder respond) {
+    co_await RunUnlocked([&] { respond(encode(Result<Address>(s3_address_))); });
   }
 
   NodeReport make_report() const {
@@ -177,6 +197,8 @@ class DataServer {
   std::optional<StagingService> staging_;
   std::unique_ptr<FuseServer> fuse_server_;
   std::unique_ptr<ipc::Server> ipc_server_;
+  std::unique_ptr<s3::Server> s3_server_;
+  Address s3_address_;
   std::optional<ControlServer> control_server_;
 };
 

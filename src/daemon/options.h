@@ -46,6 +46,8 @@ struct ClusterSettings {
   Duration io_timeout = 60s;
   std::string interface;
   PortRange ports;
+  std::string s3_interface;  ///< Empty for the loopback address.
+  PortRange s3_ports;
   uint32_t thread_count = 0;  ///< 0 derives it from the cores.
   ArchiveLimits archive_limits;
 };

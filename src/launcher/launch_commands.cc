@@ -23,6 +23,7 @@ CommandLine make_daemon_command(const ClusterSettings& settings, const std::stri
   add_option("--disk-dir", settings.disk_directory);
   add_option("--log-dir", settings.log_directory);
   add_option("--interface", settings.interface);
+  add_option("--s3-interface", settings.s3_interface);
   add_option("--memory", format_size_option(settings.memory));
   add_option("--deadline", fmt::format("{}ms", settings.deadline / 1ms));
   add_option("--io-timeout", fmt::format("{}ms", settings.io_timeout / 1ms));
@@ -36,8 +37,9 @@ CommandLine make_daemon_command(const ClusterSettings& settings, const std::stri
     add_option("--archive-bandwidth", fmt::to_string(settings.archive_limits.bytes_per_second));
     add_option("--archive-concurrency", fmt::to_string(settings.archive_limits.concurrency));
   }
-  if (settings.ports.first != 0) {
-    add_option("--ports", fmt::format("{}-{}", settings.ports.first, settings.ports.last));
+  for (const auto& [name, ports] :
+       {std::pair("--ports", settings.ports), std::pair("--s3-ports", settings.s3_ports)}) {
+    if (ports.first != 0) add_option(name, fmt::format("{}-{}", ports.first, ports.last));
   }
   return command;
 }
