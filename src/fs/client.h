@@ -5,6 +5,7 @@
 #include "fs/listing_cache.h"
 #include "fs/request_coalescer.h"
 #include "fs/transfer_memory.h"
+#include "metadata/import_source.h"
 #include "replication/shard_client.h"
 #include "replication/space_ledger.h"
 
@@ -25,6 +26,7 @@ struct Client {
   TransferMemory memory{node.budget.client_bytes};
   RequestCoalescer coalescer{node};
   ListingCache listings{node.budget.metadata_cache_bytes / 8};
+  ImportSource* import_source = nullptr;  ///< Is set before any import begins.
   ArrivedChunks arrived_chunks;
   uint64_t handle_count = 0;
 };

@@ -132,13 +132,13 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) override {
-    return run_in_directory(cursor.directory, kRead, list_entries, std::ref(cursor));
+    return run_in_directory(cursor.directory, kReadNames, list_entries, std::ref(cursor));
   }
 
   Task<Result<DirectoryPage>> read_sorted_entries(FileId directory, std::string after_name,
                                                   uint32_t max_count) override {
-    return run_in_directory(directory, kRead, list_sorted_entries, directory, std::move(after_name),
-                            max_count);
+    return run_in_directory(directory, kReadNames, list_sorted_entries, directory,
+                            std::move(after_name), max_count);
   }
 
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
@@ -186,20 +186,19 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {
-    return call_on_range<ReadResult>(handle, {kRead, offset, length}, &OpenFile::read, offset,
-                                     length);
+    return call_on_range<ReadResult>(handle, offset, length, &OpenFile::read, offset, length);
   }
 
   Task<Status> write_file(FileHandle handle, uint64_t offset,
                           std::span<const std::byte> bytes) override {
-    return call_on_range<Empty>(handle, {kChange, offset, bytes.size()}, &OpenFile::write, offset,
-                                bytes, nullptr);
+    return call_on_range<Empty>(handle, offset, bytes.size(), &OpenFile::write, offset, bytes,
+                                nullptr);
   }
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
-    return call_on_range<Empty>(handle, {kChange, offset, bytes.size()}, &OpenFile::write, offset,
-                                bytes, &mask);
+    return call_on_range<Empty>(handle, offset, bytes.size(), &OpenFile::write, offset, bytes,
+                                &mask);
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
@@ -236,12 +235,6 @@ class ClusterFileSystem final : public FileSystem {
  private:
   using enum ImportAccess;
 
-  struct AccessedRange {
-    ImportAccess access;
-    uint64_t offset;
-    uint64_t length;
-  };
-
   RetryLimits make_limits() const {
     return {client_.shards.make_deadline(io_timeout_), required_lease_};
   }
@@ -270,21 +263,25 @@ class ClusterFileSystem final : public FileSystem {
     return get_attributes_of(run_operation(look_up_name, EntryName{directory, std::move(name)}));
   }
 
+  /// Importing the one name is quick, but only the whole listing proves that it does not exist.
   Task<Result<Attributes>> look_up_or_import(FileId directory, std::string name) {
-    Result<Attributes> attributes = co_await look_up_stored(directory, name);
-    if (attributes.get_code() != ENOENT) co_return attributes;
-    CO_RETURN_IF_ERROR(co_await wait_for_part(client_, {directory, 0, name}, kRead, io_timeout_));
+    const std::array parts{ImportPart{directory, 0, name}, ImportPart{directory}};
+    for (const ImportPart& part : parts) {
+      Result<Attributes> attributes = co_await look_up_stored(directory, name);
+      if (attributes.get_code() != ENOENT) co_return attributes;
+      CO_RETURN_IF_ERROR(co_await wait_for_part(client_, part, kReadNames, io_timeout_));
+    }
     co_return co_await look_up_stored(directory, std::move(name));
   }
 
   template <typename T, typename Method, typename... Arguments>
   Task<Result<T>> call_handle(FileHandle handle, Method method, Arguments... arguments) {
-    return call_on_range<T>(handle, {}, method, std::move(arguments)...);
+    return call_on_range<T>(handle, 0, 0, method, std::move(arguments)...);
   }
 
-  /// Calls `method` of the handle's `OpenFile` once `range` is imported.
+  /// Calls `method` of the handle's `OpenFile` once `length` bytes at `offset` are imported.
   template <typename T, typename Method, typename... Arguments>
-  Task<Result<T>> call_on_range(FileHandle handle, AccessedRange range, Method method,
+  Task<Result<T>> call_on_range(FileHandle handle, uint64_t offset, uint64_t length, Method method,
                                 Arguments... arguments) {
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return Error{EBADF};
@@ -292,14 +289,16 @@ class ClusterFileSystem final : public FileSystem {
     const auto start = [&] {
       return translate_errors(std::invoke(method, *file, arguments..., make_limits()), true);
     };
-    const auto start_after_import = [&] {
-      const Attributes& attributes = file->get_state().inode.attributes;
-      if (!attributes.is_importing) return start();
-      return run_after(wait_for_range(client_, attributes.id, range.offset, range.length,
-                                      range.access, io_timeout_),
-                       start);
+    const auto start_during_import = [&](FileId id) {
+      if constexpr (std::same_as<T, ReadResult>) {
+        return read_importing_file(client_, id, offset, length, io_timeout_, start);
+      } else {
+        return run_after(wait_before_write(client_, id, offset, length, io_timeout_), start);
+      }
     };
-    Result<T> result = co_await start_after_import();
+    const Attributes& attributes = file->get_state().inode.attributes;
+    Task<Result<T>> task = attributes.is_importing ? start_during_import(attributes.id) : start();
+    Result<T> result = co_await task;
     handle_released_.notify_all();
     co_return result;
   }

@@ -12,7 +12,9 @@ RequestScope make_scope(Client& client, Duration timeout) {
 
 }  // namespace
 
-void ImportControl::set_source(ImportSource& source) { importer_.source = &source; }
+void ImportControl::set_source(ImportSource& source) {
+  client_.import_source = importer_.source = &source;
+}
 
 Task<Result<FileId>> ImportControl::begin_import(BeginImport request, Duration timeout) {
   const RequestScope scope = make_scope(client_, timeout);

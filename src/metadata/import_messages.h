@@ -38,14 +38,23 @@ struct BeginImport {
   Space estimate_space() const { return estimate_metadata_space(name.size() + source_path.size()); }
 };
 
+/// The bytes of `source` before offset `end`, which no truncate has cut off.
+struct ImportedPrefix {
+  SourceFile source;
+  uint64_t end = 0;
+};
+
 /// Goes to the inode's shard, which imports `part` ahead of background work and waits a short while
-/// for it. Fails with EIO if it will never arrive, and with ENOSPC if it does not fit now.
+/// for it. Fails with EIO if it will never arrive.
 struct AwaitImport {
   MAYFLY_SHARD_REQUEST("metadata.await_import", kMetadata, kReadRecords);
   struct Reply {
     bool has_arrived = false;
     bool is_importing = true;     ///< Other parts of the file are missing.
     uint64_t progress_count = 0;  ///< See `Importer::progress_count`.
+    bool is_read_only = false;    ///< A sole survivor answers, so an arrival may be uncommitted.
+    /// Is set if the part is missing and the store is full or read-only.
+    std::optional<ImportedPrefix> unstored_source;
   };
 
   ImportPart part;

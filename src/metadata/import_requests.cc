@@ -88,11 +88,22 @@ Task<Result<FileId>> serve_request(MetadataOperation operation, const BeginImpor
 Task<Result<AwaitImport::Reply>> serve_request(MetadataOperation operation,
                                                const AwaitImport& request) {
   ImportScheduler& imports = operation.shard.get_imports();
-  CO_ASSIGN_OR_RETURN(const bool has_arrived,
-                      co_await imports.await_part(request.part, operation.attempt.is_read_only()));
-  const Result<Inode> inode = operation.shard.load_inode(request.part.file);
-  co_return AwaitImport::Reply{has_arrived, !inode || inode->is_importing,
-                               imports.get_importer().progress_count};
+  const bool is_read_only = operation.attempt.is_read_only();
+  Result<bool> has_arrived = imports.has_part_arrived(request.part);
+  if (has_arrived && !*has_arrived && !is_read_only) {
+    has_arrived = co_await imports.await_part(request.part);
+  }
+  const bool is_store_full = has_arrived.get_code() == ENOSPC;
+  if (is_store_full) has_arrived = imports.has_part_arrived(request.part);
+  CO_RETURN_IF_ERROR(has_arrived);
+
+  const std::optional<Import> import = load_import(operation.shard.get_store(), request.part.file);
+  AwaitImport::Reply reply{*has_arrived, import || is_read_only,
+                           imports.get_importer().progress_count, is_read_only};
+  if (!*has_arrived && (is_store_full || is_read_only)) {
+    reply.unstored_source = {import->source, import->end};
+  }
+  co_return reply;
 }
 
 Task<Status> serve_request(MetadataOperation operation, const ImportEntry& request) {

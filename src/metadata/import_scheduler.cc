@@ -34,13 +34,7 @@ void ImportScheduler::demand_part(const ImportPart& part) {
   if (assignment.is_served()) context.endpoint.send(assignment.primary.node, DemandChunk{part});
 }
 
-Task<Result<bool>> ImportScheduler::await_part(ImportPart part, bool is_read_only) {
-  CO_ASSIGN_OR_RETURN(const bool has_arrived, has_part_arrived(part));
-  if (has_arrived) co_return true;
-  if (is_read_only) {
-    co_await sleep_for(kMaxWaitTime);
-    co_return false;
-  }
+Task<Result<bool>> ImportScheduler::await_part(ImportPart part) {
   demand_part(part);
   const auto found = steps_.find(part);
   if (found == steps_.end()) co_return Error{kNotServing};  // Only then does a step end at once.
@@ -143,9 +137,7 @@ Task<Status> ImportScheduler::import_part(const ImportPart& part, Step& step) {
   if (has_arrived) co_return {};
   const Import import = *load_import(shard_.get_store(), part.file);
   // A failover could undo the inode's creation, and its id would then name another file.
-  if (!is_bug_planted("import_precedes_commit")) {
-    CO_RETURN_IF_ERROR(co_await shard_.get_primary().wait_for_commit());
-  }
+  CO_RETURN_IF_ERROR(co_await shard_.get_primary().wait_for_commit());
   if (import.type == FileType::kRegular) {
     const Status outcome =
         co_await import_chunk(shard_, import, part.chunk_index, step.is_demanded);
@@ -164,7 +156,9 @@ Status ImportScheduler::record_outcome(const ImportPart& part, const Step& step,
   if (shard_.get_primary().is_deposed()) return Error{kNotServing};
   const std::optional<Import> import = load_import(shard_.get_store(), part.file);
   const bool is_store_full = outcome.get_code() == ENOSPC;
-  if (!import || (is_store_full && !step.is_demanded)) return outcome;
+  if (!import) return outcome;
+  // Readers of a regular file fall back to the source.
+  if (is_store_full && (!step.is_demanded || import->type == FileType::kRegular)) return outcome;
   Mutation mutation;
   if (is_store_full) {
     add_import_failure(mutation, part.file, {},

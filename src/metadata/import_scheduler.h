@@ -23,9 +23,12 @@ class ImportScheduler {
   /// Starts the import of `part`, or ends its background priority.
   void demand_part(const ImportPart& part);
 
-  /// Demands `part` unless it has arrived, and waits a short while. Returns whether it has arrived,
-  /// or the errors of `AwaitImport`.
-  Task<Result<bool>> await_part(ImportPart part, bool is_read_only);
+  /// Fails with EIO if `part` never will. A name counts as missing until its directory has arrived.
+  Result<bool> has_part_arrived(const ImportPart& part) const;
+
+  /// Demands the missing `part`, and waits a short while. Returns whether it has arrived, or the
+  /// error of its import (see import_steps.h).
+  Task<Result<bool>> await_part(ImportPart part);
 
   /// Returns whether requests that add data or entries to `file` are in flight.
   bool has_running_steps(FileId file) const { return !list_running_parts(file).empty(); }
@@ -47,7 +50,6 @@ class ImportScheduler {
     Condition extended;
   };
 
-  Result<bool> has_part_arrived(const ImportPart& part) const;
   std::vector<ImportPart> list_running_parts(FileId file) const;
   std::optional<ImportPart> find_unstarted_part(FileType type, ImportPart first) const;
   Task<> run_background_queue(FileType type, BackgroundQueue& queue, CreditPool& window);

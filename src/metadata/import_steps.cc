@@ -21,10 +21,6 @@ bool is_permanent_failure(const Status& status) {
   return !status && status.get_code() != ENOSPC && status.get_code() != kNotServing;
 }
 
-Status convert_permanent_failure(const Status& status) {
-  return is_permanent_failure(status) ? Error{EIO, status.get_error().to_string()} : status;
-}
-
 ImportEntry make_entry_request(const Import& directory, std::string name, bool is_demanded) {
   std::string path = std::filesystem::path(directory.source.path) / name;
   return {{directory.file, std::move(name)}, std::move(path), is_demanded};
@@ -62,14 +58,13 @@ Task<Status> import_chunk(MetadataShard& shard, const Import& import, uint64_t c
                             ImportChunk{range, import.source, is_demanded});
   });
   if (status && is_demanded) ++shard.get_imports().get_importer().progress_count;
-  co_return convert_permanent_failure(status);
+  co_return is_permanent_failure(status) ? Error{EIO, status.get_error().to_string()} : status;
 }
 
 Task<Status> import_name(MetadataShard& shard, const Import& directory, std::string name) {
   const ImportEntry request = make_entry_request(directory, std::move(name), true);
   const Status status = co_await send_entry_request(shard, request);
-  if (status.get_code() == ENOENT || status.get_code() == ENOTSUP) co_return {};
-  co_return convert_permanent_failure(status);
+  co_return is_permanent_failure(status) ? Status() : status;
 }
 
 Task<Status> import_directory(MetadataShard& shard, const Import& directory,

@@ -11,7 +11,7 @@ namespace mayfly {
 Task<Status> import_chunk(MetadataShard& shard, const Import& import, uint64_t chunk_index,
                           const bool& is_demanded);
 
-/// Succeeds also if the source has no such name.
+/// Ignores errors of the source: the listing decides whether `name` exists or has failed.
 Task<Status> import_name(MetadataShard& shard, const Import& directory, std::string name);
 
 /// Imports all entries that it can, and adds a failure record for each other one.

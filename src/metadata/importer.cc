@@ -6,11 +6,10 @@ namespace {
 constexpr size_t kBackgroundDirectoryCount = 4;
 
 size_t compute_window_size(const NodeContext& context) {
-  constexpr uint64_t kMinWindowSize = 8;
   constexpr uint64_t kRequestsPerNode = 8;
   constexpr uint64_t kBudgetBytesPerRequest = 64 * kKiB;
-  return std::max(kMinWindowSize, std::min(kRequestsPerNode * context.get_view().get_node_count(),
-                                           context.budget.staging_bytes / kBudgetBytesPerRequest));
+  return std::clamp<uint64_t>(context.budget.staging_bytes / kBudgetBytesPerRequest, 1,
+                              kRequestsPerNode * context.get_view().get_node_count());
 }
 
 }  // namespace

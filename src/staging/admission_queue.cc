@@ -14,7 +14,7 @@ Task<bool> AdmissionQueue::acquire_slot(ArchiveOperation operation, std::stop_to
   while (!stop.stop_requested()) {
     const bool has_free_slot = limits_.concurrency == 0 || running_count_ < limits_.concurrency;
     const bool is_next = has_free_slot && waiter == waiters_.begin();
-    if (is_next && executor_.get_time() >= next_start_time_) break;
+    if (is_next && (operation.byte_count == 0 || executor_.get_time() >= next_start_time_)) break;
     co_await waiter->second.wait(is_next ? next_start_time_ : kNoDeadline);
   }
   waiters_.erase(waiter);

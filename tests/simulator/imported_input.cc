@@ -61,6 +61,8 @@ void ImportedInput::add_members(const std::string& path, const Member* parent, i
     member.source.file = {.path = member_path, .mtime_ns = static_cast<int64_t>(members_.size())};
     member.source.type = random_.draw_element(
         {kRegular, kRegular, kRegular, kRegular, kDirectory, kDirectory, kDirectory, kSymlink});
+    // A store that is full, or whose disk has failed, cannot import a directory.
+    if (member.source.type == kDirectory && !has_ample_space()) member.source.type = kRegular;
     member.source.mode = checker::kInitialMode;
     member.id = {UINT64_MAX - members_.size()};  // It stays if a lost shard ends the import.
     record_creation(member);
@@ -105,6 +107,7 @@ void ImportedInput::begin_import(SimulatedCluster& cluster) {
   SimulatedNode& node = cluster.get_node({});
   const BeginImport request{.source_path = std::string(kRootPath)};
   MAYFLY_CHECK(node.run_task(node.get_stack().get_import_control().begin_import(request, 1s)));
+  is_root_listed_ = true;
 }
 
 bool ImportedInput::run_until_imported(SimulatedCluster& cluster, Duration timeout) {
@@ -136,6 +139,10 @@ void ImportedInput::update_ids(SimulatedCluster& cluster) {
   }
 }
 
+bool ImportedInput::has_ample_space() const {
+  return scenario_.cluster.budget.store_bytes == ClusterOptions().budget.store_bytes;
+}
+
 Duration ImportedInput::draw_delay(Duration maximum) {
   return random_.get_random_duration(0s, random_.draw_bool(0.3) ? kShortDelay : maximum);
 }
@@ -162,6 +169,7 @@ Task<Status> ImportedInput::read_range(SourceFile file, uint64_t begin, uint64_t
                                        std::stop_token promotion, BlockHandler on_blocks) {
   const Operation& write = *members_.at(file.path).operations.at(1);
   const Executor& executor = co_await CurrentExecutor();
+  while (!is_root_listed_) co_await sleep_for(kShortDelay);  // Its names must fit.
   Condition promoted;
   const std::stop_callback on_promotion(promotion, [&] { promoted.notify_all(); });
   for (begin = std::max(begin, write.offset); begin < end;) {
@@ -179,8 +187,7 @@ Task<Status> ImportedInput::read_range(SourceFile file, uint64_t begin, uint64_t
 
 std::unique_ptr<ImportedInput> draw_input(Simulation& simulation, const Scenario& scenario,
                                           checker::History& history) {
-  const bool has_space = scenario.cluster.budget.store_bytes == ClusterOptions().budget.store_bytes;
-  if (!has_space || !simulation.draw_bool(0.3)) return nullptr;
+  if (!simulation.draw_bool(0.3)) return nullptr;
   return std::make_unique<ImportedInput>(simulation, scenario, history);
 }
 

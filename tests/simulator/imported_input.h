@@ -43,6 +43,7 @@ class ImportedInput final : public ImportSource {
   void record_creation(Member& member);
   void record_operation(Member& member, checker::Operation operation);
   void update_ids(SimulatedCluster& cluster);
+  bool has_ample_space() const;
   Duration draw_delay(Duration maximum);
 
   Simulation& random_;
@@ -51,9 +52,10 @@ class ImportedInput final : public ImportSource {
   std::map<std::string, Member> members_;  ///< By path.
   Duration max_entry_delay_;
   Duration max_read_delay_;
+  bool is_root_listed_ = false;
 };
 
-/// Returns an input for a part of the scenarios whose store has ample space, and otherwise null.
+/// Returns an input for a part of the scenarios, and otherwise null.
 std::unique_ptr<ImportedInput> draw_input(Simulation& simulation, const Scenario& scenario,
                                           checker::History& history);
 

@@ -27,6 +27,8 @@ ClusterOptions draw_cluster_options(Simulation& simulation) {
     if (simulation.draw_bool(0.25)) *bytes = simulation.draw_between(2, 8) * kBlockSize;
   }
   if (simulation.draw_bool(0.15)) budget.metadata_cache_bytes = 2 * kKiB;
+  // With a window of one or two requests, most parts of an import have not started.
+  budget.staging_bytes = simulation.draw_element({64, 128, 4096}) * kKiB;
   // Derived from the drawn pools, so that both are tiny in some seeds.
   budget.readahead_bytes = budget.client_bytes;
   budget.block_cache_bytes = std::min(5 * budget.reply_bytes, 32 * kBlockSize);

@@ -182,7 +182,7 @@ class SeedRun {
     if (input_) {
       input_->end_delays();
       if (!input_->run_until_imported(cluster_, kRecoveryTimeout) &&
-          history_.data_loss_tick == checker::kNever) {
+          history_.data_loss_tick == checker::kNever && !history_.is_space_limited) {
         return make_error(ETIMEDOUT, "recovery: the import or the re-protection does not end");
       }
     }

@@ -1,0 +1,154 @@
+#include <gmock/gmock.h>
+
+#include "fixture/test_cluster.h"
+#include "fs/import_control.h"
+
+namespace mayfly {
+namespace {
+
+/// A directory with the files "0", "1" and so on, of equal contents. Background reads never end.
+class DemandOnlySource final : public ImportSource {
+ public:
+  Task<Status> list_directory(std::string /*path*/, NameHandler on_name) override {
+    for (int index = 0; index < file_count; ++index) {
+      CO_RETURN_IF_ERROR(co_await on_name(std::to_string(index)));
+    }
+    co_return {};
+  }
+
+  Task<Result<SourceEntry>> read_entry(std::string path, bool /*is_demanded*/) override {
+    co_await sleep_for(entry_delay);
+    co_return SourceEntry{{std::move(path), contents.size()}};
+  }
+
+  Task<Status> read_range(SourceFile /*file*/, uint64_t begin, uint64_t end,
+                          std::stop_token promotion, BlockHandler on_blocks) override {
+    while (!promotion.stop_requested() || is_hung) co_await sleep_for(10ms);
+    read_bytes += end - begin;
+    co_return co_await on_blocks(
+        make_blocks(begin, std::as_bytes(std::span(contents)).subspan(begin, end - begin)));
+  }
+
+  const std::string contents = make_contents(5 * ClusterOptions().chunk_size / 2);
+  int file_count = 1;
+  Duration entry_delay{};
+  bool is_hung = false;
+  uint64_t read_bytes = 0;
+};
+
+struct ImportingCluster {
+  explicit ImportingCluster(ClusterOptions options = make_test_options())
+      : cluster(add_source(std::move(options))) {}
+
+  ClusterOptions add_source(ClusterOptions options) {
+    options.attach_services = [this](SimulatedNode& node) {
+      node.get_stack().get_import_control().set_source(source);
+      return nullptr;
+    };
+    return options;
+  }
+
+  FileId begin_import() {
+    ImportControl& control = cluster.get_node(kObserver).get_stack().get_import_control();
+    return client.start_task(control.begin_import({1, kRootDirectory, "raw", "/raw"}, 1s)).get();
+  }
+
+  FileHandle open_first_file(OpenOptions options = {}) {
+    return client.open_file(client.look_up({begin_import(), "0"}).get().id, options).get();
+  }
+
+  DemandOnlySource source;
+  TestCluster cluster;
+  const TestClient& client = cluster.observer;
+};
+
+TEST(ImportTest, ReadFetchesOnlyItsChunkAndAsksOnce) {
+  ImportingCluster test;
+  const uint64_t chunk_size = test.cluster.get_layout().chunk_size;
+  const FileId file = test.client.look_up({test.begin_import(), "0"}).get().id;
+  for (const NodeId node : test.cluster.get_live_nodes()) {
+    const TestClient reader = test.cluster.get_client(node);
+    const FileHandle handle = reader.open_file(file).get();
+    EXPECT_EQ(reader.read_file(handle, chunk_size, 9).get(),
+              test.source.contents.substr(chunk_size, 9));
+    test.cluster.take_requests();
+    reader.read_file(handle, chunk_size + 9, 9).get();
+    EXPECT_EQ(count_requests<AwaitImport>(test.cluster.take_requests()), 0U);
+  }
+  EXPECT_EQ(test.source.read_bytes, chunk_size);
+}
+
+TEST(ImportTest, ReadaheadDoesNotCacheAMissingChunkAsAHole) {
+  const auto reads_right_contents = [] {
+    ClusterOptions options = make_test_options();
+    options.budget.readahead_bytes = options.budget.block_cache_bytes = kMiB;
+    ImportingCluster test(options);
+    const FileHandle handle = test.open_first_file();
+    std::string contents;
+    while (contents.size() < test.source.contents.size()) {
+      contents += test.client.read_file(handle, contents.size(), kBlockSize).get();
+      test.cluster.run_briefly();
+    }
+    return contents == test.source.contents;
+  };
+  EXPECT_TRUE(reads_right_contents());
+  EXPECT_FALSE(run_with_bug("importing_file_cached", reads_right_contents));
+}
+
+TEST(ImportTest, HungSourceGivesEioAfterTheTimeoutAndRecovers) {
+  ImportingCluster test;
+  test.source.is_hung = true;
+  const FileHandle handle = test.open_first_file();
+  const Future<std::string> read = test.client.read_file(handle);
+  test.cluster.run_for(test.cluster.get_options().io_timeout - 1s);
+  EXPECT_FALSE(read.is_ready());
+  EXPECT_EQ(read.get_code(), EIO);
+  test.source.is_hung = false;
+  EXPECT_EQ(test.client.read_file(handle).get(), test.source.contents);
+}
+
+TEST(ImportTest, ListingThatMakesProgressOutlastsTheTimeout) {
+  ClusterOptions options = make_test_options();
+  options.io_timeout = 3s;
+  ImportingCluster test(options);
+  test.source.file_count = 500;
+  test.source.entry_delay = 1s;
+  const auto listing = test.client.list_directory(test.begin_import());
+  test.cluster.run_for(2 * options.io_timeout);
+  EXPECT_FALSE(listing.is_ready());
+  EXPECT_EQ(listing.get().size(), 500U);
+}
+
+TEST(ImportTest, FullStoreReadsFromTheSourceAndRefusesWrites) {
+  ClusterOptions options{.node_count = 2, .shard_count = 2};
+  options.budget.store_bytes = 2 * kMiB;
+  ImportingCluster test(options);
+  const FileHandle handle = test.open_first_file(kWritable);
+  test.client.append_file(handle, "appended").get();
+  const EntryName filler_name{kRootDirectory, "filler"};
+  const FileHandle filler = test.client.create_file(filler_name).get();
+  const std::string block = make_contents(kBlockSize);
+  while (test.client.append_file(filler, block).get_code() == 0) continue;
+
+  EXPECT_EQ(test.client.read_file(handle).get(), test.source.contents + "appended");
+  EXPECT_EQ(test.client.write_file(handle, 0, "new").get_code(), ENOSPC);
+
+  test.client.close_file(filler).get();
+  test.client.unlink_file(filler_name).get();
+  test.cluster.run_for(5s);
+  test.client.write_file(handle, 0, "new").get();
+  EXPECT_EQ(test.client.read_file(handle).get(),
+            "new" + test.source.contents.substr(3) + "appended");
+}
+
+TEST(ImportTest, LastNodeReadsFromTheSourceAndRefusesWrites) {
+  ImportingCluster test({.node_count = 2, .shard_count = 4});
+  const FileHandle handle = test.open_first_file(kWritable);
+  test.client.write_file(handle, 0, "new").get();
+  test.cluster.crash_node({1});
+  EXPECT_EQ(test.client.read_file(handle).get(), "new" + test.source.contents.substr(3));
+  EXPECT_EQ(test.client.write_file(handle, test.source.contents.size() - 1, "x").get_code(), EROFS);
+}
+
+}  // namespace
+}  // namespace mayfly
