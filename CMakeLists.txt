@@ -21,6 +21,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 mayfly_add_subdirectories(src)
+mayfly_add_subdirectories(benchmarks)
 if(MAYFLY_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -1,0 +1,1 @@
+"""Benchmarks of stage-in and stage-out."""
