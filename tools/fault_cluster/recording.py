@@ -23,6 +23,7 @@ class Recording:
                  is_preloaded: bool = False) -> None:
         self._cluster = cluster
         self._is_preloaded = is_preloaded
+        self._uses_s3 = mix == "s3"
         self.name = f"{mix}-{len(list(cluster.directory.glob(f'{mix}-*')))}"
         self.log_directory = cluster.directory / self.name
         self.log_directory.mkdir()
@@ -71,9 +72,17 @@ class Recording:
         return history
 
     def _start_command(self, command: str, rank: int, *options: str) -> subprocess.Popen[bytes]:
-        # The daemon's abstract socket exists only in its network namespace.
-        prefix = [*self._cluster.network.namespaces[rank].get_command_prefix(),
-                  EXECUTABLE, "exec", "--"] if self._is_preloaded else []
+        # The daemon's abstract socket and its S3 endpoint exist only in its network namespace.
+        namespace_prefix = self._cluster.network.namespaces[rank].get_command_prefix()
+        prefix = namespace_prefix if self._uses_s3 else []
+        if self._is_preloaded:
+            prefix = [*namespace_prefix, EXECUTABLE, "exec", "--"]
+        if self._uses_s3:
+            path = self.log_directory / f"node{rank}-s3.json"
+            result = self._cluster.run_command(rank, "s3-env", "--json", f"--rank={rank}")
+            result.check_returncode()
+            path.write_text(result.stdout)
+            options += (f"--s3-environment={path}",)
         return self._cluster.nodes[rank].start_application([
             *prefix, sys.executable, "-m", "tools.promise_checker", command,
             str(self._cluster.nodes[rank].mount / self.name), str(self.log_directory),

@@ -23,6 +23,8 @@ def add_recorder_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--workers", dest="workers_per_node", type=int, default=2)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--mix", choices=MIXES, default="posix")
+    parser.add_argument("--s3-environment", dest="s3_environment_path", type=Path, metavar="FILE",
+                        help="for --mix s3: this node's output of `mayfly s3-env --json`")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -52,6 +54,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.command != "check" and not 0 <= arguments.node < arguments.node_count:
         parser.error(f"--node {arguments.node} is outside 0 to {arguments.node_count - 1}")
+    if arguments.command != "check" and arguments.mix == "s3" and not arguments.s3_environment_path:
+        parser.error("--mix s3 needs --s3-environment")
     return arguments
 
 

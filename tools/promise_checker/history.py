@@ -62,6 +62,7 @@ class Operation:
     reads: dict[str, str] | None = None
     publishes: bool = False  # Success makes the worker's writes to `target` visible on all nodes.
     is_final: bool = False  # Part of a read-back, which must also see unpublished writes.
+    needs_lease: bool = False  # It writes a file without a name, which an eviction frees.
 
     @property
     def is_acknowledged(self) -> bool:

@@ -19,6 +19,7 @@ class RecorderOptions:
 
     directory: Path
     log_directory: Path
+    s3_environment_path: Path | None
     node: int
     node_count: int
     workers_per_node: int
@@ -30,6 +31,7 @@ class Worker:
     def __init__(self, options: RecorderOptions, local_index: int, log: BinaryIO,
                  is_final: bool) -> None:
         self.directory = options.directory
+        self.s3_environment_path = options.s3_environment_path
         self.index = options.node * options.workers_per_node + local_index
         self.worker_count = options.node_count * options.workers_per_node
         self.random = random.Random(f"{options.seed} {self.index}")

@@ -7,6 +7,8 @@ from .base import Workload
 from .directories import DirectoryMoves, Listings
 from .imported import ImportedFiles, ImportedListings
 from .names import ExclusiveCreates, ReplacingRenames, UnlinkedFiles
+from .objects import (ConditionalCreates, ConditionalUpdates, LargeObjects, ListedObjects,
+                      ReplacedObjects)
 from .own_files import BulkWrites, NewFiles, NewSmallFiles, OwnFiles
 from .shared_files import Appends, DisjointRanges, FcntlCounters, FlockCounters, MappedSlabs
 
@@ -26,6 +28,13 @@ MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
         DirectoryMoves: 1,
     },
     "imported": {ImportedFiles: 3, ImportedListings: 1},
+    "s3": {
+        ReplacedObjects: 12,
+        LargeObjects: 1,
+        ConditionalCreates: 3,
+        ConditionalUpdates: 4,
+        ListedObjects: 4,
+    },
     "bulk": {BulkWrites: 1},
     "fill": {NewFiles: 1},
     "fill_evenly": {NewSmallFiles: 1},

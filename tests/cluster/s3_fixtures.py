@@ -1,0 +1,31 @@
+"""The pytest plugin of the S3 tests."""
+
+import itertools
+
+import pytest
+
+from support.s3 import create_client
+from support.store import Store
+
+bucket_numbers = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def shared_store(tmp_path_factory):
+    """Three nodes, for the tests that harm none of them."""
+    with Store(tmp_path_factory.mktemp("s3") / "store") as store:
+        store.start(3)
+        yield store
+
+
+@pytest.fixture(scope="module")
+def clients(shared_store):
+    """A boto3 client of each node."""
+    return [create_client(shared_store, rank) for rank in range(3)]
+
+
+@pytest.fixture
+def bucket(clients):
+    name = f"bucket-{next(bucket_numbers)}"
+    clients[0].create_bucket(Bucket=name)
+    return name
