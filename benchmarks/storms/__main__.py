@@ -36,7 +36,7 @@ def create_parser() -> argparse.ArgumentParser:
 
     group = parser.add_argument_group("separate machines: start the command once on each")
     group.add_argument("--coordinator", type=parse_address, metavar="HOST:PORT",
-                       help="address of host 0; the next two ports are used too")
+                       help="address of host 0; the next three ports are used too")
     group.add_argument("--host-index", type=int, default=0, help="from 0 to --nodes minus 1")
     group.add_argument("--secret-file", type=Path, help="for `mayfly daemon`")
 

@@ -9,9 +9,9 @@ from dataclasses import dataclass
 
 from tools.fault_cluster.cluster import BUILD_DIRECTORY, EXECUTABLE
 
-from .hosts import Hosts
+from .hosts import BENCH_PORT_OFFSET, Hosts
 from .report import report_measurement
-from .store import BENCH_PORT_OFFSET, Store, StoreOptions, start_store
+from .store import Store, StoreOptions, start_store
 
 # With this many files for each pair of nodes, 1 - 1/e^3 = 95% of the pairs exchange file data.
 FILES_PER_NODE_PAIR = 3

@@ -12,6 +12,11 @@ from typing import Any
 TIMEOUT_SECONDS = 600.0
 CONNECT_RETRY_SECONDS = 0.25
 
+# Added to the port of --coordinator.
+RENDEZVOUS_PORT_OFFSET = 1
+BENCH_PORT_OFFSET = 2
+RAW_TCP_PORT_OFFSET = 3
+
 
 def send_value(stream: BufferedRWPair, value: Any) -> None:
     stream.write(json.dumps(value).encode() + b"\n")

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 
-from .hosts import TIMEOUT_SECONDS, Hosts
+from .hosts import RAW_TCP_PORT_OFFSET, TIMEOUT_SECONDS, Hosts
 from .report import report_measurement
 
 MIB = 1 << 20
@@ -29,10 +29,11 @@ class Link:
 
 def connect_all_hosts(hosts: Hosts, cleanup: ExitStack) -> list[Link]:
     """Opens a connection in each direction between any two hosts."""
-    with (socket.create_server((hosts.local_address, 0), backlog=hosts.count) as listener,
+    local_address = (hosts.local_address, hosts.coordinator[1] + RAW_TCP_PORT_OFFSET)
+    with (socket.create_server(local_address, backlog=hosts.count) as listener,
           ThreadPoolExecutor(CONNECT_THREAD_COUNT) as pool):
         listener.settimeout(TIMEOUT_SECONDS)
-        addresses = hosts.all_gather(listener.getsockname())
+        addresses = hosts.all_gather(local_address)
         del addresses[hosts.index]
         random.shuffle(addresses)
         outgoing = pool.map(lambda address: socket.create_connection(address, TIMEOUT_SECONDS),

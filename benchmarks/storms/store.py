@@ -13,11 +13,7 @@ from typing import Any
 from tools.fault_cluster.cluster import EXECUTABLE
 from tools.fault_cluster.polling import wait_until
 
-from .hosts import TIMEOUT_SECONDS, Hosts
-
-# Added to the port of --coordinator.
-RENDEZVOUS_PORT_OFFSET = 1
-BENCH_PORT_OFFSET = 2
+from .hosts import RENDEZVOUS_PORT_OFFSET, TIMEOUT_SECONDS, Hosts
 
 
 class StormFailure(Exception):

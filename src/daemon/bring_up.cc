@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "placement/view.h"
 #include "runtime/socket.h"
 #include "staging/paths.h"
 #include "storage/file_disk.h"
@@ -28,6 +29,19 @@ std::filesystem::path get_disk_parent(const ClusterSettings& settings) {
   return temporary_directory.starts_with('/') ? temporary_directory : "/tmp";
 }
 
+Result<NodeTable> make_node_table(const std::vector<std::string>& encoded_nodes,
+                                  const std::vector<std::string>& exclusion_causes) {
+  NodeTable nodes;
+  for (NodeId rank; rank.value < encoded_nodes.size(); ++rank.value) {
+    if (const std::string& cause = exclusion_causes[rank.value]; !cause.empty()) {
+      nodes.push_back({.rank = rank, .host_index = kExcludedHostIndex, .exclusion_cause = cause});
+    } else {
+      ASSIGN_OR_RETURN(nodes.emplace_back(), decode<NodeDescription>(encoded_nodes[rank.value]));
+    }
+  }
+  return nodes;
+}
+
 class BringUp {
  public:
   BringUp(const DaemonOptions& options, LocalNode& node, const TerminationSignals& signals)
@@ -41,7 +55,8 @@ class BringUp {
 
   Status start_node() {
     Status status = select_and_start();
-    if (options_.launch_monitor && (!status || is_first_rank())) {
+    const bool is_fatal = !status && settings_.min_node_count == 0;
+    if (options_.launch_monitor && (is_fatal || is_first_rank())) {
       const auto verdict = status ? Result<NodeTable>(node_.store.nodes) : status.get_error();
       const Status report_status =
           call_server(*options_.launch_monitor, secret_, ReportBringUp{verdict}, kReportTimeouts);
@@ -100,9 +115,10 @@ class BringUp {
     const int listener = is_first_rank() ? node_.supervisor_listener.socket.get() : -1;
     ASSIGN_OR_RETURN(
         rendezvous_,
-        Rendezvous::create({address, options_.rank, settings_.node_count,
-                            deadline_ - get_steady_time(), interrupt_descriptor_},
-                           secret_, FileDescriptor(::fcntl(listener, F_DUPFD_CLOEXEC, 0))));
+        Rendezvous::create(
+            {address, options_.rank, settings_.node_count, deadline_ - get_steady_time(),
+             interrupt_descriptor_, settings_.min_node_count},
+            secret_, FileDescriptor(::fcntl(listener, F_DUPFD_CLOEXEC, 0))));
     return {};
   }
 
@@ -120,20 +136,36 @@ class BringUp {
     const Status state_status = acquire_state_directory();
     RETURN_IF_ERROR(create_rendezvous(address));
     RETURN_IF_ERROR(share_failure(state_status));
+    while (true) {
+      Status status = start_with_roster(address);
+      if (status.get_code() != kRosterChanged) return status;
+      discard_data_process();
+    }
+  }
+
+  /// The store is still empty, so starting again is simpler than evicting the ranks that the roster
+  /// has lost. It also works if they held both copies of a shard.
+  void discard_data_process() {
+    node_.data_process = nullptr;
+    node_.mount = nullptr;
+    node_.store.nodes.clear();
+    server_ = {.settings = settings_, .rank = options_.rank};
+  }
+
+  Status start_with_roster(const Address& address) {
     RETURN_IF_ERROR(share_failure(check_node(address)));
     ASSIGN_OR_RETURN(server_.roster,
                      rendezvous_->register_rank({server_.transport_listener.address.to_string(),
                                                  get_local_host_name(),
                                                  {},
                                                  settings_.mount_directory}));
+    const std::vector<std::string> exclusion_causes = server_.roster.exclusion_causes;
     const std::vector<uint32_t>& host_indexes = server_.roster.host_indexes;
     RETURN_IF_ERROR(share_failure(
         start_data_process(std::ranges::count(host_indexes, host_indexes[options_.rank.value]),
                            server_.roster.mount_user_counts[options_.rank.value] > 1)));
     ASSIGN_OR_RETURN(const auto all_details, rendezvous_->report_started(encode(self_).bytes));
-    for (const std::string& details : all_details) {
-      ASSIGN_OR_RETURN(node_.store.nodes.emplace_back(), decode<NodeDescription>(details));
-    }
+    ASSIGN_OR_RETURN(node_.store.nodes, make_node_table(all_details, exclusion_causes));
     RETURN_IF_ERROR(share_failure(node_.state->save_store(node_.store)));
     RETURN_IF_ERROR(share_failure(node_.data_process->check_replicated_write(
         self_.mount, options_.rank, deadline_, interrupt_descriptor_)));

@@ -96,6 +96,48 @@ TEST_F(RendezvousTest, ServesAThousandRanks) {
   EXPECT_THAT(run_scripts(), Each(kReady));
 }
 
+TEST_F(RendezvousTest, ExcludesMissingAndFailedRanksDownToTheMinimum) {
+  create_scripts(4, 4s);
+  scripts.pop_back();
+  scripts[0].options.min_node_count = 2;
+  scripts[1].failure_before_registration = Error{EIO, "bad disk"};
+  scripts[2].run_second_phase = [](Rendezvous& rendezvous, const Roster& roster) {
+    EXPECT_THAT(roster.exclusion_causes,
+                ElementsAre("", "rank 1: bad disk", "", "rank 3: missing"));
+    EXPECT_THAT(roster.addresses, ElementsAre("address0", "", "address2", ""));
+    return rendezvous.report_ready();
+  };
+  EXPECT_THAT(run_scripts(), ElementsAre(kReady, "excluded rank 1: bad disk", kReady));
+}
+
+TEST_F(RendezvousTest, ExcludesNoLateRankIfTooFewWouldRemain) {
+  create_scripts(4, 1s);
+  scripts.resize(2, scripts[0]);
+  scripts[0].options.min_node_count = 3;
+  EXPECT_THAT(run_scripts(), Each("missing at the deadline: ranks 2-3"));
+}
+
+TEST_F(RendezvousTest, RosterThatLosesARankIsReplaced) {
+  create_scripts(3, 4s);
+  scripts[0].options.min_node_count = 2;
+  std::latch roster_changed(2);
+  for (RankScript& script : scripts) {
+    script.run_second_phase = [&](Rendezvous& rendezvous, const Roster&) -> Status {
+      EXPECT_EQ(rendezvous.report_started("").get_code(), kRosterChanged);
+      roster_changed.count_down();
+      ASSIGN_OR_RETURN(const Roster roster, rendezvous.register_rank(script.registration));
+      EXPECT_THAT(roster.addresses, ElementsAre("address0", "", "address2"));
+      return rendezvous.report_ready();
+    };
+  }
+  scripts[1].run_second_phase = [&](Rendezvous& rendezvous, const Roster&) -> Status {
+    roster_changed.wait();
+    RETURN_IF_ERROR(rendezvous.report_started(""));
+    return {};
+  };
+  EXPECT_THAT(run_scripts(), ElementsAre(kReady, "excluded rank 1: not ready in time", kReady));
+}
+
 TEST_F(RendezvousTest, RanksRetryUntilRankZeroServes) {
   create_scripts(2);
   auto client = std::async(std::launch::async, run_script, scripts[1], FileDescriptor());
