@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "daemon/control_server.h"
+#include "daemon/store_access.h"
 #include "fuse/server.h"
 #include "ipc/server.h"
 #include "membership/factory.h"
@@ -83,8 +84,9 @@ class DataServer {
         .replication_connection_count = options_.resources.connection_count};
     RETURN_IF_ERROR(raise_descriptor_limit(options.count_sockets() + kSpareDescriptorCount));
     ASSIGN_OR_RETURN(transport_,
-                     create_tcp_transport(*executor_, std::move(options_.transport_listener.socket),
-                                          secret_, options));
+                     create_tcp_transport(
+                         *executor_, std::move(options_.transport_listener.socket),
+                         derive_transport_secret(secret_, options_.roster.host_indexes), options));
     return {};
   }
 

@@ -26,11 +26,16 @@ class ExitAnnouncement {
 
   Status start_sending(const StoreAccess& store, const NodeDescription& node) {
     TcpTransportOptions options{.self = node.rank};
-    for (const auto& peer : store.nodes) options.addresses.push_back(peer.transport.to_string());
+    std::vector<uint32_t> host_indexes;
+    for (const NodeDescription& peer : store.nodes) {
+      options.addresses.push_back(peer.transport.to_string());
+      host_indexes.push_back(peer.host_index);
+    }
     ASSIGN_OR_RETURN(Listener unused_listener, open_listener(node.transport.host, {}));
     ASSIGN_OR_RETURN(executor_, ThreadedExecutor::create());
-    ASSIGN_OR_RETURN(transport_, create_tcp_transport(*executor_, std::move(unused_listener.socket),
-                                                      store.secret, options));
+    ASSIGN_OR_RETURN(transport_, create_tcp_transport(
+                                     *executor_, std::move(unused_listener.socket),
+                                     derive_transport_secret(store.secret, host_indexes), options));
     executor_->run_callback([&] {
       endpoint_.emplace(*executor_, *transport_, node.rank);
       executor_->spawn(send_notice(store.nodes.size(), node.incarnation));
