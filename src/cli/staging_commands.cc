@@ -39,7 +39,9 @@ DaemonConnector make_daemon_connector(const StoreAccess& store) {
 
 Status check_destinations(const StoreAccess& store, const std::vector<Transfer>& transfers) {
   std::set<std::filesystem::path> mounts;
-  for (const NodeDescription& node : store.nodes) mounts.insert(node.mount);
+  for (const NodeDescription& node : store.nodes) {
+    if (!node.is_excluded()) mounts.insert(node.mount);
+  }
   for (const Transfer& transfer : transfers) {
     if (transfer.direction != Direction::kStageOut) continue;
     const std::string destination = resolve_path(transfer.archive_directory);

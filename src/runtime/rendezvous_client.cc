@@ -28,7 +28,7 @@ class RendezvousClient final : public Rendezvous {
       : options_(options), secret_(std::move(secret)), deadline_(Clock::now() + options.timeout) {}
 
   Result<Roster> register_rank(const Registration& registration) override {
-    RETURN_IF_ERROR(connect_with_retries());
+    if (!link_) RETURN_IF_ERROR(connect_with_retries());
     const int64_t remaining_ms =
         std::clamp<int64_t>((deadline_ - Clock::now()) / 1ms, 0, UINT32_MAX);
     return exchange_report<Roster>(

@@ -30,6 +30,13 @@ sys.exit(max([task.wait() for task in tasks], default=7))
 """
 
 
+def install_faulty_mpirun(store, directory, ranks):
+    """Makes the launcher `mpi` start exactly `ranks`."""
+    (directory / "mpirun").write_text(FAULTY_MPIRUN.format(python=sys.executable, ranks=ranks))
+    (directory / "mpirun").chmod(0o755)
+    store.environment["PATH"] = f"{directory}:{os.environ['PATH']}"
+
+
 def fail_bring_up(store, *options, expected_code=1, **run_options):
     """Returns the error message of `mayfly up`."""
     arguments = ["up", *store.get_options(4), *options]
@@ -108,9 +115,7 @@ def test_every_daemon_names_wrong_ranks(store, daemons, ranks, expected_message)
     ],
 )
 def test_up_names_the_fault_of_a_launcher(store, tmp_path, ranks, expected_message):
-    (tmp_path / "mpirun").write_text(FAULTY_MPIRUN.format(python=sys.executable, ranks=ranks))
-    (tmp_path / "mpirun").chmod(0o755)
-    store.environment["PATH"] = f"{tmp_path}:{os.environ['PATH']}"
+    install_faulty_mpirun(store, tmp_path, ranks)
     message = fail_bring_up(store, "--launcher", "mpi", "--deadline", "3s", timeout=10)
     assert expected_message in message
 
