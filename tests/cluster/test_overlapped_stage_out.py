@@ -1,0 +1,113 @@
+"""`mayfly run --staging overlapped` leaves exactly the job's final results in the archive."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from support.staging import assert_report_matches, read_tree, write_files
+from support.store import wait_for_exit
+from support.system import wait_until
+from tools.fault_cluster.node import REPOSITORY_ROOT
+from tools.promise_checker.checks import Scenario, check_history
+from tools.promise_checker.history import load_history
+
+
+@pytest.fixture
+def archive(tmp_path):
+    (tmp_path / "archive").mkdir()
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def job(store, archive, tmp_path):
+    """A running job that stages /out to `archive`/results. Its command waits for a signal."""
+    process = store.spawn_cli(
+        "run",
+        *store.get_options(4),
+        *("--staging", "overlapped", "--stage-out", "/out", archive / "results"),
+        *("--exclude", "*.scratch", "--report", tmp_path / "report", "--checksum", "sha256"),
+        *("--", "sh", "-c", "echo started; exec sleep 600"),
+    )
+    assert process.stdout.readline() == "started\n"
+    store.mounts = store.get_mounts()
+    return process
+
+
+def list_precopies(archive):
+    return set(archive.glob(".mayfly-*.precopy/*/*"))
+
+
+def assert_only_results_remain(archive, expected):
+    assert os.listdir(archive) == ["results"]
+    assert read_tree(archive / "results") == expected
+    assert_report_matches(archive.parent / "report", expected)
+    subprocess.run(["sha256sum", "--quiet", "-c", archive.parent / "report.sha256"], check=True)
+
+
+@pytest.mark.sanitizer
+def test_changes_after_the_precopy_leave_nothing_stale(store, job, archive):
+    names = ("kept", "rewritten", "deleted", "old/moved", "excluded.scratch")
+    directory = write_files(store.mounts[1] / "out", dict.fromkeys(names, 5_000_000))
+    wait_until(lambda: len(list_precopies(archive)) == 4)
+    assert not (archive / "results").exists()
+    (directory / "deleted").unlink()
+    wait_until(lambda: len(list_precopies(archive)) == 3)
+    (directory / "old").rename(directory / "new")
+    (directory / "rewritten").write_bytes(bytes(5_000_000))
+    expected = read_tree(directory)
+    del expected["excluded.scratch"]
+    job.terminate()
+    assert "published 2 files" in wait_for_exit(job, 128 + signal.SIGTERM).stderr
+    assert_only_results_remain(archive, expected)
+
+
+def test_daemons_remove_the_precopies_after_run_and_its_node_die(store, job, archive):
+    directory = write_files(store.mounts[1] / "out", {str(index): 1000 for index in range(40)})
+    wait_until(lambda: len(list_precopies(archive)) == 40)
+    expected = read_tree(directory)
+    job.kill()
+    store.kill_node(0)
+    store.assert_nothing_left(timeout_seconds=90)
+    assert_only_results_remain(archive, expected)
+
+
+@pytest.mark.parametrize("rank, is_killed", [(0, True), (1, False)], ids=["kill", "pause"])
+def test_promise_checker_finds_every_acknowledged_write_in_the_archive(
+    store, job, archive, tmp_path, rank, is_killed
+):
+    def start_checker(command, directory, node_index):
+        arguments = [command, directory, tmp_path / "logs", f"--node={node_index}", "--nodes=2"]
+        return subprocess.Popen(
+            [sys.executable, "-m", "tools.promise_checker", *arguments], cwd=REPOSITORY_ROOT
+        )
+
+    def wait_for_new_precopies():
+        earlier_precopies = list_precopies(archive)
+        wait_until(lambda: len(list_precopies(archive) - earlier_precopies) >= 10, 60)
+
+    (tmp_path / "logs").mkdir()
+    recorders = [
+        start_checker("record", store.mounts[2 + index] / "out", index) for index in (0, 1)
+    ]
+    try:
+        wait_for_new_precopies()
+        (store.kill_node if is_killed else store.pause_node)(rank)
+        store.wait_until_protected(3)
+        wait_for_new_precopies()
+        if not is_killed:
+            store.resume_node(rank)
+    finally:
+        for recorder in recorders:
+            recorder.terminate()
+            recorder.wait(60)
+    expected = read_tree(store.mounts[2] / "out")
+    job.terminate()
+    assert "copied in the background" in wait_for_exit(job, 128 + signal.SIGTERM).stderr
+    assert_only_results_remain(archive, expected)
+    assert start_checker("read-back", archive / "results", 0).wait(60) == 0
+    history = load_history(tmp_path / "logs")
+    assert any(operation.is_final and operation.reads for operation in history)
+    assert check_history(history, Scenario()) == []
