@@ -24,12 +24,18 @@ double get_reprotection_fraction(const View& view, uint64_t capacity_bytes, uint
   const uint32_t member_count = view.get_member_count();
   if (member_count <= 2 || is_bug_planted("no_reprotection_reserve")) return 0;
   const double held_copies = 2.0 * view.get_shard_count() / member_count;
+  // The number of chunks in a set of copies has a Poisson distribution.
+  const double chunk_fraction =
+      static_cast<double>(chunk_size) / static_cast<double>(capacity_bytes + 1);
+  const auto add_margin = [&](double mean) {
+    return mean + kShardSizeDeviations * std::sqrt(mean * chunk_fraction);
+  };
+  // Either of two amounts suffices. With the first, the copies that the view assigns to a node fit.
   const double new_copies = std::ceil(held_copies / (member_count - 1));
-  const double mean = new_copies / (held_copies + new_copies);
-  // The number of chunks in the new copies has a Poisson distribution.
-  const double deviation =
-      std::sqrt(mean * static_cast<double>(chunk_size) / static_cast<double>(capacity_bytes + 1));
-  return std::min(mean + kShardSizeDeviations * deviation, 0.5);
+  const double assigned_copies = add_margin(new_copies / (held_copies + new_copies));
+  // With the second, a copy that does not fit can go to a node with less than its even share.
+  const double share_and_one_copy = 1.0 / member_count + add_margin(1 / held_copies);
+  return std::min({assigned_copies, share_and_one_copy, 0.5});
 }
 
 }  // namespace
