@@ -8,6 +8,7 @@ from .measurement import UNSHARE
 from .settings import MIB, Metrics
 
 DURATION_SECONDS = 3
+FIO_FILE_MIB = 512
 
 
 def measure_tcp(stream_count: int) -> Metrics:
@@ -23,8 +24,8 @@ def measure_disk(directory: Path, file_count: int) -> Metrics:
     for direction in ("write", "read"):
         output = subprocess.check_output(
             ["fio", "--name=raw", f"--directory={directory}", f"--rw={direction}", "--bs=1M",
-             "--size=512M", f"--numjobs={file_count}", "--direct=1", "--ioengine=libaio",
-             "--iodepth=8", "--group_reporting", "--output-format=json"], timeout=600)
+             f"--size={FIO_FILE_MIB}M", f"--numjobs={file_count}", "--direct=1", "--iodepth=8",
+             "--ioengine=libaio", "--group_reporting", "--output-format=json"], timeout=600)
         bytes_per_second = json.loads(output)["jobs"][0][direction]["bw_bytes"]
         metrics[f"disk {direction}, MiB/s"] = bytes_per_second / MIB
     return metrics

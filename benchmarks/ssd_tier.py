@@ -1,0 +1,52 @@
+"""Compares the SSD tier's rates, through the whole store, with those of fio on the same disk."""
+
+import argparse
+import json
+import subprocess
+from collections import defaultdict
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from .comparison.__main__ import print_table
+from .comparison.hardware import FIO_FILE_MIB, measure_disk
+from .comparison.settings import Metrics
+
+NODE_COUNT = 2
+NODE_MEMORY_MIB = 1024
+PROCESS_COUNT = 16
+FILE_MIB = 512
+DATA_MIB = PROCESS_COUNT * FILE_MIB
+MEMORY_MIB = NODE_COUNT * NODE_MEMORY_MIB
+
+
+def measure_store(binary_directory: Path, scratch: Path) -> Metrics:
+    """The rates are lower bounds: they count only the data that exceeds all of --memory."""
+    output = subprocess.check_output(
+        [binary_directory / "mayfly", "run", "--launcher=local", f"--nodes={NODE_COUNT}",
+         f"--memory={NODE_MEMORY_MIB}MiB", f"--disk={2 * DATA_MIB // NODE_COUNT}MiB",
+         f"--disk-dir={scratch}", f"--mount={scratch}/mount", f"--state-dir={scratch}/state", "--",
+         binary_directory / "mayfly-bench", "operations", "--json", "--suites=large",
+         f"--processes={PROCESS_COUNT}", f"--large-size={FILE_MIB}MiB"], timeout=600)
+    seconds = {phase["name"]: phase["seconds"] for phase in json.loads(output)["phases"]}
+    return {"disk write, MiB/s": (2 * DATA_MIB - MEMORY_MIB) / seconds["write-large"],
+            "disk read, MiB/s": (DATA_MIB - MEMORY_MIB) / seconds["read-large"]}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python3 -m benchmarks.ssd_tier", description=__doc__)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--bin-dir", type=Path, default=Path("build/release/bin"))
+    parser.add_argument("--disk-dir", type=Path, default=Path("/var/tmp"))
+    arguments = parser.parse_args()
+    runs: dict[str, list[Metrics]] = defaultdict(list)
+    for _ in range(arguments.repeats):
+        with TemporaryDirectory(dir=arguments.disk_dir) as scratch:
+            file_count = (2 * DATA_MIB - MEMORY_MIB) // FIO_FILE_MIB
+            runs["fio"].append(measure_disk(Path(scratch), file_count))
+        with TemporaryDirectory(dir=arguments.disk_dir) as scratch:
+            runs["mayfly"].append(measure_store(arguments.bin_dir.resolve(), Path(scratch)))
+    print_table("ssd-tier", runs)
+
+
+if __name__ == "__main__":
+    main()
