@@ -97,9 +97,9 @@ class PageArena {
     untracked_limit_bytes_ = static_cast<int64_t>(untracked_bytes);
   }
 
-  uint64_t measure_excess_bytes() const {
+  uint64_t measure_excess_bytes(uint64_t lent_bytes) const {
     if (untracked_limit_bytes_ == 0) return 0;
-    const auto resident_bytes = static_cast<int64_t>(measure_resident_bytes());
+    const auto resident_bytes = static_cast<int64_t>(measure_resident_bytes() + lent_bytes);
     return std::max<int64_t>(0, resident_bytes - get_tracked_bytes() - untracked_limit_bytes_);
   }
 
@@ -219,8 +219,8 @@ uint64_t measure_resident_bytes() {
   return resident_page_count * getpagesize();
 }
 
-uint64_t measure_excess_resident_bytes() {
-  return kIsSanitized ? 0 : get_arena().measure_excess_bytes();
+uint64_t measure_excess_resident_bytes(uint64_t lent_bytes) {
+  return kIsSanitized ? 0 : get_arena().measure_excess_bytes(lent_bytes);
 }
 
 void trim_heap() { malloc_trim(0); }

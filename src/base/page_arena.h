@@ -70,8 +70,9 @@ void set_resident_limits(uint64_t tracked_bytes, uint64_t untracked_bytes);
 uint64_t measure_resident_bytes();
 
 /// Returns how far the untracked resident memory exceeds its limit, or 0 if none was set. It
-/// includes free heap memory that shares its pages with live allocations.
-uint64_t measure_excess_resident_bytes();
+/// includes free heap memory that shares its pages with live allocations. `lent_bytes` of the limit
+/// hold tracked memory for the time being.
+uint64_t measure_excess_resident_bytes(uint64_t lent_bytes);
 
 /// Returns the heap's free pages to the kernel. The time grows with the heap's size.
 void trim_heap();

@@ -1,5 +1,7 @@
 #include "fs/block_cache.h"
 
+#include <sys/mman.h>
+
 #include "base/planted_bug.h"
 #include "fs/chunk_reads.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 /// Data that was fetched ahead may be dropped for other readahead after this time.
 constexpr Duration kReadaheadRetention = 200ms;
+/// Releasing this much memory occupies a thread for a few milliseconds.
+constexpr uint64_t kReleaseStepBytes = 16 * kMiB;
 
 uint64_t round_down(uint64_t offset) { return offset - offset % kBlockSize; }
 
@@ -76,7 +80,9 @@ Task<Result<uint64_t>> BlockCache::read_from_fetch(const Reader& reader, uint64_
   end = std::min(end, fetch->range.end);
   if (end == fetch->range.end) remove_fetch(*fetch);
   append_blocks(blocks, slice_blocks(fetched, begin, end));
-  if (history_.note_blocks(reader.get_key(first), divide_rounding_up(end - first, kBlockSize))) {
+  if (history_.note_blocks(reader.get_key(first), divide_rounding_up(end - first, kBlockSize)) &&
+      !is_table_suspended_) {
+    ++insertion_count_;
     co_await RunUnlocked([&] {
       for (uint64_t offset = first; offset < end; offset += kBlockSize) {
         table_.insert_block(reader.get_key(offset), [&](std::span<std::byte> bytes) {
@@ -84,8 +90,24 @@ Task<Result<uint64_t>> BlockCache::read_from_fetch(const Reader& reader, uint64_
         });
       }
     });
+    --insertion_count_;
   }
   co_return end;
+}
+
+Task<uint64_t> BlockCache::suspend_table() {
+  is_table_suspended_ = true;
+  while (insertion_count_ > 0) co_await sleep_for(1ms);
+  std::span<std::byte> memory;
+  co_await RunUnlocked([&] { memory = table_.remove_blocks(); });
+  uint64_t released_bytes = 0;
+  for (uint64_t offset = 0; offset < memory.size(); offset += kReleaseStepBytes) {
+    const uint64_t size = std::min(kReleaseStepBytes, memory.size() - offset);
+    co_await RunUnlocked([&] {
+      if (madvise(&memory[offset], size, MADV_REMOVE) == 0) released_bytes += size;
+    });
+  }
+  co_return released_bytes;
 }
 
 std::shared_ptr<BlockCache::Fetch> BlockCache::find_next_fetch(const Reader& reader,

@@ -24,6 +24,10 @@ class BlockCache {
   Task<Result<BlockList>> read_range(Client& client, FileState& file, uint64_t begin, uint64_t end,
                                      RequestScope scope);
 
+  /// Empties the table and keeps it empty. Returns the bytes that the kernel has taken back.
+  Task<uint64_t> suspend_table();
+  void resume_table() { is_table_suspended_ = false; }
+
  private:
   /// A request for whole blocks. It is linked while its result waits for a reader.
   struct Fetch : ListHook {
@@ -60,6 +64,8 @@ class BlockCache {
                                          uint64_t readahead, BlockList& blocks);
 
   BlockTable table_;
+  bool is_table_suspended_ = false;
+  size_t insertion_count_ = 0;  ///< Insertions that run outside the executor.
   AccessHistory history_;
   const uint64_t readahead_limit_;
   uint64_t readahead_bytes_ = 0;

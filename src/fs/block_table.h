@@ -75,6 +75,16 @@ class BlockTable {
     slot.sequence.store(sequence + 2, std::memory_order_release);
   }
 
+  /// Removes all blocks, and returns the memory that held their bytes. No insertion may be running.
+  std::span<std::byte> remove_blocks() {
+    for (Slot& slot : std::span(slots_, get_capacity())) {
+      ++slot.sequence;
+      slot.file = 0;
+      ++slot.sequence;
+    }
+    return {data_, get_capacity() * kBlockSize};
+  }
+
  private:
   static constexpr size_t kWayCount = 4;
 

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "fs/block_cache.h"
+#include "fs/cache_lending.h"
 #include "fs/cluster_file_system.h"
 #include "fs/import_control.h"
 #include "metadata/metadata_service.h"
@@ -32,6 +33,7 @@ Node::Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store
                          options.io_timeout,
                          options.block_cache_region}) {
   start_client(components_->client);
+  executor.spawn(lend_cache_memory(components_->client));
   if (options.rebalances) executor.spawn(components_->rebalancer.run_rounds());
 }
 

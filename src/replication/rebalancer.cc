@@ -143,9 +143,7 @@ double Rebalancer::get_copy_surplus(NodeId node) const {
   return view.count_copies(node) - mean + view.get_migration_balance(node);
 }
 
-uint64_t Rebalancer::get_free_bytes() const {
-  return (ledger_.get_application_limit() - context_.store.get_usage().used).total_bytes;
-}
+uint64_t Rebalancer::get_free_bytes() const { return ledger_.get_unused_space().total_bytes; }
 
 bool Rebalancer::is_short_of_space() const {
   return get_free_bytes() < ledger_.get_application_limit().total_bytes / 3;

@@ -136,9 +136,11 @@ bool SpaceLedger::has_repair_space(Space amount) const {
   return fits_in(amount, usage.capacity * kRepairFraction - usage.used - promised_);
 }
 
-Space SpaceLedger::get_free_space() const {
-  return get_application_limit() - context_.store.get_usage().used - promised_;
+Space SpaceLedger::get_unused_space() const {
+  return get_application_limit() - context_.store.get_usage().used;
 }
+
+Space SpaceLedger::get_free_space() const { return get_unused_space() - promised_; }
 
 bool SpaceLedger::has_space(Space amount, bool is_overwrite) const {
   return is_overwrite ? has_repair_space(amount) : has_application_space(amount);

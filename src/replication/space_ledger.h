@@ -54,6 +54,9 @@ class SpaceLedger {
   /// Returns how much of this node's store applications may fill. The rest is for re-protection.
   Space get_application_limit() const;
 
+  /// Returns the part of that limit that holds nothing yet. Some of it may be promised.
+  Space get_unused_space() const;
+
   /// Return whether applications, and re-protection, may add `amount` to this node's store.
   bool has_application_space(Space amount) const;
   bool has_repair_space(Space amount) const;

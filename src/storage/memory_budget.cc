@@ -63,7 +63,7 @@ MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
                       .s3_bytes = std::clamp(memory_bytes / 512, 512 * kKiB, kMaxPoolBytes),
                       .metadata_cache_bytes = std::clamp(memory_bytes / 256, kMiB, kGiB),
                       .overhead_bytes = kProgramBytes + kRuntimeBytes + node_count * kBytesPerPeer +
-                                        memory_bytes / 64};
+                                        memory_bytes / 128};
   const uint64_t assigned_bytes = sum_buffer_pools(budget) + sum_untracked_bytes(budget);
   budget.store_bytes = memory_bytes - std::min(memory_bytes, assigned_bytes);
   return budget;
@@ -82,8 +82,8 @@ Result<MemoryBudget> divide_memory(uint64_t memory_bytes, uint32_t node_count) {
 void enforce_memory_budget(const MemoryBudget& budget) {
   // glibc coalesces its fast bins all at once, which takes seconds after millions of deletes.
   mallopt(M_MXFAST, 0);
-  // The store measures the resident set, and the arena trims the heap, only at intervals.
-  const uint64_t margin_bytes = 2 * kMiB + budget.store_bytes / 128;
+  // The store measures the resident set, and the arena trims the heap, only at these intervals.
+  const uint64_t margin_bytes = 2 * kMiB + budget.store_bytes / 1024 + budget.store_bytes / 256;
   set_resident_limits(budget.store_bytes + sum_buffer_pools(budget),
                       sum_untracked_bytes(budget) - margin_bytes);
 }

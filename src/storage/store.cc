@@ -128,6 +128,10 @@ class TieredStore final : public Store {
     components_.spiller.start_batches();
   }
 
+  void set_borrowed_memory(uint64_t bytes) override {
+    components_.tiers.set_borrowed_memory(bytes);
+  }
+
   Task<> wait_for_memory() override { return components_.spiller.wait_for_memory(); }
 
   bool is_disk_hung(Duration timeout) const override {

@@ -105,6 +105,9 @@ class Store {
   /// Counts `delta_bytes` of memory that another component holds as metadata.
   virtual void charge_metadata(int64_t delta_bytes) = 0;
 
+  /// Lets the RAM tier use `bytes` of another component's budget, which that one has released.
+  virtual void set_borrowed_memory(uint64_t bytes) = 0;
+
   /// Waits until the RAM tier has room for what was written before the call, or no more data can
   /// move to the disk. A writer awaits it before releasing the credit of the written buffers.
   virtual Task<> wait_for_memory() = 0;

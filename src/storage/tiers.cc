@@ -79,12 +79,12 @@ StoreUsage Tiers::get_usage() const {
 
 void Tiers::record_turnover(uint64_t old_bytes, uint64_t new_bytes) {
   turnover_bytes_ += std::max(old_bytes, new_bytes) - std::min(old_bytes, new_bytes);
-  if (turnover_bytes_ >= std::max(kMiB, limits_.memory_bytes / 256)) measure_excess();
+  if (turnover_bytes_ >= std::max(kMiB, limits_.memory_bytes / 1024)) measure_excess();
 }
 
 void Tiers::measure_excess() {
   turnover_bytes_ = 0;
-  excess_bytes_ = std::min(measure_excess_resident_bytes(), limits_.memory_bytes);
+  excess_bytes_ = std::min(measure_excess_resident_bytes(borrowed_bytes_), limits_.memory_bytes);
   if (excess_bytes_ == 0 || measurement_timer_) return;
   // A store that the excess has filled has no turnover, and must still notice when it ends.
   const TimePoint now = executor_.get_time();

@@ -46,7 +46,10 @@ class Tiers {
   uint64_t get_memory_used_bytes() const { return metadata_bytes_ + buffer_bytes_; }
 
   /// Shrinks while heap fragmentation, or another component, takes the process over its budget.
-  uint64_t get_memory_capacity_bytes() const { return limits_.memory_bytes - excess_bytes_; }
+  uint64_t get_memory_capacity_bytes() const {
+    return limits_.memory_bytes + borrowed_bytes_ - excess_bytes_;
+  }
+  void set_borrowed_memory(uint64_t bytes) { borrowed_bytes_ = bytes; }
 
   StoreUsage get_usage() const;
 
@@ -62,6 +65,7 @@ class Tiers {
   uint64_t primary_data_bytes_ = 0;
   uint64_t backup_data_bytes_ = 0;
   uint64_t excess_bytes_ = 0;
+  uint64_t borrowed_bytes_ = 0;
   uint64_t turnover_bytes_ = 0;  ///< RAM allocated or freed since `excess_bytes_` was measured.
   std::optional<TimerId> measurement_timer_;
   TimePoint next_trim_time_;
