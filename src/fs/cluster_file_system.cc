@@ -118,17 +118,16 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                             std::string new_name, bool may_replace) override {
-    const auto attempt = [](Client& client, const RenameEntry& request, RequestScope scope) {
-      return run_detached(move_entry(client, request, {.lease = scope.lease, .is_refusable = true}),
-                          scope.deadline);
-    };
-    if (may_be_importing(client_, new_directory)) {
-      CO_RETURN_IF_ERROR(co_await wait_for_part(client_, {new_directory}, kChange, io_timeout_));
-    }
-    co_return co_await run_in_directory(
-        directory, kChange, attempt,
-        RenameEntry{
-            {directory, std::move(name)}, {new_directory, std::move(new_name)}, may_replace});
+    return run_rename(
+        {{directory, std::move(name)}, {new_directory, std::move(new_name)}, may_replace});
+  }
+
+  Task<Status> rename_file(FileId directory, std::string name, FileId new_directory,
+                           std::string new_name, bool may_replace) override {
+    return run_rename({{directory, std::move(name)},
+                       {new_directory, std::move(new_name)},
+                       may_replace,
+                       /*refuses_directory=*/true});
   }
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) override {
@@ -168,6 +167,11 @@ class ClusterFileSystem final : public FileSystem {
     if (attributes) co_return OpenedFile{handle, *attributes};
     std::ignore = co_await close_file(handle);
     co_return attributes.get_error();
+  }
+
+  Result<FileHandle> open_directory(FileId id) override {
+    ASSIGN_OR_RETURN(FileRef directory, get_file(id));
+    return add_handle(std::move(directory), false);
   }
 
   Task<Result<OpenedFile>> create_unnamed_file(FileId directory, std::string name,
@@ -301,6 +305,18 @@ class ClusterFileSystem final : public FileSystem {
     Result<T> result = co_await task;
     handle_released_.notify_all();
     co_return result;
+  }
+
+  Task<Status> run_rename(RenameEntry rename) {
+    const auto attempt = [](Client& client, const RenameEntry& request, RequestScope scope) {
+      return run_detached(move_entry(client, request, {.lease = scope.lease, .is_refusable = true}),
+                          scope.deadline);
+    };
+    if (may_be_importing(client_, rename.target.directory)) {
+      CO_RETURN_IF_ERROR(
+          co_await wait_for_part(client_, {rename.target.directory}, kChange, io_timeout_));
+    }
+    co_return co_await run_in_directory(rename.source.directory, kChange, attempt, rename);
   }
 
   Result<FileRef> get_file(FileId id) {

@@ -18,7 +18,8 @@ Attributes FileState::get_attributes() const {
     attributes.mtime_ns = attributes.ctime_ns = activity->unpublished->mtime_ns;
   }
   // After an eviction the inode no longer counts this node's writable handles.
-  if (activity && activity->writable_handle_count > 0 && !activity->is_writer) {
+  if (activity && activity->writable_handle_count > 0 && !activity->is_writer &&
+      hold != Hold::kDelegated) {
     attributes.has_several_writers = attributes.has_writer;
   }
   return attributes;

@@ -84,6 +84,10 @@ class FileSystem {
   virtual Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                                     std::string new_name, bool may_replace) = 0;
 
+  /// As `rename_entry`, but fails with EISDIR if the old name is a directory.
+  virtual Task<Status> rename_file(FileId directory, std::string name, FileId new_directory,
+                                   std::string new_name, bool may_replace) = 0;
+
   /// Returns the next entries, in no particular order and without "." and "..", and advances
   /// `cursor`. An empty result is the end of the listing. Unavailable shards are listed last.
   virtual Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) = 0;
@@ -98,6 +102,9 @@ class FileSystem {
   virtual Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                                OpenOptions options) = 0;
   virtual Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) = 0;
+
+  /// Returns a handle for `set_lock` and `close_file`. It does not keep `directory` from removal.
+  virtual Result<FileHandle> open_directory(FileId directory) = 0;
 
   /// Creates a writable file that no lookup finds. It is freed when it is closed or this node is
   /// evicted, unless `link_file` has been called with the same `directory` and `name`.

@@ -13,6 +13,9 @@ using LockHolder = FileActivity::LockHolder;
 /// How long after a flush the release of its handle is expected.
 constexpr Duration kReleaseTimeout = 1s;
 
+/// No flush announces the close of a directory, so every conflict waits this long for a release.
+constexpr Duration kDirectoryReleaseTimeout = 100ms;
+
 std::span<LockHolder> get_holders(const FileState& file) {
   return file.activity ? file.activity->lock_holders : std::span<LockHolder>();
 }
@@ -61,7 +64,10 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
 Task<Result<bool>> serve_await_unlock(Client& client, AwaitUnlock request) {
   const FileRef file = client.cache.get_file(request.file);
   const LockHolder* holder = find_holder(*file, request.owner);
-  const TimePoint deadline = holder != nullptr ? holder->flush_time + kReleaseTimeout : TimePoint();
+  if (holder == nullptr) co_return true;
+  const TimePoint deadline = file->inode.attributes.type == FileType::kDirectory
+                                 ? client.node.executor.get_time() + kDirectoryReleaseTimeout
+                                 : holder->flush_time + kReleaseTimeout;
   while (may_hold_locks(*file, request.owner)) {
     if (!co_await file->get_activity().changed.wait(deadline)) co_return false;
   }

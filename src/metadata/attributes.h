@@ -32,6 +32,8 @@ struct Attributes {
   /// Increases with every change of the inode. If two readings are equal and have no writer, the
   /// file's contents did not change between them.
   uint64_t version = 0;
+  uint32_t truncate_count = 0;
+  uint32_t registration_count = 0;   ///< How often a node has become a writer since the create.
   bool is_linked = true;             ///< False once the file has lost its name.
   bool has_writer = false;           ///< Some node has the file open for writing.
   bool has_several_writers = false;  ///< More than one node has.

@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "metadata/entries.h"
 #include "metadata/inodes.h"
+#include "metadata/locks.h"
 
 namespace mayfly {
 namespace {
@@ -102,6 +103,7 @@ Task<Status> serve_request(MetadataOperation operation, const FreeDirectory& req
   if (inode->is_importing) co_return refuse_removal_during_import(shard, request.directory);
   Mutation mutation;
   erase_record(mutation, make_inode_key(request.directory));
+  erase_locks(shard, mutation, request.directory);
   co_return operation.attempt.submit_mutation(std::move(mutation));
 }
 

@@ -62,6 +62,8 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .mtime_ns = inode.mtime_ns,
                               .ctime_ns = inode.ctime_ns,
                               .version = inode.version,
+                              .truncate_count = static_cast<uint32_t>(inode.generation),
+                              .registration_count = inode.registration_count,
                               .is_linked = inode.is_linked,
                               .has_writer = !inode.writers.empty(),
                               .has_several_writers = inode.writers.size() > 1,

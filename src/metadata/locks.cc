@@ -119,4 +119,12 @@ Task<Result<SetLock::Reply>> serve_request(MetadataOperation operation, const Se
   co_return operation.attempt.submit_with_reply(std::move(mutation), reply);
 }
 
+void erase_locks(const MetadataShard& shard, Mutation& mutation, FileId file) {
+  const std::string prefix = make_lock_prefix(file);
+  scan_prefix(shard.get_store(), prefix, {}, [&](std::string_view suffix, std::string_view) {
+    mutation.records.push_back({prefix + std::string(suffix)});
+    return true;
+  });
+}
+
 }  // namespace mayfly

@@ -12,4 +12,7 @@ Task<Result<SetLock::Reply>> serve_request(MetadataOperation operation, const Se
 /// Returns the disjoint, ascending `ranges` of one owner after it locks or unlocks `change`.
 std::vector<LockRange> overlay_lock_range(std::span<const LockRange> ranges, LockRange change);
 
+/// Makes `mutation` erase all locks on `file`.
+void erase_locks(const MetadataShard& shard, Mutation& mutation, FileId file);
+
 }  // namespace mayfly

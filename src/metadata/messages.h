@@ -89,6 +89,7 @@ struct RenameEntry {
   EntryName source;
   EntryName target;
   bool may_replace = true;
+  bool refuses_directory = false;  ///< Fails with EISDIR if `source` is one.
   FileId released;
 };
 

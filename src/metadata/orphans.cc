@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
 #include "metadata/intents.h"
+#include "metadata/locks.h"
 #include "metadata/writers.h"
 
 namespace mayfly {
@@ -18,11 +19,7 @@ bool is_in_use(const MetadataShard& shard, FileId file, const Inode& inode) {
 std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation, FileId file,
                                   const Inode& inode) {
   erase_record(mutation, make_inode_key(file));
-  const std::string lock_prefix = make_lock_prefix(file);
-  scan_prefix(shard.get_store(), lock_prefix, {}, [&](std::string_view suffix, std::string_view) {
-    mutation.records.push_back({lock_prefix + std::string(suffix)});
-    return true;
-  });
+  erase_locks(shard, mutation, file);
   if (inode.is_importing) erase_import(shard.get_store(), mutation, file);
   add_trim(mutation, file, 0);
   if (inode.chunk_limit <= 1) return std::nullopt;

@@ -85,6 +85,7 @@ struct Inode {
   uint64_t chunk_limit = 1;  ///< No chunk from this index on holds data. Writers raise it first.
   uint64_t append_end = 0;   ///< The end of the last range that was assigned to an append.
   std::vector<LeasedNode> writers;
+  uint32_t registration_count = 0;  ///< See `Attributes`.
 
   // Directories.
   FileId parent;

@@ -48,6 +48,8 @@ Task<Status> serve_request(MetadataOperation operation, const RenameEntry& reque
   CO_ASSIGN_OR_RETURN(LatchedEntry source,
                       co_await latch_entry(operation.shard, request.source, own_transaction));
   if (!source.entry) co_return Error{ENOENT};
+  if (request.refuses_directory && source.entry->type == FileType::kDirectory)
+    co_return Error{EISDIR};
   if (request.source == request.target) co_return request.may_replace ? Status() : Error{EEXIST};
   co_return co_await run_transaction(operation, request.source, std::move(source),
                                      RenameIntent{operation.get_request_id(), request.source,

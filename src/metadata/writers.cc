@@ -58,7 +58,10 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
   CO_RETURN_IF_ERROR(check_regular_file(inode.type));
 
   const bool is_new = !contains_node(inode.writers, sender);
-  if (is_new) inode.writers.push_back(sender);
+  if (is_new) {
+    inode.writers.push_back(sender);
+    ++inode.registration_count;
+  }
   if (!inode.annotation.empty()) {  // Such a file has had no writer.
     inode.annotation.clear();
     inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
