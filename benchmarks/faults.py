@@ -13,9 +13,8 @@ from pathlib import Path
 
 from tools.fault_cluster.cluster import (BUILD_DIRECTORY, FIRST_LEADER_RANK, MIB, Cluster,
                                          ClusterOptions)
-from tools.fault_cluster.recording import Recording, fill_nodes, fill_store
+from tools.fault_cluster.recording import Recording, fill_nodes
 from tools.promise_checker.history import Kind, Operation
-from tools.promise_checker.workloads.own_files import get_cell_size
 
 OPTIONS = ClusterOptions(node_count=8, memory_bytes=1024 * MIB, disk_bytes=2048 * MIB)
 FOLLOWER_RANK = 3
@@ -104,32 +103,15 @@ def measure_evictions(duration_seconds: int) -> None:
     print(f"evictions in {duration_seconds} s with every core busy: {eviction_count}")
 
 
-def measure_capacity(options: ClusterOptions) -> None:
-    with start_cluster(options) as cluster:
-        history = fill_store(cluster).check_promises(["ENOSPC"])
-    first_error_time = min(operation.start for operation in history if operation.error)
-    data_bytes = sum(get_cell_size(operation.target) for operation in history
-                     if operation.writes and operation.is_acknowledged
-                     and operation.start < first_error_time)
-    raw_bytes = options.node_count * (options.memory_bytes + options.disk_bytes)
-    print(f"data at the first ENOSPC, {options.node_count} nodes with "
-          f"{options.memory_bytes // MIB} MiB of RAM and {options.disk_bytes // MIB} MiB of SSD: "
-          f"{2 * data_bytes / raw_bytes:.1%} of the raw capacity")
-
-
 def main() -> None:
     measurements: dict[str, Callable[[], None]] = {
         "stalls": measure_stalls,
         "reprotection": measure_reprotection,
         "evictions": lambda: measure_evictions(arguments.busy_seconds),
-        "capacity": lambda: measure_capacity(ClusterOptions(
-            32, arguments.capacity_memory_mib * MIB, arguments.capacity_disk_mib * MIB)),
     }
     parser = argparse.ArgumentParser(prog="python3 -m benchmarks.faults", description=__doc__)
     parser.add_argument("--measure", nargs="+", choices=measurements, default=measurements)
     parser.add_argument("--busy-seconds", type=int, default=600, help="for evictions")
-    parser.add_argument("--capacity-memory-mib", type=int, default=512, help="of each node")
-    parser.add_argument("--capacity-disk-mib", type=int, default=0, help="of each node")
     arguments = parser.parse_args()
     for name in arguments.measure:
         measurements[name]()

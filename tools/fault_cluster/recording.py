@@ -55,11 +55,21 @@ class Recording:
         self.wait_for_exit()
 
     def check_promises(self, allowed_errors: Collection[str] = (),
-                       reader_ranks: Collection[int] | None = None) -> list[Operation]:
-        """Stops the workers, reads back and returns the history. Raises on any violation."""
+                       reader_ranks: Collection[int] | None = None,
+                       divides_read_back: bool = False) -> list[Operation]:
+        """Stops the workers, reads back and returns the history. Raises on any violation.
+
+        With `divides_read_back`, every live node reads a part. Otherwise each reader reads
+        everything, one file at a time, which can take longer than the timeout in a large store.
+        """
         self.stop_workers()
-        for reader in [self._start_command("read-back", rank)
-                       for rank in reader_ranks or self._cluster.get_live_ranks()[:2]]:
+        live_ranks = self._cluster.get_live_ranks()
+        if divides_read_back:
+            parts = {rank: (index, len(live_ranks)) for index, rank in enumerate(live_ranks)}
+        else:
+            parts = dict.fromkeys(reader_ranks or live_ranks[:2], (0, 1))
+        for reader in [self._start_command("read-back", rank, "--part", *map(str, part))
+                       for rank, part in parts.items()]:
             reader.wait(TIMEOUT_SECONDS)
         history = load_history(self.log_directory)
         violations = check_history(history, Scenario(

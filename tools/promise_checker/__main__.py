@@ -39,8 +39,11 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--duration", type=float, default=math.inf, metavar="SECONDS")
     record.add_argument("--steps", type=int, default=sys.maxsize, help="for each worker")
 
-    add_recorder_options(commands.add_parser(
-        "read-back", help="read everything, after all workers have ended and the store is stable"))
+    read_back = commands.add_parser(
+        "read-back", help="read everything, after all workers have ended and the store is stable")
+    add_recorder_options(read_back)
+    read_back.add_argument("--part", type=int, nargs=2, default=[0, 1], metavar=("INDEX", "COUNT"),
+                           help="read only one of COUNT disjoint parts")
 
     check = commands.add_parser("check", help="check the logs of all nodes, dead ones included")
     check.add_argument("log_directory", type=Path, help="searched recursively for *.jsonl")
@@ -84,7 +87,10 @@ def main() -> int:
                                  for field in fields(RecorderOptions)})
     if arguments.command == "record":
         return 0 if record_load(options, arguments.duration, arguments.steps) else 1
-    (record_input if arguments.command == "create-input" else record_read_back)(options)
+    if arguments.command == "create-input":
+        record_input(options)
+    else:
+        record_read_back(options, *arguments.part)
     return 0
 
 

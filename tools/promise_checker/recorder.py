@@ -2,8 +2,10 @@
 
 import errno
 import multiprocessing
+import os
 import signal
 import time
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from multiprocessing.synchronize import Event
@@ -77,11 +79,13 @@ def record_load(options: RecorderOptions, duration_seconds: float, step_count: i
     return all(process.exitcode == 0 for process in processes)
 
 
-def record_read_back(options: RecorderOptions) -> None:
-    """Reads every target. All workers must have ended, and dead nodes must have been evicted."""
+def record_read_back(options: RecorderOptions, part_index: int, part_count: int) -> None:
+    """Reads one part of the targets. All workers must have ended, and dead nodes been evicted."""
     with open_worker(options, 0, "read-back", is_final=True) as worker:
         for create_workload in MIXES[options.mix]:
             workload = create_workload(worker)
             for target in workload.list_targets():
+                if zlib.crc32(os.fsencode(target)) % part_count != part_index:
+                    continue
                 with suppress(OSError):
                     workload.read_target(target)

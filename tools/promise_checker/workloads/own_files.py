@@ -140,6 +140,10 @@ class NewFiles(Workload):
         self.record_read(Kind.READ, target, get_cell_size(target))
 
 
+class NewProjections(NewFiles):
+    file_sizes = (3_750_000,)
+
+
 class NewSmallFiles(NewFiles):
     """Fills even small nodes evenly."""
 
