@@ -54,6 +54,10 @@ const MountEntry* find_mount_of_path(std::string_view path) {
   });
 }
 
+const MountEntry* find_mount_of_device(dev_t device) {
+  return find_mount([device](const MountEntry& mount) { return mount.device == device; });
+}
+
 /// The child has neither the parent's mappings nor its other threads, so it starts anew.
 void reset_after_fork() {
   const CallScope scope;
@@ -84,6 +88,13 @@ bool may_be_in_mount(const char* path) {
   return *path == '/' ? find_mount_of_path(path) != nullptr : !mount_list.get_entries().empty();
 }
 
+bool is_store_directory(int descriptor) {
+  const std::optional<InodeIdentity> identity = identify_descriptor(descriptor);
+  if (!identity || identity->type != S_IFDIR) return false;
+  ::pthread_once(&mount_list_once, load_mount_list);
+  return find_mount_of_device(identity->device) != nullptr;
+}
+
 std::optional<Location> locate_path(int directory, const char* path) {
   ::pthread_once(&mount_list_once, load_mount_list);
   if (!may_be_in_mount(path)) return std::nullopt;
@@ -95,7 +106,7 @@ std::optional<Location> locate_path(int directory, const char* path) {
     store_path.path.remove_prefix(mount->directory.size());
   } else if (const std::optional<InodeIdentity> start = identify_descriptor(directory)) {
     // The inode stays right when the directory is renamed, and needs no tracking of chdir.
-    mount = find_mount([&](const MountEntry& entry) { return entry.device == start->device; });
+    mount = find_mount_of_device(start->device);
     store_path.directory = {start->inode};
   }
   if (mount == nullptr) return std::nullopt;

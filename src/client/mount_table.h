@@ -25,6 +25,9 @@ struct Location {
 /// system call.
 bool may_be_in_mount(const char* path);
 
+/// Returns whether `descriptor` is a directory of a Mayfly mount.
+bool is_store_directory(int descriptor);
+
 /// Finds the store of the path `path`, which is relative to the descriptor `directory` as for
 /// `openat`, and connects to its daemon. Returns nothing if the call must be left to the kernel.
 std::optional<Location> locate_path(int directory, const char* path);

@@ -63,8 +63,7 @@ int rename_entry(int directory, const char* path, int new_directory, const char*
   if (!target || target->mount.connection != source->mount.connection) return kUseMount;
   Connection& connection = *source->mount.connection;
   const std::optional<Attributes> file = connection.get_mirror().resolve_path(source->path);
-  // getcwd reports the new path of a working directory only if the kernel has seen the rename.
-  // A directory that the mirror lacks is renamed as if by another node.
+  // The daemon would leave a directory to the kernel too.
   if (file && file->type == FileType::kDirectory) return kUseMount;
   connection.get_mirror().resolve_path(target->path);
   const ipc::Request request{Operation::kRename, static_cast<int32_t>(flags)};

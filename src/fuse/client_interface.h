@@ -17,6 +17,10 @@ namespace mayfly {
 /// Yields the daemon's `FileHandle` of a descriptor.
 inline constexpr unsigned kGetHandleCommand = _IOR('M', 0xf1, uint64_t);
 
+/// Applies its argument, an operation of `flock`, to a directory across all nodes. The kernel keeps
+/// `flock` itself on a directory from the server.
+inline constexpr unsigned kLockDirectoryCommand = _IO('M', 0xf2);
+
 /// A *reopen name* is this prefix and a file id in decimal, with leading zeros that make it longer
 /// than the name of any entry. Opening it in the root directory opens that file, whatever its name
 /// and mode have become.

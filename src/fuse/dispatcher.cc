@@ -12,19 +12,22 @@ namespace {
 /// wait for a failed node would hold up the rest.
 constexpr unsigned kMaxBackgroundRequests = 256;
 
+/// Returns the file whose attributes in `result` the kernel must not adopt, if any.
 template <typename Reply>
-void record_replied_size(PageCache& page_cache, const Result<Reply>& result) {
+std::optional<FileId> record_attributes(PageCache& page_cache, const Result<Reply>& result) {
   if constexpr (std::same_as<Reply, Attributes>) {
-    if (result) page_cache.record_size(result->id, result->size);
-  } else if constexpr (requires { result->attributes; }) {
-    if (result) page_cache.record_size(result->attributes.id, result->attributes.size);
+    if (result && page_cache.record_reply(*result)) return result->id;
+  } else if constexpr (std::derived_from<Reply, EntryReply>) {
+    if (result && page_cache.record_reply(result->attributes)) return result->attributes.id;
   }
+  return std::nullopt;
 }
 
 template <typename Reply>
 Task<> serve_request(Dispatcher& dispatcher, FuseRequest request, Caller caller,
-                     bool is_for_open_file, Task<Result<Reply>> operation) {
+                     bool is_for_open_file, Task<Result<Reply>> operation, auto on_success) {
   Result<Reply> result = co_await operation;
+  if (result) on_success(dispatcher, *result);
   PathResolver& resolver = std::get<PathResolver&>(dispatcher.components);
   constexpr bool kIsPathWalk = std::same_as<Reply, EntryReply> || std::same_as<Reply, SymlinkReply>;
   if (result.get_code() == ESTALE) {
@@ -33,35 +36,43 @@ Task<> serve_request(Dispatcher& dispatcher, FuseRequest request, Caller caller,
   } else if (!kIsPathWalk) {
     resolver.end_retry(caller);
   }
-  record_replied_size(std::get<PageCache&>(dispatcher.components), result);
-  dispatcher.executor.post_unlocked(
-      [request = std::move(request), result = std::move(result)]() mutable {
-        if (result) {
-          request.send_reply(*result);
-        } else {
-          request.send_error(result.get_error().to_errno());
-        }
-      });
+  const std::optional<FileId> protected_file =
+      record_attributes(std::get<PageCache&>(dispatcher.components), result);
+  dispatcher.executor.post_unlocked([&dispatcher, protected_file, request = std::move(request),
+                                     result = std::move(result)]() mutable {
+    if (protected_file) dispatcher.invalidator.invalidate_attributes(*protected_file);
+    if (result) {
+      request.send_reply(*result);
+    } else {
+      request.send_error(result.get_error().to_errno());
+    }
+  });
 }
 
 Dispatcher& get_dispatcher(fuse_req_t request) {
   return *static_cast<Dispatcher*>(::fuse_req_userdata(request));
 }
 
+FileId get_file_id(fuse_req_t request, fuse_ino_t node) {
+  return get_dispatcher(request).nodes.get_file_id(node);
+}
+
 /// Answers `request` with the result of `method`, which runs on the executor. It receives
 /// `arguments`, which must not point into the request's buffer, and, if it takes one, a leading
-/// `Caller` or a trailing token that signals an interruption.
+/// `Caller` or a trailing token that signals an interruption. Before a successful reply,
+/// `on_success(dispatcher, reply)` records its effect on the kernel.
 template <typename Method, typename Component, typename... Arguments>
-void post_request(fuse_req_t request, Method Component::* method, Arguments... arguments) {
+void post_recorded_request(fuse_req_t request, auto on_success, Method Component::* method,
+                           Arguments... arguments) {
   Dispatcher& dispatcher = get_dispatcher(request);
   const Caller caller = {::fuse_req_ctx(request)->uid, ::fuse_req_ctx(request)->pid};
-  dispatcher.executor.post([&dispatcher, method, caller, request = FuseRequest(request),
+  dispatcher.executor.post([&dispatcher, on_success, method, caller, request = FuseRequest(request),
                             ... arguments = std::move(arguments)]() mutable {
     Component& component = std::get<Component&>(dispatcher.components);
     const auto serve = [&](auto task) {
       constexpr bool kIsForOpenFile = (std::same_as<Arguments, fuse_file_info> || ...);
-      dispatcher.executor.spawn(
-          serve_request(dispatcher, std::move(request), caller, kIsForOpenFile, std::move(task)));
+      dispatcher.executor.spawn(serve_request(dispatcher, std::move(request), caller,
+                                              kIsForOpenFile, std::move(task), on_success));
     };
     if constexpr (std::invocable<decltype(method), Component&, Caller, Arguments...>) {
       dispatcher.entry_cache.confirm_replies(caller);
@@ -76,11 +87,28 @@ void post_request(fuse_req_t request, Method Component::* method, Arguments... a
   });
 }
 
+void post_request(fuse_req_t request, auto method, auto... arguments) {
+  post_recorded_request(request, [](Dispatcher&, const auto&) {}, method, std::move(arguments)...);
+}
+
+/// As `post_request`, for a `method` that takes a directory and a name, and yields that entry.
+void post_entry_request(fuse_req_t request, auto method, fuse_ino_t parent, const char* name,
+                        auto... arguments) {
+  const auto assign_node = [entry = KernelEntry(parent, name)](Dispatcher& dispatcher,
+                                                               EntryReply& reply) {
+    reply.node = dispatcher.nodes.add_reference(entry, reply.attributes);
+  };
+  post_recorded_request(request, assign_node, method, get_file_id(request, parent),
+                        std::string(name), std::move(arguments)...);
+}
+
 void configure_connection(void* /*dispatcher*/, fuse_conn_info* connection) {
-  constexpr unsigned kCapabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO |
-                                     FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
-                                     FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS |
-                                     FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
+  // With FUSE_CAP_ASYNC_DIO, the thread that replies to a direct read would lock the buffer's
+  // pages. If they belong to a mapping, their lock's holder may be waiting for that thread.
+  constexpr unsigned kCapabilities = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC |
+                                     FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_PARALLEL_DIROPS |
+                                     FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_POSIX_LOCKS |
+                                     FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_IOCTL_DIR;
   connection->want = connection->capable & kCapabilities;
   connection->max_write = std::min<unsigned>(connection->max_write, kMaxIoSize);
   connection->max_background = kMaxBackgroundRequests;
@@ -88,22 +116,30 @@ void configure_connection(void* /*dispatcher*/, fuse_conn_info* connection) {
 
 void add_attribute_callbacks(fuse_lowlevel_ops& callbacks) {
   callbacks.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    post_request(request, &NamespaceOperations::look_up, FileId{parent}, std::string(name));
+    post_entry_request(request, &NamespaceOperations::look_up, parent, name);
+  };
+  callbacks.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t count) {
+    get_dispatcher(request).nodes.remove_references(node, count);
+    ::fuse_reply_none(request);
   };
   callbacks.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
     if (info) return post_request(request, &FileOperations::get_open_file_attributes, *info);
-    post_request(request, &FileOperations::get_attributes, FileId{inode});
+    post_request(request, &FileOperations::get_attributes, get_file_id(request, inode));
   };
   callbacks.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
                          fuse_file_info* info) {
-    post_request(request, &NamespaceOperations::set_attributes, FileId{inode}, *values, fields,
-                 info != nullptr);
+    const auto record_truncate = [fields](Dispatcher& dispatcher, const Attributes& attributes) {
+      if ((fields & FUSE_SET_ATTR_SIZE) == 0) return;
+      std::get<PageCache&>(dispatcher.components).record_truncate(attributes);
+    };
+    post_recorded_request(request, record_truncate, &NamespaceOperations::set_attributes,
+                          get_file_id(request, inode), *values, fields, info != nullptr);
   };
   callbacks.access = [](fuse_req_t request, fuse_ino_t inode, int access) {
-    post_request(request, &PathResolver::check_access, FileId{inode}, access);
+    post_request(request, &PathResolver::check_access, get_file_id(request, inode), access);
   };
   callbacks.readlink = [](fuse_req_t request, fuse_ino_t inode) {
-    post_request(request, &NamespaceOperations::read_symlink, FileId{inode});
+    post_request(request, &NamespaceOperations::read_symlink, get_file_id(request, inode));
   };
   callbacks.statfs = [](fuse_req_t request, fuse_ino_t) {
     post_request(request, &FileSystem::get_usage);
@@ -113,34 +149,38 @@ void add_attribute_callbacks(fuse_lowlevel_ops& callbacks) {
 void add_directory_callbacks(fuse_lowlevel_ops& callbacks) {
   callbacks.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                        dev_t) {
-    post_request(request, &NamespaceOperations::make_node, FileId{parent}, std::string(name), mode);
+    post_entry_request(request, &NamespaceOperations::make_node, parent, name, mode);
   };
   callbacks.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
-    post_request(request, &NamespaceOperations::make_directory, FileId{parent}, std::string(name),
-                 mode);
+    post_entry_request(request, &NamespaceOperations::make_directory, parent, name, mode);
   };
   callbacks.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent,
                          const char* name) {
-    post_request(request, &NamespaceOperations::make_symlink, FileId{parent}, std::string(name),
-                 std::string(target));
+    post_entry_request(request, &NamespaceOperations::make_symlink, parent, name,
+                       std::string(target));
   };
   callbacks.link = [](fuse_req_t request, fuse_ino_t, fuse_ino_t, const char*) {
     FuseRequest(request).send_error(EPERM);
   };
   callbacks.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    post_request(request, &NamespaceOperations::unlink_file, FileId{parent}, std::string(name));
+    post_request(request, &NamespaceOperations::unlink_file, get_file_id(request, parent),
+                 std::string(name));
   };
   callbacks.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    post_request(request, &NamespaceOperations::remove_directory, FileId{parent},
+    post_request(request, &NamespaceOperations::remove_directory, get_file_id(request, parent),
                  std::string(name));
   };
   callbacks.rename = [](fuse_req_t request, fuse_ino_t parent, const char* name,
                         fuse_ino_t new_parent, const char* new_name, unsigned flags) {
-    post_request(request, &NamespaceOperations::rename_entry, FileId{parent}, std::string(name),
-                 FileId{new_parent}, std::string(new_name), flags);
+    const auto move_node =
+        [source = KernelEntry(parent, name), target = KernelEntry(new_parent, new_name)](
+            Dispatcher& dispatcher, Empty) { dispatcher.nodes.move_entry(source, target); };
+    post_recorded_request(request, move_node, &NamespaceOperations::rename_entry,
+                          get_file_id(request, parent), std::string(name),
+                          get_file_id(request, new_parent), std::string(new_name), flags);
   };
   callbacks.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
-    post_request(request, &NamespaceOperations::open_directory, FileId{inode});
+    post_request(request, &NamespaceOperations::open_directory, get_file_id(request, inode));
   };
   callbacks.readdir = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset,
                          fuse_file_info* info) {
@@ -154,15 +194,17 @@ void add_directory_callbacks(fuse_lowlevel_ops& callbacks) {
 void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
   callbacks.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                         fuse_file_info* info) {
-    post_request(request, &FileOperations::create_file, FileId{parent}, std::string(name), mode,
-                 info->flags);
+    post_entry_request(request, &FileOperations::create_file, parent, name, mode, info->flags);
   };
   callbacks.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
-    post_request(request, &FileOperations::open_file, FileId{inode}, info->flags);
+    post_request(request, &FileOperations::open_file, get_file_id(request, inode), info->flags);
   };
   callbacks.read = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset,
                       fuse_file_info* info) {
-    post_request(request, &FileOperations::read_file, *info, offset, size);
+    // Only a read into a process's own buffer names a lock owner.
+    if (info->lock_owner != 0)
+      return post_request(request, &DirectReads::read_file, *info, offset, size);
+    post_request(request, &FileOperations::read_pages, *info, offset, size);
   };
   callbacks.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t size, off_t offset,
                        fuse_file_info* info) {
@@ -180,8 +222,13 @@ void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
   callbacks.release = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
     post_request(request, &FileOperations::release_file, *info);
   };
-  callbacks.ioctl = [](fuse_req_t request, fuse_ino_t, unsigned command, void*,
-                       fuse_file_info* info, auto...) {
+  callbacks.ioctl = [](fuse_req_t request, fuse_ino_t inode, unsigned command, void* argument,
+                       fuse_file_info* info, unsigned flags, auto...) {
+    if (command == kLockDirectoryCommand && (flags & FUSE_IOCTL_DIR) != 0) {
+      return post_request(request, &NamespaceOperations::lock_directory,
+                          get_file_id(request, inode), info->fh,
+                          static_cast<int>(reinterpret_cast<intptr_t>(argument)));
+    }
     if (command != kGetHandleCommand) return FuseRequest(request).send_error(ENOTTY);
     ::fuse_reply_ioctl(request, 0, &info->fh, sizeof(info->fh));
   };

@@ -3,8 +3,11 @@
 #include <tuple>
 
 #include "fuse/channel.h"
+#include "fuse/direct_reads.h"
+#include "fuse/directory_nodes.h"
 #include "fuse/file_operations.h"
 #include "fuse/namespace_operations.h"
+#include "fuse/page_invalidator.h"
 
 namespace mayfly {
 
@@ -13,7 +16,10 @@ struct Dispatcher {
   Executor& executor;
   FuseChannel& channel;
   EntryCache& entry_cache;
-  std::tuple<FileSystem&, PageCache&, PathResolver&, NamespaceOperations&, FileOperations&>
+  DirectoryNodes& nodes;
+  const PageInvalidator& invalidator;
+  std::tuple<FileSystem&, PageCache&, PathResolver&, NamespaceOperations&, FileOperations&,
+             DirectReads&>
       components;
 };
 

@@ -13,6 +13,7 @@ Task<Result<Attributes>> FileOperations::get_attributes(Caller caller, FileId fi
 Task<Result<Attributes>> FileOperations::get_open_file_attributes(Caller caller,
                                                                   fuse_file_info info) {
   const KernelFile file = files_.at(info.fh);
+  page_cache_.record_size_query(file.id);
   if (!file.is_read_write) co_return co_await get_attributes(caller, file.id);
   // Parallel HDF5 reads what another rank has written with only a barrier in between.
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
@@ -31,26 +32,24 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
   // A symlink has appeared since the kernel's lookup. The repeated lookup follows it.
   if (opened.get_code() == EEXIST && !options.is_exclusive) co_return Error{ESTALE};
   CO_RETURN_IF_ERROR(opened);
-  co_return CreateReply{opened->attributes, register_file(*opened, flags)};
+  CO_ASSIGN_OR_RETURN(const OpenReply reply, co_await register_file(*opened, flags));
+  co_return CreateReply{{opened->attributes}, reply};
 }
 
 Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, int flags) {
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(caller, file));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await resolver_.get_attributes(caller, file));
   if (!resolver_.is_reopening(caller, file)) {
     CO_RETURN_IF_ERROR(check_permission(caller, attributes, get_required_access(flags)));
   }
   CO_ASSIGN_OR_RETURN(const OpenedFile opened,
                       co_await file_system_.open_file(file, make_open_options(flags)));
-  co_return register_file(opened, flags);
+  co_return co_await register_file(opened, flags);
 }
 
-Task<Result<ReadReply>> FileOperations::read_file(fuse_file_info info, uint64_t offset,
-                                                  uint64_t length) {
-  const KernelFile file = files_.at(info.fh);
-  // Only a read into a process's own buffer names a lock owner.
-  auto read = info.lock_owner == 0 ? page_cache_.read_pages(file, offset, length)
-                                   : file_system_.read_file(file.handle, offset, length);
-  CO_ASSIGN_OR_RETURN(ReadResult data, co_await read);
+Task<Result<ReadReply>> FileOperations::read_pages(fuse_file_info info, uint64_t offset,
+                                                   uint64_t length) {
+  CO_ASSIGN_OR_RETURN(ReadResult data,
+                      co_await page_cache_.read_pages(get_file(info), offset, length));
   co_return ReadReply{offset, std::move(data)};
 }
 
@@ -68,7 +67,9 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t of
     CO_RETURN_IF_ERROR(co_await page_cache_.record_write(file, offset, payload.bytes));
   }
   if ((info.flags & O_APPEND) != 0) {
+    const uint64_t kernel_offset = offset;
     CO_ASSIGN_OR_RETURN(offset, co_await file_system_.append_file(file.handle, payload.bytes));
+    if (!file.is_direct && offset != kernel_offset) page_cache_.mark_outdated(file.id);
   } else {
     CO_RETURN_IF_ERROR(co_await file_system_.write_file(file.handle, offset, payload.bytes));
   }
@@ -93,9 +94,11 @@ Task<Status> FileOperations::flush_file(fuse_file_info info) {
 }
 
 Task<Status> FileOperations::release_file(fuse_file_info info) {
-  page_cache_.remove_file(files_.at(info.fh));
-  files_.erase(info.fh);
-  co_return co_await file_system_.close_file({info.fh});
+  const KernelFile file = files_.extract(info.fh).mapped();
+  page_cache_.remove_file(file);
+  const Status closed = co_await file_system_.close_file(file.handle);
+  co_await page_cache_.drop_closed_file(file.id);
+  co_return closed;
 }
 
 Task<Status> FileOperations::set_lock(fuse_file_info info, FileLock lock, bool should_wait,
@@ -103,8 +106,9 @@ Task<Status> FileOperations::set_lock(fuse_file_info info, FileLock lock, bool s
   const KernelFile file = files_.at(info.fh);
   if (!should_wait) interruption = {};
   CO_RETURN_IF_ERROR(co_await file_system_.set_lock(file.handle, lock, interruption));
-  if (lock.range.type == LockType::kUnlocked) co_return {};
-  co_return co_await page_cache_.drop_pages({file.id, 0, kMaxFileSize});
+  if (lock.range.type == LockType::kUnlocked || !page_cache_.has_pages(file.id)) co_return {};
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file.id));
+  co_return co_await page_cache_.revalidate_pages(attributes);
 }
 
 bool FileOperations::has_handle(FileId file, FileHandle handle) const {
@@ -112,7 +116,7 @@ bool FileOperations::has_handle(FileId file, FileHandle handle) const {
   return found != files_.end() && found->second.id == file;
 }
 
-OpenReply FileOperations::register_file(const OpenedFile& opened, int flags) {
+Task<Result<OpenReply>> FileOperations::register_file(OpenedFile opened, int flags) {
   const int access_mode = flags & O_ACCMODE;
   const KernelFile file = {.id = opened.attributes.id,
                            .handle = opened.handle,
@@ -122,8 +126,11 @@ OpenReply FileOperations::register_file(const OpenedFile& opened, int flags) {
                            .is_direct = uses_direct_reads_ || access_mode == O_WRONLY ||
                                         (access_mode == O_RDWR && (flags & O_APPEND) != 0)};
   files_.emplace(file.handle.value, file);
-  page_cache_.add_file(file, opened.attributes);
-  return {file.handle.value, file.is_direct};
+  if ((flags & O_TRUNC) != 0) page_cache_.record_truncate(opened.attributes);
+  const Status added = co_await page_cache_.add_file(file, opened.attributes);
+  if (added) co_return OpenReply{file.handle.value, file.is_direct};
+  std::ignore = co_await release_file({.fh = file.handle.value});  // It has no writes to lose.
+  co_return added.get_error();
 }
 
 }  // namespace mayfly

@@ -25,12 +25,14 @@ class FileOperations final : public KernelFiles {
   /// Makes all files bypass the page cache, apart from their mappings. Thread-safe.
   void enable_direct_reads() { uses_direct_reads_ = true; }
 
+  KernelFile get_file(const fuse_file_info& info) const { return files_.at(info.fh); }
+
   Task<Result<Attributes>> get_attributes(Caller caller, FileId file);
   Task<Result<Attributes>> get_open_file_attributes(Caller caller, fuse_file_info info);
   Task<Result<CreateReply>> create_file(Caller caller, FileId directory, std::string name,
                                         mode_t mode, int flags);
   Task<Result<OpenReply>> open_file(Caller caller, FileId file, int flags);
-  Task<Result<ReadReply>> read_file(fuse_file_info info, uint64_t offset, uint64_t length);
+  Task<Result<ReadReply>> read_pages(fuse_file_info info, uint64_t offset, uint64_t length);
   Task<Result<size_t>> write_file(fuse_file_info info, uint64_t offset,
                                   FuseChannel::Payload payload);
   Task<Status> sync_file(fuse_file_info info);
@@ -55,7 +57,7 @@ class FileOperations final : public KernelFiles {
   }
 
  private:
-  OpenReply register_file(const OpenedFile& opened, int flags);
+  Task<Result<OpenReply>> register_file(OpenedFile opened, int flags);
 
   FileSystem& file_system_;
   PathResolver& resolver_;

@@ -7,6 +7,7 @@
 #include <absl/time/time.h>
 
 #include "fuse/client_interface.h"
+#include "fuse/lock_conversion.h"
 
 namespace mayfly {
 namespace {
@@ -133,7 +134,22 @@ Task<Result<ListingReply>> NamespaceOperations::read_directory(uint64_t handle, 
 
 Task<Status> NamespaceOperations::release_directory(uint64_t handle) {
   streams_.erase(handle);
-  co_return {};
+  const auto lock_handle = lock_handles_.extract(handle);
+  if (!lock_handle) co_return {};
+  co_return co_await file_system_.close_file(lock_handle.mapped());
+}
+
+Task<Result<IoctlReply>> NamespaceOperations::lock_directory(FileId directory, uint64_t handle,
+                                                             int operation,
+                                                             std::stop_token interruption) {
+  if (!lock_handles_.contains(handle)) {
+    CO_ASSIGN_OR_RETURN(const FileHandle opened, file_system_.open_directory(directory));
+    lock_handles_.emplace(handle, opened);
+  }
+  if ((operation & LOCK_NB) != 0) interruption = {};
+  CO_RETURN_IF_ERROR(co_await file_system_.set_lock(lock_handles_.at(handle),
+                                                    decode_flock(handle, operation), interruption));
+  co_return IoctlReply();
 }
 
 }  // namespace mayfly

@@ -46,12 +46,17 @@ class NamespaceOperations {
   Task<Result<ListingReply>> read_directory(uint64_t handle, uint64_t offset, size_t max_size);
   Task<Status> release_directory(uint64_t handle);
 
+  /// Serves `kLockDirectoryCommand`. The lock lasts until `handle` is released.
+  Task<Result<IoctlReply>> lock_directory(FileId directory, uint64_t handle, int operation,
+                                          std::stop_token interruption);
+
  private:
   Executor& executor_;
   FileSystem& file_system_;
   PathResolver& resolver_;
   EntryCache& entry_cache_;
   absl::node_hash_map<uint64_t, DirectoryStream> streams_;
+  absl::flat_hash_map<uint64_t, FileHandle> lock_handles_;  ///< By the handle of a stream.
   uint64_t next_stream_handle_ = 1;
 };
 

@@ -17,6 +17,13 @@ constexpr uint64_t kMaxWritebackGap = 64;
 
 constexpr size_t kWritebackConcurrency = 32;
 
+/// Closed files whose invalidation is pending.
+constexpr uint64_t kMaxClosedFileCount = 256;
+
+/// `sendfile`, `splice` and mappings use the kernel's pages and size without any request, so files
+/// are also revalidated this often. That costs a message only while another node is writing.
+constexpr Duration kPollInterval = 250ms;
+
 bool do_ranges_overlap(const FileRange& left, const FileRange& right) {
   return left.file == right.file && left.begin < right.end && right.begin < left.end;
 }
@@ -34,25 +41,77 @@ PageCache::PageCache(Executor& executor, FileSystem& file_system, uint64_t memor
     : executor_(executor),
       file_system_(file_system),
       invalidate_(std::move(invalidate)),
+      closed_file_slots_(kMaxClosedFileCount),
       served_pages_(memory_bytes) {}
 
-void PageCache::add_file(const KernelFile& file, const Attributes& attributes) {
-  const CachedFile initial = {.version = attributes.version, .size = attributes.size};
+bool PageCache::CachedFile::is_older_than(const Attributes& attributes) const {
+  // Unpublished writes change the size only.
+  return validated.version < attributes.version ||
+         (read_write_count > 0 && validated.version == attributes.version &&
+          validated.size < attributes.size);
+}
+
+bool PageCache::CachedFile::has_only_local_changes(const Attributes& attributes) const {
+  return read_write_count > 0 && !validated.has_several_writers &&
+         validated.registration_count == attributes.registration_count &&
+         validated.truncate_count == attributes.truncate_count;
+}
+
+void PageCache::CachedFile::detect_truncate(const Attributes& attributes) {
+  may_be_too_long |=
+      attributes.size < size && attributes.truncate_count != validated.truncate_count;
+}
+
+Task<Status> PageCache::add_file(KernelFile file, Attributes attributes) {
+  const auto [looked_up_file, looked_up_size] = get_looked_up_size(file.id);
+  const CachedFile initial = {
+      .may_be_too_long = looked_up_file == file.id && looked_up_size > attributes.size,
+      .validated = attributes,
+      .size = attributes.size,
+      .outdated_serial = ++serial_};
   CachedFile& cached = files_.try_emplace(file.id, initial).first->second;
+  // A writer can change pages without changing the version. And the file may have grown since the
+  // kernel's lookup, which writes could hide from it.
+  if (cached.read_write_count == 0 &&
+      (file.is_writable || (cached.has_pages && cached.validated.has_writer))) {
+    mark_outdated(file.id);
+  }
+  cached.open_serial = ++serial_;
   ++cached.open_count;
   if (file.is_read_write) ++cached.read_write_count;
-  // The file may have grown since the kernel's lookup, and writes could hide that from it.
-  if (file.is_writable && attributes.size > 0) mark_outdated(file.id);
+  if (!file.is_writable) {
+    ++cached.read_only_count;
+    if (!std::exchange(is_polling_, true)) executor_.spawn(poll_read_only_files());
+  }
+  if (file.is_writable && cached.read_write_count == 0) co_return {};
+  co_return co_await revalidate_pages(attributes);
 }
 
 void PageCache::remove_file(const KernelFile& file) {
   CachedFile& cached = files_.at(file.id);
-  if (file.is_read_write && --cached.read_write_count == 0) served_pages_.remove_file(file.id);
-  if (--cached.open_count == 0) files_.erase(file.id);
+  if (!file.is_writable) --cached.read_only_count;
+  if (file.is_read_write && --cached.read_write_count == 0) {
+    served_pages_.remove_file(file.id);
+    mappable_files_.erase(file.id);
+  }
+  if (--cached.open_count == 0 && !cached.has_pages) erase_file(file.id);
+}
+
+Task<> PageCache::drop_closed_file(FileId file) {
+  const CachedFile* cached = find_file(file);
+  if (cached == nullptr || cached->open_count > 0) co_return;
+  const uint64_t open_serial = cached->open_serial;
+  Credit credit = co_await closed_file_slots_.acquire(1);
+  executor_.spawn(forget_file(file, open_serial, std::move(credit)));
+}
+
+bool PageCache::is_file_open(FileId file) const {
+  const auto cached = files_.find(file);
+  return cached != files_.end() && cached->second.open_count > 0;
 }
 
 Task<Result<ReadResult>> PageCache::read_pages(KernelFile file, uint64_t offset, uint64_t length) {
-  files_.at(file.id).has_pages = true;
+  record_pages(file.id);
   co_await wait_for_capacity({file.id, offset, offset + length});
   CO_ASSIGN_OR_RETURN(ReadResult data,
                       co_await file_system_.read_file(file.handle, offset, length));
@@ -66,7 +125,7 @@ Task<Result<ReadResult>> PageCache::read_pages(KernelFile file, uint64_t offset,
 
 Task<Status> PageCache::record_write(KernelFile file, uint64_t offset,
                                      std::span<const std::byte> bytes) {
-  files_.at(file.id).has_pages = true;
+  record_pages(file.id);
   co_await wait_for_capacity({file.id, offset, offset + bytes.size()});
   while (!bytes.empty()) {
     const size_t size = std::min(bytes.size(), get_page_size() - offset % get_page_size());
@@ -83,6 +142,7 @@ Task<Status> PageCache::record_write(KernelFile file, uint64_t offset,
 
 Task<Status> PageCache::write_back(KernelFile file, uint64_t offset,
                                    std::span<const std::byte> bytes) {
+  last_writeback_time_ = executor_.get_time();
   const Status status = co_await write_changes(file, offset, bytes);
   if (!status) {
     // The process may have exited, so the inode must carry the failure to stage-out.
@@ -94,13 +154,12 @@ Task<Status> PageCache::write_back(KernelFile file, uint64_t offset,
 }
 
 Task<Status> PageCache::drop_pages(FileRange range) {
-  if (!files_.at(range.file).has_pages) co_return {};
+  if (!has_pages(range.file)) co_return {};
   co_return co_await invalidate_(range, 0);
 }
 
 void PageCache::record_size(FileId file, uint64_t size) {
-  const auto cached = files_.find(file);
-  if (cached != files_.end()) cached->second.size = std::max(cached->second.size, size);
+  if (CachedFile* cached = find_file(file)) cached->size = std::max(cached->size, size);
 }
 
 Task<Status> PageCache::drop_dirty_pages(FileRange range) {
@@ -119,17 +178,115 @@ Task<Status> PageCache::apply_external_write(FileRange range) {
   co_return co_await invalidate_(range, range.end);
 }
 
+void PageCache::mark_outdated(FileId file) {
+  CachedFile& cached = files_.at(file);
+  cached.validated.version = 0;
+  cached.validated.has_several_writers = true;
+  cached.outdated_serial = ++serial_;
+}
+
+void PageCache::record_truncate(const Attributes& attributes) {
+  get_looked_up_size(attributes.id) = {attributes.id, attributes.size};
+  CachedFile* cached = find_file(attributes.id);
+  if (cached == nullptr || cached->validated.truncate_count + 1 != attributes.truncate_count)
+    return;
+  cached->validated.truncate_count = attributes.truncate_count;
+  cached->validated.size = cached->size = attributes.size;
+}
+
+bool PageCache::record_reply(const Attributes& attributes) {
+  CachedFile* cached = find_file(attributes.id);
+  if (cached != nullptr) cached->detect_truncate(attributes);
+  if (cached != nullptr && cached->read_write_count > 0 && !cached->may_be_too_long) {
+    return true;
+  }
+  get_looked_up_size(attributes.id) = {attributes.id, attributes.size};
+  record_size(attributes.id, attributes.size);
+  return false;
+}
+
 Task<Status> PageCache::revalidate_file(Attributes attributes) {
-  const auto is_outdated = [&] {
-    const auto cached = files_.find(attributes.id);
-    return cached != files_.end() && cached->second.version < attributes.version;
-  };
-  if (!is_outdated()) co_return {};
+  CachedFile* cached = find_file(attributes.id);
+  if (cached == nullptr || !cached->is_older_than(attributes)) co_return {};
+  cached->detect_truncate(attributes);
   // Only the reply can shrink the file, and the kernel would ignore it after an invalidation.
-  if (attributes.size < std::exchange(files_.at(attributes.id).size, attributes.size)) co_return {};
-  CO_RETURN_IF_ERROR(co_await invalidate_({attributes.id, 0, kMaxFileSize}, attributes.size));
-  if (is_outdated()) files_.at(attributes.id).version = attributes.version;
+  if (cached->may_be_too_long && attributes.size < std::exchange(cached->size, attributes.size))
+    co_return {};
+  co_return co_await update_kernel(attributes);
+}
+
+Task<Status> PageCache::revalidate_pages(Attributes attributes) {
+  CachedFile& cached = files_.at(attributes.id);
+  if (!cached.is_older_than(attributes)) co_return {};
+  cached.detect_truncate(attributes);
+  co_return co_await update_kernel(attributes);
+}
+
+PageCache::CachedFile* PageCache::find_file(FileId file) {
+  const auto cached = files_.find(file);
+  return cached == files_.end() ? nullptr : &cached->second;
+}
+
+void PageCache::erase_file(FileId file) {
+  get_looked_up_size(file) = {file, files_.extract(file).mapped().size};
+}
+
+void PageCache::record_pages(FileId file) {
+  CachedFile& cached = files_.at(file);
+  cached.has_pages = true;
+  if (cached.read_write_count > 0) mappable_files_.insert(file);
+}
+
+Task<Status> PageCache::update_kernel(Attributes attributes) {
+  CachedFile* cached = find_file(attributes.id);
+  const uint64_t outdated_serial = cached->outdated_serial;
+  const bool is_local = cached->has_only_local_changes(attributes);
+  const bool drops_pages = cached->has_pages && !is_local;
+  cached->size = std::max(cached->size, attributes.size);
+  if (drops_pages || attributes.size > (is_local ? cached->validated.size : 0)) {
+    const FileRange range = {attributes.id, 0, drops_pages ? kMaxFileSize : 0};
+    CO_RETURN_IF_ERROR(co_await invalidate_(range, attributes.size));
+    cached = find_file(attributes.id);
+    if (cached == nullptr) co_return {};
+    if (cached->size < attributes.size) cached->may_be_too_long = true;
+  }
+  if (cached->outdated_serial == outdated_serial && cached->is_older_than(attributes)) {
+    cached->validated = attributes;
+  }
   co_return {};
+}
+
+Task<> PageCache::forget_file(FileId file, uint64_t open_serial, Credit /*credit*/) {
+  const auto is_still_closed = [&] {
+    const CachedFile* cached = find_file(file);
+    return cached != nullptr && cached->open_serial == open_serial;
+  };
+  if (!is_still_closed()) co_return;
+  // It fails only if the mount is gone.
+  std::ignore = co_await invalidate_({file, 0, kMaxFileSize}, 0);
+  if (is_still_closed()) erase_file(file);
+}
+
+Task<> PageCache::poll_read_only_files() {
+  while (!files_.empty()) {
+    co_await sleep_for(kPollInterval);
+    absl::btree_set<FileId> polled_files;
+    for (const auto& [file, cached] : files_) {
+      if (cached.read_only_count > 0 && cached.read_write_count == 0) polled_files.insert(file);
+    }
+    // The next `read` reports a failure.
+    for (const FileId file : polled_files) std::ignore = co_await poll_file(file);
+  }
+  is_polling_ = false;
+}
+
+Task<Status> PageCache::poll_file(FileId file) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file));
+  const CachedFile* cached = find_file(file);
+  if (cached == nullptr || cached->read_write_count > 0) co_return {};
+  // The kernel would ignore the smaller size in a concurrent reply, and SEEK_END would miss it.
+  if (attributes.size < cached->size && cached->has_size_queries) co_return {};
+  co_return co_await revalidate_pages(attributes);
 }
 
 Task<> PageCache::wait_for_capacity(FileRange range) {

@@ -40,15 +40,20 @@ void extend_file(int device, FileId file, uint64_t size) {
   send_notification(device, FUSE_NOTIFY_STORE, store, {nullptr, store.size});
 }
 
+int invalidate_range(int device, FileRange range) {
+  // A negative offset selects no page.
+  const int64_t offset = range.begin < range.end ? static_cast<int64_t>(range.begin) : -1;
+  const fuse_notify_inval_inode_out invalidation = {range.file.value, offset,
+                                                    static_cast<int64_t>(range.end - range.begin)};
+  return send_notification(device, FUSE_NOTIFY_INVAL_INODE, invalidation);
+}
+
 /// Answers each `Invalidation` on `socket` with an errno value, until the other end closes.
 void serve_invalidations(int device, int socket) {
   Invalidation request;
   while (TEMP_FAILURE_RETRY(::syscall(SYS_read, socket, &request, sizeof(request))) > 0) {
-    const auto [file, begin, end] = request.range;
-    if (request.minimum_size > 0) extend_file(device, file, request.minimum_size);
-    const fuse_notify_inval_inode_out invalidation = {file.value, static_cast<int64_t>(begin),
-                                                      static_cast<int64_t>(end - begin)};
-    const int code = send_notification(device, FUSE_NOTIFY_INVAL_INODE, invalidation);
+    if (request.minimum_size > 0) extend_file(device, request.range.file, request.minimum_size);
+    const int code = invalidate_range(device, request.range);
     ::syscall(SYS_sendto, socket, &code, sizeof(code), MSG_NOSIGNAL, nullptr, 0);
   }
 }
@@ -61,6 +66,7 @@ Status PageInvalidator::start_thread(int device) {
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     return make_system_error(errno, kContext);
   }
+  device_ = device;
   socket_.reset(ends[0]);
   const FileDescriptor thread_socket(ends[1]);
 
@@ -92,6 +98,10 @@ Task<Status> PageInvalidator::invalidate_pages(FileRange range, uint64_t minimum
   // With ENOENT the kernel has already dropped the inode.
   if (pending.code == 0 || pending.code == ENOENT) co_return {};
   co_return make_system_error(pending.code, "cannot invalidate cached pages");
+}
+
+void PageInvalidator::invalidate_attributes(FileId file) const {
+  invalidate_range(device_, {file});
 }
 
 bool PageInvalidator::receive_result() {

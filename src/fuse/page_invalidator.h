@@ -25,8 +25,13 @@ class PageInvalidator {
 
   Status start_thread(int device);
 
-  /// Raises the kernel's size of the file to `minimum_size`, then invalidates `range`.
+  /// Raises the kernel's size of the file to `minimum_size`, then invalidates `range`, which may
+  /// be empty.
   Task<Status> invalidate_pages(FileRange range, uint64_t minimum_size);
+
+  /// Makes the kernel's inode ignore the attributes in the replies to all pending requests; `stat`
+  /// still reports them. Thread-safe, and never blocks.
+  void invalidate_attributes(FileId file) const;
 
  private:
   /// Few enough messages for the socket's buffer.
@@ -40,6 +45,7 @@ class PageInvalidator {
   bool receive_result();
 
   ThreadedExecutor& executor_;
+  int device_ = -1;
   FileDescriptor socket_;
   std::unique_ptr<DescriptorWatch> watch_;
   CreditPool capacity_{kMaxPendingCount};

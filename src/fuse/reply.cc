@@ -12,7 +12,6 @@
 namespace mayfly {
 namespace {
 
-// Kernel node ids are file ids, so the server needs no table of nodes and can ignore FORGET.
 static_assert(kRootDirectory.value == FUSE_ROOT_ID);
 
 /// FOPEN_PARALLEL_DIRECT_WRITES (Linux 6.2), for which libfuse 3.14 has no field.
@@ -26,8 +25,10 @@ struct stat make_stat(const Attributes& attributes) {
 }
 
 /// The attribute timeout stays 0: the kernel would serve stale attributes until it expires.
-fuse_entry_param make_entry(const Attributes& attributes) {
-  return {.ino = attributes.id.value, .attr = make_stat(attributes)};
+fuse_entry_param make_entry(const EntryReply& reply) {
+  return {.ino = reply.node,
+          .attr = make_stat(reply.attributes),
+          .entry_timeout = std::chrono::duration<double>(reply.entry_timeout).count()};
 }
 
 std::vector<iovec> make_io_vector(const ReadReply& reply) {
@@ -47,9 +48,13 @@ std::vector<iovec> make_io_vector(const ReadReply& reply) {
   return parts;
 }
 
-void send_errno(fuse_req_t request, int code) {
-  // This waits for an interrupt callback that another thread is running.
+/// Waits for an interrupt callback that another thread is running.
+void stop_watching_interruption(fuse_req_t request) {
   ::fuse_req_interrupt_func(request, nullptr, nullptr);
+}
+
+void send_errno(fuse_req_t request, int code) {
+  stop_watching_interruption(request);
   ::fuse_reply_err(request, code);
 }
 
@@ -72,14 +77,18 @@ std::stop_token FuseRequest::watch_interruption() {
 
 void FuseRequest::send_error(int code) { send_errno(request_.release(), code); }
 
+void FuseRequest::send_reply(IoctlReply) {
+  stop_watching_interruption(request_.get());
+  ::fuse_reply_ioctl(request_.release(), 0, nullptr, 0);
+}
+
 void FuseRequest::send_reply(const Attributes& attributes) {
   const struct stat status = make_stat(attributes);
   ::fuse_reply_attr(request_.release(), &status, /*attr_timeout=*/0);
 }
 
 void FuseRequest::send_reply(const EntryReply& reply) {
-  fuse_entry_param entry = make_entry(reply.attributes);
-  entry.entry_timeout = std::chrono::duration<double>(reply.entry_timeout).count();
+  const fuse_entry_param entry = make_entry(reply);
   ::fuse_reply_entry(request_.release(), &entry);
 }
 
@@ -90,13 +99,15 @@ void FuseRequest::send_reply(const SymlinkReply& reply) {
 void FuseRequest::send_reply(const OpenReply& reply) {
   const fuse_open_out opened = {
       .fh = reply.handle,
-      .open_flags = reply.is_direct ? FOPEN_DIRECT_IO | kOpenParallelDirectWrites : 0};
+      .open_flags =
+          FOPEN_KEEP_CACHE | (reply.is_direct ? FOPEN_DIRECT_IO | kOpenParallelDirectWrites : 0)};
   ::fuse_reply_buf(request_.release(), reinterpret_cast<const char*>(&opened), sizeof(opened));
 }
 
 void FuseRequest::send_reply(const CreateReply& reply) {
-  const fuse_entry_param entry = make_entry(reply.attributes);
-  const fuse_file_info file = {.direct_io = reply.opened.is_direct, .fh = reply.opened.handle};
+  const fuse_entry_param entry = make_entry(reply);
+  const fuse_file_info file = {
+      .direct_io = reply.opened.is_direct, .keep_cache = 1, .fh = reply.opened.handle};
   ::fuse_reply_create(request_.release(), &entry, &file);
 }
 

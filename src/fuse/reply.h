@@ -15,6 +15,7 @@ namespace mayfly {
 struct EntryReply {
   Attributes attributes;
   Duration entry_timeout{};
+  uint64_t node = 0;  ///< See `DirectoryNodes`.
 };
 
 struct SymlinkReply {
@@ -26,10 +27,12 @@ struct OpenReply {
   bool is_direct = false;  ///< `read` and `write` bypass the page cache.
 };
 
-struct CreateReply {
-  Attributes attributes;
+struct CreateReply : EntryReply {
   OpenReply opened;
 };
+
+/// The success of an `ioctl` without output.
+struct IoctlReply {};
 
 struct ReadReply {
   uint64_t offset = 0;
@@ -50,11 +53,13 @@ class FuseRequest {
  public:
   explicit FuseRequest(fuse_req_t request) : request_(request) {}
 
-  /// Returns a token that a signal to the caller stops. The reply must then be `Empty` or an error.
+  /// Returns a token that a signal to the caller stops. The reply must then be `Empty`, an
+  /// `IoctlReply` or an error.
   std::stop_token watch_interruption();
 
   void send_error(int code);
   void send_reply(Empty) { send_error(0); }
+  void send_reply(IoctlReply);
   void send_reply(const Attributes& attributes);
   void send_reply(const EntryReply& reply);
   void send_reply(const SymlinkReply& reply);

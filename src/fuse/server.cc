@@ -16,8 +16,9 @@ namespace {
 /// the server reads it from the request and adds it to the reply.
 constexpr uint32_t kDirectMappingsFlag = 1 << (36 - 32);
 
-/// The part of the memory, as a divisor, that holds the records of mapped pages.
+/// The parts of the memory, as divisors, that hold the records of mapped pages and of directories.
 constexpr uint64_t kPageMemoryDivisor = 4;
+constexpr uint64_t kNodeMemoryDivisor = 16;
 
 /// Whether the next reply of this thread is to an INIT that offered `kDirectMappingsFlag`.
 thread_local bool should_accept_direct_mappings = false;
@@ -27,8 +28,8 @@ bool offers_direct_mappings(std::span<const std::byte> message) {
   return init.header.opcode == FUSE_INIT && (init.arguments.flags2 & kDirectMappingsFlag) != 0;
 }
 
-/// Direct reads save a round trip and a copy per `read`. They are off because the kernel can lose
-/// the bytes of a direct read whose buffer is a shared mapping of a file in the mount. Turn them on
+/// Direct reads save a round trip and a copy per `read`. They are off because `DirectReads` must
+/// refuse one whose buffer is a shared mapping of a file in the mount. Turn them on
 /// for jobs that never read into such a mapping. See journal/fuse-caching.md.
 bool should_use_direct_reads() {
   const char* value = std::getenv("MAYFLY_FUSE_DIRECT_READS");
@@ -47,8 +48,10 @@ class SessionServer final : public FuseServer {
  public:
   SessionServer(ThreadedExecutor& executor, FileSystem& file_system, FileCache& file_cache,
                 int device, uint64_t memory_bytes)
-      : channel_(executor, device, memory_bytes - memory_bytes / kPageMemoryDivisor,
-                 std::bind_front(&SessionServer::process_message, this)),
+      : channel_(
+            executor, device,
+            memory_bytes - memory_bytes / kPageMemoryDivisor - memory_bytes / kNodeMemoryDivisor,
+            std::bind_front(&SessionServer::process_message, this)),
         invalidator_(executor),
         page_cache_(executor, file_system, memory_bytes / kPageMemoryDivisor,
                     std::bind_front(&PageInvalidator::invalidate_pages, &invalidator_)),
@@ -56,10 +59,12 @@ class SessionServer final : public FuseServer {
         entry_cache_(executor, file_cache),
         names_(executor, file_system, resolver_, entry_cache_),
         files_(file_system, resolver_, page_cache_),
-        dispatcher_{executor,
-                    channel_,
-                    entry_cache_,
-                    {file_system, page_cache_, resolver_, names_, files_}} {}
+        direct_reads_(executor, file_system, files_, page_cache_),
+        nodes_(memory_bytes / kNodeMemoryDivisor),
+        dispatcher_{
+            executor,     channel_,
+            entry_cache_, nodes_,
+            invalidator_, {file_system, page_cache_, resolver_, names_, files_, direct_reads_}} {}
 
   Status start_session(FileDescriptor device) {
     RETURN_IF_ERROR(invalidator_.start_thread(device.get()));
@@ -99,6 +104,8 @@ class SessionServer final : public FuseServer {
   EntryCache entry_cache_;
   NamespaceOperations names_;
   FileOperations files_;
+  DirectReads direct_reads_;
+  DirectoryNodes nodes_;
   Dispatcher dispatcher_;
 };
 

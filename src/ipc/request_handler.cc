@@ -80,9 +80,10 @@ Task<Result<Reply>> RequestHandler::handle_path_request(const Request& request,
   CO_ASSIGN_OR_RETURN(std::string target_path, take_path(buffer, request.paths[1].length));
   PathWalk target_walk(context_, request.paths[1].directory, std::move(target_path));
   CO_ASSIGN_OR_RETURN(const EntryName target, co_await target_walk.resolve_writable_entry());
+  // getcwd reports the new path of a directory only if the kernel makes the rename.
   const Status status =
-      co_await file_system.rename_entry(entry.directory, entry.name, target.directory, target.name,
-                                        !has_flag(request, RENAME_NOREPLACE));
+      co_await file_system.rename_file(entry.directory, entry.name, target.directory, target.name,
+                                       !has_flag(request, RENAME_NOREPLACE));
   // The kernel has its own precedence among several refusals. Only EIO may have had an effect.
   if (!status && status.get_code() != EIO) co_return Error{kUseMount};
   co_return make_reply(status);

@@ -1,5 +1,8 @@
 // The replacements of the calls that read or change an open file.
 
+#include <sys/file.h>
+
+#include "fuse/client_interface.h"
 #include "preload/descriptor_io.h"
 #include "preload/interpose.h"
 #include "preload/placeholders.h"
@@ -142,9 +145,17 @@ MAYFLY_INTERPOSE(int, fdatasync, int descriptor) {
 }
 
 MAYFLY_INTERPOSE(int, flock, int descriptor, int operation) {
+  // On a directory, the kernel's lock excludes only the processes of this node.
+  const auto forward = [&] {
+    if (next_flock(descriptor, operation) != 0) return -1;
+    bool is_directory = false;
+    run_in_scope(true, [&] { is_directory = client::is_store_directory(descriptor); });
+    if (!is_directory || ::ioctl(descriptor, kLockDirectoryCommand, long{operation}) == 0) return 0;
+    next_flock(descriptor, LOCK_UN);
+    return -1;
+  };
   return run_or_forward(
-      is_tracked(descriptor), [&] { return lock_descriptor(descriptor, operation); },
-      [&] { return next_flock(descriptor, operation); });
+      is_tracked(descriptor), [&] { return lock_descriptor(descriptor, operation); }, forward);
 }
 
 /// The advice concerns the page cache, which a placeholder does not use.

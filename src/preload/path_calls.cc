@@ -99,24 +99,10 @@ int remove_entry(int directory, const char* path, int flags, auto forward) {
 
 int rename_entry(int directory, const char* path, int new_directory, const char* new_path,
                  unsigned flags, auto forward) {
-  // Inside a rename, the kernel cannot move its entry of a directory that was renamed without it.
-  // A lookup does, but the application's own `stat` no longer reaches the kernel.
-  const auto forward_with_retry = [&] {
-    const int saved_errno = errno;
-    const int result = forward();
-    if (result == 0 || errno != ESTALE) return result;
-    errno = saved_errno;
-    run_in_scope(true, [&] {
-      struct stat status = {};
-      ::fstatat(directory, path, &status, AT_SYMLINK_NOFOLLOW);
-      ::fstatat(new_directory, new_path, &status, AT_SYMLINK_NOFOLLOW);
-    });
-    return forward();
-  };
-  if (!may_be_in_mount(path)) return forward();
   return run_or_forward(
-      true, [&] { return client::rename_entry(directory, path, new_directory, new_path, flags); },
-      forward_with_retry);
+      may_be_in_mount(path),
+      [&] { return client::rename_entry(directory, path, new_directory, new_path, flags); },
+      forward);
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 """Shared and private mappings of one file on several nodes."""
 
 import contextlib
+import errno
+import fcntl
 import itertools
 import mmap
 import os
@@ -8,7 +10,8 @@ import random
 
 import pytest
 
-from support.posix import KIB, MIB, map_file, open_descriptor, repeat_in_background, run_in_parallel
+from support.posix import (KIB, MIB, expect_errno, map_file, open_descriptor, repeat_in_background,
+                           run_in_parallel)
 
 pytest_plugins = ["posix_fixtures"]
 
@@ -143,3 +146,54 @@ def test_read_into_a_mapping_survives_concurrent_opens(directories, paths, flags
         with repeat_in_background(lambda: paths[0].open("rb").close()):
             assert os.readv(source, [mapping]) == len(expected)
     assert paths[1].read_bytes() == expected
+
+
+def check_read_into_mapping(source_path, flags, target_paths, disturb_target):
+    """Makes one `read`, during which `disturb_target(mapped_size)` runs in a loop."""
+    expected = random.Random(5).randbytes(8 * MIB)
+    source_path.write_bytes(expected)
+    with open_descriptor(target_paths[0], os.O_RDWR | os.O_CREAT) as target:
+        os.ftruncate(target, len(expected) + mmap.PAGESIZE)
+        with mmap.mmap(target, len(expected)) as mapping:
+            with open_descriptor(source_path, flags) as source:
+                with repeat_in_background(lambda: disturb_target(len(expected))):
+                    assert os.readv(source, [mapping]) == len(expected)
+    assert target_paths[1].read_bytes().startswith(expected)
+
+
+@pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
+@pytest.mark.parametrize("flags", [os.O_DIRECT, os.O_RDWR | os.O_APPEND], ids=["direct", "append"])
+def test_pinned_pages_survive_other_use_on_their_node(directories, paths, flags):
+    """The source is on another mount, so the mapping's daemon does not see the transfer."""
+    def use_target(_):
+        with open_descriptor(paths[0], os.O_RDWR) as descriptor:
+            fcntl.lockf(descriptor, fcntl.LOCK_SH)
+            os.pwrite(descriptor, b"x", paths[0].stat().st_size)
+
+    check_read_into_mapping(directories[1] / "source", flags, paths, use_target)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
+def test_direct_read_into_a_mapping_survives_another_nodes_writes(directories, paths):
+    def change_target(offset):
+        with open_descriptor(paths[1], os.O_WRONLY) as writer:
+            os.pwrite(writer, b"x", offset)
+        paths[0].open("rb").close()
+
+    check_read_into_mapping(directories[0] / "source", os.O_DIRECT, paths, change_target)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.skipif("MAYFLY_MOUNTS" in os.environ, reason="the preload library pins no pages")
+@pytest.mark.skipif(os.geteuid() != 0, reason="Yama may hide the buffer's address from the daemon")
+def test_append_descriptor_refuses_only_a_mapping_as_its_buffer(directories, paths):
+    (directories[0] / "source").write_bytes(b"source")
+    paths[0].write_bytes(b"target")
+    with open_descriptor(directories[0] / "source", os.O_RDWR | os.O_APPEND) as source:
+        with map_file(paths[0]) as mapping:
+            with expect_errno(errno.EINVAL):
+                os.readv(source, [mapping])
+            with expect_errno(errno.EINVAL):
+                open(source, "rb", buffering=0, closefd=False).readinto(mapping)
+            assert os.read(source, 10) == b"source"

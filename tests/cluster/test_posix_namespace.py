@@ -194,3 +194,37 @@ def test_standard_tools_copy_measure_and_remove_a_tree(directories):
     assert run_shell(2, "du -k copied/a/b/data").split()[0] == "2048"
     run_shell(0, "rm -r tree copied extracted")
     assert os.listdir(directories[1]) == []
+
+
+@pytest.mark.parametrize("new_name", ["renamed", "parent/moved"])
+def test_getcwd_follows_a_local_rename(directories, monkeypatch, new_name):
+    for name in ["old/inner", "parent"]:
+        (directories[1] / name).mkdir(parents=True)
+    monkeypatch.chdir(directories[0] / "old/inner")
+    (directories[0] / "old").rename(directories[0] / new_name)
+    assert os.getcwd() == str(directories[0] / new_name / "inner")
+    assert os.listdir(directories[0] / new_name / "inner") == []
+    assert os.getcwd() == str(directories[0] / new_name / "inner")
+
+
+@pytest.mark.sanitizer
+def test_directory_that_another_node_moved_can_be_renamed(directories):
+    for name in ["a/moved", "b", "c"]:
+        (directories[0] / name).mkdir(parents=True)
+    # The descriptor keeps the directory's old entry in the kernel.
+    with open_descriptor(directories[0] / "a/moved", os.O_DIRECTORY) as descriptor:
+        for _ in range(3):
+            os.rename(directories[1] / "a/moved", directories[1] / "b/moved")
+            os.rename(directories[0] / "b/moved", directories[0] / "c/moved")
+            os.rename(directories[1] / "c/moved", directories[1] / "a/moved")
+        os.mkdir("child", dir_fd=descriptor)
+        assert os.listdir(directories[0] / "a/moved") == ["child"]
+        assert os.path.samestat(os.fstat(descriptor), (directories[0] / "a/moved").stat())
+
+
+def test_former_parent_can_be_reached_below_its_former_child(directories):
+    (directories[0] / "outer/inner").mkdir(parents=True)
+    with open_descriptor(directories[0] / "outer/inner", os.O_DIRECTORY) as inner:
+        os.rename(directories[1] / "outer/inner", directories[1] / "inner")
+        os.rename(directories[1] / "outer", directories[1] / "inner/outer")
+        assert stat.S_ISDIR(os.stat("outer", dir_fd=inner).st_mode)

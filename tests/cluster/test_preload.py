@@ -97,3 +97,21 @@ def test_exec_reports_exit_codes(store):
     store.run_cli("exec", "--", "sh", "-c", "exit 7", expected_code=7)
     assert "/missing" in store.run_cli("exec", "--", "/missing", expected_code=127).stderr
     assert "exec needs a COMMAND" in store.run_cli("exec", expected_code=2).stderr
+
+
+def test_flock_on_a_directory_excludes_across_nodes(start_store):
+    directories = [mount / "locked" for mount in start_store().mounts]
+    directories[0].mkdir()
+
+    def try_lock(directory, *options, command_prefix=PRELOAD_PREFIX):
+        command = [*command_prefix, "flock", "--conflict-exit-code=99", *options, directory, "true"]
+        return subprocess.run(command, timeout=60).returncode
+
+    command = [*PRELOAD_PREFIX, "flock", "--shared", directories[0], "sh", "-c", "echo; read line"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        assert try_lock(directories[1], "--nonblock", "--shared") == 0
+        assert try_lock(directories[1], "--nonblock") == 99
+        assert try_lock(directories[1], "--timeout=0.2") == 99
+        assert try_lock(directories[0], "--nonblock", command_prefix=()) == 99
+    assert try_lock(directories[1]) == 0

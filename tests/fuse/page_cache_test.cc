@@ -15,12 +15,12 @@ class PageCacheTest : public SimulatedStoreTest {
     const OpenedFile opened =
         *local.run_task(local_files.open_file(file.id, {.is_writable = true}));
     file.handle = opened.handle;
-    cache.add_file(file, opened.attributes);
+    EXPECT_TRUE(local.run_task(cache.add_file(file, opened.attributes)));
     EXPECT_TRUE(local.run_task(cache.read_pages(file, 0, page.size())));
   }
 
   Task<Status> record_invalidation(FileRange range, uint64_t /*minimum_size*/) {
-    invalidated_offsets.push_back(range.begin);
+    if (range.begin < range.end) invalidated_offsets.push_back(range.begin);
     co_return {};
   }
 
@@ -40,7 +40,7 @@ class PageCacheTest : public SimulatedStoreTest {
 
   void write_back_during_remote_writes(std::string_view bug = {}) {
     PageCache copying_cache(local.get_executor(), local_files, kMiB, nullptr);
-    copying_cache.add_file(file, {});
+    EXPECT_TRUE(local.run_task(copying_cache.add_file(file, {file.id})));
     EXPECT_TRUE(local.run_task(copying_cache.read_pages(file, 0, page.size())));
     for (size_t index = 0; index < 500; ++index) {
       store_byte(2 * index);
@@ -63,7 +63,7 @@ class PageCacheTest : public SimulatedStoreTest {
 
   bool is_damaged() { return remote.run_task(remote_files.get_attributes(file.id))->is_damaged; }
 
-  KernelFile file = {.id = create_file("mapped"), .is_read_write = true};
+  KernelFile file = {.id = create_file("mapped"), .is_writable = true, .is_read_write = true};
   FileHandle remote_handle =
       remote.run_task(remote_files.open_file(file.id, {.is_writable = true}))->handle;
   Page page = Page(get_page_size(), std::byte{'.'});

@@ -53,21 +53,10 @@ def list_directory(path):
         )
 
 
-def call_renameat2(source, target, flags):
+def rename_entry(source, target, flags):
     libc = ctypes.CDLL(None, use_errno=True)
     if libc.renameat2(AT_FDCWD, source.encode(), AT_FDCWD, target.encode(), flags) != 0:
         raise OSError(ctypes.get_errno(), f"cannot rename {source} to {target}")
-
-
-def rename_entry(source, target, flags):
-    try:
-        call_renameat2(source, target, flags)
-    except OSError as error:
-        # A limit of Linux (docs/semantics.md): a directory that another node has moved needs a
-        # lookup, which isdir makes, before it takes part in a rename.
-        if error.errno != errno.ESTALE or not any([os.path.isdir(source), os.path.isdir(target)]):
-            raise
-        call_renameat2(source, target, flags)
 
 
 def open_file(path, flags):

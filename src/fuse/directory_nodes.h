@@ -1,0 +1,67 @@
+#pragma once
+
+#include <mutex>
+#include <string_view>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "metadata/attributes.h"
+
+namespace mayfly {
+
+/// A name in one of the kernel's directories.
+struct KernelEntry {
+  KernelEntry() = default;
+  KernelEntry(uint64_t parent, std::string_view name);
+
+  uint64_t parent_node = 0;
+  uint64_t name_hash = 0;
+
+  friend bool operator==(const KernelEntry&, const KernelEntry&) = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, const KernelEntry& entry) {
+    return State::combine(std::move(state), entry.parent_node, entry.name_hash);
+  }
+};
+
+/// Assigns the node ids by which the kernel names inodes. Thread-safe.
+///
+/// A node id is normally the file id. But the kernel keeps one entry for each directory node, and a
+/// lookup that finds the node under another parent must move that entry. That fails with ESTALE
+/// during any rename between directories, and with ELOOP if the kernel's tree is outdated. So a
+/// directory that has moved without the kernel gets an *alias*: a new node id for the same file.
+class DirectoryNodes {
+ public:
+  /// When `memory_bytes` are used, the table forgets where the kernel has its directories.
+  explicit DirectoryNodes(uint64_t memory_bytes);
+
+  FileId get_file_id(uint64_t node) const;
+
+  /// Returns the node id for a reply that `entry` is `file`, and counts the kernel's reference.
+  uint64_t add_reference(KernelEntry entry, const Attributes& file);
+  void remove_references(uint64_t node, uint64_t count);
+
+  /// Records a rename that the kernel has made itself.
+  void move_entry(KernelEntry source, KernelEntry target);
+
+ private:
+  struct Node {
+    FileId file;
+    KernelEntry entry;
+    uint64_t reference_count = 0;
+  };
+
+  uint64_t select_node(KernelEntry entry, FileId directory);
+  void link_node(uint64_t node, KernelEntry entry);
+  void unlink_node(uint64_t node);
+
+  const size_t max_node_count_;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, Node> nodes_;
+  absl::flat_hash_map<KernelEntry, uint64_t> nodes_by_entry_;
+  size_t alias_count_ = 0;
+  uint64_t alias_serial_ = 0;
+};
+
+}  // namespace mayfly
