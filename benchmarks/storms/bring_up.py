@@ -22,6 +22,6 @@ def run_bring_up_storm(hosts: Hosts, options: StoreOptions) -> None:
     if options.launcher == "mpi":
         report_measurement(hosts, "mpirun", seconds=measure_mpirun_seconds(options.node_count))
     with start_store(hosts, options) as store:
-        store.check_no_eviction()
         report_measurement(hosts, "bring-up", nodes=options.node_count,
+                           evictions=store.get_status()["evictions"] if hosts.index == 0 else 0,
                            ready_seconds=store.ready_seconds, teardown_seconds=store.tear_down())

@@ -76,5 +76,5 @@ def run_create_storm(hosts: Hosts, store_options: StoreOptions, options: CreateO
             snapshots.append(get_request_counts(store))
             report_request_balance(hosts, suite, *snapshots[-2:])
         report_request_balance(hosts, "total", snapshots[0], snapshots[-1])
-        store.check_no_eviction()
+        store.check_eviction_count(0)
         store.tear_down()

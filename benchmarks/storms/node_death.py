@@ -65,7 +65,7 @@ def observe_recovery(store: Store) -> tuple[float, float]:
     """Returns the times of the first sample after the eviction, and of a later, protected one."""
     with ThreadPoolExecutor(MAX_CONCURRENT_STATUS_COMMANDS) as pool:
         samples = sample_status(store, pool)
-        evicted_time = next(sample_time for sample_time, status in samples if status["epoch"] > 1)
+        evicted_time = next(sample_time for sample_time, status in samples if status["evictions"])
         return evicted_time, next(sample_time for sample_time, status in samples
                                   if status["under_replicated_shards"] == 0)
 
@@ -82,7 +82,7 @@ def inject_fault(store: Store, options: NodeDeathOptions, victim: Any) -> Timeli
     steady_begin = time.time()
     time.sleep(options.steady_seconds)
     steady_end = time.time()
-    store.check_no_eviction()
+    store.check_eviction_count(0)
     hosts.wait_for_all()
     report_measurement(hosts, "fault-due", rank=victim["rank"], host=victim["host"])
     with ThreadPoolExecutor(1) as pool:
@@ -115,10 +115,11 @@ def report_resident_memory(store: Store, name: str, nodes: Any, field: str) -> f
     return max(fractions)
 
 
-def report_reprotection(hosts: Hosts, survivors: Any, timeline: Timeline) -> None:
+def report_reprotection(hosts: Hosts, before: Any, survivors: Any, timeline: Timeline) -> None:
     report_measurement(hosts, "re-protection", seconds=timeline.protected - timeline.evicted)
     for direction in ("sent", "received"):
-        sizes = [node[f"reprotection_{direction}_bytes"] for node in survivors]
+        key = f"reprotection_{direction}_bytes"
+        sizes = [node[key] - before[node["rank"]][key] for node in survivors]
         report_measurement(hosts, f"re-protection-{direction}", total_bytes=sum(sizes),
                            max_bytes=max(sizes), nodes=sum(size > 0 for size in sizes))
 
@@ -173,11 +174,12 @@ def run_node_death(hosts: Hosts, store_options: StoreOptions, options: NodeDeath
         for recording in (bulk, posix):
             recording.stop_workers()
         survivors = [node for node in get_nodes(store) if node["rank"] != options.victim_rank]
-        report_reprotection(hosts, survivors, timeline)
+        report_reprotection(hosts, before, survivors, timeline)
         peak_fraction = report_resident_memory(store, "memory-peak", survivors, "VmHWM")
         report_writes(hosts, check_recording(hosts, "bulk", bulk, options), timeline)
         check_recording(hosts, "posix", posix, options)
         check_recording(hosts, "fill", fill, options)
         if peak_fraction > 1:
             raise StormFailure(f"a daemon's resident memory was {peak_fraction:.1%} of --memory")
+        store.check_eviction_count(1)
         store.tear_down()

@@ -86,10 +86,10 @@ class Store:
                                 stdout=subprocess.PIPE, timeout=TIMEOUT_SECONDS)
         return json.loads(result.stdout)
 
-    def check_no_eviction(self) -> None:
+    def check_eviction_count(self, expected_count: int) -> None:
         """Does nothing except on host 0."""
-        if self.hosts.index == 0 and (epoch := self.get_status()["epoch"]) != 1:
-            raise StormFailure(f"a node was evicted without a fault: the epoch is {epoch}")
+        if self.hosts.index == 0 and (count := self.get_status()["evictions"]) != expected_count:
+            raise StormFailure(f"the store has had {count} evictions, expected {expected_count}")
 
     def _run_command(self, *arguments: str) -> None:
         subprocess.run([EXECUTABLE, *arguments, self._state_option], check=True,

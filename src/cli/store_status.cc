@@ -50,6 +50,7 @@ StoreStatus summarize_reports(const NodeTable& nodes,
   }
   StoreStatus status{
       .epoch = latest.epoch,
+      .eviction_count = latest.eviction_count,
       .under_replicated_shard_count = latest.syncing_shard_count + latest.unavailable_shard_count,
       .unavailable_shard_count = latest.unavailable_shard_count};
   bool has_sole_survivor = false;
@@ -125,6 +126,7 @@ std::string format_status_json(const StoreStatus& status) {
   }
   const Json object = {{"state", get_state_name(status.state)},
                        {"epoch", status.epoch.value},
+                       {"evictions", status.eviction_count},
                        {"under_replicated_shards", status.under_replicated_shard_count},
                        {"unavailable_shards", status.unavailable_shard_count},
                        {"nodes", nodes}};

@@ -21,6 +21,7 @@ struct NodeStatus {
 struct StoreStatus {
   StoreState state = StoreState::kUnavailable;
   Epoch epoch;
+  uint64_t eviction_count = 0;
   uint32_t under_replicated_shard_count = 0;  ///< Includes the unavailable shards.
   uint32_t unavailable_shard_count = 0;
   std::vector<NodeStatus> nodes;

@@ -77,6 +77,7 @@ struct NodeReport {
   bool has_lease = false;
   bool is_sole_survivor = false;
   Epoch epoch;
+  uint64_t eviction_count = 0;
   std::vector<NodeId> evicted_nodes;
   uint32_t syncing_shard_count = 0;
   uint32_t unavailable_shard_count = 0;

@@ -173,6 +173,7 @@ class DataServer {
                       .has_lease = membership_->has_lease(),
                       .is_sole_survivor = membership_->is_sole_survivor(),
                       .epoch = view.get_epoch(),
+                      .eviction_count = view.get_eviction_count(),
                       .syncing_shard_count = view.count_shards(ShardState::kSyncing),
                       .unavailable_shard_count = view.count_shards(ShardState::kWaiting) +
                                                  view.count_shards(ShardState::kLost),

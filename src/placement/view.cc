@@ -167,7 +167,9 @@ bool View::is_awaited(NodeId node) const {
 
 void View::evict_nodes(const ViewChange& change, Transition& transition) {
   const auto evict_node = [&](NodeId node) {
-    if (is_member(node)) --member_count_;
+    if (!is_member(node)) return;
+    --member_count_;
+    ++eviction_count_;
     nodes_[node.value].lease_id = {};
   };
   for (const NodeId node : change.evicted) evict_node(node);

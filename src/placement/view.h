@@ -116,8 +116,9 @@ class View {
   std::vector<ShardId> apply_change(const ViewChange& change);
 
   Epoch get_epoch() const { return epoch_; }
-  uint32_t get_node_count() const { return nodes_.size(); }    ///< Members and evicted nodes.
-  uint32_t get_member_count() const { return member_count_; }  ///< At least 2.
+  uint32_t get_node_count() const { return nodes_.size(); }        ///< Members and evicted nodes.
+  uint32_t get_member_count() const { return member_count_; }      ///< At least 2.
+  uint64_t get_eviction_count() const { return eviction_count_; }  ///< Since the first view.
   uint32_t get_shard_count() const { return assignments_.size(); }
   std::vector<NodeId> get_members() const;
   bool is_member(NodeId node) const { return get_lease_id(node) != LeaseId{}; }
@@ -212,6 +213,7 @@ class View {
 
   Epoch epoch_{1};
   uint32_t member_count_ = 0;
+  uint64_t eviction_count_ = 0;
   std::vector<NodeRecord> nodes_;
   std::vector<ShardAssignment> assignments_;
   absl::btree_map<ShardId, UnprotectedShard> unprotected_;

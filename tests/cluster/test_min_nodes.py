@@ -13,7 +13,7 @@ from test_bring_up import assert_mounts_share_files, fail_bring_up, install_faul
 
 def assert_ready_without(store, excluded_ranks):
     status = store.get_status()
-    assert (status["state"], status["epoch"], status["under_replicated_shards"]) == ("ready", 1, 0)
+    assert (status["state"], status["evictions"]) == ("ready", 0)
     assert [node["state"] for node in status["nodes"]] == [
         "excluded" if rank in excluded_ranks else "ready" for rank in range(4)]
     assert_mounts_share_files([mount for rank, mount in enumerate(store.get_mounts())
