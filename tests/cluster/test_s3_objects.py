@@ -31,7 +31,8 @@ def test_object_and_its_metadata_reach_other_nodes_and_the_mount(shared_store, c
 
 
 def test_rename_keeps_the_metadata_and_a_write_drops_it(shared_store, clients, bucket):
-    etags = [clients[0].put_object(Bucket=bucket, Key="a", Body=b"old", Metadata={"k": "v"})["ETag"]]
+    response = clients[0].put_object(Bucket=bucket, Key="a", Body=b"old", Metadata={"k": "v"})
+    etags = [response["ETag"]]
     path = (shared_store.mounts[0] / bucket / "a").rename(shared_store.mounts[0] / bucket / "b")
     head = clients[1].head_object(Bucket=bucket, Key="b")
     assert (head["ETag"], head["Metadata"]) == (etags[0], {"k": "v"})
