@@ -8,6 +8,10 @@ FileActivity& FileState::get_activity() {
 }
 
 void FileState::update_inode(InodeState state) {
+  // A sole survivor measures the size from the chunks, but cannot give the inode a new version.
+  if (state.attributes.version == inode.attributes.version) {
+    state.attributes.size = std::max(state.attributes.size, inode.attributes.size);
+  }
   if (state.attributes.version >= inode.attributes.version) inode = std::move(state);
 }
 
