@@ -174,6 +174,11 @@ class ClusterFileSystem final : public FileSystem {
     return add_handle(std::move(directory), false);
   }
 
+  Task<Status> create_whole_file(FileId directory, std::string name, WholeFile file) override {
+    return run_in_directory(directory, kChange, create_closed_file,
+                            EntryName{directory, std::move(name)}, file);
+  }
+
   Task<Result<OpenedFile>> create_unnamed_file(FileId directory, std::string name,
                                                uint32_t mode) override {
     CO_ASSIGN_OR_RETURN(FileRef file,

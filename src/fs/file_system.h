@@ -31,6 +31,12 @@ struct OpenedFile {
   Attributes attributes;
 };
 
+struct WholeFile {
+  uint32_t mode = 0;
+  int64_t mtime_ns = 0;
+  std::span<const std::byte> contents;  ///< At most `kMaxIoSize` bytes and one chunk.
+};
+
 struct ReadResult {
   uint64_t length = 0;  ///< Less than requested only at the end of the file.
   BlockList blocks;     ///< Verified. The rest of the `length` bytes are holes.
@@ -102,6 +108,10 @@ class FileSystem {
   virtual Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                                OpenOptions options) = 0;
   virtual Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) = 0;
+
+  /// Creates a closed regular file atomically, with one mutation. Fails with EEXIST if the name
+  /// exists. `file.contents` must stay valid until the task ends.
+  virtual Task<Status> create_whole_file(FileId directory, std::string name, WholeFile file) = 0;
 
   /// Returns a handle for `set_lock` and `close_file`. It does not keep `directory` from removal.
   virtual Result<FileHandle> open_directory(FileId directory) = 0;

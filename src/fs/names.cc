@@ -1,6 +1,7 @@
 #include "fs/names.h"
 
 #include "base/planted_bug.h"
+#include "metadata/whole_files.h"
 
 namespace mayfly {
 namespace {
@@ -141,6 +142,21 @@ Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope) {
   CO_RETURN_IF_ERROR(co_await client.shards.call(shard, request, scope));
   if (activity.unpublished == request.progress) activity.unpublished.reset();
   co_return {};
+}
+
+Task<Status> create_closed_file(Client& client, const EntryName& name, WholeFile file,
+                                RequestScope scope) {
+  CO_RETURN_IF_ERROR(check_name(name.name));
+  if (file.contents.size() > kMaxIoSize) co_return Error{EINVAL};
+  const auto credit = co_await client.memory.acquire_for_write(file.contents.size());
+  CreateWholeFile request{name, file.mode, file.mtime_ns, file.contents.size()};
+  co_await RunUnlocked([&] { request.blocks = make_blocks(0, file.contents); },
+                       request.size >= kMinBulkBytes);
+  const ShardId shard = get_entry_shard(client.node.layout, name);
+  const FileRef directory = client.cache.get_file(name.directory);
+  CO_ASSIGN_OR_RETURN(const MutationGuard guard,
+                      co_await begin_create(client, *directory, shard, scope));
+  co_return co_await client.shards.call(shard, request, scope);
 }
 
 Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope) {

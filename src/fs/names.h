@@ -19,6 +19,9 @@ Task<Result<FileRef>> create_unnamed_inode(Client& client, const EntryName& name
 /// Keeps the directory alive until the request is decided, so `scope` must have no deadline.
 Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope);
 
+Task<Status> create_closed_file(Client& client, const EntryName& name, WholeFile file,
+                                RequestScope scope);
+
 Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope);
 
 /// Keeps the target directory alive until the rename is decided, so `scope` must have no deadline.

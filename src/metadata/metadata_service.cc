@@ -11,6 +11,7 @@
 #include "metadata/orphans.h"
 #include "metadata/rename.h"
 #include "metadata/unnamed_files.h"
+#include "metadata/whole_files.h"
 #include "metadata/writers.h"
 
 namespace mayfly {
@@ -31,7 +32,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
                                  ShardServer& server, ShardClient& client)
     : context_(context), client_(client) {
   handle_requests<LookUp, CreateEntry, RemoveEntry, ListEntries>(server);
-  handle_requests<CreateUnnamedFile, LinkFile>(server);
+  handle_requests<CreateUnnamedFile, LinkFile, CreateWholeFile>(server);
   handle_requests<RenameEntry, LockRenames, LinkEntry, ForgetRename, IsRenameCommitted>(server);
   handle_requests<GetDirectory, AddEntryShard, SetParent, CheckEmpty, FreeDirectory>(server);
   handle_requests<GetInode, SetAttributes, DropLink, SetLock>(server);

@@ -4,6 +4,7 @@ namespace mayfly::staging {
 namespace {
 
 constexpr uint32_t kDefaultDirectoryMode = 0755;
+constexpr uint64_t kMaxSmallFileSize = 256 * kKiB;
 
 Task<Result<ArchiveAttributes>> get_archive_attributes(const Attempt& attempt,
                                                        const std::string& path) {
@@ -162,6 +163,10 @@ class StageInCopier final : public Copier {
     CO_RETURN_IF_ERROR(check_regular_file(attributes.type));
     context_.publisher.add_progress(attempt_,
                                     {.opened_file_count = 1, .opened_bytes = attributes.size});
+    if (attributes.size <= std::min(kMaxSmallFileSize, context_.environment.layout.chunk_size)) {
+      CO_ASSIGN_OR_RETURN(auto record, co_await copy_small_file(location, source, attributes));
+      if (record) co_return *std::move(record);
+    }
     const auto create_file = [&] {
       return file_system_.create_file(location.directory, location.name, attributes.preserved.mode,
                                       {.is_writable = true, .truncates = true});
@@ -180,6 +185,37 @@ class StageInCopier final : public Copier {
       std::ignore = co_await file_system_.unlink_file(location.directory, location.name);
     }
     co_return status.get_error();
+  }
+
+  /// Copies a file with one mutation instead of four. Returns nothing if it needs the general path,
+  /// which skips holes, replaces an existing file, and removes that file after an error.
+  Task<Result<std::optional<FileRecord>>> copy_small_file(const Location& location,
+                                                          LazyArchiveFile& source,
+                                                          const ArchiveAttributes& attributes) {
+    const BudgetedBuffer memory = co_await context_.acquire_buffer(attributes.size);
+    if (memory.buffer.get_bytes().size() < attributes.size) co_return std::nullopt;
+    FileChecksum checksum{attributes.size};
+    const auto read_file = [&](ArchiveFile& file) -> Result<bool> {
+      RangeReader reader(file, {0, attributes.size}, memory.buffer, checksum);
+      if (!reader.is_finished()) {
+        ASSIGN_OR_RETURN(const ByteRange piece, reader.read_piece());
+        if (piece.get_length() < attributes.size) return false;
+      }
+      ASSIGN_OR_RETURN(const ArchiveAttributes current, file.get_attributes());
+      return current == attributes;
+    };
+    const Result<bool> is_complete = co_await source.run_and_close(read_file, attributes.size);
+    if (!is_complete || !*is_complete) co_return std::nullopt;
+
+    CO_RETURN_IF_ERROR(attempt_.check_active());
+    const WholeFile file{attributes.preserved.mode, attributes.preserved.mtime_ns,
+                         memory.buffer.get_bytes().first(attributes.size)};
+    const Status status = co_await call_store(
+        "create", file_system_.create_whole_file(location.directory, location.name, file));
+    if (status.get_code() == EEXIST || status.get_code() == ENOSPC) co_return std::nullopt;
+    CO_RETURN_IF_ERROR(status);
+    context_.publisher.add_progress(attempt_, {.copied_bytes = attributes.size});
+    co_return FileRecord{.size = attributes.size, .checksum = checksum.get_value()};
   }
 
   Task<Result<FileChecksum>> copy_contents(ChunkWork work, LazyArchiveFile& source,

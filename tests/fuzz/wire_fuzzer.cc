@@ -6,6 +6,7 @@
 #include "membership/messages.h"
 #include "metadata/internal_messages.h"
 #include "metadata/messages.h"
+#include "metadata/whole_files.h"
 #include "replication/messages.h"
 #include "replication/request.h"
 #include "runtime/rendezvous_link.h"
@@ -22,7 +23,7 @@ using MessageTypes = boost::mp11::mp_list<
     AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend, CancelAppend,
     WriteData, ReadData, Recall, ReportHolds, SetLock, GetDataEnd, TrimData, DropLink, CheckEmpty,
     FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted, SetParent, ForgetRename,
-    CreateUnnamedFile, LinkFile>;
+    CreateUnnamedFile, CreateWholeFile, LinkFile>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.
