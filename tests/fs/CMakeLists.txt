@@ -1,1 +1,4 @@
 mayfly_add_test(fs mayfly_fixture)
+
+add_executable(metadata_benchmark benchmark_main.cc)
+target_link_libraries(metadata_benchmark PRIVATE mayfly_simulator)

@@ -1,0 +1,22 @@
+"""Runs a benchmark as the job of a store on this machine."""
+
+import json
+import subprocess
+import tempfile
+from typing import Any
+
+from tools.fault_cluster.cluster import EXECUTABLE, REPOSITORY_ROOT
+
+
+def run_job(node_count: int, memory: str, command: list[str]) -> None:
+    """Runs `command` with the preload library in a new store that has no disk tier."""
+    with tempfile.TemporaryDirectory() as scratch:
+        subprocess.check_call(
+            [EXECUTABLE, "run", "--launcher=local", "--interface=lo", f"--nodes={node_count}",
+             f"--memory={memory}", "--disk=0", f"--state-dir={scratch}/state", "--", *command],
+            cwd=REPOSITORY_ROOT)
+
+
+def get_status() -> Any:
+    """Returns the status of the store whose job this process belongs to."""
+    return json.loads(subprocess.check_output([EXECUTABLE, "status", "--json"]))
