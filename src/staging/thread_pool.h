@@ -6,11 +6,17 @@
 #include <thread>
 #include <vector>
 
+#include "base/condition.h"
 #include "staging/blocking_runner.h"
 
 namespace mayfly {
 
-/// Starts threads on demand, so a daemon that never stages has none. Thread-safe.
+/// Starts threads on demand, so a daemon that never stages has none. All callers must use one
+/// executor.
+///
+/// Waking a thread and entering the executor each cost more than a short system call. So one thread
+/// wakes at a time, and wakes the next only if calls remain; and one thread enters the executor for
+/// all calls that complete while it waits.
 class ThreadPool final : public BlockingRunner {
  public:
   explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
@@ -23,15 +29,32 @@ class ThreadPool final : public BlockingRunner {
   void stop();
 
  private:
-  void enqueue_function(Callback function);
-  void run_thread();
+  /// Lives in the frame of its suspended caller.
+  struct Call {
+    Callback function;
+    Executor& executor;
+    Condition returned;
+  };
+
+  struct Thread {
+    std::thread handle;
+    std::condition_variable woken;
+    bool is_idle = false;
+  };
+
+  void enqueue_call(Call& call);
+  void wake_next_thread(std::unique_lock<std::mutex> lock);
+  Call* take_call(Thread& thread);
+  void complete_call(Call& call);
+  void resume_callers();
 
   const size_t max_thread_count_;
   std::mutex mutex_;
-  std::condition_variable changed_;
-  std::deque<Callback> queue_;  ///< One element for each suspended caller.
-  std::vector<std::thread> threads_;
-  size_t idle_thread_count_ = 0;
+  std::deque<Call*> queued_calls_;
+  std::vector<Call*> completed_calls_;
+  std::deque<Thread> threads_;
+  std::vector<Thread*> idle_threads_;
+  bool is_thread_waking_ = false;
   bool is_stopped_ = false;
 };
 
