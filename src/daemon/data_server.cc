@@ -109,7 +109,8 @@ class DataServer {
     archive_throttle_.emplace(
         *executor_, *endpoint_, *membership_, staging_threads_,
         ArchiveThrottleOptions{options_.settings.archive_limits,
-                               get_staging_concurrency(get_budget().staging_bytes)});
+                               get_staging_concurrency(get_budget().staging_bytes),
+                               [this] { return node_->get_counters().application_io_count; }});
     staging_.emplace(StagingEnvironment{
         .executor = *executor_,
         .endpoint = *endpoint_,

@@ -294,6 +294,7 @@ class ClusterFileSystem final : public FileSystem {
                                 Arguments... arguments) {
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return Error{EBADF};
+    if (!required_lease_) ++client_.node.counters.application_io_count;
     const std::shared_ptr<OpenFile> file = found->second;
     const auto start = [&] {
       return translate_errors(std::invoke(method, *file, arguments..., make_limits()), true);
