@@ -45,9 +45,11 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
   context_.log.request_changes(request.epoch, sender);
   if (request.exited_predecessor)
     context_.processes.record_exit(sender, *request.exited_predecessor);
-  if (consensus_.is_last_voter()) replace_exited_peer(sender, request);
   bool is_granted = false;
-  if (context_.log.can_vote() && context_.leader_tracker.get_leader() == context_.self) {
+  if (consensus_.is_last_voter()) {
+    // No batch can complete, and a restarted sender learns the epoch only from a timely reply.
+    replace_exited_peer(sender, request);
+  } else if (context_.log.can_vote() && context_.leader_tracker.get_leader() == context_.self) {
     if (request.is_urgent || !request.migration_steps.empty()) request_round();
     const std::pair lease(sender, request.lease_id);
     const std::shared_ptr<Batch> batch = open_batch_;

@@ -10,6 +10,7 @@ from tools.fault_cluster.cluster import Cluster
 from tools.fault_cluster.polling import wait_until
 from tools.fault_cluster.recording import Recording, fill_store
 from tools.promise_checker.cells import decode_cells
+from tools.promise_checker.history import Kind
 from tools.promise_checker.workloads.own_files import get_cell_size
 
 pytest_plugins = ["fault_fixtures"]
@@ -51,6 +52,7 @@ def test_nodes_die_one_after_another_down_to_one(start_cluster):
     unknown = [operation for operation in operations if operation.error == "EIO"]
     assert len(unknown) <= 1
     for operation in unknown:
+        assert operation.writes or operation.publishes or operation.kind == Kind.TRUNCATE
         assert operation.start < read_only_time < operation.end
         assert operation.end - operation.start > 59, "EIO came before the default I/O timeout"
     writes = [operation for operation in operations if operation.writes]
@@ -111,6 +113,21 @@ def test_restarted_node_catches_up_before_it_answers(start_cluster, kill_node, r
     later_recording.stop_workers()
     for checked_recording in (recording, later_recording, bulk_recording):
         checked_recording.check_promises(reader_ranks=[rank, 2])
+
+
+def test_restarts_restore_a_store_of_two_nodes(start_cluster):
+    cluster = start_cluster(node_count=2)
+    fills = []
+    for kill_node, rank in [(Cluster.crash_daemon, 0), (Cluster.power_off_node, 1)]:
+        fills.append(fill_store(cluster, step_count=8))
+        kill_node(cluster, rank)
+        cluster.network.heal_partitions()
+        wait_until(lambda: cluster.get_status()["state"] == "read_only", "the store is read-only")
+        cluster.restart_node(rank)
+        cluster.wait_until_protected()
+    cluster.crashed_ranks.clear()  # No call was in flight at a crash, so none may fail.
+    for fill in fills:
+        fill.check_promises()
 
 
 def test_crash_of_both_holders_gives_eio_and_stage_out_names_the_loss(start_cluster):

@@ -220,7 +220,12 @@ TEST(LastVoterTest, RestartedNodeReplacesItsExitedPredecessor) {
       has_notice ? cluster.crash_node_with_notice(node) : cluster.crash_node(node);
       cluster.run_for(10s);
       EXPECT_TRUE(cluster.get_membership({1 - node.value}).is_sole_survivor());
+      // Until the join, the survivor's requests go to the predecessor's address.
+      drop_messages<VoteRequest>(cluster);
       cluster.start_node(node, !has_notice);
+      EXPECT_TRUE(cluster.run_until(
+          [&] { return cluster.get_membership(node).get_lease_id() != LeaseId{}; }, 1900ms));
+      cluster.get_network().set_frame_filter(nullptr);
       EXPECT_TRUE(cluster.wait_for_all_leases(2s));
     }
   }
