@@ -212,6 +212,8 @@ class ArgumentParser {
     add_parsed_option(app, "--launch-monitor", "HOST:PORT", daemon.launch_monitor, parse_address,
                       "Set by `mayfly up` and `mayfly run`")
         ->excludes(rendezvous);
+    app.add_flag("--detach", daemon.is_detached,
+                 "Outlive the launcher while `mayfly run` has a stage-out pending");
     app.add_option("--secret-file", daemon.secret_file, "File with the job's secret")
         ->type_name("FILE");
     add_parsed_option(app, "--rank", "R", rank_, parse_rank,

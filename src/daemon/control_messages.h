@@ -76,6 +76,7 @@ struct NodeReport {
   uint64_t disk_used_bytes = 0;
   bool has_lease = false;
   bool is_sole_survivor = false;
+  bool has_stage_out_plan = false;
   Epoch epoch;
   uint64_t eviction_count = 0;
   std::vector<NodeId> evicted_nodes;

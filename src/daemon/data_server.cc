@@ -100,6 +100,7 @@ class DataServer {
                           {.host_indexes = options_.roster.host_indexes,
                            .shard_count = layout.shard_count,
                            .incarnation = options_.incarnation,
+                           .exited_predecessor = options_.exited_predecessor,
                            .address = options_.transport_listener.address.to_string(),
                            .startup_grace = options_.settings.deadline,
                            .is_healthy = [this] { return !store_->is_disk_hung(kDiskTimeout); }});
@@ -173,6 +174,7 @@ class DataServer {
                       .disk_used_bytes = usage.disk_used_bytes,
                       .has_lease = membership_->has_lease(),
                       .is_sole_survivor = membership_->is_sole_survivor(),
+                      .has_stage_out_plan = staging_->has_stage_out_plan(),
                       .epoch = view.get_epoch(),
                       .eviction_count = view.get_eviction_count(),
                       .syncing_shard_count = view.count_shards(ShardState::kSyncing),

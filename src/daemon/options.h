@@ -58,7 +58,8 @@ struct DaemonOptions {
   NodeId rank;
   std::optional<Address> rendezvous;
   std::optional<Address> launch_monitor;
-  std::string secret_file;  ///< Empty for `kSecretVariable`.
+  std::string secret_file;   ///< Empty for `kSecretVariable`.
+  bool is_detached = false;  ///< See daemon/launcher_loss.h.
 };
 
 }  // namespace mayfly

@@ -7,6 +7,7 @@
 
 #include "daemon/bring_up.h"
 #include "daemon/control_server.h"
+#include "daemon/launcher_loss.h"
 #include "membership/exit_notice.h"
 #include "runtime/tcp_transport.h"
 
@@ -16,6 +17,10 @@ namespace {
 /// After this long, the lease has expired and the notice has no use.
 constexpr Duration kExitNoticeTimeout = 2s;
 constexpr Duration kStorePollInterval = 1s;
+/// All supervisors ask the same few nodes. The end of a plan that runs is announced without delay.
+constexpr Duration kPlanPollInterval = 5s;
+/// Polls are counted, so that a suspension of the job does not end the wait.
+constexpr int kMaxStalledPollCount = 12;
 
 /// Sends the exit notice of a node's data process in the background.
 class ExitAnnouncement {
@@ -57,9 +62,11 @@ class ExitAnnouncement {
 
 class Supervisor {
  public:
-  Supervisor(std::unique_ptr<LocalNode> node, NodeId rank, const TerminationSignals& signals)
+  Supervisor(std::unique_ptr<LocalNode> node, const DaemonOptions& options,
+             const TerminationSignals& signals)
       : signals_(signals),
-        self_(node->store.nodes[rank.value]),
+        is_detached_(options.is_detached),
+        self_(node->store.nodes[options.rank.value]),
         node_(std::move(node)),
         server_(std::move(node_->supervisor_listener.socket), ControlService::kSupervisor,
                 node_->store.secret, 0, [this] {
@@ -71,10 +78,7 @@ class Supervisor {
                 }) {}
 
   void wait_for_teardown() {
-    const DataProcess& process = *node_->data_process;
-    const int descriptor =
-        wait_for_input({signals_.get_descriptor(), process.get_event_descriptor()});
-    if (descriptor == signals_.get_descriptor() || process.receive_teardown_request()) return;
+    if (!wait_for_data_process_event() || node_->data_process->receive_teardown_request()) return;
 
     has_data_process_ = false;
     node_->data_process = nullptr;
@@ -103,6 +107,24 @@ class Supervisor {
 
  private:
   using Responder = ControlServer::Responder;
+
+  /// Returns false at a termination signal, or once neither the launcher nor a plan needs the node.
+  bool wait_for_data_process_event() {
+    const int event_descriptor = node_->data_process->get_event_descriptor();
+    TimePoint poll_time = kNoDeadline;
+    for (int stalled_count = 0; stalled_count < kMaxStalledPollCount;) {
+      const int descriptor =
+          wait_for_input({signals_.get_descriptor(), event_descriptor}, poll_time);
+      if (descriptor == event_descriptor) return true;
+      if (descriptor >= 0 && !(is_detached_ && signals_.take_signal() == kLauncherLossSignal))
+        break;
+      const PlanProgress progress = query_plan_progress(copy_store(), self_.rank);
+      if (progress == PlanProgress::kAbsent) break;
+      stalled_count = progress == PlanProgress::kStalled ? stalled_count + 1 : 0;
+      poll_time = get_steady_time() + kPlanPollInterval;
+    }
+    return false;
+  }
 
   StoreAccess copy_store() {
     const std::lock_guard lock(mutex_);
@@ -133,6 +155,7 @@ class Supervisor {
   }
 
   const TerminationSignals& signals_;
+  const bool is_detached_;
   const NodeDescription self_;
   std::atomic<bool> has_data_process_ = true;
   std::mutex mutex_;  ///< Guards changes of `node_`, its `store`, and `teardown_responders_`.
@@ -144,6 +167,7 @@ class Supervisor {
 }  // namespace
 
 Status run_supervisor(const DaemonOptions& options) {
+  if (options.is_detached) RETURN_IF_ERROR(detach_from_launcher());
   const TerminationSignals signals;
   std::signal(SIGPIPE, SIG_IGN);  // The launcher, which reads standard error, may have died.
   ASSIGN_OR_RETURN(const Secret secret, options.secret_file.empty()
@@ -154,7 +178,7 @@ Status run_supervisor(const DaemonOptions& options) {
     spdlog::info("rank {} is ready at {}", options.rank,
                  node->store.nodes[options.rank.value].mount);
   }
-  Supervisor supervisor(std::move(node), options.rank, signals);
+  Supervisor supervisor(std::move(node), options, signals);
   supervisor.wait_for_teardown();
   supervisor.tear_down_node();
   return {};

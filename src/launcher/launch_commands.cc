@@ -98,6 +98,8 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
                                                              : make_mpirun_command(node_count);
   append_words(command, options.launcher_arguments);
   append_words(command, daemon);
+  // Slurm ends all processes of a step, so detaching would gain nothing there.
+  if (options.launcher == Launcher::kMpi) command.emplace_back("--detach");
   return {command};
 }
 

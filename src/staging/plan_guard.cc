@@ -7,7 +7,6 @@
 namespace mayfly::staging {
 namespace {
 
-constexpr size_t kHolderCount = 5;
 // Silence is counted in ticks, so suspending the whole batch job does not count.
 constexpr Duration kTickInterval = 1s;
 constexpr size_t kTimeoutTickCount = kPlanTimeout / kTickInterval;
@@ -63,12 +62,12 @@ void PlanGuard::merge_state(PlanState state) {
 /// Merges states with the holders in both directions. Returns how many other nodes answered.
 Task<size_t> PlanGuard::exchange_state() {
   std::vector<NodeId> holders = environment_.membership.get_view().get_members();
-  holders.resize(std::min(holders.size(), kHolderCount));
+  holders.resize(std::min(holders.size(), kPlanHolderCount));
   std::erase(holders, environment_.endpoint.get_self());
   const CallOptions options{.deadline = environment_.executor.get_time() + kCallTimeout};
   size_t reply_count = 0;
   std::ignore =
-      co_await run_concurrently(holders.size(), kHolderCount, [&](size_t index) -> Task<Status> {
+      co_await run_concurrently(holders.size(), holders.size(), [&](size_t index) -> Task<Status> {
         auto reply =
             co_await environment_.endpoint.call(holders[index], ExchangePlan{state_}, options);
         if (reply) {

@@ -7,6 +7,9 @@ namespace mayfly::staging {
 /// How long the owner of a plan may be silent before the daemons run the plan.
 inline constexpr Duration kPlanTimeout = 15s;
 
+/// The plan is kept on this many members, those with the lowest ranks.
+inline constexpr size_t kPlanHolderCount = 5;
+
 /// What a node knows about the plan. States are merged by taking the one with the greater version.
 struct PlanState {
   struct Version {
@@ -30,6 +33,9 @@ class PlanGuard {
 
   /// Records a heartbeat. Fails with EAGAIN unless another node or a sole survivor holds it.
   Task<Status> renew_plan(RenewPlan request);
+
+  /// Returns whether this node holds a plan with transfers, which its owner has not withdrawn.
+  bool has_plan() const { return state_.plan && !state_.plan->transfers.empty(); }
 
   /// While the result exists, this node renews the plan itself. An open connection from the same
   /// host proves that the owner is alive, even if it is stopped.

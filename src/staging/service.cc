@@ -63,6 +63,8 @@ StagingService::StagingService(StagingEnvironment environment)
 
 StagingService::~StagingService() = default;
 
+bool StagingService::has_stage_out_plan() const { return components_->plan_guard.has_plan(); }
+
 std::unique_ptr<StagingSession> StagingService::open_session() {
   return std::make_unique<staging::Session>(components_->environment, components_->coordinator,
                                             components_->plan_guard);

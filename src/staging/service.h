@@ -27,6 +27,9 @@ class StagingService {
 
   std::unique_ptr<StagingSession> open_session();
 
+  /// Returns whether this node holds the stage-out plan of a `mayfly run`.
+  bool has_stage_out_plan() const;
+
  private:
   struct Components;
 

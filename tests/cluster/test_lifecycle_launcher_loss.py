@@ -1,0 +1,88 @@
+"""The death of the host that runs `mayfly run`, its launcher and rank 0, with real launchers."""
+
+import json
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from support.slurm import SlurmCluster
+from support.system import find_processes, signal_processes, wait_until
+
+NODE_COUNT = 4
+FILE_COUNT = 40
+WRITE_RESULTS = f"""cd "$MAYFLY_ROOT" && mkdir out &&
+for index in $(seq {FILE_COUNT}); do echo $index > out/$index; done; echo started; sleep 600"""
+
+# Takes the place of ssh: each host's Open MPI daemon runs here, with a session directory of its own.
+LOCAL_AGENT = """#!/bin/sh
+export TMPDIR="$0-$1" && mkdir -p "$TMPDIR" && shift && exec sh -c "$*"
+"""
+
+
+@pytest.fixture
+def mpi_store(store, tmp_path):
+    """A store whose mpirun treats `NODE_COUNT` loopback addresses as remote hosts."""
+    agent, host_file = tmp_path / "agent", tmp_path / "hosts"
+    agent.write_text(LOCAL_AGENT)
+    agent.chmod(0o755)
+    host_file.write_text("".join(f"127.0.0.{index + 2}\n" for index in range(NODE_COUNT)))
+    store.environment = {
+        "OMPI_MCA_plm_rsh_agent": str(agent),
+        "OMPI_MCA_orte_default_hostfile": str(host_file),
+        "OMPI_MCA_oob_tcp_if_include": "lo",
+        "OMPI_MCA_rtc": "^hwloc",
+    }
+    return store
+
+
+def start_job(store, launcher, *options):
+    job = store.spawn_cli("run", *store.get_options(NODE_COUNT), "--launcher", launcher, *options,
+                          "--", "sh", "-c", WRITE_RESULTS)
+    assert job.stdout.readline() == "started\n"
+    return job
+
+
+def get_stage_out_options(directory):
+    return ["--stage-out", "/out", directory / "archive", "--report", directory / "report"]
+
+
+def kill_launching_host(store, job):
+    pids = [pid for pid, name in find_processes(store.directory).items()
+            if name in ("mayfly-monitor", "mpirun", "srun")]
+    children = Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()
+    pids += [job.pid, store.get_node(0)["pid"], -os.getpgid(int(children[-1]))]
+    signal_processes(pids, signal.SIGSTOP)  # No victim may react to the death of another.
+    signal_processes(pids, signal.SIGKILL)
+
+
+def assert_staged_out(directory):
+    records = map(json.loads, (directory / "report").read_text().splitlines())
+    assert [record["status"] for record in records] == ["ok"] * FILE_COUNT
+    for index in range(1, FILE_COUNT + 1):
+        assert (directory / f"archive/{index}").read_text() == f"{index}\n"
+
+
+def test_daemons_outlive_mpirun_until_they_have_staged_out(mpi_store, tmp_path):
+    job = start_job(mpi_store, "mpi", *get_stage_out_options(tmp_path))
+    assert "mayfly-task" in find_processes(mpi_store.directory).values()
+    kill_launching_host(mpi_store, job)
+    wait_until(lambda: "mayfly-task" not in find_processes(mpi_store.directory).values())
+    assert not (tmp_path / "report").exists()
+    mpi_store.assert_nothing_left(timeout_seconds=60)
+    assert_staged_out(tmp_path)
+
+
+def test_daemons_without_a_plan_end_with_mpirun(mpi_store):
+    kill_launching_host(mpi_store, start_job(mpi_store, "mpi"))
+    mpi_store.assert_nothing_left()
+
+
+def test_daemons_stage_out_before_slurm_notices_the_death(store, tmp_path):
+    with SlurmCluster(NODE_COUNT) as slurm:
+        slurm.run_client("salloc", "--no-shell", "--no-kill", f"--nodes={NODE_COUNT}")
+        store.environment = slurm.environment | {"SLURM_JOB_ID": "1"}
+        kill_launching_host(store, start_job(store, "slurm", *get_stage_out_options(tmp_path)))
+        store.assert_nothing_left(timeout_seconds=60)
+    assert_staged_out(tmp_path)
