@@ -163,8 +163,7 @@ def test_locked_updates_form_one_chain(second_read, second_error, final_value, i
     (Kind.UPDATE_LOCKED, "EIO", False, {"evicted_nodes": [0]}, True),
     (Kind.UPDATE_LOCKED, "EIO", False, {"evicted_nodes": [1]}, False),
     (Kind.READ_UNLINKED, "ESTALE", False, {"evicted_nodes": [0]}, False),
-    (Kind.LIST_MOVED, "ESTALE", False, {}, True),
-    (Kind.LIST_MOVED, "ESTALE", True, {}, False),
+    (Kind.LIST_MOVED, "ESTALE", False, {}, False),
     (Kind.WRITE, "ENOSPC", False, {"allowed_errors": ["ENOSPC"]}, True),
     (Kind.CREATE_ENTRY, "EEXIST", False, {"allowed_errors": ["ENOSPC"]}, False),
 ])

@@ -19,10 +19,7 @@ def is_error_allowed(operation: Operation, scenario: Scenario) -> bool:
     needs_lease = operation.needs_lease or operation.kind in LEASE_DEPENDENT_KINDS
     has_lost_lease = (operation.node in scenario.evicted_nodes and not operation.is_final
                       and needs_lease and operation.error == "EIO")
-    # The kernel cannot follow another node's directory move during a rename (docs/failures.md).
-    is_kernel_limit = operation.kind == Kind.LIST_MOVED and operation.error == "ESTALE"
-    return (has_lost_lease or (is_kernel_limit and not operation.is_final)
-            or operation.has_lost_race or has_crashed(operation, scenario)
+    return (has_lost_lease or operation.has_lost_race or has_crashed(operation, scenario)
             or operation.error in scenario.allowed_errors)
 
 
