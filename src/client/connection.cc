@@ -129,10 +129,10 @@ ipc::Reply Connection::send_request(ipc::Request request, std::initializer_list<
   return call.wait_for_reply();
 }
 
-std::atomic<uint64_t>* Connection::pin_file(FileId file) {
-  for (std::atomic<uint64_t>& pin : header_.pins.get_set(file)) {
+std::atomic<uint64_t>* Connection::add_pin(FileId file, FileId pinned_id) {
+  for (std::atomic<uint64_t>& pin : header_.pins.get_set(pinned_id)) {
     uint64_t expected = 0;
-    if (!pin.compare_exchange_strong(expected, file.value)) continue;
+    if (!pin.compare_exchange_strong(expected, pinned_id.value)) continue;
     std::atomic_thread_fence(std::memory_order_seq_cst);  // See `ipc::MirrorWriter`.
     if (mirror_.find_attributes(file)) return &pin;
     pin = 0;

@@ -67,7 +67,10 @@ class Connection {
 
   /// Keeps the inode of `file` from being freed until the caller sets the result to 0. Returns null
   /// unless the mirror has the file and the pin table has room.
-  std::atomic<uint64_t>* pin_file(FileId file);
+  std::atomic<uint64_t>* pin_file(FileId file) { return add_pin(file, file); }
+
+  /// As `pin_file`, but takes a shared `flock` lock on the pinned `file`.
+  std::atomic<uint64_t>* lock_file(FileId file) { return add_pin(file, ipc::make_lock_pin(file)); }
 
  private:
   friend class Call;
@@ -75,6 +78,7 @@ class Connection {
   Connection(PrivateDescriptor& socket, FileOwner owner,
              std::array<ipc::Mapping, ipc::kRegionCount> regions);
 
+  std::atomic<uint64_t>* add_pin(FileId file, FileId pinned_id);
   ipc::SlotMask reserve_slots(size_t count);
   void release_slots(ipc::SlotMask slots);
   bool reclaim_detached_slots();

@@ -37,6 +37,10 @@ uint64_t copy_cached_bytes(const BlockTable& blocks, const Attributes& file, uin
   return total;
 }
 
+void release_pin(std::atomic<uint64_t>*& pin) {
+  if (pin != nullptr) std::exchange(pin, nullptr)->store(0, std::memory_order_release);
+}
+
 }  // namespace
 
 int64_t get_transfer_length(std::span<const iovec> segments) {
@@ -88,7 +92,8 @@ int File::fetch_handle(int descriptor) {
 }
 
 int File::close() {
-  if (pin_ != nullptr) std::exchange(pin_, nullptr)->store(0, std::memory_order_release);
+  release_pin(lock_pin_);
+  release_pin(pin_);
   const ipc::Request request = make_request(Operation::kClose);
   if (handle_.exchange(0) == 0 || is_attached_) return 0;
   if (has_visible_close()) return -get_connection().send_request(request).error;
@@ -100,9 +105,18 @@ int File::close() {
 }
 
 int File::set_shared_lock(bool is_locked) {
-  if (is_locked == has_shared_lock_) return 0;
-  if (handle_ == 0) handle_ = get_connection().send_request({Operation::kOpen}, {{id_}}).value;
+  if (is_locked == (has_shared_lock_ || has_pinned_lock())) return 0;
+  if (has_pinned_lock()) {
+    release_pin(lock_pin_);
+    lock_lease_.reset();
+    return 0;
+  }
   if (is_locked) lock_lease_ = get_connection().get_mirror().get_lease_id();
+  if (handle_ == 0) {
+    if (lock_lease_ != LeaseId()) lock_pin_ = get_connection().lock_file(id_);
+    if (has_pinned_lock()) return 0;
+    handle_ = get_connection().send_request({Operation::kOpen}, {{id_}}).value;
+  }
   ipc::Request request = make_request(Operation::kSetSharedLock);
   request.flags = is_locked ? LOCK_SH : LOCK_UN;
   if (lock_lease_ == LeaseId() || get_connection().send_request(request).error != 0)
@@ -112,7 +126,7 @@ int File::set_shared_lock(bool is_locked) {
 }
 
 int File::copy_shared_lock(int descriptor) const {
-  if (!has_shared_lock_) return 0;
+  if (!has_shared_lock_ && !has_pinned_lock()) return 0;
   if (::flock(descriptor, LOCK_SH | LOCK_NB) != 0) return -errno;
   // Even an empty read fails if the first lock has been lost, which the second must not hide.
   return -get_connection().send_request(make_request(Operation::kRead)).error;
@@ -191,8 +205,12 @@ int File::flush() {
 }
 
 ipc::Request File::make_request(Operation operation, uint64_t offset, uint64_t length) const {
-  return {
-      .operation = operation, .file = id_, .handle = handle_, .offset = offset, .length = length};
+  return {.operation = operation,
+          .file = id_,
+          .handle = handle_,
+          .offset = offset,
+          .length = length,
+          .lock_lease = has_pinned_lock() ? *lock_lease_ : LeaseId()};
 }
 
 std::optional<Attributes> File::find_mirrored_attributes() const {

@@ -31,6 +31,9 @@ class File {
   /// `kUseMount`, also if it would have to wait. Not for an attached file.
   int set_shared_lock(bool is_locked);
 
+  /// Returns whether the shared lock is in the pin table, which outlasts the process for a moment.
+  bool has_pinned_lock() const { return lock_pin_ != nullptr; }
+
   /// Gives `descriptor`, which has the same inode open, the shared lock that this file has, if any.
   int copy_shared_lock(int descriptor) const;
 
@@ -74,9 +77,10 @@ class File {
   FileId id_;
   int flags_ = 0;
   std::atomic<uint64_t>* pin_ = nullptr;
+  std::atomic<uint64_t>* lock_pin_ = nullptr;
   std::atomic<uint64_t> handle_ = 0;
   bool is_attached_ = false;
-  bool has_shared_lock_ = false;
+  bool has_shared_lock_ = false;  ///< Through the handle.
   /// Set if the handle may have locks: the node's lease id, from before they were taken.
   std::optional<LeaseId> lock_lease_;
   std::atomic<bool> has_unpublished_writes_ = false;

@@ -22,6 +22,9 @@ class CacheObserver {
 
   /// Returns whether a reader has `file` open. It can open only a file with published attributes.
   virtual bool is_file_pinned(FileId file) const = 0;
+
+  /// The same for a reader's shared `flock` lock.
+  virtual bool is_file_locked(FileId file) const = 0;
 };
 
 }  // namespace mayfly

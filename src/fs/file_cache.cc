@@ -44,6 +44,10 @@ FileCache::FileCache(const NodeContext& context)
       [this](const ViewChange&, std::span<const ShardId> changed) { apply_view_change(changed); });
   context.endpoint.handle_calls<Recall>(
       [this](CallContext&, Recall recall) { return serve_recall(std::move(recall)); });
+  context.endpoint.handle_calls<FindDelegatedLock>(
+      [this](CallContext&, FindDelegatedLock query) -> Task<Result<FindDelegatedLock::Reply>> {
+        co_return find_delegated_lock(query);
+      });
   context.endpoint.handle_calls<ReportHolds>([this](CallContext& call, ReportHolds request) {
     return report_holds(call.sender, request);
   });
@@ -115,10 +119,24 @@ bool FileCache::export_file(FileId id) {
   if (found == files_.end() || observer_ == nullptr) return false;
   FileState& file = *found->second;
   if (file.name) observer_->publish_name(file.name->directory, file.name->name, id);
-  if (!has_hold(file, Hold::kDelegated) || file.inode.attributes.has_writer) return false;
+  if (!has_hold(file, Hold::kDelegated) || file.inode.attributes.has_writer ||
+      file.may_have_exclusive_flock()) {
+    return false;
+  }
   file.is_exported = true;
   observer_->publish_attributes(file.get_attributes());
   return true;
+}
+
+std::optional<LockOwner> FileCache::find_delegated_lock(const FindDelegatedLock& query) {
+  const FileRef file = get_file(query.file);
+  for (const FileActivity::LockHolder& holder : file->get_activity().lock_holders) {
+    if (holder.is_delegated && holder.lease == lease_ && holder.owner != query.ignored_owner) {
+      return holder.owner;
+    }
+  }
+  if (observer_ == nullptr || !observer_->is_file_locked(query.file)) return std::nullopt;
+  return LockOwner{LockKind::kFlock};
 }
 
 /// A pinned file gets a reference, so that the node reports it as in use from here on.

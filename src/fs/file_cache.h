@@ -92,8 +92,13 @@ class FileCache {
   void set_observer(CacheObserver* observer) { observer_ = observer; }
 
   /// Passes what is delegated of file `id` to the observer, and withdraws it before the delegation
-  /// ends or the file gets a writer. Returns whether that includes the attributes.
+  /// ends or the file gets a writer or an exclusive `flock` lock. Returns whether that includes the
+  /// attributes.
   bool export_file(FileId id);
+  void withdraw_attributes(FileState& file);
+
+  /// Answers `query`, also for the observer's readers.
+  std::optional<LockOwner> find_delegated_lock(const FindDelegatedLock& query);
 
  private:
   friend struct FileReleaser;
@@ -102,7 +107,6 @@ class FileCache {
   FileRef add_reference(FileState& file);
   void remove_reference(FileState& file);
   void drop_name(FileState& file);
-  void withdraw_attributes(FileState& file);
   Task<> release_unpinned_files();
   static void end_hold(FileState& file);
   void apply_view_change(std::span<const ShardId> changed);

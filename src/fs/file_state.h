@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "base/condition.h"
@@ -15,6 +16,9 @@ struct FileActivity {
     FileHandle handle;
     LeaseId lease;  ///< Under which the locks were granted; 0 while the first request is pending.
     TimePoint flush_time;
+    bool is_delegated = false;  ///< It has a shared `flock` lock that only this node knows of.
+    bool is_sent = false;       ///< The primary may have a lock of the owner.
+    bool may_exclude_readers = false;  ///< That may be an exclusive `flock` lock.
   };
 
   uint32_t writable_handle_count = 0;
@@ -42,6 +46,12 @@ struct FileState : ListHook {
   FileId get_id() const { return inode.attributes.id; }
   ShardId get_shard() const { return get_inode_shard(get_id()); }
   FileActivity& get_activity();
+
+  /// Returns whether an owner on this node may have an exclusive `flock` lock.
+  bool may_have_exclusive_flock() const {
+    return activity && std::ranges::any_of(activity->lock_holders,
+                                           &FileActivity::LockHolder::may_exclude_readers);
+  }
 
   /// Adopts `state` unless a newer one is known.
   void update_inode(InodeState state);

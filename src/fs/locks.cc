@@ -33,28 +33,66 @@ LockHolder& add_holder(FileState& file, LockOwner owner, FileHandle handle) {
   return *holder;
 }
 
+void remove_holder(FileState& file, LockOwner owner) {
+  std::erase_if(file.get_activity().lock_holders,
+                [&](const LockHolder& holder) { return holder.owner == owner; });
+  file.get_activity().changed.notify_all();
+}
+
+/// Takes a shared `flock` lock without a message, if `file` is delegated. The primary asks for such
+/// locks before it grants an exclusive one.
+bool try_delegated_lock(Client& client, FileState& file, FileHandle handle, const FileLock& lock) {
+  const LockHolder* known = find_holder(file, lock.owner);
+  if (!lock.is_flock(LockType::kShared) || (known != nullptr && known->is_sent) ||
+      file.inode.attributes.type != FileType::kRegular ||
+      !client.cache.has_hold(file, Hold::kDelegated) || file.may_have_exclusive_flock()) {
+    return false;
+  }
+  LockHolder& holder = add_holder(file, lock.owner, handle);
+  holder.lease = client.node.membership.get_lease_id();
+  holder.is_delegated = true;
+  return true;
+}
+
+void record_reply(FileState& file, FileHandle handle, const FileLock& lock,
+                  const SetLock::Reply& reply, LeaseId lease) {
+  LockHolder& holder = add_holder(file, lock.owner, handle);
+  // A refused conversion keeps the old lock.
+  holder.is_delegated = holder.is_delegated && reply.conflict;
+  holder.is_sent = reply.owner_has_locks;
+  holder.may_exclude_readers = reply.owner_has_locks && lock.is_flock(LockType::kExclusive);
+  if (holder.is_sent) {
+    holder.lease = lease;
+  } else if (!holder.is_delegated) {
+    remove_holder(file, lock.owner);
+  }
+}
+
 Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHandle handle,
-                                       const SetLock& request, RequestScope scope) {
+                                       SetLock request, RequestScope scope) {
   const LockOwner owner = request.lock.owner;
   const bool is_known_owner = may_hold_locks(file, owner);
   // The owner is noted first: a request that times out may still take the lock.
-  const bool held_locks = add_holder(file, owner, handle).lease != LeaseId{};
-  if (held_locks && !is_bug_planted("unlock_skips_flush")) {
+  LockHolder& holder = add_holder(file, owner, handle);
+  holder.is_sent = true;
+  if (request.lock.is_flock(LockType::kExclusive)) {
+    holder.may_exclude_readers = true;
+    client.cache.withdraw_attributes(file);
+    request.sender_has_delegated_locks =
+        client.cache.find_delegated_lock({request.file, owner}).has_value();
+  }
+  if (holder.lease != LeaseId{} && !is_bug_planted("unlock_skips_flush")) {
     CO_RETURN_IF_ERROR(co_await publish_writes(client, file, scope));
   }
   Result<SetLock::Reply> reply = co_await client.shards.call(file.get_shard(), request, scope);
-  if (!reply && (is_known_owner || reply.get_code() != EROFS)) co_return reply;
-  if (reply && reply->owner_has_locks) {
-    add_holder(file, owner, handle).lease = scope.lease;
-    const NodeId primary = client.node.get_view().get_assignment(file.get_shard()).primary.node;
-    while (!co_await client.node.membership.wait_for_epoch(reply->epoch, primary,
-                                                           scope.deadline.get_earliest_time())) {
-      if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
-    }
-  } else {
-    std::erase_if(file.get_activity().lock_holders,
-                  [&](const LockHolder& holder) { return holder.owner == owner; });
-    file.get_activity().changed.notify_all();
+  if (reply.get_code() == EROFS && !is_known_owner) remove_holder(file, owner);
+  CO_RETURN_IF_ERROR(reply);
+  record_reply(file, handle, request.lock, *reply, scope.lease);
+  if (!reply->owner_has_locks) co_return reply;
+  const NodeId primary = client.node.get_view().get_assignment(file.get_shard()).primary.node;
+  while (!co_await client.node.membership.wait_for_epoch(reply->epoch, primary,
+                                                         scope.deadline.get_earliest_time())) {
+    if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
   }
   co_return reply;
 }
@@ -77,6 +115,15 @@ Task<Result<bool>> serve_await_unlock(Client& client, AwaitUnlock request) {
 Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& file,
                                                    FileHandle handle, FileLock lock, LockMode mode,
                                                    RequestScope scope) {
+  if (mode != LockMode::kTest) {
+    if (try_delegated_lock(client, file, handle, lock)) co_return std::nullopt;
+    const LockHolder* holder = find_holder(file, lock.owner);
+    if (lock.is_flock(LockType::kUnlocked) && holder != nullptr && !holder->is_sent &&
+        !file.get_activity().unpublished) {
+      remove_holder(file, lock.owner);
+      co_return std::nullopt;
+    }
+  }
   const SetLock request{file.get_id(), lock, mode};
   CO_ASSIGN_OR_RETURN(
       SetLock::Reply reply,

@@ -30,6 +30,7 @@ class MirrorWriter final : public CacheObserver {
   void withdraw_name(FileId directory, std::string_view name) override;
   void withdraw_attributes(FileId file) override;
   bool is_file_pinned(FileId file) const override;
+  bool is_file_locked(FileId file) const override { return is_file_pinned(make_lock_pin(file)); }
 
  private:
   MirrorLayout layout_;

@@ -101,6 +101,7 @@ struct Request {
   uint64_t handle = 0;  ///< From kOpen, or that of a descriptor of the mount.
   uint64_t offset = 0;
   uint64_t length = 0;
+  LeaseId lock_lease;  ///< If set, a read of a pinned file fails once that lease id has ended.
 };
 
 struct Reply {
@@ -129,6 +130,9 @@ constexpr uint64_t hash_file_id(FileId file) {
   constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
   return (file.value ^ (file.value >> 32)) * kGoldenRatio >> 32;
 }
+
+/// Returns the value in a `PinTable` that is a shared `flock` lock on `file`. No file has that id.
+constexpr FileId make_lock_pin(FileId file) { return {file.value | uint64_t{1} << 63}; }
 
 /// The ids of the files that a client has open without a handle; 0 marks a free element.
 class PinTable {

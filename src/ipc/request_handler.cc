@@ -189,6 +189,8 @@ Task<Result<Reply>> RequestHandler::read_pinned_file(const Request& request,
                       co_await context_.file_system.open_file(request.file, {}));
   Result<Reply> reply = co_await read_file(request, file.handle, output);
   std::ignore = co_await context_.file_system.close_file(file.handle);  // It has no writes to lose.
+  if (request.lock_lease != LeaseId() && request.lock_lease != context_.membership.get_lease_id())
+    co_return Error{EIO};
   co_return reply;
 }
 

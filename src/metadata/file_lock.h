@@ -32,6 +32,10 @@ struct FileLock {
   LockOwner owner;
   LockRange range;
   uint32_t process_id = 0;  ///< Reported to `F_GETLK`.
+
+  bool is_flock(LockType type) const {
+    return owner.kind == LockKind::kFlock && range.type == type;
+  }
 };
 
 }  // namespace mayfly

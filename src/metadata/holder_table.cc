@@ -42,7 +42,8 @@ Task<> HolderTable::recover_holders() {
     CO_ASSIGN_OR_RETURN(const auto files, co_await call_holder(member, request));
     for (const FileId file : files) {
       if (add_holder(file, {member.node, member.lease}, false, false)) {
-        rows_.at({file, member.node}).is_recovered = true;
+        Row& row = rows_.at({file, member.node});
+        row.is_recovered = row.may_have_locks = true;
       }
     }
     co_return {};
@@ -70,7 +71,8 @@ bool HolderTable::add_holder(FileId file, const RequestId& request, bool has_nam
   node_total_ += is_new ? 1 : 0;
   Row& row = position->second;
   row = {std::max(row.added_by, request.get_order()), row.has_name || has_name,
-         row.has_attributes || has_attributes, row.is_recovered};
+         row.has_attributes || has_attributes, row.is_recovered,
+         row.may_have_locks || has_attributes};
   return true;
 }
 
@@ -129,6 +131,32 @@ Task<Result<std::vector<LeasedNode>>> HolderTable::drain_file(FileId file,
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(nodes.size(), kCallConcurrency, drain_node));
   co_return active_writers;
+}
+
+Task<Result<std::optional<SetLock::Conflict>>> HolderTable::find_delegated_lock(
+    NodeId sender, const SetLock& request) {
+  const FileId file = request.file;
+  CO_RETURN_IF_ERROR(co_await recall_file(file, RecallScope::kAttributes, sender));
+  std::vector<LeasedNode> holders = select_holders(file, RecallScope::kAll);
+  std::erase_if(holders, [&](LeasedNode holder) {
+    return holder.node == sender ? !request.sender_has_delegated_locks
+                                 : !rows_.at({file, holder.node}).may_have_locks;
+  });
+  std::optional<SetLock::Conflict> conflict;
+  const auto ask_holder = [&](size_t index) -> Task<Status> {
+    const NodeId node = holders[index].node;
+    FindDelegatedLock query{file};
+    if (node == sender) query.ignored_owner = request.lock.owner;
+    CO_ASSIGN_OR_RETURN(const auto owner, co_await call_holder(holders[index], query));
+    if (owner) {
+      conflict = {node, {*owner, {LockType::kShared}}};
+    } else if (const auto row = rows_.find({file, node}); row != rows_.end()) {
+      row->second.may_have_locks = row->second.has_attributes;
+    }
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(holders.size(), kCallConcurrency, ask_holder));
+  co_return conflict;
 }
 
 Task<Result<Recall::Reply>> HolderTable::send_recall(LeasedNode holder, Recall recall) {

@@ -43,12 +43,18 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
   /// that may still have the file open for writing.
   Task<Result<std::vector<LeasedNode>>> drain_file(FileId file, std::vector<LeasedNode> writers);
 
+  /// Ends the delegations of `request.file`, apart from that of `sender`, and returns a lock that a
+  /// node has granted under one. The caller must keep new holders out meanwhile.
+  Task<Result<std::optional<SetLock::Conflict>>> find_delegated_lock(NodeId sender,
+                                                                     const SetLock& request);
+
  private:
   struct Row {
     RequestId::Order added_by;
     bool has_name = false;
     bool has_attributes = false;
-    bool is_recovered = false;  ///< The request that added it in an earlier term is unknown.
+    bool is_recovered = false;    ///< The request that added it in an earlier term is unknown.
+    bool may_have_locks = false;  ///< The node has had a delegation since it last reported none.
   };
   using Rows = absl::btree_map<std::pair<FileId, NodeId>, Row>;
 

@@ -4,6 +4,7 @@
 
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
+#include "metadata/locks.h"
 #include "metadata/writers.h"
 
 namespace mayfly {
@@ -84,8 +85,10 @@ Task<Result<Inode>> settle_inode(MetadataShard& shard, FileId file) {
 }
 
 Hold grant_hold(MetadataOperation operation, FileId file, const Inode& inode) {
-  const bool is_delegated = std::ranges::all_of(
-      inode.writers, [&](LeasedNode writer) { return writer == operation.get_sender(); });
+  const bool is_delegated =
+      std::ranges::all_of(inode.writers,
+                          [&](LeasedNode writer) { return writer == operation.get_sender(); }) &&
+      (inode.type != FileType::kRegular || !is_locked_by_other_node(operation, file));
   HolderTable& holders = operation.shard.get_holders();
   if (!holders.add_holder(file, operation.get_request_id(), false, is_delegated))
     return Hold::kNone;

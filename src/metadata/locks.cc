@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "base/planted_bug.h"
+
 namespace mayfly {
 namespace {
 
 /// The sender checks for an interruption this often.
 constexpr Duration kMaxWait = 100ms;
+/// A node releases a delegated lock without a message.
+constexpr Duration kDelegatedLockPollInterval = 20ms;
 constexpr size_t kMaxRangesPerOwner = 4096;
 
 struct OwnerLocks {
@@ -56,6 +60,34 @@ std::optional<SetLock::Conflict> find_conflict(MetadataOperation operation,
   return conflict;
 }
 
+/// Returns the conflict that remains. Without one, `latch` keeps the file from being delegated.
+Task<Result<std::optional<SetLock::Conflict>>> wait_for_conflicts(MetadataOperation operation,
+                                                                  const SetLock& request,
+                                                                  FileLatch& latch) {
+  MetadataShard& shard = operation.shard;
+  const Executor& executor = shard.get_context().executor;
+  const TimePoint deadline = executor.get_time() + kMaxWait;
+  while (true) {
+    std::optional<SetLock::Conflict> conflict = find_conflict(operation, request);
+    const bool asks_holders = !conflict && request.lock.is_flock(LockType::kExclusive) &&
+                              !is_bug_planted("delegated_locks_ignored");
+    if (asks_holders) {
+      latch = co_await shard.latch_file(request.file);
+      CO_ASSIGN_OR_RETURN(conflict, co_await shard.get_holders().find_delegated_lock(
+                                        operation.get_sender().node, request));
+      if (!conflict) conflict = find_conflict(operation, request);
+    }
+    if (!conflict || request.mode != LockMode::kWait || executor.get_time() >= deadline)
+      co_return conflict;
+    if (asks_holders) {
+      latch = {};
+      co_await sleep_for(kDelegatedLockPollInterval);
+    } else {
+      co_await shard.get_release_condition().wait(deadline);
+    }
+  }
+}
+
 /// Returns the ranges of the request's owner, and makes `mutation` erase their record.
 std::vector<LockRange> take_ranges(MetadataOperation operation, const SetLock& request,
                                    Mutation& mutation) {
@@ -92,13 +124,9 @@ std::vector<LockRange> overlay_lock_range(std::span<const LockRange> ranges, Loc
 
 Task<Result<SetLock::Reply>> serve_request(MetadataOperation operation, const SetLock& request) {
   const NodeContext& context = operation.shard.get_context();
-  const TimePoint deadline = context.executor.get_time() + kMaxWait;
-  SetLock::Reply reply{find_conflict(operation, request)};
-  while (reply.conflict && request.mode == LockMode::kWait &&
-         context.executor.get_time() < deadline) {
-    co_await operation.shard.get_release_condition().wait(deadline);
-    reply.conflict = find_conflict(operation, request);
-  }
+  FileLatch latch;
+  SetLock::Reply reply;
+  CO_ASSIGN_OR_RETURN(reply.conflict, co_await wait_for_conflicts(operation, request, latch));
   CO_RETURN_IF_ERROR(operation.shard.load_inode(request.file));
 
   Mutation mutation;
@@ -117,6 +145,12 @@ Task<Result<SetLock::Reply>> serve_request(MetadataOperation operation, const Se
   }
   operation.shard.get_release_condition().notify_all();
   co_return operation.attempt.submit_with_reply(std::move(mutation), reply);
+}
+
+bool is_locked_by_other_node(MetadataOperation operation, FileId file) {
+  const auto conflict = find_conflict(operation, {file, {{LockKind::kFlock}, {LockType::kShared}}});
+  return conflict && conflict->node != operation.get_sender().node &&
+         !is_bug_planted("locked_file_delegated");
 }
 
 void erase_locks(const MetadataShard& shard, Mutation& mutation, FileId file) {

@@ -12,6 +12,10 @@ Task<Result<SetLock::Reply>> serve_request(MetadataOperation operation, const Se
 /// Returns the disjoint, ascending `ranges` of one owner after it locks or unlocks `change`.
 std::vector<LockRange> overlay_lock_range(std::span<const LockRange> ranges, LockRange change);
 
+/// Returns whether a node other than the sender has an exclusive `flock` lock on `file`. The sender
+/// then gets no delegation, under which it could grant shared locks itself.
+bool is_locked_by_other_node(MetadataOperation operation, FileId file);
+
 /// Makes `mutation` erase all locks on `file`.
 void erase_locks(const MetadataShard& shard, Mutation& mutation, FileId file);
 

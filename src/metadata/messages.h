@@ -281,6 +281,16 @@ struct ReportHolds {
   Epoch epoch;
 };
 
+/// Asks a node for the owner of a shared `flock` lock that it has granted under a delegation.
+struct FindDelegatedLock {
+  static constexpr std::string_view kName = "metadata.find_delegated_lock";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = std::optional<LockOwner>;
+
+  FileId file;
+  std::optional<LockOwner> ignored_owner;
+};
+
 enum class LockMode : uint8_t {
   kTest,
   kTry,
@@ -302,6 +312,8 @@ struct SetLock {
   FileId file;
   FileLock lock;
   LockMode mode = LockMode::kTry;
+  /// For an exclusive `flock` lock, during which the sender grants no further locks itself.
+  bool sender_has_delegated_locks = false;
 };
 
 }  // namespace mayfly

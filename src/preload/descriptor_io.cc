@@ -171,7 +171,10 @@ int release_descriptor(int descriptor) {
 void publish_writes_for_exit() {
   is_exiting = true;
   for (int descriptor = 0; descriptor < get_descriptor_limit(); ++descriptor) {
-    use_placeholder(descriptor, flush_placeholder);
+    use_placeholder(descriptor, [](Description& description) {
+      // The kernel releases the lock of a real descriptor before the parent sees the exit.
+      return description.file.has_pinned_lock() ? kUseMount : flush_placeholder(description);
+    });
   }
 }
 

@@ -52,10 +52,27 @@ TEST_F(PlaceholderTest, OpensDelegatedFileWithoutRequest) {
     EXPECT_EQ(::stat("file", &status), 0);
     const int file = ::open((directory / "file").c_str(), O_RDONLY);
     EXPECT_EQ(::lseek(file, 0, SEEK_END), status.st_size);
+    EXPECT_EQ(::flock(file, LOCK_SH | LOCK_NB), 0);
     EXPECT_EQ(read_text(file, 1), "");
+    EXPECT_EQ(::flock(file, LOCK_UN), 0);
     EXPECT_EQ(::close(file), 0);
     EXPECT_EQ(get_error(::unlink("file")), ENOTCONN);
   });
+}
+
+TEST_F(PlaceholderTest, PinnedLockAndExclusiveLockOnAnyNodeConflict) {
+  for (const std::filesystem::path& root : {directory, peer_directory}) {
+    store_closed_file("file", "data");
+    const FileDescriptor reader(::open("file", O_RDONLY));
+    ASSERT_EQ(::flock(reader.get(), LOCK_SH), 0);
+    const FileDescriptor other(::open((root / "file").c_str(), O_RDONLY));
+    EXPECT_EQ(get_error(::flock(other.get(), LOCK_EX | LOCK_NB)), EAGAIN);
+    EXPECT_EQ(::flock(reader.get(), LOCK_UN), 0);
+    EXPECT_EQ(::flock(other.get(), LOCK_EX | LOCK_NB), 0);
+    EXPECT_EQ(::access("file", R_OK), 0);
+    EXPECT_EQ(get_error(::flock(reader.get(), LOCK_SH | LOCK_NB)), EAGAIN);
+    ASSERT_EQ(::unlink("file"), 0);
+  }
 }
 
 TEST_F(PlaceholderTest, PinnedFileSurvivesUnlinkOnAnyNode) {

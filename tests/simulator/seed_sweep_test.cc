@@ -85,6 +85,10 @@ INSTANTIATE_TEST_SUITE_P(
                     "synced_without_backfill", "truncate_skips_drain", "unlock_skips_flush"),
     [](const auto& info) { return info.param; });
 
+INSTANTIATE_TEST_SUITE_P(LockRules, PlantedBugTest,
+                         testing::Values("delegated_locks_ignored", "locked_file_delegated"),
+                         [](const auto& info) { return info.param; });
+
 INSTANTIATE_TEST_SUITE_P(ImportRules, PlantedBugTest,
                          testing::Values("change_skips_import", "import_ignores_truncate",
                                          "import_not_fenced", "import_skips_drain",

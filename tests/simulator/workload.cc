@@ -193,8 +193,10 @@ class Workload::Client {
     if (const Operation* held = held_locks_[opener]) {
       return {.kind = Kind::kUnlock, .opener = opener, .lock = {held->lock.owner}};
     }
-    FileLock lock{{random_.draw_bool(0.2) ? LockKind::kFlock : LockKind::kPosix},
-                  {random_.draw_bool(0.2) ? LockType::kShared : LockType::kExclusive}};
+    const bool is_flock = random_.draw_bool(0.5);
+    FileLock lock{
+        {is_flock ? LockKind::kFlock : LockKind::kPosix},
+        {random_.draw_bool(is_flock ? 0.5 : 0.2) ? LockType::kShared : LockType::kExclusive}};
     if (lock.owner.kind == LockKind::kPosix && random_.draw_bool(0.3)) {
       lock.range.begin = draw_offset();
       lock.range.end = lock.range.begin + draw_length();

@@ -1,0 +1,74 @@
+#include "file_system_fixture.h"
+
+namespace mayfly {
+namespace {
+
+using enum LockType;
+
+FileLock make_flock(FileHandle handle, LockType type) {
+  return {{LockKind::kFlock, handle.value}, {type}};
+}
+
+int try_flock(const TestClient& client, FileHandle handle, LockType type) {
+  return client.set_lock(handle, make_flock(handle, type)).get_code();
+}
+
+class DelegatedLocksTest : public FileSystemTest {
+ protected:
+  const FileHandle handle = client.open_file(file.id).get();
+  const FileHandle local_handle = client.open_file(file.id).get();
+  const FileHandle remote_handle = observer.open_file(file.id).get();
+};
+
+TEST_F(DelegatedLocksTest, LockUnlockAndCloseSendNoMessage) {
+  cluster.take_requests();
+  for (const LockType type : {kShared, kUnlocked, kShared}) {
+    EXPECT_EQ(try_flock(client, handle, type), 0);
+  }
+  client.close_file(handle).get();
+  EXPECT_EQ(cluster.take_requests().size(), 0);
+}
+
+TEST_F(DelegatedLocksTest, ConflictsWithExclusiveLocksOfItsOwnNode) {
+  EXPECT_EQ(try_flock(client, handle, kShared), 0);
+  EXPECT_EQ(try_flock(client, local_handle, kExclusive), EAGAIN);
+  EXPECT_EQ(try_flock(client, handle, kExclusive), 0);
+  EXPECT_EQ(try_flock(client, local_handle, kShared), EAGAIN);
+}
+
+TEST_F(DelegatedLocksTest, RefusedConversionKeepsTheSharedLock) {
+  EXPECT_EQ(try_flock(client, handle, kShared), 0);
+  EXPECT_EQ(try_flock(observer, remote_handle, kShared), 0);
+  EXPECT_EQ(try_flock(client, handle, kExclusive), EAGAIN);
+  EXPECT_EQ(try_flock(observer, remote_handle, kExclusive), EAGAIN);
+  EXPECT_EQ(try_flock(client, handle, kUnlocked), 0);
+  EXPECT_EQ(try_flock(observer, remote_handle, kExclusive), 0);
+  client.look_up(file.name).get();
+  EXPECT_EQ(try_flock(client, handle, kShared), EAGAIN);
+}
+
+TEST_F(DelegatedLocksTest, OutlastsItsDelegationAndThePrimary) {
+  EXPECT_EQ(try_flock(client, handle, kShared), 0);
+  observer.set_attributes(file.id, {.size = 1}).get();
+  EXPECT_EQ(try_flock(observer, remote_handle, kExclusive), EAGAIN);
+  cluster.crash_and_evict(kPrimary);
+  const std::stop_source interruption;
+  const auto waiter = observer.set_lock(remote_handle, make_flock(remote_handle, kExclusive),
+                                        interruption.get_token());
+  cluster.run_for(1s);
+  EXPECT_FALSE(waiter.is_ready());
+  client.close_file(handle).get();
+  EXPECT_EQ(waiter.get_code(), 0);
+}
+
+TEST_F(DelegatedLocksTest, EvictionEndsTheLockAndFailsReads) {
+  EXPECT_EQ(try_flock(client, handle, kShared), 0);
+  cluster.pause_and_evict(kClient);
+  EXPECT_EQ(try_flock(observer, remote_handle, kExclusive), 0);
+  cluster.rejoin_node(kClient);
+  EXPECT_EQ(client.read_file(handle).get_code(), EIO);
+  EXPECT_EQ(try_flock(client, local_handle, kShared), EAGAIN);
+}
+
+}  // namespace
+}  // namespace mayfly
