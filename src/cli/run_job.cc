@@ -70,6 +70,8 @@ class Job {
     if (stage_in_monitor_ && is_store_available) {
       const Status status = stage_in_monitor_->finish_stage_in(plan_.report_paths.report);
       if (!status) exit_code = report_error(status.get_error(), kExitStageInFailed);
+      // COMMAND was ended before it could create what the stage-out then misses.
+      if (stage_in_monitor_->is_input_too_large()) return exit_code;
     }
     if (!stage_out_status) return report_error(stage_out_status.get_error(), kExitStageOutFailed);
     if (!is_store_available) {

@@ -33,9 +33,12 @@ struct BeginImport {
   FileId parent;
   std::string name;
   std::string source_path;
+  std::string filter;  ///< See `SourceFile`.
 
   bool is_valid() const { return name.empty() || check_name(name).is_ok(); }
-  Space estimate_space() const { return estimate_metadata_space(name.size() + source_path.size()); }
+  Space estimate_space() const {
+    return estimate_metadata_space(name.size() + source_path.size() + filter.size());
+  }
 };
 
 /// The bytes of `source` before offset `end`, which no truncate has cut off.
@@ -68,6 +71,7 @@ struct ImportEntry {
 
   EntryName name;
   std::string source_path;
+  std::string filter;
   bool is_demanded = false;
 };
 

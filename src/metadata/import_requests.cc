@@ -43,10 +43,11 @@ FileId add_imported_entry(const MetadataShard& shard, Mutation& mutation, const 
 /// Adds the directory of `request`, and returns its id.
 Result<FileId> add_destination(const MetadataShard& shard, Mutation& mutation,
                                const BeginImport& request) {
-  const SourceEntry source{
-      {.path = request.source_path, .mtime_ns = shard.get_context().executor.get_wall_time_ns()},
-      FileType::kDirectory,
-      kDestinationMode};
+  const SourceEntry source{{.path = request.source_path,
+                            .mtime_ns = shard.get_context().executor.get_wall_time_ns(),
+                            .filter = request.filter},
+                           FileType::kDirectory,
+                           kDestinationMode};
   if (request.name.empty()) {
     ASSIGN_OR_RETURN(Inode root, shard.load_inode(kRootDirectory));
     add_import(shard, mutation, kRootDirectory, root, source);
@@ -110,10 +111,12 @@ Task<Status> serve_request(MetadataOperation operation, const ImportEntry& reque
   MetadataShard& shard = operation.shard;
   if (shard.load_entry(request.name)) co_return {};
   CO_ASSIGN_OR_RETURN(ImportSource* const source, shard.get_imports().get_importer().get_source());
-  CO_ASSIGN_OR_RETURN(const SourceEntry entry,
-                      co_await source->read_entry(request.source_path, request.is_demanded));
-  CO_RETURN_IF_ERROR(co_await operation.attempt.reserve_space(estimate_metadata_space(
-      request.name.name.size() + request.source_path.size() + entry.symlink_target.size())));
+  CO_ASSIGN_OR_RETURN(
+      const SourceEntry entry,
+      co_await source->read_entry(request.source_path, request.filter, request.is_demanded));
+  CO_RETURN_IF_ERROR(co_await operation.attempt.reserve_space(
+      estimate_metadata_space(request.name.name.size() + request.source_path.size() +
+                              entry.file.filter.size() + entry.symlink_target.size())));
   if (shard.load_entry(request.name)) co_return {};
   Mutation mutation;
   add_imported_entry(shard, mutation, request.name, entry);

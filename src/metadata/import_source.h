@@ -16,6 +16,8 @@ struct SourceFile {
   uint64_t size = 0;
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;
+  /// Selects what is imported below a directory. Only the source interprets it.
+  std::string filter;
 
   friend bool operator==(const SourceFile&, const SourceFile&) = default;
 };
@@ -38,10 +40,12 @@ class ImportSource {
 
   virtual ~ImportSource() = default;
 
-  virtual Task<Status> list_directory(std::string path, NameHandler on_name) = 0;
+  virtual Task<Status> list_directory(SourceFile directory, NameHandler on_name) = 0;
 
-  /// Fails with ENOENT if `path` does not exist, and with ENOTSUP for a device, FIFO or socket.
-  virtual Task<Result<SourceEntry>> read_entry(std::string path, bool is_demanded) = 0;
+  /// Fails with ENOENT if `path` does not exist or its directory's `filter` excludes it, and with
+  /// ENOTSUP for a device, FIFO or socket.
+  virtual Task<Result<SourceEntry>> read_entry(std::string path, std::string filter,
+                                               bool is_demanded) = 0;
 
   /// Passes the data between the offsets `begin` and `end` to `on_blocks`, in non-empty pieces of
   /// at most `kMaxIoSize` bytes. The data is that of `file`'s version only if the call succeeds.

@@ -23,7 +23,7 @@ bool is_permanent_failure(const Status& status) {
 
 ImportEntry make_entry_request(const Import& directory, std::string name, bool is_demanded) {
   std::string path = std::filesystem::path(directory.source.path) / name;
-  return {{directory.file, std::move(name)}, std::move(path), is_demanded};
+  return {{directory.file, std::move(name)}, std::move(path), directory.source.filter, is_demanded};
 }
 
 Task<Status> send_entry_request(MetadataShard& shard, const ImportEntry& request) {
@@ -83,8 +83,8 @@ Task<Status> import_directory(MetadataShard& shard, const Import& directory,
                                       std::move(window_slot), is_demanded, failure_count));
     co_return {};
   };
-  const Status listing_status = co_await retry_once(
-      [&] { return source->list_directory(directory.source.path, start_entry); });
+  const Status listing_status =
+      co_await retry_once([&] { return source->list_directory(directory.source, start_entry); });
   CO_RETURN_IF_ERROR(co_await entries.join());
   CO_RETURN_IF_ERROR(listing_status);
   if (failure_count > 0) co_return make_error(EIO, "{} of its entries failed", failure_count);

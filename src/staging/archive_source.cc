@@ -9,6 +9,21 @@
 namespace mayfly::staging {
 namespace {
 
+struct SourceFilter {
+  uint64_t prefix_length = 0;  ///< Of the archive directory and its slash, which rules do not see.
+  PathFilter rules;
+
+  bool is_excluded(std::string_view path, EntryType type) const {
+    path.remove_prefix(std::min(prefix_length, path.size()));
+    return rules.is_excluded(path, type == EntryType::kDirectory);
+  }
+};
+
+/// Empty `bytes` exclude nothing.
+SourceFilter decode_source_filter(std::string_view bytes) {
+  return Decoder(bytes).read_value<SourceFilter>();
+}
+
 Error make_source_error(const Error& error) { return {EIO, error.to_string()}; }
 
 SourceFile make_source_file(std::string path, const ArchiveAttributes& attributes) {
@@ -16,14 +31,19 @@ SourceFile make_source_file(std::string path, const ArchiveAttributes& attribute
           attributes.preserved.mtime_ns, attributes.ctime_ns};
 }
 
-Result<SourceEntry> read_archive_entry(Archive& archive, const std::string& path) {
+Result<SourceEntry> read_archive_entry(Archive& archive, const std::string& path,
+                                       const std::string& filter) {
   ASSIGN_OR_RETURN(const ArchiveAttributes attributes, archive.get_attributes(path));
+  if (decode_source_filter(filter).is_excluded(path, attributes.type)) return Error{ENOENT};
   SourceEntry entry{.file = make_source_file(path, attributes), .mode = attributes.preserved.mode};
   entry.allocated_bytes = std::min(entry.file.size, attributes.allocated_bytes);
   if (attributes.type == EntryType::kOther) {
     return Error{ENOTSUP, "not a regular file, a directory or a symlink"};
   }
-  if (attributes.type == EntryType::kDirectory) entry.type = FileType::kDirectory;
+  if (attributes.type == EntryType::kDirectory) {
+    entry.type = FileType::kDirectory;
+    entry.file.filter = filter;
+  }
   if (attributes.type == EntryType::kSymlink) {
     entry.type = FileType::kSymlink;
     ASSIGN_OR_RETURN(entry.symlink_target, archive.read_symlink(path));
@@ -92,19 +112,21 @@ class ArchiveSource final : public ImportSource {
                                kBlockSize, kMaxIoSize)),
         page_size_(std::clamp<uint64_t>(environment.memory_bytes / (4 * kKiB), 16, 4096)) {}
 
-  Task<Status> list_directory(std::string path, NameHandler on_name) override {
+  Task<Status> list_directory(SourceFile directory, NameHandler on_name) override {
     std::unique_ptr<ArchiveListing> listing;
-    const Status status = co_await list_pages(path, listing, on_name);
+    const Status status = co_await list_pages(directory, listing, on_name);
     co_await environment_.runner.run_callback([&] { listing.reset(); });
     co_return status;
   }
 
   // Names always have the highest priority: a listing that becomes demanded waits for its earlier
   // entries, and the size of the input is known sooner. The slots keep them from delaying reads.
-  Task<Result<SourceEntry>> read_entry(std::string path, bool is_demanded) override {
+  Task<Result<SourceEntry>> read_entry(std::string path, std::string filter,
+                                       bool is_demanded) override {
     const Credit slot = co_await (is_demanded ? demanded_entries_ : background_entries_).acquire(1);
     Result<SourceEntry> entry = co_await environment_.throttle.run_function(
-        {ArchivePriority::kDemand}, [&] { return read_archive_entry(environment_.archive, path); });
+        {ArchivePriority::kDemand},
+        [&] { return read_archive_entry(environment_.archive, path, filter); });
     if (entry || entry.get_code() == ENOENT || entry.get_code() == ENOTSUP) co_return entry;
     co_return make_source_error(entry.get_error());
   }
@@ -130,24 +152,30 @@ class ArchiveSource final : public ImportSource {
   }
 
  private:
-  Task<Status> list_pages(const std::string& path, std::unique_ptr<ArchiveListing>& listing,
+  Task<Status> list_pages(const SourceFile& directory, std::unique_ptr<ArchiveListing>& listing,
                           const NameHandler& on_name) {
+    const SourceFilter filter = decode_source_filter(directory.filter);
+    bool has_ended = false;
     const auto read_page = [&]() -> Result<std::vector<ListedEntry>> {
       if (!listing) {
-        ASSIGN_OR_RETURN(listing, environment_.archive.open_directory(path));
+        ASSIGN_OR_RETURN(listing, environment_.archive.open_directory(directory.path));
       }
       ASSIGN_OR_RETURN(std::vector<ListedEntry> page, listing->read_entries(page_size_));
+      has_ended = page.empty();
+      std::erase_if(page, [&](const ListedEntry& entry) {
+        return filter.is_excluded(join_path(directory.path, entry.name), entry.type);
+      });
       // Files are copied in this order, which is the likeliest order of their use.
       std::ranges::sort(page, {}, &ListedEntry::name);
       return page;
     };
-    while (true) {
+    while (!has_ended) {
       auto page =
           co_await environment_.throttle.run_function({ArchivePriority::kDemand}, read_page);
       if (!page) co_return make_source_error(page.get_error());
-      if (page->empty()) co_return {};
       for (ListedEntry& entry : *page) CO_RETURN_IF_ERROR(co_await on_name(std::move(entry.name)));
     }
+    co_return {};
   }
 
   const StagingEnvironment& environment_;
@@ -161,6 +189,13 @@ class ArchiveSource final : public ImportSource {
 };
 
 }  // namespace
+
+std::string encode_source_filter(const Transfer& transfer) {
+  const std::string& directory = transfer.archive_directory;
+  return encode(
+             SourceFilter{directory.size() + (directory.ends_with('/') ? 0 : 1), transfer.filter})
+      .bytes;
+}
 
 std::unique_ptr<ImportSource> create_archive_source(const StagingEnvironment& environment) {
   return std::make_unique<ArchiveSource>(environment);

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "staging/archive_source.h"
 #include "staging/paths.h"
 #include "staging/session_messages.h"
 
@@ -14,6 +15,8 @@ constexpr Duration kReplyTimeout = staging::kImportRequestTimeout + 1s;
 constexpr Duration kUnavailableTimeout = 60s;
 constexpr Duration kSleepInterval = 10ms;
 constexpr Duration kMaxPollInterval = 1s;
+/// The filter is stored with each pending directory, and sent with each entry.
+constexpr size_t kMaxFilterBytes = 2 * kKiB;
 
 bool are_paths_nested(std::string_view first, std::string_view second) {
   first.remove_prefix(1);  // The leading slash.
@@ -46,8 +49,9 @@ Status check_overlap_support(std::vector<Transfer> transfers) {
   RETURN_IF_ERROR(normalize_transfers(transfers));
   for (const Transfer& input : transfers) {
     if (input.direction != Direction::kStageIn) continue;
-    if (!input.filter.rules.empty()) {
-      return make_error(ENOTSUP, "the input {:?} is filtered", input.archive_directory);
+    if (staging::encode_source_filter(input).size() > kMaxFilterBytes) {
+      return make_error(ENOTSUP, "the filter rules of {:?} exceed {} bytes",
+                        input.archive_directory, kMaxFilterBytes);
     }
     for (const Transfer& other : transfers) {
       if (other.direction == Direction::kStageIn && &other != &input &&
@@ -132,7 +136,10 @@ Status OverlappedStageIn::begin_import(const Transfer& transfer) {
   FileId directory = kRootDirectory;
   for (const std::string& name : names) {
     BeginImport request{options_.runtime.get_random(), directory, name};
-    if (&name == &names.back()) request.source_path = transfer.archive_directory;
+    if (&name == &names.back()) {
+      request.source_path = transfer.archive_directory;
+      request.filter = staging::encode_source_filter(transfer);
+    }
     ASSIGN_OR_RETURN(directory, call_daemon(request));
   }
   return {};
@@ -141,21 +148,31 @@ Status OverlappedStageIn::begin_import(const Transfer& transfer) {
 Status OverlappedStageIn::wait_for_imports() {
   std::optional<ImportState> previous;
   uint64_t capacity_bytes = 0;
-  for (Duration interval = kSleepInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
+  while (true) {
     ASSIGN_OR_RETURN(const auto reply, call_daemon(staging::QueryImportState{}));
     const ImportState& state = reply.state;
     // The capacity falls while nodes are evicted, which is no reason to end the job.
     capacity_bytes = std::max(capacity_bytes, reply.capacity_bytes);
     RETURN_IF_ERROR(check_capacity(state, capacity_bytes));
     if (state.has_pending_directories || state.has_pending_files) {
-      RETURN_IF_ERROR(sleep_unless_interrupted(interval));
+      const Duration elapsed = options_.runtime.get_time() - start_time_;
+      RETURN_IF_ERROR(
+          sleep_unless_interrupted(std::clamp(elapsed / 8, kSleepInterval, kMaxPollInterval)));
     } else if (state == previous) {
-      ProgressRenderer(options_.output, "stage-in", start_time_)
-          .show_summary(state.totals.file_count, state.totals.size_bytes,
-                        options_.runtime.get_time());
+      show_summary(state);
       return {};
     }
     previous = state;
+  }
+}
+
+void OverlappedStageIn::show_summary(const ImportState& state) const {
+  ProgressRenderer renderer(options_.output, "stage-in", start_time_);
+  if (state.shards_with_failures.empty()) {
+    renderer.show_summary(state.totals.file_count, state.totals.size_bytes,
+                          options_.runtime.get_time());
+  } else {
+    renderer.show_message("some files have failed; they are listed after COMMAND has ended");
   }
 }
 

@@ -37,6 +37,7 @@ class OverlappedStageIn {
   Result<std::string> send_request(const std::string& request);
   Status sleep_unless_interrupted(Duration duration) const;
   Status begin_import(const Transfer& transfer);
+  void show_summary(const ImportState& state) const;
   ReportLine make_report_line(const ImportFailure& failure) const;
 
   const DaemonConnector connector_;

@@ -9,14 +9,15 @@ namespace {
 /// A directory with the files "0", "1" and so on, of equal contents. Background reads never end.
 class DemandOnlySource final : public ImportSource {
  public:
-  Task<Status> list_directory(std::string /*path*/, NameHandler on_name) override {
+  Task<Status> list_directory(SourceFile /*directory*/, NameHandler on_name) override {
     for (int index = 0; index < file_count; ++index) {
       CO_RETURN_IF_ERROR(co_await on_name(std::to_string(index)));
     }
     co_return {};
   }
 
-  Task<Result<SourceEntry>> read_entry(std::string path, bool /*is_demanded*/) override {
+  Task<Result<SourceEntry>> read_entry(std::string path, std::string /*filter*/,
+                                       bool /*is_demanded*/) override {
     co_await sleep_for(entry_delay);
     co_return SourceEntry{{std::move(path), contents.size()}};
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/import_records.h"
 #include "simulator/recorder.h"
 
 namespace mayfly {
@@ -93,8 +94,22 @@ class TreeWalk {
     results_.push_back(operation);
     // `check_errors` decides whether a second fault justifies an unreadable block.
     const bool is_unreadable = operation->kind == kRead && history_.may_have_corrupt_blocks;
-    if (!operation->has_succeeded() && !is_unreadable) record_failure("failed", *operation);
+    if (!operation->has_succeeded() && !is_unreadable && !is_unimported_listing(*operation)) {
+      record_failure("failed", *operation);
+    }
     return *operation;
+  }
+
+  /// Importing a directory creates inodes, which a sole survivor cannot do.
+  bool is_unimported_listing(const Operation& operation) const {
+    if (operation.kind != kList || operation.error != EIO || !operation.end.is_sole_survivor) {
+      return false;
+    }
+    const ShardId shard = get_inode_shard(operation.file);
+    const ShardAssignment& copies = node_.get_view().get_assignment(shard);
+    const CopyId copy = copies.primary.node == node_.get_id() ? copies.primary : copies.backup;
+    const ShardStore* store = node_.get_stack().find_copy(shard, copy);
+    return store != nullptr && load_import(*store, operation.file);
   }
 
   void record_failure(std::string_view problem, const Operation& operation) {

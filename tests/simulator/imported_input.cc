@@ -147,7 +147,8 @@ Duration ImportedInput::draw_delay(Duration maximum) {
   return random_.get_random_duration(0s, random_.draw_bool(0.3) ? kShortDelay : maximum);
 }
 
-Task<Status> ImportedInput::list_directory(std::string path, NameHandler on_name) {
+Task<Status> ImportedInput::list_directory(SourceFile directory, NameHandler on_name) {
+  const std::string& path = directory.path;
   for (uint32_t index = 0; index <= scenario_.name_count; ++index) {
     if (path != kRootPath) co_await sleep_for(draw_delay(max_entry_delay_));
     const std::string name(1, static_cast<char>('a' + index));
@@ -158,7 +159,8 @@ Task<Status> ImportedInput::list_directory(std::string path, NameHandler on_name
   co_return {};
 }
 
-Task<Result<SourceEntry>> ImportedInput::read_entry(std::string path, bool /*is_demanded*/) {
+Task<Result<SourceEntry>> ImportedInput::read_entry(std::string path, std::string /*filter*/,
+                                                    bool /*is_demanded*/) {
   const auto found = members_.find(path);
   if (found == members_.end()) co_return Error{ENOENT};
   if (found->second.parent != nullptr) co_await sleep_for(draw_delay(max_entry_delay_));

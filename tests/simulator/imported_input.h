@@ -26,8 +26,9 @@ class ImportedInput final : public ImportSource {
   /// Makes the source fast from now on.
   void end_delays() { max_entry_delay_ = max_read_delay_ = {}; }
 
-  Task<Status> list_directory(std::string path, NameHandler on_name) override;
-  Task<Result<SourceEntry>> read_entry(std::string path, bool is_demanded) override;
+  Task<Status> list_directory(SourceFile directory, NameHandler on_name) override;
+  Task<Result<SourceEntry>> read_entry(std::string path, std::string filter,
+                                       bool is_demanded) override;
   Task<Status> read_range(SourceFile file, uint64_t begin, uint64_t end, std::stop_token promotion,
                           BlockHandler on_blocks) override;
 
