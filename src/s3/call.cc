@@ -75,10 +75,10 @@ Task<Result<std::string>> receive_text(Call& call, const FieldMap& headers, size
   co_return text;
 }
 
-Task<Result<XmlRecords>> receive_document(Call& call, const XmlSchema& schema) {
+Task<Status> receive_document(Call& call, const XmlSchema& schema) {
   const uint64_t max_length = std::min(
       call.connection.get_parser().get_remaining_length().value_or(UINT64_MAX), kMaxDocumentBytes);
-  const Credit credit =
+  call.document_credit =
       co_await call.context.document_memory.acquire(max_length * kDocumentMemoryFactor);
   FieldMap headers = call.headers;
   // The checksum of CompleteMultipartUpload is that of the object, not of the document.
@@ -89,7 +89,8 @@ Task<Result<XmlRecords>> receive_document(Call& call, const XmlSchema& schema) {
   Result<XmlRecords> records;
   co_await RunUnlocked([&] { records = parse_xml_records(text, schema); },
                        text.size() >= kMinBulkBytes);
-  co_return records;
+  CO_ASSIGN_OR_RETURN(call.document, std::move(records));
+  co_return {};
 }
 
 }  // namespace mayfly::s3

@@ -15,6 +15,7 @@ struct Call {
   ChunkVerifier verifier;
   FileId bucket;        ///< Set if the operation needs an existing bucket.
   XmlRecords document;  ///< Set if the operation has an XML body.
+  Credit document_credit;
 };
 
 /// Streams the request's body into `writer`, verifies it, and returns its ETag and checksum. See
@@ -26,6 +27,7 @@ Task<Result<ObjectMetadata>> receive_object(Call& call, ObjectWriter& writer,
 /// `max_length` bytes.
 Task<Result<std::string>> receive_text(Call& call, const FieldMap& headers, size_t max_length);
 
-Task<Result<XmlRecords>> receive_document(Call& call, const XmlSchema& schema);
+/// Sets `call.document` and its credit.
+Task<Status> receive_document(Call& call, const XmlSchema& schema);
 
 }  // namespace mayfly::s3

@@ -58,8 +58,10 @@ std::string HttpConnection::format_header(unsigned status, const HeaderList& hea
   const std::string_view reason = http::obsolete_reason(http::int_to_status(status));
   std::string text = fmt::format("HTTP/1.1 {} {}\r\nServer: Mayfly\r\nDate: {}\r\n", status, reason,
                                  format_time(kHttpTimeFormat, executor_.get_wall_time_ns()));
-  text += content_length ? fmt::format("Content-Length: {}\r\n", *content_length)
-                         : "Transfer-Encoding: chunked\r\n";
+  if (status != kStatusNoContent && status != kStatusNotModified) {
+    text += content_length ? fmt::format("Content-Length: {}\r\n", *content_length)
+                           : "Transfer-Encoding: chunked\r\n";
+  }
   if (!is_persistent_) text += "Connection: close\r\n";
   for (const auto& [name, value] : headers) {
     text.append(name).append(": ").append(value).append("\r\n");

@@ -5,6 +5,11 @@
 
 namespace mayfly::s3 {
 
+inline constexpr unsigned kStatusOk = 200;
+inline constexpr unsigned kStatusNoContent = 204;
+inline constexpr unsigned kStatusPartialContent = 206;
+inline constexpr unsigned kStatusNotModified = 304;
+
 /// How long a client may take for a header, or pause within a body that it sends.
 inline constexpr Duration kReceiveTimeout = 60s;
 /// How long a client may pause between requests, or within a response that it reads.

@@ -60,6 +60,7 @@ Task<Result<ObjectMetadata>> assemble_object(Call& call, const Upload& upload) {
   CO_ASSIGN_OR_RETURN(
       const std::vector<Part> parts,
       co_await find_parts(call.context.file_system, upload, std::move(call.document.records)));
+  call.document_credit = {};
   Result<ObjectMetadata> metadata;
   co_await RunUnlocked([&] { metadata = combine_parts(upload, parts, call.headers); });
   CO_RETURN_IF_ERROR(metadata);

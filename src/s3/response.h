@@ -6,11 +6,6 @@
 
 namespace mayfly::s3 {
 
-inline constexpr unsigned kStatusOk = 200;
-inline constexpr unsigned kStatusNoContent = 204;
-inline constexpr unsigned kStatusPartialContent = 206;
-inline constexpr unsigned kStatusNotModified = 304;
-
 struct Response {
   unsigned status = kStatusOk;
   HeaderList headers;

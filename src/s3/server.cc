@@ -1,5 +1,7 @@
 #include "s3/server.h"
 
+#include <unistd.h>
+
 #include "runtime/socket.h"
 #include "s3/socket_stream.h"
 
@@ -10,6 +12,13 @@ namespace {
 constexpr uint64_t kBytesPerConnection = 8 * kKiB;
 constexpr uint64_t kMinConnectionLimit = 256;
 constexpr uint64_t kMaxConnectionLimit = 8192;
+
+/// Leaves most descriptors to the connections between nodes.
+size_t compute_connection_limit(uint64_t memory_bytes) {
+  const uint64_t limit =
+      std::clamp(memory_bytes / kBytesPerConnection, kMinConnectionLimit, kMaxConnectionLimit);
+  return std::min<uint64_t>(limit, ::sysconf(_SC_OPEN_MAX) / 4);
+}
 
 /// Clients retry after this response, and also if the reset of the connection overtakes it.
 void refuse_connection(const FileDescriptor& socket) {
@@ -37,8 +46,7 @@ Server::Server(ThreadedExecutor& executor, FileSystem& file_system,
     : executor_(executor),
       service_(executor, file_system, std::move(credentials), memory_bytes),
       acceptor_(executor.get_thread(0), std::move(listener)),
-      max_connection_count_(std::clamp(memory_bytes / kBytesPerConnection, kMinConnectionLimit,
-                                       kMaxConnectionLimit)) {}
+      max_connection_count_(compute_connection_limit(memory_bytes)) {}
 
 void Server::accept_socket(FileDescriptor socket) {
   if (connection_count_ >= max_connection_count_) return refuse_connection(socket);

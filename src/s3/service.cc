@@ -29,7 +29,7 @@ Task<Result<const Route*>> prepare_call(Call& call, const Request& request,
                         co_await find_bucket(call.context.file_system, call.target.bucket));
   }
   if (route->schema) {
-    CO_ASSIGN_OR_RETURN(call.document, co_await receive_document(call, *route->schema));
+    CO_RETURN_IF_ERROR(co_await receive_document(call, *route->schema));
   }
   co_return route;
 }

@@ -2,9 +2,11 @@
 
 import os
 import re
+import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 from botocore.exceptions import ClientError
@@ -118,3 +120,20 @@ def test_stalled_clients_neither_block_others_nor_exceed_the_memory_limit(start_
         assert body.read() == data
     status = Path(f"/proc/{store.get_node(0)['pid']}/status").read_text()
     assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024 <= 64 * MIB
+
+
+def test_excess_connections_are_refused_until_others_close(start_store):
+    client = connect_to_all_nodes(start_store(2))[0]
+    address = ("127.0.0.1", urlsplit(client.meta.endpoint_url).port)
+    with ExitStack() as stack:
+        connections = [stack.enter_context(socket.create_connection(address, timeout=60))
+                       for _ in range(257)]
+        assert connections[-1].recv(100).startswith(b"HTTP/1.1 503 ")
+        assert list_keys(client, BUCKET) == ([], [])
+
+    def is_garbage_answered():
+        with socket.create_connection(address, timeout=60) as connection, suppress(ConnectionError):
+            connection.sendall(b"garbage\r\n\r\n")
+            return connection.recv(100).startswith(b"HTTP/1.1 400 ")
+
+    wait_until(is_garbage_answered)

@@ -7,6 +7,7 @@ import pytest
 
 from support.ports import reserve_port
 from support.s3 import MIB, get_environment
+from support.system import BIN_DIRECTORY
 
 pytest_plugins = ["s3_fixtures"]
 
@@ -18,14 +19,19 @@ export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=true RCLONE_S3_ENDPOINT=${AWS
 
 
 @pytest.fixture
-def run_script(shared_store, bucket, tmp_path):
-    """Returns a function that runs a script for one node, beside the directory `source`."""
+def client_environment(tmp_path):
+    """Variables that select no configuration of the user's. HOME has the directory `source`."""
     (tmp_path / "source/a b").mkdir(parents=True)
     for name, size in {"empty": 0, "a b/é+&%.txt": 1000, "a b.large": 17 * MIB}.items():
         (tmp_path / "source" / name).write_bytes(os.urandom(size))
-    environment = {"PATH": os.environ["PATH"], "HOME": tmp_path, "LANG": "C.UTF-8",
-                   "AWS_EC2_METADATA_DISABLED": "true", "bucket": bucket,
-                   "mount": shared_store.mounts[2] / bucket}
+    return {"PATH": os.environ["PATH"], "HOME": tmp_path, "LANG": "C.UTF-8",
+            "AWS_EC2_METADATA_DISABLED": "true"}
+
+
+@pytest.fixture
+def run_script(shared_store, bucket, client_environment, tmp_path):
+    """Returns a function that runs a script for one node."""
+    environment = client_environment | {"bucket": bucket, "mount": shared_store.mounts[2] / bucket}
 
     def run(rank, script):
         exports = shared_store.run_cli("s3-env", "--rank", rank).stdout
@@ -62,6 +68,19 @@ def test_rclone_verifies_its_own_files_and_those_of_the_mount(run_script):
         rclone purge ":s3:$bucket"
         test ! -e "$mount"
     """)
+
+
+def test_job_reads_and_writes_objects_during_overlapped_staging(store, client_environment,
+                                                                tmp_path):
+    script = f"""eval "$({BIN_DIRECTORY}/mayfly s3-env --state-dir {store.state_directory})"
+                 {PRELUDE}
+                 rclone copy --retries 1 --low-level-retries 1 :s3:raw :s3:results"""
+    store.run_job(3, "--staging", "overlapped", "--archive-bandwidth", "20M",
+                  "--stage-in", tmp_path / "source", "/raw",
+                  "--stage-out", "/results", tmp_path / "results", "--", "env", "-i",
+                  *(f"{name}={value}" for name, value in client_environment.items()),
+                  "bash", "-euc", script)
+    subprocess.run(["diff", "-r", "source", "results"], cwd=tmp_path, check=True)
 
 
 def test_endpoint_listens_on_loopback_at_the_first_free_port(shared_store, start_store):
