@@ -35,9 +35,9 @@ The counterexamples in this section were found by reasoning, before the code was
   Deciding an empty change after each election would also work, but would create epochs without a fault.
 - **The leader measures lease ages in service time**, which advances by at most 200 ms for each confirmed
   round. This one rule covers a suspended job, a starved leader and a lost quorum.
-- **A new leader treats all leases as just renewed.** Voters could report the age of their last
-  confirmation, which would save up to 0.6 s when the leader dies. It was not built: the eviction takes
-  at most 2.7 s without it.
+- **A new leader treats all leases as just renewed.** An eviction within 2.7 s seemed enough, but was not
+  on separate machines, so [the old leader's lease is now older](failover-stall.md). The measurements
+  below precede that change.
 - **Joins, shard reports and link reports are fields of the renewal**, so there is one retry loop and
   one search for the leader.
 
@@ -51,9 +51,28 @@ not have accepted a change of the members. Two rules narrow the cases in which t
   completes the quorum, and it learns the decision before the leader does.
 - With two voters, a leader that gets no answer decides alone a change that keeps the members.
 
-What remains: if the follower dies within the round trip that decides the view of two, or that adds a
-third member to it, the leader cannot distinguish that from a partition and serves nothing. A view of two
-never changes its members after one of them has crashed, even if it restarts or an evicted node returns.
+If the follower dies within the round trip that decides the view of two, or that adds a third member to
+it, the leader cannot distinguish that from a partition and serves nothing.
+
+## Replacing one of the last two
+
+At first a crash in a view of two was permanent, since every change needs both votes. For the same
+reason the survivor has voted for every decided change. Once the other is known to have exited, it may
+therefore decide alone: first the change that it has accepted, and then one that evicts the dead member
+and admits its successor or an evicted node. It grants itself no lease meanwhile.
+
+- **A new incarnation is no proof.** If the old one is only cut off, it serves reads as a sole survivor,
+  and would serve stale data. The proofs are the supervisor's exit notice, its answer to the successor,
+  or a refused connection to its port from its own host.
+- **The rule above broke the argument.** A leader that had decided a report alone could pass it to an
+  evicted node and exit, and the survivor would decide another change for that epoch. Such a change is now
+  withheld from non-members until the peer has it. This was found by reasoning, and has a directed test.
+- **It does not extend to three voters.** Two that have exited may have decided a change, and acted on it,
+  without the third.
+
+The simulated tests passed, and real daemons failed when the survivor was the leader. It queued the
+successor's request for a batch that could never complete, so the successor never learned the epoch. In
+the simulator it had learned it from vote requests, because a restart there keeps the address.
 
 ## Measurements
 

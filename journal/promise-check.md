@@ -150,4 +150,5 @@ recording fails unless each of its daemons has mapped a client's shared memory. 
 
 A further run of the first test gave a second `EIO` on the same file. From the code: after a `close`
 that cannot publish, the last node's next open for writing waited behind it for the whole timeout. That
-open now gives `EROFS`. The case has no directed test yet.
+open now gives `EROFS`, which `OpenForWritingBehindAStalledCloseGivesErofs` checks. The first test also
+requires that its `EIO` is a mutation.

@@ -15,7 +15,7 @@ FILE_COUNT = 40
 WRITE_RESULTS = f"""cd "$MAYFLY_ROOT" && mkdir out &&
 for index in $(seq {FILE_COUNT}); do echo $index > out/$index; done; echo started; sleep 600"""
 
-# Takes the place of ssh: each host's Open MPI daemon runs here, with a session directory of its own.
+# Takes the place of ssh: each host's Open MPI daemon runs here, with its own session directory.
 LOCAL_AGENT = """#!/bin/sh
 export TMPDIR="$0-$1" && mkdir -p "$TMPDIR" && shift && exec sh -c "$*"
 """
