@@ -11,6 +11,8 @@ std::string describe_code(int code) {
       return "No reply from the node";
     case kNotServing:
       return "The node does not serve the shard";
+    case kSpacePending:
+      return "No space on the node until a migration ends";
     case kLeaseEnded:
       return "The node's lease has ended";
     case kConflict:

@@ -23,6 +23,8 @@ inline constexpr int kNotServing = 1001;
 inline constexpr int kLeaseEnded = 1002;
 /// The request conflicted with another and had no effect. Start the operation again.
 inline constexpr int kConflict = 1003;
+/// The request had no effect for lack of space, which a migration may soon free. Send it again.
+inline constexpr int kSpacePending = 1004;
 
 struct Error {
   int code = EIO;  ///< An errno value or a protocol error code.

@@ -158,6 +158,7 @@ class View {
     return count_shards(ShardState::kSyncing) + count_shards(ShardState::kWaiting) == 0;
   }
 
+  bool has_migrations() const { return !migration_targets_.empty(); }
   std::optional<CopyId> find_migration_target(ShardId shard) const;
 
   /// Returns the number of migrations to `node`, or minus the number from it.

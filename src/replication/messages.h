@@ -31,6 +31,7 @@ struct GrantSpace {
   struct Reply {
     AccountedSpace granted;
     bool is_full = false;
+    bool is_space_pending = false;  ///< See `SpaceLedger::set_space_pending`.
   };
 
   AccountedSpace missing;

@@ -10,11 +10,36 @@ namespace {
 
 constexpr Duration kBusyInterval = 50ms;
 constexpr Duration kIdleInterval = 500ms;
-/// After a round without a migration, the delay of the next doubles up to this.
-constexpr Duration kMaxRetryInterval = 16s;
 /// An accepted offer normally appears in the view within this time.
 constexpr Duration kProposalTimeout = 200ms;
 constexpr size_t kMaxOfferCount = 8;
+
+/// Doubles the delay after each round that starts no migration, unless the node keeps filling.
+class RoundSchedule {
+ public:
+  bool is_due(TimePoint now) const { return now >= next_time_; }
+  bool is_at_rest() const { return failure_count_ == kMaxFailureCount; }
+
+  /// A round tries only a sample of the shards and nodes, so one failure proves little.
+  bool expects_success() const { return failure_count_ < 3; }
+
+  void record_round(TimePoint now, bool has_proposed, uint64_t free_bytes) {
+    failure_count_ = has_proposed ? 0 : std::min(failure_count_ + 1, kMaxFailureCount);
+    next_time_ = now + (has_proposed ? kProposalTimeout : kBusyInterval * (1 << failure_count_));
+    failure_free_bytes_ = has_proposed ? 0 : free_bytes;
+  }
+
+  void record_free_space(uint64_t free_bytes) {
+    if (free_bytes < failure_free_bytes_ / 16 * 15) *this = {};
+  }
+
+ private:
+  static constexpr int kMaxFailureCount = 8;
+
+  int failure_count_ = 0;
+  TimePoint next_time_;
+  uint64_t failure_free_bytes_ = 0;
+};
 
 /// Unlike `std::shuffle`, it gives the same order with every standard library.
 template <typename T>
@@ -26,8 +51,7 @@ void shuffle_elements(Executor& executor, std::vector<T>& elements) {
 
 }  // namespace
 
-Rebalancer::Rebalancer(const NodeContext& context, const SpaceLedger& ledger,
-                       const ReplicaSet& replicas)
+Rebalancer::Rebalancer(const NodeContext& context, SpaceLedger& ledger, const ReplicaSet& replicas)
     : context_(context), ledger_(ledger), replicas_(replicas) {
   context.endpoint.handle_calls<OfferBackup>(
       [this](CallContext&, OfferBackup offer) -> Task<Status> { co_return accept_offer(offer); });
@@ -36,25 +60,25 @@ Rebalancer::Rebalancer(const NodeContext& context, const SpaceLedger& ledger,
 Task<> Rebalancer::run_rounds() {
   const View& view = context_.get_view();
   const NodeId self = context_.get_self();
-  Duration retry_interval = kBusyInterval;
-  TimePoint retry_time;
-  uint64_t retry_free_bytes = 0;  // A node that keeps filling does not wait for `retry_time`.
   const auto has_surplus = [&] { return is_short_of_space() || get_copy_surplus(self) > 0; };
-  while (true) {
-    const bool is_busy = has_surplus() && retry_interval < kMaxRetryInterval;
-    co_await sleep_for(is_busy ? kBusyInterval : kIdleInterval);
-    if (!view.is_open_to_migrations()) retry_time = {};
-    if (!has_surplus() || !view.is_open_to_migrations() || !context_.membership.has_lease() ||
-        view.get_migration_balance(self) != 0) {
+  for (RoundSchedule schedule;;) {
+    co_await sleep_for(has_surplus() && !schedule.is_at_rest() ? kBusyInterval : kIdleInterval);
+    if (!view.is_open_to_migrations() || !context_.membership.has_lease()) {
+      ledger_.set_space_pending(false);
+      schedule = {};
       continue;
     }
-    const bool has_filled = is_short_of_space() && get_free_bytes() < retry_free_bytes;
-    if (!has_filled && context_.executor.get_time() < retry_time) continue;
-    const bool has_proposed = co_await propose_migrations();
-    retry_interval = has_proposed || has_filled ? kBusyInterval
-                                                : std::min(2 * retry_interval, kMaxRetryInterval);
-    retry_time = context_.executor.get_time() + (has_proposed ? kProposalTimeout : retry_interval);
-    retry_free_bytes = has_proposed ? 0 : get_free_bytes() / 16 * 15;
+    if (is_short_of_space()) schedule.record_free_space(get_free_bytes());
+    ledger_.set_space_pending(view.get_member_count() > kMinMemberCount &&
+                              schedule.expects_success());
+    if (has_surplus() && view.get_migration_balance(self) == 0 &&
+        schedule.is_due(context_.executor.get_time())) {
+      const bool has_proposed = co_await propose_migrations();
+      // Nodes decline while they are busy with other migrations, and writers may be waiting.
+      const bool is_full = get_free_bytes() < ledger_.get_application_limit().total_bytes / 64;
+      if (!has_proposed && is_full && view.has_migrations()) continue;
+      schedule.record_round(context_.executor.get_time(), has_proposed, get_free_bytes());
+    }
   }
 }
 

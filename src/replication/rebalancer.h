@@ -12,7 +12,7 @@ namespace mayfly {
 /// The two ranges do not overlap, so neither rule undoes the other.
 class Rebalancer {
  public:
-  Rebalancer(const NodeContext& context, const SpaceLedger& ledger, const ReplicaSet& replicas);
+  Rebalancer(const NodeContext& context, SpaceLedger& ledger, const ReplicaSet& replicas);
 
   /// Offers backups whenever that is due. Never returns.
   Task<> run_rounds();
@@ -32,7 +32,7 @@ class Rebalancer {
   bool is_short_of_space() const;
 
   const NodeContext& context_;
-  const SpaceLedger& ledger_;
+  SpaceLedger& ledger_;
   const ReplicaSet& replicas_;
   Space accepted_space_;  ///< Of the offers whose migrations may not have ended yet.
   TimePoint acceptance_time_;

@@ -14,9 +14,16 @@ constexpr Duration kReadOnlyDelay = 5s;
 /// ends that wait, so the read is repeated.
 constexpr Duration kLocalReadTimeout = 2s;
 
+/// How long a mutation waits for migrations to free space. It also ends `kSpaceWaitMargin` before
+/// the deadline, so that the error is ENOSPC and not a timeout.
+constexpr Duration kMaxSpaceWait = 10s;
+constexpr Duration kSpaceWaitMargin = 1s;
+
 constexpr size_t kBatchConcurrency = 16;
 
-bool is_retryable(int code) { return code == kOutcomeUnknown || code == kNotServing; }
+bool is_retryable(int code) {
+  return code == kOutcomeUnknown || code == kNotServing || code == kSpacePending;
+}
 
 }  // namespace
 
@@ -44,6 +51,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
   PendingMutation pending{.order = header.id.get_order()};
   if (is_mutation) pending_mutations_.push_back(pending);
 
+  TimePoint space_deadline = kNoDeadline;
   for (Backoff backoff(context_);; co_await backoff.wait()) {
     if (context_.get_view().get_assignment(shard).state == ShardState::kLost) {
       co_return make_error(ENODATA, "both copies of shard {} are lost", shard);
@@ -60,6 +68,12 @@ Task<Result<Encoded>> ShardClient::call_encoded(
       }
       Result<Encoded> reply = co_await context_.endpoint.call_encoded(
           *server, traits.message_type, traits.channel, encode_attempt(header), options);
+      if (reply.get_code() == kSpacePending) {
+        const TimePoint now = context_.executor.get_time();
+        space_deadline =
+            std::min({space_deadline, now + kMaxSpaceWait, options.deadline - kSpaceWaitMargin});
+        if (now >= space_deadline) co_return Error{ENOSPC};
+      }
       if (!is_retryable(reply.get_code())) co_return reply;
       ++header.attempt;
     } else if (is_mutation && scope.is_refusable && is_store_read_only() && header.attempt == 0) {

@@ -140,7 +140,8 @@ Task<Result<Reservation>> ShardServer::reserve_space(const ShardOperation& opera
   PrimaryShard& shard = *operation.shard_;
   Result<Reservation> reservation = co_await ledger_.reserve_space(shard.get_backup().node, space);
   // A failed node's copies can fill the survivors, although the application stores no more.
-  if (reservation.get_code() == ENOSPC && operation.written_range_ &&
+  const bool is_full = reservation.get_code() == ENOSPC || reservation.get_code() == kSpacePending;
+  if (is_full && operation.written_range_ &&
       shard.get_store().has_whole_blocks(*operation.written_range_)) {
     co_return co_await ledger_.reserve_space(shard.get_backup().node, space, /*is_overwrite=*/true);
   }

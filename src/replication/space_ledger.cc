@@ -38,6 +38,10 @@ double get_reprotection_fraction(const View& view, uint64_t capacity_bytes, uint
   return std::min({assigned_copies, share_and_one_copy, 0.5});
 }
 
+Error make_space_error(bool is_space_pending) {
+  return {is_space_pending ? kSpacePending : ENOSPC};
+}
+
 }  // namespace
 
 AccountedSpace Reservation::spend_on(NodeId backup) {
@@ -64,10 +68,10 @@ SpaceLedger::SpaceLedger(const NodeContext& context) : context_(context) {
 Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount,
                                                      bool is_overwrite) {
   const LeaseId id = get_account_id(backup);
-  for (bool is_backup_full = false;;) {
+  for (std::optional<Error> backup_error;;) {
     Account* account = find_account(backup, id);
     if (account == nullptr) co_return Error{kNotServing};
-    if (!has_space(amount, is_overwrite)) co_return Error{ENOSPC};
+    if (!has_space(amount, is_overwrite)) co_return make_space_error(is_space_pending_);
     const Space withheld = is_overwrite ? Space() : account->requested_for_overwrites;
     if (fits_in(amount + withheld, account->available_on_peer)) {
       account->available_on_peer -= amount;
@@ -76,7 +80,7 @@ Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount
       reservation.ledger_ = {this, Reservation::Holding{amount, backup, {id, amount}}};
       co_return reservation;
     }
-    if (is_backup_full) co_return Error{ENOSPC};
+    if (backup_error) co_return *backup_error;
     if (is_overwrite) account->requested_for_overwrites += amount;
     const auto reply =
         co_await context_.endpoint.call(backup, GrantSpace{{id, amount}, is_overwrite});
@@ -84,7 +88,7 @@ Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount
     if (is_overwrite && account != nullptr) account->requested_for_overwrites -= amount;
     if (!reply || reply->granted.account != id) co_return Error{kNotServing};
     record_grant(backup, reply->granted);
-    is_backup_full = reply->is_full;
+    if (reply->is_full) backup_error = make_space_error(reply->is_space_pending);
   }
 }
 
@@ -112,7 +116,7 @@ GrantSpace::Reply SpaceLedger::grant_space(NodeId primary, const GrantSpace& req
   if (account == nullptr) return {};
   const bool is_full = !has_space(request.missing.amount, request.is_for_overwrite);
   if (!is_full) extend_grant(*account, request.missing.amount);
-  return {record_spending(primary, {account->id}), is_full};
+  return {record_spending(primary, {account->id}), is_full, is_space_pending_};
 }
 
 void SpaceLedger::extend_grant(Account& account, Space amount) {

@@ -41,9 +41,13 @@ class SpaceLedger {
  public:
   explicit SpaceLedger(const NodeContext& context);
 
-  /// Secures `amount` on this node and on `backup`. Returns ENOSPC, or kNotServing if `backup` does
-  /// not answer. An overwrite frees as much as it takes, so it may borrow from re-protection.
+  /// Secures `amount` on this node and on `backup`. Returns ENOSPC or kSpacePending, or kNotServing
+  /// if `backup` does not answer. An overwrite frees as much as it takes, so it may borrow from
+  /// re-protection.
   Task<Result<Reservation>> reserve_space(NodeId backup, Space amount, bool is_overwrite = false);
+
+  /// States whether migrations from this node may soon free space.
+  void set_space_pending(bool is_pending) { is_space_pending_ = is_pending; }
 
   /// On a primary: notes the total that `backup` has granted.
   void record_grant(NodeId backup, const AccountedSpace& granted);
@@ -83,6 +87,7 @@ class SpaceLedger {
 
   const NodeContext& context_;
   Space promised_;  ///< Local reservations and unspent grants.
+  bool is_space_pending_ = false;
   absl::btree_map<NodeId, Account> accounts_;
 };
 
