@@ -9,7 +9,8 @@ namespace mayfly::ipc {
 namespace {
 
 TEST(SharedTableTest, ReaderNeverSeesTornEntry) {
-  alignas(kCacheLineSize) std::array<std::byte, 4 * kCacheLineSize> memory = {};
+  alignas(kCacheLineSize) std::array<std::byte, 4 * sizeof(SequenceLocked<AttributeEntry>)> memory =
+      {};
   SharedTable<AttributeEntry> table(memory);
   const std::jthread writer([table](const std::stop_token& stop) mutable {
     for (uint64_t value = 1; !stop.stop_requested(); ++value) {
