@@ -148,8 +148,9 @@ class PinTable {
 /// The start of the session region. The rest is the buffer, of which each slot owns an equal part.
 /// A large request also takes the parts of the following slots.
 struct alignas(4 * kKiB) SessionHeader {
-  /// The client that makes it non-zero sends a doorbell byte.
+  /// The client that makes it non-zero sends a doorbell byte, unless it then finds `is_polled` set.
   std::atomic<SlotMask> submitted_slots;
+  std::atomic<bool> is_polled;
   std::array<Slot, kSlotCount> slots;
   PinTable pins;
 };

@@ -38,13 +38,28 @@ void Session::receive_doorbell() {
   std::array<std::byte, 2 * kSlotCount> doorbells;
   const ssize_t count = ::recv(socket_->get(), doorbells.data(), doorbells.size(), MSG_DONTWAIT);
   if (count == 0 || (count < 0 && errno != EAGAIN)) {
+    is_polled_ = false;
     executor_.post([this] { executor_.spawn(end_session(shared_from_this())); });
     return;
   }
-  if (const SlotMask slots = header_.submitted_slots.exchange(0)) {
-    executor_.post([this, slots] { start_requests(slots); });
+  if (!std::exchange(is_polled_, true)) {
+    header_.is_polled = true;
+    IoThread::get_current()->poll_until_idle(shared_from_this());
   }
+  poll_events();
   socket_->wait_readable([self = shared_from_this()] { self->receive_doorbell(); });
+}
+
+bool Session::poll_events() {
+  if (!is_polled_ || header_.submitted_slots == 0) return false;
+  executor_.post([this, slots = header_.submitted_slots.exchange(0)] { start_requests(slots); });
+  return true;
+}
+
+void Session::end_polling() {
+  header_.is_polled = false;
+  poll_events();
+  is_polled_ = false;
 }
 
 void Session::start_requests(SlotMask slots) {

@@ -11,11 +11,12 @@
 namespace mayfly::ipc {
 
 /// The connection of one client process. The I/O thread that receives a doorbell starts the
-/// submitted requests, and whichever thread finishes a request wakes the client.
+/// submitted requests, and polls for more until it sleeps. Whichever thread finishes a request
+/// wakes the client.
 ///
 /// Its socket wait and its tasks own it, so it is destroyed once the client has disconnected and
 /// its handles are closed.
-class Session : public std::enable_shared_from_this<Session> {
+class Session final : public PolledSource, public std::enable_shared_from_this<Session> {
  public:
   Session(Executor& executor, const Context& context, MirrorWriter& mirror,
           SessionBudget::Reservation reservation, Mapping region,
@@ -26,6 +27,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
  private:
   void receive_doorbell();
+  bool poll_events() override;
+  void end_polling() override;
   void start_requests(SlotMask slots);
   void publish_lease();
   Task<> serve_slot(std::shared_ptr<Session> self, size_t index);
@@ -38,6 +41,7 @@ class Session : public std::enable_shared_from_this<Session> {
   const Mapping region_;
   SessionHeader& header_;  ///< The client can write anything here, at any time.
   const std::unique_ptr<PolledDescriptor> socket_;
+  bool is_polled_ = false;  ///< Belongs to the I/O thread.
 
   // Used on the executor.
   RequestHandler handler_;

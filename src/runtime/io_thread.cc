@@ -5,6 +5,7 @@
 #include <mutex>
 #include <system_error>
 #include <thread>
+#include <vector>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -40,6 +41,7 @@ struct IoThread::State {
   std::thread thread;
   std::mutex mutex;
   bool is_stopped = false;
+  std::vector<std::shared_ptr<PolledSource>> polled_sources;  ///< Belongs to `thread`.
 };
 
 Result<std::unique_ptr<IoThread>> IoThread::create(Duration poll_duration) {
@@ -91,16 +93,27 @@ void IoThread::run_loop(Duration poll_duration) {
   EventLoop& loop = state_->loop;
   const auto work_guard = asio::make_work_guard(loop.get_executor());
   while (loop.run_one() > 0) {
-    if (poll_duration == 0ns) continue;
     auto deadline = Clock::now() + poll_duration;
     while (Clock::now() < deadline) {
-      if (loop.poll() > 0) {
+      if (poll_events()) {
         deadline = Clock::now() + poll_duration;
       } else {
         std::this_thread::yield();
       }
     }
+    for (const auto& source : state_->polled_sources) source->end_polling();
+    state_->polled_sources.clear();
   }
+}
+
+bool IoThread::poll_events() {
+  bool has_events = state_->loop.poll_one() > 0;
+  for (const auto& source : state_->polled_sources) has_events |= source->poll_events();
+  return has_events && !state_->loop.stopped();
+}
+
+void IoThread::poll_until_idle(std::shared_ptr<PolledSource> source) {
+  state_->polled_sources.push_back(std::move(source));
 }
 
 struct PolledDescriptor::State : AsioDescriptor {

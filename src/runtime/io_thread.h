@@ -8,6 +8,18 @@
 
 namespace mayfly {
 
+/// A source of events that can be checked without a system call.
+class PolledSource {
+ public:
+  virtual ~PolledSource() = default;
+
+  /// Handles the pending events, and returns whether there were any.
+  virtual bool poll_events() = 0;
+
+  /// From now on the source must signal its events through a descriptor.
+  virtual void end_polling() = 0;
+};
+
 /// A thread that runs an event loop. Its callbacks run outside the executor and must not block.
 /// All methods are thread-safe.
 class IoThread {
@@ -24,6 +36,9 @@ class IoThread {
   void post(Callback callback);
   void post_after(Duration delay, Callback callback);
 
+  /// Polls `source` until this thread next sleeps. Only this thread may call it.
+  void poll_until_idle(std::shared_ptr<PolledSource> source);
+
   /// Runs the callbacks posted so far, joins the thread and destroys all waiting callbacks.
   /// Only one other thread may call it.
   void stop();
@@ -34,6 +49,7 @@ class IoThread {
 
   explicit IoThread(Duration poll_duration);
   void run_loop(Duration poll_duration);
+  bool poll_events();
 
   std::unique_ptr<State> state_;
 };
