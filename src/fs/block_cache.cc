@@ -45,6 +45,15 @@ Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, 
   co_return blocks;
 }
 
+void BlockCache::insert_small_file(const Attributes& file, const BlockList& contents) {
+  if (file.size > kBlockSize || !are_blocks_within(contents, 0, file.size) ||
+      !verify_blocks(contents))
+    return;
+  table_.insert_block({file.id, file.version, 0}, [&](std::span<std::byte> bytes) {
+    copy_blocks(contents, 0, bytes.first(file.size));
+  });
+}
+
 Task<uint64_t> BlockCache::read_from_table(const Reader& reader, uint64_t begin, uint64_t end,
                                            BlockList& blocks) {
   co_await RunUnlocked([&] {
@@ -135,7 +144,7 @@ std::shared_ptr<BlockCache::Fetch> BlockCache::start_fetch(const Reader& reader,
 
 Task<> BlockCache::run_fetch(Client& client, std::shared_ptr<Fetch> fetch, RequestScope scope) {
   const FileRef file = client.cache.get_file(fetch->range.file);
-  fetch->blocks = co_await read_chunks(client, fetch->range, scope);
+  fetch->blocks = co_await read_chunks(client, *file, fetch->range, file->backup_reads, scope);
   const bool is_unchanged =
       is_cacheable(client, *file) && file->inode.attributes.version == fetch->version;
   if (*fetch->blocks && !is_unchanged && !is_bug_planted("trimmed_data_reads_as_hole")) {

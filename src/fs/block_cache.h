@@ -28,6 +28,9 @@ class BlockCache {
   Task<uint64_t> suspend_table();
   void resume_table() { is_table_suspended_ = false; }
 
+  /// Caches a file of at most one block, unless `contents` fail their checksums.
+  void insert_small_file(const Attributes& file, const BlockList& contents);
+
  private:
   /// A request for whole blocks. It is linked while its result waits for a reader.
   struct Fetch : ListHook {

@@ -4,10 +4,10 @@
 
 namespace mayfly {
 
-/// Splits `range` at chunk boundaries.
-std::vector<FileRange> split_into_chunks(const Layout& layout, FileRange range);
-
-/// Reads a non-empty range from the shards of its chunks, and verifies it.
-Task<Result<BlockList>> read_chunks(Client& client, FileRange range, RequestScope scope);
+/// Reads a non-empty range of `file` from the shards of its chunks, and verifies it. With
+/// `backup_reads`, the caller must discard the result if the file has changed meanwhile.
+Task<Result<BlockList>> read_chunks(Client& client, const FileState& file, FileRange range,
+                                    std::optional<BackupReadGrant> backup_reads,
+                                    RequestScope scope);
 
 }  // namespace mayfly

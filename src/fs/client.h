@@ -3,6 +3,7 @@
 #include "fs/arrived_chunks.h"
 #include "fs/file_cache.h"
 #include "fs/listing_cache.h"
+#include "fs/locality_options.h"
 #include "fs/request_coalescer.h"
 #include "fs/transfer_memory.h"
 #include "metadata/import_source.h"
@@ -23,6 +24,7 @@ struct Client {
   FileCache& cache;
   BlockCache& blocks;
   const SpaceLedger& ledger;
+  LocalityOptions locality;
   TransferMemory memory{node.budget.client_bytes};
   RequestCoalescer coalescer{node};
   ListingCache listings{node.budget.metadata_cache_bytes / 8};

@@ -47,6 +47,11 @@ class ClusterFileSystem final : public FileSystem {
     return look_up_stored(directory, std::move(name));
   }
 
+  Task<Result<Attributes>> look_up_for_reading(FileId directory, std::string name) override {
+    if (may_be_importing(client_, directory)) return look_up_or_import(directory, std::move(name));
+    return look_up_stored(directory, std::move(name), /*requests_contents=*/true);
+  }
+
   Task<Result<Attributes>> get_attributes(FileId id) override {
     CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
     co_return co_await run_operation(get_current_attributes, std::ref(*file));
@@ -268,8 +273,10 @@ class ClusterFileSystem final : public FileSystem {
                      [=, this] { return run_operation(attempt, arguments...); });
   }
 
-  Task<Result<Attributes>> look_up_stored(FileId directory, std::string name) {
-    return get_attributes_of(run_operation(look_up_name, EntryName{directory, std::move(name)}));
+  Task<Result<Attributes>> look_up_stored(FileId directory, std::string name,
+                                          bool requests_contents = false) {
+    return get_attributes_of(
+        run_operation(look_up_name, EntryName{directory, std::move(name)}, requests_contents));
   }
 
   /// Importing the one name is quick, but only the whole listing proves that it does not exist.

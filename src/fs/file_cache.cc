@@ -84,7 +84,10 @@ void FileCache::install_name(const PendingGrant& pending, FileState& file, const
 void FileCache::install_inode(const PendingGrant& pending, FileState& file, InodeGrant grant) {
   file.update_inode(std::move(grant.state));
   if (file.inode.attributes.has_writer) pending.cache_.withdraw_attributes(file);
-  if (pending.is_valid_for(file.get_id())) file.hold = std::max(file.hold, grant.hold);
+  if (pending.is_valid_for(file.get_id())) {
+    file.hold = std::max(file.hold, grant.hold);
+    if (grant.hold == Hold::kDelegated) file.backup_reads = grant.backup_reads;
+  }
   // A sole survivor's reply omits the writers, so an earlier delegation must not keep it cached.
   if (grant.hold == Hold::kNone) file.hold = std::min(file.hold, Hold::kHeld);
 }

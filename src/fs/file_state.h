@@ -26,6 +26,9 @@ struct FileActivity {
   bool is_writer = false;       ///< The node is registered and has not been drained since.
   bool is_changing_registration = false;
   bool was_created_here = false;  ///< This node has received the reply to the file's create.
+  /// A request to extend the local range has no reply yet. Writes need that of a later `AddWriter`.
+  bool is_placement_unknown = false;
+  uint64_t written_end = 0;  ///< No write that this node has begun reaches beyond it.
   std::optional<WriteProgress> unpublished;
   std::vector<LockHolder> lock_holders;
   std::vector<ShardId> missing_entry_shards;  ///< For the next `AddEntryShard`.
@@ -36,7 +39,8 @@ struct FileActivity {
 struct FileState : ListHook {
   InodeState inode;  ///< Always has the id; the rest is current only under a delegation.
   Hold hold = Hold::kNone;
-  bool is_exported = false;  ///< The `CacheObserver` may have the attributes.
+  std::optional<BackupReadGrant> backup_reads;  ///< Of the latest delegation.
+  bool is_exported = false;                     ///< The `CacheObserver` may have the attributes.
   uint32_t reference_count = 0;
   uint64_t hold_serial = 0;       ///< Increases whenever the hold ends.
   std::optional<EntryName> name;  ///< Set while the entry is delegated.

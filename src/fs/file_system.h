@@ -61,6 +61,9 @@ class FileSystem {
   virtual Task<Result<Attributes>> look_up(FileId directory, std::string name) = 0;
   virtual Task<Result<Attributes>> get_attributes(FileId file) = 0;
 
+  /// As `look_up`, for a caller that reads the file next: a small file's data comes with the reply.
+  virtual Task<Result<Attributes>> look_up_for_reading(FileId directory, std::string name) = 0;
+
   /// As `get_attributes`, with the annotation of the same state of the inode.
   virtual Task<Result<AnnotatedAttributes>> get_annotated_attributes(FileId file) = 0;
 

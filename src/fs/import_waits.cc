@@ -1,7 +1,6 @@
 #include "fs/import_waits.h"
 
 #include "base/planted_bug.h"
-#include "fs/chunk_reads.h"
 
 namespace mayfly {
 namespace {
@@ -60,7 +59,11 @@ Task<Result<AwaitImport::Reply>> wait_for_chunk(Client& client, FileRange range,
 std::vector<FileRange> split_access(const Layout& layout, FileId file, uint64_t offset,
                                     uint64_t length) {
   if (offset > kMaxFileSize || length > kMaxIoSize) return {};
-  return split_into_chunks(layout, {file, offset, offset + length});
+  std::vector<FileRange> ranges;
+  for (const ChunkPiece& piece : ChunkMap{layout, file}.split_range(offset, offset + length)) {
+    ranges.push_back({file, piece.begin, piece.end});
+  }
+  return ranges;
 }
 
 /// Replaces `range` within `blocks` with the data of `source`.

@@ -1,6 +1,7 @@
 #include "fs/names.h"
 
 #include "base/planted_bug.h"
+#include "fs/block_cache.h"
 #include "metadata/whole_files.h"
 
 namespace mayfly {
@@ -51,13 +52,16 @@ struct FoundFile {
   bool has_current_inode = false;
 };
 
-Task<Status> send_look_up(Client& client, const EntryName& name, RequestScope scope,
-                          FoundFile& found) {
+Task<Status> send_look_up(Client& client, const EntryName& name, bool requests_contents,
+                          RequestScope scope, FoundFile& found) {
   found.file = client.cache.find_name(name);
   if (found.file) co_return {};
   const ShardId shard = get_entry_shard(client.node.layout, name);
   const PendingGrant pending(client.cache, shard, scope.lease);
-  CO_ASSIGN_OR_RETURN(EntryGrant grant, co_await client.shards.call(shard, LookUp{name}, scope));
+  CO_ASSIGN_OR_RETURN(EntryGrant grant,
+                      co_await client.shards.call(shard, LookUp{name, requests_contents}, scope));
+  if (grant.inode && grant.contents)
+    client.blocks.insert_small_file(grant.inode->state.attributes, *grant.contents);
   found = {client.cache.get_file(grant.file), grant.inode.has_value()};
   if (grant.is_delegated) client.cache.install_name(pending, *found.file, name);
   if (grant.inode) FileCache::install_inode(pending, *found.file, *std::move(grant.inode));
@@ -84,13 +88,14 @@ Task<Status> send_create(Client& client, const CreateEntry& request, RequestScop
 
 }  // namespace
 
-Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, RequestScope scope) {
+Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, bool requests_contents,
+                                   RequestScope scope) {
   FoundFile found{client.cache.find_name(name)};
   while (!found.file) {
     CO_RETURN_IF_ERROR(check_name(name.name));
     CO_RETURN_IF_ERROR(co_await client.coalescer.share_request(
         RequestCoalescer::make_key<LookUp>(name.directory, name.name), scope.deadline,
-        [&] { return send_look_up(client, name, scope, found); }));
+        [&] { return send_look_up(client, name, requests_contents, scope, found); }));
     if (!found.file) found.file = client.cache.find_name(name);
   }
   FileRef file = std::move(found.file);

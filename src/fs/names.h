@@ -6,8 +6,10 @@
 
 namespace mayfly {
 
-/// Returns the file of `name`, whose attributes are then current.
-Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, RequestScope scope);
+/// Returns the file of `name`, whose attributes are then current. With `requests_contents`, the
+/// same reply may bring a small file's data into the block cache.
+Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, bool requests_contents,
+                                   RequestScope scope);
 
 /// Returns the new file. This node is a writer of a regular one, and must close it.
 Task<Result<FileRef>> create_entry(Client& client, const CreateEntry& request, RequestScope scope);

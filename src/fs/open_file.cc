@@ -59,7 +59,7 @@ Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
     }
     // EROFS would tell the caller that the file still has its data.
     if (has_truncated) scope.is_refusable = false;
-    CO_RETURN_IF_ERROR(co_await (is_writable_ ? register_writer(client_, *file_, 0, scope)
+    CO_RETURN_IF_ERROR(co_await (is_writable_ ? register_writer(client_, *file_, {}, scope)
                                               : hold_file(client_, *file_, scope)));
     CO_RETURN_IF_ERROR(check_regular_file(file_->inode.attributes.type));
     is_opening_ = false;

@@ -25,8 +25,9 @@ Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t off
   }
   const bool was_held = file.hold != Hold::kNone;
   const uint64_t hold_serial = file.hold_serial;
-  CO_ASSIGN_OR_RETURN(BlockList blocks,
-                      co_await read_chunks(client, {file.get_id(), offset, end}, scope));
+  CO_ASSIGN_OR_RETURN(
+      BlockList blocks,
+      co_await read_chunks(client, file, {file.get_id(), offset, end}, std::nullopt, scope));
 
   // Missing data is a hole only if the file cannot have been truncated or freed meanwhile.
   const bool is_unchanged =

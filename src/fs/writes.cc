@@ -2,7 +2,7 @@
 
 #include "base/planted_bug.h"
 #include "base/task_group.h"
-#include "fs/chunk_reads.h"
+#include "fs/local_placement.h"
 
 namespace mayfly {
 namespace {
@@ -20,20 +20,30 @@ Task<Status> change_registration(FileActivity& activity, Deadline deadline, Task
   co_return status;
 }
 
-bool may_write(FileState& file, uint64_t chunk_count) {
-  return file.get_activity().is_writer && chunk_count <= file.inode.chunk_limit;
+/// Returns the request that must precede a write to `range`, if any.
+std::optional<AddWriter> plan_registration(const Client& client, FileState& file, FileRange range) {
+  const FileActivity& activity = file.get_activity();
+  const AddWriter request{file.get_id(),
+                          divide_rounding_up(range.end, client.node.layout.chunk_size),
+                          plan_local_range(client, file, range)};
+  const bool may_write = activity.is_writer && !activity.is_placement_unknown &&
+                         !request.local_range && request.chunk_count <= file.inode.chunk_limit;
+  return may_write ? std::nullopt : std::optional(request);
 }
 
-Task<Status> send_add_writer(Client& client, FileState& file, uint64_t chunk_count,
-                             RequestScope scope) {
-  if (may_write(file, chunk_count)) co_return {};
+Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
+  const std::optional<AddWriter> request = plan_registration(client, file, range);
+  if (!request) co_return {};
+  if (request->local_range && !is_bug_planted("write_ignores_unknown_placement")) {
+    file.get_activity().is_placement_unknown = true;
+  }
   const PendingGrant pending(client.cache, file.get_shard(), scope.lease);
-  CO_ASSIGN_OR_RETURN(
-      InodeGrant grant,
-      co_await client.shards.call(file.get_shard(), AddWriter{file.get_id(), chunk_count}, scope));
+  CO_ASSIGN_OR_RETURN(InodeGrant grant,
+                      co_await client.shards.call(file.get_shard(), *request, scope));
   if (!pending.is_valid_for(file.get_id()) || grant.hold == Hold::kNone) co_return Error{kConflict};
   FileCache::install_inode(pending, file, std::move(grant));
   file.get_activity().is_writer = true;
+  file.get_activity().is_placement_unknown = false;
   co_return {};
 }
 
@@ -75,14 +85,15 @@ Task<> hold_until_cancelled(Client& client, [[maybe_unused]] FileRef file, Shard
   co_await client.shards.wait_for_cancellations(shard);
 }
 
-Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, uint64_t offset,
+Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
                          std::span<const std::byte> bytes, const ByteMask* mask,
                          RequestScope scope) {
-  const uint64_t chunk_index = offset / client.node.layout.chunk_size;
-  const ShardId shard = client.node.layout.get_chunk_shard(file.get_id(), chunk_index);
-  progress.end = offset + bytes.size();
+  const uint64_t offset = piece.begin;
+  const ShardId shard = piece.shard;
+  progress.end = piece.end;
   WriteData request{{{file.get_id(), offset, progress.end}}};
-  if (chunk_index == 0) request.progress = progress;
+  if (offset < client.node.layout.chunk_size && !piece.is_in_local_range)
+    request.progress = progress;
   co_await RunUnlocked(
       [&] {
         request.update.blocks = make_blocks(offset, bytes);
@@ -112,26 +123,26 @@ Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, 
                           RequestScope scope) {
   const WriteProgress progress{.generation = generation,
                                .mtime_ns = client.node.executor.get_wall_time_ns()};
-  const auto ranges =
-      split_into_chunks(client.node.layout, {file.get_id(), offset, offset + bytes.size()});
-  co_return co_await run_concurrently(ranges.size(), ranges.size(), [&](size_t index) {
-    const FileRange& range = ranges[index];
-    return write_chunk(client, file, progress, range.begin,
-                       bytes.subspan(range.begin - offset, range.end - range.begin), mask, scope);
+  const std::vector<ChunkPiece> pieces =
+      ChunkMap{client.node.layout, file.get_id(), file.inode.local_range}.split_range(
+          offset, offset + bytes.size());
+  co_return co_await run_concurrently(pieces.size(), pieces.size(), [&](size_t index) {
+    const ChunkPiece& piece = pieces[index];
+    return write_chunk(client, file, progress, piece,
+                       bytes.subspan(piece.begin - offset, piece.end - piece.begin), mask, scope);
   });
 }
 
 }  // namespace
 
-Task<Status> register_writer(Client& client, FileState& file, uint64_t end, RequestScope scope) {
-  const uint64_t chunk_count = divide_rounding_up(end, client.node.layout.chunk_size);
-  if (may_write(file, chunk_count)) co_return {};
+Task<Status> register_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
+  if (!plan_registration(client, file, range)) co_return {};
   // An earlier change cannot complete while this node is alone.
   if (file.get_activity().is_changing_registration && client.node.membership.is_sole_survivor()) {
     co_return Error{scope.is_refusable && client.shards.is_store_read_only() ? EROFS : kConflict};
   }
   co_return co_await change_registration(file.get_activity(), scope.deadline,
-                                         send_add_writer(client, file, chunk_count, scope));
+                                         send_add_writer(client, file, range, scope));
 }
 
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
@@ -139,7 +150,9 @@ Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
                         RequestScope scope) {
   if (bytes.empty()) co_return {};
   if (offset > kMaxFileSize - bytes.size()) co_return Error{EFBIG};
-  CO_RETURN_IF_ERROR(co_await register_writer(client, file, offset + bytes.size(), scope));
+  const FileRange range{file.get_id(), offset, offset + bytes.size()};
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, range, scope));
+  file.activity->written_end = std::max(file.activity->written_end, range.end);
   const MutationGuard guard(file);
   co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, mask, scope);
 }
@@ -148,7 +161,8 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
                                    std::span<const std::byte> bytes,
                                    std::optional<AppendReservation>& reservation,
                                    RequestScope scope) {
-  CO_RETURN_IF_ERROR(co_await register_writer(client, file, 0, scope));
+  file.get_activity().written_end = kMaxFileSize;  // The offset is not known yet.
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, {}, scope));
   const MutationGuard guard(file);
   const uint64_t generation = file.inode.generation;
   if (!reservation || reservation->generation != generation) {

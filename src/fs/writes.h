@@ -12,8 +12,8 @@ struct AppendReservation {
   uint64_t generation = 0;
 };
 
-/// Registers this node as a writer of the bytes before offset `end`, unless it is one already.
-Task<Status> register_writer(Client& client, FileState& file, uint64_t end, RequestScope scope);
+/// Registers this node as a writer of `range`, which may be empty, unless it is one already.
+Task<Status> register_writer(Client& client, FileState& file, FileRange range, RequestScope scope);
 
 /// A null `mask` selects all of `bytes`.
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,

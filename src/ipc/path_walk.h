@@ -23,6 +23,9 @@ class PathWalk {
   /// Returns the file that the path names. With `follows_symlink`, that is never a symlink.
   Task<Result<Attributes>> resolve_file(bool follows_symlink);
 
+  /// Announces that the caller reads the file next. See `FileSystem::look_up_for_reading`.
+  void request_contents() { requests_contents_ = true; }
+
   /// Returns the last component and its directory, which the user may change. `resolve_file` may
   /// be called afterwards.
   Task<Result<EntryName>> resolve_writable_entry();
@@ -39,6 +42,7 @@ class PathWalk {
   std::string_view remaining_ = path_;
   absl::InlinedVector<Attributes, 4> ancestry_;  ///< From the start to the current file.
   int symlink_count_ = 0;
+  bool requests_contents_ = false;
 };
 
 }  // namespace mayfly::ipc

@@ -115,6 +115,7 @@ Task<Result<OpenedFile>> RequestHandler::create_new_file(const Request& request,
 
 Task<Result<OpenedFile>> RequestHandler::open_existing_file(const Request& request,
                                                             PathWalk& walk) {
+  if (request.operation == Operation::kOpenForPin) walk.request_contents();
   CO_ASSIGN_OR_RETURN(const Attributes file,
                       co_await walk.resolve_file(!has_flag(request, O_NOFOLLOW)));
   const OpenOptions options = make_open_options(request.flags);

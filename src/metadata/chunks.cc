@@ -13,15 +13,10 @@ namespace {
 
 constexpr size_t kTrimConcurrency = 32;
 
-/// Returns, once each, the shards of the chunks from `offset` up to `chunk_limit`.
-std::vector<ShardId> list_chunk_shards(const Layout& layout, FileId file, uint64_t offset,
-                                       uint64_t chunk_limit) {
-  std::vector<ShardId> shards;
-  for (uint64_t index = offset / layout.chunk_size;
-       index < chunk_limit && shards.size() < layout.shard_count; ++index) {
-    shards.push_back(layout.get_chunk_shard(file, index));
-  }
-  return shards;
+std::vector<ShardId> list_chunk_shards(const MetadataShard& shard, const FileChunks& chunks,
+                                       uint64_t offset) {
+  return ChunkMap{shard.get_context().layout, chunks.file, chunks.local_range}.list_shards(
+      offset, chunks.chunk_limit);
 }
 
 Result<WriteData::Reply> submit_write(MetadataOperation operation, WriteData& request) {
@@ -115,20 +110,39 @@ Task<Status> serve_request(MetadataOperation operation, const TrimData& request)
   co_return operation.attempt.submit_with_reply(std::move(mutation));
 }
 
+Task<std::optional<BlockList>> read_small_file(MetadataShard& shard, const InodeState& inode) {
+  const Attributes& file = inode.attributes;
+  const FileRange range{file.id, 0, file.size};
+  // The data of a pending mutation is not applied yet, although its inode is.
+  const bool is_settled =
+      !file.has_writer && !file.is_importing && !shard.get_primary().has_pending_mutations();
+  if (file.type != FileType::kRegular || file.size == 0 || file.size > kBlockSize ||
+      inode.local_range || !is_settled || !shard.get_store().is_resident(range)) {
+    co_return std::nullopt;
+  }
+  Result<BlockList> blocks = co_await shard.get_store().read_blocks(range);
+  // No reply memory is reserved, and fragments may refer to many buffers.
+  if (!blocks || count_buffer_bytes(*blocks) > kBlockSize) co_return std::nullopt;
+  co_return *std::move(blocks);
+}
+
 void add_trim(Mutation& mutation, FileId file, uint64_t offset) {
   mutation.data.push_back({{file, offset, kMaxFileSize}});
 }
 
-Task<Status> trim_chunks(MetadataShard& shard, FileId file, uint64_t offset, uint64_t chunk_limit) {
-  const auto shards = list_chunk_shards(shard.get_context().layout, file, offset, chunk_limit);
+bool has_remote_chunks(const Inode& inode) { return inode.chunk_limit > 1 || inode.local_range; }
+
+Task<Status> trim_chunks(MetadataShard& shard, FileChunks chunks, uint64_t offset) {
+  std::vector<ShardId> shards = list_chunk_shards(shard, chunks, offset);
+  std::erase(shards, get_inode_shard(chunks.file));
   co_return co_await run_concurrently(shards.size(), kTrimConcurrency, [&](size_t index) {
-    return shard.update_shard(shards[index], TrimData{file, offset});
+    return shard.update_shard(shards[index], TrimData{chunks.file, offset});
   });
 }
 
 Task<Result<uint64_t>> measure_size(MetadataShard& shard, FileId file, const Inode& inode) {
   const auto shards =
-      list_chunk_shards(shard.get_context().layout, file, inode.size, inode.chunk_limit);
+      list_chunk_shards(shard, {file, inode.chunk_limit, inode.local_range}, inode.size);
   CO_ASSIGN_OR_RETURN(std::vector<uint64_t> ends,
                       co_await shard.call_shards(shards, GetDataEnd{file}));
   ends.push_back(inode.size);

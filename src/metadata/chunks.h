@@ -11,11 +11,18 @@ Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadDat
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const GetDataEnd& request);
 Task<Status> serve_request(MetadataOperation operation, const TrimData& request);
 
+/// Returns the contents of a file of at most one block that has no writer, if they are in this
+/// shard's RAM.
+Task<std::optional<BlockList>> read_small_file(MetadataShard& shard, const InodeState& inode);
+
 /// Makes `mutation` erase its shard's data of `file` from `offset` on.
 void add_trim(Mutation& mutation, FileId file, uint64_t offset);
 
-/// Erases the data of `file` from `offset` on, in the shards of its first `chunk_limit` chunks.
-Task<Status> trim_chunks(MetadataShard& shard, FileId file, uint64_t offset, uint64_t chunk_limit);
+/// Returns whether a shard other than the inode's may hold data of the file.
+bool has_remote_chunks(const Inode& inode);
+
+/// Erases the data from `offset` on in the shards of `chunks`, apart from the inode's.
+Task<Status> trim_chunks(MetadataShard& shard, FileChunks chunks, uint64_t offset);
 
 /// Returns the size of `file` with all stored data, published or not.
 Task<Result<uint64_t>> measure_size(MetadataShard& shard, FileId file, const Inode& inode);

@@ -1,6 +1,7 @@
 #include "metadata/entries.h"
 
 #include "base/planted_bug.h"
+#include "metadata/chunks.h"
 #include "metadata/entry_condition.h"
 #include "metadata/inodes.h"
 #include "metadata/intents.h"
@@ -100,7 +101,10 @@ Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp
   if (!latched.entry) co_return Error{ENOENT};
   EntryGrant grant{latched.entry->file, latched.entry->type};
   if (operation.shard.has_inode_of(grant.file)) {
-    CO_ASSIGN_OR_RETURN(grant.inode, co_await grant_inode(operation, grant.file));
+    CO_ASSIGN_OR_RETURN(const InodeGrant inode, co_await grant_inode(operation, grant.file));
+    if (request.requests_contents)
+      grant.contents = co_await read_small_file(operation.shard, inode.state);
+    grant.inode = inode;
   }
   grant.is_delegated =
       !operation.attempt.is_read_only() &&

@@ -84,8 +84,9 @@ void HolderTable::remove_holder(FileId file, const RequestId& request) {
   --node_total_;
 }
 
-bool HolderTable::has_holders(FileId file) const {
-  const auto row = rows_.lower_bound({file, {}});
+bool HolderTable::has_holders(FileId file, size_t min_count) const {
+  auto row = rows_.lower_bound({file, {}});
+  while (row != rows_.end() && --min_count > 0) ++row;
   return row != rows_.end() && row->first.first == file;
 }
 

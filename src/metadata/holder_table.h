@@ -33,7 +33,7 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
   /// Removes the sender of `request`, unless a later request may have added it.
   void remove_holder(FileId file, const RequestId& request);
 
-  bool has_holders(FileId file) const;
+  bool has_holders(FileId file, size_t min_count = 1) const;
 
   /// Waits until the selected holders, apart from `exempt`, have dropped `file` from their caches
   /// or are evicted. The caller must keep new holders out meanwhile.

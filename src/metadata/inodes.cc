@@ -10,9 +10,12 @@
 namespace mayfly {
 namespace {
 
+constexpr size_t kMinHotHolderCount = 4;
+
 Task<Status> finish_truncate(MetadataShard& shard, FileId file, Inode& inode) {
   CO_RETURN_IF_ERROR(co_await shard.get_primary().wait_for_commit());
-  CO_RETURN_IF_ERROR(co_await trim_chunks(shard, file, inode.size, inode.chunk_limit));
+  CO_RETURN_IF_ERROR(
+      co_await trim_chunks(shard, {file, inode.chunk_limit, inode.local_range}, inode.size));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   inode.needs_trim = false;
   // `chunk_limit` stays: a write that timed out may still arrive, and must be freed with the file.
@@ -28,7 +31,8 @@ void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size
   inode.annotation.clear();
   inode.mtime_ns = inode.ctime_ns;
   inode.is_damaged = inode.is_damaged && size > 0;
-  inode.needs_trim = inode.chunk_limit > 1;
+  inode.needs_trim = has_remote_chunks(inode);
+  inode.is_placement_final = true;
   ++inode.generation;
   if (size == 0) inode.emptied_generation = inode.generation;
   add_trim(mutation, file, size);
@@ -70,8 +74,8 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .has_several_writers = inode.writers.size() > 1,
                               .is_damaged = inode.is_damaged,
                               .is_importing = inode.is_importing};
-  return {attributes,        inode.generation,     inode.emptied_generation,
-          inode.chunk_limit, inode.symlink_target, inode.annotation};
+  return {attributes,        inode.generation,         inode.emptied_generation, inode.chunk_limit,
+          inode.local_range, inode.is_placement_final, inode.symlink_target,     inode.annotation};
 }
 
 Task<Result<Inode>> settle_inode(MetadataShard& shard, FileId file) {
@@ -100,7 +104,11 @@ Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file) {
     co_return co_await read_inode_as_survivor(operation.shard, file);
   }
   CO_ASSIGN_OR_RETURN(const Inode inode, co_await settle_inode(operation.shard, file));
-  co_return InodeGrant{make_inode_state(file, inode), grant_hold(operation, file, inode)};
+  const BackupReadGrant backup_reads{
+      operation.shard.get_context().get_epoch(),
+      operation.shard.get_holders().has_holders(file, kMinHotHolderCount)};
+  co_return InodeGrant{make_inode_state(file, inode), grant_hold(operation, file, inode),
+                       backup_reads};
 }
 
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetInode& request) {

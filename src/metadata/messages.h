@@ -26,6 +26,8 @@ struct InodeState {
   uint64_t generation = 0;
   uint64_t emptied_generation = 0;
   uint64_t chunk_limit = 0;
+  std::optional<LocalRange> local_range;
+  bool is_placement_final = false;
   std::string symlink_target;
   std::string annotation;
 };
@@ -36,16 +38,24 @@ enum class Hold : uint8_t {
   kDelegated,  ///< It does so before any change, apart from those of this node's own writes.
 };
 
+/// What the holder of a delegation needs to read a file without writers from backups.
+struct BackupReadGrant {
+  Epoch epoch;          ///< The primary's, which covers all writes to the file.
+  bool is_hot = false;  ///< Several other nodes hold the file.
+};
+
 struct InodeGrant {
   InodeState state;
   Hold hold = Hold::kNone;
+  std::optional<BackupReadGrant> backup_reads;
 };
 
 struct EntryGrant {
   FileId file;
   FileType type = FileType::kRegular;
-  bool is_delegated = false;        ///< The primary sends a `Recall` before the entry changes.
-  std::optional<InodeGrant> inode;  ///< Present if the inode is in the entry's shard.
+  bool is_delegated = false;          ///< The primary sends a `Recall` before the entry changes.
+  std::optional<InodeGrant> inode;    ///< Present if the inode is in the entry's shard.
+  std::optional<BlockList> contents;  ///< Of the whole file, in the version of `inode`.
 };
 
 struct LookUp {
@@ -53,6 +63,7 @@ struct LookUp {
   using Reply = EntryGrant;
 
   EntryName name;
+  bool requests_contents = false;  ///< See `read_small_file`.
 };
 
 /// Creates an entry and its inode, or fails with EEXIST. The sender becomes a writer of a new
@@ -158,6 +169,9 @@ struct AddWriter {
 
   FileId file;
   uint64_t chunk_count = 0;
+  /// Replaces the inode's, unless its placement is final. A request without one makes it final, so
+  /// that a delayed earlier request cannot move what the sender writes next.
+  std::optional<LocalRange> local_range;
 };
 
 /// The effect of a node's writes on an inode.
@@ -231,7 +245,7 @@ struct WriteData {
   using Reply = std::optional<InodeState>;
 
   DataUpdate update;
-  std::optional<WriteProgress> progress;  ///< For chunk 0: is published in the same mutation.
+  std::optional<WriteProgress> progress;  ///< Beside the inode: is published with the data.
   std::optional<ByteMask> mask;           ///< The bytes outside it keep their stored values.
 
   bool is_valid() const { return !mask || update.range.end - update.range.begin <= kMaxIoSize; }

@@ -22,8 +22,8 @@ std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation
   erase_locks(shard, mutation, file);
   if (inode.is_importing) erase_import(shard.get_store(), mutation, file);
   add_trim(mutation, file, 0);
-  if (inode.chunk_limit <= 1) return std::nullopt;
-  return EraseChunksIntent{file, inode.chunk_limit};
+  if (!has_remote_chunks(inode)) return std::nullopt;
+  return EraseChunksIntent{{file, inode.chunk_limit, inode.local_range}};
 }
 
 }  // namespace
@@ -78,8 +78,7 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const OrphanInte
 }
 
 Task<Status> run_intent(MetadataShard& shard, TransactionId id, const EraseChunksIntent& intent) {
-  CO_RETURN_IF_ERROR(co_await trim_chunks(shard, intent.file, shard.get_context().layout.chunk_size,
-                                          intent.chunk_limit));
+  CO_RETURN_IF_ERROR(co_await trim_chunks(shard, intent.chunks, 0));
   co_return erase_intent(shard, id);
 }
 

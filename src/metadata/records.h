@@ -14,7 +14,7 @@
 #include <variant>
 
 #include "metadata/attributes.h"
-#include "placement/layout.h"
+#include "placement/chunk_map.h"
 #include "replication/request.h"
 
 namespace mayfly {
@@ -84,6 +84,9 @@ struct Inode {
   uint64_t emptied_generation = 0;  ///< The generation that the last truncate to size 0 began.
   uint64_t chunk_limit = 1;  ///< No chunk from this index on holds data. Writers raise it first.
   uint64_t append_end = 0;   ///< The end of the last range that was assigned to an append.
+  std::optional<LocalRange> local_range;
+  /// Until this is set, only the creator has written, and it may extend `local_range`.
+  bool is_placement_final = false;
   std::vector<LeasedNode> writers;
   uint32_t registration_count = 0;  ///< See `Attributes`.
 
@@ -105,10 +108,16 @@ struct OrphanIntent {
   FileId file;
 };
 
-/// Erases the chunks of a freed inode.
-struct EraseChunksIntent {
+/// The fields of an inode that locate its data.
+struct FileChunks {
   FileId file;
   uint64_t chunk_limit = 0;
+  std::optional<LocalRange> local_range;
+};
+
+/// Erases the chunks of a freed inode.
+struct EraseChunksIntent {
+  FileChunks chunks;
 };
 
 /// Moves the prepared entry `source`.

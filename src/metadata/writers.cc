@@ -20,6 +20,20 @@ bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
   return true;
 }
 
+/// Returns whether `inode` has changed.
+bool update_placement(Inode& inode, const std::optional<LocalRange>& requested,
+                      uint64_t chunk_size) {
+  if (inode.is_placement_final && !is_bug_planted("final_placement_changes")) return false;
+  if (requested) {
+    if (requested->end > inode.local_range.value_or(LocalRange()).end)
+      inode.local_range = requested;
+    inode.chunk_limit = std::max(inode.chunk_limit, requested->end / chunk_size);
+  } else {
+    inode.is_placement_final = true;
+  }
+  return true;
+}
+
 /// Reloads `inode`, raises its size to the end of the stored data, and returns whether it grew.
 Task<Result<bool>> extend_over_chunks(MetadataShard& shard, FileId file, Inode& inode) {
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(shard, file, inode));
@@ -66,7 +80,9 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
     inode.annotation.clear();
     inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
   }
-  if (raise_chunk_limit(inode, request.chunk_count) || is_new) {
+  const bool has_new_placement = update_placement(
+      inode, is_new ? std::nullopt : request.local_range, shard.get_context().layout.chunk_size);
+  if (raise_chunk_limit(inode, request.chunk_count) || has_new_placement || is_new) {
     Mutation mutation;
     put_inode(mutation, file, inode);
     CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));

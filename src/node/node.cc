@@ -5,6 +5,7 @@
 #include "fs/cluster_file_system.h"
 #include "fs/import_control.h"
 #include "metadata/metadata_service.h"
+#include "replication/backup_reads.h"
 #include "replication/rebalancer.h"
 
 namespace mayfly {
@@ -32,6 +33,8 @@ Node::Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store
           new Components{{executor, endpoint, membership, store, options.layout, options.budget},
                          options.io_timeout,
                          options.block_cache_region}) {
+  components_->client.locality = options.locality;
+  serve_backup_reads(components_->context, components_->replicas);
   start_client(components_->client);
   executor.spawn(lend_cache_memory(components_->client));
   if (options.rebalances) executor.spawn(components_->rebalancer.run_rounds());

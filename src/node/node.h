@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "fs/file_system.h"
+#include "fs/locality_options.h"
 #include "membership/membership.h"
 #include "placement/layout.h"
 #include "replication/traffic_counters.h"
@@ -22,6 +23,7 @@ struct NodeOptions {
   /// Zeroed memory for cached file data (see fs/block_table.h). It must outlive the node.
   std::span<std::byte> block_cache_region;
   bool rebalances = true;  ///< Directed tests clear it to keep each copy on a known node.
+  LocalityOptions locality;
 };
 
 /// The protocol stack of one node above membership and storage: shard replicas, the metadata and

@@ -37,6 +37,18 @@ TEST_F(BlockCacheTest, ThirdReadOfARangeSendsNoRequest) {
   }
 }
 
+TEST_F(BlockCacheTest, LookupBringsTheCurrentDataOfASmallFile) {
+  const EntryName name = cluster.make_name();
+  for (const std::string expected : {"old", "new"}) {
+    cluster.observer.store_file(name, expected).get();
+    cluster.run_briefly();
+    cluster.take_requests();
+    client.call(&FileSystem::look_up_for_reading, name.directory, name.name).get();
+    EXPECT_EQ(client.load_file(name).get(), expected);
+    EXPECT_EQ(cluster.take_requests().size(), 1);
+  }
+}
+
 TEST_F(BlockCacheTest, ConcurrentReadsShareOneFetch) {
   const auto first = client.read_file(handle, 100'000, 48'000);
   expect_contents(100'000, 48'000);

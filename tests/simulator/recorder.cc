@@ -57,7 +57,7 @@ Task<Status> Recorder::call_file_system(Operation& operation) {
   const auto store = std::bind_front(store_attributes, std::ref(operation));
   switch (operation.kind) {
     case kLookUp:
-      co_return store(co_await files.look_up(directory, name));
+      co_return store(co_await files.look_up_for_reading(directory, name));
     case kCreate:
       co_return store_handle(
           operation, co_await files.create_file(directory, name, checker::kInitialMode, options));

@@ -63,7 +63,8 @@ SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedNetwork& network,
               .budget = options.budget,
               .io_timeout = options.io_timeout,
               .block_cache_region = block_cache_region_,
-              .rebalances = options.rebalances}) {
+              .rebalances = options.rebalances,
+              .locality = options.locality}) {
   if (options.attach_services) services_ = options.attach_services(*this);
 }
 

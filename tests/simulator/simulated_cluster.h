@@ -25,6 +25,7 @@ struct ClusterOptions {
                          .front_end_bytes = 4 * kMiB,
                          .staging_bytes = 4 * kMiB,
                          .metadata_cache_bytes = kMiB};
+  LocalityOptions locality;
   uint64_t disk_bytes = 0;
   Duration io_timeout = 60s;
   Duration lease_duration = 2s;

@@ -1,0 +1,63 @@
+#include "replication/backup_reads.h"
+
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+#include "metadata/messages.h"
+
+namespace mayfly {
+namespace {
+
+ClusterOptions make_options() {
+  ClusterOptions options = make_test_options();
+  options.chunk_size = kMiB;
+  options.locality.reads_backups = true;
+  return options;
+}
+
+TEST(BackupReadsTest, NodeReadsItsOwnBackupCopy) {
+  TestCluster cluster(make_options());
+  const TestFile file = cluster.add_file("data");
+  EXPECT_EQ(cluster.get_client(kBackup).load_file(file.name).get(), "data");
+  EXPECT_EQ(count_requests<ReadData>(cluster.take_requests()), 0);
+}
+
+TEST(BackupReadsTest, FileWithAWriterIsReadFromThePrimary) {
+  TestCluster cluster(make_options());
+  const TestFile file = cluster.add_file("data");
+  cluster.client.open_file(file.id, kWritable).get();
+  EXPECT_EQ(cluster.get_client(kBackup).load_file(file.name).get(), "data");
+  EXPECT_EQ(count_requests<ReadData>(cluster.take_requests()), 1);
+}
+
+TEST(BackupReadsTest, EvictedBackupDoesNotServeItsOldCopy) {
+  const auto scenario = [] {
+    TestCluster cluster(make_options());
+    const TestFile file = cluster.add_file("old");
+    const ReadSettledData request{cluster.find_shard(kMainShard), {}, {file.id, 0, 3}};
+    cluster.evict_without_notice(kBackup);
+    Endpoint& endpoint = cluster.get_node(kClient).get_endpoint();
+    return cluster.client.start_task(endpoint.call(kBackup, request)).get_code();
+  };
+  EXPECT_EQ(scenario(), kNotServing);
+  EXPECT_EQ(run_with_bug("stale_backup_serves_reads", scenario), 0);
+}
+
+TEST(BackupReadsTest, BothCopiesServeAHotFile) {
+  ClusterOptions options = make_options();
+  options.node_count = 20;
+  TestCluster cluster(options);
+  const EntryName name{kRootDirectory, "flat-field"};
+  const std::string contents = make_contents(kMinBulkBytes);
+  cluster.client.store_file(name, contents).get();
+  cluster.run_briefly();
+  for (uint32_t rank = 0; rank < options.node_count; ++rank) {
+    EXPECT_TRUE(cluster.get_client({rank}).load_file(name).get() == contents);
+  }
+  const std::vector<FrameSummary> requests = cluster.take_requests();
+  EXPECT_LE(count_requests<ReadData>(requests), 12);
+  EXPECT_GE(count_requests<ReadSettledData>(requests), 6);
+}
+
+}  // namespace
+}  // namespace mayfly
