@@ -20,3 +20,7 @@ def run_job(node_count: int, memory: str, command: list[str]) -> None:
 def get_status() -> Any:
     """Returns the status of the store whose job this process belongs to."""
     return json.loads(subprocess.check_output([EXECUTABLE, "status", "--json"]))
+
+
+def count_requests() -> int:
+    return sum(node["requests_served"] for node in get_status()["nodes"])

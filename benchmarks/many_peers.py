@@ -1,8 +1,8 @@
 """Measures the peak memory and the descriptors of a daemon that all other nodes talk to at once.
 
-Every node writes and reads one file and creates another in one directory, before and after the
+Every node writes and reads one file and creates others in one directory, before and after the
 shared file's primary is filled. That node then writes and reads files on all nodes, and lists the
-directory in 64 threads.
+directory with 1 and with 64 processes.
 """
 
 import argparse
@@ -11,6 +11,7 @@ import itertools
 import json
 import os
 import re
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,13 +19,14 @@ from typing import Any
 
 from tools.fault_cluster.cluster import MIB
 
-from .local_store import get_status, run_job
+from .local_store import count_requests, get_status, run_job
 
 # The transport has separate connections for transfers of these two sizes.
 CONTENTS = bytes(range(256)) * 1024
 TRANSFER_SIZES = (256, len(CONTENTS))
 LISTING_COUNT = 64
 FILES_PER_PEER = 4
+ENTRIES_PER_PEER = 16
 CHUNK_BYTES = 4 * MIB
 FREE_BYTES = 3 * MIB
 
@@ -40,7 +42,8 @@ def write_and_read(path: str) -> None:
 
 def run_peer(rank: int, mount: str) -> None:
     write_and_read(f"{mount}/shared")
-    Path(f"{mount}/directory/{rank}").touch()
+    for index in range(ENTRIES_PER_PEER):
+        Path(f"{mount}/directory/{rank * ENTRIES_PER_PEER + index}").write_bytes(b"")
 
 
 def run_peers(mounts: list[str]) -> None:
@@ -68,14 +71,22 @@ def use_temporary_file(path: str) -> None:
     os.unlink(path)
 
 
-def run_hot_node(mount: str, node_count: int) -> None:
+def use_all_nodes(mount: str, node_count: int) -> None:
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(use_temporary_file,
                       [f"{mount}/{index}" for index in range(FILES_PER_PEER * node_count)]))
-    with ThreadPoolExecutor(LISTING_COUNT) as pool:
-        for names in pool.map(os.listdir, [f"{mount}/directory"] * LISTING_COUNT):
-            if sorted(map(int, names)) != list(range(node_count)):
-                raise RuntimeError(f"a listing has {len(names)} names, not one for each rank")
+
+
+def count_listing_requests(mount: str, entry_count: int, process_count: int) -> int:
+    def list_names(directory: str) -> None:
+        names = subprocess.check_output(["ls", "-U", directory]).split()
+        if sorted(map(int, names)) != list(range(entry_count)):
+            raise RuntimeError(f"a listing has {len(names)} names, not those below {entry_count}")
+
+    previous_count = count_requests()
+    with ThreadPoolExecutor(process_count) as pool:
+        list(pool.map(list_names, [f"{mount}/directory"] * process_count))
+    return count_requests() - previous_count
 
 
 def measure_process(pid: int) -> dict[str, float]:
@@ -94,13 +105,17 @@ def measure_store() -> dict[str, Any]:
     fill_primary(f"{hot_node['mount']}/shared", len(nodes))
     run_peers(mounts)
     after_serving = measure_process(hot_node["pid"])
-    run_hot_node(hot_node["mount"], len(nodes))
+    use_all_nodes(hot_node["mount"], len(nodes))
+    entry_count = ENTRIES_PER_PEER * len(nodes)
+    listing_requests = {count: count_listing_requests(hot_node["mount"], entry_count, count)
+                        for count in (1, LISTING_COUNT)}
     return {"idle": idle[hot_node["rank"]], "after_serving_all": after_serving,
             "after_calling_all": measure_process(hot_node["pid"]),
             "stored_mib": get_status()["nodes"][hot_node["rank"]]["memory_used_bytes"] // MIB,
             "highest_peak_resident_mib": max(measure_process(node["pid"])["peak_resident_mib"]
                                              for node in nodes),
-            "view_changes": get_status()["epoch"] - 1}
+            "requests_by_listing_count": listing_requests,
+            "evictions": get_status()["evictions"]}
 
 
 def main() -> None:

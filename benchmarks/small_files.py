@@ -17,7 +17,7 @@ from typing import Any
 
 from tools.fault_cluster.cluster import EXECUTABLE
 
-from .local_store import get_status, run_job
+from .local_store import count_requests, get_status, run_job
 
 FILE_SIZE = 100
 FILES_PER_DIRECTORY = 2000
@@ -71,7 +71,7 @@ def read_totals() -> dict[str, float]:
     return {
         "wall_us": time.monotonic() * 1e6,
         "daemon_cpu_us": tick_count * 1e6 / os.sysconf("SC_CLK_TCK"),
-        "requests": sum(node["requests_served"] for node in nodes),
+        "requests": count_requests(),
         "stored_bytes": sum(node["memory_used_bytes"] for node in nodes),
         "resident_bytes": sum(int(fields[21]) for fields in stats) * os.sysconf("SC_PAGE_SIZE"),
     }
@@ -99,7 +99,7 @@ def measure_phases(archive: str, file_count: int, process_count: int) -> dict[st
                         for key, value in read_totals().items()}
     report["metadata_per_copy"] = {key: round(report["stage-in"][key] / 2 - FILE_SIZE)
                                    for key in ("stored_bytes", "resident_bytes")}
-    report["view_changes"] = get_status()["epoch"] - 1
+    report["evictions"] = get_status()["evictions"]
     return report
 
 
