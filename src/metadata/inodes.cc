@@ -54,6 +54,7 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
     CO_ASSIGN_OR_RETURN(inode.size, co_await measure_size(shard, file, inode));
   }
   inode.writers.clear();
+  inode.is_importing = is_imported_id(file);  // The end of its import may be uncommitted.
   co_return InodeGrant{make_inode_state(file, inode)};
 }
 
@@ -104,11 +105,12 @@ Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file) {
     co_return co_await read_inode_as_survivor(operation.shard, file);
   }
   CO_ASSIGN_OR_RETURN(const Inode inode, co_await settle_inode(operation.shard, file));
-  const BackupReadGrant backup_reads{
-      operation.shard.get_context().get_epoch(),
-      operation.shard.get_holders().has_holders(file, kMinHotHolderCount)};
-  co_return InodeGrant{make_inode_state(file, inode), grant_hold(operation, file, inode),
-                       backup_reads};
+  InodeGrant grant{make_inode_state(file, inode), grant_hold(operation, file, inode)};
+  // An import writes in later epochs without recalling this grant.
+  if (inode.is_importing && !is_bug_planted("importing_grant_reads_backups")) co_return grant;
+  grant.backup_reads = {operation.shard.get_context().get_epoch(),
+                        operation.shard.get_holders().has_holders(file, kMinHotHolderCount)};
+  co_return grant;
 }
 
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetInode& request) {

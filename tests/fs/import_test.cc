@@ -96,6 +96,25 @@ TEST(ImportTest, ReadaheadDoesNotCacheAMissingChunkAsAHole) {
   EXPECT_FALSE(run_with_bug("importing_file_cached", reads_right_contents));
 }
 
+// The grant's epoch would not expose a backup that was replaced before the data arrived.
+TEST(ImportTest, DelegationFromDuringTheImportDoesNotReadBackups) {
+  const auto count_primary_reads = [] {
+    ClusterOptions options = make_test_options();
+    options.locality.reads_backups = true;
+    ImportingCluster test(options);
+    const FileId file = test.client.look_up({test.begin_import(), "0"}).get().id;
+    const TestClient reader = test.cluster.get_client(
+        test.cluster.get_latest_view().get_assignment(get_inode_shard(file)).backup.node);
+    const FileHandle handle = reader.open_file(file).get();
+    EXPECT_EQ(reader.read_file(handle).get(), test.source.contents);
+    test.cluster.take_requests();
+    reader.read_file(handle, 0, 1).get();
+    return count_requests<ReadData>(test.cluster.take_requests());
+  };
+  EXPECT_EQ(count_primary_reads(), 1U);
+  EXPECT_EQ(run_with_bug("importing_grant_reads_backups", count_primary_reads), 0U);
+}
+
 TEST(ImportTest, HungSourceGivesEioAfterTheTimeoutAndRecovers) {
   ImportingCluster test;
   test.source.is_hung = true;
