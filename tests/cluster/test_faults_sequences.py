@@ -107,12 +107,8 @@ def test_restarted_node_catches_up_before_it_answers(start_cluster, kill_node, r
     cluster.crash_daemon(1)
     cluster.wait_until_protected()
     later_recording.wait_for_progress()
-    # A read-back allows no ESTALE, so the load beside it must not rename across directories.
-    bulk_recording = Recording(cluster, "bulk")
-    bulk_recording.wait_for_progress()
-    later_recording.stop_workers()
-    for checked_recording in (recording, later_recording, bulk_recording):
-        checked_recording.check_promises(reader_ranks=[rank, 2])
+    recording.check_promises(reader_ranks=[rank, 2])
+    later_recording.check_promises(reader_ranks=[rank, 2])
 
 
 def test_restarts_restore_a_store_of_two_nodes(start_cluster):

@@ -17,9 +17,10 @@ with_and_without_preload = pytest.mark.parametrize("is_preloaded", [False, True]
                                                    ids=["mount", "preload"])
 
 
-def test_no_fault_means_no_error_and_no_eviction(start_cluster):
+@pytest.mark.parametrize("is_mixed", [False, True], ids=["mount", "preload_beside_mount"])
+def test_no_fault_means_no_error_and_no_eviction(start_cluster, is_mixed):
     cluster = start_cluster()
-    recording = Recording(cluster)
+    recording = Recording(cluster, is_preloaded=is_mixed, shares_nodes=is_mixed)
     recording.wait_for_progress(operation_count=1000)
     history = recording.check_promises()
     assert {operation.kind for operation in history if operation.is_acknowledged} == set(Kind)

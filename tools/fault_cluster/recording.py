@@ -16,13 +16,17 @@ MAX_REPORTED_VIOLATIONS = 20
 
 
 class Recording:
-    """Starts `record` on `ranks`, by default on all live nodes, in a new directory of the store."""
+    """Starts `record` on `ranks`, by default on all live nodes, in a new directory of the store.
+
+    With `shares_nodes`, the commands of each odd rank run on the node before it, never preloaded.
+    """
 
     def __init__(self, cluster: Cluster, mix: str = "posix", ranks: Collection[int] | None = None,
                  workers_per_node: int = 2, step_count: int = sys.maxsize,
-                 is_preloaded: bool = False) -> None:
+                 is_preloaded: bool = False, shares_nodes: bool = False) -> None:
         self._cluster = cluster
         self._is_preloaded = is_preloaded
+        self._shares_nodes = shares_nodes
         self._uses_s3 = mix == "s3"
         self.name = f"{mix}-{len(list(cluster.directory.glob(f'{mix}-*')))}"
         self.log_directory = cluster.directory / self.name
@@ -32,7 +36,7 @@ class Recording:
         self._recorders = {rank: self._start_command("record", rank, f"--steps={step_count}")
                            for rank in ranks or cluster.get_live_ranks()}
         if is_preloaded:  # The library silently uses FUSE if it cannot connect.
-            for rank in self._recorders:
+            for rank in map(self._get_host_rank, self._recorders):
                 wait_until(cluster.nodes[rank].has_client_session, f"rank {rank} has a client")
 
     def wait_for_progress(self, ranks: Collection[int] | None = None,
@@ -81,11 +85,15 @@ class Recording:
             raise AssertionError(f"no read-back in {self.log_directory} returned any data")
         return history
 
+    def _get_host_rank(self, rank: int) -> int:
+        return rank - rank % 2 if self._shares_nodes else rank
+
     def _start_command(self, command: str, rank: int, *options: str) -> subprocess.Popen[bytes]:
+        host_rank = self._get_host_rank(rank)
         # The daemon's abstract socket and its S3 endpoint exist only in its network namespace.
-        namespace_prefix = self._cluster.network.namespaces[rank].get_command_prefix()
+        namespace_prefix = self._cluster.network.namespaces[host_rank].get_command_prefix()
         prefix = namespace_prefix if self._uses_s3 else []
-        if self._is_preloaded:
+        if self._is_preloaded and rank == host_rank:
             prefix = [*namespace_prefix, EXECUTABLE, "exec", "--"]
         if self._uses_s3:
             path = self.log_directory / f"node{rank}-s3.json"
@@ -93,9 +101,9 @@ class Recording:
             result.check_returncode()
             path.write_text(result.stdout)
             options += (f"--s3-environment={path}",)
-        return self._cluster.nodes[rank].start_application([
+        return self._cluster.nodes[host_rank].start_application([
             *prefix, sys.executable, "-m", "tools.promise_checker", command,
-            str(self._cluster.nodes[rank].mount / self.name), str(self.log_directory),
+            str(self._cluster.nodes[host_rank].mount / self.name), str(self.log_directory),
             f"--node={rank}", *self._options, *options])
 
     def _count_operations(self, rank: int) -> int:
