@@ -82,6 +82,8 @@ void add_settings_options(CLI::App& app, ClusterSettings& settings) {
                     "Time limit of bring-up (default: 30s)");
   add_parsed_option(app, "--io-timeout", "DURATION", settings.io_timeout, parse_duration,
                     "Time after which unreachable data gives EIO (default: 60s)");
+  app.add_flag("--write-behind", settings.uses_write_behind,
+               "Acknowledge writes only at close or fsync");
   app.add_option("--interface", settings.interface, "Network interface, such as ib0")
       ->type_name("NAME");
   add_parsed_option(app, "--ports", "FIRST[-LAST]", settings.ports, parse_port_range,

@@ -4,6 +4,7 @@
 
 #include "daemon/control_server.h"
 #include "daemon/store_access.h"
+#include "fs/write_behind.h"
 #include "fuse/server.h"
 #include "ipc/server.h"
 #include "membership/factory.h"
@@ -45,12 +46,16 @@ class DataServer {
                      ipc::SharedMemory::create("mayfly-blocks", get_budget().block_cache_bytes,
                                                ipc::ClientAccess::kReadOnly));
     executor_->run_callback([this] { create_protocol_stack(); });
-    ASSIGN_OR_RETURN(
-        fuse_server_,
-        FuseServer::create(*executor_, node_->get_file_system(), node_->get_file_cache(),
-                           std::move(fuse_device), get_budget().front_end_bytes));
-    const ipc::Context context{node_->get_file_system(), node_->get_file_cache(), *membership_,
-                               fuse_server_->get_kernel_files(), block_memory_.descriptor.get()};
+    FileSystem& file_system = write_behind_ ? *write_behind_ : node_->get_file_system();
+    ASSIGN_OR_RETURN(fuse_server_,
+                     FuseServer::create(*executor_, file_system, node_->get_file_cache(),
+                                        std::move(fuse_device), get_budget().front_end_bytes));
+    const ipc::Context context{file_system,
+                               node_->get_file_cache(),
+                               *membership_,
+                               fuse_server_->get_kernel_files(),
+                               block_memory_.descriptor.get(),
+                               options_.settings.uses_write_behind};
     ASSIGN_OR_RETURN(ipc_server_,
                      ipc::Server::create(*executor_, context, socket_name, get_budget().ipc_bytes));
     RETURN_IF_ERROR(create_s3_server());
@@ -104,9 +109,17 @@ class DataServer {
                            .address = options_.transport_listener.address.to_string(),
                            .startup_grace = options_.settings.deadline,
                            .is_healthy = [this] { return !store_->is_disk_hung(kDiskTimeout); }});
+    MemoryBudget budget = get_budget();
+    const uint64_t write_behind_bytes =
+        options_.settings.uses_write_behind ? budget.client_bytes / 2 : 0;
+    budget.client_bytes -= write_behind_bytes;
     node_.emplace(*executor_, *endpoint_, *membership_, *store_,
-                  NodeOptions{layout, get_budget(), options_.settings.io_timeout,
+                  NodeOptions{layout, budget, options_.settings.io_timeout,
                               block_memory_.mapping.get_bytes()});
+    if (write_behind_bytes > 0) {
+      write_behind_ =
+          create_write_behind_file_system(*executor_, node_->get_file_system(), write_behind_bytes);
+    }
     archive_throttle_.emplace(
         *executor_, *endpoint_, *membership_, staging_threads_,
         ArchiveThrottleOptions{options_.settings.archive_limits,
@@ -199,6 +212,7 @@ class DataServer {
   std::unique_ptr<Membership> membership_;
   ipc::SharedMemory block_memory_;
   std::optional<Node> node_;
+  std::unique_ptr<FileSystem> write_behind_;
   std::optional<ArchiveThrottle> archive_throttle_;
   std::optional<StagingService> staging_;
   std::unique_ptr<FuseServer> fuse_server_;

@@ -44,6 +44,11 @@ struct ClusterSettings {
   std::filesystem::path log_directory;   ///< Empty for logs that teardown removes.
   Duration deadline = 30s;
   Duration io_timeout = 60s;
+  /// `write` returns once this node's daemon has the data, which overlaps and merges small writes.
+  /// It is off because the death of the writer's node then loses what it has not yet closed or
+  /// synchronized. Turn it on for jobs that check `close` and rewrite unfinished files after a
+  /// fault. See journal/write-behind.md.
+  bool uses_write_behind = false;
   std::string interface;
   PortRange ports;
   std::string s3_interface;  ///< Empty for the loopback address.

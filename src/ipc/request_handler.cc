@@ -220,7 +220,8 @@ Task<Result<Reply>> RequestHandler::write_file(const Request& request,
   }
   CO_RETURN_IF_ERROR(
       co_await context_.kernel_files.report_write({request.file, offset, offset + bytes.size()}));
-  co_return Reply{.has_unpublished_writes = context_.cache.has_unpublished_writes(request.file),
+  co_return Reply{.has_unpublished_writes = context_.uses_write_behind ||
+                                            context_.cache.has_unpublished_writes(request.file),
                   .value = offset};
 }
 

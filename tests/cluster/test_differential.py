@@ -13,6 +13,7 @@ import pytest
 
 from support import differential_operations as operations
 from support.client import Client
+from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["application_fixtures"]
 
@@ -187,8 +188,7 @@ class DifferentialRun:
         ])
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_random_operations_match_a_local_directory(clients, start_client, tmp_path, seed):
+def compare_random_operations(clients, start_client, tmp_path, seed):
     local_directory = tmp_path / "local"
     local_directory.mkdir()
     pairs = [ClientPair(client, start_client(local_directory)) for client in clients]
@@ -197,6 +197,17 @@ def test_random_operations_match_a_local_directory(clients, start_client, tmp_pa
         run.run_operation()
     for pair in pairs:
         run.compare_path_operation(pair, operations.describe_tree)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_operations_match_a_local_directory(clients, start_client, tmp_path, seed):
+    compare_random_operations(clients, start_client, tmp_path, seed)
+
+
+@pytest.mark.parametrize("store_options", [["--write-behind"]], ids=["on"])
+def test_write_behind_is_invisible_on_its_own_node(application_store, start_client, tmp_path):
+    clients = [start_client(application_store.mounts[0], prefix) for prefix in [(), PRELOAD_PREFIX]]
+    compare_random_operations(clients, start_client, tmp_path, seed=0)
 
 
 def test_seek_sees_a_truncate_that_follows_local_growth(clients):
