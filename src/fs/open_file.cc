@@ -54,7 +54,7 @@ Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
   is_opening_ = true;
   const auto attempt = [&](RequestScope scope) -> Task<Result<Attributes>> {
     if (truncates && !has_truncated) {
-      CO_RETURN_IF_ERROR(co_await change_attributes(client_, *file_, {.size = 0}, scope));
+      CO_RETURN_IF_ERROR(co_await truncate_to_zero(client_, *file_, scope));
       has_truncated = true;
     }
     // EROFS would tell the caller that the file still has its data.

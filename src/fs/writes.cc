@@ -189,13 +189,25 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
 }
 
 Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope) {
-  if (!file.activity) co_return {};
-  co_return co_await send_publish(client, file, false, scope);
+  if (!file.activity || !file.activity->unpublished) co_return {};
+  co_return co_await client.coalescer.share_request(
+      RequestCoalescer::make_key<PublishWrites>(file.get_id()), scope.deadline,
+      [&] { return send_publish(client, file, false, scope); });
 }
 
 Task<Status> unregister_writer(Client& client, FileState& file, RequestScope scope) {
   return change_registration(file.get_activity(), scope.deadline,
                              send_publish(client, file, true, scope));
+}
+
+Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scope) {
+  const auto send_request = [&]() -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await change_attributes(client, file, {.size = 0}, scope));
+    co_return {};
+  };
+  if (is_bug_planted("truncates_not_coalesced")) co_return co_await send_request();
+  co_return co_await client.coalescer.share_request(
+      RequestCoalescer::make_key<SetAttributes>(file.get_id()), scope.deadline, send_request);
 }
 
 Task<Result<Attributes>> change_attributes(Client& client, FileState& file,

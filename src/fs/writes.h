@@ -33,4 +33,7 @@ Task<Status> unregister_writer(Client& client, FileState& file, RequestScope sco
 Task<Result<Attributes>> change_attributes(Client& client, FileState& file,
                                            const AttributeChange& change, RequestScope scope);
 
+/// Implements O_TRUNC. The concurrent calls of a node share their requests.
+Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scope);
+
 }  // namespace mayfly

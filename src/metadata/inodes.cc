@@ -29,22 +29,33 @@ void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size
   inode.size = size;
   inode.append_end = 0;
   inode.annotation.clear();
-  inode.mtime_ns = inode.ctime_ns;
   inode.is_damaged = inode.is_damaged && size > 0;
   inode.needs_trim = has_remote_chunks(inode);
   inode.is_placement_final = true;
+  // The flag costs each writer a request, which pays only if another truncate would be expensive.
+  inode.is_unwritten = size == 0 && (inode.needs_trim || inode.writers.size() > 1);
   ++inode.generation;
   if (size == 0) inode.emptied_generation = inode.generation;
   add_trim(mutation, file, size);
+}
+
+bool only_empties_file(const AttributeChange& change) {
+  return change.size == 0 && !change.mode && !change.mtime_ns && !change.marks_damaged;
 }
 
 /// Returns whether `change` only empties the file, and another request did so while it waited. Both
 /// then take effect at that moment, so concurrent `O_TRUNC` opens drain the holders once.
 bool can_share_truncate(const AttributeChange& change, const Inode& on_arrival,
                         const Inode& inode) {
-  const bool only_empties =
-      change.size == 0 && !change.mode && !change.mtime_ns && !change.marks_damaged;
-  return only_empties && inode.generation > on_arrival.generation && inode.size == 0;
+  return only_empties_file(change) && inode.generation > on_arrival.generation && inode.size == 0;
+}
+
+/// Returns whether `change` has no data to erase and no write to wait for, like the `O_TRUNC` opens
+/// that follow the first one before a job's barrier. It then changes only the times.
+bool is_redundant_truncate(const AttributeChange& change, const Inode& inode) {
+  return only_empties_file(change) && inode.size == 0 &&
+         (inode.is_unwritten || is_bug_planted("empty_file_not_truncated")) &&
+         !is_bug_planted("truncates_not_coalesced");
 }
 
 /// A sole survivor cannot record that the other node's registrations have ended.
@@ -75,7 +86,9 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .has_several_writers = inode.writers.size() > 1,
                               .is_damaged = inode.is_damaged,
                               .is_importing = inode.is_importing};
-  return {attributes,        inode.generation,         inode.emptied_generation, inode.chunk_limit,
+  // A limit of 0 makes a registered node ask again before its first write.
+  const uint64_t chunk_limit = inode.is_unwritten ? 0 : inode.chunk_limit;
+  return {attributes,        inode.generation,         inode.emptied_generation, chunk_limit,
           inode.local_range, inode.is_placement_final, inode.symlink_target,     inode.annotation};
 }
 
@@ -140,7 +153,8 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   if (can_share_truncate(change, on_arrival, inode) && !is_bug_planted("truncates_not_coalesced")) {
     co_return make_inode_state(file, inode);
   }
-  if (change.size && !is_bug_planted("truncate_skips_drain")) {
+  const bool truncates = change.size && !is_redundant_truncate(change, inode);
+  if (truncates && !is_bug_planted("truncate_skips_drain")) {
     CO_RETURN_IF_ERROR(co_await shard.get_holders().drain_file(file, inode.writers));
   } else {
     CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kAttributes));
@@ -150,7 +164,8 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   Mutation mutation;
   inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
-  if (change.size) {
+  if (change.size) inode.mtime_ns = inode.ctime_ns;
+  if (truncates) {
     begin_truncate(mutation, file, inode, *change.size);
     truncate_import(shard, mutation, file, inode);
   }

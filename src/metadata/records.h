@@ -79,7 +79,9 @@ struct Inode {
 
   // Regular files.
   bool is_damaged = false;
-  bool needs_trim = false;          ///< A truncate has yet to erase the data beyond `size`.
+  bool needs_trim = false;  ///< A truncate has yet to erase the data beyond `size`.
+  /// A truncate has emptied the file, and no node has been allowed to write since.
+  bool is_unwritten = false;
   uint64_t generation = 0;          ///< Counts truncates. Sizes from an older generation are void.
   uint64_t emptied_generation = 0;  ///< The generation that the last truncate to size 0 began.
   uint64_t chunk_limit = 1;  ///< No chunk from this index on holds data. Writers raise it first.

@@ -13,9 +13,11 @@ bool contains_node(std::span<const LeasedNode> nodes, LeasedNode node) {
   return std::ranges::count(nodes, node) > 0;
 }
 
+/// Allows writes to `chunk_count` chunks, and returns whether that has changed `inode`.
 /// Growth by a factor keeps the number of requests logarithmic in the file's size.
 bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
-  if (chunk_count <= inode.chunk_limit) return false;
+  const bool is_first_write = chunk_count > 0 && std::exchange(inode.is_unwritten, false);
+  if (chunk_count <= inode.chunk_limit) return is_first_write;
   inode.chunk_limit = 2 * chunk_count;
   return true;
 }

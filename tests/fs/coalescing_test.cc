@@ -71,6 +71,14 @@ TEST_F(CoalescingTest, OpensOfAFileWithAnotherWriterShareTheirRequests) {
   EXPECT_EQ(count_cost([&] { return client.open_file(file.id); }), 2);
 }
 
+TEST_F(CoalescingTest, FlushesShareOneSizeUpdate) {
+  const FileHandle handle = client.open_file(file.id, kWritable).get();
+  const uint64_t offset = cluster.get_layout().chunk_size;
+  client.write_file(handle, offset, "data").get();
+  EXPECT_EQ(count_cost([&] { return client.call(&FileSystem::flush_file, handle); }), 1);
+  EXPECT_EQ(observer.look_up(file.name).get().size, offset + 4);
+}
+
 TEST_F(CoalescingTest, OneOfManyExclusiveCreatesSucceeds) {
   const EntryName name = cluster.make_name();
   cluster.take_requests();

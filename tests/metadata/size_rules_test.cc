@@ -117,6 +117,28 @@ TEST(TruncateRuleTest, ConcurrentTruncatingOpensShareRecalls) {
   EXPECT_GT(run_with_bug("truncates_not_coalesced", scenario), kOpenCount);
 }
 
+TEST(TruncateRuleTest, SuccessiveTruncatingOpensDrainAgainOnlyAfterAWrite) {
+  constexpr OpenOptions kTruncating{.is_writable = true, .truncates = true};
+  const auto scenario = [&] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file();
+    const uint64_t offset = cluster.get_layout().chunk_size;
+    cluster.client.store_file(file.name, "long", offset).get();
+    const FileHandle handle = cluster.client.open_file(file.id, kTruncating).get();
+    cluster.observer.open_file(file.id, kTruncating).get();
+    cluster.take_requests();
+    cluster.observer.open_file(file.id, kTruncating).get();
+    EXPECT_EQ(count_requests<Recall>(cluster.take_requests()), 0);
+
+    cluster.client.write_file(handle, offset, "data").get();  // The published size stays 0.
+    cluster.observer.open_file(file.id, kTruncating).get();
+    cluster.observer.set_attributes(file.id, {.size = offset + 4}).get();
+    return cluster.observer.load_file(file.name, offset).get();
+  };
+  EXPECT_EQ(scenario(), kZeros);
+  EXPECT_EQ(run_with_bug("empty_file_not_truncated", scenario), "data");
+}
+
 TEST(TruncateRuleTest, ConcurrentReadReturnsNoZeros) {
   const auto scenario = [] {
     UnpublishedWrite write;

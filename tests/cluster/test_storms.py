@@ -1,0 +1,47 @@
+"""Small versions of benchmarks.storms, which fails on any error, eviction or leftover."""
+
+import json
+import secrets
+import subprocess
+import sys
+
+import pytest
+
+from tools.fault_cluster.node import REPOSITORY_ROOT
+
+TIMEOUT_SECONDS = 400
+
+
+def start_storm(command_line, *store_options):
+    return subprocess.Popen(
+        [sys.executable, "-m", "benchmarks.storms", *command_line.split(), "--", "--interface=lo",
+         *store_options], cwd=REPOSITORY_ROOT, stdout=subprocess.PIPE, text=True)
+
+
+def read_measurements(process):
+    output = process.communicate(timeout=TIMEOUT_SECONDS)[0]
+    assert process.returncode == 0, output
+    return {line["name"]: line for line in map(json.loads, output.splitlines())}
+
+
+def test_bring_up_storm():
+    measurements = read_measurements(start_storm("bring-up --nodes 32 --repeats 3", "--memory=64M"))
+    assert measurements["bring-up"]["nodes"] == 32
+
+
+@pytest.mark.parametrize("interface_option", ["", "--no-preload"])
+def test_create_storm(interface_option):
+    measurements = read_measurements(start_storm(
+        f"create --nodes 8 --processes 16 --suites small,empty,checkpoint --empty-files 30 "
+        f"--shared-records 8 {interface_option}", "--memory=256M"))
+    assert measurements["requests-total"]["max_over_mean"] <= 1.5
+
+
+def test_node_death_with_one_command_for_each_node(tmp_path):
+    (tmp_path / "secret").write_text(secrets.token_hex())
+    hosts = [start_storm(f"node-death --nodes 5 --steady-seconds 0.5 --host-index {index} "
+                         f"--coordinator 127.0.0.1:23000 --secret-file {tmp_path}/secret",
+                         "--memory=96M", "--disk=512M") for index in range(5)]
+    measurements = [read_measurements(host) for host in hosts][0]
+    assert measurements["re-protection-received"]["nodes"] == 4
+    assert measurements["promises-fill"]["operations"] > 0
