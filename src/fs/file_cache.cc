@@ -39,7 +39,8 @@ void PendingGrant::note_recall(FileId file) {
 FileCache::FileCache(const NodeContext& context)
     : context_(context),
       capacity_(context.budget.metadata_cache_bytes * 5 / 8 / kBytesPerFile),
-      lease_(context.membership.get_lease_id()) {
+      lease_(context.membership.get_lease_id()),
+      groups_(context.get_view().get_node_count() + 1) {
   context.membership.add_observer(
       [this](const ViewChange&, std::span<const ShardId> changed) { apply_view_change(changed); });
   context.endpoint.handle_calls<Recall>(
@@ -58,6 +59,7 @@ FileRef FileCache::get_file(FileId id) {
   if (!file) {
     file = std::make_unique<FileState>();
     file->inode.attributes.id = id;
+    groups_[get_group_index(file->get_shard())].push_back(*file);
   }
   return add_reference(*file);
 }
@@ -79,6 +81,10 @@ void FileCache::install_name(const PendingGrant& pending, FileState& file, const
   if (names_.contains({name.directory, name.name})) return;
   file.name = name;
   names_[{name.directory, file.name->name}] = &file;
+  if (get_group_index(pending.shard_) != get_group_index(file.get_shard())) {
+    file.group_hook.unlink();
+    groups_.back().push_back(file);
+  }
 }
 
 void FileCache::install_inode(const PendingGrant& pending, FileState& file, InodeGrant grant) {
@@ -241,9 +247,14 @@ void FileCache::apply_view_change(std::span<const ShardId> changed) {
   if (!has_lease_changed && std::ranges::none_of(changed, has_moved)) return;
   if (is_bug_planted("moved_delegations_kept")) return;
   for (PendingGrant& pending : pending_grants_) pending.is_void_ |= has_moved(pending.shard_);
-  for (IntrusiveList<FileState>* files : {&files_in_use_, &unused_files_}) {
-    for (auto next = files->begin(); next != files->end();) {
-      FileState& file = *next++;  // A pinned file moves to `files_in_use_`.
+  std::vector<bool> is_affected(groups_.size(), has_lease_changed);
+  is_affected.back() = true;
+  for (const ShardId shard : changed) {
+    if (has_moved(shard)) is_affected[get_group_index(shard)] = true;
+  }
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    if (!is_affected[index]) continue;
+    for (FileState& file : groups_[index]) {
       if (file.name && has_moved(get_entry_shard(context_.layout, *file.name))) drop_name(file);
       if (!has_moved(file.get_shard())) continue;
       withdraw_attributes(file);

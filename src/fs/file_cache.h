@@ -104,6 +104,12 @@ class FileCache {
   friend struct FileReleaser;
   friend class PendingGrant;
 
+  using FileGroup = boost::intrusive::list<
+      FileState,
+      boost::intrusive::member_hook<FileState, FileState::GroupHook, &FileState::group_hook>,
+      boost::intrusive::constant_time_size<false>>;
+
+  size_t get_group_index(ShardId shard) const { return shard.value % (groups_.size() - 1); }
   FileRef add_reference(FileState& file);
   void remove_reference(FileState& file);
   void drop_name(FileState& file);
@@ -121,6 +127,9 @@ class FileCache {
   IntrusiveList<FileState> files_in_use_;
   IntrusiveList<FileState> unused_files_;
   uint64_t unused_text_bytes_ = 0;  ///< The symlink targets and annotations of `unused_files_`.
+  /// All files by the first primary of their inode's shard, so that a failover visits few of them.
+  /// The last group has the files whose entry belongs to another group than their inode.
+  std::vector<FileGroup> groups_;
   IntrusiveList<PendingGrant> pending_grants_;
   EntryLeases entry_leases_;
   CacheObserver* observer_ = nullptr;

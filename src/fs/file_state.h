@@ -37,6 +37,9 @@ struct FileActivity {
 
 /// What a node knows about one file.
 struct FileState : ListHook {
+  using GroupHook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
   InodeState inode;  ///< Always has the id; the rest is current only under a delegation.
   Hold hold = Hold::kNone;
   std::optional<BackupReadGrant> backup_reads;  ///< Of the latest delegation.
@@ -46,6 +49,7 @@ struct FileState : ListHook {
   std::optional<EntryName> name;  ///< Set while the entry is delegated.
   EntryShards entry_shards;       ///< Those in which this node may create, under its hold.
   std::unique_ptr<FileActivity> activity;
+  GroupHook group_hook;  ///< See `FileCache::groups_`.
 
   FileId get_id() const { return inode.attributes.id; }
   ShardId get_shard() const { return get_inode_shard(get_id()); }
