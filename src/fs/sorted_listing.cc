@@ -1,14 +1,19 @@
 #include "fs/sorted_listing.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace mayfly {
 namespace {
 
 /// Bounds the replies that are in memory at once.
 constexpr size_t kShardsPerRound = 8 * RequestBatch::kMaxSize;
-/// Covers the variance of a shard's share when that share is small.
-constexpr uint32_t kSpareEntriesPerShard = 3;
+
+/// Returns a count that one shard's part of `max_count` names, a Poisson variable, rarely reaches.
+uint32_t compute_shard_limit(uint32_t max_count, size_t shard_count) {
+  const double mean = max_count / static_cast<double>(shard_count);
+  return std::min(static_cast<uint32_t>(mean + 4 * std::sqrt(mean)) + 3, max_count + 1);
+}
 
 void merge_pages(DirectoryPage& page, std::vector<DirectoryPage> shard_pages, uint32_t max_count) {
   for (DirectoryPage& shard_page : shard_pages) {
@@ -36,10 +41,9 @@ Task<Result<DirectoryPage>> list_sorted_entries(Client& client, FileId directory
       co_await client.shards.call(get_inode_shard(directory), GetDirectory{directory}, scope));
   const std::vector<ShardId> shards = inode.entry_shards.to_list(client.node.layout.shard_count);
   const auto make_request = [&](size_t) {
-    const auto share = static_cast<uint32_t>(max_count / shards.size());
     return ListEntries{.directory = directory,
                        .after_name = after_name,
-                       .max_count = std::min(2 * share + kSpareEntriesPerShard, max_count + 1)};
+                       .max_count = compute_shard_limit(max_count, shards.size())};
   };
   DirectoryPage page;
   for (std::span<const ShardId> remaining = shards; !remaining.empty();) {
