@@ -105,9 +105,10 @@ Status check_key(std::string_view key, size_t max_length) {
   return {};
 }
 
-Task<Result<FileId>> find_file(FileSystem& file_system, const EntryName& entry, FileType type) {
+Task<Result<FileId>> find_file(FileSystem& file_system, const EntryName& entry, FileType type,
+                               LookupMethod method) {
   if (!entry.is_valid()) co_return make_missing_key_error();
-  const Result<Attributes> found = co_await file_system.look_up(entry.directory, entry.name);
+  const Result<Attributes> found = co_await (file_system.*method)(entry.directory, entry.name);
   if (!found && found.get_code() != ENOENT) co_return found.get_error();
   if (!found || found->type != type) co_return make_missing_key_error();
   co_return found->id;
@@ -149,11 +150,12 @@ Task<Result<EntryName>> create_directories(FileSystem& file_system, FileId bucke
   co_return EntryName{directory, std::string(key.substr(begin))};
 }
 
-Task<Result<Object>> find_object(FileSystem& file_system, const EntryName& entry) {
+Task<Result<Object>> find_object(FileSystem& file_system, const EntryName& entry,
+                                 LookupMethod method) {
   if (entry.name.empty()) co_return co_await find_marker(file_system, entry.directory);
   while (true) {
     CO_ASSIGN_OR_RETURN(const FileId id,
-                        co_await find_file(file_system, entry, FileType::kRegular));
+                        co_await find_file(file_system, entry, FileType::kRegular, method));
     const auto file = co_await file_system.get_annotated_attributes(id);
     if (file) co_return make_object(*file);
     if (file.get_code() != ESTALE) co_return file.get_error();

@@ -25,8 +25,11 @@ Error make_marker_data_error(std::string_view key);
 /// Fails with InvalidArgument or KeyTooLongError unless `key` can be a path.
 Status check_key(std::string_view key, size_t max_length);
 
+using LookupMethod = decltype(&FileSystem::look_up);
+
 /// Fails with NoSuchKey unless `entry` exists and has `type`.
-Task<Result<FileId>> find_file(FileSystem& file_system, const EntryName& entry, FileType type);
+Task<Result<FileId>> find_file(FileSystem& file_system, const EntryName& entry, FileType type,
+                               LookupMethod method = &FileSystem::look_up);
 
 /// Fails with InvalidBucketName or NoSuchBucket unless `name` is that of a bucket.
 Task<Result<FileId>> find_bucket(FileSystem& file_system, std::string name);
@@ -40,7 +43,8 @@ Task<Result<EntryName>> create_directories(FileSystem& file_system, FileId bucke
                                            std::string_view key);
 
 /// Fails with NoSuchKey unless `entry` is an object.
-Task<Result<Object>> find_object(FileSystem& file_system, const EntryName& entry);
+Task<Result<Object>> find_object(FileSystem& file_system, const EntryName& entry,
+                                 LookupMethod method = &FileSystem::look_up);
 
 /// As above, for the entry of `key`.
 Task<Result<Object>> find_key(FileSystem& file_system, FileId bucket, std::string_view key);

@@ -36,6 +36,34 @@ Result<std::optional<ByteRange>> select_requested_range(const Call& call, const 
   return ByteRange{0, object.attributes.size};
 }
 
+/// Returns the response to a GET or HEAD, without its content.
+Result<Response> describe_object(const Call& call, const Object& object) {
+  Response response{
+      .headers = {{"ETag", object.metadata.format_etag()},
+                  {"Last-Modified", format_time(kHttpTimeFormat, object.attributes.mtime_ns)},
+                  {"Accept-Ranges", "bytes"}}};
+  ASSIGN_OR_RETURN(const bool is_modified, evaluate_read_conditions(call.headers, "", object));
+  if (!is_modified) {
+    response.status = kStatusNotModified;
+    return response;
+  }
+  RETURN_IF_ERROR(add_content_headers(response, object, call.target.parameters));
+  ASSIGN_OR_RETURN(const std::optional<ByteRange> range, select_requested_range(call, object));
+  const std::optional<Checksum>& checksum = object.metadata.checksum;
+  if (range) {
+    response.status = kStatusPartialContent;
+    response.headers.push_back(
+        {"Content-Range",
+         fmt::format("bytes {}-{}/{}", range->begin, range->end - 1, object.attributes.size)});
+  } else if (checksum &&
+             to_lower_case(call.headers.get_value("x-amz-checksum-mode")) == "enabled") {
+    response.headers.push_back(checksum->make_header());
+    response.headers.push_back(make_checksum_type_header(checksum->part_count > 0));
+  }
+  response.range = range.value_or(ByteRange{0, object.attributes.size});
+  return response;
+}
+
 /// `has_data` says whether the request would give the marker any contents.
 Task<Result<ObjectMetadata>> put_marker(Call& call, HeaderList headers, bool has_data) {
   FileSystem& file_system = call.context.file_system;
@@ -77,32 +105,16 @@ Task<Result<Response>> get_object(Call& call) {
   CO_ASSIGN_OR_RETURN(const EntryName entry,
                       co_await find_entry(call.context.file_system, call.bucket, call.target.key));
   CO_ASSIGN_OR_RETURN(ObjectReader reader, co_await ObjectReader::open_object(call.context, entry));
-  const Object& object = reader.get_object();
-  Response response{
-      .headers = {{"ETag", object.metadata.format_etag()},
-                  {"Last-Modified", format_time(kHttpTimeFormat, object.attributes.mtime_ns)},
-                  {"Accept-Ranges", "bytes"}}};
-  CO_ASSIGN_OR_RETURN(const bool is_modified, evaluate_read_conditions(call.headers, "", object));
-  if (!is_modified) {
-    response.status = kStatusNotModified;
-    co_return response;
-  }
-  CO_RETURN_IF_ERROR(add_content_headers(response, object, call.target.parameters));
-  CO_ASSIGN_OR_RETURN(const std::optional<ByteRange> range, select_requested_range(call, object));
-  const std::optional<Checksum>& checksum = object.metadata.checksum;
-  if (range) {
-    reader.select_range(*range);
-    response.status = kStatusPartialContent;
-    response.headers.push_back(
-        {"Content-Range",
-         fmt::format("bytes {}-{}/{}", range->begin, range->end - 1, object.attributes.size)});
-  } else if (checksum &&
-             to_lower_case(call.headers.get_value("x-amz-checksum-mode")) == "enabled") {
-    response.headers.push_back(checksum->make_header());
-    response.headers.push_back(make_checksum_type_header(checksum->part_count > 0));
-  }
+  CO_ASSIGN_OR_RETURN(Response response, describe_object(call, reader.get_object()));
+  reader.select_range(response.range);
   response.content = std::move(reader);
   co_return response;
+}
+
+Task<Result<Response>> head_object(Call& call) {
+  CO_ASSIGN_OR_RETURN(const Object object,
+                      co_await find_key(call.context.file_system, call.bucket, call.target.key));
+  co_return describe_object(call, object);
 }
 
 /// No object has tags. The AWS CLI asks for them before a multipart copy.

@@ -14,7 +14,8 @@ ObjectReader::ObjectReader(Context& context, Object object)
 
 Task<Result<ObjectReader>> ObjectReader::open_object(Context& context, const EntryName& entry) {
   while (true) {
-    CO_ASSIGN_OR_RETURN(Object object, co_await find_object(context.file_system, entry));
+    CO_ASSIGN_OR_RETURN(Object object, co_await find_object(context.file_system, entry,
+                                                            &FileSystem::look_up_for_reading));
     ObjectReader reader(context, std::move(object));
     if (reader.is_complete()) co_return reader;
     const auto opened = co_await context.file_system.open_file(reader.object_.attributes.id, {});

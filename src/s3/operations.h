@@ -21,7 +21,8 @@ Task<Result<Response>> list_multipart_uploads(Call& call);
 Task<Result<Response>> list_parts(Call& call);
 
 // object_operations.cc
-Task<Result<Response>> get_object(Call& call);  ///< Also HeadObject.
+Task<Result<Response>> get_object(Call& call);
+Task<Result<Response>> head_object(Call& call);
 Task<Result<Response>> get_object_tagging(Call& call);
 Task<Result<Response>> put_object(Call& call);
 Task<Result<Response>> copy_object(Call& call);

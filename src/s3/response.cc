@@ -77,7 +77,7 @@ Response make_error_response(const Error& error) {
 Task<Status> send_response(HttpConnection& connection, Response response, bool omits_body) {
   const std::string text =
       response.document.empty() ? "" : std::string(kXmlDeclaration) + response.document;
-  const ByteRange range = response.content ? response.content->get_range() : ByteRange();
+  const ByteRange range = response.range;
   std::string header = connection.format_header(response.status, response.headers,
                                                 text.size() + range.end - range.begin);
   if (omits_body) co_return co_await connection.send_text(std::move(header));

@@ -11,7 +11,8 @@ struct Response {
   HeaderList headers;
   std::string document;  ///< The root element of an XML body.
   Credit document_credit;
-  std::optional<ObjectReader> content;  ///< The body, if it is an object's data.
+  ByteRange range;                      ///< The part of an object that is the body.
+  std::optional<ObjectReader> content;  ///< Reads `range`, unless the body is omitted.
 };
 
 Response make_xml_response(std::string_view root_name, const XmlBuilder& content);

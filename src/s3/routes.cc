@@ -18,7 +18,7 @@ constexpr XmlSchema kCompleteSchema{"CompleteMultipartUpload", "Part", kMaxPartN
 
 constexpr auto kRoutes = std::to_array<Route>({
     {"GET", kObject, get_object, "", kReadParameters},
-    {"HEAD", kObject, get_object, "", kReadParameters},
+    {"HEAD", kObject, head_object, "", kReadParameters},
     {"PUT", kObject, put_object},
     {"PUT", kObject, copy_object, "", "", DataSource::kCopySource},
     {"DELETE", kObject, delete_object},
