@@ -17,8 +17,9 @@ from .peers import PEERS
 from .settings import RANKS_PER_NODE, Metrics, Settings
 
 SYSTEMS = (*MAYFLY_SYSTEMS, *PEERS)
-WORKLOADS = ("hardware", "operations", "main-job", "main-job-3x")
-NOT_APPLICABLE = {("operations", "mayfly-killed"), ("main-job-3x", "tmpfs")}
+WORKLOADS = ("hardware", "first-write", "operations", "main-job", "main-job-3x")
+NOT_APPLICABLE = {("first-write", "mayfly-killed"), ("operations", "mayfly-killed"),
+                  ("main-job-3x", "tmpfs")}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,7 +42,7 @@ def run_archive_command(name: str, settings: Settings) -> None:
 
 
 def measure_checked(settings: Settings) -> Metrics:
-    if settings.workload == "operations":
+    if not settings.uses_archive:
         return measure_system(settings)
     shutil.rmtree(settings.archive_directory / "results", ignore_errors=True)
     if not (settings.archive_directory / "raw").exists():

@@ -21,12 +21,16 @@ RUN_TIMEOUT_SECONDS = 1800
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 KILL_LAST_NODE = "import json, os, sys; os.kill(json.load(sys.stdin)['nodes'][-1]['pid'], 9)"
 BENCHMARK_MEMORY_BYTES = 256 * MIB
+# Prints the time after a write to its first argument, or else to the store of `mayfly run`.
+FIRST_WRITE_SCRIPT = 'echo data > "${1:-$MAYFLY_ROOT}/first" && date +%s.%N'
 
 
 def make_bench_command(settings: Settings) -> list[object]:
     bench = settings.binary_directory / "mayfly-bench"
     if settings.workload == "operations":
         return [bench, "operations", "--json", f"--seed={settings.seed}"]
+    if settings.workload == "first-write":
+        return ["sh", "-c", FIRST_WRITE_SCRIPT, "sh"]
     return [bench, "run", "--json", *settings.get_dataset_options()]
 
 
@@ -38,7 +42,7 @@ def make_mayfly_command(settings: Settings) -> list[object]:
              f"--memory={settings.node_memory_bytes // MIB}MiB", f"--disk={disk_bytes // MIB}MiB",
              f"--disk-dir={scratch}", f"--mount={scratch}/mount", f"--state-dir={scratch}/state"]
     bench = make_bench_command(settings)
-    if settings.workload != "operations":
+    if settings.uses_archive:
         store += ["--stage-in", archive / "raw", "/raw", f"--report={scratch}/report.jsonl",
                   "--stage-out", "/results", archive / "results"]
     if settings.system == "mayfly-fuse":
@@ -54,7 +58,7 @@ def make_mayfly_command(settings: Settings) -> list[object]:
 def start_peer(settings: Settings) -> list[object]:
     """Starts the peer and returns the command that runs the workload on it."""
     command = [*make_bench_command(settings), *PEERS[settings.system](settings)]
-    if settings.workload != "operations":
+    if settings.uses_archive:
         archive = settings.archive_directory
         command += [f"--copy-in={archive}", f"--copy-out={archive}"]
     return command
@@ -62,6 +66,8 @@ def start_peer(settings: Settings) -> list[object]:
 
 def run_in_namespaces(settings: Settings) -> int:
     run_command("ip", "link", "set", "lo", "up")
+    if settings.workload == "first-write":
+        print(time.time(), flush=True)
     is_peer = settings.system in PEERS
     command = start_peer(settings) if is_peer else make_mayfly_command(settings)
     return subprocess.call([str(argument) for argument in command])
@@ -93,6 +99,9 @@ def measure_system(settings: Settings) -> Metrics:
             cwd=Path(__file__).parents[2], capture_output=True, timeout=RUN_TIMEOUT_SECONDS,
             check=True).stdout
         seconds = time.monotonic() - start_time
+    if settings.workload == "first-write":
+        launch_time, write_time = map(float, output.split())
+        return {"launch to first write, ms": 1000 * (write_time - launch_time)}
     phases = json.loads(output)["phases"]
     if settings.workload == "operations":
         return get_rate_metrics(phases)

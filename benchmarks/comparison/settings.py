@@ -23,6 +23,10 @@ class Settings:
     archive_directory: Path
 
     @property
+    def uses_archive(self) -> bool:
+        return self.workload.startswith("main-job")
+
+    @property
     def uses_disk(self) -> bool:
         return self.workload == "main-job-3x"
 
