@@ -9,7 +9,7 @@
 namespace mayfly::client {
 namespace {
 
-constexpr Duration kMaxSpinDuration = 200us;
+constexpr Duration kMaxSpinDuration = 1ms;
 
 /// A yield that takes longer has run another thread.
 constexpr Duration kMaxIdleYieldDuration = 10us;

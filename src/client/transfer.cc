@@ -7,7 +7,7 @@ namespace {
 
 using ipc::Operation;
 
-constexpr uint64_t kMaxPieceSize = 256 * kKiB;
+constexpr uint64_t kMaxPieceSize = 512 * kKiB;
 constexpr size_t kMaxPiecesInFlight = 16;
 
 struct Piece {

@@ -19,7 +19,7 @@ constexpr Size kDefaultDiskSize{.percent = 80};
 constexpr uint32_t kCoresPerThread = 4;
 constexpr uint32_t kMaxBulkThreadCount = 16;
 constexpr uint32_t kMaxThreadCount = 8;
-constexpr Duration kPollDuration = 100us;
+constexpr Duration kPollDuration = 1ms;
 constexpr uint32_t kMaxConnectionCount = 4;
 /// With this many connections to all peers together, every thread has several.
 constexpr uint32_t kSufficientConnectionCount = 32;

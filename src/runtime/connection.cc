@@ -240,6 +240,7 @@ Status Connection::parse_input(std::span<const std::byte> input) {
     }
   }
   if (frames.empty()) return {};
+  if (key_.channel != Channel::kControl) IoThread::note_request();
   // One entry into the executor for all frames, so that their replies leave in one batch.
   owner_.get_executor().run_callback([this, &frames] {
     for (Frame& frame : frames) owner_.handle_frame(*this, std::move(frame));

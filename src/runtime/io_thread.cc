@@ -19,7 +19,15 @@ namespace {
 namespace asio = boost::asio;
 using AsioDescriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
 
+using Clock = std::chrono::steady_clock;
+
+/// A longer yield has given the core to a thread that computes. A message then waits for the end of
+/// that thread's time slice, whereas waking a sleeping thread would preempt it.
+constexpr Duration kMaxYieldDuration = 1ms;
+constexpr Duration kPollBackoff = 50ms;
+
 thread_local IoThread* current_thread = nullptr;
+thread_local bool has_new_request = false;
 
 /// Exposes `shutdown`, which destroys waiting handlers but leaves descriptors safe to destroy.
 class EventLoop : public asio::io_context {
@@ -63,6 +71,8 @@ IoThread::~IoThread() { stop(); }
 
 IoThread* IoThread::get_current() { return current_thread; }
 
+void IoThread::note_request() { has_new_request = true; }
+
 void IoThread::post(Callback callback) {
   const std::lock_guard lock(state_->mutex);
   if (!state_->is_stopped) asio::post(state_->loop, std::move(callback));
@@ -87,29 +97,36 @@ void IoThread::stop() {
 }
 
 void IoThread::run_loop(Duration poll_duration) {
-  using Clock = std::chrono::steady_clock;
   current_thread = this;
   pthread_setname_np(pthread_self(), "mayfly-io");
-  EventLoop& loop = state_->loop;
-  const auto work_guard = asio::make_work_guard(loop.get_executor());
-  while (loop.run_one() > 0) {
-    auto deadline = Clock::now() + poll_duration;
-    while (Clock::now() < deadline) {
-      if (poll_events()) {
-        deadline = Clock::now() + poll_duration;
-      } else {
-        std::this_thread::yield();
-      }
+  const auto work_guard = asio::make_work_guard(state_->loop.get_executor());
+  for (Clock::time_point next_poll_time; state_->loop.run_one() > 0;) {
+    if (std::exchange(has_new_request, false) && Clock::now() >= next_poll_time &&
+        !poll_while_active(poll_duration)) {
+      next_poll_time = Clock::now() + kPollBackoff;
     }
     for (const auto& source : state_->polled_sources) source->end_polling();
     state_->polled_sources.clear();
   }
 }
 
+bool IoThread::poll_while_active(Duration poll_duration) {
+  Clock::time_point now = Clock::now();
+  for (Clock::time_point deadline = now + poll_duration;
+       now < deadline && !state_->loop.stopped();) {
+    const bool has_events = poll_events();
+    if (!has_events) std::this_thread::yield();
+    const Clock::time_point previous = std::exchange(now, Clock::now());
+    if (!has_events && now - previous > kMaxYieldDuration) return false;
+    if (std::exchange(has_new_request, false)) deadline = now + poll_duration;
+  }
+  return true;
+}
+
 bool IoThread::poll_events() {
   bool has_events = state_->loop.poll_one() > 0;
   for (const auto& source : state_->polled_sources) has_events |= source->poll_events();
-  return has_events && !state_->loop.stopped();
+  return has_events;
 }
 
 void IoThread::poll_until_idle(std::shared_ptr<PolledSource> source) {

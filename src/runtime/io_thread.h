@@ -24,13 +24,17 @@ class PolledSource {
 /// All methods are thread-safe.
 class IoThread {
  public:
-  /// Starts a thread that polls for `poll_duration` after each event before it sleeps. The thread
+  /// Starts a thread that polls for `poll_duration` after each request before it sleeps. The thread
   /// inherits the caller's signal mask.
   static Result<std::unique_ptr<IoThread>> create(Duration poll_duration);
   ~IoThread();
 
   /// Returns the calling thread's object, or null if the caller is no I/O thread.
   static IoThread* get_current();
+
+  /// Makes the calling I/O thread poll for a while. Timers and lease traffic do not call it, so
+  /// that an idle daemon sleeps.
+  static void note_request();
 
   /// Runs `callback` on this thread, never inside the call. Drops it if the thread has stopped.
   void post(Callback callback);
@@ -49,6 +53,8 @@ class IoThread {
 
   explicit IoThread(Duration poll_duration);
   void run_loop(Duration poll_duration);
+  /// Returns false if polling ended because the core is busy.
+  bool poll_while_active(Duration poll_duration);
   bool poll_events();
 
   std::unique_ptr<State> state_;

@@ -32,6 +32,27 @@ Task<Result<int>> return_after(Duration delay, int value) {
   co_return value;
 }
 
+TEST(IoThreadTest, PollsASourceAndReleasesItBeforeSleeping) {
+  struct Source : PolledSource {
+    bool poll_events() override {
+      if (++poll_count < 100) IoThread::note_request();
+      return poll_count < 100;
+    }
+    void end_polling() override { final_poll_count.set_value(poll_count); }
+
+    int poll_count = 0;
+    std::promise<int> final_poll_count;
+  };
+  const auto source = std::make_shared<Source>();
+  std::future<int> poll_count = source->final_poll_count.get_future();
+  const std::unique_ptr<IoThread> thread = *IoThread::create(1ms);
+  thread->post([&] {
+    IoThread::note_request();
+    thread->poll_until_idle(source);
+  });
+  EXPECT_GE(poll_count.get(), 100);
+}
+
 TEST_F(ThreadedExecutorTest, RunsCallbacksInOrderOnThePostingThread) {
   std::vector<int> order;
   const auto record = [&, poster = std::this_thread::get_id()](int step) {
