@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kMinFailureDuration = 3s;
 constexpr Duration kSelectionInterval = 1s;
+/// Congestion is assumed if more evictions than this would be needed to remove all failed links.
+constexpr size_t kMaxFaultyNodeCount = 4;
+constexpr Duration kMaxCongestionDuration = 20s;
 
 }  // namespace
 
@@ -25,7 +28,7 @@ std::optional<NodeId> LinkMonitor::select_node_to_evict(NodeId leader) {
   if (now < next_selection_time_) return std::nullopt;
   next_selection_time_ = now + kSelectionInterval;
   // Recent failures count too, because the links of one faulty node are not reported at once.
-  absl::btree_map<NodeId, absl::btree_set<NodeId>> failed_peers;
+  FailedPeers failed_peers;
   absl::btree_set<NodeId> candidates;
   for (const auto& [reporter, failure_times] : reports_) {
     for (const auto& [peer, failure_time] : failure_times) {
@@ -35,10 +38,25 @@ std::optional<NodeId> LinkMonitor::select_node_to_evict(NodeId leader) {
       if (now - failure_time >= kMinFailureDuration) candidates.insert({reporter, peer});
     }
   }
-  if (candidates.empty()) return std::nullopt;
+  track_congestion(failed_peers);
+  if (candidates.empty() || now - congestion_end_time_ < kMinFailureDuration) return std::nullopt;
   return std::ranges::max(candidates, {}, [&](NodeId node) {
     return std::tuple(failed_peers[node].size(), node != leader, view_.get_lease_id(node), node);
   });
+}
+
+void LinkMonitor::track_congestion(const FailedPeers& failed_peers) {
+  if (failed_peers.empty()) congestion_start_time_.reset();
+  size_t link_end_count = 0;
+  size_t max_peer_count = 0;
+  for (const auto& [node, peers] : failed_peers) {
+    link_end_count += peers.size();
+    max_peer_count = std::max(max_peer_count, peers.size());
+  }
+  if (link_end_count / 2 <= kMaxFaultyNodeCount * max_peer_count) return;
+  const Duration now = leases_.get_service_time();
+  if (!congestion_start_time_) congestion_start_time_ = now;
+  congestion_end_time_ = std::min(now, *congestion_start_time_ + kMaxCongestionDuration);
 }
 
 }  // namespace mayfly

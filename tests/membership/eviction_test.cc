@@ -189,6 +189,26 @@ TEST_F(EvictionTest, ShortLinkFailureEvictsNobody) {
   EXPECT_EQ(get_latest_epoch(), Epoch{1});
 }
 
+/// Returns the evictions after six links without a common node have failed for `duration`.
+uint64_t count_evictions_after_congestion(Duration duration) {
+  MembershipCluster cluster({.node_count = 17});
+  EXPECT_TRUE(cluster.wait_for_all_leases());
+  for (uint32_t rank = 5; rank < 17; rank += 2) {
+    cluster.block_link({rank}, {rank + 1});
+    cluster.send_traffic({rank}, {rank + 1});
+    cluster.send_traffic({rank + 1}, {rank});  // Otherwise it would rejoin, unaware of the failure.
+  }
+  cluster.run_for(duration);
+  cluster.get_network().unblock_all_links();
+  cluster.run_for(10s);
+  return cluster.find_latest_membership().get_view().get_eviction_count();
+}
+
+TEST(CongestionTest, WidespreadLinkFailuresEvictOnlyIfTheyPersist) {
+  EXPECT_EQ(count_evictions_after_congestion(20s), 0);
+  EXPECT_EQ(count_evictions_after_congestion(40s), 6);
+}
+
 TEST_F(EvictionTest, VoterWithoutALinkToTheLeaderCannotDeposeIt) {
   cluster.block_link(kLeader, kVoter);
   cluster.run_for(2300ms);
