@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <numeric>
 
 #include "daemon/system.h"
 #include "staging/paths.h"
@@ -11,6 +12,8 @@ namespace {
 
 /// The reply waits until the kernel has freed the node's memory and disk file.
 constexpr ControlTimeouts kTeardownTimeouts{.connect = 2s, .reply = 60s};
+/// With 5% packet loss, about one attempt in a hundred times out on a healthy node.
+constexpr int kTeardownAttemptCount = 3;
 constexpr Duration kExitTimeout = 10s;
 
 bool has_exited(pid_t pid) {
@@ -24,16 +27,29 @@ std::vector<pid_t> signal_slot_holders(const StateDirectory& state, int signal_n
   return holders;
 }
 
-std::vector<size_t> tear_down_nodes(StoreAccess& store) {
-  std::ignore = store.refresh_nodes();  // Supervisors without data processes need teardown too.
-  const auto replies = call_servers(store.get_supervisor_addresses(), store.secret, TearDownNode{},
-                                    kTeardownTimeouts);
+/// Returns those of `ranks` that are on other hosts and did not answer.
+std::vector<size_t> request_teardown(const StoreAccess& store, const std::vector<size_t>& ranks) {
+  std::vector<Address> addresses(ranks.size());
+  std::ranges::transform(ranks, addresses.begin(),
+                         [&](size_t rank) { return store.nodes[rank].supervisor; });
+  const auto replies = call_servers(addresses, store.secret, TearDownNode{}, kTeardownTimeouts);
   std::vector<size_t> silent_ranks;
-  for (size_t rank = 0; rank < replies.size(); ++rank) {
-    if (replies[rank] || is_process_gone(replies[rank].get_error())) continue;
+  for (size_t index = 0; index < ranks.size(); ++index) {
+    if (replies[index] || is_process_gone(replies[index].get_error())) continue;
+    const size_t rank = ranks[index];
     if (store.nodes[rank].host_name != get_local_host_name()) silent_ranks.push_back(rank);
   }
   return silent_ranks;
+}
+
+std::vector<size_t> tear_down_nodes(StoreAccess& store) {
+  std::ignore = store.refresh_nodes();  // Supervisors without data processes need teardown too.
+  std::vector<size_t> ranks(store.nodes.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  for (int attempt = 0; attempt < kTeardownAttemptCount && !ranks.empty(); ++attempt) {
+    ranks = request_teardown(store, ranks);
+  }
+  return ranks;
 }
 
 }  // namespace

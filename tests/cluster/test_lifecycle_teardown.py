@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from support.manual_daemons import wait_until_ready
 from support.store import wait_for_exit
 from support.system import find_mounts, find_processes, signal_processes, wait_until
 
@@ -149,3 +150,20 @@ def test_up_replaces_a_store_whose_processes_were_all_killed(start_store):
     wait_until(lambda: not any(os.path.exists(f"/proc/{pid}") for pid in pids))
     store.start(3)
     assert os.listdir(store.mounts[0]) == []
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a host name of its own needs root")
+def test_down_repeats_its_request_to_a_slow_host(store, daemons):
+    other_host = ["unshare", "--uts", "sh", "-c", 'hostname other && exec "$0" "$@"']
+    supervisors = [daemons.spawn_rank(rank) for rank in range(3)]
+    slow = daemons.spawn_rank(3, "--state-dir", store.directory / "other",
+                              command_prefix=other_host)
+    for supervisor in (*supervisors, slow):
+        wait_until_ready(supervisor)
+    slow.send_signal(signal.SIGSTOP)
+    down = store.spawn_cli("down")
+    wait_for_exit(supervisors[0])
+    time.sleep(2.2)  # The first attempt times out after 2 s.
+    slow.send_signal(signal.SIGCONT)
+    assert wait_for_exit(down).stderr == ""
+    wait_for_exit(slow, timeout=10)
