@@ -1,5 +1,6 @@
 #include <random>
 
+#include "runtime/compression.h"
 #include "runtime/rendezvous_link.h"
 #include "runtime/rendezvous_roles.h"
 #include "runtime/socket.h"
@@ -31,12 +32,12 @@ class RendezvousClient final : public Rendezvous {
     if (!link_) RETURN_IF_ERROR(connect_with_retries());
     const int64_t remaining_ms =
         std::clamp<int64_t>((deadline_ - Clock::now()) / 1ms, 0, UINT32_MAX);
-    return exchange_report<Roster>(
+    return request_table<Roster>(
         RegistrationReport{options_.node_count, static_cast<uint32_t>(remaining_ms), registration});
   }
 
   Result<std::vector<std::string>> report_started(const std::string& details) override {
-    return exchange_report<std::vector<std::string>>(StartedReport{details});
+    return request_table<std::vector<std::string>>(StartedReport{details});
   }
 
   Status report_ready() override { return exchange_report<Empty>(ReadyReport{}); }
@@ -115,6 +116,13 @@ class RendezvousClient final : public Rendezvous {
   Result<T> exchange_report(const RankReport& report) {
     Result<Result<T>> answer = request_answer<Result<T>>(report, deadline_);
     return answer ? *std::move(answer) : describe_failure(answer.get_error());
+  }
+
+  template <typename Table>
+  Result<Table> request_table(const RankReport& report) {
+    ASSIGN_OR_RETURN(CompressedBytes compressed, exchange_report<CompressedBytes>(report));
+    ASSIGN_OR_RETURN(const std::string bytes, decompress_bytes(std::move(compressed)));
+    return decode<Table>(bytes);
   }
 
   Error describe_failure(const Error& cause) const {

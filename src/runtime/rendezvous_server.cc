@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "runtime/compression.h"
 #include "runtime/rendezvous_roles.h"
 #include "runtime/rendezvous_state.h"
 #include "runtime/socket.h"
@@ -72,8 +73,10 @@ class RendezvousServer final : public Rendezvous {
   template <typename Answer>
   Result<Answer> complete_phase(Progress progress, absl::FunctionRef<Answer()> make_answer) {
     RETURN_IF_ERROR(wait_for_ranks(progress));
-    Result<Answer> answer = make_answer();
-    RETURN_IF_ERROR(start_next_phase(encode(answer)));
+    Answer answer = make_answer();
+    // Every rank gets an entry for every rank, and the entries differ in few bytes.
+    const Result<CompressedBytes> message = compress_bytes(encode(answer).bytes);
+    RETURN_IF_ERROR(start_next_phase(encode(message)));
     return answer;
   }
 
