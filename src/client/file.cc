@@ -169,6 +169,7 @@ int64_t File::read(std::span<const iovec> segments, int64_t offset) const {
   const ipc::Request rest =
       make_request(Operation::kRead, offset + cached_length, length - cached_length);
   TransferResult result = transfer_data(get_connection(), rest, cursor);
+  if (result.error == ipc::kUseMount) return kUseMount;
   result.length += cached_length;
   return result.to_return_value();
 }
@@ -196,10 +197,12 @@ int File::truncate(int64_t size) {
   return -get_connection().send_request(make_request(Operation::kTruncate, 0, size)).error;
 }
 
-int File::flush() {
+int File::send_flush(int flags) {
   if (handle_ == 0) return find_mirrored_attributes() ? 0 : kUseMount;
   has_unpublished_writes_ = false;
-  const int error = get_connection().send_request(make_request(Operation::kFlush)).error;
+  ipc::Request request = make_request(Operation::kFlush);
+  request.flags = flags;
+  const int error = get_connection().send_request(request).error;
   if (error != 0) has_unpublished_writes_ = true;
   return -error;
 }

@@ -51,15 +51,17 @@ class File {
   /// Returns the offset of SEEK_END. With O_RDWR it covers the unpublished writes of all nodes.
   int64_t get_end_offset() const;
 
+  /// `read` may fail with `kUseMount`.
   int64_t read(std::span<const iovec> segments, int64_t offset) const;
   int64_t write(std::span<const iovec> segments, int64_t offset);
 
   /// Sets `end_offset` if it writes anything. May fail with `kUseMount`.
   int64_t append(std::span<const iovec> segments, int64_t& end_offset);
 
-  /// Both may fail with `kUseMount`.
+  /// These may fail with `kUseMount`. `sync` is a `flush` that also covers the file's mappings.
   int truncate(int64_t size);
-  int flush();
+  int flush() { return send_flush(0); }
+  int sync() { return send_flush(O_SYNC); }
 
   /// Returns whether others could tell if the daemon closed the file late, without a `flush`.
   bool has_visible_close() const { return has_unpublished_writes_ || has_shared_lock_; }
@@ -70,6 +72,7 @@ class File {
                             uint64_t length = 0) const;
   std::optional<Attributes> find_mirrored_attributes() const;
   ipc::Reply query_attributes(ipc::Operation operation) const;
+  int send_flush(int flags);
   bool try_pin(const Attributes& file);
   int64_t finish_write(const TransferResult& result);
 

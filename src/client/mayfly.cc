@@ -133,7 +133,7 @@ int64_t mayfly_pwrite(mayfly_file* file, const void* buffer, size_t length, int6
 }
 
 int mayfly_fsync(mayfly_file* file) {
-  return run_on_file(file, [](File& shared) { return shared.flush(); }, ::fsync);
+  return run_on_file(file, [](File& shared) { return shared.sync(); }, ::fsync);
 }
 
 int mayfly_ftruncate(mayfly_file* file, int64_t size) {

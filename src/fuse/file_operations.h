@@ -48,6 +48,9 @@ class FileOperations final : public KernelFiles {
                         std::stop_token interruption);
 
   bool is_file_open(FileId file) const override { return page_cache_.is_file_open(file); }
+  bool may_be_mapped(FileId file) const override {
+    return page_cache_.get_mappable_files().contains(file);
+  }
   bool has_handle(FileId file, FileHandle handle) const override;
   Task<Status> write_back_pages(FileRange range) override {
     return page_cache_.drop_dirty_pages(range);

@@ -13,10 +13,13 @@ class KernelFiles {
 
   virtual bool is_file_open(FileId file) const = 0;
 
+  /// Returns whether a mapping may have changes that only the kernel can read.
+  virtual bool may_be_mapped(FileId file) const = 0;
+
   /// Returns whether `handle` belongs to a descriptor of `file`.
   virtual bool has_handle(FileId file, FileHandle handle) const = 0;
 
-  /// Stores the changes that mappings have made in `range`. Call it before reading or writing it.
+  /// Stores the changes that mappings have made in `range`. Call it before writing it.
   virtual Task<Status> write_back_pages(FileRange range) = 0;
 
   /// Brings the kernel's size and pages up to date after a write to `range`.

@@ -80,7 +80,7 @@ enum class Operation : uint8_t {
   kWrite,            ///< file, handle, offset, length -> has_unpublished_writes
   kAppend,           ///< file, handle, length -> has_unpublished_writes, value (the offset)
   kTruncate,         ///< file, handle, length
-  kFlush,            ///< file, handle
+  kFlush,            ///< file, handle, flags (O_SYNC for `fsync`)
   kSetSharedLock,    ///< file, handle, flags (LOCK_SH or LOCK_UN); does not wait
   kClose,            ///< file, handle
 };

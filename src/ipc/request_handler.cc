@@ -166,9 +166,10 @@ Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
       co_return make_reply(
           co_await file_system.set_attributes(request.file, {.size = request.length}));
     case Operation::kFlush:
-      // fsync covers the mappings of the file, whichever descriptor they came from.
-      CO_RETURN_IF_ERROR(
-          co_await context_.kernel_files.write_back_pages({request.file, 0, kMaxFileSize}));
+      // fsync covers the file's mappings, which only the kernel can write back without dropping.
+      if (has_flag(request, O_SYNC) && context_.kernel_files.may_be_mapped(request.file)) {
+        co_return Error{kUseMount};
+      }
       co_return make_reply(co_await file_system.flush_file(handle));
     case Operation::kSetSharedLock: {
       const LockType type = request.flags == LOCK_SH ? LockType::kShared : LockType::kUnlocked;
@@ -198,8 +199,9 @@ Task<Result<Reply>> RequestHandler::read_pinned_file(const Request& request,
 Task<Result<Reply>> RequestHandler::read_file(const Request& request, FileHandle handle,
                                               std::span<std::byte> output) {
   const uint64_t offset = request.offset;
-  CO_RETURN_IF_ERROR(co_await context_.kernel_files.write_back_pages(
-      {request.file, offset, offset + output.size()}));
+  if (!output.empty() && context_.kernel_files.may_be_mapped(request.file)) {
+    co_return Error{kUseMount};
+  }
   CO_ASSIGN_OR_RETURN(ReadResult data,
                       co_await context_.file_system.read_file(handle, offset, output.size()));
   context_.cache.export_file(request.file);

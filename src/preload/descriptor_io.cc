@@ -138,7 +138,7 @@ int truncate_descriptor(int descriptor, int64_t size) {
 
 int sync_descriptor(int descriptor) {
   return use_placeholder(descriptor,
-                         [](Description& description) { return description.file.flush(); });
+                         [](Description& description) { return description.file.sync(); });
 }
 
 int lock_descriptor(int descriptor, int operation) {

@@ -152,12 +152,14 @@ def check_read_into_mapping(source_path, flags, target_paths, disturb_target):
     """Makes one `read`, during which `disturb_target(mapped_size)` runs in a loop."""
     expected = random.Random(5).randbytes(8 * MIB)
     source_path.write_bytes(expected)
-    with open_descriptor(target_paths[0], os.O_RDWR | os.O_CREAT) as target:
+    with contextlib.ExitStack() as stack:
+        target = stack.enter_context(open_descriptor(target_paths[0], os.O_RDWR | os.O_CREAT))
         os.ftruncate(target, len(expected) + mmap.PAGESIZE)
-        with mmap.mmap(target, len(expected)) as mapping:
-            with open_descriptor(source_path, flags) as source:
-                with repeat_in_background(lambda: disturb_target(len(expected))):
-                    assert os.readv(source, [mapping]) == len(expected)
+        mapping = stack.enter_context(mmap.mmap(target, len(expected)))
+        # The preload library leaves this path to the kernel.
+        source = stack.enter_context(open_descriptor(f"/proc/self/root{source_path}", flags))
+        with repeat_in_background(lambda: disturb_target(len(expected))):
+            assert os.readv(source, [mapping]) == len(expected)
     assert target_paths[1].read_bytes().startswith(expected)
 
 
@@ -165,8 +167,10 @@ def check_read_into_mapping(source_path, flags, target_paths, disturb_target):
 @pytest.mark.parametrize("flags", [os.O_DIRECT, os.O_RDWR | os.O_APPEND], ids=["direct", "append"])
 def test_pinned_pages_survive_other_use_on_their_node(directories, paths, flags):
     """The source is on another mount, so the mapping's daemon does not see the transfer."""
-    def use_target(_):
+    def use_target(mapped_size):
         with open_descriptor(paths[0], os.O_RDWR) as descriptor:
+            os.pread(descriptor, mapped_size, 0)
+            os.fsync(descriptor)
             fcntl.lockf(descriptor, fcntl.LOCK_SH)
             os.pwrite(descriptor, b"x", paths[0].stat().st_size)
 

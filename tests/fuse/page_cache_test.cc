@@ -106,6 +106,27 @@ TEST_F(PageCacheTest, UnknownBaseFailsWithoutWritingAndMarksTheFile) {
   EXPECT_TRUE(is_damaged());
 }
 
+TEST_F(PageCacheTest, OnlyAnotherNodesWriteDropsMappablePages) {
+  const auto revalidate_file = [&] {
+    const Attributes attributes = *local.run_task(local_files.get_attributes(file.id));
+    EXPECT_TRUE(local.run_task(cache.revalidate_file(attributes)));
+    EXPECT_TRUE(cache.record_reply(attributes));
+    return !std::exchange(invalidated_offsets, {}).empty();
+  };
+  EXPECT_TRUE(remote.run_task(remote_files.close_file(remote_handle)));
+  local.run_task(sleep_for(1s));
+  EXPECT_TRUE(revalidate_file());
+
+  EXPECT_TRUE(local.run_task(local_files.write_file(file.handle, page.size(), page)));
+  EXPECT_TRUE(remote.run_task(remote_files.set_attributes(file.id, {.mode = 0600})));
+  EXPECT_FALSE(revalidate_file());
+
+  remote_handle = remote.run_task(remote_files.open_file(file.id, {.is_writable = true}))->handle;
+  write_remote_byte(0);
+  EXPECT_TRUE(remote.run_task(remote_files.close_file(remote_handle)));
+  EXPECT_TRUE(revalidate_file());
+}
+
 TEST_F(PageCacheTest, RecordsAreEvictedOnlyAfterAnInvalidation) {
   EXPECT_THAT(invalidated_offsets, testing::IsEmpty());
   EXPECT_TRUE(local.run_task(cache.read_pages(file, kGiB, page.size())));
