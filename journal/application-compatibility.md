@@ -49,6 +49,7 @@ between directories already holds that mutex, and fails before the server sees i
 documented; the test makes the lookup and retries, only for this errno and only for directories.
 Two fixes were only reasoned about. A node id that depends on the parent breaks `getcwd` after a
 local rename. Invalidating the dentry at a recall does not remove it while a file below is open.
+The later fix, and the end of the retry, are in `mount-wrong-answers.md`.
 
 **Errno precedence in the preload library.** With the library, alone or beside plain processes, every
 application passed at once, but three of four seeds failed. Renaming a file onto its own parent gave

@@ -97,6 +97,7 @@ Reads through the latter and through `O_DIRECT` keep the hazard. One flag makes 
 writes direct, and appends need it to be atomic. Failing such a read needs its destination address,
 which FUSE does not send. `/proc/TID/syscall` has it, but needs the right to trace, and
 `/proc/TID/maps` takes a lock that a page fault on this mount may hold (reasoned, not run).
+`mount-wrong-answers.md` has the later fix.
 
 ### The kernel's own revalidation is not enough
 

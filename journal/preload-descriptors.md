@@ -58,4 +58,5 @@ Single measurements: blocking and restoring signals 0.43 us, `getpid` 0.17 us, `
 - The differential test found that the kernel, not the server, decides the errno when a rename's
   paths contain each other. Every refused rename is now repeated on the mount.
 - It also found `ESTALE` from those renames. The kernel learns that a directory has moved only from a
-  lookup, and `stat` no longer reaches it. The library now looks both paths up and retries once.
+  lookup, and `stat` no longer reaches it. The library looked both paths up and retried once, until
+  the mount removed the cause (`mount-wrong-answers.md`).

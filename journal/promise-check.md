@@ -52,7 +52,7 @@ No run returned a wrong byte, lost a write or exceeded `--memory`. Five findings
 | A resumed node read `ESTALE` from an unlinked file | The mount treated a descriptor like a path whose lookup can be repeated | `EIO` |
 | After two crashes, a listing returned `EIO` and no entry | The mount dropped the pages that it had already fetched | They are returned first |
 | Without an SSD, overwrites got `ENOSPC` after a node's death | Its copies took the fullest survivor from 270 to 286 MiB, and the limit, which already reserves for the next death, was 288 | Overwrites of whole blocks may borrow the reserve |
-| With no fault, `ESTALE` from the lookup of a directory that another node had moved | Inferred, not traced: the kernel only tries its rename mutex when it moves a cached entry | **Not fixed.** The checker allows this error in that one workload |
+| With no fault, `ESTALE` from the lookup of a directory that another node had moved | Inferred, not traced: the kernel only tries its rename mutex when it moves a cached entry | At first the checker allowed it in that one workload. Fixed later, and the allowance removed: `mount-wrong-answers.md` |
 
 For the last, an inode number for each parent would avoid the move, but would break `getcwd` after a
 local rename (reasoned about only).
@@ -146,7 +146,7 @@ recording fails unless each of its daemons has mapped a client's shared memory. 
   operation that spans the moment at which the store became read-only.
 - **A restarted node** read one recording back while a second still renamed across directories on that
   mount, and met the documented `ESTALE`. The load beside the read-backs is now the `bulk` mix, which
-  is narrower; the assertions are the same.
+  is narrower; the assertions are the same. The original load returned with the fix of `ESTALE`.
 
 A further run of the first test gave a second `EIO` on the same file. From the code: after a `close`
 that cannot publish, the last node's next open for writing waited behind it for the whole timeout. That

@@ -4,7 +4,6 @@ They run in a client, and return only what the store and a local file system mus
 """
 
 import ctypes
-import errno
 import fcntl
 import hashlib
 import mmap

@@ -1,0 +1,93 @@
+# The mount's wrong answers
+
+Five faults were documented as limits of FUSE. The explanations below come from the source of Linux
+6.12, and the trials ran on Linux 7.3 on a busy machine. No older kernel was available.
+
+## Reads into a shared mapping lost pages
+
+A direct read pins its buffer. `invalidate_inode_pages2` ignores pins, so the bytes can land in pages
+that no longer belong to the file. Every `open` invalidated, and so did every lookup or `stat` that
+brought a new size or mtime. The three new tests with `O_RDWR | O_APPEND` all failed.
+
+The tests with `O_DIRECT` found something worse: **the daemon deadlocked.** With `FUSE_ASYNC_DIO`, the
+thread that writes a reply dirties the buffer's pages, for which it locks them. The stacks showed it
+in `folio_mark_dirty_lock`, and the lock's holder in `fuse_launder_folio`, waiting for a writeback
+that only that thread would have read. The capability is now off, which makes `io_submit` with
+`O_DIRECT` synchronous.
+
+The fix has two parts.
+
+**No invalidation for this node's own activity.** This also protects transfers that the daemon cannot
+see, such as a read from another file system.
+
+| Source of invalidations | Now |
+|---|---|
+| `open` | Always `FOPEN_KEEP_CACHE`. The daemon drops the pages after the last close instead. Keeping them only while the file is open for reading and writing leaves a race: an earlier opener invalidates whenever it next runs |
+| A new version of the inode | The inode counts registrations of writers, and truncates. If neither count has changed and this node was the only writer, the pages are current |
+| A reply with a new size or mtime | The daemon first sends an invalidation of no pages. That raises the inode's `attr_version`, so the inode ignores the reply, while `stat` still reports it. A kernel that does not raise it invalidates as before |
+| Locks | Revalidate by the same rule |
+| `read` and `fsync` of a preloaded process | Go through the kernel. I had missed these, and the test failed under the library once it made both calls |
+
+**Reads from the mount never pin a mapping of it**, since another node's write must still invalidate.
+
+- The kernel completes a short `O_DIRECT` read through the page cache. So while a file may be mapped,
+  the daemon answers with 0 bytes, and the program gets the right data.
+- `O_RDWR | O_APPEND` needs `FOPEN_DIRECT_IO` for atomic appends, which has no such fallback. The daemon
+  reads `/proc/TID/maps` and `/proc/TID/syscall` on another thread, and refuses a buffer in a mapping.
+  If it may not read the second, it returns `EINTR` after any writeback: a pinned page is dirty, so it
+  is written back before it is dropped. That misses a writeback that is still in the kernel's queue,
+  and has no test, because this machine does not enforce Yama.
+
+Ignored replies broke `lseek(SEEK_END)` twice, and the differential test found both. Only a reply can
+shrink the kernel's size, and the lookup before each `open` had done that unnoticed. A file that
+another node has shortened now loses the protection until its last close.
+
+Only reasoned about:
+
+- Updating pages in place with `FUSE_NOTIFY_STORE` would cover every kind of pin, but must read all
+  cached pages again at each change. MPI-IO revalidates at every read.
+- Failing the direct reads that overlap an invalidation. The pin starts before the request arrives,
+  so reads into private memory would fail too.
+- Taking an unchanged dirty page as the sign of a pin. Storing zeros over zeros looks the same.
+
+**Not fixed:** a transfer that the daemon cannot see loses pages if another node writes to the same
+file meanwhile. FUSE reports neither `mmap` nor pins, so the daemon can neither avoid nor detect it.
+
+## `ESTALE` after another node moved a directory
+
+`d_splice_alias` moves a directory's one entry when a lookup finds its inode under a new parent.
+`__d_unalias` only tries the rename mutex, and returns `ESTALE`. Reading it showed a second error:
+`ELOOP` if the kernel's outdated tree has the new parent below the directory.
+
+The earlier guess was that node ids that depend on the parent break `getcwd` after a local rename. That
+holds only without a table. The daemon now records the entry of each directory node, follows the
+kernel's own renames, and gives a directory that has moved otherwise a new node id. The promise
+checker, the differential test and the preload library lost their allowances and retries.
+
+The table is bounded, so a directory that it has forgotten behaves as before. The price is that a
+process inside the moved directory keeps the old node: a lookup of the new path used to repair its
+`getcwd`, and no longer does.
+
+## `getcwd` after a preloaded rename
+
+Confirmed: the library left a rename to the kernel only if its mirror knew the source as a directory.
+The entry's primary now refuses directories on that path, which costs files no extra message.
+
+## Locks on directories
+
+`fuse_dir_operations` has neither `flock` nor `lock`, so `fs/locks.c` locks locally and no server can
+know. It does have `ioctl`, through which the preload library takes the lock in the store; `RELEASEDIR`
+ends it. `fcntl` locks on a directory can only be shared, so they never conflict.
+
+## `sendfile` and `splice`
+
+`fuse_splice_read` calls `filemap_splice_read` without the `GETATTR` that `read` sends. It needs no
+daemon for cached pages, so no protocol can make it exact while a daemon is paused. Only reasoned about:
+
+- A close that waits for each reader's invalidation costs a message per reader, and the invalidation
+  can wait for writebacks that need the same protocol.
+- Direct I/O for readers is exact, but would refuse `imread(out=memmap)`.
+
+The preload library already called `fstat` first. For other processes, the daemon now revalidates its
+read-only files every 250 ms. It skips a file that has shrunk if a `read` or seek may be asking for the
+size, because the kernel would ignore that reply.
