@@ -118,12 +118,19 @@ Status PrimaryShard::submit_mutation(Mutation mutation, Reservation reservation)
   return {};
 }
 
-Task<Status> PrimaryShard::wait_for_commit() {
+Task<Status> PrimaryShard::wait_for_commit() { return wait_for_sequence(get_last_sequence()); }
+
+Task<Status> PrimaryShard::wait_for_records() {
+  size_t count = pending_.size();
+  while (count > 0 && pending_[count - 1].is_data_only) --count;
+  return wait_for_sequence(committed_ + count);
+}
+
+Task<Status> PrimaryShard::wait_for_sequence(uint64_t sequence) {
   if (is_open_ && is_bug_planted("reply_before_backup")) {
     expose_pending_data();
     co_return {};
   }
-  const uint64_t sequence = get_last_sequence();
   while (committed_ < sequence && !is_deposed_) co_await progressed_.wait();
   co_return is_deposed_ ? Status(Error{kNotServing}) : Status();
 }

@@ -15,7 +15,7 @@ namespace mayfly {
 /// A submitted mutation never aborts while the term lasts; if the backup is replaced, it goes to
 /// the new one. It is *committed* once the backup has applied it. Records change at submission, so
 /// that later requests build on them without waiting, and a reply that depends on records must
-/// therefore await `wait_for_commit`. File data changes only at commit, so reads need not wait.
+/// therefore await `wait_for_records`. File data changes only at commit, so reads need not wait.
 class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
  public:
   PrimaryShard(const NodeContext& context, SpaceLedger& ledger, ShardId id,
@@ -42,7 +42,11 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   /// These return kNotServing if the term ends first.
   Task<Status> wait_until_open();
   Status submit_mutation(Mutation mutation, Reservation reservation = {});
-  Task<Status> wait_for_commit();  ///< Of all mutations submitted so far.
+  Task<Status> wait_for_commit();   ///< Of all mutations submitted so far.
+  Task<Status> wait_for_records();  ///< As above, apart from those that are marked as data only.
+
+  /// Declares that no read of records can observe the mutation that was submitted last.
+  void mark_data_only() { pending_.back().is_data_only = true; }
 
   /// Applies the file data of uncommitted mutations, so that it matches the records.
   void expose_pending_data();
@@ -61,10 +65,12 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
     std::vector<RecordUpdate> previous_records;
     Reservation reservation;
     bool is_data_applied = false;
+    bool is_data_only = false;
   };
 
   /// Leaves out the ranges that the disk keeps failing to read, and adds them to `skipped_ranges`.
   Task<std::vector<Mutation>> export_uncertain_changes(std::vector<FileRange>& skipped_ranges);
+  Task<Status> wait_for_sequence(uint64_t sequence);
   void send_pending_mutations();
   /// Keeps small mutations from queueing behind the data of other shards.
   CallOptions select_route(const Mutation& first) const;

@@ -49,7 +49,7 @@ ShardServer::ShardServer(const NodeContext& context, ReplicaSet& replicas, Space
         if (operation.is_read_only()) co_return Error{kNotServing};
         operation.get_shard().get_retry_slots().begin_attempt(request.id,
                                                               std::numeric_limits<uint32_t>::max());
-        co_return {};
+        co_return co_await operation.get_shard().wait_for_commit();
       });
 }
 
@@ -68,7 +68,8 @@ Task<Result<Encoded>> ShardServer::serve_request(ShardOperation& operation, Acce
     co_return context_.membership.is_sole_survivor() ? std::move(result) : Error{kNotServing};
   }
   PrimaryShard& shard = *operation.shard_;
-  if (access != Access::kReadData) CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());
+  if (access == Access::kMutate) CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());
+  if (access == Access::kReadRecords) CO_RETURN_IF_ERROR(co_await shard.wait_for_records());
   if (access == Access::kMutate) expire_retry_slots(shard);
   if (operation.has_written_blocks_) co_await context_.store.wait_for_memory();
 

@@ -27,8 +27,10 @@ class ShardOperation {
   /// attempt has arrived, the request was executed meanwhile, or the sender's lease id has ended.
   template <typename Reply = Empty>
   Result<Reply> submit_with_reply(Mutation mutation, Reply reply = {}) {
+    const bool is_data_only = written_range_ && mutation.records.empty();
     store_result(shard_->get_store(), mutation, header_.id, encode(reply).bytes);
     RETURN_IF_ERROR(submit_mutation(std::move(mutation)));
+    if (is_data_only) shard_->mark_data_only();
     has_stored_reply_ = true;
     return reply;
   }

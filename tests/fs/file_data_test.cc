@@ -1,5 +1,6 @@
 #include "file_system_fixture.h"
 #include "metadata/messages.h"
+#include "replication/messages.h"
 
 namespace mayfly {
 namespace {
@@ -275,6 +276,18 @@ TEST_F(FencedFileSystemTest, HasNoEffectOnceItsLeaseIdHasEnded) {
   EXPECT_EQ(fenced.unlink_file(file.name).get_code(), EIO);
   fenced.close_file(handle).get();
   EXPECT_EQ(client.load_file(file.name).get(), "valid");
+}
+
+TEST_F(FileDataTest, LookupDoesNotWaitForUncommittedDataOfItsShard) {
+  const TestFile neighbour = cluster.add_file("data", kOtherShard);
+  const uint64_t offset = cluster.find_chunk_offset(file.id, kOtherShard);
+  cluster.filter_requests<Replicate>(kOtherShard.primary, FrameAction::kHold);
+  const auto write = client.write_file(handle, offset, "tail");
+  cluster.run_briefly();
+  const auto lookup = client.look_up(neighbour.name);
+  cluster.run_briefly();
+  EXPECT_TRUE(lookup.is_ready());
+  EXPECT_FALSE(write.is_ready());
 }
 
 }  // namespace
