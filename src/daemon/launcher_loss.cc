@@ -62,11 +62,10 @@ PlanProgress get_plan_progress(const std::vector<Result<NodeReport>>& reports) {
 PlanProgress query_plan_progress(const StoreAccess& store, NodeId rank) {
   const Result<NodeReport> own_report =
       call_server(store.nodes[rank.value].get_control_address(), store.secret, GetNodeReport{}, {});
-  if (!own_report) return PlanProgress::kStalled;
   std::vector<Address> holders;
   for (const NodeDescription& node : store.nodes) {
     if (holders.size() == staging::kPlanHolderCount) break;
-    if (std::ranges::binary_search(own_report->evicted_nodes, node.rank)) continue;
+    if (own_report && std::ranges::binary_search(own_report->evicted_nodes, node.rank)) continue;
     holders.push_back(node.get_control_address());
   }
   return get_plan_progress(call_servers(holders, store.secret, GetNodeReport{}, {}));

@@ -1,5 +1,6 @@
 """The death of the host that runs `mayfly run`, its launcher and rank 0, with real launchers."""
 
+import contextlib
 import json
 import os
 import signal
@@ -48,9 +49,12 @@ def get_stage_out_options(directory):
     return ["--stage-out", "/out", directory / "archive", "--report", directory / "report"]
 
 
+def find_named_processes(store, names):
+    return [pid for pid, name in find_processes(store.directory).items() if name in names]
+
+
 def kill_launching_host(store, job):
-    pids = [pid for pid, name in find_processes(store.directory).items()
-            if name in ("mayfly-monitor", "mpirun", "srun")]
+    pids = find_named_processes(store, ["mayfly-monitor", "mpirun", "srun"])
     children = Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()
     pids += [job.pid, store.get_node(0)["pid"], -os.getpgid(int(children[-1]))]
     signal_processes(pids, signal.SIGSTOP)  # No victim may react to the death of another.
@@ -77,6 +81,17 @@ def test_daemons_outlive_mpirun_until_they_have_staged_out(mpi_store, tmp_path):
 def test_daemons_without_a_plan_end_with_mpirun(mpi_store):
     kill_launching_host(mpi_store, start_job(mpi_store, "mpi"))
     mpi_store.assert_nothing_left()
+
+
+@pytest.mark.parametrize("launcher, task_name", [("local", "mayfly"), ("mpi", "mayfly-task")])
+def test_killed_tasks_leave_no_busy_mount_or_paused_daemon(start_store, launcher, task_name):
+    store = start_store(NODE_COUNT, "--launcher", launcher)
+    with contextlib.ExitStack() as cleanup:
+        for mount in store.mounts:
+            cleanup.callback(os.close, os.open(mount, os.O_PATH))
+        store.pause_node(1)
+        signal_processes(find_named_processes(store, [task_name]), signal.SIGKILL)
+        store.assert_nothing_left()
 
 
 def test_daemons_stage_out_before_slurm_notices_the_death(store, tmp_path):

@@ -1,6 +1,7 @@
 """Control commands with dead and paused nodes, and the restart of a node."""
 
 import os
+from pathlib import Path
 
 import pytest
 
@@ -30,6 +31,14 @@ def test_status_reports_usage(start_store):
         assert node["memory_used_bytes"] < 64 << 20
         assert node["memory_used_bytes"] + node["disk_used_bytes"] >= 80 << 20
         assert node["mount"] in store.run_cli("status").stdout
+
+
+def test_ready_node_has_neither_touched_its_memory_nor_connected_to_every_peer(start_store):
+    node_count = 48
+    process = Path(f"/proc/{start_store(node_count, '--memory', '1G').get_node(-1)['pid']}")
+    resident_page_count = int((process / "statm").read_text().split()[1])
+    assert resident_page_count * os.sysconf("SC_PAGE_SIZE") < 100 << 20
+    assert sum(path.is_socket() for path in (process / "fd").iterdir()) < node_count - 1
 
 
 @pytest.mark.sanitizer

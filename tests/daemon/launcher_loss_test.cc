@@ -7,25 +7,25 @@ namespace {
 
 using enum PlanProgress;
 
-const Result<NodeReport> kSilent = Error{ETIMEDOUT};
-const Result<NodeReport> kExited = Error{ECONNREFUSED};
-const Result<NodeReport> kWithoutPlan = NodeReport{.has_lease = true};
+const Result<NodeReport> silent = Error{ETIMEDOUT};
+const Result<NodeReport> exited = Error{ECONNREFUSED};
+const Result<NodeReport> without_plan = NodeReport{.has_lease = true};
 
 TEST(PlanProgressTest, IsPendingWhileOneHolderCanServe) {
   const NodeReport with_lease{.has_lease = true, .has_stage_out_plan = true};
   const NodeReport sole_survivor{.is_sole_survivor = true, .has_stage_out_plan = true};
-  EXPECT_EQ(get_plan_progress({kSilent, kExited, kWithoutPlan, with_lease}), kPending);
-  EXPECT_EQ(get_plan_progress({kExited, sole_survivor}), kPending);
+  EXPECT_EQ(get_plan_progress({silent, exited, without_plan, with_lease}), kPending);
+  EXPECT_EQ(get_plan_progress({exited, sole_survivor}), kPending);
 }
 
 TEST(PlanProgressTest, IsStalledWithoutALeaseOrAnAnswer) {
-  EXPECT_EQ(get_plan_progress({kExited, NodeReport{.has_stage_out_plan = true}}), kStalled);
-  EXPECT_EQ(get_plan_progress({kExited, kSilent}), kStalled);
+  EXPECT_EQ(get_plan_progress({exited, NodeReport{.has_stage_out_plan = true}}), kStalled);
+  EXPECT_EQ(get_plan_progress({exited, silent}), kStalled);
 }
 
 TEST(PlanProgressTest, IsAbsentIfTheHoldersHaveNoPlanOrHaveExited) {
-  EXPECT_EQ(get_plan_progress({kSilent, kWithoutPlan}), kAbsent);
-  EXPECT_EQ(get_plan_progress({kExited, kExited}), kAbsent);
+  EXPECT_EQ(get_plan_progress({silent, without_plan}), kAbsent);
+  EXPECT_EQ(get_plan_progress({exited, exited}), kAbsent);
 }
 
 }  // namespace

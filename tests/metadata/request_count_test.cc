@@ -1,10 +1,11 @@
-// The rules that keep the cost of a file's size independent of its processes and chunks.
+// The rules that bound the requests and round trips of writers.
 
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
 #include "metadata/internal_messages.h"
 #include "metadata/messages.h"
+#include "replication/messages.h"
 
 namespace mayfly {
 namespace {
@@ -18,6 +19,20 @@ TEST(RequestCountTest, NodeRegistersOnceForAllItsWritableHandles) {
     cluster.client.write_file(handle, offset, "x").get();
   }
   EXPECT_EQ(count_requests<AddWriter>(cluster.take_requests()), 1);
+}
+
+TEST(RequestCountTest, PrimaryKeepsManyMutationsOfAShardInFlight) {
+  constexpr size_t kFileCount = 10;
+  TestCluster cluster;
+  std::vector<FileHandle> handles(kFileCount);
+  for (FileHandle& handle : handles) handle = cluster.client.create_file(cluster.make_name()).get();
+  cluster.filter_replies<Replicate>(kBackup, FrameAction::kHold);
+  cluster.take_requests();
+  for (const FileHandle handle : handles) {
+    std::ignore = cluster.client.write_file(handle, 0, "x");
+    cluster.run_for(2ms);
+  }
+  EXPECT_EQ(count_requests<Replicate>(cluster.take_requests()), kFileCount);
 }
 
 TEST(RequestCountTest, SizeIsRebuiltWithOneBatchForEachNode) {
