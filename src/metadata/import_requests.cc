@@ -72,6 +72,23 @@ Task<Status> store_blocks(MetadataOperation operation, FileId file, BlockList bl
   co_return {};
 }
 
+Task<Status> copy_chunk(MetadataOperation operation, const ImportChunk& request) {
+  const FileRange& range = request.range;
+  Importer& importer = operation.shard.get_imports().get_importer();
+  CO_ASSIGN_OR_RETURN(ImportSource* const source, importer.get_source());
+  // A full store would otherwise read the same bytes from the source at each retry.
+  CO_RETURN_IF_ERROR(
+      co_await operation.attempt.check_space({std::min(range.end - range.begin, kMaxIoSize)}));
+
+  const ImportPart part{range.file, range.begin / operation.shard.get_context().layout.chunk_size};
+  const auto served = importer.served_chunks.emplace(part, std::stop_source());
+  const absl::Cleanup erase_served = [&] { importer.served_chunks.erase(served); };
+  if (request.is_demanded) served->second.request_stop();
+  const auto on_blocks = std::bind_front(store_blocks, operation, range.file);
+  co_return co_await source->read_range(request.source, range.begin, range.end,
+                                        served->second.get_token(), on_blocks);
+}
+
 }  // namespace
 
 Task<Result<FileId>> serve_request(MetadataOperation operation, const BeginImport& request) {
@@ -126,20 +143,9 @@ Task<Status> serve_request(MetadataOperation operation, const ImportEntry& reque
 }
 
 Task<Status> serve_request(MetadataOperation operation, const ImportChunk& request) {
-  const FileRange& range = request.range;
-  Importer& importer = operation.shard.get_imports().get_importer();
-  CO_ASSIGN_OR_RETURN(ImportSource* const source, importer.get_source());
-  // A full store would otherwise read the same bytes from the source at each retry.
-  CO_RETURN_IF_ERROR(
-      co_await operation.attempt.check_space({std::min(range.end - range.begin, kMaxIoSize)}));
-
-  const ImportPart part{range.file, range.begin / operation.shard.get_context().layout.chunk_size};
-  const auto served = importer.served_chunks.emplace(part, std::stop_source());
-  const absl::Cleanup erase_served = [&] { importer.served_chunks.erase(served); };
-  if (request.is_demanded) served->second.request_stop();
-  const auto on_blocks = std::bind_front(store_blocks, operation, range.file);
-  co_return co_await source->read_range(request.source, range.begin, range.end,
-                                        served->second.get_token(), on_blocks);
+  const Status status = co_await copy_chunk(operation, request);
+  // A reader must not wait for migrations, since it can use the source meanwhile.
+  co_return status.get_code() == kSpacePending ? Error{ENOSPC} : status;
 }
 
 Task<Result<GetImportState::Reply>> serve_request(MetadataOperation operation,
