@@ -47,8 +47,7 @@ void ExtentIndex::write_blocks(FileId file, std::span<Block> blocks) {
     const uint64_t end = run.back().get_end();
     QueuedSegment& segment = find_or_create_segment(SegmentKey::from_offset(file, begin));
     replace_range(segment, begin, end, run);
-    spill_queue_.advance_clock(end - begin);
-    spill_queue_.push_as_hottest(segment, is_primary_);
+    spill_queue_.record_write(segment, is_primary_, end - begin);
     blocks = blocks.subspan(run.size());
   }
 }
@@ -153,7 +152,7 @@ Snapshot ExtentIndex::take_snapshot(FileRange range) {
     for (const Extent& extent : extents) {
       snapshot.append_block(segment.make_block(extent, range.begin, range.end), extent.slot);
     }
-    if (segment.is_linked()) spill_queue_.push_as_hottest(segment, is_primary_);
+    spill_queue_.record_read(segment, is_primary_);
   }
   return snapshot;
 }

@@ -35,7 +35,13 @@ Extent narrow_extent(Extent extent, uint32_t begin, uint32_t end) {
   extent.length = static_cast<uint16_t>(std::min(extent.get_end(), end) - first);
   extent.skip = static_cast<uint16_t>(extent.skip + first - extent.offset);
   extent.offset = first;
+  if (extent.is_clean() && extent.length < kBlockSize) extent.slot = {};
   return extent;
+}
+
+BlockCounts count_blocks(std::span<const Extent> extents) {
+  return {.dirty = std::ranges::count_if(extents, &Extent::is_dirty),
+          .clean = std::ranges::count_if(extents, &Extent::is_clean)};
 }
 
 }  // namespace
@@ -85,11 +91,12 @@ void Segment::replace_range(Tiers& tiers, uint64_t begin, uint64_t end, std::spa
   }
 
   for (const Extent& extent : new_extents) {
-    if (extent.is_on_disk()) tiers.get_disk_allocator().retain_slot(extent.slot);
+    if (extent.has_slot()) tiers.get_disk_allocator().retain_slot(extent.slot);
   }
   for (const Extent& extent : old_extents) {
-    if (extent.is_on_disk()) tiers.get_disk_allocator().release_slot(extent.slot);
+    if (extent.has_slot()) tiers.get_disk_allocator().release_slot(extent.slot);
   }
+  tiers.replace_blocks(count_blocks(old_extents), count_blocks(new_extents));
   const uint64_t old_array_bytes = get_array_footprint();
   const uint64_t old_buffer_bytes = get_buffer_footprint(begin, end);
   splice_extents(old_extents, new_extents);
@@ -105,11 +112,35 @@ void Segment::move_to_disk(Tiers& tiers, uint64_t offset, const Buffer& buffer,
   for (const Extent& candidate : find_extents(begin, end)) {
     if (candidate.buffer.data() != buffer.data()) continue;
     Extent& extent = extents_[&candidate - extents_.data()];
+    tiers.replace_blocks(count_blocks({&extent, 1}), {});
+    if (extent.is_clean()) tiers.get_disk_allocator().release_slot(extent.slot);
     extent.buffer = Buffer();
     extent.slot = slot;
     tiers.get_disk_allocator().retain_slot(slot);
   }
   tiers.resize_buffers(old_buffer_bytes, get_buffer_footprint(begin, end));
+}
+
+void Segment::mark_clean(Tiers& tiers, uint64_t offset, const Buffer& buffer,
+                         const DiskSlot& slot) {
+  for (const Extent& extent : find_extents(offset, offset + 1)) {
+    if (!extent.is_dirty() || extent.buffer.data() != buffer.data()) return;
+    extents_[&extent - extents_.data()].slot = slot;
+    tiers.get_disk_allocator().retain_slot(slot);
+    tiers.replace_blocks({.dirty = 1}, {.clean = 1});
+  }
+}
+
+uint64_t Segment::drop_clean_buffers(Tiers& tiers) {
+  int64_t clean_count = 0;
+  for (Extent& extent : extents_) {
+    if (!extent.is_clean()) continue;
+    extent.buffer = Buffer();
+    ++clean_count;
+  }
+  tiers.replace_blocks({.clean = clean_count}, {});
+  tiers.resize_buffers(clean_count * kBlockSize, 0);
+  return clean_count * kBlockSize;
 }
 
 uint32_t Segment::to_segment_offset(uint64_t offset) const {

@@ -12,7 +12,7 @@ inline constexpr uint32_t kSegmentSize = kMiB;
 
 /// A stored `Block`. An overwrite in its middle leaves two extents with the same buffer or slot.
 struct Extent {
-  Buffer buffer;  ///< Empty if the bytes are in `slot`.
+  Buffer buffer;  ///< Empty if the bytes are only in `slot`.
   DiskSlot slot;
   uint32_t checksum = 0;
   uint32_t offset = 0;  ///< From the start of the segment.
@@ -21,6 +21,11 @@ struct Extent {
 
   uint32_t get_end() const { return offset + length; }
   bool is_on_disk() const { return buffer.size() == 0; }
+  bool has_slot() const { return slot.size != 0; }
+
+  /// A whole block in RAM is *clean* if `slot` holds a copy of it, and otherwise *dirty*.
+  bool is_clean() const { return !is_on_disk() && has_slot(); }
+  bool is_dirty() const { return length == kBlockSize && !has_slot(); }
 };
 
 struct SegmentKey {
@@ -63,6 +68,12 @@ class Segment {
 
   /// Replaces `buffer` with `slot` in the extents of the aligned block that contains `offset`.
   void move_to_disk(Tiers& tiers, uint64_t offset, const Buffer& buffer, const DiskSlot& slot);
+
+  /// Makes the block at `offset` clean with `slot`, if it is dirty and still has `buffer`.
+  void mark_clean(Tiers& tiers, uint64_t offset, const Buffer& buffer, const DiskSlot& slot);
+
+  /// Frees the buffers of the clean blocks, and returns their footprint.
+  uint64_t drop_clean_buffers(Tiers& tiers);
 
  private:
   uint32_t to_segment_offset(uint64_t offset) const;

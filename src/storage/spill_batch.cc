@@ -8,7 +8,8 @@ bool SpillBatch::add_segment(const QueuedSegment& segment) {
   const SegmentKey key = segment.get_key();
   sources_.push_back({segment.index.weak_from_this(), key, {}});
   for (const Extent& extent : segment.get_extents()) {
-    if (!segment.is_buffer_owner(extent)) continue;
+    if (extent.has_slot() || !segment.is_buffer_owner(extent)) continue;
+    if (!is_eviction() && !extent.is_dirty()) continue;
     const Buffer& buffer = extent.buffer;
     const std::optional<DiskSlot> slot = buffer.size() == kBlockSize
                                              ? allocate_full_slot(buffer)
@@ -44,14 +45,19 @@ void SpillBatch::fill_packed_pages() const {
   std::ranges::fill(free_bytes, std::byte{0});
 }
 
-void SpillBatch::commit() const {
+void SpillBatch::commit(SpillQueue& queue) const {
   for (const Source& source : sources_) {
     const std::shared_ptr<ExtentIndex> index = source.index.lock();
-    Segment* segment = index ? index->find_segment(source.key) : nullptr;
+    QueuedSegment* segment = index ? index->find_segment(source.key) : nullptr;
     if (segment == nullptr) continue;
     for (const Item& item : source.items) {
-      segment->move_to_disk(tiers_, item.file_offset, item.buffer, item.slot);
+      if (is_eviction()) {
+        segment->move_to_disk(tiers_, item.file_offset, item.buffer, item.slot);
+      } else {
+        segment->mark_clean(tiers_, item.file_offset, item.buffer, item.slot);
+      }
     }
+    if (!is_eviction()) queue.record_write_ahead(*segment);
   }
   tiers_.get_disk_allocator().finish_write(get_pages());
 }

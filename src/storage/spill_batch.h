@@ -13,7 +13,14 @@ namespace mayfly {
 /// and mutating their extents meanwhile; `commit` moves only those that still exist.
 class SpillBatch {
  public:
-  explicit SpillBatch(Tiers& tiers) : tiers_(tiers) {}
+  enum class Purpose : uint8_t {
+    kEviction,    ///< Takes all buffers that are not clean, and frees them.
+    kWriteAhead,  ///< Takes the dirty blocks, and leaves them clean.
+  };
+
+  SpillBatch(Tiers& tiers, Purpose purpose) : tiers_(tiers), purpose_(purpose) {}
+
+  bool is_eviction() const { return purpose_ == Purpose::kEviction; }
 
   /// Adds the buffers of `segment`. Returns false if some did not fit on the disk or in the batch.
   bool add_segment(const QueuedSegment& segment);
@@ -27,8 +34,8 @@ class SpillBatch {
   /// Copies the small buffers to their pages. It may run outside the executor.
   void fill_packed_pages() const;
 
-  /// Points the extents to the written pages, which frees their buffers.
-  void commit() const;
+  /// Points the extents to the written pages.
+  void commit(SpillQueue& queue) const;
 
   /// Returns the segments that still have data in RAM to the spill queue.
   void requeue_segments() const;
@@ -50,6 +57,7 @@ class SpillBatch {
   std::optional<DiskSlot> allocate_packed_slot(uint16_t size);
 
   Tiers& tiers_;
+  const Purpose purpose_;
   std::vector<Source> sources_;
   std::vector<PageTransfer> transfers_;
   std::vector<PageTransfer> packed_pages_;  ///< A subsequence of `transfers_`.

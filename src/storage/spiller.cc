@@ -10,20 +10,49 @@ namespace {
 /// A lower capacity reaches applications as ENOSPC, so one transient error must not cause it.
 constexpr std::array<Duration, 3> kRetryDelays = {1ms, 10ms, 100ms};
 constexpr Duration kProbeInterval = 1s;
+/// Nobody waits for these writes, so they keep the disk's queue short for reads.
+constexpr size_t kMaxWriteAheadBatches = 2;
 
 }  // namespace
 
 void Spiller::start_batches() {
-  while (is_batch_due()) {
-    SpillBatch batch(tiers_);
-    while (batch.get_footprint() < tiers_.get_limits().batch_bytes) {
-      const QueuedSegment* segment = queue_.pop_segment();
-      if (segment == nullptr || !batch.add_segment(*segment)) break;
-    }
-    if (batch.get_footprint() == 0) return;
-    ++running_batch_count_;
-    spilling_bytes_ += batch.get_footprint();
-    executor_.spawn(run_batch(std::move(batch)));
+  while (is_eviction_due() && start_eviction()) continue;
+  drop_clean_segments();
+  while (is_write_ahead_due() && start_write_ahead()) continue;
+}
+
+bool Spiller::start_eviction() {
+  SpillBatch batch(tiers_, SpillBatch::Purpose::kEviction);
+  uint64_t dropped_bytes = 0;
+  while (batch.get_footprint() + dropped_bytes < tiers_.get_limits().batch_bytes) {
+    QueuedSegment* segment = queue_.pop_segment();
+    if (segment == nullptr) break;
+    dropped_bytes += segment->drop_clean_buffers(tiers_);
+    if (!batch.add_segment(*segment)) break;
+  }
+  freed_bytes_ += dropped_bytes;
+  if (batch.get_footprint() == 0) return dropped_bytes > 0;
+  executor_.spawn(run_batch(std::move(batch)));
+  return true;
+}
+
+bool Spiller::start_write_ahead() {
+  SpillBatch batch(tiers_, SpillBatch::Purpose::kWriteAhead);
+  while (batch.get_footprint() < tiers_.get_limits().batch_bytes) {
+    const QueuedSegment* segment = queue_.pop_dirty_segment();
+    if (segment == nullptr || !batch.add_segment(*segment)) break;
+  }
+  if (batch.get_footprint() == 0) return false;
+  executor_.spawn(run_batch(std::move(batch)));
+  return true;
+}
+
+void Spiller::drop_clean_segments() {
+  while (tiers_.get_clean_bytes() > 0 && get_overflow_bytes() > 0) {
+    if (running_batch_count_ > 0 && !queue_.has_cold_clean_segment()) return;
+    QueuedSegment* segment = queue_.pop_clean_segment();
+    MAYFLY_CHECK(segment != nullptr);
+    freed_bytes_ += segment->drop_clean_buffers(tiers_);
   }
 }
 
@@ -32,11 +61,21 @@ Task<> Spiller::wait_for_memory() {
   // Later writes do not raise the target, so writers proceed in order and none starves.
   const uint64_t target_bytes = freed_bytes_ + get_overflow_bytes();
   while (freed_bytes_ < target_bytes && get_overflow_bytes() > 0 && running_batch_count_ > 0) {
+    ++waiting_writer_count_;
     co_await batch_finished_.wait();
+    --waiting_writer_count_;
   }
 }
 
-bool Spiller::is_batch_due() const {
+bool Spiller::is_write_ahead_due() const {
+  // While writers press, eviction would catch up with these blocks and write them a second time.
+  return running_batch_count_ < kMaxWriteAheadBatches && waiting_writer_count_ == 0 &&
+         spilling_bytes_ < tiers_.get_limits().batch_bytes &&
+         tiers_.get_dirty_bytes() > tiers_.get_limits().max_dirty_bytes &&
+         tiers_.get_disk_allocator().has_free_page();
+}
+
+bool Spiller::is_eviction_due() const {
   const TierLimits& limits = tiers_.get_limits();
   return running_batch_count_ < limits.max_concurrent_batches &&
          tiers_.get_memory_used_bytes() + limits.headroom_bytes >
@@ -51,17 +90,20 @@ uint64_t Spiller::get_overflow_bytes() const {
 }
 
 Task<> Spiller::run_batch(SpillBatch batch) {
+  const uint64_t evicted_bytes = batch.is_eviction() ? batch.get_footprint() : 0;
+  ++running_batch_count_;
+  spilling_bytes_ += evicted_bytes;
   if (batch.has_packed_pages()) co_await RunUnlocked([&] { batch.fill_packed_pages(); });
   if (const Status status = co_await write_with_retries(batch.get_transfers())) {
     const uint64_t old_buffer_bytes = tiers_.get_buffer_bytes();
-    batch.commit();
+    batch.commit(queue_);
     freed_bytes_ += old_buffer_bytes - tiers_.get_buffer_bytes();
   } else {
     handle_write_failure(batch, status.get_error());
   }
   batch.requeue_segments();
   --running_batch_count_;
-  spilling_bytes_ -= batch.get_footprint();
+  spilling_bytes_ -= evicted_bytes;
   start_batches();
   batch_finished_.notify_all();
 }

@@ -7,6 +7,9 @@ namespace mayfly {
 
 /// Moves buffers to the disk while RAM is nearly full, and delays writers while it is overfull.
 /// A buffer leaves RAM only after its write has succeeded, so a failed write loses nothing.
+///
+/// Before that, it writes older blocks ahead of need and keeps them in RAM too. A later burst of
+/// writes then takes their RAM without waiting for the disk.
 class Spiller {
  public:
   Spiller(Executor& executor, Tiers& tiers, SpillQueue& queue, PageIo& page_io)
@@ -19,7 +22,13 @@ class Spiller {
   Task<> wait_for_memory();
 
  private:
-  bool is_batch_due() const;
+  bool is_eviction_due() const;
+  bool is_write_ahead_due() const;
+  /// These return false if they found nothing to do.
+  bool start_eviction();
+  bool start_write_ahead();
+  /// Frees clean blocks regardless of the spill order, where writers would otherwise wait.
+  void drop_clean_segments();
   uint64_t get_overflow_bytes() const;
   Task<> run_batch(SpillBatch batch);
   Task<Status> write_with_retries(std::span<const PageTransfer> transfers);
@@ -31,8 +40,9 @@ class Spiller {
   SpillQueue& queue_;
   PageIo& page_io_;
   size_t running_batch_count_ = 0;
-  uint64_t spilling_bytes_ = 0;  ///< The footprint of the running batches.
-  uint64_t freed_bytes_ = 0;     ///< The RAM that all finished batches have freed.
+  size_t waiting_writer_count_ = 0;
+  uint64_t spilling_bytes_ = 0;  ///< The footprint of the running evictions.
+  uint64_t freed_bytes_ = 0;     ///< The RAM that was freed so far.
   Condition batch_finished_;
 };
 

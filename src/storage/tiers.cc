@@ -25,6 +25,7 @@ TierLimits compute_tier_limits(const StoreOptions& options) {
   limits.disk_bytes =
       std::min({options.disk_bytes, memory_bytes * kMaxDiskToMemoryRatio, kMaxDiskBytes});
   limits.headroom_bytes = std::min(memory_bytes / 16, 4 * kGiB);
+  limits.max_dirty_bytes = memory_bytes / 4;
   limits.batch_bytes = std::clamp(memory_bytes / 32, 2 * kBlockSize, kMiB);
   limits.max_concurrent_batches = std::clamp<size_t>(memory_bytes / (8 * kMiB), 2, 8);
   limits.max_packed_pages_per_batch =
@@ -62,12 +63,19 @@ void Tiers::resize_buffers(uint64_t old_bytes, uint64_t new_bytes) {
   record_turnover(old_bytes, new_bytes);
 }
 
+void Tiers::replace_blocks(BlockCounts old_counts, BlockCounts new_counts) {
+  block_counts_.dirty += new_counts.dirty - old_counts.dirty;
+  block_counts_.clean += new_counts.clean - old_counts.clean;
+  MAYFLY_CHECK(block_counts_.dirty >= 0 && block_counts_.clean >= 0);
+}
+
 StoreUsage Tiers::get_usage() const {
   const uint64_t memory_capacity = get_memory_capacity_bytes();
   // Data needs some RAM to pass through on its way to the disk.
   const uint64_t transit_bytes =
       std::min(limits_.batch_bytes * limits_.max_concurrent_batches, memory_capacity / 16);
-  const uint64_t disk_used_bytes = disk_allocator_.get_used_bytes();
+  // A clean block counts once, since its buffer can be freed at any time.
+  const uint64_t disk_used_bytes = disk_allocator_.get_used_bytes() - get_clean_bytes();
   return {.used = {get_memory_used_bytes() + disk_used_bytes, metadata_bytes_},
           .capacity = {memory_capacity + disk_allocator_.get_capacity_bytes(),
                        memory_capacity - transit_bytes},

@@ -15,14 +15,21 @@ inline constexpr uint64_t kTreeSlotBytes = 20;
 struct TierLimits {
   uint64_t memory_bytes = 0;  ///< For buffers and metadata.
   uint64_t disk_bytes = 0;
-  uint64_t headroom_bytes = 0;  ///< The RAM that spilling keeps free.
-  uint64_t batch_bytes = 0;     ///< The least data that one spill should write.
+  uint64_t headroom_bytes = 0;   ///< The RAM that spilling keeps free.
+  uint64_t max_dirty_bytes = 0;  ///< Beyond this, blocks are written ahead of need.
+  uint64_t batch_bytes = 0;      ///< The least data that one spill should write.
   size_t max_concurrent_batches = 0;
   size_t max_packed_pages_per_batch = 0;
   size_t max_packed_pages_in_reads = 0;
 };
 
 TierLimits compute_tier_limits(const StoreOptions& options);
+
+/// Numbers of whole blocks in RAM. See `Extent::is_clean`.
+struct BlockCounts {
+  int64_t dirty = 0;
+  int64_t clean = 0;
+};
 
 /// The space of the RAM and disk tiers, and how much of it is in use.
 class Tiers {
@@ -42,6 +49,10 @@ class Tiers {
     (is_primary ? primary_data_bytes_ : backup_data_bytes_) += new_bytes - old_bytes;
   }
 
+  void replace_blocks(BlockCounts old_counts, BlockCounts new_counts);
+
+  uint64_t get_dirty_bytes() const { return block_counts_.dirty * kBlockSize; }
+  uint64_t get_clean_bytes() const { return block_counts_.clean * kBlockSize; }
   uint64_t get_buffer_bytes() const { return buffer_bytes_; }
   uint64_t get_memory_used_bytes() const { return metadata_bytes_ + buffer_bytes_; }
 
@@ -64,6 +75,7 @@ class Tiers {
   uint64_t buffer_bytes_ = 0;
   uint64_t primary_data_bytes_ = 0;
   uint64_t backup_data_bytes_ = 0;
+  BlockCounts block_counts_;
   uint64_t excess_bytes_ = 0;
   uint64_t borrowed_bytes_ = 0;
   uint64_t turnover_bytes_ = 0;  ///< RAM allocated or freed since `excess_bytes_` was measured.

@@ -54,12 +54,15 @@ TEST(StoreTest, FragmentedFreeSpaceHoldsLargeFiles) {
   fixture.expect_file_contents(first_large_file, kMiB);
 }
 
-TEST(StoreTest, BackupCopiesSpillFirst) {
+TEST(StoreTest, BackupCopiesSpillFirstWhileTheDiskKeepsUp) {
   StoreFixture fixture(kTieredOptions);
   fixture.write_file(*fixture.shard, kFile, 8 * kMiB);
   fixture.shard->set_primary(true);
   const auto backup = fixture.store->create_shard_store();
-  ASSERT_EQ(fixture.write_file(*backup, kFile, 24 * kMiB), 24 * kMiB);
+  for (uint64_t index = 0; index < 48; ++index) {
+    ASSERT_EQ(fixture.write_file(*backup, FileId{index}, kMiB / 2), kMiB / 2);
+    fixture.finish_background_work();
+  }
   fixture.expect_file_contents(kFile, 8 * kMiB);
   EXPECT_EQ(fixture.disk.get_statistics().read_count, 0);
 }
@@ -78,6 +81,30 @@ TEST(StoreTest, ReportsTheDataOfPrimaryAndBackupCopiesInBothTiers) {
   EXPECT_EQ(fixture.get_usage().backup_data_bytes, 22 * kMiB);
   fixture.shard = nullptr;
   EXPECT_EQ(fixture.get_usage().primary_data_bytes, 0);
+}
+
+TEST(StoreTest, BlocksThatWereWrittenAheadAreReadFromMemoryAndCountOnce) {
+  StoreFixture fixture(kTieredOptions);
+  fixture.write_file(*fixture.shard, kFile, 3 * kMiB);
+  fixture.finish_background_work();
+  EXPECT_EQ(fixture.disk.get_statistics().write_count, 0);
+  fixture.write_file(*fixture.shard, kFile, 12 * kMiB);
+  fixture.finish_background_work();
+  EXPECT_GE(fixture.disk.get_statistics().written_bytes, 8 * kMiB);
+  EXPECT_LT(fixture.get_usage().used.total_bytes, 13 * kMiB);
+  fixture.expect_file_contents(kFile, 12 * kMiB);
+  EXPECT_EQ(fixture.disk.get_statistics().read_count, 0);
+}
+
+TEST(StoreTest, BurstTakesTheMemoryOfCleanBlocksWithoutWaitingForTheDisk) {
+  StoreFixture fixture(kTieredOptions);
+  fixture.write_file(*fixture.shard, kFile, 12 * kMiB);
+  fixture.finish_background_work();
+  fixture.disk.set_faults({.is_hung = true});
+  fixture.write_file(*fixture.shard, FileId{1}, 10 * kMiB);
+  EXPECT_LE(fixture.get_usage().memory_used_bytes, kTieredOptions.memory_bytes);
+  fixture.disk.set_faults({});
+  fixture.expect_file_contents(kFile, 12 * kMiB);
 }
 
 TEST(StoreTest, RecentlyReadDataStaysInMemory) {
@@ -167,7 +194,8 @@ TEST(StoreTest, RewriteRepairsUnreadableAndCorruptBlocks) {
   fixture.disk.set_faults({});
   fixture.expect_file_contents(kFile, 6 * kMiB);
 
-  fixture.disk.flip_stored_bit();
+  // Some of the bits belong to clean blocks, which are read from RAM.
+  for (int index = 0; index < 20; ++index) fixture.disk.flip_stored_bit();
   EXPECT_FALSE(verify_blocks(*fixture.read_range(range)));
   fixture.write_file(*fixture.shard, kFile, 6 * kMiB);
   fixture.expect_file_contents(kFile, 6 * kMiB);
