@@ -41,7 +41,9 @@ class DataServer {
                                                           options_.resources.poll_duration,
                                                           options_.resources.bulk_thread_count}));
     RETURN_IF_ERROR(create_transport());
-    if (options_.disk_file) disk_ = create_file_disk(*executor_, std::move(options_.disk_file));
+    if (options_.disk_file)
+      disk_ = create_file_disk(*executor_, std::move(options_.disk_file),
+                               options_.resources.disk_bytes);
     ASSIGN_OR_RETURN(block_memory_,
                      ipc::SharedMemory::create("mayfly-blocks", get_budget().block_cache_bytes,
                                                ipc::ClientAccess::kReadOnly));

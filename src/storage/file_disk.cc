@@ -13,11 +13,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/units.h"
+
 namespace mayfly {
 namespace {
 
 /// The queue depth. See journal/storage-tiers.md for the comparison with Linux AIO.
 constexpr size_t kMaxThreadCount = 32;
+constexpr uint64_t kGrowthBytes = 256 * kMiB;
 
 using TransferFunction = ssize_t (*)(int, const iovec*, int, off_t);
 
@@ -55,10 +58,11 @@ Status evict_from_page_cache(int descriptor, off_t offset, off_t length) {
 
 class FileDisk final : public Disk {
  public:
-  FileDisk(Executor& executor, FileDescriptor file)
+  FileDisk(Executor& executor, FileDescriptor file, uint64_t max_bytes)
       : executor_(executor),
         file_(std::move(file)),
-        is_direct_((fcntl(file_.get(), F_GETFL) & O_DIRECT) != 0) {}
+        is_direct_((fcntl(file_.get(), F_GETFL) & O_DIRECT) != 0),
+        max_bytes_(max_bytes) {}
 
   ~FileDisk() override {
     {
@@ -165,7 +169,19 @@ class FileDisk final : public Disk {
     return &operation;
   }
 
+  /// A direct write that extends a file holds the inode's lock until it completes, which would
+  /// limit the queue depth to one. After a failure here, the write reports its own error.
+  void preallocate_beyond(uint64_t offset) {
+    const std::lock_guard lock(growth_mutex_);
+    if (std::min(offset + kGrowthBytes / 8, max_bytes_) <= allocated_bytes_) return;
+    const uint64_t begin =
+        std::exchange(allocated_bytes_, std::min(offset + kGrowthBytes, max_bytes_));
+    fallocate(file_.get(), 0, static_cast<off_t>(begin),
+              static_cast<off_t>(allocated_bytes_ - begin));
+  }
+
   Status execute_operation(const Operation& operation) {
+    if (is_direct_ && operation.function == pwritev) preallocate_beyond(operation.offset);
     // The kernel reports a writeback error to only one caller, which must be the failed write.
     std::unique_lock lock(page_cache_mutex_, std::defer_lock);
     if (!is_direct_) lock.lock();
@@ -178,7 +194,10 @@ class FileDisk final : public Disk {
   Executor& executor_;
   const FileDescriptor file_;
   const bool is_direct_;
+  const uint64_t max_bytes_;
   std::mutex page_cache_mutex_;
+  std::mutex growth_mutex_;  ///< Guards `allocated_bytes_`.
+  uint64_t allocated_bytes_ = 0;
 
   std::mutex mutex_;  ///< Guards the members below, and each operation's `is_running`.
   std::condition_variable operation_queued_;
@@ -214,8 +233,9 @@ Result<FileDescriptor> open_disk_file(const std::filesystem::path& directory) {
   return file;
 }
 
-std::unique_ptr<Disk> create_file_disk(Executor& executor, FileDescriptor file) {
-  return std::make_unique<FileDisk>(executor, std::move(file));
+std::unique_ptr<Disk> create_file_disk(Executor& executor, FileDescriptor file,
+                                       uint64_t max_bytes) {
+  return std::make_unique<FileDisk>(executor, std::move(file), max_bytes);
 }
 
 }  // namespace mayfly

@@ -13,6 +13,7 @@ namespace mayfly {
 namespace {
 
 constexpr uint64_t kRunSize = 8 * kBlockSize;
+constexpr uint64_t kMaxBytes = 8 * kRunSize;
 
 Disk::Segments get_segments(const BlockList& blocks) {
   Disk::Segments segments;
@@ -36,7 +37,7 @@ class FileDiskTest : public testing::Test {
  protected:
   ~FileDiskTest() override { executor->stop(); }
 
-  void start_disk() { disk = create_file_disk(*executor, std::move(file)); }
+  void start_disk() { disk = create_file_disk(*executor, std::move(file), kMaxBytes); }
 
   Status run_concurrent_transfers() {
     return executor->run_task(run_concurrently(
@@ -71,6 +72,14 @@ TEST_F(FileDiskTest, TransfersWithoutDirectIo) {
   ASSERT_EQ(fcntl(file.get(), F_SETFL, 0), 0);
   start_disk();
   EXPECT_EQ(run_concurrent_transfers().get_code(), 0);
+}
+
+TEST_F(FileDiskTest, FirstWritePreallocatesUpToTheMaximum) {
+  const int descriptor = file.get();
+  if ((fcntl(descriptor, F_GETFL) & O_DIRECT) == 0) GTEST_SKIP() << "No direct I/O";
+  start_disk();
+  ASSERT_EQ(executor->run_task(write_and_read_back(*disk, 0)).get_code(), 0);
+  EXPECT_EQ(lseek(descriptor, 0, SEEK_END), kMaxBytes);
 }
 
 TEST_F(FileDiskTest, ShortReadIsAnError) {
