@@ -11,10 +11,12 @@ from . import application
 from .dataset import generate_input, get_store_options, run_mayfly
 from .slow_archive import SlowArchive
 
-MODES = ("direct", "blocking", "overlapped", "overlapped-killed")
+MODES = ("direct", "blocking", "overlapped", "overlapped-killed", "overlapped-limited")
+# overlapped-limited sets --archive-bandwidth to this part of the archive's cap.
+LIMIT_FRACTION = 0.98
 
 
-def run_application(settings: Settings, environment: dict[str, str]) -> None:
+def run_application(settings: Settings, environment: dict[str, str], cap: int) -> None:
     archive = settings.archive_directory
     command = [sys.executable, application.__file__, f"--projections={settings.projection_count}",
                f"--processes={RANKS_PER_NODE * settings.node_count}"]
@@ -24,8 +26,9 @@ def run_application(settings: Settings, environment: dict[str, str]) -> None:
         return
     if settings.system.endswith("-killed"):
         command.append(f"--kill-with={settings.binary_directory}/mayfly")
-    run_mayfly(settings, "run", *get_store_options(settings),
-               f"--staging={settings.system.removesuffix('-killed')}",
+    limit = int(LIMIT_FRACTION * cap) if settings.system.endswith("-limited") else 0
+    run_mayfly(settings, "run", *get_store_options(settings), f"--archive-bandwidth={limit}",
+               f"--staging={settings.system.partition('-')[0]}",
                "--stage-in", archive / "projections", "/projections",
                "--stage-out", "/results", archive / "results", "--", *command,
                environment=environment)
@@ -37,9 +40,10 @@ def measure_whole_run(settings: Settings) -> Metrics:
     compute_seconds = step_count * application.STEP_SECONDS
     application_bytes = settings.projection_count * MEAN_PROJECTION_BYTES * 3 // 2
     # At this rate, a direct run spends a third of its time in I/O.
-    archive = SlowArchive(settings, int(application_bytes / (compute_seconds / 2)))
+    cap = int(application_bytes / (compute_seconds / 2))
+    archive = SlowArchive(settings, cap)
     start_time = time.monotonic()
-    run_application(settings, archive.environment)
+    run_application(settings, archive.environment, cap)
     seconds = time.monotonic() - start_time
     results = settings.archive_directory / "results"
     for path in source.iterdir():

@@ -13,7 +13,8 @@ namespace mayfly {
 class AdmissionQueue {
  public:
   /// Bandwidth that was unused for up to this long is still available, which absorbs late timers.
-  static constexpr Duration kBurstDuration = 50ms;
+  /// More would form a queue in a saturated archive, where priorities have no effect.
+  static constexpr Duration kBurstDuration = 5ms;
 
   AdmissionQueue(Executor& executor, ArchiveLimits limits) : executor_(executor), limits_(limits) {}
 

@@ -107,9 +107,8 @@ class ArchiveSource final : public ImportSource {
   explicit ArchiveSource(const StagingEnvironment& environment)
       : environment_(environment),
         slot_count_(std::clamp<uint64_t>(environment.memory_bytes / (2 * kMiB), 2, 16)),
-        // The buffers and the blocks of all slots take half of the budget.
-        piece_size_(std::clamp(std::bit_floor(environment.memory_bytes / 8 / slot_count_),
-                               kBlockSize, kMaxIoSize)),
+        demanded_read_count_(
+            std::clamp<uint64_t>(environment.memory_bytes / (8 * kMaxIoSize), 2, 16)),
         page_size_(std::clamp<uint64_t>(environment.memory_bytes / (4 * kKiB), 16, 4096)) {}
 
   Task<Status> list_directory(SourceFile directory, NameHandler on_name) override {
@@ -138,7 +137,8 @@ class ArchiveSource final : public ImportSource {
     const absl::Cleanup release_slot = [&] {
       (is_background ? background_reads_ : demanded_reads_).release_slot();
     };
-    VersionReader reader(environment_.archive, std::move(file), {begin, end}, piece_size_);
+    VersionReader reader(environment_.archive, std::move(file), {begin, end},
+                         get_piece_size(is_background ? slot_count_ : demanded_read_count_));
     Status status;
     while (status && reader.get_max_piece_length() > 0) {
       Result<BlockList> blocks = co_await environment_.throttle.run_function(
@@ -152,6 +152,12 @@ class ArchiveSource final : public ImportSource {
   }
 
  private:
+  /// The buffers and the blocks of `read_count` reads take a quarter of the budget.
+  uint64_t get_piece_size(uint32_t read_count) const {
+    return std::clamp(std::bit_floor(environment_.memory_bytes / 8 / read_count), kBlockSize,
+                      kMaxIoSize);
+  }
+
   Task<Status> list_pages(const SourceFile& directory, std::unique_ptr<ArchiveListing>& listing,
                           const NameHandler& on_name) {
     const SourceFilter filter = decode_source_filter(directory.filter);
@@ -180,12 +186,13 @@ class ArchiveSource final : public ImportSource {
 
   const StagingEnvironment& environment_;
   const uint32_t slot_count_;
-  const uint64_t piece_size_;
+  /// Fewer slots with larger pieces, because each piece waits in the archive's queue again.
+  const uint32_t demanded_read_count_;
   const size_t page_size_;
   CreditPool background_entries_{slot_count_};
   CreditPool demanded_entries_{slot_count_};
   AdmissionQueue background_reads_{environment_.executor, {.concurrency = slot_count_}};
-  AdmissionQueue demanded_reads_{environment_.executor, {.concurrency = slot_count_}};
+  AdmissionQueue demanded_reads_{environment_.executor, {.concurrency = demanded_read_count_}};
 };
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kNodesPerGrantor = 16;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kActivityWindow = 50ms;
+/// Long, because hashing spreads demanded reads: this node's stand for those of all nodes.
+constexpr Duration kDemandWindow = 3s;
 
 }  // namespace
 
@@ -52,12 +54,17 @@ ArchiveThrottle::ArchiveThrottle(Executor& executor, Endpoint& endpoint,
 
 Task<> ArchiveThrottle::run_callback(ArchiveOperation operation, Callback function,
                                      std::stop_token promotion) {
+  update_background_limit();
   const bool has_background_slot = operation.priority == ArchivePriority::kBackground &&
-                                   co_await acquire_background_slot(promotion);
+                                   co_await background_queue_.acquire_slot({}, promotion);
   if (!co_await thread_queue_.acquire_slot(operation, promotion)) {
     operation.priority = ArchivePriority::kDemand;
     promotion = {};
     co_await thread_queue_.acquire_slot(operation);
+  }
+  if (operation.priority == ArchivePriority::kDemand && operation.byte_count != 0) {
+    demand_active_until_ = executor_.get_time() + kDemandWindow;
+    update_background_limit();
   }
   std::optional<PermitId> permit;
   if (!options_.limits.is_unlimited()) permit = co_await acquire_permit(operation, promotion);
@@ -67,15 +74,16 @@ Task<> ArchiveThrottle::run_callback(ArchiveOperation operation, Callback functi
   if (has_background_slot) background_queue_.release_slot();
 }
 
-Task<bool> ArchiveThrottle::acquire_background_slot(std::stop_token promotion) {
+void ArchiveThrottle::update_background_limit() {
   const uint64_t io_count = options_.get_application_io_count();
   if (std::exchange(application_io_count_, io_count) != io_count) {
     application_active_until_ = executor_.get_time() + kActivityWindow;
   }
-  const uint32_t quarter_count = executor_.get_time() < application_active_until_ ? 1 : 3;
-  background_queue_.set_limits(
-      {.concurrency = std::max(1U, options_.thread_count * quarter_count / 4)});
-  return background_queue_.acquire_slot({}, std::move(promotion));
+  uint32_t concurrency = options_.thread_count * 3 / 4;
+  if (executor_.get_time() < application_active_until_)
+    concurrency = std::max(1U, options_.thread_count / 4);
+  if (executor_.get_time() < demand_active_until_) concurrency = 1;
+  background_queue_.set_limits({.concurrency = concurrency});
 }
 
 uint32_t ArchiveThrottle::count_grantors() const {

@@ -25,7 +25,8 @@ struct ArchiveThrottleOptions {
 /// operations that are running then may exceed the limit. Without limits, no message is sent.
 ///
 /// Background operations never occupy all threads, and only a quarter of them while the node's
-/// applications use the store. Construct and use the throttle on the executor.
+/// applications use the store. After a demanded read they run one at a time, because the archive
+/// itself knows no priorities. Construct and use the throttle on the executor.
 class ArchiveThrottle {
  public:
   ArchiveThrottle(Executor& executor, Endpoint& endpoint, const Membership& membership,
@@ -54,7 +55,7 @@ class ArchiveThrottle {
     Condition changed;
   };
 
-  Task<bool> acquire_background_slot(std::stop_token promotion);
+  void update_background_limit();
   uint32_t count_grantors() const;
   NodeId choose_grantor();
   Task<PermitId> acquire_permit(ArchiveOperation operation, std::stop_token promotion);
@@ -75,6 +76,7 @@ class ArchiveThrottle {
   uint64_t request_count_ = 0;
   uint64_t application_io_count_ = 0;
   TimePoint application_active_until_ = TimePoint::min();
+  TimePoint demand_active_until_ = TimePoint::min();
 };
 
 }  // namespace mayfly
