@@ -23,13 +23,14 @@ def kill_last_node(mayfly: str) -> None:
 
 def run_steps(root: Path, indexes: range, barrier: Barrier) -> None:
     for index in indexes:
-        projection = (root / "projections" / str(index)).read_bytes()
+        name = f"{index:06}"
+        projection = (root / "projections" / name).read_bytes()
         barrier.wait()
         end_time = time.process_time() + STEP_SECONDS
         while time.process_time() < end_time:
             sum(range(1000))
         barrier.wait()
-        (root / "results" / str(index)).write_bytes(memoryview(projection)[:len(projection) // 2])
+        (root / "results" / name).write_bytes(memoryview(projection)[:len(projection) // 2])
 
 
 def main() -> int:
@@ -38,6 +39,8 @@ def main() -> int:
     parser.add_argument("--processes", type=int, required=True)
     parser.add_argument("--roots", default=os.environ.get("MAYFLY_MOUNTS"))
     parser.add_argument("--kill-with", metavar="MAYFLY", help="kill the last node during the job")
+    parser.add_argument("--in-order", action="store_true",
+                        help="assign the projections round-robin, not in blocks")
     arguments = parser.parse_args()
     roots = [Path(root) for root in arguments.roots.split(":")]
     if arguments.kill_with:
@@ -45,11 +48,13 @@ def main() -> int:
     (roots[0] / "results").mkdir()
     barrier = multiprocessing.Barrier(arguments.processes, timeout=BARRIER_TIMEOUT_SECONDS)
     step_count = arguments.projections // arguments.processes
-    processes = [multiprocessing.Process(target=run_steps, args=(
-        roots[rank % len(roots)], range(rank * step_count, (rank + 1) * step_count), barrier))
-        for rank in range(arguments.processes)]
-    for process in processes:
-        process.start()
+    processes = []
+    for rank in range(arguments.processes):
+        indexes = (range(rank, arguments.projections, arguments.processes) if arguments.in_order
+                   else range(rank * step_count, (rank + 1) * step_count))
+        root = roots[rank % len(roots)]
+        processes.append(multiprocessing.Process(target=run_steps, args=(root, indexes, barrier)))
+        processes[-1].start()
     if arguments.kill_with:
         # Stage-in and stage-out are both in progress at this time.
         time.sleep(step_count * STEP_SECONDS / 4)

@@ -24,7 +24,7 @@ def generate_input(settings: Settings, name: str) -> Path:
         count, size = count * TINY_FILES_PER_PROJECTION, TINY_FILE_BYTES
     for index in range(count):
         offset = generator.randrange(MEAN_PROJECTION_BYTES)
-        with open(directory / str(0 if name == "huge" else index), "ab") as file:
+        with open(directory / ("0" if name == "huge" else f"{index:06}"), "ab") as file:
             file.write(pool[offset:offset + size])
     return directory
 

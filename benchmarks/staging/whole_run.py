@@ -11,7 +11,8 @@ from . import application
 from .dataset import generate_input, get_store_options, run_mayfly
 from .slow_archive import SlowArchive
 
-MODES = ("direct", "blocking", "overlapped", "overlapped-killed", "overlapped-limited")
+MODES = ("direct", "blocking", "overlapped", "overlapped-killed", "overlapped-limited",
+         "overlapped-in-order")
 # overlapped-limited sets --archive-bandwidth to this part of the archive's cap.
 LIMIT_FRACTION = 0.98
 
@@ -26,6 +27,8 @@ def run_application(settings: Settings, environment: dict[str, str], cap: int) -
         return
     if settings.system.endswith("-killed"):
         command.append(f"--kill-with={settings.binary_directory}/mayfly")
+    if settings.system.endswith("-in-order"):
+        command.append("--in-order")
     limit = int(LIMIT_FRACTION * cap) if settings.system.endswith("-limited") else 0
     run_mayfly(settings, "run", *get_store_options(settings), f"--archive-bandwidth={limit}",
                f"--staging={settings.system.partition('-')[0]}",
