@@ -24,11 +24,14 @@ struct ListingPage {
 /// The position of a listing. A new cursor has only `directory` set.
 struct DirectoryCursor {
   FileId directory;
+  /// Makes consecutive entries come from many nodes, at the cost of more messages.
+  bool interleaves_nodes = false;
   bool has_started = false;
   uint64_t serial = 0;  ///< See `ListingCache`.
   std::vector<ShardPosition> remaining;
-  /// The shards whose first primary has this rank or a higher one are not yet in `remaining`.
-  std::optional<uint32_t> next_rank;
+  /// The shards form as many groups as there are nodes. This group and the later ones are not yet
+  /// in `remaining`.
+  std::optional<uint32_t> next_group;
   std::shared_ptr<const ListingPage> page;
   size_t returned_count = 0;  ///< Of the entries of `page`.
 };

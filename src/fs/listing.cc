@@ -70,18 +70,23 @@ Task<Result<PagePointer>> get_page(Client& client, const DirectoryCursor& cursor
   co_return page;
 }
 
-/// Adds the shards of the next ranks to `cursor.remaining`. A cursor with all shards of 1,000 nodes
-/// would take megabytes.
+/// Adds the shards of the next groups to `cursor.remaining`. A cursor with all shards of 1,000
+/// nodes would take megabytes.
 void add_next_shards(const View& view, DirectoryCursor& cursor) {
   const uint32_t node_count = view.get_node_count();
   const size_t target_size = cursor.remaining.size() + kShardsPerRound;
-  uint32_t& rank = *cursor.next_rank;
-  for (; rank < node_count && cursor.remaining.size() < target_size; ++rank) {
-    for (ShardId shard{rank}; shard.value < view.get_shard_count(); shard.value += node_count) {
-      cursor.remaining.push_back({shard});
+  uint32_t& group = *cursor.next_group;
+  const uint64_t shard_count = view.get_shard_count();
+  for (; group < node_count && cursor.remaining.size() < target_size; ++group) {
+    // The first primary of a shard is its index modulo the node count.
+    const bool is_range = cursor.interleaves_nodes;
+    const uint64_t begin = is_range ? group * shard_count / node_count : group;
+    const uint64_t end = is_range ? (group + 1) * shard_count / node_count : shard_count;
+    for (uint64_t index = begin; index < end; index += is_range ? 1 : node_count) {
+      cursor.remaining.push_back({ShardId{static_cast<uint32_t>(index)}});
     }
   }
-  if (rank == node_count) cursor.next_rank.reset();
+  if (group == node_count) cursor.next_group.reset();
 }
 
 /// Moves the shards for the next round to the end of `cursor.remaining`, and returns them.
@@ -89,7 +94,7 @@ Round select_round(const View& view, DirectoryCursor& cursor) {
   const auto is_unavailable = [&](const ShardPosition& position) {
     return !view.get_assignment(position.shard).is_served();
   };
-  while (cursor.next_rank && std::ranges::all_of(cursor.remaining, is_unavailable)) {
+  while (cursor.next_group && std::ranges::all_of(cursor.remaining, is_unavailable)) {
     add_next_shards(view, cursor);
   }
   const size_t served_count = std::ranges::partition(cursor.remaining, is_unavailable).size();
@@ -120,7 +125,7 @@ Task<Status> run_round(Client& client, DirectoryCursor& cursor, RequestScope sco
   cursor.has_started = true;
   cursor.remaining.resize(cursor.remaining.size() - round.size());
   std::ranges::copy(cursor.page->unfinished, std::back_inserter(cursor.remaining));
-  if (cursor.page->is_spread) cursor.next_rank = 0;
+  if (cursor.page->is_spread) cursor.next_group = 0;
   co_return {};
 }
 
@@ -129,7 +134,7 @@ Task<Status> run_round(Client& client, DirectoryCursor& cursor, RequestScope sco
 Task<Result<std::vector<DirectoryEntry>>> list_entries(Client& client, DirectoryCursor& cursor,
                                                        RequestScope scope) {
   while (!cursor.page || cursor.returned_count == cursor.page->entries.size()) {
-    if (cursor.has_started && cursor.remaining.empty() && !cursor.next_rank) {
+    if (cursor.has_started && cursor.remaining.empty() && !cursor.next_group) {
       cursor.page = nullptr;
       co_return std::vector<DirectoryEntry>();
     }

@@ -42,6 +42,7 @@ class ThrottledCluster final : public BlockingRunner {
     ++measurement_.operation_count;
   }
 
+  Simulation& get_simulation() { return simulation_; }
   SimulatedCluster& get_nodes() { return nodes_; }
   void set_application_active(bool is_active) { is_application_active_ = is_active; }
 
@@ -129,6 +130,7 @@ TEST(ArchiveThrottleTest, DemandPassesBackgroundOperationsOfAllNodes) {
   EXPECT_LT(cluster.time_operation(ArchivePriority::kDemand), 40ms);
   // The operation waits on its own node at the first delay, and at the grantor at the second.
   for (const Duration delay : {100ms, 1100ms}) {
+    cluster.get_simulation().run_for(10s);
     EXPECT_LT(cluster.time_operation(ArchivePriority::kBackground, delay), delay + 40ms);
   }
 }
@@ -140,6 +142,15 @@ TEST(ArchiveThrottleTest, BackgroundOperationsYieldWhileTheApplicationIsActive) 
     cluster.set_application_active(is_active);
     EXPECT_EQ(cluster.measure_load().max_concurrency, is_active ? 2U : 6U);
   }
+}
+
+TEST(ArchiveThrottleTest, BackgroundOperationsRunOneAtATimeAfterADemandedRead) {
+  ThrottledCluster cluster(3, {});
+  cluster.start_load({1}, ArchivePriority::kBackground);
+  cluster.time_operation(ArchivePriority::kDemand);
+  EXPECT_EQ(cluster.measure_load().max_concurrency, 1U);
+  cluster.get_simulation().run_for(3s);
+  EXPECT_EQ(cluster.measure_load().max_concurrency, 6U);
 }
 
 }  // namespace

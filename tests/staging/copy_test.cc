@@ -185,6 +185,25 @@ TEST_F(StageOutTest, RepetitionOfMoreFilesThanTheNodesRememberSkipsSome) {
   EXPECT_TRUE(compare_report(get_input()));
 }
 
+TEST(StageOutBalanceTest, AllNodesCopyTheFirstQuarterOfAFlatDirectory) {
+  StagingCluster cluster(4, 1, {}, kShardsPerNode);
+  Tree tree;
+  for (int index = 0; index < 4000; ++index) tree[std::to_string(index)] = {};
+  cluster.get_archive().add_tree("/flat", tree);
+  ASSERT_TRUE(cluster.run_transfer({Direction::kStageIn, "/flat", "/data"}));
+  std::multiset<NodeId> creators;
+  cluster.get_archive().set_faults({.before_operation = [&](const Operation& operation) {
+    if (operation.name == "creat" && creators.size() < 1000) {
+      creators.insert(cluster.get_calling_node());
+    }
+    return Status();
+  }});
+  ASSERT_TRUE(check_success(cluster.stage_out()));
+  for (const NodeId node : cluster.get_nodes().get_live_nodes()) {
+    EXPECT_GT(creators.count(node), 150U);
+  }
+}
+
 TEST_F(StageOutTest, FullArchiveFailsOnlyTheFileThatDoesNotFit) {
   for (const std::string_view failing_call : {"write", "fsync"}) {
     set_archive_hook([=](const Operation& operation) {

@@ -47,12 +47,13 @@ struct StagingCluster::Services {
   std::optional<StagingService> service;
 };
 
-StagingCluster::StagingCluster(uint32_t node_count, uint64_t seed, ArchiveLimits limits)
+StagingCluster::StagingCluster(uint32_t node_count, uint64_t seed, ArchiveLimits limits,
+                               uint32_t shards_per_node)
     : limits_(limits),
       simulation_(seed),
       nodes_(simulation_,
              {.node_count = node_count,
-              .shard_count = 4 * node_count,
+              .shard_count = shards_per_node * node_count,
               .attach_services = [this](SimulatedNode& node) { return attach_services(node); }}) {
   archive_.add_tree("/input", make_input());
   MAYFLY_CHECK(nodes_.wait_until_protected());

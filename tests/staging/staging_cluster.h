@@ -18,7 +18,8 @@ namespace mayfly {
 /// it to /data in the store, and `stage_out` copies that to /output in the archive.
 class StagingCluster {
  public:
-  explicit StagingCluster(uint32_t node_count = 4, uint64_t seed = 1, ArchiveLimits limits = {});
+  explicit StagingCluster(uint32_t node_count = 4, uint64_t seed = 1, ArchiveLimits limits = {},
+                          uint32_t shards_per_node = 4);
 
   Simulation& get_simulation() { return simulation_; }
   SimulatedCluster& get_nodes() { return nodes_; }
