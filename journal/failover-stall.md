@@ -30,6 +30,9 @@ the election. Only the first copy of a round now counts.
 | The leader pauses | 2.87 s, 3.02 s | 2.09 s |
 | The leader cannot receive | 3.19 s, 3.34 s | 2.27 s |
 
+On a busy machine (load average 77 to 106), 1,000 idle local daemons evicted nobody in a minute, and
+evicted their paused leader after 2.01 s. 30,000 seeds of the membership test violated no invariant.
+
 The first test of the quorum's bound could not fail: voters refuse a candidate for 0.5 s after a round
 anyway, which nearly implies the bound. It matters only after a leader's exit notice, and the test now
 builds that case.

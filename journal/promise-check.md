@@ -151,4 +151,4 @@ recording fails unless each of its daemons has mapped a client's shared memory. 
 A further run of the first test gave a second `EIO` on the same file. From the code: after a `close`
 that cannot publish, the last node's next open for writing waited behind it for the whole timeout. That
 open now gives `EROFS`, which `OpenForWritingBehindAStalledCloseGivesErofs` checks. The first test also
-requires that its `EIO` is a mutation.
+requires that its `EIO` is a mutation. It then passed 24 runs of 24 at commit 08ba861, on a busy machine.

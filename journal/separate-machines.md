@@ -60,11 +60,31 @@ nodes (lost locks and unlinked files), and 4 `ESTALE` from the kernel's limit on
 - The target of 3 s for the longest stall is missed by up to 0.34 s for single writes, and only when
   the leader fails: the election precedes the lease's expiry.
 - The 7.25 s of round 1 were two reads of one file on one node, which began after the eviction. Other
-  nodes read that file meanwhile. TCP retransmission backoff at that MTU (see below) would explain
-  it, but **the cause is not established**. Round 2 did not show it.
+  nodes read that file meanwhile. [The cause](failover-stall.md) was not the fault.
 - The first check of round 2 reported thousands of violations, because the logs of two nodes were
   missing: a timeout of the collecting command had interrupted their read-back of `fill`. That
   read-back was repeated; the recordings were not.
+
+Rounds 3 (commit 5ef060c) and 4 (1168609) follow [the changes to the failover](failover-stall.md). They
+are like round 2, but with an MTU of 60,000, 14 s of load and faults of 6 to 7 s. The times are those of
+the longest operation on another node.
+
+| Fault | Round 3 | Round 4 |
+|---|---|---|
+| Follower: power loss, restart | 2.13 s | 2.16 s |
+| Follower: partition, then power loss, restart | 2.30 s | 1.96 s |
+| Follower: pause | 2.25 s | 2.02 s |
+| Leader: partition, then power loss, restart | 2.24 s | 2.23 s |
+| Leader: pause | 2.20 s; 2.39 s at 300 Mbit/s | 2.22 s |
+| Leader: two-way partition | 2.77 s | 2.29 s |
+| Leader: cannot send | 2.23 s | 2.52 s |
+| Leader: cannot receive | 2.46 s | 2.38 s |
+| Machine destroyed: the leader in round 3, a follower in round 4 | 2.30 s | 2.28 s |
+
+Every fault evicted exactly its node. Round 4 had no violation in 120,919 operations, and 7 `EIO` on
+evicted nodes. Round 3 had **one violation**: a read-back got the `ESTALE` of a moved directory. The
+driving script had started the next recording on that mount before the read-back ended, which is the
+documented cause. Round 4 left 15 s for each read-back instead of 8.
 
 ## Line rate
 
