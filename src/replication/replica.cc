@@ -59,7 +59,7 @@ const ChangeSet* Replica::get_complete_overlay() const {
 
 Result<std::vector<FileRange>> Replica::find_fallback_ranges(FileRange range) const {
   if (overlay_) return has_prefix_ ? overlay_->intersect_range(range) : std::vector<FileRange>();
-  if (!get_uncertain_changes().intersect_range(range).empty()) return Error{EIO};
+  if (was_primary_ && !get_uncertain_changes().intersect_range(range).empty()) return Error{EIO};
   return std::vector{range};
 }
 

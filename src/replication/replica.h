@@ -35,13 +35,15 @@ class Replica {
   bool seal_migration(SealMigration seal);
 
   void mark_in_sync();
+  void mark_promoted() { was_primary_ = true; }
 
   /// Returns null unless the overlay includes the stream's whole prefix. Until then it may be
   /// older than the previous copy, and the primary has committed nothing on its account.
   const ChangeSet* get_complete_overlay() const;
 
   /// Returns the parts of `range` that this copy contributes as a fallback copy. Returns EIO if it
-  /// was in sync and may differ there from its successor.
+  /// was the primary and may differ there from its successor. A former backup cannot differ: the
+  /// primary's term has lasted, and it aborts no mutation.
   Result<std::vector<FileRange>> find_fallback_ranges(FileRange range) const;
 
   ChangeSet get_uncertain_changes() const;
@@ -66,6 +68,7 @@ class Replica {
   std::unique_ptr<ShardStore> store_;
   uint64_t applied_sequence_ = 0;
   bool has_prefix_ = false;
+  bool was_primary_ = false;
   std::vector<SequencedFootprint> uncertain_;
   std::vector<FileRange> skipped_ranges_;
   std::optional<ChangeSet> overlay_;

@@ -99,6 +99,7 @@ void ReplicaSet::update_primary(ShardId id, LocalShard& shard) {
   } else {
     if (shard.primary) shard.primary->depose();
     replica->mark_in_sync();
+    replica->mark_promoted();
     shard.primary = std::make_shared<PrimaryShard>(context_, ledger_, id, std::move(replica));
     shard.primary->set_backup(assignment.backup);
     context_.executor.spawn(shard.primary->activate(reply_memory_));
