@@ -72,10 +72,10 @@ TEST(StoreTest, ReportsTheDataOfPrimaryAndBackupCopiesInBothTiers) {
   fixture.write_file(*fixture.shard, kFile, 8 * kMiB);
   fixture.shard->set_primary(true);
   fixture.write_file(*fixture.shard, kFile, 100);
+  EXPECT_TRUE(fixture.shard->is_resident({kFile, 0, 8 * kMiB}));
   const auto backup = fixture.store->create_shard_store();
   fixture.write_file(*backup, kFile, 24 * kMiB);
   backup->erase_range({kFile, 10, 2 * kMiB + 10});
-  EXPECT_TRUE(fixture.shard->is_resident({kFile, 0, 8 * kMiB}));
   EXPECT_FALSE(backup->is_resident({kFile, 0, 24 * kMiB}));
   EXPECT_EQ(fixture.get_usage().primary_data_bytes, 8 * kMiB);
   EXPECT_EQ(fixture.get_usage().backup_data_bytes, 22 * kMiB);
