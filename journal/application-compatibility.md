@@ -87,6 +87,9 @@ Where a check prints its actual result, that was equal too, inode numbers apart.
 about directory timestamps (22), `atime` (10), directory link counts (4) and the `ctime` after a
 `link` (1). The suite tests permission bits by switching users, so this run says nothing about them.
 
+After the changes of `mount-wrong-answers.md`, a second run had the same totals: 3,002 passed, 21
+expected failures and 5,769 others. I did not classify them again.
+
 ## Reports against other file systems
 
 `tests/cluster/test_reported_faults*.py` name their reports. The other kinds are covered here:

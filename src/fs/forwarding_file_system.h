@@ -76,7 +76,7 @@ class ForwardingFileSystem : public FileSystem {
     return target_.open_file(file, options);
   }
   Task<Status> create_whole_file(FileId directory, std::string name, WholeFile file) override {
-    return target_.create_whole_file(directory, std::move(name), std::move(file));
+    return target_.create_whole_file(directory, std::move(name), file);
   }
   Result<FileHandle> open_directory(FileId directory) override {
     return target_.open_directory(directory);
