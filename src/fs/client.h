@@ -31,6 +31,7 @@ struct Client {
   ImportSource* import_source = nullptr;  ///< Is set before any import begins.
   ArrivedChunks arrived_chunks;
   uint64_t handle_count = 0;
+  uint32_t local_range_count = 0;
 };
 
 /// When an operation gives up.

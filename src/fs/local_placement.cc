@@ -59,9 +59,9 @@ std::optional<LocalRange> plan_local_range(const Client& client, const FileState
   if (surplus == 0 || (!file.inode.local_range && is_on_this_node(std::nullopt)))
     return std::nullopt;
 
-  // Shard `s` starts on node `s % node_count`.
+  // Shard `s` starts on node `s % node_count`. Files take turns, which loads the backups evenly.
   const uint32_t node_count = client.node.get_view().get_node_count();
-  const uint32_t round = file.get_shard().value / node_count;
+  const uint32_t round = client.local_range_count % kShardsPerNode;
   const ShardId first_shard{(client.node.get_self().value + round * node_count) %
                             layout.shard_count};
   LocalRange planned =

@@ -34,6 +34,7 @@ std::optional<AddWriter> plan_registration(const Client& client, FileState& file
 Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
   const std::optional<AddWriter> request = plan_registration(client, file, range);
   if (!request) co_return {};
+  if (request->local_range && !file.inode.local_range) ++client.local_range_count;
   if (request->local_range && !is_bug_planted("write_ignores_unknown_placement")) {
     file.get_activity().is_placement_unknown = true;
   }

@@ -47,6 +47,17 @@ TEST(LocalPlacementTest, SequentialDataCrossesTheNetworkOnce) {
   EXPECT_TRUE(file.has_contents(8 * kChunkSize));
 }
 
+TEST(LocalPlacementTest, ConsecutiveFilesHaveDifferentBackups) {
+  TestCluster cluster(make_options());
+  const std::array peers = {kObserver, kSpare, kPrimary, kBackup};
+  for (size_t count = 0; count < peers.size(); ++count) {
+    cluster.client.store_file(cluster.make_name(), make_contents(kChunkSize)).get();
+  }
+  for (const NodeId peer : peers) {
+    EXPECT_EQ(cluster.get_node(peer).get_store().get_usage().backup_data_bytes, kChunkSize);
+  }
+}
+
 TEST(LocalPlacementTest, HeaderStaysBesideTheInode) {
   NewFile file;
   file.write_range(0, 128);
