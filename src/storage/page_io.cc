@@ -41,8 +41,9 @@ Task<Status> PageIo::transfer_run(Direction direction, std::span<const PageTrans
   Operation operation;
   operation.start_time = executor_.get_time();
   operations_.push_back(operation);
-  if (direction == Direction::kRead) co_return co_await disk_->read(offset, std::move(segments));
-  co_return co_await disk_->write(offset, std::move(segments));
+  if (direction == Direction::kWrite) co_return co_await disk_->write(offset, std::move(segments));
+  last_read_time_ = operation.start_time;
+  co_return co_await disk_->read(offset, std::move(segments));
 }
 
 }  // namespace mayfly

@@ -29,6 +29,8 @@ class PageIo {
   /// Returns the age of the oldest outstanding operation, or 0 if there is none.
   Duration get_oldest_operation_age() const;
 
+  TimePoint get_last_read_time() const { return last_read_time_; }
+
  private:
   struct Operation : ListHook {
     TimePoint start_time;
@@ -39,6 +41,7 @@ class PageIo {
   Executor& executor_;
   Disk* disk_;
   IntrusiveList<Operation> operations_;
+  TimePoint last_read_time_ = TimePoint::min();
 };
 
 }  // namespace mayfly

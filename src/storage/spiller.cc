@@ -10,8 +10,9 @@ namespace {
 /// A lower capacity reaches applications as ENOSPC, so one transient error must not cause it.
 constexpr std::array<Duration, 3> kRetryDelays = {1ms, 10ms, 100ms};
 constexpr Duration kProbeInterval = 1s;
-/// Nobody waits for these writes, so they keep the disk's queue short for reads.
+/// Nobody waits for these writes, so they keep the disk's queue short, and pause after a read.
 constexpr size_t kMaxWriteAheadBatches = 2;
+constexpr Duration kReadPriorityTime = 20ms;
 
 }  // namespace
 
@@ -37,6 +38,10 @@ bool Spiller::start_eviction() {
 }
 
 bool Spiller::start_write_ahead() {
+  if (executor_.get_time() < page_io_.get_last_read_time() + kReadPriorityTime) {
+    if (!std::exchange(is_yielding_to_reads_, true)) executor_.spawn(resume_after_reads());
+    return false;
+  }
   SpillBatch batch(tiers_, SpillBatch::Purpose::kWriteAhead);
   while (batch.get_footprint() < tiers_.get_limits().batch_bytes) {
     const QueuedSegment* segment = queue_.pop_dirty_segment();
@@ -45,6 +50,12 @@ bool Spiller::start_write_ahead() {
   if (batch.get_footprint() == 0) return false;
   executor_.spawn(run_batch(std::move(batch)));
   return true;
+}
+
+Task<> Spiller::resume_after_reads() {
+  co_await sleep_for(kReadPriorityTime);
+  is_yielding_to_reads_ = false;
+  start_batches();
 }
 
 void Spiller::drop_clean_segments() {

@@ -30,6 +30,7 @@ class Spiller {
   /// Frees clean blocks regardless of the spill order, where writers would otherwise wait.
   void drop_clean_segments();
   uint64_t get_overflow_bytes() const;
+  Task<> resume_after_reads();
   Task<> run_batch(SpillBatch batch);
   Task<Status> write_with_retries(std::span<const PageTransfer> transfers);
   void handle_write_failure(const SpillBatch& batch, const Error& error);
@@ -41,6 +42,7 @@ class Spiller {
   PageIo& page_io_;
   size_t running_batch_count_ = 0;
   size_t waiting_writer_count_ = 0;
+  bool is_yielding_to_reads_ = false;
   uint64_t spilling_bytes_ = 0;  ///< The footprint of the running evictions.
   uint64_t freed_bytes_ = 0;     ///< The RAM that was freed so far.
   Condition batch_finished_;
