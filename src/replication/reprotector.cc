@@ -102,7 +102,12 @@ Task<bool> Reprotector::transfer_pages(std::function<Task<NextCursor>(ExportCurs
 Task<Reprotector::NextCursor> Reprotector::send_page(ShardStore& store, RangeReader reread_range,
                                                      NodeId node, CopyAddress copy,
                                                      ExportCursor cursor, std::stop_token stop) {
-  const bool yields = is_application_active() && !is_bug_planted("backfill_never_yields");
+  // On a nearly full node, applications gain more from the space that a migration frees.
+  const bool is_urgent =
+      context_.get_view().find_migration_target(copy.shard) &&
+      ledger_.get_unused_space().total_bytes < ledger_.get_application_limit().total_bytes / 4;
+  const bool yields =
+      is_application_active() && !is_urgent && !is_bug_planted("backfill_never_yields");
   const Credit credit = co_await window_.acquire(yields ? window_.get_capacity() : kMaxPageBytes);
   const TimePoint start_time = context_.executor.get_time();
   CO_ASSIGN_OR_RETURN(Mutation page, co_await export_page(store, nullptr, cursor, reread_range));
