@@ -38,6 +38,16 @@ struct GrantSpace {
   bool is_for_overwrite = false;
 };
 
+/// Makes a primary give up the part of a grant that no mutation in progress holds. The reply is the
+/// total of the grants that it has spent, lost or given up.
+struct RecallGrant {
+  static constexpr std::string_view kName = "replication.recall_grant";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Space;
+
+  LeaseId account;
+};
+
 /// Asks whether re-protection could add `amount` to a node's store. Fails with ENOSPC otherwise.
 struct CheckRepairSpace {
   static constexpr std::string_view kName = "replication.check_repair_space";

@@ -176,7 +176,10 @@ Task<Status> ReplicaSet::serve(CallContext& call, Backfill request) {
   const Space space = estimate_mutation_space(request.page);
   const bool has_space = is_migration_target(request.copy) ? ledger_.has_application_space(space)
                                                            : ledger_.has_repair_space(space);
-  if (!has_space) co_return Error{ENOSPC};
+  if (!has_space) {
+    ledger_.recall_grants();
+    co_return Error{ENOSPC};
+  }
   context_.counters.reprotection_received_bytes += space.total_bytes;
   replica->apply_backfill(std::move(request.page));
   co_await context_.store.wait_for_memory();

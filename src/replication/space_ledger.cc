@@ -14,6 +14,7 @@ constexpr double kRepairFraction = 0.995;
 /// Unspent grants to all peers together stay below this fraction of the free space.
 constexpr double kGrantFraction = 0.125;
 constexpr Space kMaxGrant = {64 * kMiB, kMiB};
+constexpr Duration kRecallInterval = 1s;
 
 /// The margin, in standard deviations, for shards that are larger than the mean.
 constexpr double kShardSizeDeviations = 3;
@@ -54,6 +55,7 @@ void Reservation::Holding::operator()(SpaceLedger* ledger) const {
   ledger->promised_ -= local;
   if (SpaceLedger::Account* account = ledger->find_account(backup, remote.account)) {
     account->available_on_peer += remote.amount;
+    account->held_on_peer -= local;
   }
 }
 
@@ -62,6 +64,13 @@ SpaceLedger::SpaceLedger(const NodeContext& context) : context_(context) {
   context.endpoint.handle_calls<GrantSpace>(
       [this](CallContext& call, GrantSpace request) -> Task<Result<GrantSpace::Reply>> {
         co_return grant_space(call.sender, request);
+      });
+  context.endpoint.handle_calls<RecallGrant>(
+      [this](CallContext& call, RecallGrant request) -> Task<Result<Space>> {
+        Account* account = find_account(call.sender, request.account);
+        if (account == nullptr) co_return Error{kNotServing};
+        account->available_on_peer = {};
+        co_return account->granted_by_peer - account->held_on_peer;
       });
 }
 
@@ -75,6 +84,7 @@ Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount
     const Space withheld = is_overwrite ? Space() : account->requested_for_overwrites;
     if (fits_in(amount + withheld, account->available_on_peer)) {
       account->available_on_peer -= amount;
+      account->held_on_peer += amount;
       promised_ += amount;
       Reservation reservation;
       reservation.ledger_ = {this, Reservation::Holding{amount, backup, {id, amount}}};
@@ -115,8 +125,28 @@ GrantSpace::Reply SpaceLedger::grant_space(NodeId primary, const GrantSpace& req
   Account* account = find_account(primary, request.missing.account);
   if (account == nullptr) return {};
   const bool is_full = !has_space(request.missing.amount, request.is_for_overwrite);
-  if (!is_full) extend_grant(*account, request.missing.amount);
+  is_full ? recall_grants() : extend_grant(*account, request.missing.amount);
   return {record_spending(primary, {account->id}), is_full, is_space_pending_};
+}
+
+void SpaceLedger::recall_grants() {
+  const TimePoint now = context_.executor.get_time();
+  if (now < next_recall_time_) return;
+  next_recall_time_ = now + kRecallInterval;
+  for (const auto& [peer, account] : accounts_) {
+    if (account.unspent_by_peer.total_bytes > 0)
+      context_.executor.spawn(recall_grant(peer, account.id));
+  }
+}
+
+Task<> SpaceLedger::recall_grant(NodeId primary, LeaseId id) {
+  const Result<Space> settled =
+      co_await context_.endpoint.call(primary, RecallGrant{id}, {next_recall_time_});
+  Account* account = find_account(primary, id);
+  if (!settled || account == nullptr) co_return;
+  const Space returned = account->unspent_by_peer - (account->granted_to_peer - *settled);
+  account->unspent_by_peer -= returned;
+  promised_ -= returned;
 }
 
 void SpaceLedger::extend_grant(Account& account, Space amount) {

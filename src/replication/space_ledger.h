@@ -55,6 +55,10 @@ class SpaceLedger {
   /// On a backup: notes that a mutation was applied, and returns the renewed total grant.
   AccountedSpace record_spending(NodeId primary, const AccountedSpace& spent);
 
+  /// On a backup that lacks space: takes back, in the background, the grants that primaries do not
+  /// use. That includes what they spent on mutations that went to another backup instead.
+  void recall_grants();
+
   /// Returns how much of this node's store applications may fill. The rest is for re-protection.
   Space get_application_limit() const;
 
@@ -74,6 +78,7 @@ class SpaceLedger {
     Space unspent_by_peer;
     Space granted_by_peer;           ///< Running total.
     Space available_on_peer;         ///< Neither spent nor reserved.
+    Space held_on_peer;              ///< By reservations, also those that were spent.
     Space requested_for_overwrites;  ///< Other mutations must leave this much available.
   };
 
@@ -84,10 +89,12 @@ class SpaceLedger {
   bool has_space(Space amount, bool is_overwrite) const;
   void extend_grant(Account& account, Space amount);
   GrantSpace::Reply grant_space(NodeId primary, const GrantSpace& request);
+  Task<> recall_grant(NodeId primary, LeaseId id);
 
   const NodeContext& context_;
   Space promised_;  ///< Local reservations and unspent grants.
   bool is_space_pending_ = false;
+  TimePoint next_recall_time_;
   absl::btree_map<NodeId, Account> accounts_;
 };
 

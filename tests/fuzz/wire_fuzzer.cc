@@ -18,11 +18,11 @@ namespace {
 using MessageTypes = boost::mp11::mp_list<
     RankReport, Result<Roster>, RequestHeader, VoteRequest, Vote, LeaderUpdate, RenewalRequest,
     HistoryRequest, LinkProbe, ExitNotice, ForwardedExitNotice, RequestBatch, GrantSpace, Replicate,
-    Backfill, ExportChanges, CheckRepairSpace, ReadBackup, ReadFallback, OfferBackup, SealMigration,
-    CancelRequest, LookUp, CreateEntry, RemoveEntry, RenameEntry, ListEntries, GetDirectory,
-    AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend, CancelAppend,
-    WriteData, ReadData, Recall, ReportHolds, SetLock, GetDataEnd, TrimData, DropLink, CheckEmpty,
-    FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted, SetParent, ForgetRename,
+    Backfill, ExportChanges, CheckRepairSpace, ReadBackup, ReadFallback, OfferBackup, RecallGrant,
+    SealMigration, CancelRequest, LookUp, CreateEntry, RemoveEntry, RenameEntry, ListEntries,
+    GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend,
+    CancelAppend, WriteData, ReadData, Recall, ReportHolds, SetLock, GetDataEnd, TrimData, DropLink,
+    CheckEmpty, FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted, SetParent, ForgetRename,
     CreateUnnamedFile, CreateWholeFile, LinkFile>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 

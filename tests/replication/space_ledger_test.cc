@@ -79,6 +79,22 @@ TEST_F(SpaceLedgerTest, GrantCoversLaterReservations) {
   EXPECT_TRUE(primary.reserve_space());
 }
 
+TEST_F(SpaceLedgerTest, RecallReturnsGrantsOnlyOnceTheirMutationsHaveEnded) {
+  const Space half = backup.ledger.get_application_limit() * 0.5;
+  const auto recall_grants = [&] {
+    simulation.run_for(2s);
+    backup.executor.post([&] { backup.ledger.recall_grants(); });
+    simulation.run_for(1s);
+  };
+  std::vector<Reservation> reservations = primary.reserve_all_space();
+  for (Reservation& reservation : reservations) reservation.spend_on(kBackup);  // Never delivered.
+  recall_grants();
+  EXPECT_FALSE(backup.ledger.has_application_space(half));
+  reservations.clear();
+  recall_grants();
+  EXPECT_TRUE(backup.ledger.has_application_space(backup.ledger.get_application_limit()));
+}
+
 TEST_F(SpaceLedgerTest, UnreachableBackupIsNotReportedAsFull) {
   network.set_link_blocked(primary.id, kBackup, true);
   EXPECT_EQ(primary.reserve_space().get_code(), kNotServing);
