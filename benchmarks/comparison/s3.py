@@ -95,7 +95,7 @@ def start_seaweedfs(arguments: argparse.Namespace) -> list[object]:
                      f"-port={port}", "-port.iceberg=0", f"-localSocket={scratch}/{port}.socket")
     for port in ports:
         wait_for_port(port)
-    wait_until(lambda: query_master("/dir/status").count(b'"PublicUrl"') == arguments.nodes,
+    wait_until(lambda: query_master("/dir/status").count(b'"PublicUrl"') == len(ports),
                "all volume servers have registered")
     # A new master pauses for 15 s after its first volume, and PUTs fail meanwhile.
     wait_until(lambda: bool(re.search(rb'"fid":"[2-9]', query_master("/dir/assign"))),
