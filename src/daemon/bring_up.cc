@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "daemon/node_checks.h"
 #include "placement/view.h"
 #include "runtime/socket.h"
 #include "staging/paths.h"
-#include "storage/file_disk.h"
 
 namespace mayfly {
 namespace {
@@ -21,12 +21,6 @@ constexpr ControlTimeouts kReplacementTimeouts{.reply = 10s};
 Incarnation make_next_incarnation(Incarnation previous) {
   const uint64_t wall_time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   return {std::max(previous.value + 1, wall_time_ms)};
-}
-
-std::filesystem::path get_disk_parent(const ClusterSettings& settings) {
-  if (!settings.disk_directory.empty()) return settings.disk_directory;
-  const std::string temporary_directory = get_variable("TMPDIR");
-  return temporary_directory.starts_with('/') ? temporary_directory : "/tmp";
 }
 
 Result<NodeTable> make_node_table(const std::vector<std::string>& encoded_nodes,
@@ -231,15 +225,10 @@ class BringUp {
   Status check_node(const Address& peer) {
     RETURN_IF_ERROR(check_fuse_access());
     RETURN_IF_ERROR(open_listeners(peer));
-    if (settings_.disk && settings_.disk->to_bytes(kGiB) == 0) {
-      ASSIGN_OR_RETURN(host_, measure_host_capacity(settings_.state_directory));
-      return {};
-    }
-    const std::filesystem::path directory =
-        get_disk_parent(settings_) / fmt::format("mayfly-disk-{}-{}", ::getpid(), options_.rank);
-    RETURN_IF_ERROR(node_.state->get_cleanup_list().create_directories(directory));
-    ASSIGN_OR_RETURN(server_.disk_file, open_disk_file(directory));
-    ASSIGN_OR_RETURN(host_, measure_host_capacity(directory));
+    ASSIGN_OR_RETURN(NodeStorage storage,
+                     prepare_storage(settings_, options_.rank, node_.state->get_cleanup_list()));
+    server_.disk_file = std::move(storage.disk_file);
+    host_ = storage.host;
     return {};
   }
 

@@ -74,6 +74,9 @@ using SupervisorRequest = std::variant<DescribeStore, AnnounceNode, TearDownNode
 struct NodeReport {
   uint64_t memory_used_bytes = 0;
   uint64_t disk_used_bytes = 0;
+  /// This node's share of the store's space as applications count it: one copy.
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
   bool has_lease = false;
   bool is_sole_survivor = false;
   bool has_stage_out_plan = false;
@@ -81,6 +84,7 @@ struct NodeReport {
   uint64_t eviction_count = 0;
   std::vector<NodeId> evicted_nodes;
   uint32_t syncing_shard_count = 0;
+  uint32_t reprotected_shard_count = 0;  ///< Since `syncing_shard_count` was last 0.
   uint32_t unavailable_shard_count = 0;
   TrafficCounters counters;
 };

@@ -3,13 +3,13 @@
 #include <malloc.h>
 
 #include "daemon/control_server.h"
+#include "daemon/node_checks.h"
 #include "daemon/store_access.h"
 #include "fs/write_behind.h"
 #include "fuse/server.h"
 #include "ipc/server.h"
 #include "membership/factory.h"
 #include "node/node.h"
-#include "runtime/socket.h"
 #include "runtime/tcp_transport.h"
 #include "s3/server.h"
 #include "staging/posix_archive.h"
@@ -20,8 +20,6 @@
 namespace mayfly {
 namespace {
 
-/// For control connections, staged files and the runtime.
-constexpr uint64_t kSpareDescriptorCount = 512;
 /// Each arena keeps freed memory of its own, which a small daemon cannot afford.
 constexpr uint64_t kMemoryPerMallocArena = kGiB;
 /// A node whose disk is silent for this long gives up its lease.
@@ -89,7 +87,7 @@ class DataServer {
         .replication_bytes = get_budget().replication_bytes,
         .data_connection_count = options_.resources.connection_count,
         .replication_connection_count = options_.resources.connection_count};
-    RETURN_IF_ERROR(raise_descriptor_limit(options.count_sockets() + kSpareDescriptorCount));
+    RETURN_IF_ERROR(reserve_descriptors(options_.settings.node_count, options_.resources));
     ASSIGN_OR_RETURN(transport_,
                      create_tcp_transport(
                          *executor_, std::move(options_.transport_listener.socket),
@@ -111,6 +109,7 @@ class DataServer {
                            .address = options_.transport_listener.address.to_string(),
                            .startup_grace = options_.settings.deadline,
                            .is_healthy = [this] { return !store_->is_disk_hung(kDiskTimeout); }});
+    membership_->add_observer([this](const auto&...) { count_reprotected_shards(); });
     MemoryBudget budget = get_budget();
     const uint64_t write_behind_bytes =
         options_.settings.uses_write_behind ? budget.client_bytes / 2 : 0;
@@ -143,11 +142,7 @@ class DataServer {
   }
 
   Status create_s3_server() {
-    const ClusterSettings& settings = options_.settings;
-    ASSIGN_OR_RETURN(const std::string host, settings.s3_interface.empty()
-                                                 ? "127.0.0.1"
-                                                 : find_interface_host(settings.s3_interface));
-    ASSIGN_OR_RETURN(Listener listener, open_listener(host, settings.s3_ports));
+    ASSIGN_OR_RETURN(Listener listener, open_s3_listener(options_.settings));
     s3_address_ = listener.address;
     ASSIGN_OR_RETURN(
         s3_server_,
@@ -174,7 +169,7 @@ class DataServer {
   }
 
   Task<> serve_request(GetNodeReport, StagingSlot, ControlServer::Responder respond) {
-    const Result<NodeReport> reply = make_report();
+    const Result<NodeReport> reply = co_await make_report();
     co_await RunUnlocked([&] { respond(encode(reply)); });
   }
 
@@ -182,24 +177,36 @@ class DataServer {
     co_await RunUnlocked([&] { respond(encode(Result<Address>(s3_address_))); });
   }
 
-  NodeReport make_report() const {
+  void count_reprotected_shards() {
+    const uint32_t count = membership_->get_view().count_shards(ShardState::kSyncing);
+    if (count < syncing_shard_count_) reprotected_shard_count_ += syncing_shard_count_ - count;
+    if (count == 0) reprotected_shard_count_ = 0;
+    syncing_shard_count_ = count;
+  }
+
+  Task<Result<NodeReport>> make_report() {
+    CO_ASSIGN_OR_RETURN(const FileSystemUsage space, co_await node_->get_file_system().get_usage());
     const View& view = membership_->get_view();
     const StoreUsage usage = store_->get_usage();
-    NodeReport report{.memory_used_bytes = usage.memory_used_bytes,
-                      .disk_used_bytes = usage.disk_used_bytes,
-                      .has_lease = membership_->has_lease(),
-                      .is_sole_survivor = membership_->is_sole_survivor(),
-                      .has_stage_out_plan = staging_->has_stage_out_plan(),
-                      .epoch = view.get_epoch(),
-                      .eviction_count = view.get_eviction_count(),
-                      .syncing_shard_count = view.count_shards(ShardState::kSyncing),
-                      .unavailable_shard_count = view.count_shards(ShardState::kWaiting) +
-                                                 view.count_shards(ShardState::kLost),
-                      .counters = node_->get_counters()};
+    NodeReport report{
+        .memory_used_bytes = usage.memory_used_bytes,
+        .disk_used_bytes = usage.disk_used_bytes,
+        .capacity_bytes = space.capacity_bytes / view.get_member_count(),
+        .used_bytes = (space.capacity_bytes - space.available_bytes) / view.get_member_count(),
+        .has_lease = membership_->has_lease(),
+        .is_sole_survivor = membership_->is_sole_survivor(),
+        .has_stage_out_plan = staging_->has_stage_out_plan(),
+        .epoch = view.get_epoch(),
+        .eviction_count = view.get_eviction_count(),
+        .syncing_shard_count = view.count_shards(ShardState::kSyncing),
+        .reprotected_shard_count = reprotected_shard_count_,
+        .unavailable_shard_count =
+            view.count_shards(ShardState::kWaiting) + view.count_shards(ShardState::kLost),
+        .counters = node_->get_counters()};
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {
       if (!view.is_member(node)) report.evicted_nodes.push_back(node);
     }
-    return report;
+    co_return report;
   }
 
   DataServerOptions options_;
@@ -221,6 +228,8 @@ class DataServer {
   std::unique_ptr<ipc::Server> ipc_server_;
   std::unique_ptr<s3::Server> s3_server_;
   Address s3_address_;
+  uint32_t syncing_shard_count_ = 0;
+  uint32_t reprotected_shard_count_ = 0;
   std::optional<ControlServer> control_server_;
 };
 

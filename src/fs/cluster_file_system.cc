@@ -180,8 +180,10 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Status> create_whole_file(FileId directory, std::string name, WholeFile file) override {
-    return run_in_directory(directory, kChange, create_closed_file,
-                            EntryName{directory, std::move(name)}, file);
+    CO_RETURN_IF_ERROR(co_await run_in_directory(directory, kChange, create_closed_file,
+                                                 EntryName{directory, std::move(name)}, file));
+    count_written_bytes(file.contents.size());
+    co_return {};
   }
 
   Task<Result<OpenedFile>> create_unnamed_file(FileId directory, std::string name,
@@ -216,7 +218,9 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
-    return call_handle<uint64_t>(handle, &OpenFile::append, bytes);
+    Result<uint64_t> result = co_await call_handle<uint64_t>(handle, &OpenFile::append, bytes);
+    if (result) count_written_bytes(bytes.size());
+    co_return result;
   }
 
   Task<Status> flush_file(FileHandle handle) override {
@@ -317,7 +321,23 @@ class ClusterFileSystem final : public FileSystem {
     Task<Result<T>> task = attributes.is_importing ? start_during_import(attributes.id) : start();
     Result<T> result = co_await task;
     handle_released_.notify_all();
+    if constexpr (std::same_as<T, ReadResult>) {
+      if (result) count_read_bytes(result->length);
+    } else {
+      if (result) count_written_bytes(length);
+    }
     co_return result;
+  }
+
+  /// Only staging uses a file system with a `required_lease_`.
+  void count_read_bytes(uint64_t byte_count) {
+    TrafficCounters& counters = client_.node.counters;
+    (required_lease_ ? counters.staged_out_bytes : counters.read_bytes) += byte_count;
+  }
+
+  void count_written_bytes(uint64_t byte_count) {
+    TrafficCounters& counters = client_.node.counters;
+    (required_lease_ ? counters.staged_in_bytes : counters.written_bytes) += byte_count;
   }
 
   Task<Status> run_rename(RenameEntry rename) {

@@ -64,10 +64,12 @@ Result<FileId> add_destination(const MetadataShard& shard, Mutation& mutation,
 Task<Status> store_blocks(MetadataOperation operation, FileId file, BlockList blocks) {
   CO_RETURN_IF_ERROR(co_await operation.attempt.reserve_space(estimate_block_space(blocks)));
   const FileRange range{file, blocks.front().offset, blocks.back().get_end()};
+  const uint64_t byte_count = count_visible_bytes(blocks);
   Mutation mutation;
   mutation.data.push_back({range, std::move(blocks)});
   CO_RETURN_IF_ERROR(submit_fenced_mutation(operation, std::move(mutation)));
   CO_RETURN_IF_ERROR(co_await operation.shard.get_primary().wait_for_commit());
+  operation.shard.get_context().counters.staged_in_bytes += byte_count;
   co_await operation.shard.get_context().store.wait_for_memory();
   co_return {};
 }

@@ -13,6 +13,12 @@ struct TrafficCounters {
   uint64_t reprotection_received_bytes = 0;
   /// Calls on the open files of this node's applications. Those of staging do not count.
   uint64_t application_io_count = 0;
+  uint64_t written_bytes = 0;  ///< By this node's applications.
+  /// Excludes what the page cache or the preload library serves without a request to the daemon.
+  uint64_t read_bytes = 0;
+  /// File data that staging has put into the store or read from it. A repeated copy counts again.
+  uint64_t staged_in_bytes = 0;
+  uint64_t staged_out_bytes = 0;
 };
 
 }  // namespace mayfly

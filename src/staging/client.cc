@@ -75,6 +75,9 @@ class TransferRunner {
     }
     failure_count_ += totals.failure_count;
     show_totals(renderer, totals);
+    options_.on_totals(
+        totals.copied_file_count + totals.precopied_file_count + totals.skipped_file_count,
+        totals.failure_count);
     return {};
   }
 

@@ -1,0 +1,29 @@
+#pragma once
+
+// The steps of bring-up that need no other rank. `mayfly doctor` runs them too.
+
+#include "daemon/cleanup_list.h"
+#include "daemon/listeners.h"
+#include "daemon/node_resources.h"
+
+namespace mayfly {
+
+struct NodeStorage {
+  FileDescriptor disk_file;  ///< Is not open with `--disk 0`.
+  HostCapacity host;
+};
+
+/// Returns `--disk-dir`, or this host's temporary directory.
+std::filesystem::path get_disk_parent(const ClusterSettings& settings);
+
+/// Creates the disk file in a new directory, which `cleanup_list` records, and measures the host.
+/// The state directory must exist.
+Result<NodeStorage> prepare_storage(const ClusterSettings& settings, NodeId rank,
+                                    const CleanupList& cleanup_list);
+
+/// Raises the limit on open files. Fails with EMFILE if it is too low for a data process.
+Status reserve_descriptors(uint32_t node_count, const NodeResources& resources);
+
+Result<Listener> open_s3_listener(const ClusterSettings& settings);
+
+}  // namespace mayfly
