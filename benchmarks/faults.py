@@ -81,7 +81,7 @@ def measure_reprotection() -> None:
         cluster.wait_until_protected()
         protected_time = time.time()
         history = recording.check_promises()
-        fill.check_promises()
+        fill.check_promises(divides_read_back=True)
     before = get_write_rate(history, fault_time - STEADY_SECONDS, fault_time)
     during = get_write_rate(history, fault_time, protected_time)
     lost_mib = (victim["memory_used_bytes"] + victim["disk_used_bytes"]) // MIB

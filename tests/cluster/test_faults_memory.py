@@ -1,64 +1,40 @@
 """Faults in a store that is nearly or completely full. The fixture checks the peak RSS."""
 
-import shutil
-import time
+import os
+import statistics
 
 import pytest
 
 from tools.fault_cluster.cluster import MIB, Cluster
+from tools.fault_cluster.full_memory import (VICTIM_RANK, check_fault_during_overwrites,
+                                             check_fault_with_ssd, check_fault_without_ssd,
+                                             start_overwriters)
+from tools.fault_cluster.polling import wait_until
 from tools.fault_cluster.recording import Recording, fill_nodes, fill_store
-from tools.promise_checker.workloads.own_files import BulkWrites
 
 pytest_plugins = ["fault_fixtures"]
 
-VICTIM_RANK = 3
 SILENT_FAULTS = [Cluster.power_off_node, Cluster.pause_node]
-
-
-def start_overwriters(cluster):
-    """Starts a writer at peak rate on each node, and waits until it needs no further space."""
-    overwriters = Recording(cluster, "bulk", workers_per_node=1)
-    overwriters.wait_for_progress()
-    return overwriters
-
-
-def check_fault_during_overwrites(cluster, inject_fault, overwriters):
-    inject_fault(cluster, VICTIM_RANK)
-    cluster.wait_until_protected(absent_ranks=[VICTIM_RANK])
-    cluster.resume_node(VICTIM_RANK)
-    cluster.wait_until_protected()
-    overwriters.wait_for_progress()
-    overwriters.check_promises()
+HOST_MEMORY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 
 @pytest.mark.parametrize("inject_fault", SILENT_FAULTS)
-def test_fault_with_data_at_90_percent_of_the_memory(start_cluster, inject_fault):
-    memory_bytes = 512 * MIB
-    cluster = start_cluster(node_count=5, memory_bytes=memory_bytes, disk_bytes=1536 * MIB,
+def test_fault_with_ssd_at_85_percent_of_the_memory(start_cluster, inject_fault):
+    cluster = start_cluster(node_count=5, memory_bytes=512 * MIB, disk_bytes=1536 * MIB,
                             uses_cgroups=True)
-    fill = fill_nodes(cluster, 0.9 * memory_bytes)
-    # The daemon needs the rest of --memory, so the RAM tier is full and has begun to spill.
-    assert all(node["disk_used_bytes"] > 0 for node in cluster.get_status()["nodes"])
-    overwriters = start_overwriters(cluster)
-    # Unlike overwrites, new files compete with backfill for the RAM that spilling frees.
-    creators = Recording(cluster, "fill", workers_per_node=1, step_count=500)
-    creators.wait_for_progress(operation_count=10)
-    fault_time = time.time()
-    check_fault_during_overwrites(cluster, inject_fault, overwriters)
-    assert any(operation.writes and operation.start > fault_time
-               for operation in creators.check_promises())
-    fill.check_promises()
+    check_fault_with_ssd(cluster, inject_fault)
 
 
 @pytest.mark.parametrize("inject_fault", SILENT_FAULTS)
-def test_fault_without_ssd_at_85_percent_of_the_capacity(start_cluster, inject_fault):
-    """Nodes refuse writes before 85% of --memory, so the capacity is that of statfs."""
-    cluster = start_cluster(node_count=16, memory_bytes=384 * MIB, disk_bytes=0, uses_cgroups=True)
-    capacity_bytes_per_node = 2 * shutil.disk_usage(cluster.nodes[0].mount).total / 16
-    writer_bytes_per_node = 2 * BulkWrites.max_cell_count * BulkWrites.cell_sizes[0]
-    fill = fill_nodes(cluster, 0.85 * capacity_bytes_per_node - writer_bytes_per_node)
-    check_fault_during_overwrites(cluster, inject_fault, start_overwriters(cluster))
-    fill.check_promises()
+def test_fault_without_ssd_at_85_percent_of_the_memory(start_cluster, inject_fault):
+    """Fewer or smaller nodes refuse writes before data fills 85% of --memory."""
+    node_count, memory_bytes = 32, 1024 * MIB
+    # Both cases may run at once, beside other tests.
+    if HOST_MEMORY_BYTES < 3 * node_count * memory_bytes:
+        pytest.skip("the host has less than 96 GiB of RAM")
+    cluster = start_cluster(node_count=node_count, memory_bytes=memory_bytes, disk_bytes=0,
+                            uses_cgroups=True)
+    check_fault_without_ssd(cluster, inject_fault)
 
 
 @pytest.mark.parametrize("inject_fault", SILENT_FAULTS)
@@ -81,6 +57,20 @@ def test_store_filled_to_enospc_reprotects_a_node(start_cluster, disk_bytes):
     cluster.crash_daemon(VICTIM_RANK + 1)
     history = fill.check_promises(["ENOSPC"])
     assert sum(operation.error == "ENOSPC" for operation in history) == len(cluster.nodes)
+
+
+def test_paused_node_gets_its_share_of_the_data_back(start_cluster):
+    def has_its_share():
+        used_bytes = [node["memory_used_bytes"] for node in cluster.get_status()["nodes"]]
+        return used_bytes[VICTIM_RANK] >= 0.7 * statistics.mean(used_bytes)
+
+    cluster = start_cluster(node_count=5, memory_bytes=256 * MIB, disk_bytes=0)
+    fill = fill_nodes(cluster, 64 * MIB)
+    check_fault_during_overwrites(cluster, Cluster.pause_node, start_overwriters(cluster))
+    wait_until(has_its_share, "the rejoined node holds data again")
+    # The reads of this node's shards now depend on copies that have migrated.
+    cluster.crash_daemon(VICTIM_RANK + 1)
+    fill.check_promises()
 
 
 def test_full_store_refuses_writes_and_drops_none(start_cluster):

@@ -1,11 +1,12 @@
 """A fault while the memory is 85% full and writers run at peak rate, for tests and benchmarks."""
 
+import math
 import time
 from collections.abc import Callable
 
-from ..promise_checker.workloads.own_files import BulkWrites
+from ..promise_checker.workloads.own_files import BulkWrites, NewMediumFiles
 from .cluster import Cluster
-from .recording import Recording, fill_nodes
+from .recording import Recording, fill_nodes, fill_store
 
 VICTIM_RANK = 3
 FULL_FRACTION = 0.85
@@ -52,7 +53,8 @@ def check_fault_without_ssd(cluster: Cluster, inject_fault: Fault) -> None:
     """As above. The writers only overwrite, since the survivors have no space for more data."""
     data_bytes_per_node = FULL_FRACTION * cluster.options.memory_bytes
     writer_bytes_per_node = 2 * BulkWrites.max_cell_count * BulkWrites.cell_sizes[0]
-    fill = fill_nodes(cluster, data_bytes_per_node - writer_bytes_per_node)
+    file_count = (data_bytes_per_node - writer_bytes_per_node) / 2 / NewMediumFiles.file_sizes[0]
+    fill = fill_store(cluster, math.ceil(file_count), "fill_medium")
     overwriters = start_overwriters(cluster)
     stored_bytes = sum(node["memory_used_bytes"] for node in cluster.get_status()["nodes"])
     assert stored_bytes >= len(cluster.nodes) * data_bytes_per_node

@@ -9,7 +9,7 @@ from .imported import ImportedFiles, ImportedListings
 from .names import ExclusiveCreates, ReplacingRenames, UnlinkedFiles
 from .objects import (ConditionalCreates, ConditionalUpdates, LargeObjects, ListedObjects,
                       ReplacedObjects)
-from .own_files import BulkWrites, NewFiles, NewProjections, NewSmallFiles, OwnFiles
+from .own_files import BulkWrites, NewFiles, NewMediumFiles, NewProjections, NewSmallFiles, OwnFiles
 from .shared_files import Appends, DisjointRanges, FcntlCounters, FlockCounters, MappedSlabs
 
 # The workloads of each mix, with the relative frequency of their steps.
@@ -38,5 +38,6 @@ MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
     "bulk": {BulkWrites: 1},
     "fill": {NewFiles: 1},
     "fill_evenly": {NewSmallFiles: 1},
+    "fill_medium": {NewMediumFiles: 1},
     "fill_projections": {NewProjections: 1},
 }

@@ -144,6 +144,12 @@ class NewProjections(NewFiles):
     file_sizes = (3_750_000,)
 
 
+class NewMediumFiles(NewFiles):
+    """Fills nodes of 1 GiB evenly, with fewer calls than small files need."""
+
+    file_sizes = (450_001,)
+
+
 class NewSmallFiles(NewFiles):
     """Fills even small nodes evenly."""
 
