@@ -43,7 +43,7 @@ Fallback lists and change epochs exist only for unprotected shards, which keeps 
 share for every member would never fill that node. Both were only reasoned about. The selector takes
 the least loaded member, up to twice the even share of one change. The tests show that a death among
 256 nodes sends its 128 copies to 128 survivors, and that copy counts stay within 2% of the mean from
-32 nodes down to 2. There is no rebalancing, and primary counts are not evened out after a failure.
+32 nodes down to 2. Rebalancing came later (rebalancing.md). Primary counts are not evened out after a failure.
 
 ## Order within a change
 

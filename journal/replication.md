@@ -86,7 +86,7 @@ whether the whole shard fits, and proposes the first that agrees. With no space 
 does not change, and the search repeats at intervals of up to 16 s.
 
 One cost, known from reading: if the old backup rejects mutations in flight, their part of its grant
-stays promised until either node's lease id ends. That errs towards `ENOSPC`.
+stayed promised until either node's lease id ended. Grants are now recalled (rebalancing.md).
 
 ## Review by reading
 
@@ -97,9 +97,7 @@ Each suspicion from a line-by-line review was reproduced as a deterministic test
 | A page was bounded in bytes but not in blocks | After 81,920 strided one-byte writes, a page had more buffers than a frame's 65,536. A read reply has the same limit | A page ends after 4,096 blocks, and a reader halves such a range |
 | A read held its memory while it waited for an unavailable shard | Four reads of a lost chunk took the pool; a read of an intact file failed with `EIO` after 60 s | Memory is taken for each attempt |
 
-Reproduced and not fixed: a disk whose reads keep failing. Promotion retries the read of the ranges
-that were in flight without end, so a shard that fails over to that node never opens if one of them
-is on the disk. Writes still hold their memory while they wait; that was not tested.
+Writes still hold their memory while they wait; that was not tested.
 
 Every rule with a `planted_bug` switch has a directed scenario that states the result with and
 without it. No rule turned out to be unnecessary. The one against attempts from an earlier term
@@ -107,3 +105,18 @@ needs the longest scenario: the same node must become primary twice, through a m
 
 The review missed that a backup stays in sync when both holders are evicted at once, and then
 refused backfill. Random seeds found that.
+
+## Promotion with a disk that cannot be read
+
+A backup never learns that its last mutation was committed, so a promotion replicates that range
+again. If it lay on a dead disk, the read was repeated for ever and the whole shard stayed closed.
+
+| Option | Assessment |
+|---|---|
+| Overwrite the range with invalid blocks after a timeout | Reasoned about only. It destroys a write that the paused primary holds intact |
+| Leave the range out, and refuse to read it | Reasoned about only. If the new primary then crashes, the merge serves the old bytes, although the retry of the write gets its stored success |
+| **Leave it out after 500 ms, and tell the new backup** | A merge invalidates only the parts that the returning primary had not committed. A retry of that write waits until the shard is protected |
+
+A related defect showed when other blocks began to spill: a former backup refused to serve its last
+write as a fallback copy, so a shard with a dead disk stayed unprotected after that backup's return.
+Only a former primary can differ from its successor.

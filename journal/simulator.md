@@ -112,7 +112,11 @@ with 16 jobs. Under ASan and UBSan a seed takes about 0.4 CPU seconds.
 Of 100,000 seeds, only 98493 failed: 656 bytes stayed in an empty store. An append had timed out
 during a partition while another node truncated the file. A truncate lowered the inode's chunk limit,
 so the delete did not visit a chunk that the late write could still fill. The limit is no longer
-lowered. A timed-out write that arrives after its file is freed still takes space until the job ends.
+lowered. A timed-out write that arrived after its file was freed still took space until the job ended.
+The writer's node now keeps the file in use until the chunk's primary has answered a `CancelRequest`,
+which counts as the write's last attempt. Two other fixes were only reasoned about: a tombstone for each
+freed file in each chunk's shard could never expire, and repeating the write without a deadline would
+keep its buffers outside every pool.
 
 ## A close that ends the creator's registration
 
