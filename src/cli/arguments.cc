@@ -176,7 +176,7 @@ class ArgumentParser {
     add_run_staging_options(app, arguments_);
     add_parsed_option(app, "--staging", "blocking|overlapped", arguments_.staging_mode,
                       parse_staging_mode,
-                      "Whether staging runs during COMMAND (default: blocking)");
+                      "Whether staging runs during COMMAND (default: overlapped)");
     app.add_flag("--no-preload", arguments_.disables_preload,
                  "Run COMMAND without the preload library, through FUSE alone");
     add_subcommand("exec", Subcommand::kExec, "Run -- COMMAND with the preload library");

@@ -27,7 +27,7 @@ struct Arguments {
   LaunchOptions launch;   ///< Its state directory is set for every subcommand.
   DaemonOptions daemon;
   std::vector<Transfer> transfers;
-  StagingMode staging_mode = StagingMode::kBlocking;
+  StagingMode staging_mode = StagingMode::kOverlapped;
   StagingClientOptions staging;
   bool computes_sha256 = false;
   CommandLine command;
