@@ -153,6 +153,10 @@ std::unique_ptr<Copier> create_precopier(WorkerContext& context, Attempt& attemp
 Task<Status> remove_precopy_directory(const Attempt& attempt, size_t concurrency) {
   const std::filesystem::path path = attempt.get_job().transfer.precopy_directory;
   if (path.empty() || is_bug_planted("staging_keeps_precopies")) co_return {};
+  // If it could not be created, its parent may refuse the calls below as well.
+  const auto attributes =
+      co_await attempt.call_archive([&](Archive& archive) { return archive.get_attributes(path); });
+  if (attributes.get_code() == ENOENT) co_return {};
   CO_RETURN_IF_ERROR(co_await remove_tree(attempt, path, EntryType::kDirectory, concurrency));
   co_return co_await attempt.call_archive(
       [&](Archive& archive) { return archive.sync_directory(path.parent_path(), {}); });
