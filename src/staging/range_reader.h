@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdlib>
 #include <memory>
 
@@ -34,9 +33,6 @@ class RangeReader {
         extent_{range.begin, range.begin} {}
 
   bool is_finished() const { return extent_.begin == end_; }
-
-  /// Returns an upper bound on the length of the next piece.
-  uint64_t get_max_piece_length() const { return std::min(end_ - extent_.begin, buffer_.size()); }
 
   /// Reads the next data into the start of the buffer and returns its range, which is empty if only
   /// a hole remained. Fails with kConflict if the file ends within the data.

@@ -165,7 +165,7 @@ Status ReportWriter::write_report(const LineHandler& on_line) {
     if (checksum_list && !line.record.sha256.empty())
       checksum_list->write_line(format_checksum_line(line));
   }));
-  const Status list_status = checksum_list ? checksum_list->commit_lines() : Status();
+  Status list_status = checksum_list ? checksum_list->commit_lines() : Status();
   if (report) RETURN_IF_ERROR(report->commit_lines());
   return list_status;
 }

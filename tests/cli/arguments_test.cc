@@ -23,25 +23,26 @@ std::string get_parse_error(const std::string& line, const Variables& variables 
   return arguments ? "" : arguments.get_error().message;
 }
 
-MATCHER_P3(IsTransfer, direction, archive_directory, store_path, "") {
-  return arg.direction == direction && arg.archive_directory == archive_directory &&
-         arg.store_path == store_path;
+auto is_transfer(Direction direction, const char* archive_directory, const char* store_path) {
+  return testing::AllOf(testing::Field(&Transfer::direction, direction),
+                        testing::Field(&Transfer::archive_directory, archive_directory),
+                        testing::Field(&Transfer::store_path, store_path));
 }
 
 TEST(ArgumentsTest, RunCollectsTransfersAndLeavesTheCommandAlone) {
   const Arguments arguments =
       *parse_line("run --stage-in a /a --stage-in b /b --stage-out /c c -- job --nodes 1");
-  EXPECT_THAT(arguments.transfers, ElementsAre(IsTransfer(Direction::kStageIn, "a", "/a"),
-                                               IsTransfer(Direction::kStageIn, "b", "/b"),
-                                               IsTransfer(Direction::kStageOut, "c", "/c")));
+  EXPECT_THAT(arguments.transfers, ElementsAre(is_transfer(Direction::kStageIn, "a", "/a"),
+                                               is_transfer(Direction::kStageIn, "b", "/b"),
+                                               is_transfer(Direction::kStageOut, "c", "/c")));
   EXPECT_THAT(arguments.command, ElementsAre("job", "--nodes", "1"));
 }
 
 TEST(ArgumentsTest, StagingSubcommandsTakeTheSourceFirst) {
   EXPECT_THAT(parse_line("stage-in a /b")->transfers,
-              ElementsAre(IsTransfer(Direction::kStageIn, "a", "/b")));
+              ElementsAre(is_transfer(Direction::kStageIn, "a", "/b")));
   EXPECT_THAT(parse_line("stage-out /b a")->transfers,
-              ElementsAre(IsTransfer(Direction::kStageOut, "a", "/b")));
+              ElementsAre(is_transfer(Direction::kStageOut, "a", "/b")));
 }
 
 TEST(ArgumentsTest, PatternsApplyInOrderToThePrecedingTransfer) {
@@ -100,13 +101,24 @@ TEST(ArgumentsTest, LaunchedDaemonGetsEverySetting) {
   const Arguments up = *parse_line(
       "up --nodes 3 --memory 12.5% --disk 0 --disk-dir /ssd --mount /mnt --log-dir /logs "
       "--state-dir /state --deadline 1.5s --io-timeout 2m --interface ib0 --ports 70-80 --threads "
-      "5 --archive-bandwidth 2GB/s --archive-concurrency 7 --min-nodes 2");
+      "5 --archive-bandwidth 2GB/s --archive-concurrency 7 --min-nodes 2 --write-behind "
+      "--s3-interface eth0 --s3-ports 90-95");
   const CommandLine command = make_launch_commands(up.launch, "", {"::1", 9}).back();
   const DaemonOptions daemon = parse_line(fmt::format("{}", fmt::join(command, " ")))->daemon;
-  EXPECT_THAT(daemon.settings,
-              FieldsAre(3, 2, FieldsAre(0, 12.5), testing::Optional(FieldsAre(0, 0)), "/state",
-                        "/mnt", "/ssd", "/logs", 1500ms, 2min, "ib0", FieldsAre(70, 80), 5,
-                        FieldsAre(2'000'000'000, 7)));
+  const ClusterSettings& settings = daemon.settings;
+  EXPECT_THAT(std::tie(settings.node_count, settings.min_node_count, settings.thread_count),
+              FieldsAre(3, 2, 5));
+  EXPECT_THAT(settings.memory, FieldsAre(0, 12.5));
+  EXPECT_THAT(settings.disk, testing::Optional(FieldsAre(0, 0)));
+  EXPECT_THAT(std::tie(settings.state_directory, settings.mount_directory, settings.disk_directory,
+                       settings.log_directory),
+              FieldsAre("/state", "/mnt", "/ssd", "/logs"));
+  EXPECT_THAT(std::tie(settings.deadline, settings.io_timeout), FieldsAre(1500ms, 2min));
+  EXPECT_TRUE(settings.uses_write_behind);
+  EXPECT_THAT(std::tie(settings.interface, settings.ports), FieldsAre("ib0", FieldsAre(70, 80)));
+  EXPECT_THAT(std::tie(settings.s3_interface, settings.s3_ports),
+              FieldsAre("eth0", FieldsAre(90, 95)));
+  EXPECT_THAT(settings.archive_limits, FieldsAre(2'000'000'000, 7));
   EXPECT_EQ(daemon.rank.value, 2);
   EXPECT_EQ(daemon.launch_monitor->to_string(), "[::1]:9");
 }
