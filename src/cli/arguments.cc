@@ -114,8 +114,7 @@ class ArgumentParser {
     add_state_option(app_);
     add_run_subcommand();
     add_launch_options(add_subcommand("up", Subcommand::kUp, "Start a store; return when ready"));
-    add_subcommand("status", Subcommand::kStatus, "Show the state of the store and its nodes")
-        .add_flag("--json", arguments_.prints_json, "Print one JSON object");
+    add_operation_subcommands();
     add_s3_subcommand();
     add_staging_subcommands();
     add_subcommand("down", Subcommand::kDown, "Tear the store down, discarding its contents");
@@ -179,7 +178,27 @@ class ArgumentParser {
                       "Whether staging runs during COMMAND (default: overlapped)");
     app.add_flag("--no-preload", arguments_.disables_preload,
                  "Run COMMAND without the preload library, through FUSE alone");
+    app.add_option("--summary", arguments_.summary_paths,
+                   "Save the job's summary: a page if FILE ends in .html, else JSON; repeatable")
+        ->type_name("FILE")
+        ->take_all()
+        ->allow_extra_args(false);
     add_subcommand("exec", Subcommand::kExec, "Run -- COMMAND with the preload library");
+  }
+
+  void add_operation_subcommands() {
+    CLI::App& app =
+        add_subcommand("status", Subcommand::kStatus, "Show the state of the store and its nodes");
+    app.add_flag("--json", arguments_.prints_json, "Print one JSON object");
+    app.add_flag("--all", arguments_.lists_all_nodes, "List every node of a large store");
+    CLI::Option* watch =
+        app.add_flag("--watch", arguments_.watches_status, "Repeat until the store is torn down");
+    add_parsed_option(app, "--interval", "DURATION", arguments_.watch_interval, parse_duration,
+                      "Time between two updates (default: 1s)")
+        ->needs(watch);
+    add_subcommand("metrics", Subcommand::kMetrics, "Print metrics in Prometheus's text format");
+    add_launch_options(
+        add_subcommand("doctor", Subcommand::kDoctor, "Check whether this node can run a store"));
   }
 
   void add_staging_subcommands() {
@@ -243,7 +262,8 @@ class ArgumentParser {
     RETURN_IF_ERROR(complete_directories());
     RETURN_IF_ERROR(complete_staging_options(arguments_));
     if (subcommand == Subcommand::kDaemon) RETURN_IF_ERROR(complete_daemon_options());
-    if (subcommand == Subcommand::kRun || subcommand == Subcommand::kUp) {
+    if (subcommand == Subcommand::kRun || subcommand == Subcommand::kUp ||
+        subcommand == Subcommand::kDoctor) {
       RETURN_IF_ERROR(complete_launch_options());
     }
     const ClusterSettings& settings = get_settings();

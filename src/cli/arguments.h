@@ -11,6 +11,8 @@ enum class Subcommand : uint8_t {
   kExec,
   kUp,
   kStatus,
+  kMetrics,
+  kDoctor,
   kS3Environment,
   kStage,
   kVerify,
@@ -32,7 +34,11 @@ struct Arguments {
   bool computes_sha256 = false;
   CommandLine command;
   bool disables_preload = false;
+  std::vector<std::string> summary_paths;
   bool prints_json = false;
+  bool lists_all_nodes = false;
+  bool watches_status = false;
+  Duration watch_interval = 1s;
   std::optional<NodeId> endpoint_rank;
 
   const std::filesystem::path& get_state_directory() const {

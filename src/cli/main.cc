@@ -4,12 +4,15 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/arguments.h"
+#include "cli/doctor.h"
 #include "cli/exit_codes.h"
 #include "cli/preload.h"
 #include "cli/run_job.h"
 #include "cli/s3_environment.h"
 #include "cli/staging_commands.h"
+#include "cli/status_commands.h"
 #include "cli/store_status.h"
+#include "cli/text_output.h"
 #include "daemon/supervisor.h"
 #include "launcher/launch_monitor.h"
 #include "launcher/teardown.h"
@@ -17,11 +20,6 @@
 
 namespace mayfly {
 namespace {
-
-Status print_text(const std::string& text) {
-  if (std::fputs(text.c_str(), stdout) >= 0 && std::fflush(stdout) == 0) return {};
-  return make_system_error(errno, "cannot write to standard output");
-}
 
 Status start_store(const Arguments& arguments) {
   const TerminationSignals signals;
@@ -31,13 +29,6 @@ Status start_store(const Arguments& arguments) {
   const size_t ready_count = store.nodes.size() - report_excluded_ranks(store.nodes);
   return print_text(
       fmt::format("ready: {} nodes, mounted at {}\n", ready_count, store.get_nearest_node().mount));
-}
-
-Status print_status(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const StoreAccess store, connect_to_store(arguments.get_state_directory()));
-  const StoreStatus status = query_store_status(store);
-  return print_text(arguments.prints_json ? format_status_json(status)
-                                          : format_status_table(status));
 }
 
 Status print_s3_environment(const Arguments& arguments) {
@@ -71,6 +62,12 @@ int run_subcommand(const Arguments& arguments) {
       break;
     case Subcommand::kStatus:
       status = print_status(arguments);
+      break;
+    case Subcommand::kMetrics:
+      status = print_metrics(arguments);
+      break;
+    case Subcommand::kDoctor:
+      status = diagnose_node(arguments.launch);
       break;
     case Subcommand::kS3Environment:
       status = print_s3_environment(arguments);

@@ -5,19 +5,23 @@
 #include <filesystem>
 
 #include "cli/exit_codes.h"
+#include "daemon/system.h"
 
 namespace mayfly {
 
-Status enable_preload() {
-  std::error_code error;
-  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
-  if (error) return make_system_error(error.value(), "cannot read /proc/self/exe");
-  const std::string library = program.parent_path().parent_path() / "lib/libmayfly_preload.so";
+Result<std::string> find_preload_library() {
+  ASSIGN_OR_RETURN(const std::filesystem::path program, get_executable_path());
+  std::string library = program.parent_path().parent_path() / "lib/libmayfly_preload.so";
   if (::access(library.c_str(), R_OK) != 0)
     return make_system_error(errno, "cannot read " + library);
   if (library.find_first_of(" :") != std::string::npos) {
     return make_error(EINVAL, "LD_PRELOAD cannot name '{}', which has a space or a colon", library);
   }
+  return library;
+}
+
+Status enable_preload() {
+  ASSIGN_OR_RETURN(const std::string library, find_preload_library());
   // It comes last, so that a profiler or a sanitizer still sees the application's calls.
   const char* const value = std::getenv("LD_PRELOAD");
   std::string libraries = value != nullptr ? value : "";

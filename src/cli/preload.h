@@ -4,7 +4,10 @@
 
 namespace mayfly {
 
-/// Adds the preload library, which lies in the `lib` beside this program's `bin`, to LD_PRELOAD.
+/// Returns the path of the preload library, which lies in the `lib` beside this program's `bin`.
+Result<std::string> find_preload_library();
+
+/// Adds that library to LD_PRELOAD.
 Status enable_preload();
 
 /// Implements `mayfly exec`. Returns only on failure, with the exit code.

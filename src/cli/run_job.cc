@@ -1,6 +1,7 @@
 #include "cli/run_job.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <set>
@@ -9,7 +10,8 @@
 #include "cli/preload.h"
 #include "cli/stage_in_monitor.h"
 #include "cli/staging_commands.h"
-#include "cli/store_status.h"
+#include "cli/store_sampler.h"
+#include "cli/summary_file.h"
 #include "launcher/launch_monitor.h"
 #include "launcher/teardown.h"
 #include "staging/background_stage_out.h"
@@ -35,54 +37,87 @@ std::vector<Transfer> select_transfers(std::vector<Transfer> transfers, Directio
 
 bool has_terminal() { return FileDescriptor(::open("/dev/tty", O_RDONLY | O_CLOEXEC)).get() >= 0; }
 
+rlimit get_descriptor_limit() {
+  rlimit limit{};
+  MAYFLY_CHECK(::getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return limit;
+}
+
+/// As `report_error`, for an error that decides the job's exit code.
+int report_failure(JobSummary& summary, const Error& error, int exit_code) {
+  summary.error = error.to_string();
+  return report_error(error, exit_code);
+}
+
+bool wait_until_available(absl::FunctionRef<StoreStatus()> query_status) {
+  return poll_until([&] { return query_status().state != StoreState::kUnavailable; },
+                    kRecoveryTimeout, kRecoveryTimeout / 20);
+}
+
 /// The part of `mayfly run` between bring-up and teardown.
 class Job {
  public:
   Job(const Arguments& arguments, StoreAccess store, const LaunchMonitor& monitor,
-      const TerminationSignals& signals)
+      const TerminationSignals& signals, JobSummary& summary)
       : arguments_(arguments),
         store_(std::move(store)),
         monitor_(monitor),
         signals_(signals),
+        summary_(summary),
+        sampler_(store_, summary.timeline, summary.start_time),
         plan_{select_transfers(arguments.transfers, Direction::kStageOut),
               arguments.staging.report_paths} {}
 
   int run_phases() {
     report_excluded_ranks(store_.nodes);
     if (const Status status = check_destinations(store_, plan_.transfers); !status) {
-      return report_error(status.get_error(), kExitUsage);
+      return report_failure(summary_, status.get_error(), kExitUsage);
     }
-    const Status stage_in_status = stage_in();
+    const auto inputs = select_transfers(arguments_.transfers, Direction::kStageIn);
+    const Status stage_in_status = stage_in(inputs);
+    if (!inputs.empty()) summary_.end_phase("stage-in");
     if (const int number = signals_.take_signal()) return get_signal_exit_code(number);
-    if (!stage_in_status) return report_error(stage_in_status.get_error(), kExitStageInFailed);
+    if (!stage_in_status) {
+      sampler_.take_final_sample();
+      return report_failure(summary_, stage_in_status.get_error(), kExitStageInFailed);
+    }
 
     export_variables();
     const auto heartbeat = prepare_stage_out();
-    if (!heartbeat) return report_error(heartbeat.get_error(), kExitStoreFailed);
+    if (!heartbeat) return report_failure(summary_, heartbeat.get_error(), kExitStoreFailed);
     int exit_code = run_command();
+    summary_.command_exit_code = exit_code;
+    summary_.end_phase("command");
 
     std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress lines may have ended with COMMAND.
     StoreAccess current_store = store_;
     std::ignore = current_store.refresh_nodes();  // The next steps report a failed store.
     const Status stage_out_status = stage_out(current_store);
+    if (summary_.stage_out) {
+      summary_.stage_out->status = stage_out_status;
+      summary_.end_phase("stage-out");
+    }
     monitor_.set_exit_policy({.keeps_store = false});
-    const bool is_store_available = wait_until_available(current_store);
+    const bool is_store_available =
+        wait_until_available([this] { return sampler_.take_final_sample(); });
     if (stage_in_monitor_ && is_store_available) {
       const Status status = stage_in_monitor_->finish_stage_in(plan_.report_paths.report);
-      if (!status) exit_code = report_error(status.get_error(), kExitStageInFailed);
+      if (!status) exit_code = report_failure(summary_, status.get_error(), kExitStageInFailed);
       // COMMAND was ended before it could create what the stage-out then misses.
       if (stage_in_monitor_->is_input_too_large()) return exit_code;
     }
-    if (!stage_out_status) return report_error(stage_out_status.get_error(), kExitStageOutFailed);
+    if (!stage_out_status) {
+      return report_failure(summary_, stage_out_status.get_error(), kExitStageOutFailed);
+    }
     if (!is_store_available) {
-      return report_error({EIO, "the store has lost data or is unavailable"}, kExitStoreFailed);
+      return report_failure(summary_, {EIO, "the store has lost data or is unavailable"},
+                            kExitStoreFailed);
     }
     return exit_code;
   }
 
  private:
-  Status stage_in() {
-    auto transfers = select_transfers(arguments_.transfers, Direction::kStageIn);
+  Status stage_in(std::vector<Transfer> transfers) {
     if (transfers.empty()) return {};
     const StagingClientOptions options{.is_interrupted = [this] { return signals_.is_pending(); }};
     if (!can_overlap_stage_in()) {
@@ -135,11 +170,13 @@ class Job {
 
   int run_command() const {
     const bool has_plan = !plan_.transfers.empty();
-    const SpawnOptions options{
-        // A process outside the foreground group could not read the terminal.
-        .has_own_group = !has_terminal(),
-        // The child names itself, because this process may be killed just after the fork.
-        .before_exec = [&](pid_t target) { monitor_.set_exit_policy({has_plan, target}); }};
+    const auto prepare_child = [&](pid_t target) {
+      // The child names itself, because this process may be killed just after the fork.
+      monitor_.set_exit_policy({has_plan, target});
+      ::setrlimit(RLIMIT_NOFILE, &descriptor_limit_);
+    };
+    // A process outside the foreground group could not read the terminal.
+    const SpawnOptions options{.has_own_group = !has_terminal(), .before_exec = prepare_child};
     Result<SpawnedProcess> command = SpawnedProcess::start(arguments_.command, options);
     if (!command) return report_error(command.get_error(), kExitCommandNotExecutable);
     const int exit_code = wait_for_command(*command);
@@ -164,32 +201,33 @@ class Job {
 
   Status stage_out(const StoreAccess& store) {
     if (plan_.transfers.empty()) return {};
+    StageOutResult& result = summary_.stage_out.emplace();
     // A scheduler may repeat SIGTERM, so only a user's SIGINT abandons the data.
     const StagingClientOptions options{
         .report_paths = plan_.report_paths,
-        .is_interrupted = [this] { return signals_.take_signal() == SIGINT; }};
+        .is_interrupted = [this] { return signals_.take_signal() == SIGINT; },
+        .on_totals = std::bind_front(&StageOutResult::add_totals, &result)};
     if (background_stage_out_) {
       RETURN_IF_ERROR(background_stage_out_->finish_passes(options.is_interrupted));
     }
     for (int attempt = 1;; ++attempt) {
+      result = {};
       Status status = run_transfers(make_daemon_connector(store), plan_.transfers, options);
       if (status || status.get_code() == ECANCELED || attempt == kStageOutAttemptCount) {
         return status;
       }
       report_error({EIO, status.get_error().to_string() + "; retrying before teardown"}, 0);
-      wait_until_available(store);
+      wait_until_available([&] { return query_store_status(store); });
     }
-  }
-
-  static bool wait_until_available(const StoreAccess& store) {
-    return poll_until([&] { return query_store_status(store).state != StoreState::kUnavailable; },
-                      kRecoveryTimeout, kRecoveryTimeout / 20);
   }
 
   const Arguments& arguments_;
   const StoreAccess store_;
   const LaunchMonitor& monitor_;
   const TerminationSignals& signals_;
+  JobSummary& summary_;
+  const rlimit descriptor_limit_ = get_descriptor_limit();  ///< Before `sampler_` raises it.
+  StoreSampler sampler_;
   StageOutPlan plan_;
   std::optional<StageInMonitor> stage_in_monitor_;
   std::optional<BackgroundStageOut> background_stage_out_;
@@ -201,21 +239,40 @@ Status check_staging_arguments(const Arguments& arguments) {
   return check_report_paths(arguments.staging.report_paths);
 }
 
+int run_with_store(const Arguments& arguments, JobSummary& summary) {
+  const TerminationSignals signals;
+  const Result<LaunchMonitor> monitor = LaunchMonitor::launch_store(arguments.launch, signals);
+  summary.end_phase("bring-up");
+  if (!monitor) return report_failure(summary, monitor.get_error(), kExitBringUpFailed);
+  const Result<StoreAccess> store = load_store(arguments.get_state_directory());
+  if (store) summary.nodes = store->nodes;
+  const int exit_code = store ? Job(arguments, *store, *monitor, signals, summary).run_phases()
+                              : report_failure(summary, store.get_error(), kExitStoreFailed);
+  const Status status = shut_down_store(arguments.get_state_directory());
+  summary.end_phase("teardown");
+  if (status || status.get_code() == ENOENT) return exit_code;
+  return report_failure(summary, status.get_error(), kExitStoreFailed);
+}
+
 }  // namespace
 
 int run_job(const Arguments& arguments) {
   if (const Status status = check_staging_arguments(arguments); !status) {
     return report_error(status.get_error(), kExitUsage);
   }
-  const TerminationSignals signals;
-  const Result<LaunchMonitor> monitor = LaunchMonitor::launch_store(arguments.launch, signals);
-  if (!monitor) return report_error(monitor.get_error(), kExitBringUpFailed);
-  const Result<StoreAccess> store = load_store(arguments.get_state_directory());
-  const int exit_code = store ? Job(arguments, *store, *monitor, signals).run_phases()
-                              : report_error(store.get_error(), kExitStoreFailed);
-  const Status status = shut_down_store(arguments.get_state_directory());
-  if (status || status.get_code() == ENOENT) return exit_code;
-  return report_error(status.get_error(), kExitStoreFailed);
+  const Result<std::vector<SummaryFile>> files = open_summary_files(arguments.summary_paths);
+  if (!files) return report_error(files.get_error(), kExitUsage);
+  JobSummary summary{.command = arguments.command};
+  summary.exit_code = run_with_store(arguments, summary);
+
+  std::signal(SIGPIPE, SIG_IGN);
+  if (!summary.nodes.empty()) std::fputs(format_summary_text(summary).c_str(), stderr);
+  for (const SummaryFile& file : *files) {
+    // The exit code describes the job's data, so a lost summary does not change it.
+    if (const Status status = write_summary(file, summary); !status)
+      report_error(status.get_error(), 0);
+  }
+  return summary.exit_code;
 }
 
 }  // namespace mayfly

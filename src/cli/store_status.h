@@ -10,12 +10,16 @@ namespace mayfly {
 enum class StoreState : uint8_t { kReady, kDegraded, kReadOnly, kUnavailable };
 enum class NodeState : uint8_t { kReady, kJoining, kNoLease, kUnreachable, kDead, kExcluded };
 
+std::string_view get_state_name(StoreState state);
+std::string_view get_state_name(NodeState state);
+
 struct NodeStatus {
   NodeDescription description;
   NodeState state = NodeState::kDead;
-  uint64_t memory_used_bytes = 0;
-  uint64_t disk_used_bytes = 0;
-  TrafficCounters counters;
+  bool is_member = true;  ///< In the latest view that any node has.
+  NodeReport report;      ///< All zero unless `has_replied()`.
+
+  bool has_replied() const { return state < NodeState::kUnreachable; }
 };
 
 struct StoreStatus {
@@ -24,7 +28,10 @@ struct StoreStatus {
   uint64_t eviction_count = 0;
   uint32_t under_replicated_shard_count = 0;  ///< Includes the unavailable shards.
   uint32_t unavailable_shard_count = 0;
+  uint32_t reprotected_shard_count = 0;  ///< By the re-protection that is in progress.
   std::vector<NodeStatus> nodes;
+
+  uint64_t sum_over_members(uint64_t NodeReport::* field) const;
 };
 
 /// Asks all nodes at once, and waits about a second for those that are silent.
@@ -36,8 +43,5 @@ StoreStatus summarize_reports(const NodeTable& nodes,
 
 /// Prints a warning for each rank that bring-up excluded, and returns their number.
 size_t report_excluded_ranks(const NodeTable& nodes);
-
-std::string format_status_table(const StoreStatus& status);
-std::string format_status_json(const StoreStatus& status);
 
 }  // namespace mayfly

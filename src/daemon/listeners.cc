@@ -9,10 +9,6 @@
 namespace mayfly {
 namespace {
 
-bool is_loopback_host(std::string_view host) {
-  return host.starts_with("127.") || host == "::1" || host == "localhost";
-}
-
 /// Debian's /etc/hosts maps a machine's own name to a loopback address, which no peer can reach.
 bool is_loopback_alias(const Address& address) {
   const Result<Address> resolved = resolve_address(address);
@@ -30,6 +26,10 @@ std::optional<std::string> find_external_host() {
 }
 
 }  // namespace
+
+bool is_loopback_host(std::string_view host) {
+  return host.starts_with("127.") || host == "::1" || host == "localhost";
+}
 
 Result<std::string> select_local_host(const std::string& interface, const Address& peer) {
   if (!interface.empty()) return find_interface_host(interface);

@@ -10,6 +10,8 @@ struct Listener {
   Address address;  ///< Numeric; where peers connect.
 };
 
+bool is_loopback_host(std::string_view host);
+
 /// Returns the numeric host at which the other nodes can reach this one: that of `interface` unless
 /// it is empty, and otherwise the source of the route to `peer`.
 Result<std::string> select_local_host(const std::string& interface, const Address& peer);

@@ -14,6 +14,8 @@
 #include <thread>
 #include <vector>
 
+#include <absl/strings/ascii.h>
+
 #include "fuse/descriptor_table.h"
 
 namespace mayfly {
@@ -34,6 +36,20 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
   std::ostringstream contents;
   contents << file.rdbuf();
   return std::move(contents).str();
+}
+
+std::string read_text_at(const FileDescriptor& file, off_t offset, size_t max_size) {
+  std::string text(max_size, '\0');
+  text.resize(std::max<ssize_t>(::pread(file.get(), text.data(), text.size(), offset), 0));
+  absl::StripAsciiWhitespace(&text);
+  return text;
+}
+
+Result<std::filesystem::path> get_executable_path() {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error) return make_system_error(error.value(), "cannot read /proc/self/exe");
+  return path;
 }
 
 Status write_whole_text(const FileDescriptor& file, std::string_view text,

@@ -21,6 +21,12 @@ std::string get_variable(const char* name);
 
 Result<std::string> read_whole_file(const std::filesystem::path& path);
 
+/// Returns at most `max_size` bytes from `offset` on, without whitespace at the ends. An error
+/// gives an empty string.
+std::string read_text_at(const FileDescriptor& file, off_t offset, size_t max_size);
+
+Result<std::filesystem::path> get_executable_path();
+
 /// Writes `text` with one call to `file`, the result of an attempt just made to open `path`.
 Status write_whole_text(const FileDescriptor& file, std::string_view text,
                         const std::filesystem::path& path);

@@ -5,9 +5,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include <absl/strings/ascii.h>
-
-#include "daemon/listeners.h"
 #include "launcher/bring_up_tracker.h"
 #include "launcher/teardown.h"
 #include "runtime/socket.h"
@@ -19,15 +16,7 @@ namespace {
 constexpr Duration kBringUpPollInterval = 2ms;
 constexpr Duration kLauncherPollInterval = 250ms;
 constexpr Duration kLauncherExitTimeout = 3s;
-constexpr off_t kMaxQuotedLogBytes = 2000;
-
-Result<Listener> open_monitor_listener(const LaunchOptions& options) {
-  const ClusterSettings& settings = options.settings;
-  // Any port serves to look up the route.
-  const Address self{options.launcher == Launcher::kLocal ? "127.0.0.1" : get_local_host_name(), 1};
-  ASSIGN_OR_RETURN(const std::string host, select_local_host(settings.interface, self));
-  return open_listener(host, settings.ports);
-}
+constexpr size_t kMaxQuotedLogBytes = 2000;
 
 class MonitorProcess {
  public:
@@ -75,9 +64,7 @@ class MonitorProcess {
     ASSIGN_OR_RETURN(Listener listener, open_monitor_listener(options_));
     const BringUpTracker tracker(std::move(listener.socket), secret, options_.settings.node_count,
                                  deadline);
-    std::error_code error;
-    const std::string executable = std::filesystem::read_symlink("/proc/self/exe", error);
-    if (error) return make_system_error(error.value(), "cannot read /proc/self/exe");
+    ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
     for (const auto& command : make_launch_commands(options_, executable, listener.address)) {
       ASSIGN_OR_RETURN(const auto launcher, SpawnedProcess::start(command, {log_.get()}));
       launchers_.push_back(launcher);
@@ -116,10 +103,7 @@ class MonitorProcess {
   }
 
   Error append_launcher_output(Error error) const {
-    std::string text(kMaxQuotedLogBytes, '\0');
-    const ssize_t size = ::pread(log_.get(), text.data(), text.size(), log_start_offset_);
-    text.resize(std::max<ssize_t>(size, 0));
-    absl::StripAsciiWhitespace(&text);
+    const std::string text = read_text_at(log_, log_start_offset_, kMaxQuotedLogBytes);
     if (!text.empty()) error.message += "; the launcher's output begins:\n" + text;
     return error;
   }
@@ -166,6 +150,14 @@ class MonitorProcess {
 };
 
 }  // namespace
+
+Result<Listener> open_monitor_listener(const LaunchOptions& options) {
+  const ClusterSettings& settings = options.settings;
+  // Any port serves to look up the route.
+  const Address self{options.launcher == Launcher::kLocal ? "127.0.0.1" : get_local_host_name(), 1};
+  ASSIGN_OR_RETURN(const std::string host, select_local_host(settings.interface, self));
+  return open_listener(host, settings.ports);
+}
 
 Result<LaunchMonitor> LaunchMonitor::launch_store(const LaunchOptions& options,
                                                   const TerminationSignals& signals) {

@@ -1,10 +1,14 @@
 #pragma once
 
 #include "daemon/control_messages.h"
+#include "daemon/listeners.h"
 #include "daemon/system.h"
 #include "launcher/launch_commands.h"
 
 namespace mayfly {
+
+/// Listens on the interface and the ports at which the daemons can reach this host.
+Result<Listener> open_monitor_listener(const LaunchOptions& options);
 
 /// What the launch monitor does when the process that started it has exited.
 struct OwnerExitPolicy {

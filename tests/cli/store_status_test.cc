@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cli/status_formats.h"
+
 namespace mayfly {
 namespace {
 

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "cli/timeline.h"
+#include "daemon/spawned_process.h"
+#include "daemon/system.h"
+
+namespace mayfly {
+
+struct JobPhase {
+  std::string_view name;  ///< A literal.
+  Duration start{};
+  Duration end{};
+};
+
+struct StageOutResult {
+  Status status;
+  uint64_t file_count = 0;  ///< Verified in the archive.
+  uint64_t failure_count = 0;
+
+  void add_totals(uint64_t added_file_count, uint64_t added_failure_count) {
+    file_count += added_file_count;
+    failure_count += added_failure_count;
+  }
+};
+
+/// What happened during one `mayfly run`.
+struct JobSummary {
+  CommandLine command;
+  TimePoint start_time = get_steady_time();
+  std::chrono::system_clock::time_point wall_start_time = std::chrono::system_clock::now();
+  NodeTable nodes;  ///< Empty if bring-up failed.
+  std::vector<JobPhase> phases;
+  Timeline timeline;
+  std::optional<StageOutResult> stage_out;  ///< Absent if none ran.
+  std::optional<int> command_exit_code;     ///< Absent if COMMAND did not run.
+  int exit_code = 0;
+  std::string error;  ///< The cause of `exit_code`, if that is not COMMAND's.
+
+  Duration get_elapsed_time() const { return get_steady_time() - start_time; }
+  Duration get_duration() const { return phases.empty() ? Duration() : phases.back().end; }
+
+  /// Records a phase from the end of the previous one until now.
+  void end_phase(std::string_view name) {
+    phases.push_back({name, get_duration(), get_elapsed_time()});
+  }
+
+  uint64_t sum_memory_limits() const;
+
+  /// Returns the start as UTC, in the format of RFC 3339.
+  std::string format_start_time() const;
+};
+
+/// Returns a phrase such as "rank 2 on node17 died", without control characters.
+std::string describe_event(const TimelineEvent& event);
+
+/// Returns a phrase such as "12 files verified".
+std::string describe_stage_out(const StageOutResult& result);
+
+/// Returns the lines with which `mayfly run` ends.
+std::string format_summary_text(const JobSummary& summary);
+
+/// See docs/operation.md.
+std::string format_summary_json(const JobSummary& summary);
+
+}  // namespace mayfly

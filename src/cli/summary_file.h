@@ -1,0 +1,20 @@
+#pragma once
+
+#include "cli/job_summary.h"
+
+namespace mayfly {
+
+/// A destination of `--summary`.
+struct SummaryFile {
+  std::string path;
+  FileDescriptor descriptor;
+};
+
+/// Creates or empties the files. Doing so before the job finds a bad path early, and leaves no
+/// older summary that could be mistaken for this job's.
+Result<std::vector<SummaryFile>> open_summary_files(const std::vector<std::string>& paths);
+
+/// Writes a page if the file's name ends in ".html" or ".htm", and otherwise JSON.
+Status write_summary(const SummaryFile& file, const JobSummary& summary);
+
+}  // namespace mayfly
