@@ -34,7 +34,7 @@ Slots, as in NFSv4.1 sessions, need no expiry: one record for each node and conc
 They left one hole. A request that failed (`EEXIST`) stores nothing, so its delayed duplicate could
 succeed later. Replicating failures would make a failed `mkdir -p` cost a mutation. Instead the
 primary remembers, in memory only, the latest attempt of each slot, and rejects attempts from before
-its own term.
+its own term. At 1,000 nodes slots do need an expiry: see [state-for-each-peer.md](state-for-each-peer.md).
 
 A request is bound to the lease id under which it began. An earlier idea, to carry a request over
 to the next lease id, needed every caller to renew its registrations in the middle of a retry. Now

@@ -85,8 +85,8 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
   }
 
   /// As above, for a mutation that needs no effect in a shard that is lost. Such background work
-  /// accumulates during a fault, and each concurrent request leaves a retry slot in `shard` for
-  /// good, so only a few of each type are in flight.
+  /// accumulates during a fault, and each concurrent request takes a retry slot in `shard`,
+  /// so only a few of each type are in flight.
   template <ShardRequest Request>
   Task<Status> update_shard(ShardId shard, Request request) {
     const UpdateKind kind{shard, get_message_type<Request>()};
