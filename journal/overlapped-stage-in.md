@@ -38,6 +38,8 @@ file means 12,000 small mutations a second there. Neither has been run at that s
   (2.2 s; both on a busy machine).
 - **Without a recall, no other part has to know.** Reads from backups rely on the epoch of the
   delegation, and an import writes after that. Found by reading; such a delegation no longer allows them.
+- **Checking for space before each read is free.** Every waiting request made a backup promise space,
+  and an empty store refused a name (seed 21043 of 30,000). The check now follows only a refusal.
 - **An update in place is safe.** If the job swaps two names and stages out over its input, the first
   copy replaces the only source of the second. Overlapping directories therefore stage in blocking.
 

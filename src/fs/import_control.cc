@@ -29,6 +29,7 @@ Task<Result<FileId>> ImportControl::begin_import(BeginImport request, Duration t
   CO_RETURN_IF_ERROR(co_await client_.shards.call(get_inode_shard(kRootDirectory), request, scope));
   CO_ASSIGN_OR_RETURN(const AwaitImport::Reply reply,
                       co_await poll_import(client_, {kRootDirectory}, scope.deadline));
+  if (reply.unstored_source) co_return Error{reply.is_read_only ? EROFS : ENOSPC};
   if (!reply.has_arrived) co_return Error{kConflict};
   co_return kRootDirectory;
 }

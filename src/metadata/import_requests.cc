@@ -78,9 +78,12 @@ Task<Status> copy_chunk(MetadataOperation operation, const ImportChunk& request)
   const FileRange& range = request.range;
   Importer& importer = operation.shard.get_imports().get_importer();
   CO_ASSIGN_OR_RETURN(ImportSource* const source, importer.get_source());
-  // A full store would otherwise read the same bytes from the source at each retry.
-  CO_RETURN_IF_ERROR(
-      co_await operation.attempt.check_space({std::min(range.end - range.begin, kMaxIoSize)}));
+  // A full store would otherwise read the same bytes from the source at each retry. Checking
+  // always would make the backups promise space for every request that only waits.
+  if (importer.has_refused_last_chunk) {
+    CO_RETURN_IF_ERROR(
+        co_await operation.attempt.check_space({std::min(range.end - range.begin, kMaxIoSize)}));
+  }
 
   const ImportPart part{range.file, range.begin / operation.shard.get_context().layout.chunk_size};
   const auto served = importer.served_chunks.emplace(part, std::stop_source());
@@ -147,7 +150,9 @@ Task<Status> serve_request(MetadataOperation operation, const ImportEntry& reque
 Task<Status> serve_request(MetadataOperation operation, const ImportChunk& request) {
   const Status status = co_await copy_chunk(operation, request);
   // A reader must not wait for migrations, since it can use the source meanwhile.
-  co_return status.get_code() == kSpacePending ? Error{ENOSPC} : status;
+  const bool is_refused = status.get_code() == ENOSPC || status.get_code() == kSpacePending;
+  operation.shard.get_imports().get_importer().has_refused_last_chunk = is_refused;
+  co_return is_refused ? Error{ENOSPC} : status;
 }
 
 Task<Result<GetImportState::Reply>> serve_request(MetadataOperation operation,

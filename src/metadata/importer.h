@@ -30,6 +30,8 @@ struct Importer {
   /// application is queued behind others, and its source is not unreachable.
   uint64_t progress_count = 0;
 
+  bool has_refused_last_chunk = false;  ///< For lack of space.
+
   /// The `ImportChunk` requests that are being served. A stop ends their background priority.
   std::multimap<ImportPart, std::stop_source> served_chunks;
 };

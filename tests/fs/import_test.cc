@@ -161,6 +161,16 @@ TEST(ImportTest, FullStoreReadsFromTheSourceAndRefusesWrites) {
             "new" + test.source.contents.substr(3) + "appended");
 }
 
+TEST(ImportTest, RootWhoseNamesDoNotFitIsRefused) {
+  ClusterOptions options{.node_count = 2, .shard_count = 2};
+  options.budget.store_bytes = 256 * kKiB;
+  ImportingCluster test(options);
+  test.source.file_count = 10'000;
+  ImportControl& control = test.cluster.get_node(kObserver).get_stack().get_import_control();
+  EXPECT_EQ(test.client.start_task(control.begin_import({.source_path = "/raw"}, 1s)).get_code(),
+            ENOSPC);
+}
+
 TEST(ImportTest, LastNodeReadsFromTheSourceAndRefusesWrites) {
   ImportingCluster test({.node_count = 2, .shard_count = 4});
   const FileHandle handle = test.open_first_file(kWritable);
