@@ -26,6 +26,17 @@ TEST(StoreTest, FileDataFillsTheCapacity) {
   }
 }
 
+TEST(StoreTest, BorrowedMemoryHoldsDataUntilItIsReturned) {
+  StoreFixture fixture(kTieredOptions);
+  fixture.store->set_borrowed_memory(8 * kMiB);
+  fixture.write_file(*fixture.shard, kFile, 20 * kMiB);
+  EXPECT_GE(fixture.get_usage().memory_used_bytes, 20 * kMiB);
+  fixture.store->set_borrowed_memory(0);
+  fixture.executor.run_task(fixture.store->wait_for_memory());
+  EXPECT_LE(fixture.get_usage().memory_used_bytes, kTieredOptions.memory_bytes);
+  fixture.expect_file_contents(kFile, 20 * kMiB);
+}
+
 TEST(StoreTest, SmallBlocksArePackedOnDisk) {
   StoreFixture fixture(kTieredOptions);
   EXPECT_GE(fixture.fill_store(9000), fixture.get_usage().capacity.total_bytes * 92 / 100);
