@@ -41,7 +41,9 @@ def main() -> None:
     for _ in range(arguments.repeats):
         with TemporaryDirectory(dir=arguments.disk_dir) as scratch:
             file_count = (2 * DATA_MIB - MEMORY_MIB) // FIO_FILE_MIB
-            runs["fio"].append(measure_disk(Path(scratch), file_count))
+            # The disk file interleaves all writers' data, so the store's reads are random there.
+            runs["fio"].append(
+                measure_disk(Path(scratch), file_count, ("write", "read", "randread")))
         for node_count in arguments.nodes:
             with TemporaryDirectory(dir=arguments.disk_dir) as scratch:
                 runs[f"{node_count} nodes"].append(

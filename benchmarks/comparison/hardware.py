@@ -19,9 +19,10 @@ def measure_tcp(stream_count: int) -> Metrics:
     return {f"TCP, {stream_count} streams, MiB/s": bits_per_second / 8 / MIB}
 
 
-def measure_disk(directory: Path, file_count: int) -> Metrics:
+def measure_disk(directory: Path, file_count: int,
+                 directions: tuple[str, ...] = ("write", "read")) -> Metrics:
     metrics = {}
-    for direction in ("write", "read"):
+    for direction in directions:
         output = subprocess.check_output(
             ["fio", "--name=raw", f"--directory={directory}", f"--rw={direction}", "--bs=1M",
              f"--size={FIO_FILE_MIB}M", f"--numjobs={file_count}", "--direct=1", "--iodepth=8",
