@@ -75,14 +75,13 @@ bool Consensus::is_last_voter() const {
          context_.processes.has_exited(voters[voters[0] == context_.self ? 1 : 0]);
 }
 
-ViewChange Consensus::decide_alone(ViewChange change) {
+void Consensus::decide_alone(ViewChange change) {
   MAYFLY_CHECK(is_last_voter());
   const std::optional<Proposal>& accepted = state_.acceptor.get_accepted();
   if (accepted && accepted->change && !is_bug_planted("ignore_accepted_change")) {
     change = *accepted->change;
   }
   if (!change.is_empty()) context_.log.append_change({context_.log.get_epoch().value + 1}, change);
-  return change;
 }
 
 void Consensus::record_accepted_round(NodeId leader) {

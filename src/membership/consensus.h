@@ -49,8 +49,8 @@ class Consensus {
   bool is_last_voter() const;
 
   /// Decides the change that this node has accepted, or else `change` unless that is empty.
-  /// Returns the decision. Requires `is_last_voter()`, and may be called while another method runs.
-  ViewChange decide_alone(ViewChange change);
+  /// Requires `is_last_voter()`, and may be called while another method runs.
+  void decide_alone(ViewChange change);
 
  private:
   /// The votes that peers have granted to one request.

@@ -29,6 +29,8 @@ Leader::Leader(MembershipContext& context, Consensus& consensus)
     return serve_renewal(call.sender, std::move(request));
   });
   context_.log.add_observer([this](const ViewChange& change, std::span<const ShardId>) {
+    // Every voter logs: a leader may learn its own change from a voter, or die before it can log.
+    if (context_.log.can_vote()) log_change(change, context_.log.get_epoch());
     if (change.changes_members()) request_round();
   });
   context_.executor.spawn(run_rounds());
@@ -62,8 +64,7 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
 }
 
 void Leader::replace_exited_peer(NodeId sender, const RenewalRequest& request) {
-  const ViewChange change = consensus_.decide_alone(planner_.plan_replacement(sender, request));
-  log_change(change, context_.log.get_epoch());
+  consensus_.decide_alone(planner_.plan_replacement(sender, request));
 }
 
 Task<> Leader::run_rounds() {
@@ -117,7 +118,6 @@ Task<> Leader::publish_change(const ViewChange& change) {
   if (!co_await consensus_.decide_change(change)) co_return;
   term_epoch_ = context_.log.get_epoch();
   send_to_members({term_epoch_, change});
-  log_change(change, term_epoch_);
 }
 
 void Leader::send_to_members(const LeaderUpdate& update) {

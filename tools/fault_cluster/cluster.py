@@ -70,8 +70,9 @@ class Cluster:
 
     def read_evicted_ranks(self) -> list[int]:
         """Returns one entry for each eviction so far. Unlike `get_status`, it waits for nobody."""
-        return [int(rank) for node in self.nodes
-                for rank in re.findall(r"node (\d+) is evicted in epoch", node.read_logs())]
+        logs = "".join(node.read_logs() for node in self.nodes)
+        evictions = set(re.findall(r"node (\d+) is evicted in epoch (\d+)", logs))
+        return sorted(int(rank) for rank, _ in evictions)
 
     def wait_until_evicted(self, ranks: Collection[int]) -> None:
         """Waits for the first eviction of each of `ranks`."""
