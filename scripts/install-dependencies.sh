@@ -57,6 +57,7 @@ test_packages=(
   python3-h5py-mpi
   python3-h5py-serial
   python3-mpi4py
+  python3-prometheus-client
   python3-pytest
   python3-pytest-timeout
   python3-pytest-xdist

@@ -18,7 +18,8 @@
 namespace mayfly {
 namespace {
 
-constexpr size_t kMaxLauncherOutputBytes = 1000;
+constexpr size_t kMaxLauncherOutputBytes = kMiB;
+constexpr size_t kMaxQuotedOutputBytes = 1000;
 constexpr Duration kLauncherExitTimeout = 3s;
 
 enum class Severity : uint8_t { kOk, kWarning, kFailure };
@@ -51,7 +52,7 @@ Status try_launcher(const LaunchOptions& options) {
   // With --enable-recovery, mpirun can exit with 0 although no task has started.
   if (launcher.get_exit_code() == 0 && text.find("mayfly daemon") != std::string::npos) return {};
   return make_error(ECHILD, "{} could not start the daemons (exit code {}): {}", command.front(),
-                    launcher.get_exit_code(), text);
+                    launcher.get_exit_code(), text.substr(0, kMaxQuotedOutputBytes));
 }
 
 Finding check_launcher(const LaunchOptions& options) {

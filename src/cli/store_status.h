@@ -6,7 +6,7 @@
 
 namespace mayfly {
 
-/// See docs/command-line.md for the meaning of the states.
+/// See docs/operation.md for the meaning of the states.
 enum class StoreState : uint8_t { kReady, kDegraded, kReadOnly, kUnavailable };
 enum class NodeState : uint8_t { kReady, kJoining, kNoLease, kUnreachable, kDead, kExcluded };
 

@@ -13,10 +13,10 @@ TimelineSample merge_samples(const TimelineSample& earlier, TimelineSample later
 }
 
 /// A member that is merely slow to reply has no fault.
-std::optional<EventKind> find_fault(const NodeStatus& node) {
-  if (node.state == NodeState::kExcluded) return EventKind::kNodeExcluded;
-  if (node.state == NodeState::kDead) return EventKind::kNodeDied;
-  if (!node.is_member) return EventKind::kNodeEvicted;
+std::optional<EventKind> find_fault(NodeState state, bool is_member) {
+  if (state == NodeState::kExcluded) return EventKind::kNodeExcluded;
+  if (state == NodeState::kDead) return EventKind::kNodeDied;
+  if (!is_member) return EventKind::kNodeEvicted;
   return std::nullopt;
 }
 
@@ -59,7 +59,8 @@ void Timeline::add_node_events(Duration time, const StoreStatus& status) {
       if (history.is_member && !node.is_member && !description.is_excluded()) ++eviction_count_;
       history.is_member = node.is_member;
     }
-    if (const auto fault = find_fault(node); fault && !history.has_failed) {
+    if (const auto fault = find_fault(node.state, history.is_member);
+        fault && !history.has_failed) {
       history.has_failed = true;
       add_event({time, *fault, description.rank, description.host_name});
     } else if (history.has_failed && history.is_member && node.state == NodeState::kReady) {

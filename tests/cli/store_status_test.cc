@@ -2,18 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include "cli/status_fixture.h"
 #include "cli/status_formats.h"
 
 namespace mayfly {
 namespace {
 
-class StoreStatusTest : public testing::Test {
- protected:
-  StoreStatus get_status() const { return summarize_reports(nodes, reports); }
-
-  NodeTable nodes = {{.rank = {0}}, {.rank = {1}}, {.rank = {2}}};
-  std::vector<Result<NodeReport>> reports{3, NodeReport{.has_lease = true, .epoch = {1}}};
-};
+using StoreStatusTest = StatusFixture;
 
 TEST_F(StoreStatusTest, IsDegradedFromACrashUntilTheEndOfReprotection) {
   EXPECT_EQ(get_status().state, StoreState::kReady);
@@ -43,6 +38,11 @@ TEST_F(StoreStatusTest, NeedsALeaseOrASoleSurvivor) {
 TEST_F(StoreStatusTest, JsonKeepsAMountPathAsText) {
   nodes[0].mount = "/a\"b\n\xff";
   EXPECT_THAT(format_status_json(get_status()), testing::HasSubstr(R"("mount":"/a\"b\n)"));
+}
+
+TEST_F(StoreStatusTest, MetricsKeepAHostNameInsideItsLabel) {
+  nodes[0].host_name = "a\"\n";
+  EXPECT_THAT(format_metrics(get_status()), testing::HasSubstr(R"({rank="0",host="a\\\"\\n"} 1)"));
 }
 
 }  // namespace

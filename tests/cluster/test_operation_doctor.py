@@ -1,0 +1,80 @@
+"""`mayfly doctor`. The `store` fixture asserts that it leaves nothing behind."""
+
+import re
+
+import pytest
+
+from support.slurm import SlurmCluster
+
+
+def run_doctor(store, *options, **run_options):
+    """Returns a dictionary from each check's name to its severity and its text."""
+    output = store.run_cli("doctor", *store.get_options(2), *options, **run_options).stdout
+    findings = re.findall(r"^  (ok|WARN|FAIL) +(.+?)  +(.*(?:\n {4}.*)*)", output, re.MULTILINE)
+    return {name: (severity, text) for severity, name, text in findings}
+
+
+def select_problems(findings):
+    return {name: severity for name, (severity, _) in findings.items() if severity != "ok"}
+
+
+@pytest.mark.sanitizer
+def test_healthy_node_passes(store):
+    findings = run_doctor(store, "--disk", "0")
+    assert {"FUSE", "memory", "open files", "disk", "network", "launcher"} <= findings.keys()
+    assert not select_problems(findings)
+    assert not store.find_leftovers() and not store.log_directory.exists()
+
+
+@pytest.mark.parametrize(
+    "options, name, severity, expected_cause",
+    [
+        (["--memory", "1M"], "memory", "FAIL", "too small"),
+        (["--memory", "900T"], "memory", "WARN", "but the job has"),
+        (["--disk-dir", "{file}/disk"], "disk", "FAIL", "Not a directory"),
+        (["--disk-dir", "/dev/shm"], "disk", "WARN", "tmpfs"),
+        (["--mount", "{file}"], "FUSE", "FAIL", "Not a directory"),
+        (["--log-dir", "{file}"], "logs", "FAIL", "Not a directory"),
+        (["--interface", "absent0"], "network", "FAIL", "absent0"),
+        (["--ports", "21000-21001"], "network", "FAIL", "no port from 21000 to 21001"),
+        (["--s3-interface", "absent0"], "S3", "FAIL", "absent0"),
+        (["--launcher-arg=--absent", "--launcher", "mpi"], "launcher", "FAIL", "--absent"),
+    ],
+)
+def test_problem_has_its_cause_and_a_fix(store, tmp_path, options, name, severity, expected_cause):
+    (tmp_path / "file").touch()
+    options = [option.format(file=tmp_path / "file") for option in options]
+    findings = run_doctor(store, *options, expected_code=int(severity == "FAIL"))
+    assert select_problems(findings)[name] == severity
+    cause, fix = findings[name][1].split("fix: ")
+    assert expected_cause in cause and options[0].split("=")[0] in fix
+
+
+def test_descriptor_limit_agrees_with_bring_up(store):
+    run_options = {"command_prefix": ["prlimit", "--nofile=400"], "expected_code": 1}
+    cause, fix = run_doctor(store, **run_options)["open files"][1].split("fix: ")
+    assert "limits.conf" in fix
+    assert cause.strip() in store.run_cli("up", *store.get_options(2), **run_options).stderr
+
+
+def test_running_store_is_named_and_not_disturbed(start_store):
+    store = start_store(2)
+    (store.mounts[0] / "file").write_text("data")
+    assert "a store already uses" in run_doctor(store, expected_code=1)["state"][1]
+    assert (store.mounts[1] / "file").read_text() == "data"
+
+
+def test_mpirun_accepts_the_launch_flags(store):
+    assert run_doctor(store, "--launcher", "mpi")["launcher"] == ("ok", "mpirun starts the daemons")
+
+
+def test_srun_is_tried_only_inside_an_allocation(store):
+    with SlurmCluster(2) as slurm:
+        store.environment = slurm.environment
+        assert run_doctor(store, "--launcher", "slurm")["launcher"][0] == "WARN"
+        options = [*store.get_options(2), "--launcher", "slurm", "--log-dir", store.directory]
+        script = 'exec "$0" "$@" --state-dir "$3-$SLURM_PROCID"'  # Both nodes are on this host.
+        prefix = ["srun", "--nodes=2", "sh", "-c", script]
+        output = store.run_cli("doctor", *options, "--disk", "0", command_prefix=prefix).stdout
+        assert output.count("mounted and unmounted") == 2
+        assert output.count("srun starts the daemons") == 1
