@@ -3,9 +3,10 @@
 import json
 import subprocess
 import tempfile
+from pathlib import Path
 from typing import Any
 
-from tools.fault_cluster.cluster import EXECUTABLE, REPOSITORY_ROOT
+from tools.fault_cluster.cluster import EXECUTABLE
 
 
 def run_job(node_count: int, memory: str, command: list[str]) -> None:
@@ -14,7 +15,7 @@ def run_job(node_count: int, memory: str, command: list[str]) -> None:
         subprocess.check_call(
             [EXECUTABLE, "run", "--launcher=local", "--interface=lo", f"--nodes={node_count}",
              f"--memory={memory}", "--disk=0", f"--state-dir={scratch}/state", "--", *command],
-            cwd=REPOSITORY_ROOT)
+            cwd=Path(__file__).parents[1])
 
 
 def get_status() -> Any:

@@ -101,7 +101,7 @@ def measure_store() -> dict[str, Any]:
     idle = [measure_process(node["pid"]) for node in nodes]
     os.mkdir(f"{mounts[0]}/directory")
     run_peers(mounts)
-    hot_node = max(get_status()["nodes"], key=lambda node: node["requests_served"])
+    hot_node = max(get_status()["nodes"], key=lambda node: int(node["requests_served"]))
     fill_primary(f"{hot_node['mount']}/shared", len(nodes))
     run_peers(mounts)
     after_serving = measure_process(hot_node["pid"])

@@ -44,7 +44,7 @@ def read_directory(directory: str) -> None:
     for name in FILE_NAMES:
         with open(f"{directory}/{name}", "rb", buffering=0) as file:
             if file.read(FILE_SIZE + 1) != make_contents(directory, name):
-                raise RuntimeError(f"the contents of {file.name} differ from the archive's")
+                raise RuntimeError(f"the contents of {directory}/{name} differ from the archive's")
 
 
 def remove_directory(directory: str) -> None:

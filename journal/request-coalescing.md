@@ -29,6 +29,7 @@ shares nothing, or a call that should get `EROFS` would wait behind one that end
 |---|---|---|---|
 | 96 nodes, 1,536 entries | 6,145 requests | 43,072 | 7.0 |
 | 1,000 nodes, 16,000 entries | 64,001 | 269,376 | 4.2 |
+| The same again | 64,001 | 578,112 | 9.0 |
 
 The first attempt to measure this used 64 entries and 64 threads, and showed no sharing at all.
 Presumably each listing had ended before the next began. Listings that do not overlap share nothing.

@@ -1,0 +1,1 @@
+"""Commands that measure real stores. See docs/benchmarks.md."""
