@@ -27,6 +27,7 @@ def measure_disk(directory: Path, file_count: int,
             ["fio", "--name=raw", f"--directory={directory}", f"--rw={direction}", "--bs=1M",
              f"--size={FIO_FILE_MIB}M", f"--numjobs={file_count}", "--direct=1", "--iodepth=8",
              "--ioengine=libaio", "--group_reporting", "--output-format=json"], timeout=600)
-        bytes_per_second = json.loads(output)["jobs"][0][direction]["bw_bytes"]
+        job = json.loads(output)["jobs"][0]
+        bytes_per_second = job[direction.removeprefix("rand")]["bw_bytes"]
         metrics[f"disk {direction}, MiB/s"] = bytes_per_second / MIB
     return metrics
