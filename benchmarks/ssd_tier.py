@@ -21,7 +21,7 @@ def measure_store(binary_directory: Path, scratch: Path, node_count: int) -> Met
     """The rates are lower bounds: they count only the data that exceeds all of --memory."""
     output = subprocess.check_output(
         [binary_directory / "mayfly", "run", "--launcher=local", f"--nodes={node_count}",
-         f"--memory={MEMORY_MIB // node_count}MiB", f"--disk={2 * DATA_MIB // node_count}MiB",
+         f"--memory={MEMORY_MIB // node_count}MiB", f"--disk={4 * DATA_MIB // node_count}MiB",
          f"--disk-dir={scratch}", f"--mount={scratch}/mount", f"--state-dir={scratch}/state", "--",
          binary_directory / "mayfly-bench", "operations", "--json", "--suites=large",
          f"--processes={PROCESS_COUNT}", f"--large-size={FILE_MIB}MiB"], timeout=600)
