@@ -38,6 +38,10 @@ see, such as a read from another file system.
   is written back before it is dropped. That misses a writeback that is still in the kernel's queue,
   and has no test, because this machine does not enforce Yama.
 
+Dropping the pages after the last close costs a thread hand-off. On an idle 32-core VM, 16 processes read
+22,700 small files a second through FUSE (21,300 to 25,500 in six runs), against 24,400 (23,300 to
+26,400) with the kernel's invalidation at `open`.
+
 Ignored replies broke `lseek(SEEK_END)` twice, and the differential test found both. Only a reply can
 shrink the kernel's size, and the lookup before each `open` had done that unnoticed. A file that
 another node has shortened now loses the protection until its last close.
