@@ -1,6 +1,9 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 
+#include <fstream>
+
+#include "ipc/protocol.h"
 #include "preload/store_fixture.h"
 #include "preload/system_call_filter.h"
 
@@ -42,10 +45,21 @@ void store_closed_file(const char* name, std::string_view contents) {
   ASSERT_EQ(::pwrite(file.get(), "", 1, 64 << 20), 1);
 }
 
+/// Waits until the daemon stops polling this process's session. A request then needs `sendto`.
+void wait_for_idle_session() {
+  std::ifstream maps("/proc/self/maps");
+  std::string line;
+  while (line.find("mayfly-session") == std::string::npos) ASSERT_TRUE(std::getline(maps, line));
+  void* address = nullptr;
+  std::istringstream(line) >> address;
+  while (static_cast<ipc::SessionHeader*>(address)->is_polled) ::usleep(1000);
+}
+
 TEST_F(PlaceholderTest, OpensDelegatedFileWithoutRequest) {
   store_closed_file("file", "data");
   run_in_child([&] {
     ASSERT_EQ(::close(::open((directory / "file").c_str(), O_RDONLY)), 0);
+    wait_for_idle_session();
     deny_file_system_calls();
     deny_system_calls({SYS_openat, SYS_sendto});
     struct stat status = {};
