@@ -24,6 +24,8 @@ get_job_count() {
 
 # Usage: build_preset PRESET [BUILD_OPTION]...
 build_preset() {
-  cmake --preset "$1" --log-level=WARNING
-  cmake --build --preset "$@" --parallel "$(get_job_count 1 2)"
+  # The two variables let checkouts in different directories share ccache's entries.
+  cmake --preset "$1" --log-level=WARNING &&
+    CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1 \
+      cmake --build --preset "$@" --parallel "$(get_job_count 1 2)"
 }

@@ -4,42 +4,21 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-# Usage: test_preset PRESET [PYTEST_OPTION]...
-test_preset() {
-  local preset=$1
-  shift
-  print_step "$preset: build"
-  build_preset "$preset"
-
-  print_step "$preset: unit tests"
-  ctest --test-dir "build/$preset" --parallel "$(get_job_count 1 2)" --timeout 600 \
-    --output-on-failure --no-tests=error
-
-  # Each cluster test runs up to 8 daemons and their clients.
-  print_step "$preset: cluster tests"
-  MAYFLY_BUILD_DIR="$PWD/build/$preset" \
-    "$python" -m pytest --numprocesses "$(get_job_count 4 8)" "$@"
-}
-
-stages=("$@")
-if ((${#stages[@]} == 0)); then
-  stages=(release lint asan tsan)
-fi
+for stage in "$@"; do
+  if [[ ! $stage =~ ^(release|lint|asan|tsan)$ ]]; then
+    echo "Unknown stage '$stage'. Usage: $0 [release|lint|asan|tsan]..." >&2
+    exit 2
+  fi
+done
 
 scripts/install-dependencies.sh
 scripts/unpack-scikit-image.sh
-for stage in "${stages[@]}"; do
-  case $stage in
-    release) test_preset release ;;
-    asan | tsan) test_preset "$stage" -m sanitizer ;;
-    lint)
-      print_step lint
-      scripts/lint.sh
-      ;;
-    *)
-      echo "Unknown stage '$stage'. Usage: $0 [release|lint|asan|tsan]..." >&2
-      exit 2
-      ;;
-  esac
-done
-print_step "Passed: ${stages[*]}"
+rm -rf build/logs
+
+print_step "Running the steps of scripts/test.ninja, with their output in build/logs"
+if ! NINJA_STATUS='[%f/%t, %e s] ' \
+  ninja -f scripts/test.ninja -k 0 -j "$(get_job_count 8 16)" "$@"; then
+  print_step "Failed: $(paste --serial --delimiters=' ' build/logs/failed)"
+  exit 1
+fi
+print_step "Passed: ${*:-all stages}"
