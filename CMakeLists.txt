@@ -5,7 +5,8 @@ if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   find_program(CMAKE_CXX_COMPILER NAMES clang++-19 c++)
 endif()
 
-project(mayfly VERSION 0.1.0 LANGUAGES CXX)
+project(mayfly VERSION 0.1.0 LANGUAGES CXX
+        DESCRIPTION "A file store for one batch job, in the memory and disks of its nodes")
 
 if((CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13) OR
    (CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 17))
@@ -14,11 +15,15 @@ if((CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_
 endif()
 
 option(MAYFLY_BUILD_TESTS "Build the tests and the simulator" ON)
+option(MAYFLY_LINK_STATICALLY "Link most libraries into the installed programs" ON)
 set(MAYFLY_SANITIZE "" CACHE STRING "Value for -fsanitize=, or empty for none")
 
 include(cmake/compiler_options.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
+if(MAYFLY_LINK_STATICALLY)
+  include(cmake/static_linking.cmake)
+endif()
 
 mayfly_add_subdirectories(src)
 mayfly_add_subdirectories(benchmarks)
@@ -28,3 +33,6 @@ if(MAYFLY_BUILD_TESTS)
   include(GoogleTest)
   mayfly_add_subdirectories(tests)
 endif()
+
+include(cmake/install.cmake)
+include(cmake/packages.cmake)

@@ -1,6 +1,7 @@
-# Libraries that several components use. A component finds its private ones itself.
+# Libraries that several components or static_linking.cmake use. A component finds the others.
 find_package(absl REQUIRED)
 find_package(Boost 1.81 REQUIRED)
+find_package(EXPAT REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(PkgConfig REQUIRED)

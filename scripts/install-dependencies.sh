@@ -7,6 +7,8 @@ build_packages=(
   ccache
   clang-19
   cmake
+  dpkg-dev
+  file
   fuse3
   libabsl-dev
   libboost-url1.81-dev
@@ -45,6 +47,8 @@ test_packages=(
   clang-tidy-19
   fio
   flake8
+  git
+  groff-base
   iproute2
   libclang-rt-19-dev
   llvm-19

@@ -9,6 +9,7 @@
 
 #include "cli/option_values.h"
 #include "cli/staging_options.h"
+#include "daemon/system.h"
 
 namespace mayfly {
 namespace {
@@ -140,6 +141,8 @@ class ArgumentParser {
     RETURN_IF_ERROR(complete_arguments());
     return arguments_;
   }
+
+  const CLI::App& get_definitions() const { return app_; }
 
  private:
   ClusterSettings& get_settings() { return arguments_.launch.settings; }
@@ -346,6 +349,10 @@ class ArgumentParser {
 
 Result<Arguments> parse_arguments(CommandLine words, const VariableLookup& get_value) {
   return ArgumentParser(get_value).parse_words(std::move(words));
+}
+
+Status visit_command_definitions(const std::function<Status(const CLI::App&)>& visit) {
+  return visit(ArgumentParser(get_variable).get_definitions());
 }
 
 }  // namespace mayfly

@@ -3,6 +3,10 @@
 #include "launcher/launch_commands.h"
 #include "staging/client.h"
 
+namespace CLI {
+class App;
+}
+
 namespace mayfly {
 
 enum class Subcommand : uint8_t {
@@ -48,5 +52,8 @@ struct Arguments {
 
 /// Parses `words`, which exclude the program's name. An error names the option and its value.
 Result<Arguments> parse_arguments(CommandLine words, const VariableLookup& get_value);
+
+/// Returns the result of `visit` for the definitions of all subcommands and options.
+Status visit_command_definitions(const std::function<Status(const CLI::App&)>& visit);
 
 }  // namespace mayfly

@@ -15,7 +15,7 @@ target_link_options(mayfly_client INTERFACE -nostdlib++ LINKER:--as-needed,-z,no
 
 add_library(mayfly_c_api SHARED mayfly.cc)
 target_link_libraries(mayfly_c_api PRIVATE mayfly_client)
-target_include_directories(mayfly_c_api INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+target_include_directories(mayfly_c_api INTERFACE $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>)
 set_target_properties(mayfly_c_api PROPERTIES OUTPUT_NAME mayfly SOVERSION ${PROJECT_VERSION_MAJOR}
-                      PUBLIC_HEADER mayfly.h LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
-install(TARGETS mayfly_c_api LIBRARY DESTINATION lib PUBLIC_HEADER DESTINATION include)
+                      PUBLIC_HEADER ${CMAKE_CURRENT_SOURCE_DIR}/mayfly.h
+                      LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)

@@ -3,7 +3,6 @@
 set(Boost_USE_STATIC_LIBS ON)
 set(OPENSSL_USE_STATIC_LIBS ON)
 find_package(Boost 1.81 REQUIRED COMPONENTS url)
-find_package(EXPAT REQUIRED)
 find_package(OpenSSL REQUIRED COMPONENTS Crypto)
 
 mayfly_add_library(s3 mayfly_fs mayfly_runtime absl::strings absl::time Boost::url EXPAT::EXPAT

@@ -3,30 +3,17 @@
 import os
 import pwd
 import shlex
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from support.bench import TIMEOUT_SECONDS, parse_report, run_bench
+from support.main_job import NODE_COUNT, run_main_job
 from support.ports import reserve_port
 from support.slurm import SlurmCluster
 from support.store import Store
-from support.system import BIN_DIRECTORY
 from support.unprivileged import copy_programs, get_unprivileged_prefix
-
-NODE_COUNT = 8
-MEMORY_BYTES_PER_NODE = 64 * 2**20
-DATASET = ["--projections", "128"]
-STORED_PHASES = [
-    "write-inputs",
-    "write-intermediates",
-    "write-checkpoints",
-    "write-shared-checkpoint",
-    "write-results",
-]
 
 
 @pytest.fixture
@@ -34,34 +21,6 @@ def archive():
     """An archive directory that is removed after the test, since it grows past 1 GB."""
     with tempfile.TemporaryDirectory() as directory:
         yield Path(directory)
-
-
-def run_main_job(store, archive, store_options=(), worker_prefix=(), bench_options=(), prefix=()):
-    """Runs the job, checks its output and its teardown, and returns the benchmark's report."""
-    input_report = parse_report(run_bench("generate", archive, "--json", *DATASET))
-    store.environment.setdefault("PATH", f"{BIN_DIRECTORY}:{os.environ['PATH']}")
-    result = store.run_job(
-        NODE_COUNT,
-        *("--memory", f"{MEMORY_BYTES_PER_NODE}B", *store_options),
-        *("--stage-in", archive / "raw", "/raw"),
-        *("--stage-out", "/", archive / "output"),
-        *("--", *worker_prefix, "mayfly-bench", "run", "--json", *DATASET),
-        *("--slab-reads=256", "--checkpoint-size=4MB", *bench_options),
-        command_prefix=prefix,
-        timeout=TIMEOUT_SECONDS,
-    )
-    store.assert_nothing_left()
-
-    subprocess.run(["diff", "--recursive", archive / "raw", archive / "output/raw"], check=True)
-    parse_report(run_bench("check", archive / "output", "--json", *DATASET))
-    assert sorted(os.listdir(archive / "output")) == ["checkpoints", "raw", "results"]
-
-    report = parse_report(result)
-    assert report["nodes"] == NODE_COUNT
-    phase_bytes = {row["name"]: row["bytes"] for row in input_report["phases"] + report["phases"]}
-    stored_bytes = sum(phase_bytes[name] for name in STORED_PHASES)
-    assert stored_bytes >= 3 * NODE_COUNT * MEMORY_BYTES_PER_NODE
-    return report
 
 
 def get_kill_options(rank, kills_supervisor=False):
