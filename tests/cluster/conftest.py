@@ -2,12 +2,24 @@
 
 import contextlib
 import itertools
+import re
 
 import pytest
 
 from support.manual_daemons import ManualDaemons
 from support.ports import reserve_port
 from support.store import Store
+
+# Parts of the ids of the longest tests.
+LONG_TEST_PATTERN = re.compile(
+    "main_job|promises|test_faults|test_reported_faults|test_storms|test_application"
+)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Starts the longest tests first, so that the workers finish at about the same time."""
+    items.sort(key=lambda item: not LONG_TEST_PATTERN.search(item.nodeid))
 
 
 @pytest.fixture
