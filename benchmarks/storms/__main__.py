@@ -37,7 +37,8 @@ def create_parser() -> argparse.ArgumentParser:
     group = parser.add_argument_group("separate machines: start the command once on each")
     group.add_argument("--coordinator", type=parse_address, metavar="HOST:PORT",
                        help="address of host 0; the next three ports are used too")
-    group.add_argument("--host-index", type=int, default=0, help="from 0 to --nodes minus 1")
+    group.add_argument("--hosts", type=int, default=1, help="machines that share --nodes")
+    group.add_argument("--host-index", type=int, default=0, help="from 0 to --hosts minus 1")
     group.add_argument("--secret-file", type=Path, help="for `mayfly daemon`")
 
     group = parser.add_argument_group("create and raw-tcp")
@@ -64,15 +65,17 @@ def create_parser() -> argparse.ArgumentParser:
 
 
 def check_arguments(parser: argparse.ArgumentParser, arguments: argparse.Namespace) -> None:
-    host_count = arguments.nodes if arguments.coordinator else 1
-    if not 0 <= arguments.host_index < host_count:
-        parser.error(f"--host-index {arguments.host_index} is outside 0 to {host_count - 1}")
+    if not 0 <= arguments.host_index < arguments.hosts <= arguments.nodes:
+        parser.error(f"expected 0 <= --host-index {arguments.host_index} < --hosts "
+                     f"{arguments.hosts} <= --nodes {arguments.nodes}")
     if not 0 <= arguments.victim < arguments.nodes - 1:  # The last rank runs on host 0.
         parser.error(f"--victim {arguments.victim} is outside 0 to {arguments.nodes - 2}")
-    if arguments.storm == "raw-tcp" and not arguments.coordinator:
-        parser.error("raw-tcp needs --coordinator")
-    if arguments.storm != "raw-tcp" and arguments.coordinator and not arguments.secret_file:
-        parser.error("--coordinator needs --secret-file")
+    if arguments.storm == "raw-tcp" and arguments.hosts == 1:
+        parser.error("raw-tcp needs --hosts of at least 2")
+    if arguments.storm == "node-death" and arguments.hosts not in (1, arguments.nodes):
+        parser.error(f"node-death needs --hosts 1 or {arguments.nodes}, not {arguments.hosts}")
+    if arguments.hosts > 1 and not (arguments.coordinator and arguments.secret_file):
+        parser.error(f"--hosts {arguments.hosts} needs --coordinator and --secret-file")
 
 
 def run_storm(hosts: Hosts, arguments: argparse.Namespace, store_arguments: list[str]) -> None:
@@ -102,8 +105,7 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     try:
         with ExitStack() as cleanup:
-            hosts = Hosts(arguments.host_index, arguments.nodes if arguments.coordinator else 1,
-                          arguments.coordinator or ("", 0), cleanup)
+            hosts = Hosts(arguments.host_index, arguments.hosts, arguments.coordinator, cleanup)
             for _ in range(arguments.repeats):
                 run_storm(hosts, arguments, words[separator_index + 1:])
     except (StormFailure, OSError, subprocess.SubprocessError) as error:

@@ -29,7 +29,7 @@ class StoreOptions:
 
 
 class Store:
-    """One host runs all daemons, or each host runs one.
+    """One host runs `mayfly up`, or each of several runs `mayfly daemon` for its ranks.
 
     Ranks descend with the host index, so that the benchmark's coordinator is not on a voter.
     """
@@ -43,14 +43,14 @@ class Store:
         self.ready_seconds = 0.0  # From the last start of a command; set by `start_daemons`.
         self._options = options
         self._state_option = f"--state-dir={directory}/state"
-        self._supervisor: subprocess.Popen[str] | None = None
+        self._supervisors: list[subprocess.Popen[str]] = []
 
     def get_host_index(self, rank: int) -> int:
-        return (self.node_count - 1 - rank) % self.hosts.count
+        return self.hosts.count - 1 - rank % self.hosts.count
 
     def get_mount(self, local_rank: int) -> Path:
         mount = self.directory / "state/mnt"
-        return mount / str(local_rank) if self.hosts.count == 1 else mount
+        return mount / str(local_rank) if len(self.local_ranks) > 1 else mount
 
     def start_daemons(self) -> None:
         """Collective. Returns when the store is ready."""
@@ -60,7 +60,7 @@ class Store:
         if self.hosts.count == 1:
             self._run_command("up", f"--launcher={self._options.launcher}", *arguments)
         else:
-            self._start_supervisor(rendezvous_host, arguments)
+            self._start_supervisors(rendezvous_host, arguments)
         start_times, ready_times = zip(*self.hosts.all_gather((start_time, time.time())))
         self.ready_seconds = max(ready_times) - max(start_times)
 
@@ -75,10 +75,10 @@ class Store:
         return float(max(end_times) - start_times[0])
 
     def stop_local_daemons(self) -> None:
-        if self._supervisor:
-            self._supervisor.terminate()
-            self._supervisor.communicate(timeout=TIMEOUT_SECONDS)
-        elif (self.directory / "state").exists():
+        for supervisor in self._supervisors:
+            supervisor.terminate()
+            supervisor.communicate(timeout=TIMEOUT_SECONDS)
+        if self.hosts.count == 1 and (self.directory / "state").exists():
             self._run_command("down")
 
     def get_status(self) -> Any:
@@ -95,15 +95,18 @@ class Store:
         subprocess.run([EXECUTABLE, *arguments, self._state_option], check=True,
                        stdout=subprocess.DEVNULL, timeout=TIMEOUT_SECONDS)
 
-    def _start_supervisor(self, rendezvous_host: str, arguments: Sequence[str]) -> None:
+    def _start_supervisors(self, rendezvous_host: str, arguments: Sequence[str]) -> None:
         port = self.hosts.coordinator[1] + RENDEZVOUS_PORT_OFFSET
-        self._supervisor = subprocess.Popen(
-            [EXECUTABLE, "daemon", self._state_option, f"--rank={self.local_ranks[0]}",
-             f"--rendezvous={rendezvous_host}:{port}", f"--secret-file={self._options.secret_file}",
-             *arguments], stderr=subprocess.PIPE, text=True)
-        assert self._supervisor.stderr
-        if "is ready" not in (line := self._supervisor.stderr.readline()):
-            raise StormFailure(line.strip())
+        for rank in self.local_ranks:
+            self._supervisors.append(subprocess.Popen(
+                [EXECUTABLE, "daemon", self._state_option, f"--rank={rank}",
+                 f"--rendezvous={rendezvous_host}:{port}",
+                 f"--secret-file={self._options.secret_file}", *arguments],
+                stderr=subprocess.PIPE, text=True))
+        for supervisor in self._supervisors:
+            assert supervisor.stderr
+            if "is ready" not in (line := supervisor.stderr.readline()):
+                raise StormFailure(line.strip())
 
     def _is_gone(self) -> bool:
         """The state directory contains the mounts, and each process has it in its arguments."""
