@@ -97,7 +97,8 @@ class DataServer {
 
   void create_protocol_stack() {
     const Layout layout{kShardsPerNode * options_.settings.node_count};
-    endpoint_.emplace(*executor_, *transport_, options_.rank);
+    endpoint_.emplace(*executor_, *transport_, options_.rank,
+                      get_timeout_factor(options_.settings.node_count));
     store_ = create_store(*executor_, disk_.get(),
                           {get_budget().store_bytes, options_.resources.disk_bytes});
     membership_ =

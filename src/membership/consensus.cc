@@ -109,7 +109,8 @@ Task<bool> Consensus::collect_votes(VoteRequest request) {
   request.epoch = context_.log.get_epoch();
   request.unstarted_nodes = context_.processes.get_unstarted_nodes();
   TimePoint send_time = context_.executor.get_time();
-  const TimePoint deadline = send_time + kRoundTimeout;
+  const TimePoint deadline =
+      send_time + get_timeout_factor(context_.view.get_node_count()) * kRoundTimeout;
   while (context_.log.get_epoch() == request.epoch) {
     if (round_.granted.size() + 1 >= get_quorum_size()) co_return true;
     const TimePoint now = context_.executor.get_time();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string>
@@ -9,6 +10,16 @@
 #include "rpc/endpoint.h"
 
 namespace mayfly {
+
+/// Returns the factor by which a store of `node_count` nodes lengthens its leases, elections and
+/// probes. Up to 1,024 nodes, it keeps the leader's rate of messages at that of 256 nodes.
+constexpr int get_timeout_factor(uint32_t node_count) {
+  return static_cast<int>(std::min<uint64_t>(divide_rounding_up(node_count, 256), 4));
+}
+
+constexpr Duration get_lease_duration(uint32_t node_count) {
+  return get_timeout_factor(node_count) * 2s;
+}
 
 /// `host_indexes`, `shard_count` and `lease_duration` must be equal on all nodes.
 struct MembershipOptions {
@@ -21,7 +32,7 @@ struct MembershipOptions {
   std::optional<Incarnation> exited_predecessor;
 
   /// A silent node is evicted slightly more than this long after its last renewal.
-  Duration lease_duration = 2s;
+  Duration lease_duration = get_lease_duration(host_indexes.size());
 
   /// For this long after the start, a node that has never been heard from is not evicted.
   Duration startup_grace = 30s;

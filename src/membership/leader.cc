@@ -95,8 +95,11 @@ Task<> Leader::run_election() {
     if (term_epoch_ == Epoch{} || !is_bug_planted("keep_old_lease_table")) {
       planner_.start_term(promises->min_lease_age);
     }
+    // Every node starts with the first voter as its leader, so that needs no connection to each.
+    const bool is_known = epoch == Epoch{1} && term_epoch_ == Epoch{} && !accepted &&
+                          context_.self == context_.log.get_voters().front();
     term_epoch_ = epoch;
-    send_to_members({.epoch = epoch});
+    if (!is_known) send_to_members({.epoch = epoch});
   }
   if (accepted && accepted->change && !is_bug_planted("ignore_accepted_change")) {
     co_await publish_change(*accepted->change);

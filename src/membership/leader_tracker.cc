@@ -14,22 +14,23 @@ LeaderTracker::LeaderTracker(Executor& executor, const ViewLog& log, const Proce
     : executor_(executor),
       log_(log),
       processes_(processes),
+      timeout_factor_(get_timeout_factor(log.get_view().get_node_count())),
       leader_(log.get_voters().front()),
       last_contact_(executor.get_time()) {}
 
 std::optional<NodeId> LeaderTracker::get_active_leader() const {
-  const bool is_recent = executor_.get_time() < last_contact_ + kActivityTimeout;
+  const bool is_recent = executor_.get_time() < last_contact_ + timeout_factor_ * kActivityTimeout;
   return is_recent && is_leader_eligible() ? std::optional(leader_) : std::nullopt;
 }
 
 TimePoint LeaderTracker::get_election_time(NodeId voter) const {
   if (voter == leader_) return last_contact_;
-  TimePoint time = last_contact_ + (is_leader_eligible() ? kElectionTimeout : 0ms);
+  Duration delay = is_leader_eligible() ? kElectionTimeout : 0ms;
   for (const NodeId predecessor : log_.get_voters()) {
     if (predecessor == voter) break;
-    if (predecessor != leader_ && !processes_.has_exited(predecessor)) time += kElectionStagger;
+    if (predecessor != leader_ && !processes_.has_exited(predecessor)) delay += kElectionStagger;
   }
-  return time;
+  return last_contact_ + timeout_factor_ * delay;
 }
 
 void LeaderTracker::record_contact(NodeId leader) {

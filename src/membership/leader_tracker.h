@@ -47,6 +47,7 @@ class LeaderTracker {
   Executor& executor_;
   const ViewLog& log_;
   const ProcessTable& processes_;
+  const int timeout_factor_;
   NodeId leader_;
   TimePoint last_contact_;
   std::function<void()> observer_;

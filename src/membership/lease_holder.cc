@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kReportDelay = 20ms;
+/// Limits the early requests of all nodes together. Each new hint at the leader causes one, so
+/// voters that disagree would otherwise be flooded until they cannot hear each other.
+constexpr Duration kEarlyRequestIntervalPerNode = 1ms;
 constexpr size_t kMaxReportedPeers = 32;
 
 // Asking arbitrary nodes for the leader opens many connections, so the voters are asked first.
@@ -79,7 +82,11 @@ void LeaseHolder::schedule_request(Duration delay) {
 }
 
 TimePoint LeaseHolder::get_request_time() const {
-  return std::min(periodic_request_time_, early_request_time_);
+  return std::min(periodic_request_time_, std::max(early_request_time_, min_early_request_time_));
+}
+
+Duration LeaseHolder::get_retry_interval() const {
+  return get_timeout_factor(context_.view.get_node_count()) * kRetryInterval;
 }
 
 Task<> LeaseHolder::run_requests() {
@@ -89,8 +96,11 @@ Task<> LeaseHolder::run_requests() {
     if (now >= get_request_time()) {
       early_request_time_ = kNoDeadline;
       if (now >= periodic_request_time_) {
-        periodic_request_time_ = now + kRetryInterval;
+        periodic_request_time_ = now + get_retry_interval();
         ++attempt_count_;
+      } else {
+        min_early_request_time_ =
+            now + context_.view.get_node_count() * kEarlyRequestIntervalPerNode;
       }
       if (context_.options.is_healthy()) send_requests();
     }
@@ -146,7 +156,7 @@ std::vector<NodeId> LeaseHolder::probe_unreachable_members() {
 }
 
 Task<> LeaseHolder::probe_link(NodeId peer) {
-  const TimePoint deadline = context_.executor.get_time() + kRetryInterval;
+  const TimePoint deadline = context_.executor.get_time() + get_retry_interval();
   std::ignore = co_await context_.endpoint.call(peer, LinkProbe{}, {.deadline = deadline});
 }
 

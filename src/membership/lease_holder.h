@@ -30,6 +30,7 @@ class LeaseHolder {
   void receive_update(NodeId sender, const LeaderUpdate& update);
   void schedule_request(Duration delay);
   TimePoint get_request_time() const;
+  Duration get_retry_interval() const;
   Task<> run_requests();
   void send_requests();
   NodeId select_alternative_target();
@@ -42,6 +43,7 @@ class LeaseHolder {
   LeaseId granted_lease_id_;
   TimePoint expiry_;
   TimePoint periodic_request_time_;
+  TimePoint min_early_request_time_;
   TimePoint early_request_time_ = kNoDeadline;
   uint32_t attempt_count_ = 0;  ///< Periodic requests since the last grant.
   uint32_t search_rank_;

@@ -5,6 +5,11 @@
 #include "base/planted_bug.h"
 
 namespace mayfly {
+namespace {
+
+constexpr Duration kLeaseWaitTimeout = 1s;
+
+}  // namespace
 
 Task<> ShardOperation::acquire_reply_memory(uint64_t bytes) {
   call_.reply_credit = co_await replicas_.get_reply_memory().acquire(bytes);
@@ -78,7 +83,13 @@ Task<Result<Encoded>> ShardServer::serve_request(ShardOperation& operation, Acce
   const bool is_proven = operation.has_stored_reply_ ||
                          is_bug_planted("primary_skips_lease_check") ||
                          (context_.membership.has_lease() && !shard.is_deposed());
-  co_return is_proven ? std::move(result) : Error{kNotServing};
+  if (is_proven) co_return result;
+  if (!shard.is_deposed()) {
+    // The retries of all clients could overload this node so much that it cannot renew its lease.
+    co_await context_.membership.get_change_condition().wait(context_.executor.get_time() +
+                                                             kLeaseWaitTimeout);
+  }
+  co_return Error{kNotServing};
 }
 
 Task<Status> ShardServer::open_shard(ShardOperation& operation, Access access) {

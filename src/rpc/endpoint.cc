@@ -9,7 +9,7 @@ constexpr Duration kTickInterval = 250ms;
 constexpr uint32_t kProbeIntervalTicks = 2;
 constexpr uint32_t kPingAfterTicks = 2;
 constexpr uint32_t kUnreachableAfterTicks = 10;
-constexpr Duration kUnreachableRetention = 2 * kUnreachableAfterTicks * kTickInterval;
+constexpr uint32_t kUnreachableRetentionTicks = 2 * kUnreachableAfterTicks;
 
 Error decode_error(std::string_view bytes) {
   Decoder decoder(bytes);
@@ -28,10 +28,11 @@ enum class Endpoint::FrameKind : uint8_t {
   kUnknownCall,  ///< Answers a probe for a call that is not being served.
 };
 
-Endpoint::Endpoint(Executor& executor, Transport& transport, NodeId self)
+Endpoint::Endpoint(Executor& executor, Transport& transport, NodeId self, int timeout_factor)
     : executor_(executor),
       transport_(transport),
       self_(self),
+      tick_interval_(timeout_factor * kTickInterval),
       // A random start keeps a restarted node from matching replies to its predecessor's calls.
       next_call_id_(executor.get_random() / 2 + 1) {
   transport_.set_receiver(
@@ -153,7 +154,7 @@ Task<> Endpoint::serve_frame(Origin origin, Frame frame) {
 
 Task<> Endpoint::monitor_peers() {
   while (!calls_in_order_.empty() || !silent_ticks_.empty()) {
-    co_await sleep_for(kTickInterval);
+    co_await sleep_for(tick_interval_);
     probe_slow_calls();
     ping_silent_peers();
   }
@@ -178,7 +179,7 @@ void Endpoint::ping_silent_peers() {
     }
   }
   for (const NodeId peer : unreachable_peers) {
-    unreachable_until_[peer] = executor_.get_time() + kUnreachableRetention;
+    unreachable_until_[peer] = executor_.get_time() + kUnreachableRetentionTicks * tick_interval_;
     disconnect_peer(peer);
   }
 }

@@ -56,7 +56,8 @@ class Endpoint {
  public:
   using EncodedHandler = std::function<Task<Result<Encoded>>(CallContext&, Encoded)>;
 
-  Endpoint(Executor& executor, Transport& transport, NodeId self);
+  /// `timeout_factor` multiplies the intervals of probes, and the time until a peer is unreachable.
+  Endpoint(Executor& executor, Transport& transport, NodeId self, int timeout_factor = 1);
 
   NodeId get_self() const { return self_; }
 
@@ -150,6 +151,7 @@ class Endpoint {
   Executor& executor_;
   Transport& transport_;
   const NodeId self_;
+  const Duration tick_interval_;
   uint64_t next_call_id_;
   bool is_monitoring_ = false;
   std::map<uint32_t, EncodedHandler> handlers_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "fixture/test_cluster.h"
+#include "membership/messages.h"
 #include "metadata/messages.h"
 
 namespace mayfly {
@@ -77,6 +78,20 @@ TEST_F(CoalescingTest, FlushesShareOneSizeUpdate) {
   client.write_file(handle, offset, "data").get();
   EXPECT_EQ(count_cost([&] { return client.call(&FileSystem::flush_file, handle); }), 1);
   EXPECT_EQ(observer.look_up(file.name).get().size, offset + 4);
+}
+
+TEST_F(CoalescingTest, PrimaryWithoutALeaseDelaysItsRefusals) {
+  cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+    const bool is_vote = frame.message_type == get_message_type<Vote>();
+    return is_vote ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  cluster.run_for(3s);
+  const uint64_t previous_count = count_served_requests(cluster);
+  const auto lookup = client.look_up(file.name);
+  cluster.run_for(3s);
+  EXPECT_THAT(count_served_requests(cluster) - previous_count, testing::AnyOf(3, 4));
+  cluster.get_network().set_frame_filter(nullptr);
+  EXPECT_EQ(lookup.get().id, file.id);
 }
 
 TEST_F(CoalescingTest, OneOfManyExclusiveCreatesSucceeds) {

@@ -28,7 +28,7 @@ MembershipCluster::Process::Process(MembershipCluster& cluster, NodeId node, Tra
 
 MembershipCluster::MembershipCluster(const MembershipClusterOptions& options)
     : options_(options),
-      max_lease_duration_(MembershipOptions().lease_duration * 1'000'000 /
+      max_lease_duration_(get_lease_duration(options.node_count) * 1'000'000 /
                           (1'000'000 - options.drift_ppm)),
       simulation_(options.seed),
       nodes_(options.node_count) {

@@ -31,11 +31,11 @@ void drop_frames_from_first_proposal(MembershipCluster& cluster, NodeId voter) {
 }
 
 /// Crashes the nodes below `end_rank`, each after the eviction of the previous one.
-void crash_lowest_ranks(MembershipCluster& cluster, uint32_t end_rank) {
+void crash_lowest_ranks(MembershipCluster& cluster, uint32_t end_rank, Duration timeout = 3s) {
   ASSERT_TRUE(cluster.wait_for_all_leases());
   for (NodeId node; node.value < end_rank; ++node.value) {
     cluster.crash_node(node);
-    ASSERT_TRUE(cluster.wait_for_all_leases(3s)) << node.value;
+    ASSERT_TRUE(cluster.wait_for_all_leases(timeout)) << node.value;
   }
 }
 
@@ -120,7 +120,7 @@ TEST(RecoveryTest, DelayedExitNoticeDoesNotEvictTheNextIncarnation) {
 
 TEST(RecoveryTest, LargeClusterSurvivesTheDeathOfItsLeader) {
   MembershipCluster cluster({.node_count = 1000});
-  crash_lowest_ranks(cluster, 1);
+  crash_lowest_ranks(cluster, 1, get_timeout_factor(1000) * 3s);
   EXPECT_EQ(cluster.get_view({999}).get_epoch(), Epoch{2});
 }
 
