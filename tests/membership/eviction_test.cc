@@ -118,11 +118,18 @@ TEST_F(EvictionTest, SchedulingDelaysEvictNobody) {
   EXPECT_EQ(get_latest_epoch(), Epoch{1});
 }
 
-TEST_F(EvictionTest, LeaderThatCannotReceiveIsEvictedLikeASilentOne) {
-  for (const NodeId peer : cluster.get_running_nodes()) {
-    cluster.get_network().set_link_blocked(peer, kLeader, true);
+TEST(OneWayPartitionTest, RepeatedRoundsDoNotDelayTheEvictionOfALeaderThatCannotReceive) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    MembershipCluster cluster({.seed = seed});
+    ASSERT_TRUE(cluster.wait_for_all_leases());
+    // A renewal that reached the new leader would leave the eviction to the slower link monitor.
+    cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+      const bool is_renewal = frame.message_type == get_message_type<RenewalRequest>();
+      const bool is_lost = frame.destination == kLeader || (frame.source == kLeader && is_renewal);
+      return is_lost ? FrameAction::kDrop : FrameAction::kDeliver;
+    });
+    EXPECT_TRUE(cluster.wait_for_eviction(kLeader, 2400ms)) << seed;
   }
-  EXPECT_TRUE(cluster.wait_for_eviction(kLeader, 2400ms));
 }
 
 // A follower whose renewal is just due outlasts the same pause.
