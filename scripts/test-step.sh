@@ -38,7 +38,7 @@ if run_step >"$log_file" 2>&1; then
   sed --quiet --regexp-extended '/^SKIPPED|^[0-9]+% tests passed|^=.* passed/p' "$log_file"
 else
   # Omits the progress lines of ninja and ctest.
-  sed --regexp-extended '/^\[[0-9]+\/[0-9]+\] |^ +Start +[0-9]+: | Passed +[0-9.]+ sec$/d' "$log_file"
+  sed --regexp-extended '/^\[[0-9]+\/[0-9]+[],]|^ +Start +[0-9]+: | Passed +[0-9.]+ sec$/d' "$log_file"
   echo "$log_file" >>"$(dirname "$log_file")/failed"
   exit 1
 fi
