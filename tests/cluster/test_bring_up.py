@@ -83,9 +83,9 @@ def test_daemons_with_mount_directories_of_their_own_use_them(store, daemons):
 
 
 def test_local_store_listens_only_on_loopback_and_within_its_ports(store):
-    store.start(2, "--interface", "", "--ports", "21000-21999")
+    store.start(2, "--interface", "", "--ports", "21000-21999", "--s3-ports", "21000-21999")
     addresses = [address.split(":") for address in get_listen_addresses(store)]
-    assert len(addresses) == 6
+    assert len(addresses) == 8
     assert all(host == "127.0.0.1" and 21000 <= int(port) <= 21999 for host, port in addresses)
 
 
