@@ -26,6 +26,24 @@ connection that waits for its client for 100 ms returns its buffers: a download 
 again later, and an upload writes what it has. The cost is that a client slower than about one buffer in
 100 ms has its readahead fetched several times.
 
+## Speed
+
+On a quiet machine, with 16 clients, large PUTs reached 106% of the mount and GETs 128%, and 4 KiB
+operations 3.7 to 6.1 times SeaweedFS. I had expected MD5 to keep the PUTs near 80%; with many streams
+it did not show. Two cases miss their targets:
+
+- One stream PUTs 402 MiB/s, 69% of the mount. MD5 alone allows 640, and a connection receives and hashes
+  in turn. Overlapping the two was not built. An ETag that is no MD5 would remove the limit, but rclone
+  and others verify uploads with it.
+- With 64 clients, HEAD is only 1.8 times SeaweedFS: its rate more than doubles from 16 clients, and
+  Mayfly's rises by 18%. The cause was not profiled.
+
+A small GET takes its data from the lookup's reply; that change was not timed by itself. A small PUT is
+three replicated mutations (create, write, link). One combined request was not built.
+
+The first SeaweedFS runs failed with status 500: a new master pauses for 15 s before it creates further
+volumes. The benchmark waits for that, untimed.
+
 ## Clients
 
 The signature tests use the examples of Amazon's API reference (header, presigned URL, signed chunks with
