@@ -44,14 +44,68 @@ metadata channel; that was not timed by itself.
 The first was a wrong guess from a profile: on the busy development machine, zeroing new pages was a
 third of all samples. Small chunks made the workers' writes about 5% faster and staging 30 to 60% slower.
 
-## What is still unexplained
+## Where the time of large transfers goes
 
-Large writes stay near 3.3 GiB/s and reads near 8.5 GiB/s whatever the number of threads, with fewer
-than half the cores busy on average. Both correspond to 6 to 7.5 GiB/s through loopback TCP. A written
-byte is copied about six times and lands twice in freshly zeroed memory, while a raw TCP benchmark
-reuses one cached buffer, so memory bandwidth is the first suspect. That is not established: there is
-no profile from an idle machine yet.
+Large writes stayed near 3.3 GiB/s and reads near 8.5 GiB/s whatever the number of threads. My first
+suspect was memory bandwidth. Profiles of the daemons (taken beside other work) point to processor time:
 
-Not built yet: forwarding to the backup while a write still arrives, reading from the local backup
-copy, placing a new file's first copy on the writer's node, write-behind, and returning a small
-file's data with its lookup.
+| | Processor time for each MiB | Largest parts |
+|---|---|---|
+| Hashed write | 4.0 ms | Waking and switching threads 24%, copies 13%, zeroing pages 12% |
+| Write with [local placement](local-placement.md) | 2.6 ms | Waking and switching threads 33%, copies 12% |
+| Read | 1.3-1.6 ms | `sendmsg` 29%, `recvmsg` 18%, the copy to the client 8%, checksums 6% |
+
+The client adds its own copy and check: the same benchmark reads only 17 GiB/s from tmpfs. Writing into new
+memory also costs: a second run on the same store, whose arena is then resident, wrote 5,564-5,938 MiB/s
+against 4,128-4,469. A long job that deletes its intermediates sees the higher rate.
+
+This kernel packs threads onto few virtual processors, which was my second suspect. Real-time scheduling,
+as a diagnosis, gained 6% on writes and nothing on the chosen read path, so that is not the limit either.
+
+## Second round
+
+Each variant changes one thing, with local placement, three rounds on an idle VM. MiB/s.
+
+| Variant | 1 MiB writes | 1 MiB reads |
+|---|---|---|
+| None | 3,645-4,204 | 5,337-7,103 |
+| Pieces of 128 KiB in place of 256 | 2,967-3,202 | 6,081-6,533 |
+| Pieces of 512 KiB (chosen: half the requests) | 3,868-4,251 | 5,827-7,500 |
+| Pieces of 1 MiB | 3,678-4,068 | 6,104-6,408 |
+| `SO_RCVLOWAT` up to the end of the frame | 3,835-4,227 | 6,290-7,109 |
+| Reno | 3,805-4,290 | 5,410-6,913 |
+| Bulk threads that poll for 30 µs | 3,971-4,094 | 6,016-7,201 |
+| 2 bulk threads; 8 | 3,761-4,047; 4,067-4,106 | 5,820-6,816; 5,738-7,429 |
+| Copying written data on the polling thread | 3,916-4,057 | 5,721-7,228 |
+| Copying read data on a bulk thread | 3,950-4,147 | 5,982-6,226 |
+| Readahead of 2 MiB in place of 8 | 4,111-4,338 | 5,748-7,173 |
+| mimalloc | 4,082-4,234 | 6,352-7,464 |
+
+Only the smallest pieces differ clearly. The pieces are how a large write is forwarded while it still arrives:
+the first is on its way to the backup while the client copies the next. Forwarding within a frame was not built,
+since a mutation would need its sequence number before its last byte is certain to come.
+
+Sending with `vmsplice` would save a copy, and was only reasoned about. The kernel then refers to arena pages
+until the peer has read them, and nothing tells the sender when that is. `MSG_ZEROCOPY` does tell, but copies
+on loopback, so its gain could not be measured here.
+
+| Variant | Create, k/s | Stat, k/s | Remove, k/s | Shared write, MiB/s | Shared read, MiB/s |
+|---|---|---|---|---|---|
+| A doorbell for each request | 30-35 | 100-135 | 36-42 | 830-1,057 | 2,294-2,703 |
+| The daemon polls the rings | 32-38 | 129-134 | 40-43 | 826-981 | 2,333-2,620 |
+| The same, clients poll 1 ms | 28-34 | 104-141 | 39-51 | 925-1,033 | 2,671-3,041 |
+| The same, daemons poll 1 ms | 35-38 | 133-139 | 45-46 | 1,105-1,113 | 2,894-3,115 |
+| The same, both poll 1 ms (chosen) | 36-37 | 142-143 | 44-56 | 994-1,171 | 3,011-3,790 |
+
+Polling for 1 ms after every event made an idle daemon use 2.3% of a core, because of lease renewals. It now
+polls only after requests (0.4%). It also stops for 50 ms when a yield shows that its core is busy. With a busy
+loop on every core, small writes then took 1.2-1.6 ms against 1.1-2.5 ms (five runs each, on a loaded machine).
+
+Returning a small file's data with its lookup took open, read and close from 35-58 to 69-96 k/s (in different runs).
+
+## Creates
+
+A create and its close are two replicated mutations, eight messages, and the daemon's one polling thread is
+saturated by them: about 40% in socket calls, 40% in user code with no function above 1.5%. A second polling
+thread did not help (33 k/s). The close could go only if a new file had no registered writer until its first
+write, and stage-out would then take an open, empty file for a finished one. That was not built.

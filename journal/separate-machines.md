@@ -167,3 +167,21 @@ metadata. Moving the phase's boundaries by 50 ms changes a ratio by at most 0.06
 |---|---|---|---|
 | 8 | 786 MB | 989 MB | 1.26 |
 | 64 | 6,291 MB | 7,669 MB | 1.22 |
+
+## The line rate again, with local placement
+
+Commit 4934f31, the same 16 machines at 300 Mbit/s and MTU 9,000, 64 preloaded processes on each. Raw all-to-all
+TCP moved 537 and 548 MiB/s. MiB/s:
+
+| Variant | Large write | Large read | Shared write | Shared read |
+|---|---|---|---|---|
+| Files of 4 MiB, 40 records, two runs | 401, 422 | 499, 505 | 200, 217 | 392, 383 |
+| The same with CUBIC | 435 | 510 | 216 | 370 |
+| The same with CUBIC and chunks of 512 KiB | 478 | 477 | 265 | 414 |
+| 4 processes, files of 64 MiB | 372 | 393 | | |
+| Files of 16 MiB, 80 records, three runs | 472-492 | 472-504 | 242-259 | 387-409 |
+
+The interfaces' counters, sampled each second on two nodes, show 30 to 36 MiB/s of the possible 35.8 for most of
+a large transfer, and then a tail of one to three seconds in which the slowest connections finish. The shared
+file is uneven throughout: the records in flight cover 12 chunks, fewer than there are nodes. Small chunks fix
+much of that, but slowed staging by 30 to 60% earlier, and multiply the shards that a delete must visit.
