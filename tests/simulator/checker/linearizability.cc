@@ -35,13 +35,42 @@ class PrefixFilter {
   std::map<std::pair<IndexSet, NamespaceModel>, std::vector<IndexSet>> seen_;
 };
 
+/// Returns the tick and the operation's index for every start and every determinate end, in order.
+std::vector<std::pair<Tick, size_t>> list_events(std::span<const Operation> operations) {
+  std::vector<std::pair<Tick, size_t>> events;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    const Operation& operation = operations[index];
+    events.emplace_back(operation.start.tick, index);
+    if (!operation.is_indeterminate()) events.emplace_back(operation.end.tick, index);
+  }
+  std::ranges::sort(events);
+  return events;
+}
+
 /// Follows all possible orders at once. Two rules keep their number small: an operation that
 /// changes nothing is applied as soon as its result is possible, and any other is applied only when
 /// it ends, or when an operation that depends on it ends.
 class OrderSearch {
  public:
-  explicit OrderSearch(std::span<const Operation> operations) : operations_(operations) {}
+  /// Considers only orders with at most `indeterminate_limit` indeterminate operations.
+  OrderSearch(std::span<const Operation> operations, size_t indeterminate_limit)
+      : operations_(operations), indeterminate_limit_(indeterminate_limit) {}
 
+  Status find_order() {
+    for (const auto& [tick, index] : list_events(operations_)) {
+      if (tick == operations_[index].start.tick) {
+        start_operation(index);
+      } else {
+        RETURN_IF_ERROR(end_operation(index));
+      }
+    }
+    return {};
+  }
+
+  /// Returns whether `indeterminate_limit` has excluded no order so far.
+  bool is_exhaustive() const { return is_exhaustive_; }
+
+ private:
   void start_operation(size_t index) {
     pending_.push_back(index);
     for (Prefix& prefix : prefixes_) apply_if_read_only(prefix, index);
@@ -71,7 +100,6 @@ class OrderSearch {
                       operations_[index].to_string());
   }
 
- private:
   void apply_if_read_only(Prefix& prefix, size_t index) {
     if (operations_[index].is_indeterminate() || prefix.applied.contains(index)) return;
     scratch_model_ = prefix.model;
@@ -84,6 +112,10 @@ class OrderSearch {
     const Operation& operation = operations_[index];
     if (prefix.model.apply_operation(operation) != Effect::kChanged) return std::nullopt;
     (operation.is_indeterminate() ? prefix.applied_indeterminate : prefix.applied).insert(index);
+    if (prefix.applied_indeterminate.size() > indeterminate_limit_) {
+      is_exhaustive_ = false;
+      return std::nullopt;
+    }
     for (const size_t other : pending_) apply_if_read_only(prefix, other);
     return prefix;
   }
@@ -104,6 +136,8 @@ class OrderSearch {
   }
 
   std::span<const Operation> operations_;
+  size_t indeterminate_limit_;
+  bool is_exhaustive_ = true;
   std::vector<size_t> pending_;
   std::deque<Prefix> prefixes_ = {Prefix{}};
   NamespaceModel scratch_model_;
@@ -112,22 +146,13 @@ class OrderSearch {
 }  // namespace
 
 Status check_linearizability(std::span<const Operation> operations) {
-  std::vector<std::pair<Tick, size_t>> events;
-  for (size_t index = 0; index < operations.size(); ++index) {
-    const Operation& operation = operations[index];
-    events.emplace_back(operation.start.tick, index);
-    if (!operation.is_indeterminate()) events.emplace_back(operation.end.tick, index);
+  // Indeterminate operations stay pending for good, so their possible orders multiply, although few
+  // of them take effect. Iterative deepening finds an order with few of them first.
+  for (size_t indeterminate_limit = 0;; ++indeterminate_limit) {
+    OrderSearch search(operations, indeterminate_limit);
+    Status status = search.find_order();
+    if (status.get_code() != EINVAL || search.is_exhaustive()) return status;
   }
-  std::ranges::sort(events);
-  OrderSearch search(operations);
-  for (const auto& [tick, index] : events) {
-    if (tick == operations[index].start.tick) {
-      search.start_operation(index);
-    } else {
-      RETURN_IF_ERROR(search.end_operation(index));
-    }
-  }
-  return {};
 }
 
 }  // namespace mayfly::checker

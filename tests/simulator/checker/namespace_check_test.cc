@@ -50,6 +50,18 @@ TEST_F(NamespaceCheckTest, IndeterminateCreateTakesEffectAtAnyLaterTimeButOnlyOn
   EXPECT_THAT(find_violation_with(make_success(kLookUp, kA, {101})), StartsWith("namespace"));
 }
 
+TEST_F(NamespaceCheckTest, IndeterminateOperationsWithoutEffectDoNotExhaustTheSearch) {
+  std::vector<EntryKey> entries;
+  for (char name = 'a'; name <= 'z'; ++name) entries.push_back({kRootDirectory, name});
+  FileId file = kFile;
+  for (const EntryKey entry : entries) {
+    add_operation(make_success(kCreate, entry, {++file.value}));
+    start_operation({.kind = kRename, .entry = entry, .new_entry = kA});
+  }
+  // Any subset of the renames may precede this unlink.
+  EXPECT_EQ(find_violation_with({.kind = kUnlink, .entry = kA}), "");
+}
+
 TEST_F(NamespaceCheckTest, RejectsAReusedFileId) {
   add_operation(make_success(kCreate, kA));
   add_operation({.kind = kUnlink, .entry = kA});
