@@ -46,7 +46,7 @@ Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, 
 }
 
 void BlockCache::insert_small_file(const Attributes& file, const BlockList& contents) {
-  if (file.size > kBlockSize || !are_blocks_within(contents, 0, file.size) ||
+  if (is_table_suspended_ || file.size > kBlockSize || !are_blocks_within(contents, 0, file.size) ||
       !verify_blocks(contents))
     return;
   table_.insert_block({file.id, file.version, 0}, [&](std::span<std::byte> bytes) {

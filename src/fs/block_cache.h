@@ -28,7 +28,7 @@ class BlockCache {
   Task<uint64_t> suspend_table();
   void resume_table() { is_table_suspended_ = false; }
 
-  /// Caches a file of at most one block, unless `contents` fail their checksums.
+  /// Caches a file of at most one block, unless the table is suspended or `contents` are corrupt.
   void insert_small_file(const Attributes& file, const BlockList& contents);
 
  private:

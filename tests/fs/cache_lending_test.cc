@@ -25,6 +25,11 @@ TEST(CacheLendingTest, SuspendedTableLosesItsBlocksAndTheirMemory) {
   EXPECT_EQ(released_bytes, table.get_capacity() * kBlockSize);
   EXPECT_FALSE(table.contains(key));
   EXPECT_EQ(std::ranges::count(region.first(released_bytes), std::byte{1}), 0);
+
+  // During the release, the kernel would replace the bytes of a new block with zeros.
+  const std::array contents = {std::byte{1}};
+  cache.insert_small_file({.id = key.file, .size = contents.size()}, make_blocks(0, contents));
+  EXPECT_FALSE(table.contains(key));
 }
 
 TEST(CacheLendingTest, NodeCachesNothingWhileItsStoreIsFull) {
