@@ -87,6 +87,8 @@ void PrimaryShard::depose() {
 
 void PrimaryShard::set_backup(CopyId backup) {
   if (std::exchange(backup_, backup) == backup) return;
+  // Only the target of a migration exists before the epoch that makes it the backup.
+  if (backup.created < context_.get_epoch()) migration_epoch_ = context_.get_epoch();
   // The new backup takes these mutations out of its re-protection reserve.
   for (PendingMutation& pending : pending_) pending.message.spent = {};
   prefix_end_ = get_last_sequence();

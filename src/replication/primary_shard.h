@@ -33,6 +33,8 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
 
   ShardId get_id() const { return id_; }
   CopyId get_backup() const { return backup_; }
+  /// Returns the last epoch of this term in which a migration replaced the backup, or 0.
+  Epoch get_migration_epoch() const { return migration_epoch_; }
   CopyAddress get_backup_address() const { return {id_, backup_.created, context_.get_epoch()}; }
   ShardStore& get_store() { return replica_->get_store(); }
   bool is_deposed() const { return is_deposed_; }
@@ -89,6 +91,7 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   boost::container::deque<PendingMutation> pending_;  ///< Unlike std::deque, free while empty.
 
   CopyId backup_;
+  Epoch migration_epoch_;
   uint64_t prefix_end_ = 0;
   uint64_t sent_ = 0;
   CallOptions route_;   ///< Of all mutations in flight, so that they arrive in order.

@@ -78,6 +78,14 @@ Task<Result<Encoded>> ShardServer::serve_request(ShardOperation& operation, Acce
   if (access == Access::kMutate) expire_retry_slots(shard);
   if (operation.has_written_blocks_) co_await context_.store.wait_for_memory();
 
+  // A replaced backup keeps its lease, and serves reads until it learns of the migration. The
+  // sender must learn of it first, so that every later `BackupReadGrant` for its file has that
+  // epoch.
+  if (operation.header_.epoch < shard.get_migration_epoch() &&
+      !is_bug_planted("sender_misses_migration")) {
+    co_return Error{kNotServing};
+  }
+
   // The backup's acknowledgement proves that a mutation met no successor. Any other result needs
   // the lease as that proof, now that its values have been read.
   const bool is_proven = operation.has_stored_reply_ ||

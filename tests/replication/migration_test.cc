@@ -11,7 +11,10 @@ using enum FrameAction;
 
 /// A migration of the main shard's backup to `kSpare`.
 struct MigrationScenario {
-  MigrationScenario() { cluster.filter_replies<SealMigration>(kSpare, kHold); }
+  explicit MigrationScenario(ClusterOptions options = make_test_options())
+      : cluster(std::move(options)) {
+    cluster.filter_replies<SealMigration>(kSpare, kHold);
+  }
 
   const View& get_view() const { return cluster.get_latest_view(); }
   NodeId get_backup_node() const { return get_view().get_assignment(shard).backup.node; }
@@ -88,6 +91,35 @@ TEST(MigrationTest, BackupAcknowledgesNothingWithoutTheTargetOnceItHasProposedTh
   };
   EXPECT_EQ(run_scenario(), "new old");
   EXPECT_EQ(run_with_bug("abort_is_assumed", run_scenario), "old old");
+}
+
+TEST(MigrationTest, ReplacedBackupWithAnOldViewServesNoStaleData) {
+  const auto run_scenario = [] {
+    ClusterOptions options = make_test_options();
+    options.locality.reads_backups = true;
+    MigrationScenario scenario(options);
+    TestCluster& cluster = scenario.cluster;
+    const TestFile file = cluster.add_file("", {kBackup, kObserver});
+    const uint64_t offset = cluster.find_chunk_offset(file.id, kMainShard);
+    const TestClient old_backup = cluster.get_client(kBackup);
+    old_backup.store_file(file.name, "old", offset).get();
+    scenario.begin_migration();
+    cluster.release_frames();
+    const TimePoint heal_time = cluster.get_simulation().get_time() + 500ms;
+    cluster.get_network().set_frame_filter([&](const FrameSummary& frame) {
+      const bool is_lost = frame.message_type == get_message_type<LeaderUpdate>() &&
+                           frame.destination == kBackup &&
+                           cluster.get_simulation().get_time() < heal_time;
+      return is_lost ? kDrop : kDeliver;
+    });
+    scenario.wait_for_migration(false);
+    cluster.run_briefly();
+    EXPECT_LT(cluster.get_node(kBackup).get_view().get_epoch(), scenario.get_view().get_epoch());
+    old_backup.store_file(file.name, "new", offset).get();
+    return old_backup.load_file(file.name, offset).get();
+  };
+  EXPECT_EQ(run_scenario(), "new");
+  EXPECT_EQ(run_with_bug("sender_misses_migration", run_scenario), "old");
 }
 
 TEST(MigrationTest, CrashOfAnyOfTheThreeNodesLosesNothing) {
