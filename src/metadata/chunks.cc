@@ -140,9 +140,10 @@ Task<Status> trim_chunks(MetadataShard& shard, FileChunks chunks, uint64_t offse
   });
 }
 
-Task<Result<uint64_t>> measure_size(MetadataShard& shard, FileId file, const Inode& inode) {
+Task<Result<uint64_t>> measure_size(MetadataShard& shard, FileId file, const Inode& inode,
+                                    uint64_t offset) {
   const auto shards =
-      list_chunk_shards(shard, {file, inode.chunk_limit, inode.local_range}, inode.size);
+      list_chunk_shards(shard, {file, inode.chunk_limit, inode.local_range}, offset);
   CO_ASSIGN_OR_RETURN(std::vector<uint64_t> ends,
                       co_await shard.call_shards(shards, GetDataEnd{file}));
   ends.push_back(inode.size);

@@ -24,7 +24,9 @@ bool has_remote_chunks(const Inode& inode);
 /// Erases the data from `offset` on in the shards of `chunks`, apart from the inode's.
 Task<Status> trim_chunks(MetadataShard& shard, FileChunks chunks, uint64_t offset);
 
-/// Returns the size of `file` with all stored data, published or not.
-Task<Result<uint64_t>> measure_size(MetadataShard& shard, FileId file, const Inode& inode);
+/// Returns the size of `file` with all stored data, published or not. It asks the shards of the
+/// bytes from `offset` on, which must be at most `inode.size`.
+Task<Result<uint64_t>> measure_size(MetadataShard& shard, FileId file, const Inode& inode,
+                                    uint64_t offset);
 
 }  // namespace mayfly

@@ -62,7 +62,7 @@ bool is_redundant_truncate(const AttributeChange& change, const Inode& inode) {
 Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId file) {
   CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
   if (!inode.writers.empty() && !inode.needs_trim) {
-    CO_ASSIGN_OR_RETURN(inode.size, co_await measure_size(shard, file, inode));
+    CO_ASSIGN_OR_RETURN(inode.size, co_await measure_size(shard, file, inode, inode.size));
   }
   inode.writers.clear();
   inode.is_importing = is_imported_id(file);  // The end of its import may be uncommitted.

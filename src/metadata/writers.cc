@@ -37,8 +37,9 @@ bool update_placement(Inode& inode, const std::optional<LocalRange>& requested,
 }
 
 /// Reloads `inode`, raises its size to the end of the stored data, and returns whether it grew.
-Task<Result<bool>> extend_over_chunks(MetadataShard& shard, FileId file, Inode& inode) {
-  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(shard, file, inode));
+Task<Result<bool>> extend_over_chunks(MetadataShard& shard, FileId file, Inode& inode,
+                                      uint64_t offset) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(shard, file, inode, offset));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   if (size <= inode.size || is_bug_planted("size_not_rebuilt")) co_return false;
   inode.size = size;
@@ -47,11 +48,15 @@ Task<Result<bool>> extend_over_chunks(MetadataShard& shard, FileId file, Inode& 
 }
 
 /// Keeps only the writers in `kept`. The requests that measure the size carry this node's epoch,
-/// so they also make the chunks' shards reject later writes of evicted nodes.
+/// so they also make the chunks' shards commit the pending writes of evicted nodes and reject later
+/// ones. Overwrites need that too: without a writer, the file's data is cached by version.
 Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
                           std::span<const LeasedNode> kept) {
-  CO_RETURN_IF_ERROR(co_await extend_over_chunks(shard, file, inode));
   const auto is_removed = [&](LeasedNode writer) { return !contains_node(kept, writer); };
+  const bool asks_all_shards =
+      std::ranges::any_of(inode.writers, is_removed) && !is_bug_planted("overwrites_not_fenced");
+  CO_RETURN_IF_ERROR(
+      co_await extend_over_chunks(shard, file, inode, asks_all_shards ? 0 : inode.size));
   // A removed writer may have overwritten data without publishing it.
   if (std::erase_if(inode.writers, is_removed) > 0) {
     inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
@@ -181,7 +186,8 @@ Task<Status> measure_shared_file(MetadataOperation operation, FileId file, TimeP
     co_return {};
   }
   const TimePoint start_time = shard.get_context().executor.get_time();
-  CO_ASSIGN_OR_RETURN(const bool has_grown, co_await extend_over_chunks(shard, file, inode));
+  CO_ASSIGN_OR_RETURN(const bool has_grown,
+                      co_await extend_over_chunks(shard, file, inode, inode.size));
   if (has_grown) {
     Mutation mutation;
     put_inode(mutation, file, inode);

@@ -2,6 +2,7 @@
 
 #include "fixture/test_cluster.h"
 #include "metadata/messages.h"
+#include "replication/messages.h"
 
 namespace mayfly {
 namespace {
@@ -63,6 +64,38 @@ TEST_F(BlockCacheTest, WriteOnAnotherNodeReplacesCachedBlocks) {
   contents.replace(110'000, 7, "changed");
   cluster.run_briefly();
   for (int count = 0; count < 3; ++count) expect_contents(100'000, 48'000);
+}
+
+TEST(EvictedWriterTest, OverwriteThatCommitsAfterTheEvictionLeavesNoStaleBlock) {
+  const auto run_scenario = [] {
+    TestCluster cluster(make_cache_options());
+    const TestFile file = cluster.add_file();
+    const uint64_t offset = cluster.find_chunk_offset(file.id, kOtherShard);
+    cluster.observer.store_file(file.name, "old", offset).get();
+    cluster.observer.set_attributes(file.id, {.size = 4 * offset}).get();
+    const FileHandle writer = cluster.client.open_file(file.id, kWritable).get();
+    const TestClient reader = cluster.get_client(kPrimary);
+    const FileHandle handle = reader.open_file(file.id).get();
+
+    cluster.filter_requests<Replicate>(kOtherShard.primary, FrameAction::kHold);
+    const auto write = cluster.client.write_file(writer, offset, "new");
+    cluster.run_briefly();
+    cluster.pause_and_evict(kClient);
+    std::ignore = reader.look_up(file.name);  // Ends the registration, and gets a delegation.
+    cluster.run_briefly();
+    for (int count = 0; count < 3; ++count) {
+      std::ignore = reader.read_file(handle, offset, 3);
+      cluster.run_briefly();
+    }
+    cluster.release_frames();
+    cluster.run_for(1s);
+    cluster.rejoin_node(kClient);
+    write.get();
+    cluster.client.close_file(writer).get();
+    return reader.read_file(reader.open_file(file.id).get(), offset, 3).get();
+  };
+  EXPECT_EQ(run_scenario(), "new");
+  EXPECT_EQ(run_with_bug("overwrites_not_fenced", run_scenario), "old");
 }
 
 TEST_F(BlockCacheTest, SequentialReadFindsItsDataFetchedAhead) {
