@@ -117,12 +117,23 @@ class TreeWalk {
     status_ = make_error(EINVAL, "final state: {}: {}", problem, operation.to_string());
   }
 
-  void read_directory(FileId directory) {
+  std::set<char> list_names(FileId directory) {
     std::set<char> names;
-    for (const auto& entry : execute_operation({.kind = kList, .file = directory}).entries) {
-      names.insert(entry.name.at(0));
+    const Operation& listing = execute_operation({.kind = kList, .file = directory});
+    for (const auto& entry : listing.entries) names.insert(entry.name.at(0));
+    if (!is_unimported_listing(listing)) return names;
+    // Such a directory cannot change, and the names that have arrived may lead to written files.
+    for (const Operation& lookup : history_.operations) {
+      if (lookup.kind == kLookUp && lookup.entry.directory == directory && lookup.has_succeeded() &&
+          !lookup.end.is_sole_survivor) {
+        names.insert(lookup.entry.name);
+      }
     }
-    for (const char name : names) {
+    return names;
+  }
+
+  void read_directory(FileId directory) {
+    for (const char name : list_names(directory)) {
       const Operation& lookup = execute_operation({.kind = kLookUp, .entry = {directory, name}});
       if (!lookup.has_succeeded()) continue;
       if (std::ranges::count(lookups_, lookup.file, &Operation::file) > 0) {

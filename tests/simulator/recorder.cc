@@ -57,6 +57,8 @@ Task<Status> Recorder::call_file_system(Operation& operation) {
   const auto store = std::bind_front(store_attributes, std::ref(operation));
   switch (operation.kind) {
     case kLookUp:
+      // FUSE uses the first method, and the preload library's `open` the second.
+      if (operation.start.tick % 4 < 2) co_return store(co_await files.look_up(directory, name));
       co_return store(co_await files.look_up_for_reading(directory, name));
     case kCreate:
       co_return store_handle(
