@@ -40,7 +40,7 @@ Status try_launcher(const LaunchOptions& options) {
   CommandLine command = make_launch_commands(options, executable, {"127.0.0.1", 1}).front();
   command.emplace_back("--help");
   const FileDescriptor output(::memfd_create("launcher-output", MFD_CLOEXEC));
-  ASSIGN_OR_RETURN(SpawnedProcess launcher, SpawnedProcess::start(command, {output.get()}));
+  ASSIGN_OR_RETURN(SpawnedProcess launcher, start_launcher(command, output.get()));
   const auto has_exited = [&] { return launcher.has_exited(); };
   if (!poll_until(has_exited, options.settings.deadline)) {
     launcher.send_signal(SIGTERM);

@@ -1,7 +1,16 @@
 #include "launcher/launch_commands.h"
 
+#include <array>
+#include <cstdlib>
+
 namespace mayfly {
 namespace {
+
+/// srun reads these as options. They describe the workers' tasks: in the daemons' step they
+/// conflict with --ntasks-per-node or --whole, or restrict a daemon to the cores of one worker.
+constexpr std::array kWorkerTaskVariables = {
+    "SLURM_CPUS_PER_GPU",   "SLURM_CPUS_PER_TASK", "SLURM_EXACT",       "SLURM_EXCLUSIVE",
+    "SLURM_NTASKS_PER_GPU", "SLURM_TRES_PER_TASK", "SRUN_CPUS_PER_TASK"};
 
 void append_words(CommandLine& command, const CommandLine& words) {
   command.insert(command.end(), words.begin(), words.end());
@@ -102,6 +111,14 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
   // Slurm ends all processes of a step, so detaching would gain nothing there.
   if (options.launcher == Launcher::kMpi) command.emplace_back("--detach");
   return {command};
+}
+
+Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_descriptor) {
+  const auto unset_variables = [](pid_t) {
+    for (const char* name : kWorkerTaskVariables) ::unsetenv(name);
+  };
+  return SpawnedProcess::start(
+      command, {.output_descriptor = output_descriptor, .before_exec = unset_variables});
 }
 
 }  // namespace mayfly

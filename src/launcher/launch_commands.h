@@ -27,4 +27,7 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
                                               const std::string& executable,
                                               const Address& launch_monitor);
 
+/// Starts a command of `make_launch_commands`, without Slurm's variables for the workers' tasks.
+Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_descriptor);
+
 }  // namespace mayfly

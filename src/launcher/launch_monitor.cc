@@ -66,7 +66,7 @@ class MonitorProcess {
                                  deadline);
     ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
     for (const auto& command : make_launch_commands(options_, executable, listener.address)) {
-      ASSIGN_OR_RETURN(const auto launcher, SpawnedProcess::start(command, {log_.get()}));
+      ASSIGN_OR_RETURN(const auto launcher, start_launcher(command, log_.get()));
       launchers_.push_back(launcher);
     }
     ASSIGN_OR_RETURN(NodeTable nodes, wait_for_verdict(tracker, deadline));

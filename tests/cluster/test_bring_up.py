@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from support.slurm import SlurmCluster
+from support.slurm import CPUS_PER_NODE, SlurmCluster
 from support.store import wait_for_exit
 from support.system import find_processes, wait_until
 
@@ -72,6 +72,17 @@ def test_srun_starts_one_daemon_for_each_node(store):
         assert_mounts_share_files(store.mounts)
         store.run_cli("down")
         slurm.wait_until_idle()
+
+
+def test_srun_step_has_all_cores_despite_the_variables_for_workers(store):
+    with SlurmCluster(2) as slurm:
+        slurm.run_client("salloc", "--no-shell", "--nodes=2", "--exclusive")
+        store.environment = slurm.environment | {
+            "SLURM_JOB_ID": "1", "SLURM_EXACT": "1", "SLURM_NTASKS_PER_GPU": "2",
+            "SRUN_CPUS_PER_TASK": "1"}
+        store.start(2, "--launcher", "slurm")
+        assert f" CPUs={2 * CPUS_PER_NODE} " in slurm.run_client("scontrol", "show", "step", "1.0")
+        store.run_cli("down")
 
 
 def test_daemons_with_mount_directories_of_their_own_use_them(store, daemons):
