@@ -71,6 +71,9 @@ CommandLine make_srun_command(uint32_t node_count) {
 CommandLine make_mpirun_command(uint32_t node_count) {
   // With --enable-recovery, the other ranks outlive one that dies.
   CommandLine command = {"mpirun", "--enable-recovery", "--allow-run-as-root"};
+  // Otherwise Open MPI 5 ends early: it kills one running task for each that has exited with an
+  // error. Open MPI 4 ignores this parameter.
+  append_words(command, {"--mca", "state_base_error_non_zero_exit", "0"});
   append_words(command, {"--bind-to", "none", "--stdin", "none", "-x", kSecretVariable});
   if (node_count == 0) {
     append_words(command, {"--map-by", "ppr:1:node"});
