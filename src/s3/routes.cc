@@ -44,15 +44,24 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", kService, list_buckets, "", "continuation-token max-buckets prefix"},
 });
 
+/// SDKs add these to presigned URLs by default, and S3 ignores them. The CRC is that of no bytes,
+/// because the body is unknown when the URL is signed. Any other checksum in a URL is refused.
+bool is_default_checksum_parameter(std::string_view name, std::string_view value) {
+  const std::string lower_name = to_lower_case(name);
+  return lower_name == "x-amz-checksum-mode" || lower_name == "x-amz-sdk-checksum-algorithm" ||
+         (lower_name == "x-amz-checksum-crc32" && value == "AAAAAA==");
+}
+
 bool accepts_parameters(const Route& route, const FieldMap& parameters) {
   if (!route.selector.empty() && !parameters.contains(route.selector)) return false;
   static constexpr auto kCommonNames = std::to_array<std::string_view>(
       {"x-id", "X-Amz-Algorithm", "X-Amz-Content-Sha256", "X-Amz-Credential", "X-Amz-Date",
        "X-Amz-Expires", "X-Amz-Security-Token", "X-Amz-Signature", "X-Amz-SignedHeaders"});
   return std::ranges::all_of(parameters, [&](const auto& parameter) {
-    const std::string& name = parameter.first;
+    const auto& [name, value] = parameter;
     return name == route.selector || std::ranges::count(kCommonNames, name) > 0 ||
-           std::ranges::count(split_text(route.parameters, ' '), name) > 0;
+           std::ranges::count(split_text(route.parameters, ' '), name) > 0 ||
+           is_default_checksum_parameter(name, value);
   });
 }
 
