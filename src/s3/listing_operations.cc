@@ -77,6 +77,10 @@ XmlBuilder& add_attributes(XmlBuilder& content, const Attributes& attributes) {
       .add_value("Size", attributes.size);
 }
 
+XmlBuilder& add_owner(XmlBuilder& content) {
+  return content.add_element("Owner", XmlBuilder().add_text("ID", "mayfly"));
+}
+
 /// Adds what both versions of ListObjects return. Returns the last key of a truncated page.
 Task<Result<std::optional<std::string>>> add_key_page(Call& call, std::string_view after_key,
                                                       ListingDocument& document) {
@@ -86,8 +90,10 @@ Task<Result<std::optional<std::string>>> add_key_page(Call& call, std::string_vi
   document.add_text("Name", call.target.bucket)
       .add_value("MaxKeys", query.max_count)
       .add_value("IsTruncated", page.is_truncated);
-  if (call.target.parameters.contains("list-type"))
-    document.add_value("KeyCount", page.keys.size());
+  const bool is_version_2 = call.target.parameters.contains("list-type");
+  if (is_version_2) document.add_value("KeyCount", page.keys.size());
+  const bool lists_owner =
+      !is_version_2 || call.target.parameters.get_value("fetch-owner") == "true";
   co_await RunUnlocked([&] {
     for (const auto& [key, object] : page.keys) {
       if (!object) continue;
@@ -95,6 +101,7 @@ Task<Result<std::optional<std::string>>> add_key_page(Call& call, std::string_vi
       add_attributes(content.add_text("Key", document.encode_key(key)), object->attributes)
           .add_text("ETag", object->metadata.format_etag())
           .add_text("StorageClass", "STANDARD");
+      if (lists_owner) add_owner(content);
       document.add_element("Contents", content);
     }
     for (const auto& [key, object] : page.keys) {
@@ -174,8 +181,7 @@ Task<Result<Response>> list_buckets(Call& call) {
   const EntryName after{kRootDirectory, std::string(parameters.get_value("continuation-token"))};
   CO_ASSIGN_OR_RETURN(const auto last_name,
                       co_await add_entries(call, after, document.max_count, is_listed, add_bucket));
-  document.add_element("Owner", XmlBuilder().add_text("ID", "mayfly"))
-      .add_element("Buckets", buckets);
+  add_owner(document).add_element("Buckets", buckets);
   if (last_name) document.add_text("ContinuationToken", *last_name);
   co_return document.make_response("ListAllMyBucketsResult");
 }

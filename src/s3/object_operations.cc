@@ -45,6 +45,12 @@ Result<Response> describe_object(const Call& call, const Object& object) {
   ASSIGN_OR_RETURN(const bool is_modified, evaluate_read_conditions(call.headers, "", object));
   if (!is_modified) {
     response.status = kStatusNotModified;
+    // RFC 9110, section 15.4.5: a cache renews its copy from these.
+    for (const Header& header : object.metadata.headers) {
+      if (header.name == "cache-control" || header.name == "expires") {
+        response.headers.push_back(header);
+      }
+    }
     return response;
   }
   RETURN_IF_ERROR(add_content_headers(response, object, call.target.parameters));

@@ -98,6 +98,20 @@ def test_conditional_reads(clients, bucket):
             read_object(clients[1], bucket, "k", **options)
 
 
+def test_not_modified_response_has_the_caching_headers(clients, bucket):
+    etag = clients[0].put_object(Bucket=bucket, Key="k", CacheControl="max-age=5")["ETag"]
+    with pytest.raises(ClientError, match="304") as raised:
+        read_object(clients[1], bucket, "k", IfNoneMatch=etag)
+    assert raised.value.response["ResponseMetadata"]["HTTPHeaders"]["cache-control"] == "max-age=5"
+
+
+def test_listing_names_the_owner_in_version_1_or_on_request(clients, bucket):
+    clients[0].put_object(Bucket=bucket, Key="k")
+    pages = [clients[1].list_objects(Bucket=bucket), clients[1].list_objects_v2(Bucket=bucket),
+             clients[1].list_objects_v2(Bucket=bucket, FetchOwner=True)]
+    assert ["Owner" in page["Contents"][0] for page in pages] == [True, False, True]
+
+
 def create_client_with_headers(store, rank, headers):
     """Each request gets the current `headers`. Debian's boto3 predates conditional writes."""
     client = create_client(store, rank)
