@@ -11,7 +11,4 @@ namespace mayfly {
 std::unique_ptr<FileSystem> create_cluster_file_system(Client& client, Duration io_timeout,
                                                        std::optional<LeaseId> required_lease = {});
 
-/// Serves other nodes' calls to `client`, and registers its open files again whenever it rejoins.
-void start_client(Client& client);
-
 }  // namespace mayfly

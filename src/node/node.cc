@@ -2,6 +2,7 @@
 
 #include "fs/block_cache.h"
 #include "fs/cache_lending.h"
+#include "fs/client_startup.h"
 #include "fs/cluster_file_system.h"
 #include "fs/import_control.h"
 #include "metadata/metadata_service.h"

@@ -1,0 +1,45 @@
+#include "fs/client_startup.h"
+
+#include "base/planted_bug.h"
+#include "fs/locks.h"
+
+namespace mayfly {
+namespace {
+
+Task<Status> restore_hold(Client& client, FileRef file, LeaseId lease) {
+  co_return co_await retry_operation(
+      client.node, {.required_lease = lease},
+      [&](RequestScope scope) { return hold_file(client, *file, scope); });
+}
+
+void restore_holds(Client& client) {
+  if (is_bug_planted("holds_not_restored")) return;
+  const LeaseId lease = client.node.membership.get_lease_id();
+  for (FileRef& file : client.cache.get_files_in_use()) {
+    client.node.executor.spawn(discard_status(restore_hold(client, std::move(file), lease)));
+  }
+}
+
+/// A sole survivor opens files without a hold, and keeps its lease id if the other node returns.
+Task<> restore_holds_after_sole_survival(Client& client) {
+  Membership& membership = client.node.membership;
+  while (true) {
+    const bool was_sole_survivor = membership.is_sole_survivor();
+    co_await membership.get_change_condition().wait();
+    if (was_sole_survivor && !membership.is_sole_survivor()) restore_holds(client);
+  }
+}
+
+}  // namespace
+
+void start_client(Client& client) {
+  client.node.endpoint.handle_calls<AwaitUnlock>(
+      [&client](CallContext&, AwaitUnlock request) { return serve_await_unlock(client, request); });
+  client.node.membership.add_observer([&client](const ViewChange&, std::span<const ShardId>) {
+    const LeaseId lease = client.node.membership.get_lease_id();
+    if (lease.value == client.node.get_epoch().value) restore_holds(client);
+  });
+  client.node.executor.spawn(restore_holds_after_sole_survival(client));
+}
+
+}  // namespace mayfly
