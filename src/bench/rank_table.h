@@ -32,8 +32,6 @@ class RankTable {
     return nodes_[node_index].directory;
   }
 
-  std::optional<uint64_t> get_lost_node() const { return lost_node_; }
-
   /// Spreads the node's ranks over the other nodes. Idempotent. Fails if another node is lost
   /// already, or if there is no other.
   Status mark_node_lost(uint64_t node_index);

@@ -106,8 +106,8 @@ class DataServer {
                           {.host_indexes = options_.roster.host_indexes,
                            .shard_count = layout.shard_count,
                            .incarnation = options_.incarnation,
-                           .exited_predecessor = options_.exited_predecessor,
                            .address = options_.transport_listener.address.to_string(),
+                           .exited_predecessor = options_.exited_predecessor,
                            .startup_grace = options_.settings.deadline,
                            .is_healthy = [this] { return !store_->is_disk_hung(kDiskTimeout); }});
     membership_->add_observer([this](const auto&...) { count_reprotected_shards(); });

@@ -10,8 +10,6 @@ namespace mayfly {
 struct Caller {
   uid_t user = 0;
   pid_t thread = 0;
-
-  bool is_root() const { return user == 0; }
 };
 
 /// Returns EACCES unless the mode grants `access`, a mask of R_OK, W_OK and X_OK. The kernel admits
