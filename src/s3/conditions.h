@@ -2,6 +2,7 @@
 
 // Conditional and range requests (RFC 9110).
 
+#include "base/byte_range.h"
 #include "s3/object.h"
 
 namespace mayfly::s3 {
@@ -24,13 +25,6 @@ struct WriteConditions {
 
 /// The result refers to `headers`.
 Result<WriteConditions> parse_write_conditions(const FieldMap& headers);
-
-struct ByteRange {
-  uint64_t begin = 0;
-  uint64_t end = 0;
-
-  friend bool operator==(const ByteRange&, const ByteRange&) = default;
-};
 
 /// Returns the part of `size` bytes that the header Range selects. Returns nothing unless `text` is
 /// a single well-formed range, and fails with InvalidRange if it selects no byte.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_range.h"
 #include "base/result.h"
 
 namespace mayfly {
@@ -43,14 +44,6 @@ struct ArchiveAttributes {
     return type == other.type && preserved == other.preserved && size == other.size &&
            ctime_ns == other.ctime_ns;
   }
-};
-
-/// The file offsets from `begin` up to but excluding `end`.
-struct ByteRange {
-  uint64_t begin = 0;
-  uint64_t end = 0;
-
-  uint64_t get_length() const { return end - begin; }
 };
 
 /// An open regular file of an `Archive`. Its destructor closes it, and may block.
