@@ -58,7 +58,7 @@ std::optional<int> PrivateDescriptor::find_next(int minimum) {
   return lowest;
 }
 
-bool PrivateDescriptor::vacate_number(int descriptor) {
+bool PrivateDescriptor::release_number(int descriptor) {
   for (PrivateDescriptor& candidate : registry.get_descriptors()) {
     if (candidate.number_ != descriptor) continue;
     const std::lock_guard lock(candidate.mutex_);

@@ -36,7 +36,7 @@ class PrivateDescriptor {
 
   /// Moves the private descriptor, if any, that has the number `descriptor`, which the caller then
   /// replaces. Returns false if no other number is free.
-  static bool vacate_number(int descriptor);
+  static bool release_number(int descriptor);
 
   /// Closes all of them, in the child of a fork.
   static void close_inherited();

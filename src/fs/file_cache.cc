@@ -31,7 +31,7 @@ bool PendingGrant::is_valid_for(FileId file) const {
          is_bug_planted("overtaken_grant_used");
 }
 
-void PendingGrant::note_recall(FileId file) {
+void PendingGrant::record_recall(FileId file) {
   is_void_ = is_void_ || recalled_files_.size() == kMaxNotedRecalls;
   if (!is_void_) recalled_files_.push_back(file);
 }
@@ -227,7 +227,7 @@ void FileCache::end_hold(FileState& file) {
 
 void FileCache::take_back(FileId id, ShardId shard, bool ends_hold) {
   for (PendingGrant& pending : pending_grants_) {
-    if (pending.shard_ == shard) pending.note_recall(id);
+    if (pending.shard_ == shard) pending.record_recall(id);
   }
   const FileRef file = get_file(id);
   if (file->name && get_entry_shard(context_.layout, *file->name) == shard) drop_name(*file);

@@ -40,7 +40,7 @@ class PendingGrant : public ListHook {
  private:
   friend class FileCache;
 
-  void note_recall(FileId file);
+  void record_recall(FileId file);
 
   FileCache& cache_;
   const ShardId shard_;

@@ -89,7 +89,7 @@ void FuseChannel::wait_for_request() {
 }
 
 void FuseChannel::read_request() {
-  IoThread::note_request();
+  IoThread::record_request();
   const std::shared_ptr<std::byte> buffer = acquire_buffer();
   if (!buffer) return executor_.post([this] { executor_.spawn(detect_stall()); });
   const ssize_t size = ::read(device_, buffer.get(), kBufferSize);

@@ -52,7 +52,7 @@ void Session::receive_doorbell() {
 
 bool Session::poll_events() {
   if (!is_polled_ || header_.submitted_slots == 0) return false;
-  IoThread::note_request();
+  IoThread::record_request();
   executor_.post([this, slots = header_.submitted_slots.exchange(0)] { start_requests(slots); });
   return true;
 }

@@ -34,7 +34,7 @@ std::optional<Mutation> add_entry_shards(const Layout& layout, FileId directory,
 Error refuse_removal_during_import(MetadataShard& shard, FileId directory) {
   const std::optional<Import> import = load_import(shard.get_store(), directory);
   if (import && import->has_failed) return {EIO, "the stage-in of the directory has failed"};
-  shard.get_imports().demand_part({directory});
+  shard.get_imports().request_part({directory});
   return {kConflict};
 }
 

@@ -24,7 +24,7 @@ void ImportScheduler::start_background_imports() {
   start_queue(FileType::kRegular, files_, importer_.background_chunks);
 }
 
-void ImportScheduler::demand_part(const ImportPart& part) {
+void ImportScheduler::request_part(const ImportPart& part) {
   const auto found = steps_.find(part);
   if (found == steps_.end()) return start_step(part, true, {});
   found->second->is_demanded = true;
@@ -35,7 +35,7 @@ void ImportScheduler::demand_part(const ImportPart& part) {
 }
 
 Task<Result<bool>> ImportScheduler::await_part(ImportPart part) {
-  demand_part(part);
+  request_part(part);
   const auto found = steps_.find(part);
   if (found == steps_.end()) co_return Error{kNotServing};  // Only then does a step end at once.
   const std::shared_ptr<Step> step = found->second;
@@ -48,7 +48,7 @@ Task<> ImportScheduler::drain_steps(FileId file) {
   while (!is_bug_planted("import_skips_drain")) {
     const std::vector<ImportPart> parts = list_running_parts(file);
     if (parts.empty()) co_return;
-    for (const ImportPart& part : parts) demand_part(part);
+    for (const ImportPart& part : parts) request_part(part);
     const TimePoint deadline = shard_.get_context().executor.get_time() + kMaxWaitTime;
     co_await steps_.at(parts.back())->finished.wait(deadline);
   }

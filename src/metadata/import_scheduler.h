@@ -21,7 +21,7 @@ class ImportScheduler {
   void start_background_imports();
 
   /// Starts the import of `part`, or ends its background priority.
-  void demand_part(const ImportPart& part);
+  void request_part(const ImportPart& part);
 
   /// Fails with EIO if `part` never will. A name counts as missing until its directory has arrived.
   Result<bool> has_part_arrived(const ImportPart& part) const;

@@ -49,7 +49,7 @@ int duplicate_to_number(int source, int target, auto duplicate) {
   const auto operation = [&] {
     if (PrivateDescriptor::is_private(source) || ::fcntl(source, F_GETFD) < 0) return -EBADF;
     if (source == target) return kUseMount;
-    if (!PrivateDescriptor::vacate_number(target)) return -EMFILE;
+    if (!PrivateDescriptor::release_number(target)) return -EMFILE;
     release_descriptor(target);
     return add_duplicate(source, duplicate);
   };

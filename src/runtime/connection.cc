@@ -33,7 +33,7 @@ Callback Connection::bind_method(Status (Connection::*method)()) {
 
 void Connection::close_on_error(const Status& status) {
   if (status) return;
-  // Only an authenticated peer can cause EBADMSG, so a stranger cannot fill the log.
+  // Only an authenticated peer can cause EBADMSG, so no other client can fill the log.
   spdlog::log(status.get_code() == EBADMSG ? spdlog::level::warn : spdlog::level::debug,
               "Closing connection {}: {}", id_, status.get_error().to_string());
   close();
@@ -240,7 +240,7 @@ Status Connection::parse_input(std::span<const std::byte> input) {
     }
   }
   if (frames.empty()) return {};
-  if (key_.channel != Channel::kControl) IoThread::note_request();
+  if (key_.channel != Channel::kControl) IoThread::record_request();
   // One entry into the executor for all frames, so that their replies leave in one batch.
   owner_.get_executor().run_callback([this, &frames] {
     for (Frame& frame : frames) owner_.handle_frame(*this, std::move(frame));

@@ -25,7 +25,7 @@ struct ConnectionIdentity {
 
 /// Mutual challenge-response authentication on a non-blocking socket (docs/wire-format.md).
 ///
-/// The client proves itself first, so a stranger who connects obtains no MAC against which to test
+/// The client proves itself first, so one without the secret obtains no MAC against which to test
 /// guesses of the secret. Not thread-safe; `secret` must outlive it.
 class Handshake {
  public:

@@ -71,7 +71,7 @@ IoThread::~IoThread() { stop(); }
 
 IoThread* IoThread::get_current() { return current_thread; }
 
-void IoThread::note_request() { has_new_request = true; }
+void IoThread::record_request() { has_new_request = true; }
 
 void IoThread::post(Callback callback) {
   const std::lock_guard lock(state_->mutex);

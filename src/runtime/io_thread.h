@@ -34,7 +34,7 @@ class IoThread {
 
   /// Makes the calling I/O thread poll for a while. Timers and lease traffic do not call it, so
   /// that an idle daemon sleeps.
-  static void note_request();
+  static void record_request();
 
   /// Runs `callback` on this thread, never inside the call. Drops it if the thread has stopped.
   void post(Callback callback);

@@ -101,7 +101,7 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   }
 
   void add_incoming_connection(FileDescriptor socket) {
-    // Closing the oldest, not refusing the newest, keeps silent strangers from excluding peers.
+    // Closing the oldest, not refusing the newest, keeps silent clients from excluding peers.
     if (unauthenticated_.size() >= options_.count_sockets() / 2 + kSpareHandshakeCount) {
       close_connection(std::move(unauthenticated_.extract(unauthenticated_.begin()).mapped()));
     }

@@ -12,7 +12,7 @@ constexpr Duration kUpdateInterval = 200ms;
 // Ticks, unlike the clock, stand still while the whole batch job is suspended.
 constexpr size_t kMaxUnpolledTickCount = 60s / kCancellationPollInterval;
 /// A job that ends sooner than this needs no estimate of the time left.
-constexpr size_t kSurveyStartTick = 1s / kCancellationPollInterval;
+constexpr size_t kMeasureStartTick = 1s / kCancellationPollInterval;
 constexpr size_t kMaxPassCount = 2;
 
 }  // namespace
@@ -45,7 +45,7 @@ Task<Result<JobUpdate>> CoordinatedJob::poll_update() {
 
 Task<> CoordinatedJob::supervise_job() {
   Scheduler& scheduler = worker_.get_scheduler();
-  const AttemptId survey_attempt{environment_.executor.get_random()};
+  const AttemptId measuring_attempt{environment_.executor.get_random()};
   TaskGroup tasks(environment_.executor);
   scheduler.register_attempt(root_);
   tasks.spawn(run_job());
@@ -53,16 +53,16 @@ Task<> CoordinatedJob::supervise_job() {
   size_t tick_count = 0;
   while (!outcome_ && root_.check_active() && !is_cancellation_requested_ &&
          ++unpolled_tick_count_ < kMaxUnpolledTickCount) {
-    if (is_polled_ && shows_progress && ++tick_count == kSurveyStartTick) {
-      tasks.spawn(count_files(survey_attempt));
+    if (is_polled_ && shows_progress && ++tick_count == kMeasureStartTick) {
+      tasks.spawn(count_files(measuring_attempt));
     }
     co_await finished_.wait(environment_.executor.get_time() + kCancellationPollInterval);
   }
   if (!outcome_ || !*outcome_) {
     root_.mark_revoked();
     tasks.spawn(scheduler.revoke_attempt(root_, root_.get_id()));
-  } else if (tick_count >= kSurveyStartTick && !progress_.total_file_count) {
-    tasks.spawn(scheduler.revoke_attempt(root_, survey_attempt));
+  } else if (tick_count >= kMeasureStartTick && !progress_.total_file_count) {
+    tasks.spawn(scheduler.revoke_attempt(root_, measuring_attempt));
   }
   polled_.notify_all();
   std::ignore = co_await tasks.join();
@@ -111,7 +111,7 @@ Task<Result<Totals>> CoordinatedJob::stage_out_tree() {
     // A listing is no snapshot: the walk misses a file that is renamed into a part that it has
     // passed. A second listing of the whole tree exposes that.
     CO_ASSIGN_OR_RETURN(const Totals current,
-                        co_await survey_tree({environment_.executor.get_random()}));
+                        co_await measure_tree({environment_.executor.get_random()}));
     if (current.tree_digest == totals.tree_digest) co_return totals;
     if (pass_count == kMaxPassCount) {
       events_.emplace_back(
@@ -124,18 +124,18 @@ Task<Result<Totals>> CoordinatedJob::stage_out_tree() {
   }
 }
 
-Task<Result<Totals>> CoordinatedJob::survey_tree(AttemptId survey_attempt) {
+Task<Result<Totals>> CoordinatedJob::measure_tree(AttemptId measuring_attempt) {
   CO_RETURN_IF_ERROR(root_.check_active());
   Job job = root_.get_job();
-  job.mode = JobMode::kSurvey;
-  Attempt attempt(environment_, std::move(job), {root_.get_id(), survey_attempt});
+  job.mode = JobMode::kMeasure;
+  Attempt attempt(environment_, std::move(job), {root_.get_id(), measuring_attempt});
   worker_.get_scheduler().register_attempt(attempt);
   co_return co_await worker_.walk_root_directory(attempt, selected_paths_);
 }
 
 // The copying walk lists only slightly ahead of the copies, so it learns the total too late.
-Task<Status> CoordinatedJob::count_files(AttemptId survey_attempt) {
-  CO_ASSIGN_OR_RETURN(const Totals totals, co_await survey_tree(survey_attempt));
+Task<Status> CoordinatedJob::count_files(AttemptId measuring_attempt) {
+  CO_ASSIGN_OR_RETURN(const Totals totals, co_await measure_tree(measuring_attempt));
   progress_.total_file_count = totals.found_file_count;
   co_return {};
 }

@@ -26,8 +26,8 @@ class CoordinatedJob {
   Task<Status> run_job();
   Task<Result<Totals>> run_phases();
   Task<Result<Totals>> stage_out_tree();
-  Task<Result<Totals>> survey_tree(AttemptId survey_attempt);
-  Task<Status> count_files(AttemptId survey_attempt);
+  Task<Result<Totals>> measure_tree(AttemptId measuring_attempt);
+  Task<Status> count_files(AttemptId measuring_attempt);
   Task<Status> accept_events(NodeId sender, PublishEvents request);
 
   const StagingEnvironment& environment_;

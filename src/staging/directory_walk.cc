@@ -124,7 +124,7 @@ class DirectoryWalk {
     ++(is_directory ? totals_.found_directory_count : totals_.found_file_count);
     if (is_directory)
       co_return co_await start_subdirectory(std::move(path), std::move(selected_paths));
-    if (mode_ != JobMode::kSurvey) pending_files_.push_back(std::move(entry));
+    if (mode_ != JobMode::kMeasure) pending_files_.push_back(std::move(entry));
     if (pending_files_.size() >= context_.page_size) co_await send_pending_files();
   }
 

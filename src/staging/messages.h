@@ -28,7 +28,7 @@ enum class JobMode : uint8_t {
   kCopy,
   kDryRun,   ///< Reports what `kCopy` would copy, and changes nothing.
   kPrecopy,  ///< A background pass of stage-out (see staging/precopy.h). It reports nothing.
-  kSurvey,   ///< Lists and counts the source, but copies and reports nothing.
+  kMeasure,  ///< Lists and counts the source, but copies and reports nothing.
 };
 
 struct Job {
@@ -38,7 +38,7 @@ struct Job {
   LeaseId coordinator_lease;
   JobMode mode = JobMode::kCopy;
 
-  bool is_valid() const { return mode <= JobMode::kSurvey; }
+  bool is_valid() const { return mode <= JobMode::kMeasure; }
 };
 
 /// Copies a directory and what is selected below it.

@@ -20,7 +20,7 @@ struct OpenJob {
   JobMode mode = JobMode::kCopy;
   std::vector<std::string> selected_paths = {""};  ///< As in `DirectoryWork`.
 
-  bool is_valid() const { return mode <= JobMode::kSurvey; }
+  bool is_valid() const { return mode <= JobMode::kMeasure; }
 };
 
 struct JobUpdate {

@@ -179,7 +179,7 @@ class StageOutDirectory final : public DirectoryCopier {
   const DirectoryWork& work_;
   const std::string archive_path_;
   /// Each file is copied by its primary, so a listing node by node would leave most nodes idle.
-  DirectoryCursor cursor_{.interleaves_nodes = attempt_.get_job().mode != JobMode::kSurvey};
+  DirectoryCursor cursor_{.interleaves_nodes = attempt_.get_job().mode != JobMode::kMeasure};
   PreservedAttributes attributes_;
   std::multimap<uint64_t, TemporaryName> foreign_temporaries_;  ///< By name hash.
   Status unlink_status_;  ///< A temporary file that remains could still be renamed.

@@ -195,8 +195,8 @@ def test_bad_option_is_named(store, options, expected_code, expected_message):
 def test_wrong_secret_is_named(store, daemons, tmp_path):
     (tmp_path / "wrong").write_text("not the secret of this job")
     supervisors = [daemons.spawn_rank(rank, "--deadline", "3s") for rank in range(3)]
-    stranger = daemons.spawn_rank(3, "--secret-file", tmp_path / "wrong")
-    assert "secret" in wait_for_exit(stranger, 1).stderr
+    unauthenticated_rank = daemons.spawn_rank(3, "--secret-file", tmp_path / "wrong")
+    assert "secret" in wait_for_exit(unauthenticated_rank, 1).stderr
     for supervisor in supervisors:
         assert "a wrong secret was presented for rank 3" in wait_for_exit(supervisor, 1).stderr
     store.assert_nothing_left()

@@ -60,8 +60,8 @@ def test_wrong_secret_cannot_control_or_join_a_store(store, daemons, tmp_path):
     shutil.copytree(store.state_directory, copy, ignore=shutil.ignore_patterns("mnt", "*.cleanup"))
     (copy / "store.key").write_text("not the secret of this job")
 
-    stranger = daemons.spawn_rank(1, "--secret-file", copy / "store.key")
-    assert "secret" in wait_for_exit(stranger, 1).stderr
+    unauthenticated_rank = daemons.spawn_rank(1, "--secret-file", copy / "store.key")
+    assert "secret" in wait_for_exit(unauthenticated_rank, 1).stderr
     for command in (["status"], ["stage-out", "/", tmp_path / "archive"]):
         assert "secret" in store.run_cli(*command, "--state-dir", copy, expected_code=1).stderr
     store.run_cli("down", "--state-dir", copy)

@@ -199,16 +199,16 @@ TEST_F(RendezvousTest, RankWithWrongSecretIsNamedAtTheDeadline) {
   EXPECT_THAT(run_scripts(), ElementsAre(expected, expected, HasSubstr("secrets differ")));
 }
 
-TEST_F(RendezvousTest, StrangersDoNotFailBringUp) {
+TEST_F(RendezvousTest, UnauthenticatedClientsDoNotFailBringUp) {
   create_scripts(2);
   auto server = std::async(std::launch::async, run_script, scripts[0], std::move(listener.socket));
   std::deque<RawConnection> silent_connections;
   while (silent_connections.size() < 100) silent_connections.emplace_back(listener.address);
   EXPECT_TRUE(silent_connections.front().wait_until_closed());
   RawConnection(listener.address).send_all(std::string(200, 'x'));
-  RankScript stranger = scripts[1];
-  stranger.secret = Secret::generate();
-  EXPECT_EQ(run_script(stranger, FileDescriptor()).get_code(), EACCES);
+  RankScript unauthenticated_rank = scripts[1];
+  unauthenticated_rank.secret = Secret::generate();
+  EXPECT_EQ(run_script(unauthenticated_rank, FileDescriptor()).get_code(), EACCES);
   EXPECT_TRUE(run_script(scripts[1], FileDescriptor()));
   EXPECT_TRUE(server.get());
 }

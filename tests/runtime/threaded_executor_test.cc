@@ -35,7 +35,7 @@ Task<Result<int>> return_after(Duration delay, int value) {
 TEST(IoThreadTest, PollsASourceAndReleasesItBeforeSleeping) {
   struct Source : PolledSource {
     bool poll_events() override {
-      if (++poll_count < 100) IoThread::note_request();
+      if (++poll_count < 100) IoThread::record_request();
       return poll_count < 100;
     }
     void end_polling() override { final_poll_count.set_value(poll_count); }
@@ -47,7 +47,7 @@ TEST(IoThreadTest, PollsASourceAndReleasesItBeforeSleeping) {
   std::future<int> poll_count = source->final_poll_count.get_future();
   const std::unique_ptr<IoThread> thread = *IoThread::create(1ms);
   thread->post([&] {
-    IoThread::note_request();
+    IoThread::record_request();
     thread->poll_until_idle(source);
   });
   EXPECT_GE(poll_count.get(), 100);

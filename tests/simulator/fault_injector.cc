@@ -54,7 +54,7 @@ void FaultInjector::schedule_faults(Duration period) {
 }
 
 void FaultInjector::handle_new_view() {
-  note_excess_faults();
+  record_excess_faults();
   if (remaining_view_faults_ == 0 || simulation_.draw_bool(0.6)) return;
   --remaining_view_faults_;
   // The primary of a syncing shard holds its only complete copy.
@@ -167,7 +167,7 @@ void FaultInjector::crash_node(NodeId node) {
   }
   has_crashed_ = true;
   cluster_.crash_node(node, simulation_.draw_bool(0.5));
-  note_excess_faults();  // The node may have been the only one to know the latest view.
+  record_excess_faults();  // The node may have been the only one to know the latest view.
   std::string description = fmt::format("{}crash of node {}", is_tolerable ? "" : "excess ", node);
   if (!scenario_.allows_excess_crashes && simulation_.draw_bool(0.25)) {
     spdlog::info("fault: permanent {}", description);
@@ -192,7 +192,7 @@ void FaultInjector::damage_disk() {
     history_.may_have_corrupt_blocks = true;
   }
   is_disk_failing_ = true;
-  note_excess_faults();
+  record_excess_faults();
   schedule_repair(fmt::format("disk errors on node {}", node), [this, node] {
     is_disk_failing_ = false;
     if (cluster_.is_alive(node)) cluster_.get_node(node).get_disk().set_faults({});
@@ -208,7 +208,7 @@ void FaultInjector::start_migration() {
   node.get_executor().post([&node, step] { node.get_membership().propose_migration_step(step); });
 }
 
-void FaultInjector::note_excess_faults() {
+void FaultInjector::record_excess_faults() {
   const View& view = cluster_.get_latest_view();
   const bool has_two_members = view.get_member_count() == 2;
   // A node may crash just after the leader has chosen it as one of the last two members.

@@ -40,7 +40,7 @@ class FaultInjector {
   /// The rebalancer alone would rarely start a migration while clients are active.
   void start_migration();
 
-  void note_excess_faults();
+  void record_excess_faults();
   bool has_dead_member() const;
 
   /// Returns whether the store must survive a crash of `node` now without losing anything.
