@@ -51,7 +51,7 @@ Task<Result<Piece>> ObjectReader::read_piece() {
 
 Task<> ObjectReader::fetch_piece(Context& context, FileHandle handle, ByteRange range,
                                  std::shared_ptr<PendingPiece> pending) {
-  const uint64_t length = range.end - range.begin;
+  const uint64_t length = range.get_length();
   // This credit replaces the file system's, for which the mount would wait on a slow client.
   Credit credit = co_await context.buffer_memory.acquire(length);
   if (pending.use_count() == 1) co_return;  // The reader has discarded it.

@@ -78,8 +78,8 @@ Task<Status> send_response(HttpConnection& connection, Response response, bool o
   const std::string text =
       response.document.empty() ? "" : std::string(kXmlDeclaration) + response.document;
   const ByteRange range = response.range;
-  std::string header = connection.format_header(response.status, response.headers,
-                                                text.size() + range.end - range.begin);
+  std::string header =
+      connection.format_header(response.status, response.headers, text.size() + range.get_length());
   if (omits_body) co_return co_await connection.send_text(std::move(header));
   if (range.begin == range.end) co_return co_await connection.send_text(std::move(header) + text);
   for (ObjectReader& reader = *response.content; !reader.is_complete();) {
