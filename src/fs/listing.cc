@@ -1,6 +1,7 @@
 #include "fs/listing.h"
 
 #include <algorithm>
+#include <map>
 
 namespace mayfly {
 namespace {
@@ -17,11 +18,13 @@ Task<Result<ListingPage>> fetch_entry_shards(Client& client, FileId directory, R
       const GetDirectory::Reply reply,
       co_await client.shards.call(get_inode_shard(directory), GetDirectory{directory}, scope));
   ListingPage page{.is_spread = reply.entry_shards.is_all};
-  for (const ShardId shard : reply.entry_shards.shards) page.unfinished.push_back({shard});
   // Shards with the same first primary are likely to share a message.
-  std::ranges::stable_sort(page.unfinished, {}, [&](const ShardPosition& position) {
-    return position.shard.value % client.node.get_view().get_node_count();
-  });
+  const uint32_t node_count = client.node.get_view().get_node_count();
+  std::multimap<uint32_t, ShardId> shards_by_node;
+  for (const ShardId shard : reply.entry_shards.shards) {
+    shards_by_node.emplace(shard.value % node_count, shard);
+  }
+  for (const auto& [node, shard] : shards_by_node) page.unfinished.push_back({shard});
   co_return page;
 }
 

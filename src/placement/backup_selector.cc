@@ -38,11 +38,13 @@ NodeId BackupSelector::select_node(NodeId primary, std::span<const CopyId> fallb
 std::vector<NodeId> BackupSelector::rank_nodes(NodeId primary,
                                                std::span<const CopyId> fallback_copies) const {
   std::vector<NodeId> nodes;
-  for (const Candidate& candidate : candidates_) {
-    if (candidate.node != primary) nodes.push_back(candidate.node);
+  for (const Conflict conflict : {Conflict::kNone, Conflict::kSameHost, Conflict::kFallbackCopy}) {
+    for (const Candidate& candidate : candidates_) {
+      if (find_conflict(candidate.node, primary, fallback_copies) == conflict) {
+        nodes.push_back(candidate.node);
+      }
+    }
   }
-  std::ranges::stable_sort(
-      nodes, {}, [&](NodeId node) { return find_conflict(node, primary, fallback_copies); });
   return nodes;
 }
 
