@@ -10,7 +10,6 @@ import errno
 import itertools
 import json
 import os
-import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from tools.fault_cluster.cluster import MIB
+from tools.fault_cluster.node import read_resident_bytes
 
 from .local_store import count_requests, get_status, run_job
 
@@ -90,8 +90,7 @@ def count_listing_requests(mount: str, entry_count: int, process_count: int) -> 
 
 
 def measure_process(pid: int) -> dict[str, float]:
-    (peak_kib,) = re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
-    return {"peak_resident_mib": round(int(peak_kib) / 1024, 1),
+    return {"peak_resident_mib": round(read_resident_bytes(pid, "VmHWM") / MIB, 1),
             "descriptors": len(os.listdir(f"/proc/{pid}/fd"))}
 
 

@@ -4,18 +4,18 @@ Run it as the command of a local store:
     mayfly run --launcher local --nodes 8 --memory 4G -- python3 -m benchmarks.overheads
 """
 
-import json
 import multiprocessing
 import os
 import statistics
-import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from tools.fault_cluster.cluster import EXECUTABLE, MIB
+from tools.fault_cluster.cluster import MIB
+
+from .local_store import get_status
 
 IDLE_SECONDS = 5
 BULK_FILE_MIB = 256
@@ -87,8 +87,7 @@ def read_processor_seconds(pids: list[int]) -> float:
 
 
 def measure_processor_time(pool: ProcessPoolExecutor, ranks: range) -> None:
-    status = json.loads(subprocess.check_output([EXECUTABLE, "status", "--json"]))
-    pids = [node["pid"] for node in status["nodes"]]
+    pids = [node["pid"] for node in get_status()["nodes"]]
     for name, transfer in [("written", write_bulk_file), ("read", read_bulk_file)]:
         start_seconds = read_processor_seconds(pids)
         list(pool.map(transfer, ranks))

@@ -7,9 +7,9 @@ from collections import defaultdict
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from .comparison.__main__ import print_table
 from .comparison.hardware import FIO_FILE_MIB, measure_disk
 from .comparison.settings import Metrics
+from .comparison.table import print_table
 
 PROCESS_COUNT = 16
 FILE_MIB = 512

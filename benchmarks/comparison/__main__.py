@@ -2,7 +2,6 @@
 
 import argparse
 import shutil
-import statistics
 import subprocess
 import sys
 import time
@@ -15,6 +14,7 @@ from .hardware import measure_disk, measure_tcp
 from .measurement import MAYFLY_SYSTEMS, measure_system
 from .peers import PEERS
 from .settings import RANKS_PER_NODE, Metrics, Settings
+from .table import print_table
 
 SYSTEMS = (*MAYFLY_SYSTEMS, *PEERS)
 WORKLOADS = ("hardware", "first-write", "operations", "main-job", "main-job-3x")
@@ -74,23 +74,6 @@ def run_round(arguments: argparse.Namespace, workload: str,
                     print(f"{workload} failed on {system} with seed {seed}:\n"
                           f"{error.stderr.decode(errors='replace')}", file=sys.stderr)
                     yield system, {}
-
-
-def format_cell(values: list[float]) -> str:
-    if not values:
-        return ""
-    median = statistics.median(values)
-    digits = 0 if median >= 100 else 1 if median >= 10 else 2
-    return f"{median:.{digits}f} ({min(values):.{digits}f}-{max(values):.{digits}f})"
-
-
-def print_table(workload: str, runs: dict[str, list[Metrics]]) -> None:
-    """Prints each metric's median and range as Markdown."""
-    print(f"\n| {workload} | {' | '.join(runs)} |\n|{'---|' * (len(runs) + 1)}")
-    for name in dict.fromkeys(name for column in runs.values() for run in column for name in run):
-        cells = [format_cell([run[name] for run in column if name in run])
-                 for column in runs.values()]
-        print(f"| {name} | {' | '.join(cells)} |", flush=True)
 
 
 def main() -> int:

@@ -17,10 +17,10 @@ from urllib.request import ProxyHandler, build_opener
 
 from tools.fault_cluster.polling import wait_until
 
-from .__main__ import print_table
 from .measurement import RUN_TIMEOUT_SECONDS, UNSHARE
 from .peers import mount_tmpfs, run_command, start_server, wait_for_port
 from .settings import MIB, Metrics
+from .table import print_table
 
 # Each workload's object size, client count and objects for each client.
 WORKLOADS = {"4 KiB, 16": (4096, 16, 1000), "4 KiB, 64": (4096, 64, 250),

@@ -8,8 +8,8 @@ from collections import defaultdict
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from benchmarks.comparison.__main__ import print_table
 from benchmarks.comparison.settings import Metrics, Settings
+from benchmarks.comparison.table import print_table
 
 from .copy_rates import measure_capped, measure_uncapped
 from .whole_run import MODES, measure_whole_run

@@ -2,7 +2,6 @@
 
 import math
 import os
-import re
 import signal
 import statistics
 import time
@@ -11,9 +10,9 @@ from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, NamedTuple
 
+from tools.fault_cluster.node import ResidentField, read_resident_bytes
 from tools.promise_checker.history import Kind, Operation
 from tools.promise_checker.workloads.own_files import NewFiles
 
@@ -102,14 +101,13 @@ def get_nodes(store: Store) -> Any:
     return store.hosts.all_gather(store.get_status()["nodes"] if store.hosts.index == 0 else 0)[0]
 
 
-def report_resident_memory(store: Store, name: str, nodes: Any, field: str) -> float:
+def report_resident_memory(store: Store, name: str, nodes: Any, field: ResidentField) -> float:
     """Collective. Reports `field` of /proc/PID/status over --memory, and returns the maximum."""
     local_fractions = []
     for node in nodes:
         if node["rank"] in store.local_ranks:
-            text = Path(f"/proc/{node['pid']}/status").read_text()
-            kib_count = int(re.findall(rf"{field}:\s*(\d+) kB", text)[0])
-            local_fractions.append(1024 * kib_count / node["memory_limit_bytes"])
+            resident_bytes = read_resident_bytes(node["pid"], field)
+            local_fractions.append(resident_bytes / node["memory_limit_bytes"])
     fractions: list[float] = sum(store.hosts.all_gather(local_fractions), [])
     report_measurement(store.hosts, name, mean=statistics.fmean(fractions), max=max(fractions))
     return max(fractions)

@@ -8,10 +8,9 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from support.manual_daemons import wait_until_ready
+from support.posix import MIB
 from support.store import wait_for_exit
 from support.system import wait_until
-
-MIB = 1 << 20
 
 
 def read_metrics(store):

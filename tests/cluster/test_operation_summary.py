@@ -7,9 +7,8 @@ from xml.etree import ElementTree
 
 import pytest
 
+from support.posix import MIB
 from support.store import wait_for_exit
-
-MIB = 1 << 20
 
 
 @pytest.fixture

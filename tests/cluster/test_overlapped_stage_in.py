@@ -6,22 +6,20 @@ import os
 import random
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
+from support.posix import MIB
 from support.store import wait_for_exit
-from support.system import BIN_DIRECTORY, wait_until
+from support.system import BIN_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 from tools.promise_checker.checks import Scenario, check_history
 from tools.promise_checker.history import load_history
 
-MIB = 1 << 20
 NODE_COUNT = 4
 FILE_COUNT = 200
 FILE_SIZE = 300_000
 SLOW_ARCHIVE = ("--archive-bandwidth", "1M")  # The files would take a minute.
 SUMMARY = "stage-in: "
-REPOSITORY = Path(__file__).parents[2]
 
 with_and_without_preload = pytest.mark.parametrize(
     "prefix", [[], [BIN_DIRECTORY / "mayfly", "exec", "--"]], ids=["mount", "preload"])
@@ -125,7 +123,7 @@ def test_promises_hold_across_a_node_fault_during_the_import(store, tmp_path, fa
     def start_checker(command, directory, rank):
         return subprocess.Popen([*prefix, sys.executable, "-m", "tools.promise_checker", command,
                                  directory, logs, f"--node={rank}", f"--nodes={NODE_COUNT}",
-                                 "--workers=1", "--mix=imported"], cwd=REPOSITORY)
+                                 "--workers=1", "--mix=imported"], cwd=REPOSITORY_DIRECTORY)
 
     def wait_for_operations():
         log = logs / "node1-worker0.jsonl"

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from support.posix import MIB
 from support.staging import (
     assert_report_matches,
     read_failures,
@@ -16,7 +17,6 @@ from support.staging import (
 from support.store import wait_for_exit
 from support.system import wait_until
 
-MIB = 1 << 20
 CORRUPTED_SIZE = 123457
 CORRUPTING_LIBRARY_SOURCE = f"""
 #include <sys/stat.h>

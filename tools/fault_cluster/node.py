@@ -17,6 +17,13 @@ REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 # Ends a command when this process dies, even by SIGKILL.
 CHILD_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
 
+ResidentField = Literal["VmRSS", "VmHWM"]
+
+
+def read_resident_bytes(pid: int, field: ResidentField) -> int:
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(re.findall(rf"{field}:\s*(\d+) kB", status)[0]) * 1024
+
 
 class Node:
     def __init__(self, directory: Path, daemon_command: list[str]) -> None:
@@ -51,10 +58,9 @@ class Node:
         self._daemon_pid = pid
         self._daemon_pidfd = FileIO(os.pidfd_open(pid))
 
-    def get_memory_bytes(self, field: Literal["VmRSS", "VmHWM"]) -> int:
+    def get_memory_bytes(self, field: ResidentField) -> int:
         """Returns the daemon's current or peak resident set size."""
-        status = Path(f"/proc/{self._daemon_pid}/status").read_text()
-        return int(re.findall(rf"{field}:\s*(\d+) kB", status)[0]) * 1024
+        return read_resident_bytes(self._daemon_pid, field)
 
     def has_client_session(self) -> bool:
         return "memfd:mayfly-session" in Path(f"/proc/{self._daemon_pid}/maps").read_text()

@@ -10,7 +10,8 @@ import pytest
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
-MIB = 2**20
+from .posix import MIB
+
 PART_SIZE = 5 * MIB
 
 
