@@ -58,7 +58,11 @@ Task<uint64_t> Migration::forward_mutation(Replicate request) {
   const CallOptions options{context_.executor.get_time() + kForwardTimeout,
                             get_flow(target_address_.shard, kMinBulkBytes)};
   const auto reply = co_await context_.endpoint.call(target_.node, request, options);
-  if (reply) co_return reply->applied_sequence;
+  if (reply) {
+    if (is_bug_planted("target_alone_acknowledges")) co_return reply->applied_sequence;
+    // A mutation that arrived here out of order may have arrived at the target in order.
+    co_return std::min(reply->applied_sequence, backup_->get_applied_sequence());
+  }
   propose_abort();
   // A commit that was proposed may still win against the abort.
   const bool may_commit = state_ == State::kCommitProposed && !is_bug_planted("abort_is_assumed");

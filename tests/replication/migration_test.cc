@@ -122,6 +122,44 @@ TEST(MigrationTest, ReplacedBackupWithAnOldViewServesNoStaleData) {
   EXPECT_EQ(run_with_bug("sender_misses_migration", run_scenario), "old");
 }
 
+/// Of three mutations, the backup applies only the first, once it is resent. Its forwarded copy of
+/// the second is held, and its proposals are dropped.
+FrameFilter make_reordering_filter() {
+  return [sent_count = 0, forwarded_count = 0](const FrameSummary& frame) mutable {
+    if (frame.message_type == get_message_type<RenewalRequest>() && frame.source == kBackup) {
+      return kDrop;
+    }
+    if (frame.message_type != get_message_type<Replicate>() || frame.is_reply) return kDeliver;
+    if (frame.source == kBackup) return ++forwarded_count == 1 ? kHold : kDeliver;
+    ++sent_count;
+    return sent_count == 1 || sent_count > 4 ? kDrop : kDeliver;
+  };
+}
+
+TEST(MigrationTest, BackupAcknowledgesNothingThatOnlyTheTargetHasApplied) {
+  const auto run_scenario = [] {
+    MigrationScenario scenario;
+    TestCluster& cluster = scenario.cluster;
+    scenario.begin_migration();
+    cluster.get_network().set_frame_filter(make_reordering_filter());
+    const auto start_write = [&](uint64_t offset, const std::string& data) {
+      auto write = cluster.client.write_file(scenario.handle, offset, data);
+      cluster.run_for(1ms);
+      return write;
+    };
+    const std::array writes = {start_write(0, "1"), start_write(1, "2"), start_write(2, "3")};
+    cluster.run_briefly();
+    cluster.get_network().release_held_frames();
+    cluster.run_briefly();
+    cluster.get_network().set_frame_filter(nullptr);
+    cluster.crash_and_evict(kPrimary);
+    for (const auto& write : writes) write.get();
+    return cluster.observer.load_file(scenario.file.name).get();
+  };
+  EXPECT_EQ(run_scenario(), "123 old");
+  EXPECT_EQ(run_with_bug("target_alone_acknowledges", run_scenario), "1l3 old");
+}
+
 TEST(MigrationTest, CrashOfAnyOfTheThreeNodesLosesNothing) {
   for (const NodeId victim : {kPrimary, kBackup, kSpare}) {
     MigrationScenario scenario;
