@@ -10,7 +10,7 @@
 namespace mayfly {
 namespace {
 
-constexpr uint64_t kProgramBytes = 12 * kMiB;
+constexpr uint64_t kProgramBytes = 10 * kMiB;
 /// Stacks, threads' page caches, the arena's last huge page, and free heap below the trim
 /// threshold.
 constexpr uint64_t kRuntimeBytes = 6 * kMiB;

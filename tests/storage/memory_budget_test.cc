@@ -32,10 +32,10 @@ TEST(MemoryBudgetTest, SmallNodeLeavesMostMemoryToTheStore) {
 }
 
 TEST(MemoryBudgetTest, RejectsTooLittleMemoryAndNamesTheMinimum) {
-  const Result<MemoryBudget> budget = divide_memory(45 * kMiB, 8);
+  const Result<MemoryBudget> budget = divide_memory(42 * kMiB, 8);
   ASSERT_EQ(budget.get_code(), EINVAL);
-  EXPECT_THAT(budget.get_error().message, testing::HasSubstr("46 MiB"));
-  EXPECT_TRUE(divide_memory(46 * kMiB, 8));
+  EXPECT_THAT(budget.get_error().message, testing::HasSubstr("43 MiB"));
+  EXPECT_TRUE(divide_memory(43 * kMiB, 8));
 }
 
 class ResidentMemoryTest : public testing::Test {
@@ -83,6 +83,9 @@ TEST_F(ResidentMemoryTest, CapacityReturnsWithoutWritesWhenTheExcessEnds) {
   fixture.store->charge_metadata(kMiB);
   set_resident_limits(0, 1);
   const Bytes untracked_memory = make_random_bytes(kStoreBytes, 1);
+  // The compiler removes the allocation unless its address escapes.
+  [[maybe_unused]] const void* volatile address = untracked_memory.data();
+  ASSERT_GE(measure_resident_bytes(), kStoreBytes);
   fixture.store->charge_metadata(-static_cast<int64_t>(kMiB));
   EXPECT_EQ(fixture.get_usage().capacity.total_bytes, 0);
   set_resident_limits(0, 0);
