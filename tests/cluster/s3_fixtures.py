@@ -19,13 +19,13 @@ def shared_store(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def clients(shared_store):
+def s3_clients(shared_store):
     """A boto3 client of each node."""
     return [create_client(shared_store, rank) for rank in range(3)]
 
 
 @pytest.fixture
-def bucket(clients):
+def bucket(s3_clients):
     name = f"bucket-{next(bucket_numbers)}"
-    clients[0].create_bucket(Bucket=name)
+    s3_clients[0].create_bucket(Bucket=name)
     return name

@@ -12,65 +12,66 @@ pytest_plugins = ["s3_fixtures"]
 pytestmark = pytest.mark.sanitizer
 
 
-def test_parts_from_all_nodes_form_one_object(shared_store, clients, bucket):
+def test_parts_from_all_nodes_form_one_object(shared_store, s3_clients, bucket):
     parts = {2: os.urandom(PART_SIZE + 1), 7: os.urandom(PART_SIZE), 10_000: b"end"}
-    upload = Upload(clients[0], bucket, "d/k", Metadata={"k": "v"}, ChecksumAlgorithm="SHA256")
-    upload.add_part(clients[0], 7, b"replaced", ChecksumAlgorithm="SHA256")
-    for client, number in zip(clients, reversed(parts)):
+    upload = Upload(s3_clients[0], bucket, "d/k", Metadata={"k": "v"}, ChecksumAlgorithm="SHA256")
+    upload.add_part(s3_clients[0], 7, b"replaced", ChecksumAlgorithm="SHA256")
+    for client, number in zip(s3_clients, reversed(parts)):
         upload.add_part(client, number, parts[number], ChecksumAlgorithm="SHA256")
-    pages = clients[1].get_paginator("list_parts").paginate(
+    pages = s3_clients[1].get_paginator("list_parts").paginate(
         **upload.arguments, PaginationConfig={"PageSize": 2})
     assert list(pages.search("Parts[].[PartNumber, Size]")) == [
         [number, len(data)] for number, data in parts.items()]
     assert os.listdir(shared_store.mounts[0] / bucket) == []
 
-    response = upload.complete_upload(clients[2])
+    response = upload.complete_upload(s3_clients[2])
     md5_digests = b"".join(hashlib.md5(data).digest() for data in parts.values())
     assert response["ETag"] == f'"{hashlib.md5(md5_digests).hexdigest()}-3"'
     checksum = hashlib.sha256(b"".join(hashlib.sha256(data).digest() for data in parts.values()))
     assert response["ChecksumSHA256"] == base64.b64encode(checksum.digest()).decode() + "-3"
     assert (shared_store.mounts[1] / bucket / "d/k").read_bytes() == b"".join(parts.values())
-    assert clients[0].head_object(Bucket=bucket, Key="d/k")["Metadata"] == {"k": "v"}
-    assert "Uploads" not in clients[0].list_multipart_uploads(Bucket=bucket)
-    assert upload.complete_upload(clients[1])["ETag"] == response["ETag"]
+    assert s3_clients[0].head_object(Bucket=bucket, Key="d/k")["Metadata"] == {"k": "v"}
+    assert "Uploads" not in s3_clients[0].list_multipart_uploads(Bucket=bucket)
+    assert upload.complete_upload(s3_clients[1])["ETag"] == response["ETag"]
 
 
-def test_refused_completion_keeps_the_upload(clients, bucket):
-    upload = Upload(clients[0], bucket, "k")
-    upload.add_part(clients[0], 1, b"first")
-    upload.add_part(clients[0], 2, b"second")
+def test_refused_completion_keeps_the_upload(s3_clients, bucket):
+    upload = Upload(s3_clients[0], bucket, "k")
+    upload.add_part(s3_clients[0], 1, b"first")
+    upload.add_part(s3_clients[0], 2, b"second")
     first, second = upload.parts.values()
     for code, parts in [("EntityTooSmall", [first, second]), ("InvalidPartOrder", [second, first]),
                         ("InvalidPart", [first | {"ETag": second["ETag"]}]),
                         ("InvalidPart", [first | {"PartNumber": 3}])]:
         with expect_error(code):
-            upload.complete_upload(clients[1], parts)
-    assert list_keys(clients[1], bucket) == ([], [])
-    upload.complete_upload(clients[1], [second])
-    assert read_object(clients[2], bucket, "k") == b"second"
+            upload.complete_upload(s3_clients[1], parts)
+    assert list_keys(s3_clients[1], bucket) == ([], [])
+    upload.complete_upload(s3_clients[1], [second])
+    assert read_object(s3_clients[2], bucket, "k") == b"second"
 
 
-def test_part_is_copied_from_a_range(clients, bucket):
-    clients[0].put_object(Bucket=bucket, Key="source", Body=b"0123456789")
-    upload = Upload(clients[0], bucket, "k")
+def test_part_is_copied_from_a_range(s3_clients, bucket):
+    s3_clients[0].put_object(Bucket=bucket, Key="source", Body=b"0123456789")
+    upload = Upload(s3_clients[0], bucket, "k")
     arguments = upload.arguments | {"PartNumber": 1, "CopySource": f"{bucket}/source"}
     with expect_error("InvalidArgument"):
-        clients[1].upload_part_copy(**arguments, CopySourceRange="bytes=2-10")
-    result = clients[1].upload_part_copy(**arguments, CopySourceRange="bytes=2-4")["CopyPartResult"]
-    upload.complete_upload(clients[2], [{"PartNumber": 1, "ETag": result["ETag"]}])
-    assert read_object(clients[0], bucket, "k") == b"234"
+        s3_clients[1].upload_part_copy(**arguments, CopySourceRange="bytes=2-10")
+    result = s3_clients[1].upload_part_copy(
+        **arguments, CopySourceRange="bytes=2-4")["CopyPartResult"]
+    upload.complete_upload(s3_clients[2], [{"PartNumber": 1, "ETag": result["ETag"]}])
+    assert read_object(s3_clients[0], bucket, "k") == b"234"
 
 
-def test_uploads_are_listed_by_key_and_age_until_they_are_aborted(clients, bucket):
-    uploads = [Upload(clients[0], bucket, key) for key in ("b", "a/x", "b", "a/y")]
-    pages = clients[1].get_paginator("list_multipart_uploads").paginate(
+def test_uploads_are_listed_by_key_and_age_until_they_are_aborted(s3_clients, bucket):
+    uploads = [Upload(s3_clients[0], bucket, key) for key in ("b", "a/x", "b", "a/y")]
+    pages = s3_clients[1].get_paginator("list_multipart_uploads").paginate(
         Bucket=bucket, PaginationConfig={"PageSize": 1})
     assert list(pages.search("Uploads[].UploadId")) == [
         uploads[index].arguments["UploadId"] for index in (1, 3, 0, 2)]
-    clients[2].abort_multipart_upload(**uploads[0].arguments)
-    listing = clients[1].list_multipart_uploads(Bucket=bucket, Delimiter="/")
+    s3_clients[2].abort_multipart_upload(**uploads[0].arguments)
+    listing = s3_clients[1].list_multipart_uploads(Bucket=bucket, Delimiter="/")
     assert (len(listing["Uploads"]), listing["CommonPrefixes"]) == (1, [{"Prefix": "a/"}])
     with expect_error("NoSuchUpload"):
-        uploads[0].add_part(clients[0], 1, b"late")
+        uploads[0].add_part(s3_clients[0], 1, b"late")
     with expect_error("NoSuchUpload"):
-        clients[0].abort_multipart_upload(**uploads[1].arguments | {"Key": "b"})
+        s3_clients[0].abort_multipart_upload(**uploads[1].arguments | {"Key": "b"})

@@ -18,97 +18,98 @@ pytestmark = pytest.mark.sanitizer
 
 
 @pytest.mark.parametrize("size", [0, 1, 16385, 9 * MIB + 3])
-def test_object_and_its_metadata_reach_other_nodes_and_the_mount(shared_store, clients, bucket,
+def test_object_and_its_metadata_reach_other_nodes_and_the_mount(shared_store, s3_clients, bucket,
                                                                  size):
     data = os.urandom(size)
     stored = {"ContentType": "image/tiff", "CacheControl": "no-cache", "Metadata": {"scan": "4  2"}}
-    etag = clients[0].put_object(Bucket=bucket, Key="raw/a b+é.tif", Body=data, **stored)["ETag"]
+    etag = s3_clients[0].put_object(Bucket=bucket, Key="raw/a b+é.tif", Body=data, **stored)["ETag"]
     assert etag == f'"{hashlib.md5(data).hexdigest()}"'
-    head = clients[1].head_object(Bucket=bucket, Key="raw/a b+é.tif")
+    head = s3_clients[1].head_object(Bucket=bucket, Key="raw/a b+é.tif")
     assert head.items() >= (stored | {"ETag": etag, "ContentLength": size}).items()
-    assert read_object(clients[2], bucket, "raw/a b+é.tif") == data
+    assert read_object(s3_clients[2], bucket, "raw/a b+é.tif") == data
     assert (shared_store.mounts[1] / bucket / "raw/a b+é.tif").read_bytes() == data
 
 
-def test_rename_keeps_the_metadata_and_a_write_drops_it(shared_store, clients, bucket):
-    response = clients[0].put_object(Bucket=bucket, Key="a", Body=b"old", Metadata={"k": "v"})
+def test_rename_keeps_the_metadata_and_a_write_drops_it(shared_store, s3_clients, bucket):
+    response = s3_clients[0].put_object(Bucket=bucket, Key="a", Body=b"old", Metadata={"k": "v"})
     etags = [response["ETag"]]
     path = (shared_store.mounts[0] / bucket / "a").rename(shared_store.mounts[0] / bucket / "b")
-    head = clients[1].head_object(Bucket=bucket, Key="b")
+    head = s3_clients[1].head_object(Bucket=bucket, Key="b")
     assert (head["ETag"], head["Metadata"]) == (etags[0], {"k": "v"})
     for data in (b"new", b"NEW"):
         with open(path, "r+b") as file:
             file.write(data)
-        head = clients[1].head_object(Bucket=bucket, Key="b")
+        head = s3_clients[1].head_object(Bucket=bucket, Key="b")
         assert head["Metadata"] == {} and head["ETag"] not in etags
-        assert read_object(clients[2], bucket, "b", IfMatch=head["ETag"]) == data
+        assert read_object(s3_clients[2], bucket, "b", IfMatch=head["ETag"]) == data
         etags.append(head["ETag"])
 
 
-def test_ranges_of_a_sparse_file(shared_store, clients, bucket):
+def test_ranges_of_a_sparse_file(shared_store, s3_clients, bucket):
     data = bytes(5 * MIB) + b"middle" + bytes(100_000)
     with open(shared_store.mounts[0] / bucket / "sparse", "wb") as file:
         file.truncate(len(data))
         os.pwrite(file.fileno(), b"middle", 5 * MIB)
     for text, expected in {"0-": data, "-100003": data[-100_003:],
                            "5242879-5242881": b"\0mi", "5242885-99999999": data[5242885:]}.items():
-        assert read_object(clients[1], bucket, "sparse", Range=f"bytes={text}") == expected
+        assert read_object(s3_clients[1], bucket, "sparse", Range=f"bytes={text}") == expected
     with expect_error("InvalidRange"):
-        read_object(clients[1], bucket, "sparse", Range=f"bytes={len(data)}-")
+        read_object(s3_clients[1], bucket, "sparse", Range=f"bytes={len(data)}-")
 
 
-def test_download_survives_a_replacement_but_not_an_overwrite(shared_store, clients, bucket):
+def test_download_survives_a_replacement_but_not_an_overwrite(shared_store, s3_clients, bucket):
     data = os.urandom(40 * MIB)  # More than the sockets and the readahead hold.
-    clients[0].put_object(Bucket=bucket, Key="k", Body=data)
-    body = clients[1].get_object(Bucket=bucket, Key="k")["Body"]
-    clients[0].put_object(Bucket=bucket, Key="k", Body=data[::-1])
+    s3_clients[0].put_object(Bucket=bucket, Key="k", Body=data)
+    body = s3_clients[1].get_object(Bucket=bucket, Key="k")["Body"]
+    s3_clients[0].put_object(Bucket=bucket, Key="k", Body=data[::-1])
     assert body.read() == data
-    body = clients[1].get_object(Bucket=bucket, Key="k")["Body"]
+    body = s3_clients[1].get_object(Bucket=bucket, Key="k")["Body"]
     with open(shared_store.mounts[2] / bucket / "k", "r+b") as file:
         file.write(b"changed")
     with pytest.raises(BotoCoreError):
         body.read()
 
 
-def test_put_in_progress_is_invisible(shared_store, clients, bucket):
-    clients[0].put_object(Bucket=bucket, Key="old", Body=b"old")
-    with (begin_put(clients[0], bucket, "new/key", 2 * MIB, bytes(MIB)),
-          begin_put(clients[0], bucket, "old", 20 * MIB + 1, bytes(20 * MIB)) as replacement):
-        assert list_keys(clients[1], bucket, Delimiter="/") == (["old"], [])
+def test_put_in_progress_is_invisible(shared_store, s3_clients, bucket):
+    s3_clients[0].put_object(Bucket=bucket, Key="old", Body=b"old")
+    with (begin_put(s3_clients[0], bucket, "new/key", 2 * MIB, bytes(MIB)),
+          begin_put(s3_clients[0], bucket, "old", 20 * MIB + 1, bytes(20 * MIB)) as replacement):
+        assert list_keys(s3_clients[1], bucket, Delimiter="/") == (["old"], [])
         assert [files for _, _, files in os.walk(shared_store.mounts[1] / bucket) if files] == [
             ["old"]]
-        assert read_object(clients[1], bucket, "old") == b"old"
+        assert read_object(s3_clients[1], bucket, "old") == b"old"
         replacement.sendall(b"!")
         assert replacement.recv(4096).startswith(b"HTTP/1.1 200 ")
-    assert read_object(clients[1], bucket, "old") == bytes(20 * MIB) + b"!"
+    assert read_object(s3_clients[1], bucket, "old") == bytes(20 * MIB) + b"!"
 
 
-def test_conditional_reads(clients, bucket):
-    etag = clients[0].put_object(Bucket=bucket, Key="k", Body=b"data")["ETag"]
-    modified = clients[0].head_object(Bucket=bucket, Key="k")["LastModified"]
+def test_conditional_reads(s3_clients, bucket):
+    etag = s3_clients[0].put_object(Bucket=bucket, Key="k", Body=b"data")["ETag"]
+    modified = s3_clients[0].head_object(Bucket=bucket, Key="k")["LastModified"]
     earlier = modified - datetime.timedelta(seconds=1)
     for options in ({"IfMatch": etag, "IfUnmodifiedSince": earlier}, {"IfNoneMatch": '"x"'},
                     {"IfModifiedSince": earlier}, {"IfUnmodifiedSince": modified}):
-        assert read_object(clients[1], bucket, "k", **options) == b"data"
+        assert read_object(s3_clients[1], bucket, "k", **options) == b"data"
     for code, options in [("304", {"IfNoneMatch": etag, "IfModifiedSince": earlier}),
                           ("304", {"IfModifiedSince": modified}),
                           ("PreconditionFailed", {"IfMatch": '"x"'}),
                           ("PreconditionFailed", {"IfUnmodifiedSince": earlier})]:
         with expect_error(code):
-            read_object(clients[1], bucket, "k", **options)
+            read_object(s3_clients[1], bucket, "k", **options)
 
 
-def test_not_modified_response_has_the_caching_headers(clients, bucket):
-    etag = clients[0].put_object(Bucket=bucket, Key="k", CacheControl="max-age=5")["ETag"]
+def test_not_modified_response_has_the_caching_headers(s3_clients, bucket):
+    etag = s3_clients[0].put_object(Bucket=bucket, Key="k", CacheControl="max-age=5")["ETag"]
     with pytest.raises(ClientError, match="304") as raised:
-        read_object(clients[1], bucket, "k", IfNoneMatch=etag)
+        read_object(s3_clients[1], bucket, "k", IfNoneMatch=etag)
     assert raised.value.response["ResponseMetadata"]["HTTPHeaders"]["cache-control"] == "max-age=5"
 
 
-def test_listing_names_the_owner_in_version_1_or_on_request(clients, bucket):
-    clients[0].put_object(Bucket=bucket, Key="k")
-    pages = [clients[1].list_objects(Bucket=bucket), clients[1].list_objects_v2(Bucket=bucket),
-             clients[1].list_objects_v2(Bucket=bucket, FetchOwner=True)]
+def test_listing_names_the_owner_in_version_1_or_on_request(s3_clients, bucket):
+    s3_clients[0].put_object(Bucket=bucket, Key="k")
+    pages = [s3_clients[1].list_objects(Bucket=bucket),
+             s3_clients[1].list_objects_v2(Bucket=bucket),
+             s3_clients[1].list_objects_v2(Bucket=bucket, FetchOwner=True)]
     assert ["Owner" in page["Contents"][0] for page in pages] == [True, False, True]
 
 
@@ -120,7 +121,7 @@ def create_client_with_headers(store, rank, headers):
     return client
 
 
-def test_conditional_writes_and_deletes(shared_store, clients, bucket):
+def test_conditional_writes_and_deletes(shared_store, s3_clients, bucket):
     creator = create_client_with_headers(shared_store, 1, {"If-None-Match": "*"})
     etag = creator.put_object(Bucket=bucket, Key="k", Body=b"first")["ETag"]
     with expect_error("PreconditionFailed"):
@@ -130,21 +131,21 @@ def test_conditional_writes_and_deletes(shared_store, clients, bucket):
     etag = updater.put_object(Bucket=bucket, Key="k", Body=b"third")["ETag"]
     with expect_error("PreconditionFailed"):
         updater.delete_object(Bucket=bucket, Key="k")
-    assert read_object(clients[0], bucket, "k") == b"third"
+    assert read_object(s3_clients[0], bucket, "k") == b"third"
     headers["If-Match"] = etag
     updater.delete_object(Bucket=bucket, Key="k")
     with expect_error("NoSuchKey"):
         updater.put_object(Bucket=bucket, Key="k", Body=b"fourth")
 
 
-def test_compare_and_swap_from_all_nodes_loses_no_increment(shared_store, clients, bucket):
-    clients[0].put_object(Bucket=bucket, Key="counter", Body=b"0")
+def test_compare_and_swap_from_all_nodes_loses_no_increment(shared_store, s3_clients, bucket):
+    s3_clients[0].put_object(Bucket=bucket, Key="counter", Body=b"0")
     headers = [{} for _ in range(6)]
     updaters = [create_client_with_headers(shared_store, index % 3, headers[index])
                 for index in range(6)]
 
     def try_increment(index):
-        current = clients[index % 3].get_object(Bucket=bucket, Key="counter")
+        current = s3_clients[index % 3].get_object(Bucket=bucket, Key="counter")
         headers[index]["If-Match"] = current["ETag"]
         try:
             updaters[index].put_object(Bucket=bucket, Key="counter",
@@ -156,7 +157,7 @@ def test_compare_and_swap_from_all_nodes_loses_no_increment(shared_store, client
 
     with ThreadPoolExecutor(6) as pool:
         count = sum(pool.map(lambda index: sum(try_increment(index) for _ in range(25)), range(6)))
-    assert 25 <= count == int(read_object(clients[0], bucket, "counter"))
+    assert 25 <= count == int(read_object(s3_clients[0], bucket, "counter"))
 
 
 def use_trailer(params, **_):
@@ -188,37 +189,37 @@ def test_checksum_is_verified_and_stored(shared_store, bucket, algorithm, is_in_
     ("NotImplemented", {"ServerSideEncryption": "AES256"}),
     ("NotImplemented", {"ACL": "public-read"}),
 ])
-def test_refused_put_keeps_the_old_object(clients, bucket, code, options):
-    clients[0].put_object(Bucket=bucket, Key="k", Body=b"old")
+def test_refused_put_keeps_the_old_object(s3_clients, bucket, code, options):
+    s3_clients[0].put_object(Bucket=bucket, Key="k", Body=b"old")
     with expect_error(code):
-        clients[0].put_object(Bucket=bucket, Key="k", Body=b"new" * MIB, **options)
-    assert read_object(clients[0], bucket, "k") == b"old"
+        s3_clients[0].put_object(Bucket=bucket, Key="k", Body=b"new" * MIB, **options)
+    assert read_object(s3_clients[0], bucket, "k") == b"old"
 
 
-def test_unknown_subresource_is_not_taken_for_the_object(clients, bucket):
-    clients[0].put_object(Bucket=bucket, Key="k", Body=b"old")
+def test_unknown_subresource_is_not_taken_for_the_object(s3_clients, bucket):
+    s3_clients[0].put_object(Bucket=bucket, Key="k", Body=b"old")
     with expect_error("NotImplemented", "acl"):
-        clients[0].put_object_acl(Bucket=bucket, Key="k", ACL="private")
+        s3_clients[0].put_object_acl(Bucket=bucket, Key="k", ACL="private")
     with expect_error("NotImplemented", "tagging"):
-        clients[0].delete_object_tagging(Bucket=bucket, Key="k")
-    assert read_object(clients[0], bucket, "k") == b"old"
+        s3_clients[0].delete_object_tagging(Bucket=bucket, Key="k")
+    assert read_object(s3_clients[0], bucket, "k") == b"old"
 
 
-def test_key_that_cannot_be_a_path(clients, bucket):
+def test_key_that_cannot_be_a_path(s3_clients, bucket):
     for key in ("file", "directory/file"):
-        clients[0].put_object(Bucket=bucket, Key=key, Body=b"")
+        s3_clients[0].put_object(Bucket=bucket, Key=key, Body=b"")
     for key in ("..", "a/../b", "a//b", "/a", "./a", "a\0b", "file/b", "directory"):
         with expect_error("InvalidArgument", "cannot be a path"):
-            clients[1].put_object(Bucket=bucket, Key=key, Body=b"data")
+            s3_clients[1].put_object(Bucket=bucket, Key=key, Body=b"data")
     for key in ("x" * 256, "x/" * 512 + "x"):
         with expect_error("KeyTooLongError"):
-            clients[1].put_object(Bucket=bucket, Key=key, Body=b"data")
+            s3_clients[1].put_object(Bucket=bucket, Key=key, Body=b"data")
     with expect_error("InvalidArgument", "cannot hold data"):
-        clients[1].put_object(Bucket=bucket, Key="marker/", Body=b"data")
+        s3_clients[1].put_object(Bucket=bucket, Key="marker/", Body=b"data")
     for key in ("directory", "directory/", "file/b"):
         with expect_error("NoSuchKey"):
-            read_object(clients[1], bucket, key)
-    assert list_keys(clients[2], bucket) == (["directory/file", "file"], [])
+            read_object(s3_clients[1], bucket, key)
+    assert list_keys(s3_clients[2], bucket) == (["directory/file", "file"], [])
 
 
 def test_other_keys_are_refused(shared_store, start_store):
@@ -229,50 +230,51 @@ def test_other_keys_are_refused(shared_store, start_store):
         create_client(shared_store, 0, secret_access_key="wrong").list_buckets()
 
 
-def test_copy_keeps_or_replaces_the_metadata(clients, bucket):
+def test_copy_keeps_or_replaces_the_metadata(s3_clients, bucket):
     data = os.urandom(5 * MIB)
-    etag = clients[0].put_object(Bucket=bucket, Key="a ?", Body=data, Metadata={"k": "v"})["ETag"]
+    etag = s3_clients[0].put_object(Bucket=bucket, Key="a ?", Body=data,
+                                    Metadata={"k": "v"})["ETag"]
     copy = {"Bucket": bucket, "Key": "d/b", "CopySource": {"Bucket": bucket, "Key": "a ?"}}
     for directive, expected in (("COPY", {"k": "v"}), ("REPLACE", {"n": "w"})):
-        clients[1].copy_object(**copy, MetadataDirective=directive, Metadata={"n": "w"})
-        assert clients[2].head_object(Bucket=bucket, Key="d/b")["Metadata"] == expected
-        assert read_object(clients[2], bucket, "d/b", IfMatch=etag) == data
+        s3_clients[1].copy_object(**copy, MetadataDirective=directive, Metadata={"n": "w"})
+        assert s3_clients[2].head_object(Bucket=bucket, Key="d/b")["Metadata"] == expected
+        assert read_object(s3_clients[2], bucket, "d/b", IfMatch=etag) == data
     with expect_error("PreconditionFailed"):
-        clients[1].copy_object(**copy, CopySourceIfNoneMatch=etag)
+        s3_clients[1].copy_object(**copy, CopySourceIfNoneMatch=etag)
 
 
 @pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
-def test_pages_are_sorted_by_key(clients, bucket, operation):
+def test_pages_are_sorted_by_key(s3_clients, bucket, operation):
     keys = sorted(["a-b", "a.txt", "a/", "a/b", "a/c/d", "a0", "b &<\r\x01%2F+", "é/x"])
     for key in keys:
-        clients[0].put_object(Bucket=bucket, Key=key, Body=b"")
+        s3_clients[0].put_object(Bucket=bucket, Key=key, Body=b"")
     for page_size in (1, 3, 1000):
         options = {"operation": operation, "PaginationConfig": {"PageSize": page_size}}
-        assert list_keys(clients[1], bucket, **options) == (keys, [])
-        assert list_keys(clients[1], bucket, Delimiter="/", **options) == (
+        assert list_keys(s3_clients[1], bucket, **options) == (keys, [])
+        assert list_keys(s3_clients[1], bucket, Delimiter="/", **options) == (
             [key for key in keys if "/" not in key], ["a/", "é/"])
-        assert list_keys(clients[1], bucket, Prefix="a/", Delimiter="/", **options) == (
+        assert list_keys(s3_clients[1], bucket, Prefix="a/", Delimiter="/", **options) == (
             ["a/", "a/b"], ["a/c/"])
 
 
-def test_deleting_all_objects_frees_their_prefixes_and_the_bucket(shared_store, clients, bucket):
+def test_deleting_all_objects_frees_their_prefixes_and_the_bucket(shared_store, s3_clients, bucket):
     keys = [f"a/b/{index:04}" for index in range(1100)]
     (shared_store.mounts[0] / bucket / "a/b").mkdir(parents=True)
     for key in keys:
         (shared_store.mounts[0] / bucket / key).write_bytes(b"")
-    assert list_keys(clients[1], bucket) == (keys, [])
+    assert list_keys(s3_clients[1], bucket) == (keys, [])
     with expect_error("BucketNotEmpty"):
-        clients[1].delete_bucket(Bucket=bucket)
+        s3_clients[1].delete_bucket(Bucket=bucket)
     for batch in (keys[:999], [*keys[999:], "missing"]):
-        response = clients[1].delete_objects(
+        response = s3_clients[1].delete_objects(
             Bucket=bucket, Delete={"Objects": [{"Key": key} for key in [*batch, "a//b"]]})
         assert [line["Key"] for line in response["Deleted"]] == batch
         assert [line["Code"] for line in response["Errors"]] == ["InvalidArgument"]
-    assert list_keys(clients[2], bucket, Delimiter="/") == ([], [])
-    clients[2].put_object(Bucket=bucket, Key="a/b", Body=b"")
-    clients[2].delete_object(Bucket=bucket, Key="a/b")
-    assert bucket in [line["Name"] for line in clients[0].list_buckets()["Buckets"]]
-    clients[2].delete_bucket(Bucket=bucket)
+    assert list_keys(s3_clients[2], bucket, Delimiter="/") == ([], [])
+    s3_clients[2].put_object(Bucket=bucket, Key="a/b", Body=b"")
+    s3_clients[2].delete_object(Bucket=bucket, Key="a/b")
+    assert bucket in [line["Name"] for line in s3_clients[0].list_buckets()["Buckets"]]
+    s3_clients[2].delete_bucket(Bucket=bucket)
     assert not (shared_store.mounts[0] / bucket).exists()
     with expect_error("NoSuchBucket"):
-        list_keys(clients[0], bucket)
+        list_keys(s3_clients[0], bucket)
