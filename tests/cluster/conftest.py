@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import re
 
 import pytest
 
@@ -10,16 +9,23 @@ from support.manual_daemons import ManualDaemons
 from support.ports import reserve_port
 from support.store import Store
 
-# Parts of the ids of the longest tests.
-LONG_TEST_PATTERN = re.compile(
-    "main_job|promises|test_faults|test_reported_faults|test_storms|test_application"
-)
+# Parts of the ids of the longest tests, by decreasing duration.
+LONG_TESTS = [
+    "million_entries",
+    "main_job",
+    "test_faults",
+    "tomography",
+    "TestNodeFault",
+    "promises",
+    "test_storms",
+    "test_differential",
+]
 
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
     """Starts the longest tests first, so that the workers finish at about the same time."""
-    items.sort(key=lambda item: not LONG_TEST_PATTERN.search(item.nodeid))
+    items.sort(key=lambda item: [part not in item.nodeid for part in LONG_TESTS])
 
 
 @pytest.fixture

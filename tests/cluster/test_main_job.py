@@ -15,6 +15,9 @@ from support.slurm import SlurmCluster
 from support.store import Store
 from support.unprivileged import copy_programs, get_unprivileged_prefix
 
+# One worker runs them in turn, since each needs about 3 GB of disk space.
+pytestmark = pytest.mark.xdist_group("main_job")
+
 
 @pytest.fixture
 def archive():
