@@ -7,11 +7,11 @@
 #include <cstdint>
 #include <cstdlib>
 
-extern "C" void arc4random_buf(void* buffer, size_t size) noexcept {
+extern "C" void arc4random_buf(void* buf, size_t size) noexcept {
   constexpr size_t kMaxEntropySize = 256;
   for (size_t offset = 0; offset < size; offset += kMaxEntropySize) {
     const size_t length = std::min(size - offset, kMaxEntropySize);
-    if (::getentropy(static_cast<char*>(buffer) + offset, length) != 0) std::abort();
+    if (::getentropy(static_cast<char*>(buf) + offset, length) != 0) std::abort();
   }
 }
 

@@ -39,8 +39,9 @@ def test_create_storm(interface_option):
 
 def test_node_death_with_one_command_for_each_node(tmp_path):
     (tmp_path / "secret").write_text(secrets.token_hex())
-    hosts = [start_storm(f"node-death --nodes 5 --hosts 5 --host-index {index} --steady-seconds 0.5 "
-                         f"--coordinator 127.0.0.1:23000 --secret-file {tmp_path}/secret",
+    hosts = [start_storm(f"node-death --nodes 5 --hosts 5 --host-index {index} "
+                         "--steady-seconds 0.5 --coordinator 127.0.0.1:23000 "
+                         f"--secret-file {tmp_path}/secret",
                          "--memory=96M", "--disk=512M") for index in range(5)]
     measurements = [read_measurements(host) for host in hosts][0]
     assert measurements["re-protection-received"]["nodes"] == 4

@@ -77,7 +77,8 @@ TEST(StagingRuleTest, SuccessorUnlinksTemporaryFileOfNodePausedBeforeRename) {
     overwrite_all_files(cluster, {});
     EXPECT_TRUE(cluster.stage_out());
     // A read-only directory would refuse the rename even without the rule.
-    EXPECT_TRUE(cluster.get_archive().set_mode(delayed_rename->path.substr(0, delayed_rename->path.rfind('/')), 0700));
+    EXPECT_TRUE(cluster.get_archive().set_mode(
+        delayed_rename->path.substr(0, delayed_rename->path.rfind('/')), 0700));
     std::ignore = cluster.get_archive().rename_file(delayed_rename->path, delayed_rename->new_path);
     const std::string path = delayed_rename->new_path.substr(std::string_view("/output/").size());
     return testing::AssertionResult(cluster.get_output()[path].contents == "new");
