@@ -45,7 +45,7 @@ struct RecallGrant {
   static constexpr Channel kChannel = Channel::kMetadata;
   using Reply = Space;
 
-  LeaseId account;
+  AccountedSpace granted;  ///< The total, since the replies that announced it may have been lost.
 };
 
 /// Asks whether re-protection could add `amount` to a node's store. Fails with ENOSPC otherwise.

@@ -67,7 +67,8 @@ SpaceLedger::SpaceLedger(const NodeContext& context) : context_(context) {
       });
   context.endpoint.handle_calls<RecallGrant>(
       [this](CallContext& call, RecallGrant request) -> Task<Result<Space>> {
-        Account* account = find_account(call.sender, request.account);
+        record_grant(call.sender, request.granted);
+        Account* account = find_account(call.sender, request.granted.account);
         if (account == nullptr) co_return Error{kNotServing};
         account->available_on_peer = {};
         co_return account->granted_by_peer - account->held_on_peer;
@@ -80,7 +81,7 @@ Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount
   for (std::optional<Error> backup_error;;) {
     Account* account = find_account(backup, id);
     if (account == nullptr) co_return Error{kNotServing};
-    if (!has_space(amount, is_overwrite)) co_return make_space_error(is_space_pending_);
+    if (!has_space(amount, is_overwrite)) co_return make_space_error(reclaim_space());
     const Space withheld = is_overwrite ? Space() : account->requested_for_overwrites;
     if (fits_in(amount + withheld, account->available_on_peer)) {
       account->available_on_peer -= amount;
@@ -125,8 +126,8 @@ GrantSpace::Reply SpaceLedger::grant_space(NodeId primary, const GrantSpace& req
   Account* account = find_account(primary, request.missing.account);
   if (account == nullptr) return {};
   const bool is_full = !has_space(request.missing.amount, request.is_for_overwrite);
-  is_full ? recall_grants() : extend_grant(*account, request.missing.amount);
-  return {record_spending(primary, {account->id}), is_full, is_space_pending_};
+  if (!is_full) extend_grant(*account, request.missing.amount);
+  return {record_spending(primary, {account->id}), is_full, is_full && reclaim_space()};
 }
 
 void SpaceLedger::recall_grants() {
@@ -135,14 +136,21 @@ void SpaceLedger::recall_grants() {
   next_recall_time_ = now + kRecallInterval;
   for (const auto& [peer, account] : accounts_) {
     if (account.unspent_by_peer.total_bytes > 0)
-      context_.executor.spawn(recall_grant(peer, account.id));
+      context_.executor.spawn(recall_grant(peer, {account.id, account.granted_to_peer}));
   }
 }
 
-Task<> SpaceLedger::recall_grant(NodeId primary, LeaseId id) {
+bool SpaceLedger::reclaim_space() {
+  recall_grants();
+  return is_space_pending_ || running_recall_count_ > 0;
+}
+
+Task<> SpaceLedger::recall_grant(NodeId primary, AccountedSpace granted) {
+  ++running_recall_count_;
   const Result<Space> settled =
-      co_await context_.endpoint.call(primary, RecallGrant{id}, {next_recall_time_});
-  Account* account = find_account(primary, id);
+      co_await context_.endpoint.call(primary, RecallGrant{granted}, {next_recall_time_});
+  --running_recall_count_;
+  Account* account = find_account(primary, granted.account);
   if (!settled || account == nullptr) co_return;
   const Space returned = account->unspent_by_peer - (account->granted_to_peer - *settled);
   account->unspent_by_peer -= returned;

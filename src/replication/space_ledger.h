@@ -89,12 +89,15 @@ class SpaceLedger {
   bool has_space(Space amount, bool is_overwrite) const;
   void extend_grant(Account& account, Space amount);
   GrantSpace::Reply grant_space(NodeId primary, const GrantSpace& request);
-  Task<> recall_grant(NodeId primary, LeaseId id);
+  Task<> recall_grant(NodeId primary, AccountedSpace granted);
+  /// Reacts to a lack of space for applications, and returns whether some may soon be free.
+  bool reclaim_space();
 
   const NodeContext& context_;
   Space promised_;  ///< Local reservations and unspent grants.
   bool is_space_pending_ = false;
   TimePoint next_recall_time_;
+  size_t running_recall_count_ = 0;
   absl::btree_map<NodeId, Account> accounts_;
 };
 

@@ -1,6 +1,6 @@
 #include "replication/space_ledger.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "membership/factory.h"
 #include "replication/space.h"
@@ -95,6 +95,19 @@ TEST_F(SpaceLedgerTest, RecallReturnsGrantsOnlyOnceTheirMutationsHaveEnded) {
   EXPECT_TRUE(backup.ledger.has_application_space(backup.ledger.get_application_limit()));
 }
 
+TEST_F(SpaceLedgerTest, GrantsWhoseRepliesWereLostGoToAnotherPrimary) {
+  network.set_frame_filter([&](const FrameSummary& frame) {
+    const bool is_grant = frame.message_type == get_message_type<GrantSpace>() && frame.is_reply;
+    return is_grant ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  for (size_t index = 0; index < get_reservation_limit(); ++index) {
+    ASSERT_FALSE(primary.reserve_space());
+  }
+  network.set_frame_filter(nullptr);
+  simulation.run_for(2s);
+  EXPECT_NEAR(other_primary.reserve_all_space().size(), get_reservation_limit(), 1);
+}
+
 TEST_F(SpaceLedgerTest, UnreachableBackupIsNotReportedAsFull) {
   network.set_link_blocked(primary.id, kBackup, true);
   EXPECT_EQ(primary.reserve_space().get_code(), kNotServing);
@@ -118,7 +131,7 @@ TEST_F(SpaceLedgerTest, SpentSpaceIsGrantedAgainOnceTheStoreIsEmpty) {
 
 TEST_F(SpaceLedgerTest, EvictionReturnsUnspentGrants) {
   const auto reservations = primary.reserve_all_space();
-  EXPECT_EQ(other_primary.reserve_space().get_code(), ENOSPC);
+  ASSERT_THAT(other_primary.reserve_all_space(), testing::IsEmpty());
   primary.executor.set_paused(true);
   simulation.run_for(10s);
   EXPECT_NEAR(other_primary.reserve_all_space().size(), get_reservation_limit(), 1);
