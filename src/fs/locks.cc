@@ -84,6 +84,11 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
   if (holder.lease != LeaseId{} && !is_bug_planted("unlock_skips_flush")) {
     CO_RETURN_IF_ERROR(co_await publish_writes(client, file, scope));
   }
+  // A lock request that has timed out must not take effect after this one: nobody would unlock it.
+  if (is_known_owner && !is_bug_planted("timed_out_lock_forgotten")) {
+    CO_RETURN_IF_ERROR(
+        co_await client.shards.wait_for_cancellations(file.get_shard(), scope.deadline));
+  }
   Result<SetLock::Reply> reply = co_await client.shards.call(file.get_shard(), request, scope);
   if (reply.get_code() == EROFS && !is_known_owner) remove_holder(file, owner);
   CO_RETURN_IF_ERROR(reply);

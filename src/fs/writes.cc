@@ -83,7 +83,7 @@ void note_unpublished(FileActivity& activity, WriteProgress progress) {
 /// Keeps a file in use, so that it is not freed before a timed-out write arrives at `shard`.
 /// Nothing would erase that write's data.
 Task<> hold_until_cancelled(Client& client, [[maybe_unused]] FileRef file, ShardId shard) {
-  co_await client.shards.wait_for_cancellations(shard);
+  std::ignore = co_await client.shards.wait_for_cancellations(shard, {});
 }
 
 Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,

@@ -82,7 +82,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
       co_return make_error(kConflict, "shard {} is unavailable", shard);
     }
     if (scope.deadline.has_passed()) {
-      if (is_mutation && traits.data_bytes > 0 && header.attempt > 0) {
+      if (is_mutation && header.attempt > 0) {
         context_.executor.spawn(cancel_request(shard, header.id));
       }
       co_return make_error(ETIMEDOUT, "shard {} did not answer within the I/O timeout", shard);
@@ -98,8 +98,12 @@ Task<> ShardClient::cancel_request(ShardId shard, RequestId id) {
   request_cancelled_.notify_all();
 }
 
-Task<> ShardClient::wait_for_cancellations(ShardId shard) {
-  while (cancelling_shards_.contains(shard)) co_await request_cancelled_.wait();
+Task<Status> ShardClient::wait_for_cancellations(ShardId shard, Deadline deadline) {
+  while (cancelling_shards_.contains(shard)) {
+    if (deadline.has_passed()) co_return Error{ETIMEDOUT};
+    co_await request_cancelled_.wait(deadline.get_earliest_time());
+  }
+  co_return {};
 }
 
 Task<Status> ShardClient::call_fanout(Fanout& fanout) {

@@ -66,8 +66,9 @@ class ShardClient {
     co_return replies;
   }
 
-  /// Waits until no write to `shard` that has failed with ETIMEDOUT can take effect any more.
-  Task<> wait_for_cancellations(ShardId shard);
+  /// Waits until no mutation of `shard` that has failed with ETIMEDOUT can take effect any more.
+  /// Fails with ETIMEDOUT at `deadline`.
+  Task<Status> wait_for_cancellations(ShardId shard, Deadline deadline);
 
   /// Returns whether refusable mutations fail with EROFS now.
   bool is_store_read_only();

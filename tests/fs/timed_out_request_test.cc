@@ -45,5 +45,33 @@ TEST(TimedOutWriteTest, KeepsItsFileUntilItIsCancelled) {
   EXPECT_GT(run_with_bug("timed_out_write_forgotten", scenario), 0);
 }
 
+TEST(TimedOutLockTest, DoesNotOutliveItsHandle) {
+  const auto scenario = [] {
+    ClusterOptions options = make_test_options();
+    options.io_timeout = 3s;
+    TestCluster cluster(options);
+    const TestFile file = cluster.add_file();
+    const FileHandle handle = cluster.client.open_file(file.id).get();
+    const FileLock lock{{LockKind::kFlock}, {LockType::kExclusive}};
+    // The other request takes the first slot, so that the unlock does not reuse that of the lock.
+    cluster.filter_requests<SetAttributes>(kClient, FrameAction::kDrop);
+    cluster.filter_requests<SetLock>(kClient, FrameAction::kHold);
+    cluster.filter_requests<CancelRequest>(kClient, FrameAction::kDrop);
+    const auto other_request = cluster.client.set_attributes(file.id, {.mode = 0600});
+    cluster.run_briefly();
+    EXPECT_EQ(cluster.client.set_lock(handle, lock).get_code(), EIO);
+    cluster.filter_requests<SetLock>(kClient, FrameAction::kDeliver);
+    const auto close = cluster.client.close_file(handle);
+    cluster.run_briefly();
+    cluster.get_network().release_held_frames();
+    cluster.run_briefly();
+    cluster.clear_filters();
+    cluster.run_for(10s);
+    return cluster.observer.set_lock(cluster.observer.open_file(file.id).get(), lock).get_code();
+  };
+  EXPECT_EQ(scenario(), 0);
+  EXPECT_EQ(run_with_bug("timed_out_lock_forgotten", scenario), EAGAIN);
+}
+
 }  // namespace
 }  // namespace mayfly
