@@ -15,6 +15,7 @@ constexpr double kRepairFraction = 0.995;
 constexpr double kGrantFraction = 0.125;
 constexpr Space kMaxGrant = {64 * kMiB, kMiB};
 constexpr Duration kRecallInterval = 1s;
+constexpr uint64_t kMaxOverwriteExcessBytes = 2 * kMiB;
 
 /// The margin, in standard deviations, for shards that are larger than the mean.
 constexpr double kShardSizeDeviations = 3;
@@ -81,7 +82,7 @@ Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount
   for (std::optional<Error> backup_error;;) {
     Account* account = find_account(backup, id);
     if (account == nullptr) co_return Error{kNotServing};
-    if (!has_space(amount, is_overwrite)) co_return make_space_error(reclaim_space());
+    if (!has_space(amount, is_overwrite)) co_return make_space_error(reclaim_space(is_overwrite));
     const Space withheld = is_overwrite ? Space() : account->requested_for_overwrites;
     if (fits_in(amount + withheld, account->available_on_peer)) {
       account->available_on_peer -= amount;
@@ -127,7 +128,8 @@ GrantSpace::Reply SpaceLedger::grant_space(NodeId primary, const GrantSpace& req
   if (account == nullptr) return {};
   const bool is_full = !has_space(request.missing.amount, request.is_for_overwrite);
   if (!is_full) extend_grant(*account, request.missing.amount);
-  return {record_spending(primary, {account->id}), is_full, is_full && reclaim_space()};
+  return {record_spending(primary, {account->id}), is_full,
+          is_full && reclaim_space(request.is_for_overwrite)};
 }
 
 void SpaceLedger::recall_grants() {
@@ -140,9 +142,11 @@ void SpaceLedger::recall_grants() {
   }
 }
 
-bool SpaceLedger::reclaim_space() {
+bool SpaceLedger::reclaim_space(bool is_overwrite) {
   recall_grants();
-  return is_space_pending_ || running_recall_count_ > 0;
+  // What is promised to other overwrites returns when they end.
+  return is_space_pending_ || running_recall_count_ > 0 ||
+         (is_overwrite && promised_.total_bytes > 0);
 }
 
 Task<> SpaceLedger::recall_grant(NodeId primary, AccountedSpace granted) {
@@ -185,7 +189,12 @@ Space SpaceLedger::get_unused_space() const {
 Space SpaceLedger::get_free_space() const { return get_unused_space() - promised_; }
 
 bool SpaceLedger::has_space(Space amount, bool is_overwrite) const {
-  return is_overwrite ? has_repair_space(amount) : has_application_space(amount);
+  if (!is_overwrite) return has_application_space(amount);
+  // Backfill may take all of the repair space. Until an overwrite has freed the old blocks, the
+  // transport's pools account for the new ones, so it may exceed the capacity a little.
+  const StoreUsage usage = context_.store.get_usage();
+  const Space excess{std::min(kMaxOverwriteExcessBytes, usage.capacity.total_bytes / 64)};
+  return fits_in(amount, usage.capacity + excess - usage.used - promised_);
 }
 
 LeaseId SpaceLedger::get_account_id(NodeId peer) const {

@@ -91,7 +91,7 @@ class SpaceLedger {
   GrantSpace::Reply grant_space(NodeId primary, const GrantSpace& request);
   Task<> recall_grant(NodeId primary, AccountedSpace granted);
   /// Reacts to a lack of space for applications, and returns whether some may soon be free.
-  bool reclaim_space();
+  bool reclaim_space(bool is_overwrite);
 
   const NodeContext& context_;
   Space promised_;  ///< Local reservations and unspent grants.

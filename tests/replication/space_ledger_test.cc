@@ -73,6 +73,17 @@ TEST_F(SpaceLedgerTest, FullNodeHasRoomForItsPartOfOneFailedNode) {
   EXPECT_FALSE(backup.ledger.has_repair_space(limit * 0.5));
 }
 
+TEST_F(SpaceLedgerTest, OverwriteFitsAfterBackfillHasTakenAllRepairSpace) {
+  constexpr Space kOverwrite{kMiB, kKiB};
+  const std::unique_ptr<ShardStore> copy = backup.store->create_shard_store();
+  backup.store->charge_metadata(kStoreBytes - 2 * kMiB);
+  copy->write_blocks(FileId{1}, make_blocks(0, std::vector<std::byte>(3 * kMiB / 2)));
+  ASSERT_FALSE(backup.ledger.has_repair_space(kOverwrite));
+  EXPECT_TRUE(primary.executor.run_task(
+      primary.ledger.reserve_space(kBackup, kOverwrite, /*is_overwrite=*/true)));
+  backup.store->charge_metadata(-static_cast<int64_t>(kStoreBytes - 2 * kMiB));
+}
+
 TEST_F(SpaceLedgerTest, GrantCoversLaterReservations) {
   const auto first = primary.reserve_space();
   network.set_link_blocked(primary.id, kBackup, true);
