@@ -155,6 +155,8 @@ Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId sour
     replica.add_uncertain_footprint(std::move(reply.uncertain));
     co_return std::nullopt;
   }
+  // The overlay supersedes this data in any case, and a full node may need its space.
+  for (const DataUpdate& update : reply.page.data) replica.get_store().erase_range(update.range);
   const Space space = estimate_mutation_space(reply.page);
   if (!ledger_.has_repair_space(space)) co_return Error{ENOSPC};
   context_.counters.reprotection_received_bytes += space.total_bytes;
