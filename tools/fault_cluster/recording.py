@@ -53,6 +53,12 @@ class Recording:
         for recorder in self._recorders.values():
             recorder.wait(TIMEOUT_SECONDS)
 
+    def wait_for_last_step(self) -> None:
+        """Waits for the exit of the recorders for as long as each of them makes progress."""
+        while ranks := [rank for rank, recorder in self._recorders.items()
+                        if recorder.poll() is None]:
+            self.wait_for_progress(ranks, operation_count=100)
+
     def stop_workers(self) -> None:
         for recorder in self._recorders.values():
             recorder.terminate()
@@ -114,7 +120,7 @@ class Recording:
 def fill_store(cluster: Cluster, step_count: int = sys.maxsize, mix: str = "fill") -> Recording:
     """Creates `step_count` files on each node, or files until each has got ENOSPC."""
     recording = Recording(cluster, mix, workers_per_node=1, step_count=step_count)
-    recording.wait_for_exit()
+    recording.wait_for_last_step()
     return recording
 
 
