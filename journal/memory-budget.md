@@ -75,3 +75,7 @@ data in 71% of their memory at the first `ENOSPC`. With 1/256 and 1/128 they hol
 with different writers). A run with an SSD tier gave no figure, because its read-back timed out on the
 busy machine. In three alternating runs the main job took 4.3 to 4.5 s in RAM and 7.3 to 7.7 s on disk
 with the smaller pools, against 4.3 to 4.4 s (9.6 s in the first run on the VM) and 7.2 to 7.5 s before.
+
+Later the resident set was measured after each 1/1024 instead, the overhead became 1/128, and a nearly
+full store began to borrow the block cache (rebalancing.md). Full daemons of 2 GiB then peaked at
+94.6% of `--memory`, with idle staging and client pools.

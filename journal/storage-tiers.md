@@ -98,6 +98,35 @@ three alternating runs:
 The store is not faster than its disk. The virtual disk's speed drifts, and the driver may read a
 block twice where fio does not, so the table shows only that the store is not the limit here.
 
+## The main job at three times RAM
+
+The job writes about 10 GB to the disk. A trace of the device showed it idle until RAM was full, and
+saturated from then on. Seconds on a **quiet** VM, as median (range):
+
+| Change | Runs | Launch to teardown | `write-intermediates` | `read-intermediates` |
+|---|---|---|---|---|
+| None | 6 | 8.42 (7.72-9.52) | 2.49-3.53 | 0.77-1.01 |
+| Write blocks ahead of need, and keep them in RAM | 6 | 8.22 (7.58-9.11) | 2.02-2.45 | 0.91-1.33 |
+| Also `fallocate` 256 MiB at a time | 3 | 7.27 (6.89-7.63) | 1.67-1.94 | 0.99-1.06 |
+
+By itself, write-ahead gains less in all than the spread of the runs. A burst now takes the RAM of
+clean primary blocks rather than wait for backups to be written, and the reads were slower. Spilling
+backups early without keeping them (reasoned about only) would slow a job that fits in RAM.
+
+The gain of `fallocate` contradicts the fio figures above, and a second trial with fio showed none
+either. That trial wrote into a file that already had its size. The store extends its file, which
+takes the inode's lock; I did not confirm that as the cause.
+
+Two first versions failed the store's tests: one dropped clean blocks that had just been read, and
+one wrote ahead while writers waited, which cut the mean write to 600 KB.
+
+Against fio (`python3 -m benchmarks.ssd_tier`, three alternating runs each, quiet VM), 2 nodes of 1 GiB
+wrote at 100 to 118% and read at 41 to 48%. I blamed write-ahead, and made it pause after a read. That
+has no measured gain: 8 nodes of 256 MiB then read at 31 to 47%. Random access does not explain it,
+since fio's random reads reach 76 to 92% of its sequential ones. The cause is open. The pools allow
+only 8 to 16 MiB in flight here, against fio's 224 MiB. One busy run before both changes read at 136%
+of fio, and one after them at 63%, so a regression is possible too.
+
 ## Can the tests fail?
 
 | Rule removed | Failing tests |
