@@ -72,7 +72,7 @@ Finding check_launcher(const LaunchOptions& options) {
         fmt::format(
             "put {} on PATH, check --nodes and each --launcher-arg, and install mayfly at the "
             "same path on all nodes",
-            is_slurm ? "an srun that has --overlap" : "Open MPI 4's mpirun"));
+            is_slurm ? "an srun that has --overlap" : "Open MPI's mpirun"));
   }
   return {is_slurm
               ? "srun starts the daemons; submit with 'sbatch --no-kill' to survive node failures"

@@ -71,8 +71,8 @@ CommandLine make_srun_command(uint32_t node_count) {
 CommandLine make_mpirun_command(uint32_t node_count) {
   // With --enable-recovery, the other ranks outlive one that dies.
   CommandLine command = {"mpirun", "--enable-recovery", "--allow-run-as-root"};
-  // Otherwise Open MPI 5 ends early: it kills one running task for each that has exited with an
-  // error. Open MPI 4 ignores this parameter.
+  // Once a task has exited with an error, Open MPI 5 would end without waiting for the last one.
+  // Open MPI 4 ignores this parameter.
   append_words(command, {"--mca", "state_base_error_non_zero_exit", "0"});
   append_words(command, {"--bind-to", "none", "--stdin", "none", "-x", kSecretVariable});
   if (node_count == 0) {
@@ -88,8 +88,8 @@ CommandLine make_mpirun_command(uint32_t node_count) {
 
 Launcher detect_launcher(const VariableLookup& get_value) {
   if (!get_value("SLURM_JOB_ID").empty()) return Launcher::kSlurm;
-  for (const char* name :
-       {"PBS_NODEFILE", "LSB_JOBID", "PE_HOSTFILE", "OMPI_MCA_orte_default_hostfile"}) {
+  for (const char* name : {"PBS_NODEFILE", "LSB_JOBID", "PE_HOSTFILE",
+                           "OMPI_MCA_orte_default_hostfile", "PRTE_MCA_prte_default_hostfile"}) {
     if (!get_value(name).empty()) return Launcher::kMpi;
   }
   return Launcher::kLocal;
