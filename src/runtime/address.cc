@@ -37,7 +37,7 @@ Result<SocketAddress> look_up_address(const Address& address, int flags) {
   const int error =
       ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &list);
   if (error != 0) {
-    return make_error(EHOSTUNREACH, "Cannot resolve the host '{}': {}", address.host,
+    return make_error(EHOSTUNREACH, "cannot resolve the host '{}': {}", address.host,
                       ::gai_strerror(error));
   }
   const absl::Cleanup free_list = [list] { ::freeaddrinfo(list); };
@@ -62,7 +62,7 @@ using InterfaceList = std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)>;
 
 Result<InterfaceList> list_interfaces() {
   ifaddrs* list = nullptr;
-  if (::getifaddrs(&list) != 0) return make_system_error(errno, "Cannot list network interfaces");
+  if (::getifaddrs(&list) != 0) return make_system_error(errno, "cannot list network interfaces");
   return InterfaceList(list, ::freeifaddrs);
 }
 
@@ -80,10 +80,10 @@ Result<Address> parse_address(std::string_view text) {
   if (has_brackets) host = host.substr(1, host.size() - 2);
   if (colon == std::string_view::npos || host.empty() ||
       host.find_first_of(has_brackets ? "[]" : "[]:") != std::string_view::npos) {
-    return make_error(EINVAL, "Invalid address '{}': expected HOST:PORT or [IPV6]:PORT", text);
+    return make_error(EINVAL, "invalid address '{}': expected HOST:PORT or [IPV6]:PORT", text);
   }
   const std::optional<uint16_t> port = parse_port(text.substr(colon + 1));
-  if (!port) return make_error(EINVAL, "Invalid address '{}': the port must be 0 to 65535", text);
+  if (!port) return make_error(EINVAL, "invalid address '{}': the port must be 0 to 65535", text);
   return Address{std::string(host), *port};
 }
 
@@ -97,7 +97,7 @@ Result<Address> to_address(const sockaddr& address) {
   const socklen_t size = address.sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
   const int error = ::getnameinfo(&address, size, host.data(), host.size(), port.data(),
                                   port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
-  if (error != 0) return make_error(EINVAL, "Invalid socket address: {}", ::gai_strerror(error));
+  if (error != 0) return make_error(EINVAL, "invalid socket address: {}", ::gai_strerror(error));
   return Address{host.data(), parse_port(port.data()).value_or(0)};
 }
 
@@ -123,7 +123,7 @@ Result<std::string> find_interface_host(std::string_view name) {
   std::vector<std::string_view> names;
   names.reserve(addresses.size());
   for (const auto& entry : addresses) names.push_back(entry.first);
-  return make_error(ENODEV, "No network interface '{}' is up and has an address; available: {}",
+  return make_error(ENODEV, "no network interface '{}' is up and has an address; available: {}",
                     name, fmt::join(names, ", "));
 }
 
@@ -147,7 +147,7 @@ bool is_on_lossless_interface(std::string_view host) {
 
 Result<std::string> find_source_host(const Address& destination) {
   ASSIGN_OR_RETURN(SocketAddress resolved, look_up_address(destination, 0));
-  const std::string context = "Cannot find a route to " + destination.to_string();
+  const std::string context = "cannot find a route to " + destination.to_string();
   const FileDescriptor socket(::socket(resolved.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (!socket || ::connect(socket.get(), resolved.get(), resolved.size) != 0) {
     return make_system_error(errno, context);

@@ -41,7 +41,7 @@ Result<std::string> decompress_bytes(CompressedBytes compressed) {
   isal_inflate_init(stream.get());
   set_buffers(*stream, compressed.bytes, output);
   if (isal_inflate_stateless(stream.get()) != ISAL_DECOMP_OK || stream->avail_out != 0) {
-    return make_error(EBADMSG, "A compressed message does not expand to {} bytes", output.size());
+    return make_error(EBADMSG, "a compressed message does not expand to {} bytes", output.size());
   }
   return output;
 }

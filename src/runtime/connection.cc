@@ -126,7 +126,7 @@ Status Connection::accept_identity(const ConnectionIdentity& identity) {
       identity.source_rank == options.self.value ||
       identity.source_rank >= options.addresses.size() || identity.channel >= kChannelCount ||
       identity.index % kFirstBulkIndex >= kMaxConnectionsPerChannel) {
-    return make_error(EPROTO, "Invalid identity: from rank {} to rank {}, channel {}, index {}",
+    return make_error(EPROTO, "invalid identity: from rank {} to rank {}, channel {}, index {}",
                       identity.source_rank.value(), identity.destination_rank.value(),
                       identity.channel, identity.index);
   }
@@ -227,7 +227,7 @@ Status Connection::parse_input(std::span<const std::byte> input) {
     const FrameParser::State state = parser_.get_state();
     if (state == FrameParser::State::kNeedsInput) break;
     if (state == FrameParser::State::kMalformed) {
-      return make_error(EBADMSG, "Rank {} sent a malformed or oversized frame", key_.peer);
+      return make_error(EBADMSG, "rank {} sent a malformed or oversized frame", key_.peer);
     }
     if (state == FrameParser::State::kHasFrame) {
       frames.push_back(parser_.take_frame());
@@ -254,7 +254,7 @@ Status Connection::request_admission() {
     return {};
   }
   if (!credit_pool_) {
-    return make_error(EBADMSG, "Rank {} sent payload on channel {}, which allows none", key_.peer,
+    return make_error(EBADMSG, "rank {} sent payload on channel {}, which allows none", key_.peer,
                       static_cast<int>(key_.channel));
   }
   const auto handle_grant = [weak_self = weak_from_this()](Credit credit) {
@@ -287,7 +287,7 @@ void Connection::schedule_check(Duration delay, Status (Connection::*check)()) {
 }
 
 Status Connection::check_handshake_finished() {
-  return handshake_ ? make_error(ETIMEDOUT, "The handshake timed out") : Status();
+  return handshake_ ? make_error(ETIMEDOUT, "the handshake timed out") : Status();
 }
 
 // An outgoing connection may be full for any length of time: that is the peer's flow control.
@@ -303,7 +303,7 @@ void Connection::schedule_stall_check() {
 Status Connection::check_progress() {
   is_stall_check_scheduled_ = false;
   if (is_blocked_by_peer() && ++stalled_tick_count_ >= kStallTickCount) {
-    return make_error(ETIMEDOUT, "Rank {} stalled in the middle of a frame", key_.peer);
+    return make_error(ETIMEDOUT, "rank {} stalled in the middle of a frame", key_.peer);
   }
   schedule_stall_check();
   return {};

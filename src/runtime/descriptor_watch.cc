@@ -17,7 +17,7 @@ struct DescriptorWatch::State {
 Result<std::unique_ptr<DescriptorWatch>> DescriptorWatch::create(IoThread& thread, int descriptor,
                                                                  Handler handler) {
   FileDescriptor duplicate(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
-  if (!duplicate) return make_system_error(errno, "Cannot duplicate a descriptor");
+  if (!duplicate) return make_system_error(errno, "cannot duplicate a descriptor");
   auto state = std::make_shared<State>();
   ASSIGN_OR_RETURN(state->descriptor, PolledDescriptor::create(thread, std::move(duplicate)));
   state->handler = std::move(handler);

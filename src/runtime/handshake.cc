@@ -22,7 +22,7 @@ Status send_object(int socket, T object) {
 
 Status check_mac(const Secret::Mac& actual, const Secret::Mac& expected) {
   if (crypto_verify_32(actual.data(), expected.data()) == 0) return {};
-  return make_error(EACCES, "The job secrets differ");
+  return make_error(EACCES, "the job secrets differ");
 }
 
 }  // namespace
@@ -42,9 +42,9 @@ Handshake::Greeting Handshake::make_greeting() {
 }
 
 Status Handshake::check_greeting(const Greeting& greeting) {
-  if (greeting.magic != kMagic) return make_error(EPROTO, "The peer is not a Mayfly node");
+  if (greeting.magic != kMagic) return make_error(EPROTO, "the peer is not a Mayfly node");
   if (greeting.version != kProtocolVersion) {
-    return make_error(EPROTONOSUPPORT, "The peer has protocol version {}, but this node has {}",
+    return make_error(EPROTONOSUPPORT, "the peer has protocol version {}, but this node has {}",
                       greeting.version.value(), kProtocolVersion);
   }
   return {};

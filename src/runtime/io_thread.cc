@@ -56,7 +56,7 @@ Result<std::unique_ptr<IoThread>> IoThread::create(Duration poll_duration) {
   try {
     return std::unique_ptr<IoThread>(new IoThread(poll_duration));
   } catch (const std::runtime_error& error) {
-    return make_error(EAGAIN, "Cannot start an I/O thread: {}", error.what());
+    return make_error(EAGAIN, "cannot start an I/O thread: {}", error.what());
   }
 }
 
@@ -142,7 +142,7 @@ Result<std::unique_ptr<PolledDescriptor>> PolledDescriptor::create(IoThread& thr
   std::unique_ptr<PolledDescriptor> polled(new PolledDescriptor(thread));
   boost::system::error_code error;
   if (polled->state_->assign(descriptor.get(), error)) {
-    return make_system_error(error.value(), "Cannot watch a descriptor");
+    return make_system_error(error.value(), "cannot watch a descriptor");
   }
   descriptor.release();
   return polled;

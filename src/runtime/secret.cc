@@ -36,7 +36,7 @@ Secret Secret::generate() {
 }
 
 Result<Secret> Secret::load_file(const std::string& path) {
-  const std::string context = fmt::format("Cannot read the secret file {}", path);
+  const std::string context = fmt::format("cannot read the secret file {}", path);
   const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "rbe"), std::fclose);
   if (!file) return make_system_error(errno, context);
   std::string contents(kMaxSecretBytes + 1, '\0');
@@ -44,7 +44,7 @@ Result<Secret> Secret::load_file(const std::string& path) {
   if (std::ferror(file.get()) != 0) return make_system_error(errno, context);
   std::string text(absl::StripAsciiWhitespace(absl::StripPrefix(contents, "\xEF\xBB\xBF")));
   if (text.size() < kMinSecretBytes || contents.size() > kMaxSecretBytes) {
-    return make_error(EINVAL, "The secret file {} must hold {} to {} bytes", path, kMinSecretBytes,
+    return make_error(EINVAL, "the secret file {} must hold {} to {} bytes", path, kMinSecretBytes,
                       kMaxSecretBytes);
   }
   return Secret(std::move(text));
@@ -54,7 +54,7 @@ Result<Secret> Secret::take_from_environment(const char* name) {
   std::string text(absl::NullSafeStringView(std::getenv(name)));
   ::unsetenv(name);
   if (text.size() < kMinSecretBytes) {
-    return make_error(EINVAL, "The environment variable {} holds no secret", name);
+    return make_error(EINVAL, "the environment variable {} holds no secret", name);
   }
   return Secret(std::move(text));
 }
@@ -62,7 +62,7 @@ Result<Secret> Secret::take_from_environment(const char* name) {
 void Secret::export_to_environment(const char* name) const { ::setenv(name, text_.c_str(), 1); }
 
 Status Secret::save_file(const std::string& path) const {
-  const std::string context = fmt::format("Cannot write the secret file {}", path);
+  const std::string context = fmt::format("cannot write the secret file {}", path);
   FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file) return make_system_error(errno, context);
   errno = ENOSPC;  // The cause of a short write, which sets no error.

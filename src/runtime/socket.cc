@@ -36,7 +36,7 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
   FileDescriptor socket(
       ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket || !minimize_latency(socket.get())) {
-    return make_system_error(errno, "Cannot create a socket");
+    return make_system_error(errno, "cannot create a socket");
   }
   return socket;
 }
@@ -58,7 +58,7 @@ Result<FileDescriptor> bind_listener(const Address& address) {
   ASSIGN_OR_RETURN(const Address numeric_address, resolve_address(address));
   ASSIGN_OR_RETURN(SocketAddress local, to_socket_address(numeric_address));
   ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(local));
-  const std::string context = "Cannot listen on " + address.to_string();
+  const std::string context = "cannot listen on " + address.to_string();
   // The handshake of each accepted connection applies the limit to both directions.
   if (!is_on_lossless_interface(numeric_address.host)) {
     set_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, kMaxSegmentBytes);
@@ -73,7 +73,7 @@ Result<FileDescriptor> bind_listener(const Address& address) {
 
 Status adopt_listener(int listener) {
   if (::fcntl(listener, F_SETFL, O_NONBLOCK) != 0 || ::fcntl(listener, F_SETFD, FD_CLOEXEC) != 0) {
-    return make_system_error(errno, "Cannot configure the listening socket");
+    return make_system_error(errno, "cannot configure the listening socket");
   }
   return {};
 }
@@ -81,7 +81,7 @@ Status adopt_listener(int listener) {
 Result<Address> get_local_address(int socket) {
   SocketAddress local;
   if (::getsockname(socket, local.get(), &local.size) != 0) {
-    return make_system_error(errno, "Cannot get the address of a socket");
+    return make_system_error(errno, "cannot get the address of a socket");
   }
   return to_address(*local.get());
 }
@@ -100,7 +100,7 @@ Result<FileDescriptor> accept_connection(int listener) {
   if (socket) {
     minimize_latency(socket.get());
   } else if (errno != EAGAIN && errno != EINTR && errno != ECONNABORTED) {
-    return make_system_error(errno, "Cannot accept a connection");
+    return make_system_error(errno, "cannot accept a connection");
   }
   return socket;
 }
@@ -118,15 +118,15 @@ Result<size_t> receive_bytes(int socket, std::span<const iovec> segments) {
 Status raise_descriptor_limit(uint64_t required_count) {
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) {
-    return make_system_error(errno, "Cannot read the limit on open files");
+    return make_system_error(errno, "cannot read the limit on open files");
   }
   if (limit.rlim_max < required_count) {
-    return make_error(EMFILE, "The hard limit on open files (ulimit -Hn) is {}, but {} are needed",
+    return make_error(EMFILE, "the hard limit on open files (ulimit -Hn) is {}, but {} are needed",
                       limit.rlim_max, required_count);
   }
   limit.rlim_cur = limit.rlim_max;
   if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) {
-    return make_system_error(errno, "Cannot raise the limit on open files");
+    return make_system_error(errno, "cannot raise the limit on open files");
   }
   return {};
 }

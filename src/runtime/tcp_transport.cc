@@ -183,7 +183,7 @@ Result<std::unique_ptr<Transport>> create_tcp_transport(ThreadedExecutor& execut
   for (const uint32_t count :
        {options.data_connection_count, options.replication_connection_count}) {
     if (count == 0 || count > kMaxConnectionsPerChannel) {
-      return make_error(EINVAL, "A channel needs 1 to {} connections, not {}",
+      return make_error(EINVAL, "a channel needs 1 to {} connections, not {}",
                         kMaxConnectionsPerChannel, count);
     }
   }

@@ -158,7 +158,7 @@ void ThreadedExecutor::cancel_timer(TimerId timer) {
 
 Status ThreadedExecutor::create_system_timer() {
   system_timer_.reset(::timerfd_create(kClock, TFD_NONBLOCK | TFD_CLOEXEC));
-  if (!system_timer_) return make_system_error(errno, "Cannot create a timer");
+  if (!system_timer_) return make_system_error(errno, "cannot create a timer");
   const auto handle_expiry = [this] {
     uint64_t expiry_count = 0;
     std::ignore = ::read(system_timer_.get(), &expiry_count, sizeof(expiry_count));

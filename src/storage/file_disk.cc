@@ -36,7 +36,7 @@ Result<off_t> transfer_all(TransferFunction function, int descriptor, off_t offs
     ssize_t size = function(descriptor, vectors.data(), static_cast<int>(vectors.size()), offset);
     if (size < 0 && errno == EINTR) continue;
     if (size < 0) return Error{errno};
-    if (size == 0) return make_error(EIO, "The file ends before offset {}", offset);
+    if (size == 0) return make_error(EIO, "the file ends before offset {}", offset);
     offset += size;
     while (!segments.empty() && size >= std::ssize(segments.front())) {
       size -= std::ssize(segments.front());
@@ -129,7 +129,7 @@ class FileDisk final : public Disk {
         threads_.emplace_back([this] { run_worker(); });
       } catch (const std::system_error& error) {
         // The operation waits for another thread. If none ever starts, the disk counts as hung.
-        if (threads_.empty()) spdlog::error("Cannot start a disk thread: {}", error.what());
+        if (threads_.empty()) spdlog::error("cannot start a disk thread: {}", error.what());
       }
     }
   }
@@ -226,7 +226,7 @@ Result<FileDescriptor> open_disk_file(const std::filesystem::path& directory) {
   if (!file) {
     const int code = errno;
     return make_system_error(
-        code, fmt::format("Cannot create a file in the disk directory '{}'", directory.string()));
+        code, fmt::format("cannot create a file in the disk directory '{}'", directory.string()));
   }
   // Passing O_DIRECT to open would fail the whole call on a file system that lacks it.
   if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);

@@ -132,7 +132,7 @@ void Spiller::handle_write_failure(const SpillBatch& batch, const Error& error) 
   const bool is_probing = !allocator.get_quarantined_pages().empty();
   allocator.quarantine_pages(batch.get_pages(), error.code);
   if (is_probing) return;
-  spdlog::warn("Cannot write the disk file, reducing the capacity: {}", error.to_string());
+  spdlog::warn("cannot write the disk file, reducing the capacity: {}", error.to_string());
   executor_.spawn(probe_until_writable());
 }
 
@@ -150,7 +150,7 @@ Task<> Spiller::probe_until_writable() {
     if (co_await page_io_.transfer_pages(PageIo::Direction::kWrite, transfers)) break;
   }
   allocator.end_quarantine();
-  spdlog::info("The disk file is writable again, restoring the capacity");
+  spdlog::info("the disk file is writable again, restoring the capacity");
   start_batches();
 }
 

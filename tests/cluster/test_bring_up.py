@@ -184,7 +184,7 @@ def test_low_descriptor_limit_is_raised_or_reported(store):
         (["--nodes", "1"], 2, "at least 2 nodes to keep two copies"),
         (["--colour"], 2, "--colour"),
         (["--memory", "1M"], 1, "--memory of 1048576 bytes is too small"),
-        (["--interface", "absent0"], 1, "No network interface 'absent0'"),
+        (["--interface", "absent0"], 1, "no network interface 'absent0'"),
         (["--ports", "22000-22001"], 1, "no port from 22000 to 22001 is free"),
     ],
 )

@@ -47,7 +47,7 @@ TEST_F(SecretTest, ErrorNamesTheFileButNotItsContents) {
   EXPECT_EQ(Secret::load_file(testing::TempDir()).get_code(), EISDIR);
   for (const size_t size : {0, 15, 4097}) {
     EXPECT_EQ(load_contents(std::string(size, 'x')).get_error().message,
-              "The secret file " + path + " must hold 16 to 4096 bytes");
+              "the secret file " + path + " must hold 16 to 4096 bytes");
   }
 }
 
