@@ -16,7 +16,7 @@ constexpr uint64_t kSmallReadDivisor = 4;
 
 AccessHistory::AccessHistory(size_t block_count) : block_tags_(block_count + 1), runs_(kRunCount) {}
 
-bool AccessHistory::note_blocks(BlockKey first, uint64_t block_count) {
+bool AccessHistory::record_block_reads(BlockKey first, uint64_t block_count) {
   bool were_all_read = true;
   for (uint64_t hash = first.get_hash(); block_count > 0; ++hash, --block_count) {
     const auto tag = static_cast<uint16_t>(hash / block_tags_.size());
@@ -25,7 +25,7 @@ bool AccessHistory::note_blocks(BlockKey first, uint64_t block_count) {
   return were_all_read;
 }
 
-uint64_t AccessHistory::note_position(FileId file, uint64_t begin, uint64_t end) {
+uint64_t AccessHistory::record_read_position(FileId file, uint64_t begin, uint64_t end) {
   const Run previous = get_run(file, begin);
   const bool continues = previous.file == file && previous.end == begin;
   const uint64_t length = end - begin;

@@ -14,10 +14,10 @@ class AccessHistory {
   explicit AccessHistory(size_t block_count);
 
   /// Notes a read of `block_count` blocks from `first` on. Returns whether all were read recently.
-  bool note_blocks(BlockKey first, uint64_t block_count);
+  bool record_block_reads(BlockKey first, uint64_t block_count);
 
   /// Notes a read from offset `begin` to `end`. Returns how many bytes to read ahead of it.
-  uint64_t note_position(FileId file, uint64_t begin, uint64_t end);
+  uint64_t record_read_position(FileId file, uint64_t begin, uint64_t end);
 
  private:
   /// Consecutive reads that end at `end`.

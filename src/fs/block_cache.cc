@@ -34,7 +34,7 @@ bool BlockCache::is_cacheable(const Client& client, const FileState& file) {
 Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, uint64_t begin,
                                                uint64_t end, RequestScope scope) {
   const Reader reader{client, file.inode.attributes, scope};
-  const uint64_t readahead = history_.note_position(file.get_id(), begin, end);
+  const uint64_t readahead = history_.record_read_position(file.get_id(), begin, end);
   BlockList blocks;
   while (begin < end) {
     if (table_.contains(reader.get_key(begin)))
@@ -89,7 +89,8 @@ Task<Result<uint64_t>> BlockCache::read_from_fetch(const Reader& reader, uint64_
   end = std::min(end, fetch->range.end);
   if (end == fetch->range.end) remove_fetch(*fetch);
   append_blocks(blocks, slice_blocks(fetched, begin, end));
-  if (history_.note_blocks(reader.get_key(first), divide_rounding_up(end - first, kBlockSize)) &&
+  if (history_.record_block_reads(reader.get_key(first),
+                                  divide_rounding_up(end - first, kBlockSize)) &&
       !is_table_suspended_) {
     ++insertion_count_;
     co_await RunUnlocked([&] {

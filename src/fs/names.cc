@@ -42,7 +42,7 @@ Task<Result<MutationGuard>> begin_create(Client& client, FileState& directory, S
 }
 
 /// Records that the request of `pending` has made this node the first writer of `file`.
-void note_creation(const PendingGrant& pending, FileState& file) {
+void record_creation(const PendingGrant& pending, FileState& file) {
   file.get_activity().was_created_here = true;
   if (pending.is_valid_for(file.get_id())) file.get_activity().is_writer = true;
 }
@@ -82,7 +82,7 @@ Task<Status> send_create(Client& client, const CreateEntry& request, RequestScop
   file = client.cache.get_file(grant.state.attributes.id);
   if (grant.hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
   FileCache::install_inode(pending, *file, std::move(grant));
-  if (is_regular) note_creation(pending, *file);
+  if (is_regular) record_creation(pending, *file);
   co_return {};
 }
 
@@ -128,7 +128,7 @@ Task<Result<FileRef>> create_unnamed_inode(Client& client, const EntryName& name
                       co_await client.shards.call(shard, CreateUnnamedFile{mode}, scope));
   FileRef file = client.cache.get_file(grant.state.attributes.id);
   FileCache::install_inode(pending, *file, std::move(grant));
-  note_creation(pending, *file);
+  record_creation(pending, *file);
   co_return file;
 }
 

@@ -92,7 +92,7 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
           inode.local_range, inode.is_placement_final, inode.symlink_target,     inode.annotation};
 }
 
-Task<Result<Inode>> settle_inode(MetadataShard& shard, FileId file) {
+Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file) {
   CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
   if (inode.needs_trim && !is_bug_planted("truncate_not_resumed")) {
     CO_RETURN_IF_ERROR(co_await finish_truncate(shard, file, inode));
@@ -117,7 +117,7 @@ Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file) {
   if (operation.attempt.is_read_only()) {
     co_return co_await read_inode_as_survivor(operation.shard, file);
   }
-  CO_ASSIGN_OR_RETURN(const Inode inode, co_await settle_inode(operation.shard, file));
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await recover_inode(operation.shard, file));
   InodeGrant grant{make_inode_state(file, inode), grant_hold(operation, file, inode)};
   // An import writes in later epochs without recalling this grant.
   if (inode.is_importing && !is_bug_planted("importing_grant_reads_backups")) co_return grant;
@@ -145,7 +145,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   const auto& [file, change] = request;
   CO_ASSIGN_OR_RETURN(const Inode on_arrival, shard.load_inode(file));
   const FileLatch latch = co_await shard.latch_file(file);
-  CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
   if (change.size) CO_RETURN_IF_ERROR(check_regular_file(inode.type));
   if (change.size > kMaxFileSize) co_return Error{EFBIG};
   if (change.annotation && inode.type != FileType::kDirectory) co_return Error{ENOTDIR};

@@ -13,12 +13,12 @@ InodeState make_inode_state(FileId file, const Inode& inode);
 
 /// Finishes an interrupted truncate, rebuilds the size after a writer's eviction, and returns the
 /// inode. The caller holds the latch of `file`.
-Task<Result<Inode>> settle_inode(MetadataShard& shard, FileId file);
+Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file);
 
 /// Makes the sender a holder of `inode`, with a delegation unless another node is a writer.
 Hold grant_hold(MetadataOperation operation, FileId file, const Inode& inode);
 
-/// Settles the inode and grants it. Unless the operation is read-only, the caller holds the latch.
+/// Recovers the inode and grants it. Unless the operation is read-only, the caller holds the latch.
 Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file);
 
 }  // namespace mayfly

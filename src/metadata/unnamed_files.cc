@@ -52,7 +52,7 @@ Task<Status> serve_request(MetadataOperation operation, const LinkFile& request)
   if (request.annotation.size() > kMaxAnnotationLength) co_return Error{E2BIG};
   shard.get_holders().remove_holder(request.released, operation.get_request_id());
   const FileLatch latch = co_await shard.latch_file(request.file);
-  CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, request.file));
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, request.file));
   const RecordKey<Intent> intent_key = make_intent_key(get_orphan_transaction(request.file));
   if (!load_record(shard.get_store(), intent_key)) co_return Error{EMLINK};
 

@@ -75,7 +75,7 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
   const FileLatch latch = co_await shard.latch_file(file);
   CO_RETURN_IF_ERROR(
       co_await shard.get_holders().recall_file(file, RecallScope::kAttributes, sender.node));
-  CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
   CO_RETURN_IF_ERROR(check_regular_file(inode.type));
 
   const bool is_new = !contains_node(inode.writers, sender);
@@ -103,7 +103,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const Publis
   if (!contains_node(inode.writers, operation.get_sender())) {
     // The sender wrote under an earlier lease id, so the size comes from the chunks.
     const FileLatch latch = co_await operation.shard.latch_file(request.file);
-    CO_ASSIGN_OR_RETURN(inode, co_await settle_inode(operation.shard, request.file));
+    CO_ASSIGN_OR_RETURN(inode, co_await recover_inode(operation.shard, request.file));
     co_return make_inode_state(request.file, inode);
   }
   if (request.progress) apply_write_progress(operation, inode, *request.progress);
@@ -167,7 +167,7 @@ Task<Status> remove_evicted_writers(MetadataShard& shard, FileId file, Inode& in
 }
 
 Task<Status> poll_writers(MetadataShard& shard, FileId file) {
-  CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
   if (inode.writers.empty()) co_return {};
   CO_ASSIGN_OR_RETURN(const std::vector<LeasedNode> active_writers,
                       co_await shard.get_holders().drain_file(file, inode.writers));
@@ -177,7 +177,7 @@ Task<Status> poll_writers(MetadataShard& shard, FileId file) {
 
 Task<Status> measure_shared_file(MetadataOperation operation, FileId file, TimePoint arrival_time) {
   MetadataShard& shard = operation.shard;
-  CO_ASSIGN_OR_RETURN(Inode inode, co_await settle_inode(shard, file));
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
   MetadataShard::SizeMeasurement& last = shard.get_last_measurement();
   // An eviction ends the sender's registration, but not its writable handle.
   const bool has_other_writer = std::ranges::any_of(
