@@ -1,6 +1,14 @@
 #include "metadata/metadata_shard.h"
 
+#include "base/planted_bug.h"
+
 namespace mayfly {
+namespace {
+
+/// Exceeds the number of ids that a primary allocates without committing any of them.
+constexpr uint64_t kSkippedIdsPerEpoch = 1 << 16;
+
+}  // namespace
 
 void FileLatch::Releaser::operator()(MetadataShard* shard) const {
   shard->latched_files_.erase(file);
@@ -33,7 +41,12 @@ uint64_t MetadataShard::allocate_id(Mutation& mutation) const {
   const uint64_t serial =
       load_record(get_store(), make_serial_key()).value_or(kHiddenDirectory.value) + 1;
   put_record(mutation, make_serial_key(), serial);
-  return make_file_id(primary_->get_id(), serial).value;
+  // A sole survivor's clients may know ids whose mutations were reverted at the end of its term.
+  const ShardId shard = primary_->get_id();
+  const Epoch term_begin = context_.get_view().get_assignment(shard).primary_since;
+  const uint64_t skipped_count =
+      is_bug_planted("uncommitted_ids_reused") ? 0 : (term_begin.value - 1) * kSkippedIdsPerEpoch;
+  return make_file_id(shard, serial + skipped_count).value;
 }
 
 Task<> MetadataShard::begin_update(UpdateKind kind) {

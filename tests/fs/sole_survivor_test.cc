@@ -1,0 +1,48 @@
+#include "file_system_fixture.h"
+#include "replication/messages.h"
+
+namespace mayfly {
+namespace {
+
+TEST(SoleSurvivorTest, MeasuredSizeDoesNotShrinkWhenThePeerReturns) {
+  TestCluster cluster({.node_count = 2});
+  const EntryName name{kRootDirectory, "file"};
+  const TestClient writer = cluster.get_client(kSpare);
+  const uint64_t offset = cluster.get_layout().chunk_size;
+  writer.write_file(writer.create_file(name).get(), offset, "data").get();
+  cluster.observer.create_file(name).get();
+
+  cluster.pause_node(kSpare);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.observer.look_up(name).get().size, offset + 4);
+  cluster.rejoin_node(kSpare);
+  EXPECT_EQ(cluster.observer.look_up(name).get().size, offset + 4);
+}
+
+TEST(SoleSurvivorTest, IdOfARevertedCreateIsNotReused) {
+  const auto is_id_reused = [] {
+    TestCluster cluster({.node_count = 3, .shard_count = 6});
+    const NodeId third_node{2};
+    const TestClient survivor = cluster.get_client(kSpare);
+    const EntryName reverted_name = cluster.make_name(kOtherShard);
+    const EntryName other_name = cluster.make_name(kOtherShard);
+    cluster.pause_and_evict(third_node);
+    cluster.run_for(1s);
+    cluster.filter_requests<Replicate>(kSpare, FrameAction::kDrop);
+    const auto create = survivor.make_directory(reverted_name);
+    cluster.run_briefly();
+    cluster.pause_node(kObserver);
+    cluster.run_for(10s);
+    const FileId reverted_id = survivor.look_up(reverted_name).get().id;
+
+    for (const NodeId node : {kObserver, third_node}) cluster.resume_node(node);
+    cluster.run_for(10s);
+    cluster.pause_and_evict(kSpare);
+    return cluster.observer.store_file(other_name, "data").get() == reverted_id;
+  };
+  EXPECT_FALSE(is_id_reused());
+  EXPECT_TRUE(run_with_bug("uncommitted_ids_reused", is_id_reused));
+}
+
+}  // namespace
+}  // namespace mayfly
