@@ -75,6 +75,11 @@ void ReplicaSet::update_shard(ShardId id) {
 void ReplicaSet::update_replicas(ShardId id, LocalShard& shard) {
   const ShardAssignment& assignment = context_.get_view().get_assignment(id);
   std::vector<CopyId> copies = context_.get_view().get_fallback_copies(id);
+  // One view change can protect a shard and evict its new backup, which never sees that state.
+  if (!copies.empty() && copies.front().node == context_.get_self() &&
+      !is_bug_planted("evicted_backup_keeps_overlay")) {
+    if (const auto replica = find_replica(id, copies.front().created)) replica->mark_in_sync();
+  }
   if (is_bug_planted("evicted_copy_freed")) copies.clear();
   if (assignment.state != ShardState::kLost) {
     copies.insert(copies.end(), {assignment.primary, assignment.backup});

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
+#include "membership/messages.h"
 #include "replication/messages.h"
 
 namespace mayfly {
@@ -106,6 +107,43 @@ TEST(ReadRepairTest, BackfillTakesUnreadableBlocksFromFallbackCopyOnceItsNodeRej
   cluster.run_for(10s);
   cluster.rejoin_node(kPrimary);
   EXPECT_TRUE(cluster.client.load_file(file.name).get() == contents);
+}
+
+/// The main shard's primary crashes `delay` after its future backup has stopped renewing its lease.
+/// That node is evicted and rejoins. Returns a file whose copy on `kBackup` is corrupt.
+std::string read_after_two_evictions(Duration delay) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("data");
+  View next_view = cluster.get_latest_view();
+  next_view.apply_change({.evicted = {kPrimary}});
+  const NodeId new_backup = next_view.get_assignment(get_inode_shard(file.id)).backup.node;
+  const auto drop_messages = [&](uint32_t message_type, NodeId source) {
+    cluster.get_network().set_frame_filter([=](const FrameSummary& frame) {
+      const bool is_lost = frame.message_type == message_type && frame.source == source;
+      return is_lost ? FrameAction::kDrop : FrameAction::kDeliver;
+    });
+  };
+  drop_messages(get_message_type<RenewalRequest>(), new_backup);
+  cluster.run_for(delay);
+  cluster.crash_node(kPrimary, /*announces_exit=*/true);
+  EXPECT_TRUE(cluster.get_simulation().run_until(
+      [&] { return !cluster.get_latest_view().is_member(new_backup); }, 10s));
+  drop_messages(get_message_type<Backfill>(), kBackup);
+  cluster.run_for(5s);
+  corrupt_data(cluster, kBackup, file.id);
+  const Future<std::string> read = cluster.observer.load_file(file.name);
+  return read.get_code() == EIO ? "EIO" : read.get();
+}
+
+TEST(ReadRepairTest, BackupThatIsEvictedByTheChangeThatProtectsItsShardIsAWholeFallbackCopy) {
+  // The planted bug identifies the delay at which both events are in one view change.
+  Duration delay = 1s;
+  const auto scenario = [&] { return read_after_two_evictions(delay); };
+  while (run_with_bug("evicted_backup_keeps_overlay", scenario) != std::string(4, '\0')) {
+    delay += 20ms;
+    ASSERT_LE(delay, 2s);
+  }
+  EXPECT_EQ(scenario(), "data");
 }
 
 /// Moves what `kBackup` holds so far to its disk, and then makes every read of that disk fail.
