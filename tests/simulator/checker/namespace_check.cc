@@ -54,6 +54,23 @@ bool may_see_uncommitted_mutation(const History& history, const Operation& obser
   });
 }
 
+/// Removes the observations that may be of an uncommitted mutation. A lookup of a directory becomes
+/// indeterminate instead: it may be the only source of the id that later operations use.
+std::vector<Operation> relax_survivor_observations(const History& history,
+                                                   std::vector<Operation> operations) {
+  std::vector<Operation> relaxed;
+  for (Operation& operation : operations) {
+    if (may_see_uncommitted_mutation(history, operation)) {
+      const bool finds_directory = operation.kind == kLookUp && operation.attributes &&
+                                   operation.attributes->type == FileType::kDirectory;
+      if (!finds_directory) continue;
+      operation.end = {};
+    }
+    relaxed.push_back(std::move(operation));
+  }
+  return relaxed;
+}
+
 bool reports_removed_file(const History& history, const Operation& operation) {
   if (operation.attributes) return !operation.attributes->is_linked;
   if (operation.error == EIO) return !is_io_error_justified(history, operation);
@@ -78,10 +95,7 @@ Status check_namespace(const History& history) {
       if (operation.error == EIO) operations.back().error = ESTALE;
     }
   }
-  std::erase_if(operations, [&](const Operation& operation) {
-    return may_see_uncommitted_mutation(history, operation);
-  });
-  return check_linearizability(operations);
+  return check_linearizability(relax_survivor_observations(history, std::move(operations)));
 }
 
 Status check_symlinks(const History& history) {

@@ -62,6 +62,20 @@ TEST_F(NamespaceCheckTest, IndeterminateOperationsWithoutEffectDoNotExhaustTheSe
   EXPECT_EQ(find_violation_with({.kind = kUnlink, .entry = kA}), "");
 }
 
+TEST_F(NamespaceCheckTest, SoleSurvivorsLookupIdentifiesOnlyADirectoryThatWasCreated) {
+  Operation& make_directory = start_operation({.kind = kMakeDirectory, .entry = kA});
+  add_operation(make_success(kLookUp, kA, {10}, FileType::kDirectory));
+  history.operations.back().end.is_sole_survivor = true;
+  EXPECT_EQ(find_violation_with({.kind = kLookUp, .error = ENOENT, .entry = kA}), "");
+  EXPECT_THAT(find_violation_with(make_success(kCreate, {{11}, 'a'})), StartsWith("namespace"));
+  add_operation(make_success(kCreate, {{10}, 'a'}));
+  EXPECT_EQ(find_violation(), "");
+  EXPECT_THAT(find_violation_with({.kind = kLookUp, .error = ENOENT, .entry = kA}),
+              StartsWith("namespace"));
+  make_directory.kind = kMakeSymlink;
+  EXPECT_THAT(find_violation(), StartsWith("namespace"));
+}
+
 TEST_F(NamespaceCheckTest, RejectsAReusedFileId) {
   add_operation(make_success(kCreate, kA));
   add_operation({.kind = kUnlink, .entry = kA});

@@ -85,6 +85,11 @@ bool NamespaceModel::is_in_subtree(FileId directory, FileId subtree_root) const 
   return name && is_in_subtree(name->directory, subtree_root);
 }
 
+bool NamespaceModel::identifies_directory(const Operation& operation) const {
+  return operation.kind == kLookUp && operation.attributes &&
+         operation.attributes->type == FileType::kDirectory && !used_ids_.contains(operation.file);
+}
+
 std::vector<int> NamespaceModel::get_errors(const Operation& operation) const {
   if (is_removed(operation.entry.directory)) return {ENOENT, ESTALE};
   if (operation.kind == kRename) return get_rename_errors(operation);
@@ -133,7 +138,9 @@ NamespaceModel::Footprint NamespaceModel::get_footprint(const Operation& operati
     footprint.keys.push_back(*name);
   }
   if (operation.kind == kRename) footprint.keys.push_back(operation.new_entry);
-  if (operation.kind == kMakeDirectory) footprint.named_directories.push_back(operation.file);
+  if (operation.kind == kMakeDirectory || identifies_directory(operation)) {
+    footprint.named_directories.push_back(operation.file);
+  }
   if (operation.kind != kRename && operation.kind != kRemoveDirectory) return footprint;
   for (const EntryKey key : footprint.keys) {
     const Inode* inode = find_inode(key);
@@ -143,7 +150,7 @@ NamespaceModel::Footprint NamespaceModel::get_footprint(const Operation& operati
 }
 
 NamespaceModel::Effect NamespaceModel::store_inode(const Operation& operation, FileType type) {
-  if (operation.has_succeeded() &&
+  if (operation.attributes &&
       (operation.attributes->type != type || !used_ids_.insert(operation.file).second)) {
     return Effect::kImpossible;
   }
@@ -152,7 +159,7 @@ NamespaceModel::Effect NamespaceModel::store_inode(const Operation& operation, F
 }
 
 NamespaceModel::Effect NamespaceModel::observe_inode(const Operation& operation) {
-  if (operation.is_indeterminate()) return Effect::kNone;
+  if (!operation.attributes) return Effect::kNone;
   const Inode inode = *find_inode(operation.entry);
   if (inode.id == FileId{}) return store_inode(operation, inode.type);
   return inode == Inode{operation.file, operation.attributes->type} ? Effect::kNone

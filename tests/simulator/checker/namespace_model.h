@@ -45,6 +45,8 @@ class NamespaceModel {
   bool is_removed(FileId file) const;
   bool has_entries(FileId directory) const;
   bool is_in_subtree(FileId directory, FileId subtree_root) const;
+  /// Returns whether `operation` would be the first to observe the id of a directory.
+  bool identifies_directory(const Operation& operation) const;
 
   /// Returns every error that applies. POSIX gives them no precedence.
   std::vector<int> get_errors(const Operation& operation) const;
