@@ -27,7 +27,7 @@ void ImportScheduler::start_background_imports() {
 void ImportScheduler::request_part(const ImportPart& part) {
   const auto found = steps_.find(part);
   if (found == steps_.end()) return start_step(part, true, {});
-  found->second->is_demanded = true;
+  found->second->demand.request_stop();
   const NodeContext& context = shard_.get_context();
   const ShardId chunk_shard = context.layout.get_chunk_shard(part.file, part.chunk_index);
   const ShardAssignment& assignment = context.get_view().get_assignment(chunk_shard);
@@ -116,7 +116,7 @@ Task<> ImportScheduler::run_background_queue(FileType type, BackgroundQueue& que
 
 void ImportScheduler::start_step(const ImportPart& part, bool is_demanded, Credit window_slot) {
   const std::shared_ptr<Step> step = steps_[part] = std::make_shared<Step>();
-  step->is_demanded = is_demanded;
+  if (is_demanded) step->demand.request_stop();
   shard_.get_context().executor.spawn(run_step(part, step, std::move(window_slot)));
 }
 
@@ -140,11 +140,11 @@ Task<Status> ImportScheduler::import_part(const ImportPart& part, Step& step) {
   CO_RETURN_IF_ERROR(co_await shard_.get_primary().wait_for_commit());
   if (import.type == FileType::kRegular) {
     const Status outcome =
-        co_await import_chunk(shard_, import, part.chunk_index, step.is_demanded);
+        co_await import_chunk(shard_, import, part.chunk_index, step.demand.get_token());
     co_return record_outcome(part, step, outcome);
   }
   if (!part.name.empty()) co_return co_await import_name(shard_, import, part.name);
-  const Status outcome = co_await import_directory(shard_, import, step.is_demanded);
+  const Status outcome = co_await import_directory(shard_, import, step.demand.get_token());
   step.is_running = false;
   const FileLatch latch = co_await shard_.latch_file(part.file);
   co_await drain_steps(part.file);
@@ -158,7 +158,9 @@ Status ImportScheduler::record_outcome(const ImportPart& part, const Step& step,
   const bool is_store_full = outcome.get_code() == ENOSPC;
   if (!import) return outcome;
   // Readers of a regular file fall back to the source.
-  if (is_store_full && (!step.is_demanded || import->type == FileType::kRegular)) return outcome;
+  if (is_store_full && (!step.demand.stop_requested() || import->type == FileType::kRegular)) {
+    return outcome;
+  }
   Mutation mutation;
   if (is_store_full) {
     add_import_failure(mutation, part.file, {},

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "metadata/import_records.h"
 #include "metadata/importer.h"
 
@@ -39,7 +41,7 @@ class ImportScheduler {
  private:
   /// The import of one part.
   struct Step {
-    bool is_demanded = false;
+    std::stop_source demand;  ///< Stopped once an operation waits for the part.
     bool is_running = false;
     std::optional<Status> outcome;
     Condition finished;

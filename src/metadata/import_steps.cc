@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "metadata/directories.h"
 
@@ -21,6 +22,27 @@ bool is_permanent_failure(const Status& status) {
   return !status && status.get_code() != ENOSPC && status.get_code() != kNotServing;
 }
 
+struct SlotRequest {
+  std::optional<Credit> slot;
+  Condition changed;
+};
+
+Task<> acquire_slot(CreditPool& window, std::shared_ptr<SlotRequest> request) {
+  request->slot = co_await window.acquire(1);
+  request->changed.notify_all();
+}
+
+/// Returns a slot of the background `window`, or none as soon as `demand` is stopped.
+Task<Credit> acquire_unless_demanded(CreditPool& window, std::stop_token demand) {
+  if (demand.stop_requested()) co_return Credit();
+  if (is_bug_planted("demand_awaits_background_slot")) co_return co_await window.acquire(1);
+  const auto request = std::make_shared<SlotRequest>();
+  (co_await CurrentExecutor()).spawn(acquire_slot(window, request));
+  const std::stop_callback on_demand(demand, [&] { request->changed.notify_all(); });
+  if (!request->slot) co_await request->changed.wait();
+  co_return std::move(request->slot).value_or(Credit());
+}
+
 ImportEntry make_entry_request(const Import& directory, std::string name, bool is_demanded) {
   std::string path = std::filesystem::path(directory.source.path) / name;
   return {{directory.file, std::move(name)}, std::move(path), directory.source.filter, is_demanded};
@@ -34,9 +56,9 @@ Task<Status> send_entry_request(MetadataShard& shard, const ImportEntry& request
 }
 
 Task<Status> import_listed_entry(MetadataShard& shard, ImportEntry request, Credit /*window_slot*/,
-                                 const bool& is_demanded, uint64_t& failure_count) {
+                                 std::stop_token demand, uint64_t& failure_count) {
   const Status status = co_await send_entry_request(shard, request);
-  if (is_demanded) ++shard.get_imports().get_importer().progress_count;
+  if (demand.stop_requested()) ++shard.get_imports().get_importer().progress_count;
   if (!is_permanent_failure(status)) co_return status;
   // The store cannot hold such a file, so the directory is complete without it.
   if (status.get_code() != ENOTSUP) ++failure_count;
@@ -49,15 +71,15 @@ Task<Status> import_listed_entry(MetadataShard& shard, ImportEntry request, Cred
 }  // namespace
 
 Task<Status> import_chunk(MetadataShard& shard, const Import& import, uint64_t chunk_index,
-                          const bool& is_demanded) {
+                          std::stop_token demand) {
   const Layout& layout = shard.get_context().layout;
   const uint64_t begin = chunk_index * layout.chunk_size;
   const FileRange range{import.file, begin, std::min(begin + layout.chunk_size, import.end)};
   const Status status = co_await retry_once([&] {
     return shard.call_shard(layout.get_chunk_shard(import.file, chunk_index),
-                            ImportChunk{range, import.source, is_demanded});
+                            ImportChunk{range, import.source, demand.stop_requested()});
   });
-  if (status && is_demanded) ++shard.get_imports().get_importer().progress_count;
+  if (status && demand.stop_requested()) ++shard.get_imports().get_importer().progress_count;
   co_return is_permanent_failure(status) ? Error{EIO, status.get_error().to_string()} : status;
 }
 
@@ -68,19 +90,18 @@ Task<Status> import_name(MetadataShard& shard, const Import& directory, std::str
 }
 
 Task<Status> import_directory(MetadataShard& shard, const Import& directory,
-                              const bool& is_demanded) {
+                              std::stop_token demand) {
   Importer& importer = shard.get_imports().get_importer();
   CO_ASSIGN_OR_RETURN(ImportSource* const source, importer.get_source());
   TaskGroup entries(shard.get_context().executor);
   uint64_t failure_count = 0;
   const auto start_entry = [&](std::string name) -> Task<Status> {
     co_await entries.wait_for_capacity(importer.window_size);
-    Credit window_slot;
-    if (!is_demanded) window_slot = co_await importer.background_entries.acquire(1);
+    Credit window_slot = co_await acquire_unless_demanded(importer.background_entries, demand);
     if (entries.has_failed()) co_return Error{ECANCELED};
-    entries.spawn(import_listed_entry(shard,
-                                      make_entry_request(directory, std::move(name), is_demanded),
-                                      std::move(window_slot), is_demanded, failure_count));
+    entries.spawn(import_listed_entry(
+        shard, make_entry_request(directory, std::move(name), demand.stop_requested()),
+        std::move(window_slot), demand, failure_count));
     co_return {};
   };
   const Status listing_status =

@@ -49,9 +49,9 @@ struct ImportingCluster {
     return options;
   }
 
-  FileId begin_import() {
+  FileId begin_import(const BeginImport& request = {1, kRootDirectory, "raw", "/raw"}) {
     ImportControl& control = cluster.get_node(kObserver).get_stack().get_import_control();
-    return client.start_task(control.begin_import({1, kRootDirectory, "raw", "/raw"}, 1s)).get();
+    return client.start_task(control.begin_import(request, 1s)).get();
   }
 
   FileHandle open_first_file(OpenOptions options = {}) {
@@ -137,6 +137,24 @@ TEST(ImportTest, ListingThatMakesProgressOutlastsTheTimeout) {
   test.cluster.run_for(2 * options.io_timeout);
   EXPECT_FALSE(listing.is_ready());
   EXPECT_EQ(listing.get().size(), 500U);
+}
+
+TEST(ImportTest, ListingDoesNotWaitForTheBackgroundEntriesOfAnotherDirectory) {
+  const auto is_listing_ready = [] {
+    ImportingCluster test({.node_count = 2, .shard_count = 1});
+    test.source.file_count = 100;
+    test.source.entry_delay = 1h;
+    test.begin_import();
+    test.cluster.run_briefly();
+    test.source.entry_delay = 0s;
+    const FileId directory = test.begin_import({2, kRootDirectory, "other", "/other"});
+    test.cluster.run_briefly();
+    const auto listing = test.client.list_directory(directory);
+    test.cluster.run_for(1s);
+    return listing.is_ready();
+  };
+  EXPECT_TRUE(is_listing_ready());
+  EXPECT_FALSE(run_with_bug("demand_awaits_background_slot", is_listing_ready));
 }
 
 TEST(ImportTest, FullStoreReadsFromTheSourceAndRefusesWrites) {
