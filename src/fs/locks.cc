@@ -171,7 +171,7 @@ Status check_locks(const Client& client, const FileState& file, FileHandle handl
   return {};
 }
 
-void note_flush(const Client& client, FileState& file, FileHandle handle) {
+void record_flush(const Client& client, FileState& file, FileHandle handle) {
   for (LockHolder& holder : get_holders(file)) {
     if (holder.handle == handle) holder.flush_time = client.node.executor.get_time();
   }

@@ -34,6 +34,6 @@ bool may_hold_locks(const FileState& file, LockOwner owner);
 Status check_locks(const Client& client, const FileState& file, FileHandle handle);
 
 /// Notes that `handle` may be about to close.
-void note_flush(const Client& client, FileState& file, FileHandle handle);
+void record_flush(const Client& client, FileState& file, FileHandle handle);
 
 }  // namespace mayfly

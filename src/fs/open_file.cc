@@ -114,7 +114,7 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
 }
 
 Task<Status> OpenFile::flush(RetryLimits limits) {
-  note_flush(client_, *file_, handle_);
+  record_flush(client_, *file_, handle_);
   return retry_operation(client_.node, limits, [this](RequestScope scope) {
     return publish_writes(client_, *file_, scope);
   });
@@ -153,7 +153,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   const bool has_locks = !get_lock_owners(*file_, handle_).empty();
   if (!is_writable_ && !has_locks) co_return {};
   if (is_writable_) --file_->get_activity().writable_handle_count;
-  note_flush(client_, *file_, handle_);
+  record_flush(client_, *file_, handle_);
   const bool has_visible_effect = has_locks || (!is_opening_ && file_->get_activity().unpublished);
   Task<Status> release = release_handle(client_, std::move(file_), handle_, is_writable_);
   if (has_visible_effect) co_return co_await run_detached(std::move(release), limits.deadline);

@@ -71,7 +71,7 @@ Task<Status> send_publish(Client& client, FileState& file, bool may_unregister,
   co_return {};
 }
 
-void note_unpublished(FileActivity& activity, WriteProgress progress) {
+void record_unpublished_write(FileActivity& activity, WriteProgress progress) {
   if (const std::optional<WriteProgress>& earlier = activity.unpublished) {
     if (earlier->generation > progress.generation) return;
     if (earlier->generation == progress.generation)
@@ -113,7 +113,8 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
     file.hold = std::min(file.hold, Hold::kHeld);
     co_return reply.get_error();
   }
-  if (!*reply || file.get_activity().unpublished) note_unpublished(file.get_activity(), progress);
+  if (!*reply || file.get_activity().unpublished)
+    record_unpublished_write(file.get_activity(), progress);
   if (*reply) file.update_inode(**std::move(reply));
   co_return {};
 }

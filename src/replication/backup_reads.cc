@@ -28,7 +28,7 @@ Task<Result<BlockList>> read_settled_data(const NodeContext& context, ReplicaSet
   if (!replica || !(request.may_read_disk || replica->get_store().is_resident(range))) {
     co_return Error{kNotServing};
   }
-  replicas.note_application_request();
+  replicas.record_application_request();
   Result<BlockList> blocks = co_await replica->get_store().read_blocks(range);
   if (blocks && blocks->size() > kMaxFrameBufferCount) co_return Error{EMSGSIZE};
   co_return blocks;

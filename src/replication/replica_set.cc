@@ -156,7 +156,7 @@ Task<Result<std::shared_ptr<Replica>>> ReplicaSet::find_backup(NodeId sender, Co
 
 Task<Result<Replicate::Reply>> ReplicaSet::serve(CallContext& call, Replicate request) {
   CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
-  note_application_request();
+  record_application_request();
   const bool has_blocks = request.mutation.has_blocks();
   // Nobody has secured space on a target, but it may refuse, since the shard does not need it.
   if (is_migration_target(request.copy) &&

@@ -30,7 +30,7 @@ class ReplicaSet {
   /// Bounds the memory of data that is read for other nodes.
   CreditPool& get_reply_memory() { return reply_memory_; }
 
-  void note_application_request() { reprotector_.note_application_request(); }
+  void record_application_request() { reprotector_.record_application_request(); }
 
  private:
   struct LocalShard {

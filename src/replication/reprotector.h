@@ -29,7 +29,7 @@ class Reprotector {
                              CopyAddress copy, ExportCursor cursor, std::stop_token stop);
 
   /// Makes backfill yield to application requests for a short while.
-  void note_application_request() { has_application_request_ = true; }
+  void record_application_request() { has_application_request_ = true; }
 
  private:
   /// Calls `transfer_page` until the last page, repeating failed ones. Returns false if stopped.

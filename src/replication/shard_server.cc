@@ -104,7 +104,7 @@ Task<Status> ShardServer::open_shard(ShardOperation& operation, Access access) {
   const RequestHeader& header = operation.header_;
   if (header.id.node != operation.call_.sender) co_return Error{EBADMSG};
   CO_RETURN_IF_ERROR(co_await context_.catch_up(header.id.node, header.epoch, header.shard));
-  replicas_.note_application_request();
+  replicas_.record_application_request();
   operation.is_read_only_ = access != Access::kMutate && header.id.node == context_.get_self() &&
                             context_.membership.is_sole_survivor();
   operation.shard_ = operation.is_read_only_ ? replicas_.open_read_only(header.shard)
