@@ -37,6 +37,7 @@ class Kind(StrEnum):
     HOLD_OPEN = auto()
     READ_UNLINKED = auto()
     UPDATE_LOCKED = auto()
+    READ_LOCKED = auto()
     CREATE_ENTRY = auto()
     REMOVE_ENTRY = auto()
     RENAME_ENTRY = auto()
@@ -62,7 +63,7 @@ class Operation:
     reads: dict[str, str] | None = None
     publishes: bool = False  # Success makes the worker's writes to `target` visible on all nodes.
     is_final: bool = False  # Part of a read-back, which must also see unpublished writes.
-    needs_lease: bool = False  # It writes a file without a name, which an eviction frees.
+    needs_lease: bool = False  # Its file may have no name, so that an eviction frees it.
 
     @property
     def is_acknowledged(self) -> bool:

@@ -7,7 +7,8 @@ from ..history import Kind, Operation, group_by_target
 from .model import Scenario, Violation
 
 # These depend on a lock or on an inode that may have no name, and an eviction ends both.
-LEASE_DEPENDENT_KINDS = (Kind.UPDATE_LOCKED, Kind.HOLD_OPEN, Kind.READ_UNLINKED, Kind.READ_REPLACED)
+LEASE_DEPENDENT_KINDS = (Kind.UPDATE_LOCKED, Kind.READ_LOCKED, Kind.HOLD_OPEN, Kind.READ_UNLINKED,
+                         Kind.READ_REPLACED)
 
 
 def has_crashed(operation: Operation, scenario: Scenario) -> bool:

@@ -10,7 +10,9 @@ from .names import ExclusiveCreates, ReplacingRenames, UnlinkedFiles
 from .objects import (ConditionalCreates, ConditionalUpdates, LargeObjects, ListedObjects,
                       ReplacedObjects)
 from .own_files import BulkWrites, NewFiles, NewMediumFiles, NewProjections, NewSmallFiles, OwnFiles
-from .shared_files import Appends, DisjointRanges, FcntlCounters, FlockCounters, MappedSlabs
+from .sequential_files import SequentialFiles
+from .shared_files import (Appends, DisjointRanges, FcntlCounters, FlockCounters, MappedSlabs,
+                           SharedLocks)
 
 # The workloads of each mix, with the relative frequency of their steps.
 MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
@@ -21,12 +23,14 @@ MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
         Appends: 3,
         FlockCounters: 1,
         FcntlCounters: 1,
+        SharedLocks: 1,
         ExclusiveCreates: 3,
         ReplacingRenames: 3,
         UnlinkedFiles: 1,
         Listings: 4,
         DirectoryMoves: 1,
     },
+    "locality": {SequentialFiles: 1, SharedLocks: 1},
     "imported": {ImportedFiles: 3, ImportedListings: 1},
     "s3": {
         ReplacedObjects: 12,

@@ -7,7 +7,7 @@ import time
 from abc import abstractmethod
 
 from ..cells import decode_cells, encode_cell
-from ..history import ZEROS, Kind
+from ..history import TORN, ZEROS, Kind
 from ..worker import Worker
 from .base import Workload, open_descriptor, write_fully
 
@@ -159,3 +159,34 @@ class FcntlCounters(LockedCounters):
 
     def set_lock(self, descriptor: int, command: int, offset: int) -> None:
         fcntl.lockf(descriptor, command, self.cell_size, offset)
+
+
+class SharedLocks(FlockCounters):
+    """Reads twice under a shared lock. Rare updates close the file, so it is mostly delegated."""
+
+    subdirectory = "shared-flock"
+    update_probability = 0.05
+    lock_hold_seconds = 0.002
+
+    def run_step(self) -> None:
+        if self.worker.random.random() < self.update_probability:
+            self.update_and_close()
+        else:
+            self.read_under_lock()
+
+    def update_and_close(self) -> None:
+        super().run_step()
+        descriptor, self.descriptor = self.descriptor, None
+        assert descriptor is not None
+        with self.worker.record_operation(Kind.CLOSE, self.list_targets()[0]):
+            os.close(descriptor)
+
+    def read_under_lock(self) -> None:
+        [target] = self.list_targets()
+        with (self.worker.record_operation(Kind.READ_LOCKED, target) as operation,
+              open_descriptor(self.path, os.O_RDONLY) as descriptor):
+            fcntl.flock(descriptor, fcntl.LOCK_SH)
+            cells = self.read_counter(descriptor, target)
+            time.sleep(self.lock_hold_seconds)
+            is_unchanged = self.read_counter(descriptor, target) == cells
+            operation.reads = cells if is_unchanged else {"0": TORN}
