@@ -1,0 +1,57 @@
+#include "ipc/request_handler.h"
+
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+
+namespace mayfly::ipc {
+namespace {
+
+class NoKernelFiles final : public KernelFiles {
+ public:
+  bool is_file_open(FileId) const override { return false; }
+  bool may_be_mapped(FileId) const override { return false; }
+  bool has_handle(FileId, FileHandle) const override { return false; }
+  Task<Status> write_back_pages(FileRange) override { co_return {}; }
+  Task<Status> report_write(FileRange) override { co_return {}; }
+};
+
+/// A client of `kClient` has a shared lock on `file` in its pin table.
+struct PinnedLockTest : testing::Test {
+  Task<Result<Reply>> send_read_request() {
+    co_return co_await handler.handle_request({.operation = Operation::kRead,
+                                               .file = file.id,
+                                               .length = buffer.size(),
+                                               .lock_lease = lock_lease},
+                                              buffer);
+  }
+
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("old");
+  const FileHandle pin = cluster.client.open_file(file.id).get();
+  SimulatedNode& node = cluster.get_node(kClient);
+  const LeaseId lock_lease = node.get_membership().get_lease_id();
+  NoKernelFiles kernel_files;
+  const Context context{node.get_file_system(), node.get_stack().get_file_cache(),
+                        node.get_membership(), kernel_files};
+  RequestHandler handler{context};
+  std::array<std::byte, 3> buffer = {};
+};
+
+TEST_F(PinnedLockTest, ReadFailsEvenBeforeTheNodeKnowsOfItsEviction) {
+  cluster.evict_without_notice(kClient);
+  cluster.observer.store_file(file.name, "new").get();
+  EXPECT_EQ(cluster.client.start_task(send_read_request()).get().error, EIO);
+}
+
+TEST_F(PinnedLockTest, ReadWaitsForALateRenewalOfTheLease) {
+  const std::vector<NodeId> nodes = cluster.get_live_nodes();
+  for (const NodeId id : nodes) cluster.pause_node(id);
+  cluster.run_for(10s);
+  const auto read = cluster.client.start_task(send_read_request());
+  for (const NodeId id : nodes) cluster.resume_node(id);
+  EXPECT_EQ(read.get().error, 0);
+}
+
+}  // namespace
+}  // namespace mayfly::ipc
