@@ -124,3 +124,34 @@ The next 100,000 seeds failed only 74238: a file was freed while its creator had
 to the create was delayed. A second process on that node opened and closed the file meanwhile, which
 removed the node's one writer registration. Now a node that has not seen a file's create reply waits
 for its pending creates in that shard before it unregisters. `PendingCreateTest` fails without the rule.
+
+## The sweep after migrations, imports and delegated locks
+
+These features had each passed some thousands of seeds. At cff5308, 12 of 100,000 failed. Each was
+diagnosed with that commit's binary, or with added log lines, which leave a run unchanged.
+
+| Seeds | Effect | Cause |
+|---|---|---|
+| 34068, 54782 | **A backup lacked an acknowledged write** | While it migrated, it acknowledged the target's sequence number. It had dropped a mutation as out of order that reached the target in order, and the migration was then aborted |
+| 39640 | **Acknowledged data became a hole** | One view change protected a shard and evicted its new backup. That copy never saw the protected state and kept its overlay. As the first fallback copy it returned only the overlay, and the repair of a corrupt block stored the empty result |
+| 26264 | **A directory's id later named a regular file** | A sole survivor showed an uncommitted inode. Its term ended before the commit, and the next primary allocated the same id |
+| 16161 and five others | A lock outlived its handle | An exclusive `flock` request timed out, and took effect after the unlock at `close`. It is now cancelled first |
+| 90011 | A demanded listing waited for background work | It was already queued for a background slot, which a slow entry of another directory held |
+| 51091 | The checker rejected a valid history | It dropped a sole survivor's lookup, the only source of the id of a directory whose `mkdir` had timed out. Such a lookup is now indeterminate |
+
+Ids now grow by 65,536 for each epoch before their primary's term. That needs no record, and leaves
+room for 2^27 epochs. It assumes that a primary has fewer than 65,536 uncommitted creates. Hiding
+uncommitted records from a sole survivor's clients was only reasoned about: it needs a second version
+of each record.
+
+Wrong guesses: 39640 has dozens of migrations, so it first looked like 34068. The changed replay of a
+later build says nothing either: with the lock fix, 16161 passed, but its run differed from the fourth
+second on, long before the lock request. Each fix therefore has a directed test.
+
+### The search's cost
+
+Seed 14681 of an earlier build exceeded the CPU limit in the checker. Twelve indeterminate creates and
+renames stayed pending across hundreds of operations on four names, and the search followed every
+subset that could have taken effect. It now allows 0, 1, 2 and more of them in turn, and rejects a
+history only after a pass that excluded no order. On a busy machine, that history takes 15 ms instead
+of 124 s. An invalid history costs up to one pass for each indeterminate operation.
