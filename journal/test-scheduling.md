@@ -26,7 +26,9 @@ the release build only. It does not show what a quiet machine takes, or what eac
 | Builds: release, asan, tsan | 12, 369, 194 s | 575 s |
 | Unit tests: release, asan, tsan | 71, 111, 225 s | 800 s |
 | Cluster tests: release, asan, tsan | 562, 184, 179 s | 994 s |
-| Lint, at the lowest priority | Over 490 s | Not recorded |
+| Lint, at the lowest priority | 912 s | 1,487 s |
+
+The run used 262 minutes of CPU time, or 8.2 minutes of 32 cores, not counting detached daemons.
 
 ## What went wrong
 
