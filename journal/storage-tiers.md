@@ -127,6 +127,11 @@ since fio's random reads reach 76 to 92% of its sequential ones. The cause is op
 only 8 to 16 MiB in flight here, against fio's 224 MiB. One busy run before both changes read at 136%
 of fio, and one after them at 63%, so a regression is possible too.
 
+The device's counters later showed a queue depth of 6.5 during such reads, against fio's 192, and a node
+of 512 MiB or less had no memory for readahead at all. A node with a disk now gives 1/64 of its store each to
+readahead and replies. On a busy machine, in three alternating runs, `read-intermediates` at three times RAM
+then took 0.60-0.76 s instead of 0.86-1.63 s. The whole job's 8.3-9.1 s against 8.6-10.0 s is within the spread.
+
 ## Can the tests fail?
 
 | Rule removed | Failing tests |
