@@ -14,12 +14,28 @@ constexpr Duration kReadOnlyDelay = 5s;
 /// ends that wait, so the read is repeated.
 constexpr Duration kLocalReadTimeout = 2s;
 
-/// How long a mutation waits for migrations to free space. It also ends `kSpaceWaitMargin` before
-/// the deadline, so that the error is ENOSPC and not a timeout.
-constexpr Duration kMaxSpaceWait = 10s;
-constexpr Duration kSpaceWaitMargin = 1s;
-
 constexpr size_t kBatchConcurrency = 16;
+
+/// Bounds a mutation's wait for migrations or re-protection to free space. The timeout restarts
+/// whenever re-protection has completed a shard.
+class SpaceWait {
+ public:
+  /// Notes a kSpacePending reply, and returns whether the mutation must fail with ENOSPC.
+  bool record_refusal(const NodeContext& context, TimePoint request_deadline) {
+    const TimePoint now = context.executor.get_time();
+    const uint32_t syncing_count = context.get_view().count_shards(ShardState::kSyncing);
+    const bool has_progressed = std::exchange(syncing_count_, syncing_count) > syncing_count;
+    if (deadline_ == kNoDeadline || has_progressed) deadline_ = now + kTimeout;
+    return now >= std::min(deadline_, request_deadline - kMargin);
+  }
+
+ private:
+  static constexpr Duration kTimeout = 10s;
+  static constexpr Duration kMargin = 1s;  ///< Makes the error ENOSPC instead of ETIMEDOUT.
+
+  TimePoint deadline_ = kNoDeadline;
+  uint32_t syncing_count_ = 0;
+};
 
 bool is_retryable(int code) {
   return code == kOutcomeUnknown || code == kNotServing || code == kSpacePending;
@@ -51,7 +67,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
   PendingMutation pending{.order = header.id.get_order()};
   if (is_mutation) pending_mutations_.push_back(pending);
 
-  TimePoint space_deadline = kNoDeadline;
+  SpaceWait space_wait;
   for (Backoff backoff(context_);; co_await backoff.wait()) {
     if (context_.get_view().get_assignment(shard).state == ShardState::kLost) {
       co_return make_error(ENODATA, "both copies of shard {} are lost", shard);
@@ -68,11 +84,9 @@ Task<Result<Encoded>> ShardClient::call_encoded(
       }
       Result<Encoded> reply = co_await context_.endpoint.call_encoded(
           *server, traits.message_type, traits.channel, encode_attempt(header), options);
-      if (reply.get_code() == kSpacePending) {
-        const TimePoint now = context_.executor.get_time();
-        space_deadline =
-            std::min({space_deadline, now + kMaxSpaceWait, options.deadline - kSpaceWaitMargin});
-        if (now >= space_deadline) co_return Error{ENOSPC};
+      if (reply.get_code() == kSpacePending &&
+          space_wait.record_refusal(context_, options.deadline)) {
+        co_return Error{ENOSPC};
       }
       if (!is_retryable(reply.get_code())) co_return reply;
       ++header.attempt;

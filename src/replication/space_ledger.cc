@@ -144,9 +144,13 @@ void SpaceLedger::recall_grants() {
 
 bool SpaceLedger::reclaim_space(bool is_overwrite) {
   recall_grants();
+  if (is_space_pending_ || running_recall_count_ > 0) return true;
+  // An overwrite frees nothing in a syncing copy that lacks the old blocks, so such overwrites can
+  // exhaust the excess. It returns when the copies that do not fit have gone to other nodes.
+  const bool is_reprotecting = context_.get_view().count_shards(ShardState::kSyncing) > 0 &&
+                               !is_bug_planted("overwrite_ignores_reprotection");
   // What is promised to other overwrites returns when they end.
-  return is_space_pending_ || running_recall_count_ > 0 ||
-         (is_overwrite && promised_.total_bytes > 0);
+  return is_overwrite && (is_reprotecting || promised_.total_bytes > 0);
 }
 
 Task<> SpaceLedger::recall_grant(NodeId primary, AccountedSpace granted) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
+#include "replication/messages.h"
 
 namespace mayfly {
 namespace {
@@ -10,7 +11,7 @@ constexpr uint64_t kFileSize = 5 * kBlockSize;
 
 /// A cluster that holds `file_count` complete files, and one whose write failed with ENOSPC.
 struct FullCluster : TestCluster {
-  FullCluster() : TestCluster(make_options()) {
+  explicit FullCluster(ClusterOptions options = make_options()) : TestCluster(std::move(options)) {
     int code = 0;
     while ((code = client.store_file(get_name(file_count), get_contents(file_count)).get_code()) ==
            0) {
@@ -133,6 +134,61 @@ TEST(FullStoreTest, AdmissionKeepsSpaceToReprotectOneNode) {
   };
   EXPECT_TRUE(scenario());
   EXPECT_FALSE(run_with_bug("no_reprotection_reserve", scenario));
+}
+
+TEST(FullStoreTest, OverwritesSucceedWhileAFullStoreIsReprotected) {
+  const auto count_refusals = [] {
+    // With this many shards, the reserve assumes that a copy that does not fit goes elsewhere.
+    ClusterOptions options = FullCluster::make_options();
+    options.node_count = 8;
+    options.shard_count = options.node_count * kShardsPerNode;
+    options.rebalances = true;
+    options.budget.store_bytes = 3 * kMiB;
+    FullCluster cluster(options);
+    // At the first ENOSPC only one node is full.
+    for (size_t index = 1; index <= 100; ++index) {
+      const EntryName name = FullCluster::get_name(cluster.file_count + index);
+      const int code = cluster.client.store_file(name, make_contents(kBlockSize)).get_code();
+      EXPECT_TRUE(code == 0 || code == ENOSPC) << code;
+    }
+    std::vector<FileHandle> handles;
+    for (size_t index = 0; index < cluster.file_count; ++index) {
+      const FileId file = cluster.client.look_up(FullCluster::get_name(index)).get().id;
+      handles.push_back(cluster.client.open_file(file, kWritable).get());
+    }
+    cluster.crash_and_evict(kPrimary);
+    const auto refusal_count = std::ranges::count_if(handles, [&](FileHandle handle) {
+      return cluster.client.write_file(handle, 0, make_contents(kFileSize)).get_code() != 0;
+    });
+    cluster.restore_protection();
+    return refusal_count;
+  };
+  EXPECT_EQ(count_refusals(), 0);
+  EXPECT_GT(run_with_bug("overwrite_ignores_reprotection", count_refusals), 0);
+}
+
+TEST(FullStoreTest, OverwriteWaitsForSpaceOnlyWhileReprotectionProgresses) {
+  const auto overwrite_file = [](FrameAction later_backfill_action) {
+    TestCluster cluster(FullCluster::make_options());
+    const TestFile file = cluster.add_file(make_contents(kBlockSize));
+    cluster.add_file("data", {kSpare, kBackup});
+    const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+    cluster.filter_requests<Backfill>(kPrimary, FrameAction::kDrop);
+    cluster.filter_requests<Backfill>(kSpare, FrameAction::kDrop);
+    cluster.crash_and_evict(kBackup);
+    cluster.run_for(1s);
+    constexpr int64_t kFillerBytes = 2 * kStoreBytes;
+    Store& store = cluster.get_node(kPrimary).get_store();
+    store.charge_metadata(kFillerBytes);
+    const auto write = cluster.client.write_file(handle, 0, make_contents(kBlockSize));
+    cluster.run_for(6s);
+    cluster.filter_requests<Backfill>(kSpare, later_backfill_action);
+    cluster.run_for(6s);
+    store.charge_metadata(-kFillerBytes);
+    return write.get_code();
+  };
+  EXPECT_EQ(overwrite_file(FrameAction::kDeliver), 0);
+  EXPECT_EQ(overwrite_file(FrameAction::kDrop), ENOSPC);
 }
 
 }  // namespace
