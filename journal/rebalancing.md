@@ -53,9 +53,25 @@ so a full store was re-protected in 1.2 to 16 s instead of 0.5 s.
 - **The reserve always leaves room for overwrites.** Once all nodes were really full, three overwrites
   in a fault test got `ENOSPC`. From reading, backfill can take a node's whole reserve. Overwrites may
   now exceed it, and wait for each other.
+- **An overwrite adds no data.** It does in a syncing copy that lacks the old blocks, so it keeps the
+  excess that the last fix allowed. On 8 simulated nodes of 3 MiB, 59 to 71 of 119 overwrites still got
+  `ENOSPC` after a crash (four victims). They now wait while re-protection progresses: none failed, and
+  the slowest took 1.5 s of simulated time.
 - **The SSD tier stalls in a read-back at 32 nodes.** The timeout did not recur, but two readers that
   each read every file in turn managed 200 of 27,000 files a second, close to the checker's limit of
   150 s, while no call in the first 70% took over 0.6 s. The read-back is now divided among the nodes.
 
 Smaller chunks and choosing a file's shard by free space were only reasoned about. Neither helps a
 node that rejoins.
+
+## Review
+
+`tests/replication/migration_faults_test.cc` injects nine faults into each of the three nodes at each of
+a migration's steps, during overwrites. It found no loss. It injects one fault at a time and reorders no
+frames, so it does not replace the simulator, which found a backup that acknowledged what only its
+target had applied.
+
+Reading the promotion code found an acknowledged write that no node held. A write was in flight when
+its primary paused, the backup's disk could not read it, and the backup then crashed. The merge made the
+range unreadable but kept the write's stored reply, so the retry succeeded. A test even expected that.
+The retry now gets `EIO`. The stored reply of `CreateWholeFile` is not checked in this way.

@@ -56,6 +56,9 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   /// Returns whether a write to `range` from before this term may be in no readable copy.
   bool has_skipped(FileRange range) const;
 
+  /// Returns whether the merge that preceded this term may have lost a write to `range`.
+  bool was_invalidated(FileRange range) const { return replica_->was_invalidated(range); }
+
   /// Replaces corrupt data in this copy alone, if the store has room for it.
   void repair_data(const DataUpdate& update);
 

@@ -86,4 +86,9 @@ Mutation Replica::make_invalidation(std::span<const FileRange> skipped_ranges) c
   return mutation;
 }
 
+void Replica::apply_invalidation(Mutation invalidation) {
+  invalidated_.add_footprint(get_footprint(invalidation));
+  apply_mutation(*store_, std::move(invalidation));
+}
+
 }  // namespace mayfly

@@ -58,6 +58,12 @@ class Replica {
   /// Returns a mutation that makes `skipped_ranges` unreadable wherever this fallback copy may
   /// differ from its successor, whose data there may have been acknowledged.
   Mutation make_invalidation(std::span<const FileRange> skipped_ranges) const;
+  void apply_invalidation(Mutation invalidation);
+
+  /// Returns whether a part of `range` was invalidated. It may have been overwritten since.
+  bool was_invalidated(FileRange range) const {
+    return !invalidated_.intersect_range(range).empty();
+  }
 
  private:
   struct SequencedFootprint {
@@ -71,6 +77,7 @@ class Replica {
   bool was_primary_ = false;
   std::vector<SequencedFootprint> uncertain_;
   std::vector<FileRange> skipped_ranges_;
+  ChangeSet invalidated_;
   std::optional<ChangeSet> overlay_;
   MetadataCharge overlay_charge_;
 };

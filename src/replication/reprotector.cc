@@ -149,7 +149,7 @@ Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId sour
   if (!reply.skipped_ranges.empty() && !is_bug_planted("merge_trusts_skipped_ranges")) {
     Mutation invalidation = replica.make_invalidation(reply.skipped_ranges);
     if (!ledger_.has_repair_space(estimate_mutation_space(invalidation))) co_return Error{ENOSPC};
-    apply_mutation(replica.get_store(), std::move(invalidation));
+    replica.apply_invalidation(std::move(invalidation));
   }
   if (reply.page.is_empty()) {
     replica.add_uncertain_footprint(std::move(reply.uncertain));

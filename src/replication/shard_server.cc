@@ -3,11 +3,22 @@
 #include <limits>
 
 #include "base/planted_bug.h"
+#include "replication/read_repair.h"
 
 namespace mayfly {
 namespace {
 
 constexpr Duration kLeaseWaitTimeout = 1s;
+
+/// Checks that a stored reply may acknowledge its write to `range`. Returns kNotServing while only
+/// a failed disk may hold the data, and EIO if the data was lost with that disk.
+Task<Status> check_written_data(const NodeContext& context, PrimaryShard& shard, FileRange range) {
+  if (shard.has_skipped(range)) co_return Error{kNotServing};
+  if (!shard.was_invalidated(range) || is_bug_planted("lost_write_acknowledged")) co_return {};
+  CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());  // File data changes only at commit.
+  CO_RETURN_IF_ERROR(co_await read_with_repair(context, shard, range));
+  co_return {};
+}
 
 }  // namespace
 
@@ -131,12 +142,12 @@ Task<Result<Encoded>> ShardServer::execute_once(ShardOperation& operation, Space
     co_return Error{kNotServing};
   }
   if (header.attempt > 0) {
-    // The stored reply would acknowledge data that only a failed disk holds.
-    if (operation.written_range_ && shard.has_skipped(*operation.written_range_) &&
-        operation.find_stored_reply()) {
-      co_return Error{kNotServing};
+    if (auto stored = operation.find_stored_reply()) {
+      if (operation.written_range_) {
+        CO_RETURN_IF_ERROR(co_await check_written_data(context_, shard, *operation.written_range_));
+      }
+      co_return *std::move(stored);
     }
-    if (auto stored = operation.find_stored_reply()) co_return *std::move(stored);
   }
   if (space.total_bytes > 0 && !is_bug_planted("space_not_secured")) {
     CO_ASSIGN_OR_RETURN(operation.reservation_, co_await reserve_space(operation, space));

@@ -2,6 +2,7 @@
 
 #include "fixture/test_cluster.h"
 #include "membership/messages.h"
+#include "metadata/messages.h"
 #include "replication/messages.h"
 
 namespace mayfly {
@@ -203,11 +204,20 @@ TEST(ReadRepairTest, MergeInvalidatesAWriteThatOnlyTheFailedDiskHeld) {
     EXPECT_FALSE(write.is_ready());
     cluster.crash_and_evict(kBackup);
     cluster.rejoin_node(kPrimary);
-    write.get();
-    return cluster.observer.load_file(file.name).get_code();
+    const std::array codes = {write.get_code(), cluster.observer.load_file(file.name).get_code()};
+
+    // The retry of a later write to the same range must succeed.
+    cluster.filter_replies<WriteData>(kPrimary, FrameAction::kDrop);
+    const auto overwrite = cluster.observer.store_file(file.name, "end");
+    cluster.run_briefly();
+    cluster.clear_filters();
+    overwrite.get();
+    EXPECT_EQ(cluster.observer.load_file(file.name).get(), "end");
+    return codes;
   };
-  EXPECT_EQ(scenario(), EIO);
-  EXPECT_EQ(run_with_bug("merge_trusts_skipped_ranges", scenario), 0);
+  EXPECT_EQ(scenario(), (std::array{EIO, EIO}));
+  EXPECT_EQ(run_with_bug("lost_write_acknowledged", scenario), (std::array{0, EIO}));
+  EXPECT_EQ(run_with_bug("merge_trusts_skipped_ranges", scenario), (std::array{0, 0}));
 }
 
 TEST(ReadRepairTest, FallbackReadIncludesWritesSinceTheEviction) {
