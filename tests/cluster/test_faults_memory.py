@@ -25,11 +25,12 @@ def test_fault_with_ssd_at_85_percent_of_the_memory(start_cluster, inject_fault)
     check_fault_with_ssd(cluster, inject_fault)
 
 
+@pytest.mark.xdist_group("large_store")
 @pytest.mark.parametrize("inject_fault", SILENT_FAULTS)
 def test_fault_without_ssd_at_85_percent_of_the_memory(start_cluster, inject_fault):
     """Fewer or smaller nodes refuse writes before data fills 85% of --memory."""
     node_count, memory_bytes = 32, 1024 * MIB
-    # Both cases may run at once, beside other tests.
+    # Other tests run beside it, and so does the other case without --dist loadgroup.
     if HOST_MEMORY_BYTES < 3 * node_count * memory_bytes:
         pytest.skip("the host has less than 96 GiB of RAM")
     cluster = start_cluster(node_count=node_count, memory_bytes=memory_bytes, disk_bytes=0,

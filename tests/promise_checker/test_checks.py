@@ -106,6 +106,14 @@ def test_replacing_rename_is_atomic(first, second, expected):
     assert run_check(check_registers, history) == expected
 
 
+@pytest.mark.parametrize("value, expected", [("old", []), ("new", []), (TORN, ["visibility"])])
+def test_no_update_takes_effect_under_a_shared_lock(value, expected):
+    history = [make_write("old", 1, 2, kind=Kind.UPDATE_LOCKED),
+               make_write("new", 3, 9, kind=Kind.UPDATE_LOCKED),
+               make_read([value], 4, 5, kind=Kind.READ_LOCKED)]
+    assert run_check(check_registers, history) == expected
+
+
 @pytest.mark.parametrize("records, is_allowed", [
     (["a", "b"], True),
     (["a", "b", "failed"], True),
