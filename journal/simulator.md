@@ -148,6 +148,11 @@ Wrong guesses: 39640 has dozens of migrations, so it first looked like 34068. Th
 later build says nothing either: with the lock fix, 16161 passed, but its run differed from the fourth
 second on, long before the lock request. Each fix therefore has a directed test.
 
+The next sweep, at bd81acd, found an older bug with seed 40232: **`ENOTEMPTY` for an empty directory**.
+Its last entry had been renamed and was visible under the new name, but the source's shard still held
+it as prepared. The removal is now retried. Waiting for the entry could deadlock two renames that
+replace each other's parents, and an entry that the same rename has prepared must still count.
+
 ### The search's cost
 
 Seed 14681 of an earlier build exceeded the CPU limit in the checker. Twelve indeterminate creates and

@@ -82,11 +82,15 @@ Task<Status> serve_request(MetadataOperation operation, const SetParent& request
 
 Task<Status> serve_request(MetadataOperation operation, const CheckEmpty& request) {
   Status status;
+  const auto check_entry = [&](std::string_view, std::string_view value) {
+    const auto prepared_by = Decoder(value).read_value<Entry>().prepared_by;
+    const bool may_be_removed = prepared_by && *prepared_by != request.transaction &&
+                                !is_bug_planted("rmdir_counts_prepared_entries");
+    status = Error{may_be_removed ? kConflict : ENOTEMPTY};
+    return may_be_removed;
+  };
   scan_prefix(operation.shard.get_store(), make_entry_key({request.directory}).bytes, {},
-              [&](std::string_view, std::string_view) {
-                status = Error{ENOTEMPTY};
-                return false;
-              });
+              check_entry);
   co_return status;
 }
 
@@ -99,7 +103,8 @@ Task<Status> serve_request(MetadataOperation operation, const FreeDirectory& req
     CO_RETURN_IF_ERROR(co_await shard.get_holders().drain_file(request.directory, {}));
   }
   const auto entry_shards = inode->entry_shards.to_list(shard.get_context().layout.shard_count);
-  CO_RETURN_IF_ERROR(co_await shard.call_shards(entry_shards, CheckEmpty{request.directory}));
+  CO_RETURN_IF_ERROR(
+      co_await shard.call_shards(entry_shards, CheckEmpty{request.directory, request.transaction}));
   if (inode->is_importing) co_return refuse_removal_during_import(shard, request.directory);
   Mutation mutation;
   erase_record(mutation, make_inode_key(request.directory));
@@ -110,8 +115,8 @@ Task<Status> serve_request(MetadataOperation operation, const FreeDirectory& req
 Task<Status> run_intent(MetadataShard& shard, TransactionId id,
                         const RemoveDirectoryIntent& intent) {
   const Entry entry = *shard.load_entry(intent.name);
-  const Status outcome =
-      co_await shard.call_shard(get_inode_shard(entry.file), FreeDirectory{entry.file});
+  const Status outcome = co_await shard.call_shard(get_inode_shard(entry.file),
+                                                   FreeDirectory{entry.file, *entry.prepared_by});
   const auto* replacement = std::get_if<Entry>(&intent.purpose);
 
   Mutation mutation;

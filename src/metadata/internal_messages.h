@@ -32,20 +32,23 @@ struct DropLink {
   FileId file;
 };
 
-/// Fails with ENOTEMPTY if the shard holds an entry of `directory`, even a prepared one.
+/// Fails with ENOTEMPTY if the shard holds an entry of `directory`. If other transactions have
+/// prepared all of them, it fails with kConflict: their removal may be visible elsewhere already.
 struct CheckEmpty {
   MAYFLY_SHARD_REQUEST("metadata.check_empty", kMetadata, kReadRecords);
   using Reply = Empty;
 
   FileId directory;
+  TransactionId transaction;  ///< The one that removes or replaces `directory`.
 };
 
-/// Frees the inode of `directory`, or fails with ENOTEMPTY.
+/// Frees the inode of `directory`, or fails like `CheckEmpty`.
 struct FreeDirectory {
   MAYFLY_SHARD_REQUEST("metadata.free_directory", kMetadata, kMutate);
   using Reply = Empty;
 
   FileId directory;
+  TransactionId transaction;
 };
 
 /// Takes the lock that serializes moves of directories, or fails with kConflict.

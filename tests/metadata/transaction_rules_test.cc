@@ -49,6 +49,27 @@ TEST(TransactionRuleTest, LookupWaitsForPreparedEntry) {
   EXPECT_EQ(run_with_bug("lookup_ignores_prepared_entry", scenario), 0);
 }
 
+TEST(TransactionRuleTest, RmdirDoesNotCountAnEntryThatHasMovedOut) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const TestFile parent = cluster.add_directory();
+    const EntryName source = cluster.add_directory(kMainShard, parent.id).name;
+    EXPECT_EQ(cluster.client.rename_entry(source, parent.name).get_code(), ENOTEMPTY);
+    const EntryName target = cluster.make_name(kOtherShard);
+    cluster.run_briefly();
+    cluster.filter_replies<LinkEntry>(kSpare, kHold);
+    std::ignore = cluster.client.rename_entry(source, target);
+    cluster.run_briefly();
+    cluster.observer.look_up(target).get();
+    const auto removal = cluster.observer.remove_directory(parent.name);
+    cluster.run_briefly();
+    cluster.release_frames();
+    return removal.get_code();
+  };
+  EXPECT_EQ(scenario(), 0);
+  EXPECT_EQ(run_with_bug("rmdir_counts_prepared_entries", scenario), ENOTEMPTY);
+}
+
 TEST(TransactionRuleTest, LookupIsRepeatedIfItsInodeWasReplaced) {
   const auto scenario = [] {
     TestCluster cluster;
