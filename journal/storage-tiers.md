@@ -131,6 +131,8 @@ The device's counters later showed a queue depth of 6.5 during such reads, again
 of 512 MiB or less had no memory for readahead at all. A node with a disk now gives 1/64 of its store each to
 readahead and replies. On a busy machine, in three alternating runs, `read-intermediates` at three times RAM
 then took 0.60-0.76 s instead of 0.86-1.63 s. The whole job's 8.3-9.1 s against 8.6-10.0 s is within the spread.
+A node of 512 MiB could then no longer fill 85% of its memory, which a fault test requires, so the pools now
+grow only above that size, as the block cache does.
 
 ## Can the tests fail?
 
