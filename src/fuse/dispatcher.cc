@@ -245,8 +245,9 @@ void add_lock_callbacks(fuse_lowlevel_ops& callbacks) {
                  decode_posix_lock(info->lock_owner, *lock), should_wait != 0);
   };
   callbacks.flock = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info, int operation) {
-    post_request(request, &FileOperations::set_lock, *info,
-                 decode_flock(info->lock_owner, operation), (operation & LOCK_NB) == 0);
+    // `lock_owner` encodes a kernel address, which the next open may reuse before the release.
+    post_request(request, &FileOperations::set_lock, *info, decode_flock(info->fh, operation),
+                 (operation & LOCK_NB) == 0);
   };
 }
 
