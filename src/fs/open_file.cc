@@ -138,6 +138,10 @@ Task<Status> OpenFile::set_lock(FileLock lock, std::stop_token wait, RetryLimits
     CO_ASSIGN_OR_RETURN(const auto conflict, co_await retry_with_locks(limits, attempt));
     if (!conflict) co_return {};
     if (mode == LockMode::kTry) co_return Error{EAGAIN};
+    // As in Linux, a conversion waits without the old lock. Two of them would otherwise deadlock.
+    if (lock.owner.kind == LockKind::kFlock) {
+      CO_RETURN_IF_ERROR(co_await set_lock({lock.owner}, {}, limits));
+    }
   }
   co_return Error{EINTR};
 }

@@ -47,6 +47,21 @@ TEST_F(DelegatedLocksTest, RefusedConversionKeepsTheSharedLock) {
   EXPECT_EQ(try_flock(client, handle, kShared), EAGAIN);
 }
 
+TEST_F(DelegatedLocksTest, TwoWaitingConversionsDoNotDeadlock) {
+  EXPECT_EQ(try_flock(client, handle, kShared), 0);
+  EXPECT_EQ(try_flock(observer, remote_handle, kShared), 0);
+  const std::stop_source interruption;
+  const auto local =
+      client.set_lock(handle, make_flock(handle, kExclusive), interruption.get_token());
+  const auto remote = observer.set_lock(remote_handle, make_flock(remote_handle, kExclusive),
+                                        interruption.get_token());
+  cluster.run_for(1s);
+  ASSERT_NE(local.is_ready(), remote.is_ready());
+  (local.is_ready() ? client.close_file(handle) : observer.close_file(remote_handle)).get();
+  EXPECT_EQ(local.get_code(), 0);
+  EXPECT_EQ(remote.get_code(), 0);
+}
+
 TEST_F(DelegatedLocksTest, OutlastsItsDelegationAndThePrimary) {
   EXPECT_EQ(try_flock(client, handle, kShared), 0);
   observer.set_attributes(file.id, {.size = 1}).get();
