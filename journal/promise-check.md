@@ -28,7 +28,7 @@ Check names are those that `tools/promise_checker` prints. Tests are in `tests/c
 | Resident memory stays under `--memory` | Every fault test | Peak RSS; a memory cgroup in `test_faults_memory.py` |
 | Teardown leaves no process or mount | Every fault test | The fixture; more in `test_lifecycle_teardown.py` |
 | Bring-up deadline; access by the job's user only | Not here | `test_bring_up.py`, `test_lifecycle_access.py` |
-| Modes, `mtime`, `RENAME_NOREPLACE`, shared locks, rename cycles, disk faults | Not under real faults | |
+| Modes, `mtime`, `RENAME_NOREPLACE`, rename cycles, disk faults | Not under real faults | |
 
 ## Design
 
@@ -152,3 +152,81 @@ A further run of the first test gave a second `EIO` on the same file. From the c
 that cannot publish, the last node's next open for writing waited behind it for the whole timeout. That
 open now gives `EROFS`, which `OpenForWritingBehindAStalledCloseGivesErofs` checks. The first test also
 requires that its `EIO` is a mutation. It then passed 24 runs of 24 at commit 08ba861, on a busy machine.
+
+## Second review: locality, rebalancing, overlapped staging and S3
+
+The reviewer wrote none of the code or tests under review, which are those from c33d1d0 to 5d323a1. The
+fixes and additions below are the reviewer's own. All runs were on a busy machine.
+
+### New promises and paths
+
+| Promise or path | Checked on real daemons by |
+|---|---|
+| A file placed on its writer's node survives that node | `SequentialFiles` (new), `BulkWrites`, `LargeObjects` |
+| A read from a backup, or data that came with a lookup, is current | Every reading workload; the second only with preload or S3 |
+| Coalesced lookups and listings are current | `Listings`, `ExclusiveCreates`; shared pages only in the simulator |
+| A delegated shared lock excludes writers, and its loss gives `EIO` | `SharedLocks` (new). No workload took a shared lock before |
+| Rebalancing keeps two copies | `test_promises_locality.py` (new) and `test_faults_memory.py`: a crash after a rejoin |
+| The whole input is visible during an import, and changes to it last | The `imported` mix, with a crash and a pause; no partition |
+| An overlapped stage-out equals a blocking one | Not the checker: `test_overlapped_stage_out.py` |
+| Objects are atomic and durable; conditions and listings hold | The `s3` mix, with a pause and a silent death; no healed partition |
+| With write-behind, `close` and `fsync` acknowledge | Not reviewed |
+
+Temporary counters in the daemons showed which paths one run reaches:
+
+| Mix | Local writes | Backup reads | Small files | Coalesced | Shared pages | Migrations |
+|---|---:|---:|---:|---:|---:|---:|
+| `locality`, mount | 696 | 1,321 | 0 | 134 | 0 | 86 |
+| `locality`, preload | 6,400 | 25,421 | 131 | 33 | 0 | 96 |
+| `posix`, preload | 4,065 | 6,616 | 321 | 323 | **0** | 112 |
+| `s3` | 184 | 564 | 345 | 0 | 0 | 134 |
+
+With the query for delegated locks removed from the daemon, `SharedLocks` reported 53 violations in 25 s.
+
+### Defects
+
+| Wrong result | Cause | Found by | Fix, and the test that failed before it |
+|---|---|---|---|
+| A small file reads as zeros in a nearly full store | Its lookup inserted a block while the cache's memory was being released. The test shows the insertion; the zeros are inferred | Reading | No insertion while suspended. `SuspendedTableLosesItsBlocksAndTheirMemory` |
+| Stale data after `close` | A backup that a migration has replaced keeps its lease. With an old view it wrote, closed and then read its own old copy | Reading | The primary answers only senders that know of the migration. `ReplacedBackupWithAnOldViewServesNoStaleData` |
+| Stale data after `close`, for as long as it stays cached. Older than c33d1d0 | Removing an evicted writer fenced only the shards beyond the size, so an overwrite could commit after the inode's last version | Reading | All shards of the file are fenced. `OverwriteThatCommitsAfterTheEvictionLeavesNoStaleBlock` |
+| A file changes under a preloaded process's shared lock | The read compared lease ids on a node that had not learned of its eviction | `SharedLocks`, second run | The read waits for a renewal. `ReadFailsEvenBeforeTheNodeKnowsOfItsEviction` |
+| Two waiting conversions of shared locks hang | Each kept its shared lock, which Linux does not | Reading, after the hang below | `TwoWaitingConversionsDoNotDeadlock` |
+| A new descriptor takes over the `flock` state of a closed one | FUSE's owner id encodes a reused kernel address: a counter saw that 1,362 times in 18,982 operations | The same | The handle is the owner. No directed test |
+| **Open:** `ENOENT` on a node whose daemon is being restarted | The directory is bare between the two mounts | `test_restarted_node_catches_up_before_it_answers[crash_daemon-0-True]`, once | Documented only. The test is unchanged and can fail again |
+
+In one run, of the daemon without the query above, two `LOCK_EX` calls waited for 88 s, until the run
+was ended. The two `flock` defects together would explain that, but it was not traced and did not recur.
+`F_OFD_SETLK` has the same kind of owner id, which FUSE does not tell from a process's: suspected, untested.
+
+The simulator passes 1,000 seeds with `overwrites_not_fenced` or `stale_backup_serves_reads` planted, and
+fails one with `write_ignores_unknown_placement`. These rules depend on their directed tests.
+
+Wrong guesses: that a delayed `AddWriter` could move a local range under written data (the next request
+makes the placement final), and that an import copies a leftover precopy directory (listings omit it).
+
+### Verdicts on changed tests
+
+| Change | Verdict | Reason |
+|---|---|---|
+| Membership: one epoch may evict and admit | As strict | The evicted incarnation's lease id is still below that epoch, and id 0 is still checked |
+| Membership: a lone decision of one of two members may vanish | Weaker, and justified | Only the last decision, only if it changes no member, and only once no running node knows it. Nobody is left to disagree |
+| A leader's death among 1,000 nodes may take 12 s, not 3 s | **Weaker**, because the product is | Leases there are 8 s, and 9 s fails. The manual still said 2 s |
+| A sole survivor's `EIO` for a directory that was never imported | **Weaker**, partly restored | It also hid every file below. The walk now requires the names that lookups had found. The gap in the product remains: listing needs new inodes, and temporary ids would have to survive the peer's return (reasoned only). The promise now states it |
+| The directed fixture has no local placement, backup reads or rebalancing | As strict | It tests what it did. With the first two forced on, 259 of 261 tests pass; two count requests or bytes of given nodes |
+| Simulated lookups used only `look_up_for_reading` | **Weaker**, restored | The mount's lookup had left the workload. Both are used now |
+| New draws: imports, migrations, exit notices, more `flock` | As strict | No fault was removed, nor any planted bug from the sweep. POSIX locks fell from 80% to 50% of locks |
+| Iterative deepening in the linearizability search | As strict | It accepts only with a complete order |
+| A sole survivor's lookup may identify a directory | As strict | It binds only an unknown id, of a directory whose `mkdir` is in the order |
+| `SuccessorUnlinksTemporaryFileOfNodePausedBeforeRename` | Stricter | A read-only directory can no longer stop the late rename in place of the rule |
+| `OpensDelegatedFileWithoutRequest` | As strict | With polling, a request needs no `sendto` until the session is idle. It also covers `flock` now |
+| 85% of `--memory` in `test_faults_memory.py` | Stricter, but **skipped below 96 GiB** without an SSD | The case after `ENOSPC` still runs everywhere |
+| A divided read-back of fills | As strict | Each file has one write, which is compared byte by byte. Only the second reader is gone |
+| Overwriters warm up for 120 operations, not 300 | As strict | That precedes the fault. An unwritten cell could only add an error |
+| A fill may last while it progresses | As strict for answers | A hang still fails; a slow fill no longer does |
+| Eight nodes down to one | Stricter | Its one `EIO` must be a mutation |
+| `ESTALE` exemptions removed; evictions of a leader within 2.3 s | Stricter | |
+| `needs_lease`; evictions counted once for each epoch | As strict | The first is the documented `EIO` of an evicted node, in new workloads only |
+| `BackupCopiesSpillFirstWhileTheDiskKeepsUp` | Weaker, as the product is | A burst now takes any clean block. That costs time, not data |
+| 20 flipped bits; `EvictionReturnsUnspentGrants`; `TreeThatKeepsChangingIsReported`; a verified file is skipped in a read-only archive | As strict | The same outcomes are required, of the new behavior |
+| All others | As strict | Additions, moved helpers, renames and new constants |
