@@ -126,10 +126,11 @@ TEST(ArchiveThrottleTest, DemandPassesBackgroundOperationsOfAllNodes) {
     cluster.start_load(node, ArchivePriority::kBackground);
   }
   cluster.measure_load();
-  EXPECT_GT(cluster.time_operation(ArchivePriority::kBackground), 1200ms);
+  // 16 operations of its node precede it, and the node gets 6 permits in each 480 ms.
+  EXPECT_GT(cluster.time_operation(ArchivePriority::kBackground), 960ms);
   EXPECT_LT(cluster.time_operation(ArchivePriority::kDemand), 40ms);
-  // The operation waits on its own node at the first delay, and at the grantor at the second.
-  for (const Duration delay : {100ms, 1100ms}) {
+  // The operation waits on its own node first, and at the grantor for its last 480 ms.
+  for (Duration delay = 100ms; delay < 1500ms; delay += 200ms) {
     cluster.get_simulation().run_for(10s);
     EXPECT_LT(cluster.time_operation(ArchivePriority::kBackground, delay), delay + 40ms);
   }
