@@ -37,3 +37,13 @@ standing queue in the archive, which each of a file's 15 pieces had to pass.
 Stopping all background work during demands would win this benchmark. I rejected it by reasoning: among
 16,384 workers one is always waiting, so nothing would ever be prefetched. Running background threads at
 a low processor priority was rejected too, because they also run callbacks under the executor's mutex.
+
+## Result
+
+On the quiet machine the run fell from 26.1 s to 23.0 s, together with other changes of the store in
+between; the target was 22 s. Reading the input in name order, in which it is prefetched, gives 22.4 s.
+I did not break the remaining 2.4 s down. They include bring-up, the first step's input, the last step's
+results, teardown, and the job's own barriers and I/O to the store.
+
+The job is in lockstep on purpose. If unsynchronized processes spent a third of their time waiting for a
+shared cap, the archive would be nearly saturated throughout, and no overlap could help.

@@ -52,3 +52,10 @@ Only the bold ones were built; the others were rejected by reasoning.
   (65 rule lists and 7 list files, in both directions) found no difference.
 - Lists with CRLF, byte order marks and blank lines give the same result. A trailing space is ambiguous:
   a path with one fails by name, and a pattern with one is refused, because it would silently match nothing.
+
+## The default
+
+Against a slow archive, blocking staging is slower than no store at all: 34.4 s against 31.2 s, because
+of the read-back. Overlapped staging takes 23.0 s. On the main job, with no computation and an archive on
+tmpfs, three alternating runs took 8.51 s (the first on a new VM), 3.45 s and 3.44 s overlapped, and
+5.46 s, 3.83 s and 3.67 s blocking. So overlapped staging is the default.

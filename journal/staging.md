@@ -69,4 +69,22 @@ above 100 on 32 cores. The figures show that memory is bounded, and say little a
 | One file of 2 GiB | 2.6 s | 6.5 s | 1.5 s |
 
 The largest daemon's peak resident memory was 112 MiB, and the stage-out command's 8 MiB for both
-inputs. Nothing has been profiled; the fsync of each file is my guess for the small files' stage-out.
+inputs. The fsync of each file was my guess for the small files' stage-out.
+
+## Tiny files
+
+The fsync was 40% of the processor time on ext4, and stays. But tmpfs was slow too, for two other reasons.
+
+**Thread switches** took about 40% of the processor time. **The listing** returned one node's files after
+another's, and each file is copied by its primary, so one or two nodes worked at a time. I first blamed the
+archive directory's lock, until a sample of the threads showed nearly all of them idle.
+
+| Change, cumulative | Processor seconds of a stage-in and a stage-out of 50,000 files, busy machine | Stage-out, thousands of files a second, quiet machine |
+|---|---|---|
+| None | 38 | |
+| Open and close within the neighbouring blocking calls | 39, 37: no gain | 9.7 |
+| One thread wakes at a time, and completions enter the executor together | 26, 24 | 11.8 |
+| The listing interleaves the nodes | | 46 |
+
+The second change also raised stage-in from 26 to 50 thousand files a second. The last figure is from
+half as many files, and includes other changes of the store.
