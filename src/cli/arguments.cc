@@ -95,7 +95,7 @@ void add_settings_options(CLI::App& app, ClusterSettings& settings) {
   add_parsed_option(app, "--s3-ports", "FIRST[-LAST]", settings.s3_ports, parse_port_range,
                     "Each S3 endpoint listens on the first free one (default: any)");
   add_parsed_option(app, "--threads", "N", settings.thread_count, parse_thread_count,
-                    "I/O threads of each daemon (default: half its cores, at most 8)");
+                    "Threads for small requests (default: a quarter of the cores, at most 8)");
   add_parsed_option(app, "--archive-bandwidth", "RATE", settings.archive_limits.bytes_per_second,
                     parse_bandwidth,
                     "Limit of all nodes' archive reads and writes (default: none)");
@@ -135,6 +135,8 @@ class ArgumentParser {
       std::ostringstream text;
       app_.exit(request, text);
       return Arguments{.help_text = text.str()};
+    } catch (const CLI::ExtrasError&) {
+      return describe_unexpected_words();
     } catch (const CLI::ParseError& error) {
       return Error{EINVAL, error.what()};
     }
@@ -144,8 +146,28 @@ class ArgumentParser {
 
   const CLI::App& get_definitions() const { return app_; }
 
+  /// Returns an empty name if `parse_words` has found no subcommand.
+  std::string get_subcommand_name() const {
+    const std::vector<CLI::App*> subcommands = app_.get_subcommands();
+    return subcommands.empty() ? "" : subcommands.front()->get_name();
+  }
+
  private:
   ClusterSettings& get_settings() { return arguments_.launch.settings; }
+
+  bool needs_command() const {
+    return get_subcommand_name() == "run" || get_subcommand_name() == "exec";
+  }
+
+  /// Replaces CLI11's message, which lists the words in reverse order.
+  Error describe_unexpected_words() const {
+    const std::string word = app_.remaining(/*recurse=*/true).at(0);
+    if (word.starts_with('-')) return make_error(EINVAL, "unknown option '{}'", word);
+    if (get_subcommand_name().empty()) return make_error(EINVAL, "unknown subcommand '{}'", word);
+    const bool lacks_command = needs_command() && arguments_.command.empty();
+    return make_error(EINVAL, "unexpected argument '{}'{}", word,
+                      lacks_command ? "; put -- before COMMAND" : "");
+  }
 
   void add_state_option(CLI::App& app) {
     add_parsed_option(app, "--state-dir", "DIR", get_settings().state_directory, parse_directory,
@@ -254,12 +276,10 @@ class ArgumentParser {
   Status complete_arguments() {
     const Subcommand subcommand = arguments_.subcommand;
     if (subcommand == Subcommand::kHelp) return Error{EINVAL, "a subcommand is required"};
-    const bool needs_command = subcommand == Subcommand::kRun || subcommand == Subcommand::kExec;
-    if (needs_command && arguments_.command.empty()) {
-      return make_error(EINVAL, "{} needs a COMMAND after --",
-                        app_.get_subcommands().front()->get_name());
+    if (needs_command() && arguments_.command.empty()) {
+      return make_error(EINVAL, "{} needs a COMMAND after --", get_subcommand_name());
     }
-    if (!needs_command && !arguments_.command.empty()) {
+    if (!needs_command() && !arguments_.command.empty()) {
       return make_error(EINVAL, "unexpected argument '{}' after --", arguments_.command.front());
     }
     RETURN_IF_ERROR(complete_directories());
@@ -348,7 +368,12 @@ class ArgumentParser {
 }  // namespace
 
 Result<Arguments> parse_arguments(CommandLine words, const VariableLookup& get_value) {
-  return ArgumentParser(get_value).parse_words(std::move(words));
+  ArgumentParser parser(get_value);
+  Result<Arguments> arguments = parser.parse_words(std::move(words));
+  if (arguments) return arguments;
+  const std::string name = parser.get_subcommand_name();
+  return make_error(EINVAL, "{} (see mayfly {}--help)", arguments.get_error().message,
+                    name.empty() ? "" : name + " ");
 }
 
 Status visit_command_definitions(const std::function<Status(const CLI::App&)>& visit) {

@@ -40,7 +40,7 @@ Status print_s3_environment(const Arguments& arguments) {
 
 Status stage_directory(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const StoreAccess store, connect_to_store(arguments.get_state_directory()));
-  RETURN_IF_ERROR(check_destinations(store, arguments.transfers));
+  RETURN_IF_ERROR(check_transfer_paths(store, arguments.transfers));
   const TerminationSignals signals;
   StagingClientOptions options = arguments.staging;
   options.is_interrupted = [&] { return signals.is_pending(); };
@@ -98,5 +98,5 @@ int main(int argc, char** argv) {
   std::signal(SIGCHLD, SIG_DFL);  // If it is inherited as ignored, exit statuses are discarded.
   const Result<Arguments> arguments = parse_arguments({argv + 1, argv + argc}, get_variable);
   if (arguments) return run_subcommand(*arguments);
-  return report_error({EINVAL, arguments.get_error().message + " (see mayfly --help)"}, kExitUsage);
+  return report_error(arguments.get_error(), kExitUsage);
 }

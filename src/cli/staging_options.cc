@@ -47,7 +47,8 @@ void add_report_options(CLI::App& app, Direction direction, Arguments& arguments
       app.add_option_function<std::string>(
              "--checksum", [&arguments](const std::string&) { arguments.computes_sha256 = true; },
              "Write a list of the staged-out files for `sha256sum -c`")
-          ->check(CLI::IsMember({"sha256"}, CLI::ignore_case));
+          ->type_name("sha256")
+          ->check(CLI::IsMember({"sha256"}, CLI::ignore_case).description(""));
   app.add_option("--checksum-file", paths.checksum_list,
                  "The list's path (default: REPORT.sha256, or mayfly.sha256 without --report)")
       ->type_name("FILE")
@@ -87,8 +88,8 @@ void add_transfer_options(CLI::App& app, Direction direction, Arguments& argumen
                                          description)
         ->required();
   };
-  add_path(direction == Direction::kStageIn, "Source");
-  add_path(direction == Direction::kStageOut, "Destination");
+  add_path(direction == Direction::kStageIn, "Source directory");
+  add_path(direction == Direction::kStageOut, "Destination directory; created if it is missing");
   add_filter_options(app, arguments, "");
   add_report_options(app, direction, arguments);
 

@@ -1,6 +1,6 @@
 #include "manual/formats.h"
 
-#include <absl/strings/match.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -80,8 +80,9 @@ std::string format_completion_cases(const CLI::App& command, std::string_view su
     option_names.push_back(option->get_name());
     if (option->get_items_expected_max() == 0) continue;
     const std::string type_name = option->get_type_name();
+    // Placeholders are in upper case, and literal values in lower case.
     const std::string choices =
-        absl::StrContains(type_name, '|') ? absl::StrReplaceAll(type_name, {{"|", " "}}) : "";
+        absl::ascii_islower(type_name[0]) ? absl::StrReplaceAll(type_name, {{"|", " "}}) : "";
     text += fmt::format("    {}:{}) candidates='{}' ;;\n", subcommand_name, option->get_name(),
                         choices);
   }

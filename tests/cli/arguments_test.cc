@@ -139,8 +139,18 @@ TEST(ArgumentsTest, ErrorsNameTheCause) {
               HasSubstr("--rank 2 is not below --nodes 2"));
 }
 
+TEST(ArgumentsTest, ErrorsNameTheFirstUnexpectedWordAndTheRelevantHelp) {
+  EXPECT_EQ(get_parse_error("stauts --json"), "unknown subcommand 'stauts' (see mayfly --help)");
+  EXPECT_EQ(get_parse_error("up --memroy 4g"), "unknown option '--memroy' (see mayfly up --help)");
+  EXPECT_THAT(get_parse_error("--nodes 2 up"), HasSubstr("'--nodes'"));
+  EXPECT_THAT(get_parse_error("run ls -l"), HasSubstr("'ls'; put -- before COMMAND"));
+  EXPECT_THAT(get_parse_error("run a b -- job"), HasSubstr("unexpected argument 'a' (see"));
+  EXPECT_THAT(get_parse_error("stage-in a b c /d"), HasSubstr("unexpected argument 'c' (see"));
+}
+
 TEST(ArgumentsTest, HelpDescribesTheSubcommand) {
   EXPECT_THAT(parse_line("run --help")->help_text, HasSubstr("--stage-out STORE_PATH ARCHIVE_DIR"));
+  EXPECT_THAT(parse_line("run --help")->help_text, HasSubstr("--checksum sha256 "));
 }
 
 }  // namespace

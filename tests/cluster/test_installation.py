@@ -166,6 +166,7 @@ def test_man_page_has_every_subcommand_and_option(moved_prefix):
         ("mayfly run --stage-", ["--stage-in", "--stage-out"]),
         ("mayfly down --stage-", []),
         ("mayfly up --launcher ", ["auto", "slurm", "mpi", "local"]),
+        ("mayfly run --checksum ", ["sha256"]),
         ("mayfly --state-dir ", []),
         ("mayfly run -- program --", []),
     ],
