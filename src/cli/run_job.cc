@@ -70,7 +70,7 @@ class Job {
 
   int run_phases() {
     report_excluded_ranks(store_.nodes);
-    if (const Status status = check_destinations(store_, plan_.transfers); !status) {
+    if (const Status status = check_paths(); !status) {
       return report_failure(summary_, status.get_error(), kExitUsage);
     }
     const auto inputs = select_transfers(arguments_.transfers, Direction::kStageIn);
@@ -117,6 +117,16 @@ class Job {
   }
 
  private:
+  /// A destination that fails only after COMMAND would lose the results at teardown.
+  Status check_paths() const {
+    RETURN_IF_ERROR(check_transfer_paths(store_, arguments_.transfers));
+    if (store_.get_local_nodes().empty()) return {};  // Only nodes have to mount the archive.
+    for (const Transfer& transfer : plan_.transfers) {
+      RETURN_IF_ERROR(check_destination(transfer.archive_directory));
+    }
+    return {};
+  }
+
   Status stage_in(std::vector<Transfer> transfers) {
     if (transfers.empty()) return {};
     const StagingClientOptions options{.is_interrupted = [this] { return signals_.is_pending(); }};

@@ -1,5 +1,7 @@
 #include "cli/staging_commands.h"
 
+#include <unistd.h>
+
 #include <set>
 
 #include "daemon/state_directory.h"
@@ -14,6 +16,16 @@ std::filesystem::path resolve_path(const std::filesystem::path& path) {
   const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
   const std::filesystem::path resolved = std::filesystem::weakly_canonical(absolute_path, error);
   return error ? absolute_path.lexically_normal() : resolved;
+}
+
+Status check_store_path(const std::string& path, const std::set<std::filesystem::path>& mounts) {
+  for (const std::filesystem::path& mount : mounts) {
+    if (!is_path_within(path, mount.native())) continue;
+    const std::string suffix = path.substr(mount.native().size());
+    return make_error(EINVAL, "STORE_PATH {:?} includes the mount point; use {:?}", path,
+                      suffix.empty() ? "/" : suffix);
+  }
+  return {};
 }
 
 }  // namespace
@@ -37,12 +49,13 @@ DaemonConnector make_daemon_connector(const StoreAccess& store) {
   return {static_cast<uint32_t>(store.nodes.size()), store.get_nearest_node().rank, open_channel};
 }
 
-Status check_destinations(const StoreAccess& store, const std::vector<Transfer>& transfers) {
+Status check_transfer_paths(const StoreAccess& store, const std::vector<Transfer>& transfers) {
   std::set<std::filesystem::path> mounts;
   for (const NodeDescription& node : store.nodes) {
     if (!node.is_excluded()) mounts.insert(node.mount);
   }
   for (const Transfer& transfer : transfers) {
+    RETURN_IF_ERROR(check_store_path(transfer.store_path, mounts));
     if (transfer.direction != Direction::kStageOut) continue;
     const std::string destination = resolve_path(transfer.archive_directory);
     for (const std::filesystem::path& mount : mounts) {
@@ -54,6 +67,16 @@ Status check_destinations(const StoreAccess& store, const std::vector<Transfer>&
     }
   }
   return {};
+}
+
+Status check_destination(const std::string& archive_directory) {
+  ASSIGN_OR_RETURN(const std::string path, make_absolute_path(archive_directory));
+  const std::filesystem::path ancestor = find_existing_ancestor(path);
+  // The "." gives ENOTDIR for a file.
+  if (::access((ancestor / ".").c_str(), W_OK | X_OK) == 0) return {};
+  const int code = errno;
+  return make_system_error(code,
+                           fmt::format("cannot stage out to {:?}: {:?}", path, ancestor.native()));
 }
 
 }  // namespace mayfly

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "staging/job_client.h"
+#include "staging/paths.h"
 #include "staging/temporary_name.h"
 
 namespace mayfly {
@@ -19,21 +20,14 @@ constexpr Duration kPassDelayPerNode = 20ms;
 constexpr Duration kPassDelayPerFile = 100us;
 constexpr Duration kPassDelayPerDirectory = 2ms;
 
-/// Returns `path` or its nearest ancestor that exists. A rename from there into `path` stays within
-/// one file system, and only the final stage-out decides whether and how `path` is created.
-std::filesystem::path find_existing_directory(std::filesystem::path path) {
-  std::error_code error;
-  while (!std::filesystem::exists(path, error) && path.has_relative_path())
-    path = path.parent_path();
-  return path;
-}
-
 }  // namespace
 
 BackgroundStageOut::BackgroundStageOut(DaemonConnector connector, std::vector<Transfer> transfers)
     : connector_(std::move(connector)), transfers_(std::move(transfers)) {
   for (Transfer& transfer : transfers_) {
-    transfer.precopy_directory = find_existing_directory(transfer.archive_directory) /
+    // A rename from there into the archive directory stays within one file system, and only the
+    // final stage-out decides whether and how that directory is created.
+    transfer.precopy_directory = find_existing_ancestor(transfer.archive_directory) /
                                  staging::make_precopy_directory_name(runtime_.get_random());
   }
 }

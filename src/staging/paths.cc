@@ -3,7 +3,6 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
-#include <filesystem>
 
 namespace mayfly {
 namespace {
@@ -41,6 +40,13 @@ Result<std::string> make_absolute_path(const std::string& path) {
   const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
   if (error) return make_system_error(error.value(), fmt::format("path {:?}", path));
   return make_rooted_path(absolute_path.native());
+}
+
+std::filesystem::path find_existing_ancestor(std::filesystem::path path) {
+  std::error_code error;
+  while (!std::filesystem::exists(path, error) && path.has_relative_path())
+    path = path.parent_path();
+  return path;
 }
 
 Status normalize_transfers(std::vector<Transfer>& transfers) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,9 @@ bool is_path_within(std::string_view path, std::string_view directory);
 
 /// Resolves `path` against the working directory, which the daemons do not share.
 Result<std::string> make_absolute_path(const std::string& path);
+
+/// Returns the absolute `path` if it exists, or else its nearest ancestor that does.
+std::filesystem::path find_existing_ancestor(std::filesystem::path path);
 
 /// Checks the paths of `transfers` and makes them absolute.
 Status normalize_transfers(std::vector<Transfer>& transfers);
