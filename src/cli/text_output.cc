@@ -5,8 +5,6 @@
 
 #include <absl/strings/ascii.h>
 
-#include "staging/progress.h"
-
 namespace mayfly {
 
 Status print_text(const std::string& text) {
@@ -22,10 +20,6 @@ std::string format_duration(Duration duration) {
   if (duration >= 1h) return fmt::format("{} h {} min", duration / 1h, duration % 1h / 1min);
   if (duration >= 1min) return fmt::format("{} min {} s", duration / 1min, duration % 1min / 1s);
   return fmt::format("{:.2f} s", convert_to_seconds(duration));
-}
-
-std::string format_count(uint64_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
 std::string format_table(const std::vector<TableColumn>& columns,

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "staging/progress.h"
 
 namespace mayfly {
 
@@ -22,9 +23,6 @@ std::string format_size(uint64_t byte_count);
 
 /// Returns a text such as "0.25 s", "3 min 20 s" or "12 h 5 min".
 std::string format_duration(Duration duration);
-
-/// Returns a text such as "1 file" or "2 files".
-std::string format_count(uint64_t count, std::string_view noun);
 
 struct TableColumn {
   std::string heading;

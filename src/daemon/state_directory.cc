@@ -97,8 +97,10 @@ Result<FileDescriptor> create_and_lock(const std::filesystem::path& path, LockSl
   } else if (errno != EAGAIN && errno != EACCES) {
     return make_system_error(errno, "cannot lock a file in the state directory " + path.string());
   } else if (const auto lock = find_lock(file, {slot.offset}); lock && lock->l_len != 0) {
-    return make_error(EBUSY, "the state directory {} is in use by process {}", path.string(),
-                      lock->l_pid);
+    return make_error(EBUSY,
+                      "the state directory {} is in use by process {}; "
+                      "choose another --state-dir, or end that store with 'mayfly down'",
+                      path.string(), lock->l_pid);
   }
   return make_error(ENOENT, "the state directory {} is being removed", path.string());
 }

@@ -44,7 +44,7 @@ class TransferRunner {
         writer_.write_report([this](const ReportLine& line) { print_line(line); });
     RETURN_IF_ERROR(job_status_);
     if (failure_count_ == 0) return report_status;
-    return make_error(EIO, "staging failed for {} files or directories{}", failure_count_,
+    return make_error(EIO, "staging failed for {}{}", format_count(failure_count_, "path"),
                       report_status ? "" : "; " + report_status.get_error().to_string());
   }
 
@@ -90,17 +90,18 @@ class TransferRunner {
 
   void show_totals(ProgressRenderer& renderer, const staging::Totals& totals) const {
     if (totals.skipped_file_count != 0) {
-      renderer.show_message(
-          fmt::format("skipped {} files that are already verified", totals.skipped_file_count));
+      renderer.show_message(fmt::format("skipped {}, already verified",
+                                        format_count(totals.skipped_file_count, "file")));
     }
     if (totals.precopied_file_count != 0) {
-      renderer.show_message(fmt::format("published {} files that were copied in the background",
-                                        totals.precopied_file_count));
+      renderer.show_message(fmt::format("published {}, copied in the background",
+                                        format_count(totals.precopied_file_count, "file")));
     }
     if (options_.is_dry_run) {
-      renderer.show_message(fmt::format("would copy {} files, {} bytes", totals.copied_file_count,
+      renderer.show_message(fmt::format("would copy {}, {} bytes",
+                                        format_count(totals.copied_file_count, "file"),
                                         totals.copied_bytes));
-    } else {
+    } else if (totals.copied_file_count != 0 || totals.precopied_file_count == 0) {
       renderer.show_summary(totals.copied_file_count, totals.copied_bytes,
                             options_.runtime.get_time());
     }

@@ -32,7 +32,9 @@ std::string resolve_symlinks(const std::string& path) {
 
 Status check_capacity(const ImportState& state, uint64_t capacity_bytes) {
   if (state.totals.allocated_bytes <= capacity_bytes) return {};
-  return make_error(ENOSPC, "the input does not fit: {} files{} need {}, and the store holds {}",
+  return make_error(ENOSPC,
+                    "the input does not fit: {} files{} need {}, and the store holds {}; "
+                    "raise --memory, --disk or the node count",
                     state.totals.file_count, state.has_pending_directories ? " listed so far" : "",
                     format_bytes(static_cast<double>(state.totals.allocated_bytes)),
                     format_bytes(static_cast<double>(capacity_bytes)));
@@ -195,7 +197,7 @@ Status OverlappedStageIn::report_failures(const std::string& report_path) {
       query.page.after_key = page.last_key;
     }
   }
-  return make_error(EIO, "stage-in failed for {} files or directories{}", failure_count,
+  return make_error(EIO, "stage-in failed for {}{}", format_count(failure_count, "path"),
                     report.flush() ? "" : "; they could not be added to the report");
 }
 

@@ -43,6 +43,10 @@ void Progress::add_counters(const Progress& other) {
   copied_bytes += other.copied_bytes;
 }
 
+std::string format_count(uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
 std::string format_progress(const Progress& progress, Duration elapsed) {
   const auto copied_bytes = static_cast<double>(progress.copied_bytes);
   const double rate = copied_bytes / to_seconds(elapsed);
@@ -97,8 +101,8 @@ void ProgressRenderer::show_message(std::string_view message) {
 void ProgressRenderer::show_summary(uint64_t file_count, uint64_t byte_count, TimePoint now) {
   const double seconds = to_seconds(now - start_time_);
   const auto bytes = static_cast<double>(byte_count);
-  show_message(fmt::format("{} files, {} in {:.1f} s, {}/s", file_count, format_bytes(bytes),
-                           seconds, format_bytes(bytes / seconds)));
+  show_message(fmt::format("{}, {} in {:.1f} s, {}/s", format_count(file_count, "file"),
+                           format_bytes(bytes), seconds, format_bytes(bytes / seconds)));
 }
 
 void ProgressRenderer::erase_progress() {

@@ -24,6 +24,9 @@ struct Progress {
 /// Returns a text such as "1.5 GiB".
 std::string format_bytes(double byte_count);
 
+/// Returns a text such as "1 file" or "2 files".
+std::string format_count(uint64_t count, std::string_view noun);
+
 /// Describes files, bytes, rate and, once the total is known, the time left.
 std::string format_progress(const Progress& progress, Duration elapsed);
 

@@ -51,7 +51,10 @@ class StageOutDirectory final : public DirectoryCopier {
         archive_path_(attempt.get_archive_path(work.path)) {}
 
   Task<Status> open_source() override {
-    CO_ASSIGN_OR_RETURN(const Attributes source, co_await call_store("lookup", look_up_source()));
+    // The record names only the archive path, which does not reveal a mistyped store path.
+    const std::string operation =
+        work_.path.empty() ? "lookup of " + attempt_.get_job().transfer.store_path : "lookup";
+    CO_ASSIGN_OR_RETURN(const Attributes source, co_await call_store(operation, look_up_source()));
     cursor_.directory = source.id;
     attributes_ = {source.mode, source.mtime_ns};
     co_return {};

@@ -1,6 +1,7 @@
 """The environment, the exit codes and the stage-out of `mayfly run`."""
 
 import json
+import os
 import signal
 
 import pytest
@@ -104,6 +105,35 @@ def test_failed_stage_out_is_retried_and_reported(spawn_job, tmp_path):
 def test_stage_out_into_the_store_is_refused(store):
     arguments = ["--stage-out", "/out", store.state_directory / "mnt/1/copy", "--", "true"]
     assert "inside the store's mount" in store.run_job(2, *arguments, expected_code=2).stderr
+
+
+@pytest.mark.parametrize("destination", ["file", "file/missing/results"])
+def test_unusable_destination_prevents_the_command(store, tmp_path, destination):
+    (tmp_path / "file").touch(mode=0o755)
+    arguments = ["--stage-out", "/out", tmp_path / destination, "--", "echo", "started"]
+    result = store.run_job(2, *arguments, expected_code=2)
+    assert result.stdout == "" and f'"{tmp_path}/file": Not a directory' in result.stderr
+
+
+@pytest.mark.parametrize("destination", ["archive", "archive/results"])
+def test_read_only_destination_prevents_the_command(store, tmp_path, destination):
+    (tmp_path / "archive").mkdir(mode=0o555)
+    prefix = ["setpriv", "--bounding-set=-dac_override"] if os.geteuid() == 0 else []
+    arguments = ["--stage-out", "/out", tmp_path / destination, "--", "echo", "started"]
+    result = store.run_job(2, *arguments, command_prefix=prefix, expected_code=2)
+    assert result.stdout == "" and f'"{tmp_path}/archive": Permission denied' in result.stderr
+
+
+def test_store_path_that_includes_the_mount_point_is_refused(store, tmp_path):
+    arguments = ["--stage-in", tmp_path, store.state_directory / "mnt/0/raw", "--", "true"]
+    assert 'use "/raw"' in store.run_job(2, *arguments, expected_code=2).stderr
+
+
+def test_missing_store_path_is_named(store, tmp_path):
+    arguments = ["--stage-out", "/absent", tmp_path / "archive", "--", "true"]
+    errors = store.run_job(2, *arguments, expected_code=123).stderr
+    assert "lookup of /absent in the store: No such file" in errors
+    assert "staging failed for 1 path\n" in errors
 
 
 def test_loss_of_the_store_overrides_the_commands_success(store, tmp_path):

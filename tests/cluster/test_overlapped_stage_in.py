@@ -103,6 +103,7 @@ def test_input_that_cannot_fit_ends_the_command_and_names_the_sizes(store, tmp_p
                            "--stage-in", tmp_path / "archive", "/raw", "--", "sleep", "600",
                            expected_code=122)
     assert "the input does not fit" in result.stderr and "the store holds" in result.stderr
+    assert "raise --memory" in result.stderr
 
 
 def test_stage_out_fetches_what_the_command_left_unread(store, archive, tmp_path):
