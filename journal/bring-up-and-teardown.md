@@ -65,6 +65,31 @@ Wrong guesses that tests exposed:
 - "`SIGSTOP` has taken effect when `kill` returns." A test read a file through a node that it had
   just paused, most likely before all threads had stopped. The fixture now waits for that.
 
+## Restarting under running applications
+
+A replaced supervisor tore its node down in the orderly way: it unmounted, restored the directory's
+mode and removed it. Until the successor had mounted, applications got `ENOENT` or wrote to the local
+disk. A fault test hit that once; a process that opens one file in a loop hits it in every restart.
+
+A replaced supervisor, and a successor whose bring-up fails, now leave the node as a killed one does.
+What remains is to mount at a path that must never be searchable:
+
+| Option | Result |
+|---|---|
+| Mode 0 between the mounts | `fusermount3` enters the directory and checks `W_OK` as the user, so the gap only shrinks to its run time. Root ignores the mode |
+| Mount on top of the dead mount | **Chosen for root**, with `mount(2)`. libfuse and `fusermount3` first `stat` the directory, which gives `ENOTCONN` |
+| The watchdog serves the dead mount, so that `stat` succeeds | A second FUSE server, and no help if the watchdog was killed too. Handing the connection to the successor has the same gap |
+| Mount elsewhere, and exchange the two directories | `rename` refuses a mount point of the caller's namespace, and many sites disable user namespaces |
+| Mount on a sibling, and exchange the directory of mode 0 with a link to it | **Chosen for other users.** The cleanup list undoes the exchanges in reverse order |
+
+The rejected rows come from reading `fusermount.c` and the manual pages. The same reasoning showed that
+root's applications saw the local directory after every `SIGKILL` of a supervisor, so root's watchdog
+now unmounts only on request, and the cleanup process removes the dead mount when the store ends. Two
+tests had required that unmount; they now require the error that applications get.
+
+The cleanup process still takes a store that does not answer at all for ended, and then removes the
+directory. Waiting instead would leave it running for ever on the last host of a job.
+
 ## Measurements
 
 `mayfly up --memory 64M --nodes N`, then `status` and `down`, in seconds. All runs shared 32 cores

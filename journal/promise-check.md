@@ -193,7 +193,7 @@ With the query for delegated locks removed from the daemon, `SharedLocks` report
 | A file changes under a preloaded process's shared lock | The read compared lease ids on a node that had not learned of its eviction | `SharedLocks`, second run | The read waits for a renewal. `ReadFailsEvenBeforeTheNodeKnowsOfItsEviction` |
 | Two waiting conversions of shared locks hang | Each kept its shared lock, which Linux does not | Reading, after the hang below | `TwoWaitingConversionsDoNotDeadlock` |
 | A new descriptor takes over the `flock` state of a closed one | FUSE's owner id encodes a reused kernel address: a counter saw that 1,362 times in 18,982 operations | The same | The handle is the owner. No directed test |
-| **Open:** `ENOENT` on a node whose daemon is being restarted | The directory is bare between the two mounts | `test_restarted_node_catches_up_before_it_answers[crash_daemon-0-True]`, once | Documented only. The test is unchanged and can fail again |
+| `ENOENT` on a node whose daemon is being restarted | The directory is bare between the two mounts | `test_restarted_node_catches_up_before_it_answers[crash_daemon-0-True]`, once | Fixed later, with the test unchanged: see [bring-up-and-teardown.md](bring-up-and-teardown.md#restarting-under-running-applications) |
 
 In one run, of the daemon without the query above, two `LOCK_EX` calls waited for 88 s, until the run
 was ended. The two `flock` defects together would explain that, but it was not traced and did not recur.

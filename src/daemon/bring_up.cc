@@ -182,7 +182,11 @@ class BringUp {
     if (replacement.get_code() == EEXIST) return replacement;
     RETURN_IF_ERROR(acquire_state_directory());
     const bool is_same_host = previous.host_name == get_local_host_name();
-    if (is_same_host) detach_dead_mount(previous.mount);
+    node_.should_abandon_mount = true;
+    if (is_same_host && is_abandoned_mount(previous.mount)) {
+      abandoned_mount_ = previous.mount;
+      RETURN_IF_ERROR(node_.state->get_cleanup_list().adopt_mount(abandoned_mount_));
+    }
     // A refusal proves the exit only on this host: between hosts it may come from a firewall.
     if (replacement || (is_same_host && replacement.get_code() == ECONNREFUSED)) {
       server_.exited_predecessor = previous.incarnation;
@@ -246,8 +250,8 @@ class BringUp {
     ASSIGN_OR_RETURN(server_.resources, divide_host_capacity(host_, local_node_count, settings_));
     std::filesystem::path mount = settings_.mount_directory;
     if (shares_mount_directory) mount /= fmt::to_string(options_.rank.value);
-    RETURN_IF_ERROR(node_.state->get_cleanup_list().prepare_mount(mount));
-    ASSIGN_OR_RETURN(node_.mount, Mount::create(mount));
+    ASSIGN_OR_RETURN(node_.mount,
+                     mount == abandoned_mount_ ? replace_mount(mount) : create_mount(mount));
     self_ = {.rank = options_.rank,
              .incarnation = server_.incarnation,
              .host_name = get_local_host_name(),
@@ -267,6 +271,22 @@ class BringUp {
     return node_.data_process->wait_until_started(deadline_, interrupt_descriptor_);
   }
 
+  Result<std::unique_ptr<Mount>> create_mount(const std::filesystem::path& directory) const {
+    RETURN_IF_ERROR(node_.state->get_cleanup_list().prepare_mount(directory));
+    return Mount::create(directory);
+  }
+
+  /// Applications may be using `directory`, so it must lead to a local directory at no moment.
+  Result<std::unique_ptr<Mount>> replace_mount(const std::filesystem::path& directory) const {
+    if (::geteuid() == 0 && is_dead_mount(directory)) return Mount::cover_dead_mount(directory);
+    // fusermount3 mounts only over a directory that the user can enter and write to.
+    const std::string sibling = fmt::format("{}.{}", directory.string(), server_.incarnation.value);
+    ASSIGN_OR_RETURN(std::unique_ptr<Mount> mount, create_mount(sibling));
+    detach_dead_mounts(directory);  // Uncovers a directory with mode 0.
+    RETURN_IF_ERROR(node_.state->get_cleanup_list().redirect_path(directory, sibling));
+    return mount;
+  }
+
   const DaemonOptions& options_;
   const ClusterSettings& settings_;
   LocalNode& node_;
@@ -276,6 +296,7 @@ class BringUp {
   DataServerOptions server_;
   HostCapacity host_;
   NodeDescription self_;
+  std::filesystem::path abandoned_mount_;
   std::unique_ptr<Rendezvous> rendezvous_;
 };
 
@@ -284,12 +305,15 @@ class BringUp {
 LocalNode::~LocalNode() {
   // Pending I/O fails and the mount goes at once, while the kernel still frees the child's memory.
   if (data_process) data_process->kill_process();
+  if (should_abandon_mount && mount) mount->abandon();
+  if (should_abandon_mount && state) state->abandon();
 }
 
 Result<std::unique_ptr<LocalNode>> bring_up_node(const DaemonOptions& options, const Secret& secret,
                                                  const TerminationSignals& signals) {
   auto node = std::make_unique<LocalNode>(secret);
   RETURN_IF_ERROR(BringUp(options, *node, signals).start_node());
+  node->should_abandon_mount = false;
   return node;
 }
 

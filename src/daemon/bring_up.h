@@ -16,6 +16,9 @@ struct LocalNode {
   Listener supervisor_listener;
   std::unique_ptr<DataProcess> data_process;
   std::unique_ptr<Mount> mount;
+  /// Is set if the store goes on and the node's applications may still run. The teardown then
+  /// leaves the mount directory failing, until a successor mounts there or the store ends.
+  bool should_abandon_mount = false;
 };
 
 /// Starts this rank's node: with all other ranks, or, if the store is running already, as a new

@@ -6,6 +6,7 @@
 #include <sys/statfs.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/codec.h"
 #include "daemon/spawned_process.h"
@@ -16,13 +17,10 @@ namespace mayfly {
 namespace {
 
 constexpr Duration kUnmountTimeout = 5s;
+/// A data process dies just after its supervisor.
+constexpr Duration kDaemonExitTimeout = 1s;
 /// The sticky bit has no effect on a private directory, so it can mark those that a store created.
 constexpr uint32_t kTemporaryMode = S_ISVTX | S_IRWXU;
-
-bool is_dead_mount(const std::filesystem::path& directory) {
-  struct statfs status = {};
-  return ::statfs(directory.c_str(), &status) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
-}
 
 /// Sends no request if `path` is a FUSE mount.
 Result<uint32_t> get_mode(const std::filesystem::path& path) {
@@ -36,6 +34,19 @@ Result<uint32_t> get_mode(const std::filesystem::path& path) {
 bool has_mode_zero(const std::filesystem::path& path) {
   const Result<uint32_t> mode = get_mode(path);
   return mode && *mode == 0;
+}
+
+/// Returns the path that keeps what a link to `target` has replaced.
+std::string get_backup_path(const std::string& target) { return target + ".replaced"; }
+
+bool exchange_paths(const std::string& first, const std::string& second) {
+  return ::renameat2(AT_FDCWD, first.c_str(), AT_FDCWD, second.c_str(), RENAME_EXCHANGE) == 0;
+}
+
+void undo_redirection(const std::string& path, const std::filesystem::path& target) {
+  std::error_code error;
+  if (std::filesystem::read_symlink(path, error) != target.filename()) return;
+  exchange_paths(path, get_backup_path(target));
 }
 
 }  // namespace
@@ -55,10 +66,23 @@ Status create_temporary_directory(const std::filesystem::path& directory) {
   return make_system_error(errno, "cannot create the directory " + directory.string());
 }
 
-void detach_dead_mount(const std::filesystem::path& directory) {
-  if (!is_dead_mount(directory) || ::umount2(directory.c_str(), MNT_DETACH) == 0) return;
-  auto helper = SpawnedProcess::start({"fusermount3", "-u", "-z", "-q", "--", directory});
-  if (helper) poll_until([&] { return helper->has_exited(); }, kUnmountTimeout);
+bool is_dead_mount(const std::filesystem::path& directory) {
+  struct statfs status = {};
+  return ::statfs(directory.c_str(), &status) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+}
+
+bool is_abandoned_mount(const std::filesystem::path& directory) {
+  return is_dead_mount(directory) || (!is_mount_point(directory) && has_mode_zero(directory));
+}
+
+void detach_dead_mounts(const std::filesystem::path& directory) {
+  while (is_dead_mount(directory)) {
+    if (::umount2(directory.c_str(), MNT_DETACH) == 0) continue;
+    // Only root has several mounts at one directory.
+    auto helper = SpawnedProcess::start({"fusermount3", "-u", "-z", "-q", "--", directory});
+    if (helper) poll_until([&] { return helper->has_exited(); }, kUnmountTimeout);
+    return;
+  }
 }
 
 Status CleanupList::add_path(const std::filesystem::path& path) const {
@@ -80,22 +104,49 @@ Status CleanupList::prepare_mount(const std::filesystem::path& directory) const 
   return append_entry({directory, mode == 0 ? S_IRWXU : mode});
 }
 
-bool CleanupList::has_abandoned_mount() const {
+Status CleanupList::adopt_mount(const std::filesystem::path& directory) const {
+  return append_entry({directory, S_IRWXU});
+}
+
+Status CleanupList::redirect_path(const std::filesystem::path& path,
+                                  const std::filesystem::path& target) const {
+  const std::string backup = get_backup_path(target);
+  RETURN_IF_ERROR(add_path(backup));
+  RETURN_IF_ERROR(append_entry({.path = path, .link_target = target}));
+  if (::symlink(target.filename().c_str(), backup.c_str()) == 0 && exchange_paths(path, backup)) {
+    return {};
+  }
+  return make_system_error(
+      errno, fmt::format("cannot replace {} with a link to {}", path.string(), target.string()));
+}
+
+bool CleanupList::has_remaining_mount() const {
   return std::ranges::any_of(read_entries(), [](const Entry& entry) {
-    return entry.mode_before_mount && (is_dead_mount(entry.path) || has_mode_zero(entry.path));
+    return entry.mode_before_mount && (is_mount_point(entry.path) || has_mode_zero(entry.path));
   });
 }
 
 void CleanupList::remove_all() const {
   std::vector<Entry> entries = read_entries();
-  for (const auto& [path, mode] : entries) {
-    if (!mode) continue;
-    detach_dead_mount(path);
-    if (has_mode_zero(path)) ::chmod(path.c_str(), *mode);
+  const auto detach_mounts = [&] {
+    bool is_complete = true;
+    for (const Entry& entry : entries) {
+      if (!entry.mode_before_mount || !is_mount_point(entry.path)) continue;
+      detach_dead_mounts(entry.path);
+      is_complete = is_complete && !is_mount_point(entry.path);
+    }
+    return is_complete;
+  };
+  poll_until(detach_mounts, kDaemonExitTimeout);
+  for (const auto& [path, mode, link_target] : entries | std::views::reverse) {
+    if (!link_target.empty()) undo_redirection(path, link_target);
+  }
+  for (const auto& [path, mode, link_target] : entries) {
+    if (mode && has_mode_zero(path)) ::chmod(path.c_str(), *mode);
   }
   std::ranges::sort(entries, std::greater(), &Entry::path);  // Children precede their parents.
-  for (const auto& [path, mode] : entries) {
-    if (!mode) std::remove(path.c_str());
+  for (const auto& [path, mode, link_target] : entries) {
+    if (!mode && link_target.empty()) std::remove(path.c_str());
   }
   ::unlink(path_.c_str());
 }

@@ -25,17 +25,27 @@ class CleanupList {
   /// point belongs to someone else and is not recorded.
   Status prepare_mount(const std::filesystem::path& directory) const;
 
-  /// Returns whether a killed supervisor has left a mount directory that refuses access.
-  bool has_abandoned_mount() const;
+  /// Records the abandoned mount of a predecessor, whose own list may be lost.
+  Status adopt_mount(const std::filesystem::path& directory) const;
 
-  /// Detaches dead mounts and restores their directories' modes. Then removes all listed paths,
-  /// and the list itself.
+  /// Atomically replaces `path` with a symbolic link to its sibling `target`. What was at `path`
+  /// is kept under another name.
+  Status redirect_path(const std::filesystem::path& path,
+                       const std::filesystem::path& target) const;
+
+  /// Returns whether a listed directory is still mounted or has mode 0. With no supervisor left,
+  /// such a mount is abandoned.
+  bool has_remaining_mount() const;
+
+  /// Detaches dead mounts, undoes redirections and restores the directories' modes. Then removes
+  /// all listed paths, and the list itself.
   void remove_all() const;
 
  private:
   struct Entry {
     std::string path;
     std::optional<uint32_t> mode_before_mount;
+    std::string link_target;  ///< Is not empty for a redirection.
   };
 
   Status append_entry(const Entry& entry) const;
@@ -52,7 +62,13 @@ std::vector<std::filesystem::path> find_temporary_directories(std::filesystem::p
 /// Creates `directory` for this user alone, unless it exists.
 Status create_temporary_directory(const std::filesystem::path& directory);
 
-/// Unmounts `directory` if it is a FUSE mount whose server has died.
-void detach_dead_mount(const std::filesystem::path& directory);
+/// Returns whether `directory` is a FUSE mount whose server has died.
+bool is_dead_mount(const std::filesystem::path& directory);
+
+/// Returns whether `directory` is in either state in which a killed supervisor leaves its `Mount`.
+bool is_abandoned_mount(const std::filesystem::path& directory);
+
+/// Unmounts `directory` for as long as it is a dead mount.
+void detach_dead_mounts(const std::filesystem::path& directory);
 
 }  // namespace mayfly

@@ -149,6 +149,7 @@ Result<std::unique_ptr<StateDirectory>> StateDirectory::open(const std::filesyst
 StateDirectory::~StateDirectory() {
   // Unlocking comes first, or two processes that leave together would each defer to the other.
   set_lock(lock_file_, kAllSlots, F_UNLCK);
+  if (is_abandoned_ && cleanup_list_.has_remaining_mount()) return;
   // A scheduler kills what outlives its task, so this also waits for the cleanup process.
   poll_until(
       [&] {
@@ -238,7 +239,7 @@ void StateDirectory::start_cleanup_process() const {
 
 void StateDirectory::run_cleanup_process() const {
   while (set_lock(lock_file_, kAllSlots, F_WRLCK, F_SETLKW) && !is_unlinked(lock_file_)) {
-    if (!cleanup_list_.has_abandoned_mount()) return remove_files();
+    if (!cleanup_list_.has_remaining_mount()) return remove_files();
     // While the store runs, removing a mount directory would turn its programs' errors into ENOENT.
     set_lock(lock_file_, kAllSlots, F_UNLCK);
     const Result<StoreAccess> store = load_store(path_);

@@ -41,6 +41,10 @@ class StateDirectory {
   /// Releases the slots, and removes everything if no other process holds one.
   ~StateDirectory();
 
+  /// Makes the destructor leave the removal to the cleanup process if a mount remains, as a killed
+  /// process does.
+  void abandon() { is_abandoned_ = true; }
+
   const CleanupList& get_cleanup_list() const { return cleanup_list_; }
 
   bool try_lock_slot(LockSlot slot) const;
@@ -73,6 +77,7 @@ class StateDirectory {
   const std::filesystem::path path_;
   const FileDescriptor lock_file_;
   const CleanupList cleanup_list_;
+  bool is_abandoned_ = false;
 };
 
 /// Reads a state directory. Fails with ENOENT if it describes no store, and with EACCES if it

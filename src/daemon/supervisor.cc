@@ -149,7 +149,10 @@ class Supervisor {
 
   void serve_request(const ReplaceNode& request, const Responder& respond) {
     if (request.rank != self_.rank) return respond(encode(Status()));  // The port was reused.
-    if (!has_data_process_) return serve_request(TearDownNode{}, respond);
+    if (!has_data_process_) {
+      if (node_) node_->should_abandon_mount = true;
+      return serve_request(TearDownNode{}, respond);
+    }
     respond(encode(Status(make_error(EEXIST, "duplicate rank {}: it is running as process {} on {}",
                                      self_.rank, self_.pid, self_.host_name))));
   }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fuse.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <random>
@@ -101,17 +102,45 @@ Result<std::unique_ptr<Mount>> Mount::create(const std::filesystem::path& direct
   return mount;
 }
 
+Result<std::unique_ptr<Mount>> Mount::cover_dead_mount(const std::filesystem::path& directory) {
+  const std::string context = "cannot mount over the dead mount " + directory.string();
+  // Unlike `canonical`, this resolves symbolic links without a request to the mount.
+  const FileDescriptor root(::open(directory.c_str(), O_PATH | O_CLOEXEC));
+  if (!root) return make_system_error(errno, context);
+  std::error_code error;
+  std::unique_ptr<Mount> mount(
+      new Mount(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", root.get()), error)));
+  if (error) return make_system_error(error.value(), context);
+  ASSIGN_OR_RETURN(mount->watchdog_, MountWatchdog::start(mount->directory_));
+  mount->device_.reset(::open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  if (!mount->device_) return make_system_error(errno, context);
+  const std::string options = fmt::format("fd={},rootmode={:o},user_id={},group_id={}",
+                                          mount->device_.get(), S_IFDIR, ::getuid(), ::getgid());
+  if (::mount(mount->source_name_.c_str(), mount->directory_.c_str(), "fuse.mayfly",
+              MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()) != 0) {
+    return make_system_error(errno, context);
+  }
+  mount->should_unmount_ = true;
+  return mount;
+}
+
 Mount::~Mount() {
   device_.reset();
+  if (should_unmount_) watchdog_->request_unmount();
   watchdog_.reset();
   if (has_created_directory_ && ::rmdir(directory_.c_str()) == 0) return;
   if (covered_directory_) ::fchmod(covered_directory_.get(), covered_mode_);
 }
 
-FileDescriptor Mount::take_device() {
-  watchdog_->become_daemon();
+void Mount::abandon() {
+  should_unmount_ = false;
   has_created_directory_ = false;
   covered_directory_.reset();
+}
+
+FileDescriptor Mount::take_device() {
+  watchdog_->become_daemon();
+  abandon();
   return std::move(device_);
 }
 
@@ -149,6 +178,7 @@ Status Mount::attach_device() {
   if (!device_) {
     return make_error(EIO, "cannot mount over {}: {}", directory_.string(), capture.read_output());
   }
+  should_unmount_ = true;
   // fusermount3 needs write permission, so the mode changes only now.
   if (::fchmod(covered_directory_.get(), 0) != 0) {
     return make_system_error(errno, "cannot change the mode of " + directory_.string());

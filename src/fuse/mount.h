@@ -18,16 +18,23 @@ Status check_fuse_access();
 /// `take_device` and the parent `close_device`.
 ///
 /// Calls on the mount wait until the daemon serves them, and fail with ENOTCONN once it has died.
-/// If the supervisor is killed, a child process of it unmounts, and the directory keeps mode 0 so
-/// that surviving programs cannot write into it.
+/// If the supervisor is killed, the mount is abandoned, and surviving programs get errors: a child
+/// process unmounts, and the directory keeps mode 0. Root ignores modes, so its dead mount stays.
 class Mount {
  public:
   /// Calls `check_fuse_access`, creates `directory` if it is missing, and mounts over it.
   static Result<std::unique_ptr<Mount>> create(const std::filesystem::path& directory);
 
+  /// Mounts on top of the dead mount at `directory`, which stays beneath. Needs root, because
+  /// fusermount3 refuses a directory whose `stat` fails.
+  static Result<std::unique_ptr<Mount>> cover_dead_mount(const std::filesystem::path& directory);
+
   /// Unmounts without waiting for the daemon or for open files. Then removes the directory if
   /// `create` made it, and otherwise restores its mode.
   ~Mount();
+
+  /// Makes the destructor leave the directory as a killed supervisor does.
+  void abandon();
 
   /// Returns the device for `FuseServer`. This process's destructor does nothing afterwards.
   FileDescriptor take_device();
@@ -48,6 +55,7 @@ class Mount {
   std::filesystem::path directory_;
   std::string source_name_;
   bool has_created_directory_ = false;
+  bool should_unmount_ = false;
   FileDescriptor covered_directory_;
   mode_t covered_mode_ = 0;
   FileDescriptor device_;

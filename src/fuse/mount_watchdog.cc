@@ -61,6 +61,7 @@ void abort_connection(const std::filesystem::path& directory) {
   wait_for_hangup(supervisor_pipe, daemon_pipe);
   abort_connection(directory);
   wait_for_hangup(supervisor_pipe);
+  if (char request = 0; ::geteuid() == 0 && ::read(supervisor_pipe, &request, 1) != 1) ::_exit(0);
   if (is_mount_point(directory) && ::umount2(directory.c_str(), MNT_DETACH) != 0) {
     ::execlp("fusermount3", "fusermount3", "-u", "-z", "-q", "--", directory.c_str(), nullptr);
   }
@@ -77,7 +78,7 @@ bool is_mount_point(const std::filesystem::path& directory) {
 Result<std::unique_ptr<MountWatchdog>> MountWatchdog::start(
     const std::filesystem::path& directory) {
   std::unique_ptr<MountWatchdog> watchdog(new MountWatchdog);
-  FileDescriptor supervisor_pipe;
+  FileDescriptor& supervisor_pipe = watchdog->supervisor_pipe_reader_;
   FileDescriptor daemon_pipe;
   RETURN_IF_ERROR(create_pipe(supervisor_pipe, watchdog->supervisor_pipe_));
   RETURN_IF_ERROR(create_pipe(daemon_pipe, watchdog->daemon_pipe_));
@@ -102,6 +103,10 @@ MountWatchdog::~MountWatchdog() {
   TEMP_FAILURE_RETRY(::waitpid(process_, nullptr, 0));
 }
 
+void MountWatchdog::request_unmount() const {
+  std::ignore = ::write(supervisor_pipe_.get(), "u", 1);
+}
+
 FileDescriptor MountWatchdog::postpone_unmount() const {
   return FileDescriptor(::dup(supervisor_pipe_.get()));
 }
@@ -109,6 +114,7 @@ FileDescriptor MountWatchdog::postpone_unmount() const {
 void MountWatchdog::become_daemon() {
   process_ = -1;
   supervisor_pipe_.reset();
+  supervisor_pipe_reader_.reset();
   daemon_pipe_.release();  // Only the exit of this process may close it.
 }
 

@@ -17,7 +17,8 @@ bool is_mount_point(const std::filesystem::path& directory);
 /// each one's exit from the end of a pipe.
 ///
 /// - When the daemon exits, it aborts the FUSE connection (see `PageInvalidator` for the reason).
-/// - When the supervisor exits or destroys this object, it also unmounts.
+/// - When the supervisor exits or destroys this object, it also unmounts. As root it does so only
+///   after `request_unmount`, because no mode keeps root out of the directory beneath.
 ///
 /// It replaces fusermount3's auto_unmount, which leaves the mount in place if the daemon outlives
 /// the supervisor. See journal/fuse-caching.md.
@@ -26,8 +27,11 @@ class MountWatchdog {
   /// Forks the process. Call it before mounting over `directory`.
   static Result<std::unique_ptr<MountWatchdog>> start(const std::filesystem::path& directory);
 
-  /// Waits until the process has unmounted.
+  /// Waits until the process has exited.
   ~MountWatchdog();
+
+  /// Makes the destructor unmount, also as root.
+  void request_unmount() const;
 
   /// Returns a descriptor that survives exec, and delays the unmount while any process holds it.
   FileDescriptor postpone_unmount() const;
@@ -41,6 +45,7 @@ class MountWatchdog {
 
   pid_t process_ = -1;
   FileDescriptor supervisor_pipe_;
+  FileDescriptor supervisor_pipe_reader_;  ///< Prevents SIGPIPE if the process was killed.
   FileDescriptor daemon_pipe_;
 };
 

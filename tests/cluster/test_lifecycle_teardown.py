@@ -96,8 +96,12 @@ def test_mount_of_a_killed_supervisor_refuses_access_while_the_store_runs(store,
     assert all("is ready" in supervisor.stderr.readline() for supervisor in supervisors)
     supervisors[3].kill()
     store.wait_until_protected(3)
-    assert not find_mounts(own_state)
-    assert (own_state / "mnt").stat().st_mode & 0o777 == 0
+    with pytest.raises(OSError) as failure:
+        (own_state / "mnt/file").write_text("lost")
+    # Root ignores the mode of the directory beneath, so its dead mount must stay.
+    is_root = os.geteuid() == 0
+    assert failure.value.errno == (errno.ENOTCONN if is_root else errno.EACCES)
+    assert len(find_mounts(own_state)) == is_root
     store.run_cli("down")
     store.assert_nothing_left()
 

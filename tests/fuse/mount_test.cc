@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
+#include <sys/mount.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -116,7 +117,7 @@ TEST_F(MountTest, UnmountsABusyMountOfAPausedDaemonAndRestoresTheMode) {
   EXPECT_EQ(std::filesystem::status(directory).permissions(), mode);
 }
 
-TEST_F(MountTest, KilledProcessGroupLeavesAReusableDirectoryWithModeZero) {
+TEST_F(MountTest, KilledProcessGroupLeavesAReusableDirectoryThatRefusesAccess) {
   const ChildProcess supervisor([&] {
     ::setpgid(0, 0);
     const auto mount = *Mount::create(directory);
@@ -125,6 +126,11 @@ TEST_F(MountTest, KilledProcessGroupLeavesAReusableDirectoryWithModeZero) {
   supervisor.wait_until_stopped();
   ASSERT_TRUE(is_mount_point(directory));
   ::kill(-supervisor.get_id(), SIGKILL);
+  if (::geteuid() == 0) {  // Root ignores modes, so its dead mount stays.
+    std::this_thread::sleep_for(100ms);
+    EXPECT_THAT(get_open_error(), testing::AnyOf(ENOTCONN, ECONNABORTED));
+    EXPECT_EQ(::umount2(directory.c_str(), MNT_DETACH), 0);
+  }
   for (int attempt = 0; attempt < 3000 && is_mount_point(directory); ++attempt) {
     std::this_thread::sleep_for(10ms);
   }

@@ -24,6 +24,7 @@ class Store:
         self.state_directory = directory / "state"
         self.log_directory = directory.with_name(f"{directory.name}-logs")
         self.environment = {}  # Added to the environment of every command.
+        self.command_prefix = ()  # Precedes every command.
         self.mounts = []  # In rank order; set by `start`.
         self._commands = []
 
@@ -53,7 +54,7 @@ class Store:
         """Starts `mayfly subcommand`, with its output in pipes."""
         command = [BIN_DIRECTORY / "mayfly", subcommand, "--state-dir", self.state_directory]
         process = subprocess.Popen(
-            [str(word) for word in (*command_prefix, *command, *arguments)],
+            list(map(str, (*self.command_prefix, *command_prefix, *command, *arguments))),
             env=os.environ | self.environment,
             errors="backslashreplace",
             start_new_session=True,

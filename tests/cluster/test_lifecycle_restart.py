@@ -1,0 +1,102 @@
+"""While a node is restarted, no path below its mount directory leads to the local disk."""
+
+import contextlib
+import os
+import pwd
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.manual_daemons import ManualDaemons, wait_until_ready
+from support.ports import reserve_port
+from support.store import Store, wait_for_exit
+from support.system import wait_until
+from support.unprivileged import copy_programs, get_unprivileged_prefix
+
+# Opens a file in a loop. For each input line, prints the errors so far after the next success.
+OPEN_LOOP = """
+import errno, os, select, sys
+errors = set()
+while True:
+    try:
+        os.close(os.open(sys.argv[1], os.O_RDONLY))
+    except OSError as error:
+        errors.add(errno.errorcode[error.errno])
+        continue
+    if select.select([0], [], [], 0)[0]:
+        input()
+        print(*errors, flush=True)
+"""
+
+
+def start_process(stack, command):
+    process = stack.enter_context(
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    )
+    stack.callback(process.kill)
+    return process
+
+
+def exchange_line(process):
+    print(file=process.stdin, flush=True)
+    line = process.stdout.readline()
+    assert line
+    return line
+
+
+@pytest.fixture(params=["current user", "nobody"])
+def store(request, tmp_path, monkeypatch):
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        new_store = Store(directory / "store")
+        if request.param == "nobody":
+            if os.geteuid() != 0:
+                pytest.skip("acting as another user needs root")
+            user = pwd.getpwnam("nobody")
+            copy_programs(directory, "mayfly", monkeypatch)
+            for path in [directory, new_store.directory]:
+                os.chown(path, user.pw_uid, user.pw_gid)
+            namespace = start_process(stack, [*get_unprivileged_prefix(user, tmp_path), "cat"])
+            exchange_line(namespace)
+            new_store.command_prefix = [
+                *("nsenter", f"--target={namespace.pid}", "--mount"),
+                *(f"--setuid={user.pw_uid}", f"--setgid={user.pw_gid}"),
+            ]
+        yield stack.enter_context(new_store)
+
+
+@pytest.mark.parametrize("victims", [("pid", "supervisor_pid"), ("supervisor_pid", "pid")], ids=str)
+def test_existing_file_is_never_missing_during_restarts(store, victims):
+    mount = store.directory / "mount"
+    mount.mkdir(0o750)
+    os.chown(mount, store.directory.stat().st_uid, -1)
+    options = ["--mount", mount, "--state-dir", store.directory / "own-state"]
+    with contextlib.ExitStack() as stack:
+        daemons = ManualDaemons(store, 4, stack.enter_context(reserve_port()))
+        supervisors = [daemons.spawn_rank(rank) for rank in range(3)]
+        for supervisor in [*supervisors, daemons.spawn_rank(3, *options)]:
+            wait_until_ready(supervisor)
+        subprocess.run([*store.command_prefix, "touch", mount / "file"], check=True, timeout=30)
+        reader = start_process(
+            stack, [*store.command_prefix, sys.executable, "-c", OPEN_LOOP, mount / "file"]
+        )
+        assert exchange_line(reader).split() == []
+
+        for victim in victims:
+            os.kill(store.get_node(3)[victim], signal.SIGKILL)
+            wait_until(lambda: store.get_node(3)["state"] == "dead")
+            wait_for_exit(daemons.spawn_rank(3, *options, "--disk-dir", "/proc/missing"), 1)
+            wait_until_ready(daemons.spawn_rank(3, *options))
+            store.wait_until_protected(4)
+            errors = set(exchange_line(reader).split())
+            assert errors and errors <= {"ENOTCONN", "ECONNABORTED", "EACCES"}
+
+    os.kill(store.get_node(3)["supervisor_pid"], signal.SIGKILL)
+    store.run_cli("down")
+    wait_until(lambda: store.find_leftovers() == ["mount"])
+    assert mount.lstat().st_mode == 0o40750
+    mount.rmdir()
