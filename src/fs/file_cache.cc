@@ -47,6 +47,7 @@ FileCache::FileCache(const NodeContext& context)
       [this](CallContext&, Recall recall) { return serve_recall(std::move(recall)); });
   context.endpoint.handle_calls<FindDelegatedLock>(
       [this](CallContext&, FindDelegatedLock query) -> Task<Result<FindDelegatedLock::Reply>> {
+        CO_RETURN_IF_ERROR(check_membership());
         co_return find_delegated_lock(query);
       });
   context.endpoint.handle_calls<ReportHolds>([this](CallContext& call, ReportHolds request) {
@@ -263,7 +264,14 @@ void FileCache::apply_view_change(std::span<const ShardId> changed) {
   }
 }
 
+/// A restarted daemon must not answer for its predecessor, which may still run under its lease.
+/// The primary repeats the call until it learns of the eviction.
+Status FileCache::check_membership() const {
+  return lease_ == LeaseId{} ? Status(Error{kNotServing}) : Status();
+}
+
 Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
+  CO_RETURN_IF_ERROR(check_membership());
   Recall::Reply reply;
   reply.may_be_writing = has_pending_create(recall.shard);
   for (const FileId id : recall.files) {
@@ -283,6 +291,7 @@ Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
 
 Task<Result<ReportHolds::Reply>> FileCache::report_holds(NodeId primary, ReportHolds request) {
   CO_RETURN_IF_ERROR(co_await context_.catch_up(primary, request.epoch, request.shard));
+  CO_RETURN_IF_ERROR(check_membership());
   co_await entry_leases_.wait_for_leases(request.shard, std::nullopt);
   std::vector<FileId> files;
   for (const FileState& file : files_in_use_) {

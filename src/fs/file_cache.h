@@ -116,6 +116,7 @@ class FileCache {
   Task<> release_unpinned_files();
   static void end_hold(FileState& file);
   void apply_view_change(std::span<const ShardId> changed);
+  Status check_membership() const;
   Task<Result<Recall::Reply>> serve_recall(Recall recall);
   Task<Result<ReportHolds::Reply>> report_holds(NodeId primary, ReportHolds request);
 

@@ -76,6 +76,25 @@ TEST_F(DelegatedLocksTest, OutlastsItsDelegationAndThePrimary) {
   EXPECT_EQ(waiter.get_code(), 0);
 }
 
+// The earlier daemon may only be cut off, and then relies on its delegations until its lease ends.
+TEST_F(DelegatedLocksTest, RestartedDaemonDoesNotAnswerForTheEarlierOne) {
+  EXPECT_EQ(try_flock(client, handle, kShared), 0);
+  const TestFile cached_file = cluster.add_file();
+  client.look_up(cached_file.name).get();
+  observer.set_attributes(file.id, {.mode = 0600}).get();  // Only the lock remains of `file`.
+  cluster.drop_membership_frames(kClient);
+  cluster.crash_node(kClient);
+  cluster.restart_node(kClient);
+
+  const auto lock = observer.set_lock(remote_handle, make_flock(remote_handle, kExclusive));
+  const auto chmod = observer.set_attributes(cached_file.id, {.mode = 0600});
+  cluster.run_for(500ms);
+  EXPECT_FALSE(lock.is_ready());
+  EXPECT_FALSE(chmod.is_ready());
+  EXPECT_EQ(lock.get_code(), 0);
+  EXPECT_EQ(chmod.get_code(), 0);
+}
+
 TEST_F(DelegatedLocksTest, EvictionEndsTheLockAndFailsReads) {
   EXPECT_EQ(try_flock(client, handle, kShared), 0);
   cluster.pause_and_evict(kClient);
