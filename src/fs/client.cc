@@ -61,9 +61,10 @@ Task<Result<Attributes>> get_measured_attributes(Client& client, FileState& file
   co_return file.get_attributes();
 }
 
-Task<Status> hold_file(Client& client, FileState& file, RequestScope scope) {
+Task<Status> hold_file(Client& client, FileState& file, RequestScope scope,
+                       SizeSource size_source) {
   if (client.cache.has_hold(file, Hold::kHeld)) co_return {};
-  CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kInode, scope));
+  CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, size_source, scope));
   // Nothing changes while a sole survivor serves.
   if (file.hold == Hold::kNone && !client.node.membership.is_sole_survivor()) {
     co_return Error{kConflict};

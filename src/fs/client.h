@@ -75,6 +75,7 @@ Task<Result<Attributes>> get_measured_attributes(Client& client, FileState& file
                                                  RequestScope scope);
 
 /// Makes sure that the inode is neither truncated nor freed without a recall to this node.
-Task<Status> hold_file(Client& client, FileState& file, RequestScope scope);
+Task<Status> hold_file(Client& client, FileState& file, RequestScope scope,
+                       SizeSource size_source = SizeSource::kInode);
 
 }  // namespace mayfly

@@ -70,14 +70,11 @@ Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
 
 Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryLimits limits) {
   if (length > kMaxIoSize || offset > kMaxFileSize) co_return Error{EINVAL};
+  const SizeSource size_source = is_writable_ ? SizeSource::kChunks : SizeSource::kInode;
   const auto attempt = [&](RequestScope scope) -> Task<Result<ReadResult>> {
-    // Without a hold, the cached size may predate a truncate.
-    if (is_writable_ && (offset + length > file_->get_attributes().size ||
-                         !client_.cache.has_hold(*file_, Hold::kHeld))) {
-      CO_RETURN_IF_ERROR(co_await get_measured_attributes(client_, *file_, scope));
-    }
     Credit credit = co_await client_.memory.acquire_for_read(length);
-    Result<ReadResult> result = co_await read_data(client_, *file_, offset, length, scope);
+    Result<ReadResult> result =
+        co_await read_data(client_, *file_, offset, length, size_source, scope);
     CO_RETURN_IF_ERROR(check_locks(client_, *file_, handle_));
     if (result) result->credit = std::move(credit);
     co_return result;

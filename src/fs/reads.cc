@@ -9,13 +9,15 @@
 namespace mayfly {
 
 Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t offset,
-                                   uint64_t length, RequestScope scope) {
+                                   uint64_t length, SizeSource size_source, RequestScope scope) {
   if (!client.cache.has_hold(file, Hold::kHeld)) {
-    CO_RETURN_IF_ERROR(co_await hold_file(client, file, scope));
-  } else if (offset + length > file.get_attributes().size) {
+    CO_RETURN_IF_ERROR(co_await hold_file(client, file, scope, size_source));
+  } else if (offset + length > file.get_attributes().size &&
+             !client.cache.has_hold(file, Hold::kDelegated)) {
     // Under a hold the size can only grow, so only a read at the end needs the current one.
-    CO_RETURN_IF_ERROR(co_await get_current_attributes(client, file, scope));
+    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, size_source, scope));
   }
+  // Must not suspend after the fetch: the next reply may lack a size that a sole survivor measured.
   const uint64_t end = std::min(offset + length, file.get_attributes().size);
   if (offset >= end) co_return ReadResult{};
   if (BlockCache::is_cacheable(client, file)) {

@@ -19,6 +19,27 @@ TEST(SoleSurvivorTest, MeasuredSizeDoesNotShrinkWhenThePeerReturns) {
   EXPECT_EQ(cluster.observer.look_up(name).get().size, offset + 4);
 }
 
+TEST(SoleSurvivorTest, ReadThatWaitsForMemoryUntilThePeerReturnsSeesItsUnpublishedWrite) {
+  ClusterOptions options{.node_count = 2};
+  options.budget.client_bytes = kBlockSize;
+  TestCluster cluster(options);
+  const EntryName name{kRootDirectory, "file"};
+  const TestClient writer = cluster.get_client(kSpare);
+  writer.write_file(writer.create_file(name).get(), options.chunk_size, "data").get();
+  const FileHandle handle = cluster.observer.create_file(name).get();
+
+  cluster.pause_node(kSpare);
+  cluster.run_for(3s);
+  // This write occupies the memory, and its reply has a newer inode without the measured size.
+  const auto stalled_write = cluster.observer.write_file(handle, 0, make_contents(kBlockSize));
+  const auto read = cluster.observer.read_file(handle, options.chunk_size);
+  cluster.run_briefly();
+  ASSERT_FALSE(read.is_ready());
+  cluster.rejoin_node(kSpare);
+  stalled_write.get();
+  EXPECT_EQ(read.get(), "data");
+}
+
 TEST(SoleSurvivorTest, IdOfARevertedCreateIsNotReused) {
   const auto is_id_reused = [] {
     TestCluster cluster({.node_count = 3, .shard_count = 6});
