@@ -13,6 +13,19 @@ mayfly \- {description}
 .SH SYNOPSIS
 .B mayfly
 \fISUBCOMMAND\fR [\fIOPTION\fR]... [\fB\-\-\fR \fICOMMAND\fR...]
+.SH DESCRIPTION
+A store keeps two copies of every file in the memory and disks of one job's nodes.
+Programs reach it through a FUSE mount, a preload library, a C API or an S3 endpoint.
+In a batch script, one command starts it, copies the input in, runs the job, copies the results out
+and removes it:
+.PP
+.EX
+mayfly run \-\-stage\-in /archive/scan /raw \-\-stage\-out /results /archive/results \e
+  \-\- sh \-c \(aqsrun reconstruct "$MAYFLY_ROOT/raw" "$MAYFLY_ROOT/results"\(aq
+.EE
+.PP
+\fISTORE_PATH\fR is a directory relative to the mount.
+\fIARCHIVE_DIR\fR is a directory on durable storage, with the same path on every node.
 .SH OPTIONS
 {options}.SH SUBCOMMANDS
 {subcommands}.SH SEE ALSO
