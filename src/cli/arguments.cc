@@ -73,7 +73,7 @@ void add_settings_options(CLI::App& app, ClusterSettings& settings) {
                     "Continue without failed or late nodes while N remain (default: all nodes)");
   add_parsed_option(app, "--memory", "SIZE", settings.memory, parse_size,
                     "Limit of each daemon's resident memory (default: 50%)");
-  add_parsed_option(app, "--disk", "SIZE", settings.disk, parse_size,
+  add_parsed_option(app, "--disk", "SIZE", settings.disk, parse_disk_size,
                     "Each daemon's disk space, or 0 for none (default: 80% of the free space)");
   add_parsed_option(app, "--disk-dir", "DIR", settings.disk_directory, parse_directory,
                     "Directory on each node's local SSD (default: $TMPDIR or /tmp)");
@@ -164,9 +164,13 @@ class ArgumentParser {
     const std::string word = app_.remaining(/*recurse=*/true).at(0);
     if (word.starts_with('-')) return make_error(EINVAL, "unknown option '{}'", word);
     if (get_subcommand_name().empty()) return make_error(EINVAL, "unknown subcommand '{}'", word);
-    const bool lacks_command = needs_command() && arguments_.command.empty();
-    return make_error(EINVAL, "unexpected argument '{}'{}", word,
-                      lacks_command ? "; put -- before COMMAND" : "");
+    std::string_view advice;
+    if (needs_command() && arguments_.command.empty()) {
+      advice = "; put -- before COMMAND";
+    } else if (is_size_unit(word)) {
+      advice = "; write a number and its unit as one word";
+    }
+    return make_error(EINVAL, "unexpected argument '{}'{}", word, advice);
   }
 
   void add_state_option(CLI::App& app) {

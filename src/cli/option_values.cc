@@ -12,7 +12,8 @@ namespace mayfly {
 namespace {
 
 constexpr double kMaxSizeBytes = 1e18;
-/// A lower rate is probably a number whose unit is missing.
+/// A lower size or rate is probably a number whose unit is missing.
+constexpr uint64_t kMinDiskBytes = kMiB;
 constexpr uint64_t kMinBytesPerSecond = 100 * kKiB;
 constexpr Duration kMaxDuration = 8760h;
 
@@ -41,6 +42,10 @@ std::optional<double> get_unit_bytes(std::string_view unit) {
   return std::nullopt;
 }
 
+std::string_view strip_rate_suffix(std::string_view text) {
+  return text.substr(0, text.size() - (text.ends_with("/s") ? 2 : 0));
+}
+
 }  // namespace
 
 Result<Size> parse_size(std::string_view text) {
@@ -57,9 +62,20 @@ Result<Size> parse_size(std::string_view text) {
   return Size{.bytes = static_cast<uint64_t>(std::llround(bytes))};
 }
 
+Result<Size> parse_disk_size(std::string_view text) {
+  ASSIGN_OR_RETURN(const Size size, parse_size(text));
+  if (size.bytes == 0 || size.bytes >= kMinDiskBytes) return size;
+  return make_error(EINVAL, "'{}' is {} bytes; give a unit, as in 500G, or 0 for no disk", text,
+                    size.bytes);
+}
+
+bool is_size_unit(std::string_view word) {
+  const std::string unit = absl::AsciiStrToLower(std::string(strip_rate_suffix(word)));
+  return !unit.empty() && get_unit_bytes(unit);
+}
+
 Result<uint64_t> parse_bandwidth(std::string_view text) {
-  const Result<Size> size =
-      parse_size(text.substr(0, text.size() - (text.ends_with("/s") ? 2 : 0)));
+  const Result<Size> size = parse_size(strip_rate_suffix(text));
   // "Gb/s" usually counts bits, although the "gb" of a size counts bytes.
   if (!size || size->percent != 0 || text.ends_with("b/s")) {
     return make_error(EINVAL, "'{}' is not a rate in bytes, such as 500M or 50GB/s", text);

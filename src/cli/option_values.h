@@ -11,6 +11,12 @@ namespace mayfly {
 /// Accepts "512M", "4 GiB", "1.5g", "2TB" and "80%". Only units such as "GB" are decimal.
 Result<Size> parse_size(std::string_view text);
 
+/// Accepts 0, a percentage, and a size that is large enough to have been meant in bytes.
+Result<Size> parse_disk_size(std::string_view text);
+
+/// Returns whether `word` is the unit of a size or rate, such as "GiB" or "MB/s".
+bool is_size_unit(std::string_view word);
+
 /// Accepts a size other than a percentage, with or without "/s". Returns bytes per second.
 Result<uint64_t> parse_bandwidth(std::string_view text);
 

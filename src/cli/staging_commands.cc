@@ -18,12 +18,16 @@ std::filesystem::path resolve_path(const std::filesystem::path& path) {
   return error ? absolute_path.lexically_normal() : resolved;
 }
 
+/// Fails if `path`, taken as a path on this host, names another directory of the store.
 Status check_store_path(const std::string& path, const std::set<std::filesystem::path>& mounts) {
+  const Result<std::string> host_path = make_absolute_path(path);
+  if (!host_path) return {};
   for (const std::filesystem::path& mount : mounts) {
-    if (!is_path_within(path, mount.native())) continue;
-    const std::string suffix = path.substr(mount.native().size());
-    return make_error(EINVAL, "STORE_PATH {:?} includes the mount point; use {:?}", path,
-                      suffix.empty() ? "/" : suffix);
+    if (!is_path_within(*host_path, mount.native())) continue;
+    const std::string suffix = host_path->substr(mount.native().size());
+    if (split_path(suffix) == split_path(path)) continue;
+    return make_error(EINVAL, "STORE_PATH {:?} must be relative to the mount {:?}; use {:?}", path,
+                      mount.native(), suffix.empty() ? "/" : suffix);
   }
   return {};
 }

@@ -14,7 +14,7 @@ Result<StoreAccess> connect_to_store(const std::filesystem::path& state_director
 DaemonConnector make_daemon_connector(const StoreAccess& store);
 
 /// Fails if a stage-out's destination is inside the store, where teardown would destroy it, or if a
-/// store path starts with a mount point, which is no part of a path in the store.
+/// store path is given as a path on this host instead of relative to the mount.
 Status check_transfer_paths(const StoreAccess& store, const std::vector<Transfer>& transfers);
 
 /// Fails unless the user can write to `archive_directory` on this host, or could create it.

@@ -7,6 +7,16 @@
 namespace mayfly {
 namespace {
 
+using PathPair = std::pair<std::string, std::string>;
+
+/// CLI11 takes the next option for the second path of `option_name` if that path is missing.
+void reject_option_as_path(const std::string& option_name, const PathPair& paths) {
+  for (const std::string& path : {paths.first, paths.second}) {
+    if (!path.starts_with("--")) continue;
+    throw CLI::ValidationError(option_name, fmt::format("needs two paths, but got '{}'", path));
+  }
+}
+
 void add_filter_options(CLI::App& app, Arguments& arguments, std::string_view scope) {
   const auto add_option = [&](const std::string& name, const std::string& type_name,
                               const std::string& description, auto add_rules) {
@@ -58,12 +68,13 @@ void add_report_options(CLI::App& app, Direction direction, Arguments& arguments
 }  // namespace
 
 void add_run_staging_options(CLI::App& app, Arguments& arguments) {
-  using PathPair = std::pair<std::string, std::string>;
   std::vector<Transfer>& transfers = arguments.transfers;
   const auto add_stage_in = [&transfers](const PathPair& paths) {
+    reject_option_as_path("--stage-in", paths);
     transfers.push_back({Direction::kStageIn, paths.first, paths.second});
   };
   const auto add_stage_out = [&transfers](const PathPair& paths) {
+    reject_option_as_path("--stage-out", paths);
     transfers.push_back({Direction::kStageOut, paths.second, paths.first});
   };
   app.add_option_function<PathPair>("--stage-in", add_stage_in, "Copy a directory in; repeatable")

@@ -93,6 +93,9 @@ Status PathFilter::add_rule(bool is_include, std::string_view text) {
     is_include = text.front() == '+';
     text.remove_prefix(2);
   }
+  if (text.starts_with("./")) {
+    return make_error(EINVAL, "the pattern {:?} matches no path; write {:?}", text, text.substr(1));
+  }
   if (!text.empty()) rules.push_back({is_include, std::string(text)});
   size_t byte_count = 0;
   for (const Rule& rule : rules) byte_count += sizeof(rule) + rule.pattern.size();

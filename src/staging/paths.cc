@@ -54,6 +54,10 @@ Status normalize_transfers(std::vector<Transfer>& transfers) {
     if (std::ranges::count(split_path(transfer.store_path), "..") != 0) {
       return make_error(EINVAL, "store path {:?} contains \"..\"", transfer.store_path);
     }
+    if (transfer.archive_directory.empty()) {
+      return make_error(EINVAL, "ARCHIVE_DIR is empty for the store path {:?}",
+                        transfer.store_path);
+    }
     transfer.store_path = make_rooted_path(transfer.store_path);
     ASSIGN_OR_RETURN(transfer.archive_directory, make_absolute_path(transfer.archive_directory));
   }

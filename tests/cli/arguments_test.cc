@@ -148,6 +148,20 @@ TEST(ArgumentsTest, ErrorsNameTheFirstUnexpectedWordAndTheRelevantHelp) {
   EXPECT_THAT(get_parse_error("stage-in a b c /d"), HasSubstr("unexpected argument 'c' (see"));
 }
 
+TEST(ArgumentsTest, ValuesThatWouldBeMisreadAreRejected) {
+  EXPECT_THAT(get_parse_error("up --memory 4 GiB"), HasSubstr("its unit as one word"));
+  EXPECT_THAT(get_parse_error("up --archive-bandwidth 500000 MB/s"), HasSubstr("as one word"));
+  EXPECT_THAT(get_parse_error("up --disk 500"), HasSubstr("--disk: '500' is 500 bytes"));
+  for (const char* line : {"up --disk 0", "up --disk 1M", "up --disk 0.5%"}) {
+    EXPECT_TRUE(parse_line(line)) << line;
+  }
+  EXPECT_THAT(get_parse_error("run --stage-out /results --no-preload -- job"),
+              HasSubstr("--stage-out: needs two paths, but got '--no-preload'"));
+  EXPECT_THAT(get_parse_error("run --stage-in scan --write-behind -- job"),
+              HasSubstr("--stage-in: needs two paths"));
+  EXPECT_THAT(get_parse_error("stage-out /a b --include ./scan/"), HasSubstr("write \"/scan/\""));
+}
+
 TEST(ArgumentsTest, HelpDescribesTheSubcommand) {
   EXPECT_THAT(parse_line("run --help")->help_text, HasSubstr("--stage-out STORE_PATH ARCHIVE_DIR"));
   EXPECT_THAT(parse_line("run --help")->help_text, HasSubstr("--checksum sha256 "));

@@ -129,6 +129,11 @@ def test_store_path_that_includes_the_mount_point_is_refused(store, tmp_path):
     assert 'use "/raw"' in store.run_job(2, *arguments, expected_code=2).stderr
 
 
+def test_empty_archive_directory_is_refused(store):
+    arguments = ["--stage-out", "/out", "", "--", "true"]
+    assert "ARCHIVE_DIR is empty" in store.run_job(2, *arguments, expected_code=2).stderr
+
+
 def test_missing_store_path_is_named(store, tmp_path):
     arguments = ["--stage-out", "/absent", tmp_path / "archive", "--", "true"]
     errors = store.run_job(2, *arguments, expected_code=123).stderr

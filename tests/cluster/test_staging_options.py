@@ -77,6 +77,15 @@ def test_lists_select_what_rsync_selects(filled_store, source, tmp_path, options
     assert_same_as_rsync(filled_store, source, tmp_path, [*options, tmp_path / "list"])
 
 
+def test_relative_store_path_is_refused_where_it_is_ambiguous(filled_store, tmp_path):
+    mount = filled_store.mounts[0]
+    for directory, path in [(mount.parent, f"{mount.name}/data/scan1"), (mount / "data", "scan1")]:
+        result = filled_store.run_cli("stage-in", tmp_path, path, cwd=directory, expected_code=1)
+        assert 'use "/data/scan1"' in result.stderr
+    filled_store.run_cli("stage-out", "data/scan1/", tmp_path / "out", cwd=mount)
+    assert (tmp_path / "out/deep").is_dir()
+
+
 def test_long_file_list_reports_each_missing_path(filled_store, tmp_path):
     missing_paths = {"a.tif/child", *(f"scan1/none/{index:0200}" for index in range(5000))}
     (tmp_path / "list").write_text("\n".join(["b.h5", *missing_paths, "tmp"]), encoding="utf-8-sig")
