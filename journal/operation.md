@@ -64,3 +64,32 @@ The first test of `--log-dir` found no eviction in any log, and twelve repetitio
 Only the leader logged evictions, after its own decision. From the code: with three voters, a voter
 decides on accepting, and a leader that learns the change from it first skips the line. That cause was
 not confirmed by a trace. Now each voter logs when it applies the change.
+
+## A new user's pass
+
+A reader who had written none of the product followed the README and `docs/`: the demo, the tarball as
+`nobody`, the subcommands, a killed and a restarted daemon, the S3 clients, the C API and the example.
+The documented commands worked. The defects were in the handling of mistakes:
+
+| Input | Before | Now |
+|---|---|---|
+| A `--stage-out` destination that cannot be written | The job ran, and teardown discarded its results | Exit code 2 before COMMAND |
+| `$MAYFLY_ROOT/raw`, or `mnt/0/raw`, as `STORE_PATH` | Stage-in created that whole path inside the store | Refused, with the path to use |
+| `--stage-out /results --no-preload` | The option became the destination | Refused |
+| `--disk 500` | An SSD tier of 500 bytes | Refused below 1 MiB |
+| `--exclude ./tmp` | Matched nothing | Refused |
+| A mistyped option, or `4 GiB` as two words | All remaining words, in reverse order | The first one, with advice |
+
+The first version of the destination check accepted an existing read-only directory, since its
+subdirectories can be writable. That is rare, has a workaround, and the opposite error loses a job.
+
+Creating each `--stage-out` source before COMMAND would reveal a file given in place of a directory,
+which still fails only at the end. It was rejected because a job's own `mkdir` would then fail.
+
+A summary showed 1.0 GiB staged out for 480 MiB of results. I suspected repeated precopies after the
+killed daemon; most of it was the second read of `--checksum`, which the same counter includes. That is
+documented, not changed.
+
+Lists, reports and secret files were tried in 82 variants (line ends, byte order marks, encodings, white
+space, damaged JSON). None was misread silently. Trailing spaces in a list are an error, since they can
+belong to a name. Host files were not tried: only the launcher reads them.
