@@ -48,9 +48,9 @@ Status wait_for_events(std::vector<pollfd>& entries, TimePoint deadline, int int
     if (remaining <= 0ns) return Error{ETIMEDOUT};
     const timespec timeout{.tv_sec = remaining / 1s, .tv_nsec = (remaining % 1s).count()};
     const int event_count = ::ppoll(entries.data(), entries.size(), &timeout, nullptr);
-    if (event_count < 0 && errno != EINTR) return make_system_error(errno, "Cannot poll sockets");
+    if (event_count < 0 && errno != EINTR) return make_system_error(errno, "cannot poll sockets");
     if (event_count <= 0) continue;
-    return entries.back().revents != 0 ? make_error(EINTR, "Bring-up was interrupted") : Status();
+    return entries.back().revents != 0 ? make_error(EINTR, "bring-up was interrupted") : Status();
   }
 }
 
