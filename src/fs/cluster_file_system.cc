@@ -4,6 +4,7 @@
 #include "fs/listing.h"
 #include "fs/names.h"
 #include "fs/open_file.h"
+#include "fs/posix_attributes.h"
 #include "fs/sorted_listing.h"
 #include "fs/writes.h"
 
@@ -375,6 +376,10 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<OpenedFile>> open_existing(const EntryName& name, OpenOptions options) {
     CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await look_up(name.directory, name.name));
     if (attributes.type == FileType::kSymlink) co_return Error{EEXIST};
+    if (attributes.type == FileType::kRegular &&
+        !is_access_granted(options.user, attributes, options.required_access)) {
+      co_return Error{EACCES};
+    }
     co_return co_await open_file(attributes.id, options);
   }
 

@@ -24,6 +24,9 @@ struct OpenOptions {
   bool is_writable = false;
   bool truncates = false;     ///< O_TRUNC.
   bool is_exclusive = false;  ///< O_EXCL; for `create_file` only.
+  /// `create_file` opens an existing file only if its mode grants this access to `user`.
+  int required_access = 0;
+  uid_t user = 0;
 };
 
 struct OpenedFile {

@@ -26,7 +26,10 @@ Task<Result<Attributes>> FileOperations::get_open_file_attributes(Caller caller,
 Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId directory,
                                                       std::string name, mode_t mode, int flags) {
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
-  const OpenOptions options = make_open_options(flags);
+  // Another node may have created the file since the kernel's lookup.
+  OpenOptions options = make_open_options(flags);
+  options.required_access = get_required_access(flags);
+  options.user = caller.user;
   const Result<OpenedFile> opened =
       co_await file_system_.create_file(directory, std::move(name), mode & ALLPERMS, options);
   // A symlink has appeared since the kernel's lookup. The repeated lookup follows it.

@@ -33,6 +33,22 @@ TEST_F(PermissionsTest, ReadOnlyFileChangesOnlyThroughAnOpenDescriptor) {
   EXPECT_EQ(get_code(files.open_file(kUser, file, O_RDONLY)), 0);
 }
 
+TEST_F(PermissionsTest, CreateThatLosesARaceChecksTheModeOfTheExistingFile) {
+  const auto create_file = [&](Caller caller, const std::string& name, int flags) {
+    return get_code(files.create_file(caller, kRootDirectory, name, 0, flags));
+  };
+  ASSERT_TRUE(remote.run_task(remote_files.set_attributes(file, {.mode = 0400, .size = 1})));
+  EXPECT_EQ(create_file(kUser, "file", O_WRONLY | O_TRUNC), EACCES);
+  EXPECT_EQ(remote.run_task(remote_files.get_attributes(file))->size, 1);
+  EXPECT_EQ(create_file(kUser, "file", O_WRONLY | O_EXCL), EEXIST);
+  set_mode(file, 0200);
+  EXPECT_EQ(create_file(kUser, "file", O_RDONLY), EACCES);
+  EXPECT_EQ(create_file(kUser, "file", O_WRONLY), 0);
+  set_mode(file, 0);
+  EXPECT_EQ(create_file({.user = 0}, "file", O_WRONLY), 0);
+  EXPECT_EQ(create_file(kUser, "new", O_WRONLY), 0);
+}
+
 TEST_F(PermissionsTest, DirectoryModeGuardsItsEntries) {
   constexpr FileId kRoot = kRootDirectory;
   set_mode(kRoot, 0100);
