@@ -83,6 +83,30 @@ The entry's primary now refuses directories on that path, which costs files no e
 know. It does have `ioctl`, through which the preload library takes the lock in the store; `RELEASEDIR`
 ends it. `fcntl` locks on a directory can only be shared, so they never conflict.
 
+## Open file description locks
+
+The owner of an `F_OFD_SETLK` lock is the address of the kernel's `struct file`. `fuse_setlk` sends it
+like a process's, with no flag, and the lock ends with `RELEASE`, which follows `close` in the
+background. Directed tests showed two wrong answers; a test on real daemons failed with the first.
+
+| Wrong answer | Fix |
+|---|---|
+| Another node still saw the lock after `close` had returned | As for `flock`, a conflict asks the holder's node to wait for a release that it expects. A refused `fcntl` lock now costs three round trips, not one |
+| A new descriptor with the same address inherited the closed one's ranges until its own close | A request through another handle first waits for that release |
+
+The handle cannot be the owner, as it is for `flock`: a process's locks span its descriptors. A release
+is expected for 1 s after a `FLUSH` by anyone but the owner. A process whose child closes an inherited
+descriptor looks the same, so it can lose that second. A `RELEASE` that is overtaken by the next open's
+lock request *and* is over 1 s late would still be missed. Tagging each range with its handle at the
+primary would close that, but splits the ranges that `F_GETLK` reports (reasoned only).
+
+## A create that loses a race
+
+The kernel sends `CREATE` after a failed lookup, and leaves the mode check to the server. If another
+node had created the name in between, the daemon opened, and even truncated, a file whose mode forbade
+it. The file system's fallback now checks the mode first. Answering `ESTALE` would have been shorter,
+but the kernel retries only once. The preload library already created exclusively and then checked.
+
 ## `sendfile` and `splice`
 
 `fuse_splice_read` calls `filemap_splice_read` without the `GETATTR` that `read` sends. It needs no

@@ -197,7 +197,8 @@ With the query for delegated locks removed from the daemon, `SharedLocks` report
 
 In one run, of the daemon without the query above, two `LOCK_EX` calls waited for 88 s, until the run
 was ended. The two `flock` defects together would explain that, but it was not traced and did not recur.
-`F_OFD_SETLK` has the same kind of owner id, which FUSE does not tell from a process's: suspected, untested.
+`F_OFD_SETLK` has the same kind of owner id, which FUSE does not tell from a process's. That was
+confirmed and fixed later: see [mount-wrong-answers.md](mount-wrong-answers.md#open-file-description-locks).
 
 The simulator passes 1,000 seeds with `overwrites_not_fenced` or `stale_backup_serves_reads` planted, and
 fails one with `write_ignores_unknown_placement`. These rules depend on their directed tests.

@@ -16,6 +16,7 @@ struct FileActivity {
     FileHandle handle;
     LeaseId lease;  ///< Under which the locks were granted; 0 while the first request is pending.
     TimePoint flush_time;
+    bool is_closing = false;    ///< The release of `handle` is in progress.
     bool is_delegated = false;  ///< It has a shared `flock` lock that only this node knows of.
     bool is_sent = false;       ///< The primary may have a lock of the owner.
     bool may_exclude_readers = false;  ///< That may be an exclusive `flock` lock.

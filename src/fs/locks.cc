@@ -29,7 +29,7 @@ LockHolder* find_holder(const FileState& file, LockOwner owner) {
 LockHolder& add_holder(FileState& file, LockOwner owner, FileHandle handle) {
   LockHolder* holder = find_holder(file, owner);
   if (holder == nullptr) holder = &file.get_activity().lock_holders.emplace_back(LockHolder{owner});
-  holder->handle = handle;
+  if (std::exchange(holder->handle, handle) != handle) holder->is_closing = false;
   return *holder;
 }
 
@@ -37,6 +37,30 @@ void remove_holder(FileState& file, LockOwner owner) {
   std::erase_if(file.get_activity().lock_holders,
                 [&](const LockHolder& holder) { return holder.owner == owner; });
   file.get_activity().changed.notify_all();
+}
+
+/// Returns whether `owner` has ceased to hold locks through `handle` by `deadline`.
+Task<bool> wait_for_release(FileState& file, LockOwner owner, FileHandle handle,
+                            TimePoint deadline) {
+  while (const LockHolder* holder = find_holder(file, owner)) {
+    if (holder->handle != handle) break;
+    if (!co_await file.get_activity().changed.wait(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+/// The id of an F_OFD_SETLK owner encodes a kernel address, which the next open may reuse before
+/// the release arrives. An owner that outlasts the wait is a process with several descriptors.
+Task<Status> wait_for_previous_owner(FileState& file, FileHandle handle, LockOwner owner,
+                                     RequestScope scope) {
+  const LockHolder* holder = find_holder(file, owner);
+  const FileHandle previous_handle = holder->handle;
+  co_await wait_for_release(file, owner, previous_handle, holder->flush_time + kReleaseTimeout);
+  while ((holder = find_holder(file, owner)) && holder->handle != handle && holder->is_closing) {
+    if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
+    co_await file.get_activity().changed.wait(scope.deadline.get_earliest_time());
+  }
+  co_return {};
 }
 
 /// Takes a shared `flock` lock without a message, if `file` is delegated. The primary asks for such
@@ -111,15 +135,17 @@ Task<Result<bool>> serve_await_unlock(Client& client, AwaitUnlock request) {
   const TimePoint deadline = file->inode.attributes.type == FileType::kDirectory
                                  ? client.node.executor.get_time() + kDirectoryReleaseTimeout
                                  : holder->flush_time + kReleaseTimeout;
-  while (may_hold_locks(*file, request.owner)) {
-    if (!co_await file->get_activity().changed.wait(deadline)) co_return false;
-  }
-  co_return true;
+  co_return co_await wait_for_release(*file, request.owner, holder->handle, deadline);
 }
 
 Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& file,
                                                    FileHandle handle, FileLock lock, LockMode mode,
                                                    RequestScope scope) {
+  const bool is_posix = lock.owner.kind == LockKind::kPosix;
+  if (const LockHolder* known = find_holder(file, lock.owner);
+      is_posix && known != nullptr && known->handle != handle) {
+    CO_RETURN_IF_ERROR(co_await wait_for_previous_owner(file, handle, lock.owner, scope));
+  }
   if (mode != LockMode::kTest) {
     if (try_delegated_lock(client, file, handle, lock)) co_return std::nullopt;
     const LockHolder* holder = find_holder(file, lock.owner);
@@ -130,17 +156,20 @@ Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& fi
     }
   }
   const SetLock request{file.get_id(), lock, mode};
-  CO_ASSIGN_OR_RETURN(
-      SetLock::Reply reply,
-      co_await (mode == LockMode::kTest ? client.shards.call(file.get_shard(), request, scope)
-                                        : send_lock(client, file, handle, request, scope)));
-  while (reply.conflict && mode == LockMode::kTry && lock.owner.kind == LockKind::kFlock) {
+  const auto send_request = [&] {
+    return mode == LockMode::kTest ? client.shards.call(file.get_shard(), request, scope)
+                                   : send_lock(client, file, handle, request, scope);
+  };
+  CO_ASSIGN_OR_RETURN(SetLock::Reply reply, co_await send_request());
+  while (reply.conflict && mode != LockMode::kWait) {
     const SetLock::Conflict conflict = *reply.conflict;
     const Result<bool> is_released = co_await client.node.endpoint.call(
         conflict.node, AwaitUnlock{file.get_id(), conflict.lock.owner},
         {scope.deadline.get_earliest_time()});
-    if (!is_released || !*is_released) break;
-    CO_ASSIGN_OR_RETURN(reply, co_await send_lock(client, file, handle, request, scope));
+    // A POSIX owner that still has locks may be a successor with the same id and other ranges.
+    if (!is_released || (!*is_released && !is_posix)) break;
+    CO_ASSIGN_OR_RETURN(reply, co_await send_request());
+    if (!*is_released) break;
     if (reply.conflict && reply.conflict->lock.owner == conflict.lock.owner) break;
   }
   co_return reply.conflict ? std::optional(reply.conflict->lock) : std::nullopt;
@@ -171,9 +200,18 @@ Status check_locks(const Client& client, const FileState& file, FileHandle handl
   return {};
 }
 
-void record_flush(const Client& client, FileState& file, FileHandle handle) {
+void record_flush(const Client& client, FileState& file, FileHandle handle, LockKind kind) {
   for (LockHolder& holder : get_holders(file)) {
-    if (holder.handle == handle) holder.flush_time = client.node.executor.get_time();
+    if (holder.handle != handle || holder.owner.kind != kind) continue;
+    holder.flush_time = client.node.executor.get_time();
+  }
+}
+
+void record_close(const Client& client, FileState& file, FileHandle handle) {
+  for (LockHolder& holder : get_holders(file)) {
+    if (holder.handle != handle) continue;
+    holder.flush_time = client.node.executor.get_time();
+    holder.is_closing = true;
   }
 }
 

@@ -6,9 +6,9 @@
 
 namespace mayfly {
 
-/// Asks the node that holds an `flock` lock to wait for its release if its file was just closed:
-/// the kernel reports that release only after `close` has returned. The reply says whether the
-/// lock is gone.
+/// Asks the node that holds a lock to wait for its release if its file was just closed: the kernel
+/// reports the end of an `flock` or F_OFD_SETLK lock only after `close` has returned. The reply
+/// says whether the lock is gone.
 struct AwaitUnlock {
   static constexpr std::string_view kName = "fs.await_unlock";
   static constexpr Channel kChannel = Channel::kMetadata;
@@ -33,7 +33,10 @@ bool may_hold_locks(const FileState& file, LockOwner owner);
 /// Returns EIO if a lock of `handle` has ended with a lease id, and kLeaseEnded if it may have.
 Status check_locks(const Client& client, const FileState& file, FileHandle handle);
 
-/// Notes that `handle` may be about to close.
-void record_flush(const Client& client, FileState& file, FileHandle handle);
+/// Notes that `handle` may be about to close, for its locks of `kind`.
+void record_flush(const Client& client, FileState& file, FileHandle handle, LockKind kind);
+
+/// Notes that the release of `handle` has begun.
+void record_close(const Client& client, FileState& file, FileHandle handle);
 
 }  // namespace mayfly

@@ -111,7 +111,7 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
 }
 
 Task<Status> OpenFile::flush(RetryLimits limits) {
-  record_flush(client_, *file_, handle_);
+  record_flush(client_, *file_, handle_, LockKind::kFlock);
   return retry_operation(client_.node, limits, [this](RequestScope scope) {
     return publish_writes(client_, *file_, scope);
   });
@@ -120,7 +120,11 @@ Task<Status> OpenFile::flush(RetryLimits limits) {
 Task<Status> OpenFile::set_lock(FileLock lock, std::stop_token wait, RetryLimits limits) {
   if (!lock.range.is_valid()) co_return Error{EINVAL};
   if (lock.range.type == LockType::kUnlocked) {
-    if (!may_hold_locks(*file_, lock.owner)) co_return {};
+    if (!may_hold_locks(*file_, lock.owner)) {
+      // Each `close` unlocks for its process, which is not the owner of F_OFD_SETLK locks.
+      record_flush(client_, *file_, handle_, LockKind::kPosix);
+      co_return {};
+    }
     co_return co_await run_detached(
         unlock_range(client_, client_.cache.get_file(file_->get_id()), handle_, lock),
         limits.deadline);
@@ -154,7 +158,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   const bool has_locks = !get_lock_owners(*file_, handle_).empty();
   if (!is_writable_ && !has_locks) co_return {};
   if (is_writable_) --file_->get_activity().writable_handle_count;
-  record_flush(client_, *file_, handle_);
+  record_close(client_, *file_, handle_);
   const bool has_visible_effect = has_locks || (!is_opening_ && file_->get_activity().unpublished);
   Task<Status> release = release_handle(client_, std::move(file_), handle_, is_writable_);
   if (has_visible_effect) co_return co_await run_detached(std::move(release), limits.deadline);

@@ -25,6 +25,12 @@ def descriptors(paths):
         os.close(descriptor)
 
 
+def call_ofd_lock(descriptor, command, start, length):
+    """Runs `command` for a write lock, and returns the resulting lock type."""
+    lock = FLOCK_STRUCT.pack(fcntl.F_WRLCK, os.SEEK_SET, start, length, 0)
+    return FLOCK_STRUCT.unpack(fcntl.fcntl(descriptor, command, lock))[0]
+
+
 def start_python(script, path):
     """Runs `script` in a new process that has `path` open as `file`."""
     preamble = "import fcntl, signal, sys; file = open(sys.argv[1], 'r+'); "
@@ -70,6 +76,23 @@ def test_flock_is_free_as_soon_as_close_returns(paths):
         for flags, operation in [(os.O_RDONLY, fcntl.LOCK_SH), (os.O_RDWR, fcntl.LOCK_EX)]:
             with open_descriptor(path, flags) as descriptor:
                 fcntl.flock(descriptor, operation | fcntl.LOCK_NB)  # Raises on a conflict.
+
+
+def test_ofd_lock_ends_with_its_descriptor_and_no_other(paths, descriptors):
+    """The kernel often gives a new descriptor the owner id of the one that was just closed."""
+    for _ in range(100):
+        with open_descriptor(paths[0], os.O_RDWR) as descriptor:
+            call_ofd_lock(descriptor, fcntl.F_OFD_SETLK, 0, 2)
+            os.pwrite(descriptor, b"x", 0)
+        with open_descriptor(paths[0], os.O_RDWR) as descriptor:
+            call_ofd_lock(descriptor, fcntl.F_OFD_SETLK, 1, 1)
+            os.close(os.dup(descriptor))
+            assert call_ofd_lock(descriptors[1], fcntl.F_OFD_GETLK, 0, 1) == fcntl.F_UNLCK
+        assert call_ofd_lock(descriptors[1], fcntl.F_OFD_GETLK, 0, 0) == fcntl.F_UNLCK
+    call_ofd_lock(descriptors[0], fcntl.F_OFD_SETLK, 0, 0)
+    paths[0].open("rb").close()
+    with expect_errno(errno.EAGAIN):
+        call_ofd_lock(descriptors[1], fcntl.F_OFD_SETLK, 0, 0)
 
 
 @pytest.mark.sanitizer

@@ -88,6 +88,55 @@ TEST_F(LocksTest, FlockWaitsForReleaseOfFlushedHandle) {
   EXPECT_EQ(request.get_code(), 0);
 }
 
+/// `kWriteLock` stands for an F_OFD_SETLK lock, whose owner is not the process that closes.
+class DescriptionLocksTest : public LocksTest {
+ protected:
+  DescriptionLocksTest() { client.set_lock(handle, kWriteLock).get(); }
+
+  void close_descriptor() { client.set_lock(handle, {{LockKind::kPosix, 1}}).get(); }
+
+  void expect_only_new_range_to_be_locked() {
+    EXPECT_EQ(try_remote_lock({.range = {kShared, 0, 10}}), 0);
+    EXPECT_EQ(try_remote_lock({.range = {kShared, 10, 20}}), EAGAIN);
+  }
+
+  static constexpr FileLock kNewLock{.range = {kExclusive, 10, 20}};
+  const FileHandle new_handle = client.open_file(file.id, kWritable).get();
+};
+
+TEST_F(DescriptionLocksTest, ConflictWaitsForReleaseOfClosedDescriptor) {
+  close_descriptor();
+  const auto query = observer.call(&FileSystem::test_lock, remote_handle, kReadLock);
+  const auto request = observer.set_lock(remote_handle, kReadLock);
+  cluster.run_briefly();
+  client.close_file(handle).get();
+  EXPECT_FALSE(query.get());
+  EXPECT_EQ(request.get_code(), 0);
+}
+
+TEST_F(DescriptionLocksTest, ReusedOwnerIdInheritsNoLock) {
+  close_descriptor();
+  const auto request = client.set_lock(new_handle, kNewLock);
+  cluster.run_briefly();
+  client.close_file(handle).get();
+  request.get();
+  expect_only_new_range_to_be_locked();
+}
+
+TEST_F(DescriptionLocksTest, ReleaseInProgressSparesLockOfReusedOwnerId) {
+  client.write_file(handle, 2 * kMiB, "unpublished").get();  // Delays the unlock.
+  const auto release = client.close_file(handle);
+  client.set_lock(new_handle, kNewLock).get();
+  release.get();
+  expect_only_new_range_to_be_locked();
+}
+
+TEST_F(DescriptionLocksTest, ProcessKeepsItsLockWhenAChildClosesTheDescriptor) {
+  close_descriptor();
+  client.set_lock(new_handle, kNewLock).get();
+  EXPECT_EQ(try_remote_lock({.range = {kShared, 0, 10}}), EAGAIN);
+}
+
 TEST_F(LocksTest, UnlockWithoutLockSendsNoMessage) {
   cluster.take_requests();
   client.set_lock(handle, kUnlock).get();
