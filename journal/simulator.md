@@ -160,3 +160,31 @@ renames stayed pending across hundreds of operations on four names, and the sear
 subset that could have taken effect. It now allows 0, 1, 2 and more of them in turn, and rejects a
 history only after a pass that excluded no order. On a busy machine, that history takes 15 ms instead
 of 124 s. An invalid history costs up to one pass for each indeterminate operation.
+
+## The sweep after local placement
+
+At 6f26a2d, seeds 0 to 99,999 were clean: 38 million operations, 105,000 evictions and 577,000
+migrations, in 35 s on 16 machines of 8 cores. Seed 14681 takes 0.1 s. The next 200,000 seeds found two
+bugs, so one clean sweep says little about a bug that needs 100,000 seeds.
+
+| Seeds | Effect | Cause |
+|---|---|---|
+| 132319, 205216 | **Short read through a writable handle** | A sole survivor measured the size, which it cannot store, and the read then waited for memory. The peer returned, and a newer inode without its unpublished writes replaced that size. The read now measures after the wait, which also saves a request at the end of a file |
+| 259278 | **An exclusive lock beside a delegated shared one** | The holder was restarted before its eviction, and the new daemon reported no lock. It answered recalls too, although its predecessor may only be cut off and still use its cache. A daemon without a lease id now refuses both |
+
+Keeping the larger size within a generation was only reasoned about. The measured size can include a
+write that failed and is never published, and the nodes would then disagree for good. The first
+directed test of the short read passed without the fix: its stalled write had begun before the lease
+expired, so the survivor measured with the newer version already.
+
+### A write across the end of the first block
+
+After a small header, a local range begins at 16 KiB, so one write to chunk 0 becomes two mutations.
+The promises allow that: overlapping writes may interleave. But the checker required one write for each
+chunk. The workload had hidden the difference, since only 4 of 3,000 seeds have such a write.
+
+As an experiment, 70% of the opens that found an empty file with `O_CREAT` wrote a header of up to 512
+bytes and then one or two blocks. 70% of the seeds then had such a write, and 100 of 7,283 failed.
+The checker now treats offset 16 KiB like the end of a chunk, and that workload passes. The failures that
+I read were of two valid kinds: concurrent writes that two shards ordered differently, and a write that only
+one shard refused with `ENOSPC`. The latter was always possible across chunks, and is now documented.

@@ -126,7 +126,8 @@ class ContentCheck {
   }
 
   const FileHistory& file_;
-  std::set<uint64_t> boundaries_ = {kMaxFileSize};
+  /// A local range may begin after the first block, which then is in another shard than the rest.
+  std::set<uint64_t> boundaries_ = {kBlockSize, kMaxFileSize};
   std::map<Tick, uint64_t> append_offsets_;  ///< Where reads found failed appends, by start tick.
 };
 

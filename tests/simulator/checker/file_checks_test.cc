@@ -1,3 +1,4 @@
+#include "base/buffer.h"
 #include "simulator/checker/history_fixture.h"
 
 namespace mayfly::checker {
@@ -65,6 +66,23 @@ TEST_F(FileChecksTest, FailedWriteMayAppearChunkByChunk) {
   add_operation(make_write(0, "yyyyyyyy"));
   EXPECT_EQ(find_violation_with(make_read("yyyyXXXX")), "");
   EXPECT_THAT(find_violation_with(make_read("yyyyyyXX")), StartsWith("contents"));
+}
+
+TEST_F(FileChecksTest, ConcurrentWritesMayInterleaveAtTheEndOfTheFirstBlock) {
+  history.chunk_size = 4 * kBlockSize;
+  const uint64_t size = 3 * kBlockSize;
+  const auto make_mixed_read = [&](uint64_t split_offset) {
+    Operation read = make_read(std::string(split_offset, 'a').append(size - split_offset, 'b'));
+    read.length = size;
+    return read;
+  };
+  Operation& first = start_operation(make_write(0, std::string(size, 'a')));
+  add_operation(make_write(0, std::string(size, 'b')));
+  end_operation(first);
+  EXPECT_EQ(find_violation_with(make_mixed_read(kBlockSize)), "");
+  EXPECT_THAT(find_violation_with(make_mixed_read(2 * kBlockSize)), StartsWith("contents"));
+  add_operation(make_write(0, std::string(size, 'b')));
+  EXPECT_THAT(find_violation_with(make_mixed_read(kBlockSize)), StartsWith("contents"));
 }
 
 TEST_F(FileChecksTest, TruncatedBytesDoNotReturn) {
