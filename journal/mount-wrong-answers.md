@@ -57,6 +57,34 @@ Only reasoned about:
 **Not fixed:** a transfer that the daemon cannot see loses pages if another node writes to the same
 file meanwhile. FUSE reports neither `mmap` nor pins, so the daemon can neither avoid nor detect it.
 
+### A second attempt
+
+An `O_DIRECT` read of 8 MiB from another mount filled a mapping, on Linux 6.18, while a thread repeated:
+
+| On another node | On the mapping's node | Runs of 10 that lost data |
+|---|---|---:|
+| Nothing, a read, or `chmod` | `stat` | 0 each |
+| A write outside the mapped range | Nothing | 0 |
+| The same | `stat` | 5 |
+| An `open` for writing, and no write | `stat` | 10 |
+
+The manual had named only writes. The kernel's source shows why the daemon cannot tell:
+
+- `fuse_reverse_inval_inode` and `fuse_change_attributes` both call `invalidate_inode_pages2`, which
+  "ignores the folio's refcount" (`mm/truncate.c`). Only a page that is dirty again survives, and it is
+  locked and unmapped from its writeback until it is dropped.
+- `mm/gup.c` calls a pinned write to such a mapping "fundamentally broken". Since 6.5,
+  `writable_file_mapping_allowed` refuses long-term pins, as of RDMA, and admits short ones.
+
+Every remedy that I found (reasoned only) narrows the loss and leaves some:
+
+| Remedy | Cost, and what remains |
+|---|---|
+| Drop only the pages whose stored contents differ from the recorded checksum | Each `open`, `stat` or `read` reads all recorded pages again while others write: quadratic for a job that maps one slice at a time, and for parallel HDF5. A page that two nodes share is still dropped |
+| The same, only for pages that `/proc/PID/pagemap` shows as mapped | A cached page can be mapped and pinned between the scan and the drop, without any request |
+| The inode logs the ranges that writers have published | The log is bounded, so a node that is too far behind drops everything, as in a large job it would be |
+| `POSIX_FADV_DONTNEED`, which spares pinned pages | It spares all mapped pages, and the daemon would need a descriptor on its own mount |
+
 ## `ESTALE` after another node moved a directory
 
 `d_splice_alias` moves a directory's one entry when a lookup finds its inode under a new parent.
@@ -114,7 +142,9 @@ daemon for cached pages, so no protocol can make it exact while a daemon is paus
 
 - A close that waits for each reader's invalidation costs a message per reader, and the invalidation
   can wait for writebacks that need the same protocol.
-- Direct I/O for readers is exact, but would refuse `imread(out=memmap)`.
+- Direct I/O for readers would refuse `imread(out=memmap)`. I had taken it for exact, but
+  `fuse_splice_read` uses the page cache for `FOPEN_DIRECT_IO` too, until a patch of May 2026. On Linux
+  6.18, `sendfile` from an `O_RDWR | O_APPEND` descriptor stayed stale even after a `read`.
 
 The preload library already called `fstat` first. For other processes, the daemon now revalidates its
 read-only files every 250 ms. It skips a file that has shrunk if a `read` or seek may be asking for the
