@@ -2,17 +2,18 @@
 
 #include "fs/arrived_chunks.h"
 #include "fs/file_cache.h"
+#include "fs/import_prefetcher.h"
 #include "fs/listing_cache.h"
 #include "fs/locality_options.h"
 #include "fs/request_coalescer.h"
 #include "fs/transfer_memory.h"
-#include "metadata/import_source.h"
 #include "replication/shard_client.h"
 #include "replication/space_ledger.h"
 
 namespace mayfly {
 
 class BlockCache;
+struct Importer;
 
 /// The parts of a node that the file operations use.
 ///
@@ -28,8 +29,9 @@ struct Client {
   TransferMemory memory{node.budget.client_bytes};
   RequestCoalescer coalescer{node};
   ListingCache listings{node.budget.metadata_cache_bytes / 8};
-  ImportSource* import_source = nullptr;  ///< Is set before any import begins.
+  const Importer* importer = nullptr;  ///< Is set, with its source, before any import begins.
   ArrivedChunks arrived_chunks;
+  ImportPrefetcher prefetcher;
   uint64_t handle_count = 0;
   uint32_t local_range_count = 0;
 };

@@ -317,11 +317,17 @@ class ClusterFileSystem final : public FileSystem {
       }
     };
     const Attributes& attributes = file->get_state().inode.attributes;
+    const bool may_prefetch = is_imported_id(attributes.id) && !required_lease_;
+    const TimePoint start_time = may_prefetch ? client_.node.executor.get_time() : TimePoint();
     Task<Result<T>> task = attributes.is_importing ? start_during_import(attributes.id) : start();
     Result<T> result = co_await task;
     handle_released_.notify_all();
     if constexpr (std::same_as<T, ReadResult>) {
       if (result) count_read_bytes(result->length);
+      if (result && may_prefetch) {
+        client_.prefetcher.record_read(client_, file->get_state(), offset, result->length,
+                                       client_.node.executor.get_time() - start_time);
+      }
     } else {
       if (result) count_written_bytes(length);
     }

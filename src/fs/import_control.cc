@@ -13,7 +13,8 @@ RequestScope make_scope(Client& client, Duration timeout) {
 }  // namespace
 
 void ImportControl::set_source(ImportSource& source) {
-  client_.import_source = importer_.source = &source;
+  importer_.source = &source;
+  client_.importer = &importer_;
 }
 
 Task<Result<FileId>> ImportControl::begin_import(BeginImport request, Duration timeout) {

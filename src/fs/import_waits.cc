@@ -1,6 +1,7 @@
 #include "fs/import_waits.h"
 
 #include "base/planted_bug.h"
+#include "metadata/importer.h"
 
 namespace mayfly {
 namespace {
@@ -77,8 +78,8 @@ Task<Status> overlay_source(Client& client, const SourceFile& source, FileRange 
   const std::stop_source promotion;
   promotion.request_stop();
   const Status status =
-      co_await run_detached(client.import_source->read_range(source, range.begin, range.end,
-                                                             promotion.get_token(), on_blocks),
+      co_await run_detached(client.importer->source->read_range(source, range.begin, range.end,
+                                                                promotion.get_token(), on_blocks),
                             client.shards.make_deadline(timeout));
   if (!status) co_return Error{EIO, status.get_error().to_string()};
   append_blocks(*merged, slice_blocks(blocks, range.end, kMaxFileSize));

@@ -97,6 +97,7 @@ Task<> ImportScheduler::run_background_queue(FileType type, BackgroundQueue& que
                                              CreditPool& window) {
   const auto owner = shard_.shared_from_this();
   queue.is_active = true;
+  ++importer_.active_queue_count;
   for (ImportPart cursor; true;) {
     Credit window_slot = co_await window.acquire(1);
     if (shard_.get_primary().is_deposed()) break;
@@ -112,6 +113,7 @@ Task<> ImportScheduler::run_background_queue(FileType type, BackgroundQueue& que
     co_await queue.extended.wait(shard_.get_context().executor.get_time() + kRetryInterval);
   }
   queue.is_active = false;
+  --importer_.active_queue_count;
 }
 
 void ImportScheduler::start_step(const ImportPart& part, bool is_demanded, Credit window_slot) {

@@ -30,6 +30,8 @@ struct Importer {
   /// application is queued behind others, and its source is not unreachable.
   uint64_t progress_count = 0;
 
+  size_t active_queue_count = 0;  ///< The shards' queues of background work that are not empty.
+
   bool has_refused_last_chunk = false;  ///< For lack of space.
 
   /// The `ImportChunk` requests that are being served. A stop ends their background priority.

@@ -2,6 +2,7 @@
 
 #include "fixture/test_cluster.h"
 #include "fs/import_control.h"
+#include "fs/import_prefetcher.h"
 
 namespace mayfly {
 namespace {
@@ -30,7 +31,7 @@ class DemandOnlySource final : public ImportSource {
         make_blocks(begin, std::as_bytes(std::span(contents)).subspan(begin, end - begin)));
   }
 
-  const std::string contents = make_contents(5 * ClusterOptions().chunk_size / 2);
+  std::string contents = make_contents(5 * ClusterOptions().chunk_size / 2);
   int file_count = 1;
   Duration entry_delay{};
   bool is_hung = false;
@@ -58,6 +59,15 @@ struct ImportingCluster {
     return client.open_file(client.look_up({begin_import(), "0"}).get().id, options).get();
   }
 
+  /// Reads one byte, and returns how many bytes that and the following prefetch have imported.
+  uint64_t count_imported_bytes(const EntryName& name, uint64_t offset = 0) {
+    const uint64_t previous_bytes = source.read_bytes;
+    const FileHandle handle = client.open_file(client.look_up(name).get().id).get();
+    EXPECT_EQ(client.read_file(handle, offset, 1).get(), source.contents.substr(offset, 1));
+    cluster.run_for(100ms);
+    return source.read_bytes - previous_bytes;
+  }
+
   DemandOnlySource source;
   TestCluster cluster;
   const TestClient& client = cluster.observer;
@@ -70,8 +80,9 @@ TEST(ImportTest, ReadFetchesOnlyItsChunkAndAsksOnce) {
   for (const NodeId node : test.cluster.get_live_nodes()) {
     const TestClient reader = test.cluster.get_client(node);
     const FileHandle handle = reader.open_file(file).get();
-    EXPECT_EQ(reader.read_file(handle, chunk_size, 9).get(),
-              test.source.contents.substr(chunk_size, 9));
+    // Reading the chunk's first byte would prefetch the next chunk.
+    EXPECT_EQ(reader.read_file(handle, chunk_size + 1, 8).get(),
+              test.source.contents.substr(chunk_size + 1, 8));
     test.cluster.take_requests();
     reader.read_file(handle, chunk_size + 9, 9).get();
     EXPECT_EQ(count_requests<AwaitImport>(test.cluster.take_requests()), 0U);
@@ -79,11 +90,59 @@ TEST(ImportTest, ReadFetchesOnlyItsChunkAndAsksOnce) {
   EXPECT_EQ(test.source.read_bytes, chunk_size);
 }
 
+TEST(ImportTest, PrefetchesTheNextChunkAndThenTheNextFile) {
+  ImportingCluster test;
+  test.source.file_count = 11;
+  const uint64_t chunk_size = test.cluster.get_layout().chunk_size;
+  const FileId directory = test.begin_import();
+  EXPECT_EQ(test.count_imported_bytes({directory, "9"}), 2 * chunk_size);
+  EXPECT_EQ(test.count_imported_bytes({directory, "9"}, chunk_size), chunk_size / 2);
+  EXPECT_EQ(test.count_imported_bytes({directory, "9"}, 2 * chunk_size), chunk_size);
+  EXPECT_EQ(test.count_imported_bytes({directory, "10"}, 1), 0U);
+}
+
+TEST(ImportTest, PrefetchingStopsAfterWrongPredictionsAndResumesAfterACorrectOne) {
+  constexpr int kCredit = ImportPrefetcher::kMaxCredit;
+  ImportingCluster test;
+  test.source.contents = "x";
+  test.source.file_count = 4 * kCredit;
+  const FileId directory = test.begin_import();
+  const auto count_imported_files = [&](int index) {
+    return test.count_imported_bytes({directory, std::to_string(index)});
+  };
+  for (int index = 0; index < kCredit; ++index) ASSERT_EQ(count_imported_files(2 * index), 2U);
+  EXPECT_EQ(count_imported_files(2 * kCredit), 1U);
+  EXPECT_EQ(count_imported_files(2 * kCredit + 1), 2U);
+}
+
+TEST(ImportTest, PrefetchIsDelayedByTheLatencyOfTheRead) {
+  ImportingCluster test;
+  test.source.is_hung = true;
+  const Future<std::string> read = test.client.read_file(test.open_first_file(), 0, 1);
+  test.cluster.run_for(1s);
+  test.source.is_hung = false;
+  const uint64_t chunk_size = test.cluster.get_layout().chunk_size;
+  test.cluster.run_for(900ms);
+  EXPECT_EQ(test.source.read_bytes, chunk_size);
+  test.cluster.run_for(300ms);
+  EXPECT_EQ(test.source.read_bytes, 2 * chunk_size);
+}
+
+TEST(ImportTest, IncrementsTheCounterOfAFileName) {
+  EXPECT_EQ(increment_file_name("scan7_0099.h5"), "scan7_0100.h5");
+  EXPECT_EQ(increment_file_name("part-99.tif"), "part-100.tif");
+  EXPECT_EQ(increment_file_name("frame.009"), "frame.010");
+  EXPECT_EQ(increment_file_name("9"), "10");
+  EXPECT_EQ(increment_file_name("dark.tif"), std::nullopt);
+}
+
 TEST(ImportTest, ReadaheadDoesNotCacheAMissingChunkAsAHole) {
   const auto reads_right_contents = [] {
     ClusterOptions options = make_test_options();
     options.budget.readahead_bytes = options.budget.block_cache_bytes = kMiB;
     ImportingCluster test(options);
+    // Long enough for the readahead to pass the prefetched chunk.
+    test.source.contents = make_contents(16 * options.chunk_size);
     const FileHandle handle = test.open_first_file();
     std::string contents;
     while (contents.size() < test.source.contents.size()) {
