@@ -62,7 +62,10 @@ Task<> ArchiveThrottle::run_callback(ArchiveOperation operation, Callback functi
     promotion = {};
     co_await thread_queue_.acquire_slot(operation);
   }
-  if (operation.priority == ArchivePriority::kDemand && operation.byte_count != 0) {
+  // An import's first names precede the job's first reads, which would find the archive saturated.
+  const bool is_first_demand = demand_active_until_ == TimePoint::min();
+  if (operation.priority == ArchivePriority::kDemand &&
+      (operation.byte_count != 0 || is_first_demand)) {
     demand_active_until_ = executor_.get_time() + kDemandWindow;
     update_background_limit();
   }

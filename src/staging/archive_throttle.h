@@ -25,8 +25,9 @@ struct ArchiveThrottleOptions {
 /// operations that are running then may exceed the limit. Without limits, no message is sent.
 ///
 /// Background operations never occupy all threads, and only a quarter of them while the node's
-/// applications use the store. After a demanded read they run one at a time, because the archive
-/// itself knows no priorities. Construct and use the throttle on the executor.
+/// applications use the store. After a demanded read, and at the start of an import, they run one
+/// at a time, because the archive itself knows no priorities. Construct and use the throttle on the
+/// executor.
 class ArchiveThrottle {
  public:
   ArchiveThrottle(Executor& executor, Endpoint& endpoint, const Membership& membership,

@@ -63,7 +63,8 @@ class ThrottledCluster final : public BlockingRunner {
   }
 
   /// Returns how long one operation on rank 1 takes.
-  Duration time_operation(ArchivePriority priority, Duration promotion_delay = 1h) {
+  Duration time_operation(ArchivePriority priority, Duration promotion_delay = 1h,
+                          uint64_t byte_count = kOperationBytes) {
     SimulatedNode& node = nodes_.get_node({1});
     const std::stop_source promotion;
     simulation_.schedule_event(promotion_delay, [&node, promotion] {
@@ -71,7 +72,7 @@ class ThrottledCluster final : public BlockingRunner {
     });
     const TimePoint start_time = simulation_.get_time();
     node.run_task(node.get_services<ArchiveThrottle>().run_function(
-        {priority, kOperationBytes}, [] { return true; }, promotion.get_token()));
+        {priority, byte_count}, [] { return true; }, promotion.get_token()));
     return simulation_.get_time() - start_time;
   }
 
@@ -152,6 +153,16 @@ TEST(ArchiveThrottleTest, BackgroundOperationsRunOneAtATimeAfterADemandedRead) {
   EXPECT_EQ(cluster.measure_load().max_concurrency, 1U);
   cluster.get_simulation().run_for(3s);
   EXPECT_EQ(cluster.measure_load().max_concurrency, 6U);
+}
+
+TEST(ArchiveThrottleTest, OnlyTheFirstDemandWithoutBytesLimitsBackgroundOperations) {
+  ThrottledCluster cluster(3, {});
+  cluster.start_load({1}, ArchivePriority::kBackground);
+  for (const uint32_t expected_concurrency : {1, 6}) {
+    cluster.time_operation(ArchivePriority::kDemand, 1h, /*byte_count=*/0);
+    EXPECT_EQ(cluster.measure_load().max_concurrency, expected_concurrency);
+    cluster.get_simulation().run_for(3s);
+  }
 }
 
 }  // namespace
