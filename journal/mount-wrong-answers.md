@@ -149,3 +149,15 @@ daemon for cached pages, so no protocol can make it exact while a daemon is paus
 The preload library already called `fstat` first. For other processes, the daemon now revalidates its
 read-only files every 250 ms. It skips a file that has shrunk if a `read` or seek may be asking for the
 size, because the kernel would ignore that reply.
+
+## A request that overwrote another
+
+One run under ThreadSanitizer hung in a `read` for ever, and its daemon had reported a race. While stalled
+writes hold all buffers, requests go into a temporary file, which only a write keeps for itself. A large
+`READ` left it for reuse, and also passed the device to the next thread, which read into it. The first
+request was lost and the second handled twice; a `WRITE` with `O_APPEND` could have been appended twice.
+That thread now keeps the device. `NextRequestDoesNotOverwriteALargeReadDuringAStall` fails without it.
+
+My first guess was a livelock between the test's page faults and the invalidations. The reader's count of
+context switches did not move, which ruled that out. The test's timeout could not interrupt the call either,
+so a watchdog now ends such a worker.

@@ -106,7 +106,9 @@ void FuseChannel::read_request() {
   is_current_buffer_in_file = buffer == overflow_buffer_;
   const bool is_write = parse_message<fuse_write_in>(message).header.opcode == FUSE_WRITE;
   if (is_write || !is_current_buffer_in_file) overflow_buffer_.reset();
-  const bool should_pass_device = executor_.get_thread_count() > 1 && is_large_io(message);
+  // Another thread would read the next request into a kept overflow buffer, over this message.
+  const bool should_pass_device =
+      !overflow_buffer_ && executor_.get_thread_count() > 1 && is_large_io(message);
   if (!should_pass_device || !watch_device(thread_index_ + 1)) wait_for_request();
 
   current_buffer = &buffer;

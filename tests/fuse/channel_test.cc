@@ -4,6 +4,7 @@
 
 #include <array>
 #include <semaphore>
+#include <thread>
 
 #include <gmock/gmock.h>
 
@@ -20,34 +21,74 @@ std::vector<std::byte> make_large_write(uint8_t value) {
   return message;
 }
 
-TEST(FuseChannelTest, ReadsRequestsWhileStalledWritesHoldAllBuffers) {
-  std::array<int, 2> ends = {};
-  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), 0);
-  const FileDescriptor kernel(ends[0]);
-  const FileDescriptor device(ends[1]);
-  const std::unique_ptr<ThreadedExecutor> executor = *ThreadedExecutor::create({2});
-  std::binary_semaphore handled(0);
-  std::optional<FuseChannel> channel;
-  std::vector<FuseChannel::Payload> payloads;
-  channel.emplace(*executor, device.get(), 3 * kMiB, [&](std::span<std::byte> message) {
-    payloads.push_back(channel->retain_payload(message));
-    handled.release();
-  });
-  ASSERT_TRUE(channel->start_reading());
+class FuseChannelTest : public testing::Test {
+ protected:
+  /// The channel's memory holds this many large writes.
+  static constexpr size_t kBufferCount = 2;
 
+  void SetUp() override {
+    std::array<int, 2> ends = {};
+    ASSERT_EQ(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), 0);
+    kernel_.reset(ends[0]);
+    device_.reset(ends[1]);
+    channel_.emplace(*executor_, device_.get(), 3 * kMiB,
+                     [this](std::span<std::byte> message) { handle_message(message); });
+    ASSERT_TRUE(channel_->start_reading());
+  }
+
+  void TearDown() override { executor_->stop(); }
+
+  void send_message(std::span<const std::byte> message) const {
+    EXPECT_EQ(::write(kernel_.get(), message.data(), message.size()), std::ssize(message));
+  }
+
+  /// Sends writes whose payloads are never released.
+  void send_writes(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      send_message(make_large_write(index));
+      ASSERT_TRUE(handled_.try_acquire_for(30s));
+    }
+  }
+
+  void handle_message(std::span<std::byte> message) {
+    const auto get_header = [&] { return parse_message<fuse_read_in>(message).header; };
+    if (get_header().opcode == FUSE_WRITE) {
+      payloads_.push_back(channel_->retain_payload(message));
+    } else {
+      std::this_thread::sleep_for(100ms);  // Another thread may read the next request meanwhile.
+      const std::lock_guard lock(mutex_);
+      read_ids_.push_back(get_header().unique);
+    }
+    handled_.release();
+  }
+
+  FileDescriptor kernel_;
+  FileDescriptor device_;
+  const std::unique_ptr<ThreadedExecutor> executor_ = *ThreadedExecutor::create({2});
+  std::counting_semaphore<> handled_{0};
+  std::optional<FuseChannel> channel_;
+  std::vector<FuseChannel::Payload> payloads_;
+  std::mutex mutex_;
+  std::vector<uint64_t> read_ids_;
+};
+
+TEST_F(FuseChannelTest, ReadsRequestsWhileStalledWritesHoldAllBuffers) {
   constexpr size_t kWriteCount = 6;
+  ASSERT_NO_FATAL_FAILURE(send_writes(kWriteCount));
   for (size_t index = 0; index < kWriteCount; ++index) {
-    const std::vector<std::byte> message = make_large_write(index);
-    EXPECT_EQ(::write(kernel.get(), message.data(), message.size()), std::ssize(message));
-    if (!handled.try_acquire_for(30s)) break;
+    EXPECT_EQ(payloads_[index].is_in_file, index >= kBufferCount);
+    EXPECT_TRUE(std::ranges::equal(payloads_[index].bytes, make_large_write(index)));
   }
-  executor->stop();
+}
 
-  ASSERT_EQ(payloads.size(), kWriteCount);
-  for (size_t index = 0; index < kWriteCount; ++index) {
-    EXPECT_EQ(payloads[index].is_in_file, index >= 2);
-    EXPECT_TRUE(std::ranges::equal(payloads[index].bytes, make_large_write(index)));
+TEST_F(FuseChannelTest, NextRequestDoesNotOverwriteALargeReadDuringAStall) {
+  ASSERT_NO_FATAL_FAILURE(send_writes(kBufferCount));
+  for (const uint64_t id : {1, 2}) {
+    const FuseMessage<fuse_read_in> read = {{.opcode = FUSE_READ, .unique = id}, {.size = kMiB}};
+    send_message(std::as_bytes(std::span(&read, 1)));
   }
+  ASSERT_TRUE(handled_.try_acquire_for(30s) && handled_.try_acquire_for(30s));
+  EXPECT_THAT(read_ids_, testing::UnorderedElementsAre(1, 2));
 }
 
 }  // namespace
