@@ -25,9 +25,10 @@ run_step() {
       local marker=sanitizer
       [[ $preset != release ]] || marker=
       # Each test runs up to 8 daemons and their clients. Unlike the default mode, loadgroup assigns
-      # tests singly, so that no worker gets a batch of long ones.
+      # tests singly, so that no worker gets a batch of long ones. It hangs after a worker restart.
       MAYFLY_BUILD_DIR="$PWD/build/$preset" \
-        "$python" -m pytest --numprocesses "$(get_job_count 2 6)" --dist loadgroup -m "$marker"
+        "$python" -m pytest --numprocesses "$(get_job_count 2 6)" --dist loadgroup \
+        --max-worker-restart 0 -m "$marker"
       ;;
     *) echo "Unknown step '$step'" && false ;;
   esac

@@ -1,7 +1,9 @@
 """Fixtures for tests of real stores. Each asserts at its end that the store has left nothing."""
 
 import contextlib
+import faulthandler
 import itertools
+import sys
 
 import pytest
 
@@ -21,11 +23,23 @@ LONG_TESTS = [
     "test_differential",
 ]
 
+TIMEOUT_GRACE_SECONDS = 120
+
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
     """Starts the longest tests first, so that the workers finish at about the same time."""
     items.sort(key=lambda item: [part not in item.nodeid for part in LONG_TESTS])
+
+
+def pytest_timeout_set_timer(settings):
+    """Exits if a test outlives its timeout, whose signal cannot interrupt a call on a mount."""
+    faulthandler.dump_traceback_later(settings.timeout + TIMEOUT_GRACE_SECONDS, exit=True,
+                                      file=sys.__stderr__)
+
+
+def pytest_timeout_cancel_timer():
+    faulthandler.cancel_dump_traceback_later()
 
 
 @pytest.fixture
