@@ -93,3 +93,9 @@ documented, not changed.
 Lists, reports and secret files were tried in 82 variants (line ends, byte order marks, encodings, white
 space, damaged JSON). None was misread silently. Trailing spaces in a list are an error, since they can
 belong to a name. Host files were not tried: only the launcher reads them.
+
+During the pass, `TestNodeFault.test_stage_out[coordinator-pause]` failed in 2 of 18 runs at a load average
+of 50 to 90. In the one that I examined, the resumed node had created a temporary file, and removed it
+0.11 s after it rejoined, as `docs/staging.md` allows; the test had listed the archive in between. No check
+can prevent that creation, since the pause can fall between the check and `open`. The test now waits until
+no temporary file remains, and then makes the same comparison.

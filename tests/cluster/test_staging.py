@@ -192,6 +192,8 @@ class TestNodeFault:
             expected = read_tree(output, has_directory_mtimes=False)
             store.resume_node(rank)
             store.wait_until_protected(4)
+            # The resumed node may still create a temporary file, and must then remove it.
+            wait_until(lambda: not any(output.rglob(".mayfly-*.tmp")))
             assert read_tree(output, has_directory_mtimes=False) == expected
 
 
