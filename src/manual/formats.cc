@@ -24,7 +24,7 @@ mayfly run \-\-stage\-in /archive/scan /raw \-\-stage\-out /results /archive/res
   \-\- sh \-c \(aqsrun reconstruct "$MAYFLY_ROOT/raw" "$MAYFLY_ROOT/results"\(aq
 .EE
 .PP
-\fISTORE_PATH\fR is a directory relative to the mount.
+\fISTORE_PATH\fR is a directory relative to the mount. A stage-out also accepts a regular file.
 \fIARCHIVE_DIR\fR is a directory on durable storage, with the same path on every node.
 .SH OPTIONS
 {options}.SH SUBCOMMANDS

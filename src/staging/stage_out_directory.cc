@@ -70,7 +70,7 @@ class StageOutDirectory final : public DirectoryCopier {
 
   Task<Result<std::vector<ListedEntry>>> read_entries() override {
     CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> page,
-                        co_await call_store("readdir", file_system_.read_directory(cursor_)));
+                        co_await call_store("readdir", read_source_page()));
     std::vector<ListedEntry> entries;
     entries.reserve(page.size());
     for (DirectoryEntry& entry : page) {
@@ -81,6 +81,7 @@ class StageOutDirectory final : public DirectoryCopier {
   }
 
   Task<Result<ListedEntry>> look_up_entry(const std::string& name) override {
+    if (source_file_ && source_file_->name != name) co_return Error{ENOENT};
     CO_ASSIGN_OR_RETURN(
         const Attributes entry,
         co_await call_store("lookup", file_system_.look_up(cursor_.directory, name)));
@@ -105,15 +106,27 @@ class StageOutDirectory final : public DirectoryCopier {
   }
 
  private:
+  /// Returns the parent directory if the transfer's store path names a regular file.
   Task<Result<Attributes>> look_up_source() {
     const std::vector<std::string> names = get_store_components(attempt_.get_job(), work_);
     if (names.empty()) co_return co_await file_system_.get_attributes(kRootDirectory);
     Attributes source{.id = work_.store_parent};
     for (const std::string& name : names) {
-      CO_ASSIGN_OR_RETURN(source, co_await file_system_.look_up(source.id, name));
+      const FileId parent = source.id;
+      CO_ASSIGN_OR_RETURN(source, co_await file_system_.look_up(parent, name));
+      if (source.type == FileType::kRegular && work_.path.empty() && &name == &names.back()) {
+        source_file_ = {name, source.id, source.type};
+        co_return co_await file_system_.get_attributes(parent);
+      }
       if (source.type != FileType::kDirectory) co_return Error{ENOTDIR};
     }
     co_return source;
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> read_source_page() {
+    if (!source_file_) co_return co_await file_system_.read_directory(cursor_);
+    if (std::exchange(is_source_file_listed_, true)) co_return std::vector<DirectoryEntry>();
+    co_return std::vector(1, *source_file_);
   }
 
   Task<Status> create_root() {
@@ -183,6 +196,8 @@ class StageOutDirectory final : public DirectoryCopier {
   const std::string archive_path_;
   /// Each file is copied by its primary, so a listing node by node would leave most nodes idle.
   DirectoryCursor cursor_{.interleaves_nodes = attempt_.get_job().mode != JobMode::kMeasure};
+  std::optional<DirectoryEntry> source_file_;  ///< If set, it counts as the only entry.
+  bool is_source_file_listed_ = false;
   PreservedAttributes attributes_;
   std::multimap<uint64_t, TemporaryName> foreign_temporaries_;  ///< By name hash.
   Status unlink_status_;  ///< A temporary file that remains could still be renamed.

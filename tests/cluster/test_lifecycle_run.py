@@ -102,6 +102,18 @@ def test_failed_stage_out_is_retried_and_reported(spawn_job, tmp_path):
     assert json.loads((tmp_path / "report").read_text())["status"] == "failed"
 
 
+@pytest.mark.parametrize("staging", ["blocking", "overlapped"])
+@pytest.mark.parametrize("directory", ["", "/out"], ids=["root", "subdirectory"])
+def test_stage_out_of_a_file_copies_only_that_file(store, tmp_path, directory, staging):
+    script = (f'mkdir -p "$MAYFLY_ROOT{directory}" && cd "$_" && '
+              "echo result > volume && echo other > sibling && sleep 0.5")
+    store.run_job(2, "--staging", staging, "--report", tmp_path / "report", "--stage-out",
+                  f"{directory}/volume", tmp_path / "archive", "--", "bash", "-c", script)
+    assert {path.name: path.read_text() for path in (tmp_path / "archive").iterdir()} == {
+        "volume": "result\n"}
+    assert json.loads((tmp_path / "report").read_text())["path"] == "volume"
+
+
 def test_stage_out_into_the_store_is_refused(store):
     arguments = ["--stage-out", "/out", store.state_directory / "mnt/1/copy", "--", "true"]
     assert "inside the store's mount" in store.run_job(2, *arguments, expected_code=2).stderr
