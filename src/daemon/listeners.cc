@@ -42,7 +42,7 @@ Result<std::string> select_local_host(const std::string& interface, const Addres
 Result<Listener> open_listener(const std::string& host, PortRange ports) {
   for (uint32_t port = ports.first; port <= ports.last; ++port) {
     Result<FileDescriptor> socket = bind_listener({host, static_cast<uint16_t>(port)});
-    if (socket.get_code() == EADDRINUSE) continue;
+    if (socket.get_code() == EADDRINUSE && port != 0) continue;
     RETURN_IF_ERROR(socket);
     ASSIGN_OR_RETURN(Address address, get_local_address(socket->get()));
     return Listener{*std::move(socket), std::move(address)};

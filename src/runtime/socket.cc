@@ -92,6 +92,12 @@ Result<FileDescriptor> start_connecting(const Address& address) {
   if (::connect(socket.get(), remote.get(), remote.size) != 0 && errno != EINPROGRESS) {
     return Error{errno};
   }
+  // Many daemons on one host would leave all its ports in TIME_WAIT, which a reset avoids. Between
+  // hosts a reset can be lost, and the peer would then keep the connection forever.
+  if (const auto local = get_local_address(socket.get()); local && local->host == address.host) {
+    const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
+    ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof(reset_on_close));
+  }
   return socket;
 }
 

@@ -169,6 +169,13 @@ def test_inaccessible_fuse_device_is_explained(store):
     assert "cannot open /dev/fuse: Permission denied; ask an administrator" in message
 
 
+@needs_root
+def test_successive_stores_do_not_exhaust_the_ports(store):
+    script = ("ip link set lo up && echo 40000 40099 > /proc/sys/net/ipv4/ip_local_port_range && "
+              'for _ in $(seq 10); do "$0" "$@" || exit; done')
+    store.run_job(4, "--", "true", command_prefix=["unshare", "--net", "sh", "-c", script])
+
+
 def test_low_descriptor_limit_is_raised_or_reported(store):
     message = fail_bring_up(store, command_prefix=["prlimit", "--nofile=100:100"])
     assert "(ulimit -Hn) is 100" in message

@@ -43,5 +43,18 @@ TEST(SocketTest, LosslessInterfaceKeepsLargeSegments) {
   }
 }
 
+TEST(SocketTest, CloseResetsOnlyWithinAHostAndKeepsTheLastMessage) {
+  for (const bool is_same_host : {true, false}) {
+    auto [client, server] = connect_sockets(is_same_host ? "127.0.0.1" : "127.0.0.2");
+    std::array<char, 8> buffer = {};
+    ASSERT_EQ(::send(client.get(), "last", 4, 0), 4);
+    client.reset();
+    pollfd entry{server.get(), POLLRDHUP};
+    ASSERT_EQ(::poll(&entry, 1, 10'000), 1);
+    EXPECT_EQ((entry.revents & POLLERR) != 0, is_same_host);
+    EXPECT_EQ(::recv(server.get(), buffer.data(), buffer.size(), 0), 4);
+  }
+}
+
 }  // namespace
 }  // namespace mayfly
