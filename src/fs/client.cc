@@ -61,6 +61,17 @@ Task<Result<Attributes>> get_measured_attributes(Client& client, FileState& file
   co_return file.get_attributes();
 }
 
+bool has_shared_registration(const Client& client, const FileState& file) {
+  return file.hold == Hold::kShared && client.cache.has_hold(file, Hold::kShared) &&
+         file.activity && file.activity->is_writer;
+}
+
+Task<Result<Attributes>> get_opening_attributes(Client& client, FileState& file,
+                                                RequestScope scope) {
+  if (has_shared_registration(client, file)) co_return file.get_attributes();
+  co_return co_await get_current_attributes(client, file, scope);
+}
+
 Task<Status> hold_file(Client& client, FileState& file, RequestScope scope,
                        SizeSource size_source) {
   if (client.cache.has_hold(file, Hold::kHeld)) co_return {};

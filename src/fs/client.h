@@ -76,6 +76,13 @@ Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,
 Task<Result<Attributes>> get_measured_attributes(Client& client, FileState& file,
                                                  RequestScope scope);
 
+/// Returns whether this node writes `file` under `Hold::kShared`.
+bool has_shared_registration(const Client& client, const FileState& file);
+
+/// As `get_current_attributes`, but see `FileSystem::get_attributes_for_opening`.
+Task<Result<Attributes>> get_opening_attributes(Client& client, FileState& file,
+                                                RequestScope scope);
+
 /// Makes sure that the inode is neither truncated nor freed without a recall to this node.
 Task<Status> hold_file(Client& client, FileState& file, RequestScope scope,
                        SizeSource size_source = SizeSource::kInode);

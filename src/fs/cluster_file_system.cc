@@ -42,13 +42,20 @@ class ClusterFileSystem final : public FileSystem {
       : client_(client), io_timeout_(io_timeout), required_lease_(required_lease) {}
 
   Task<Result<Attributes>> look_up(FileId directory, std::string name) override {
-    if (may_be_importing(client_, directory)) return look_up_or_import(directory, std::move(name));
-    return look_up_stored(directory, std::move(name));
+    return look_up_entry(directory, std::move(name), LookUpPurpose::kAttributes);
   }
 
   Task<Result<Attributes>> look_up_for_reading(FileId directory, std::string name) override {
-    if (may_be_importing(client_, directory)) return look_up_or_import(directory, std::move(name));
-    return look_up_stored(directory, std::move(name), /*requests_contents=*/true);
+    return look_up_entry(directory, std::move(name), LookUpPurpose::kReading);
+  }
+
+  Task<Result<Attributes>> look_up_for_opening(FileId directory, std::string name) override {
+    return look_up_entry(directory, std::move(name), LookUpPurpose::kOpening);
+  }
+
+  Task<Result<Attributes>> get_attributes_for_opening(FileId id) override {
+    CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    co_return co_await run_operation(get_opening_attributes, std::ref(*file));
   }
 
   Task<Result<Attributes>> get_attributes(FileId id) override {
@@ -167,7 +174,7 @@ class ClusterFileSystem final : public FileSystem {
     if (options.is_writable && client_.shards.is_store_read_only()) co_return Error{EROFS};
     const FileHandle handle = add_handle(std::move(file), options.is_writable);
     const Result<Attributes> attributes =
-        co_await translate_errors(handles_.at(handle)->open(options.truncates, make_limits()));
+        co_await translate_errors(handles_.at(handle)->open(options, make_limits()));
     if (attributes) co_return OpenedFile{handle, *attributes};
     std::ignore = co_await close_file(handle);
     co_return attributes.get_error();
@@ -276,10 +283,16 @@ class ClusterFileSystem final : public FileSystem {
                      [=, this] { return run_operation(attempt, arguments...); });
   }
 
+  Task<Result<Attributes>> look_up_entry(FileId directory, std::string name,
+                                         LookUpPurpose purpose) {
+    if (may_be_importing(client_, directory)) return look_up_or_import(directory, std::move(name));
+    return look_up_stored(directory, std::move(name), purpose);
+  }
+
   Task<Result<Attributes>> look_up_stored(FileId directory, std::string name,
-                                          bool requests_contents = false) {
+                                          LookUpPurpose purpose = LookUpPurpose::kAttributes) {
     return get_attributes_of(
-        run_operation(look_up_name, EntryName{directory, std::move(name)}, requests_contents));
+        run_operation(look_up_name, EntryName{directory, std::move(name)}, purpose));
   }
 
   /// Importing the one name is quick, but only the whole listing proves that it does not exist.
@@ -380,7 +393,8 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<OpenedFile>> open_existing(const EntryName& name, OpenOptions options) {
-    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await look_up(name.directory, name.name));
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await look_up_for_opening(name.directory, name.name));
     if (attributes.type == FileType::kSymlink) co_return Error{EEXIST};
     if (attributes.type == FileType::kRegular &&
         !is_access_granted(options.user, attributes, options.required_access)) {

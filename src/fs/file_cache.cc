@@ -50,6 +50,8 @@ FileCache::FileCache(const NodeContext& context)
         CO_RETURN_IF_ERROR(check_membership());
         co_return find_delegated_lock(query);
       });
+  context.endpoint.handle_calls<EndDeferral>(
+      [this](CallContext&, EndDeferral request) { return end_deferral(request.file); });
   context.endpoint.handle_calls<ReportHolds>([this](CallContext& call, ReportHolds request) {
     return report_holds(call.sender, request);
   });
@@ -223,7 +225,7 @@ void FileCache::end_hold(FileState& file) {
   file.hold = Hold::kNone;
   ++file.hold_serial;
   file.entry_shards = {};
-  if (file.activity) file.activity->is_writer = false;
+  if (file.activity) file.activity->suspend_writing();
 }
 
 void FileCache::take_back(FileId id, ShardId shard, bool ends_hold) {
@@ -287,6 +289,13 @@ Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
   }
   for (const FileId id : recall.files) co_await entry_leases_.wait_for_leases(recall.shard, id);
   co_return reply;
+}
+
+Task<Result<EndDeferral::Reply>> FileCache::end_deferral(FileId id) {
+  CO_RETURN_IF_ERROR(check_membership());
+  const FileRef file = get_file(id);
+  if (!is_bug_planted("collection_keeps_deferral")) file->get_activity().end_deferral();
+  co_return file->get_activity().unpublished;
 }
 
 Task<Result<ReportHolds::Reply>> FileCache::report_holds(NodeId primary, ReportHolds request) {

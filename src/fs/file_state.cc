@@ -19,7 +19,10 @@ Attributes FileState::get_attributes() const {
   Attributes attributes = inode.attributes;
   if (activity && activity->unpublished && activity->unpublished->generation == inode.generation) {
     attributes.size = std::max(attributes.size, activity->unpublished->end);
-    attributes.mtime_ns = attributes.ctime_ns = activity->unpublished->mtime_ns;
+    // A query collects a deferred flush, and the mtime may have been set since.
+    if (!activity->unpublished->is_deferred) {
+      attributes.mtime_ns = attributes.ctime_ns = activity->unpublished->mtime_ns;
+    }
   }
   // After an eviction the inode no longer counts this node's writable handles.
   if (activity && activity->writable_handle_count > 0 && !activity->is_writer &&

@@ -26,14 +26,26 @@ struct FileActivity {
   uint32_t mutation_count = 0;  ///< Writes to the file, or creates in the directory, in flight.
   bool is_writer = false;       ///< The node is registered and has not been drained since.
   bool is_changing_registration = false;
-  bool was_created_here = false;  ///< This node has received the reply to the file's create.
+  bool may_defer_flushes = false;  ///< See `PublishWrites::Reply`.
+  bool was_created_here = false;   ///< This node has received the reply to the file's create.
   /// A request to extend the local range has no reply yet. Writes need that of a later `AddWriter`.
   bool is_placement_unknown = false;
-  uint64_t written_end = 0;  ///< No write that this node has begun reaches beyond it.
+  uint64_t deferral_serial = 0;  ///< A change voids the permissions to defer that are in flight.
+  uint64_t written_end = 0;      ///< No write that this node has begun reaches beyond it.
   std::optional<WriteProgress> unpublished;
   std::vector<LockHolder> lock_holders;
   std::vector<ShardId> missing_entry_shards;  ///< For the next `AddEntryShard`.
   Condition changed;
+
+  void end_deferral() {
+    may_defer_flushes = false;
+    ++deferral_serial;
+  }
+
+  void suspend_writing() {
+    is_writer = false;
+    end_deferral();
+  }
 };
 
 /// What a node knows about one file.

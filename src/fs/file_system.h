@@ -24,6 +24,7 @@ struct OpenOptions {
   bool is_writable = false;
   bool truncates = false;     ///< O_TRUNC.
   bool is_exclusive = false;  ///< O_EXCL; for `create_file` only.
+  bool ignores_size = false;  ///< Attributes as of `get_attributes_for_opening` suffice.
   /// `create_file` opens an existing file only if its mode grants this access to `user`.
   int required_access = 0;
   uid_t user = 0;
@@ -66,6 +67,11 @@ class FileSystem {
 
   /// As `look_up`, for a caller that reads the file next: a small file's data comes with the reply.
   virtual Task<Result<Attributes>> look_up_for_reading(FileId directory, std::string name) = 0;
+
+  /// As `look_up` and `get_attributes`, but while this node has the file open for writing, the
+  /// size, times and version may lack other nodes' writes. Further opens then send no message.
+  virtual Task<Result<Attributes>> look_up_for_opening(FileId directory, std::string name) = 0;
+  virtual Task<Result<Attributes>> get_attributes_for_opening(FileId file) = 0;
 
   /// As `get_attributes`, with the annotation of the same state of the inode.
   virtual Task<Result<AnnotatedAttributes>> get_annotated_attributes(FileId file) = 0;

@@ -18,6 +18,12 @@ class ForwardingFileSystem : public FileSystem {
   Task<Result<Attributes>> look_up_for_reading(FileId directory, std::string name) override {
     return target_.look_up_for_reading(directory, std::move(name));
   }
+  Task<Result<Attributes>> look_up_for_opening(FileId directory, std::string name) override {
+    return target_.look_up_for_opening(directory, std::move(name));
+  }
+  Task<Result<Attributes>> get_attributes_for_opening(FileId file) override {
+    return target_.get_attributes_for_opening(file);
+  }
   Task<Result<AnnotatedAttributes>> get_annotated_attributes(FileId file) override {
     return target_.get_annotated_attributes(file);
   }

@@ -88,8 +88,9 @@ Task<Status> send_create(Client& client, const CreateEntry& request, RequestScop
 
 }  // namespace
 
-Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, bool requests_contents,
+Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUpPurpose purpose,
                                    RequestScope scope) {
+  const bool requests_contents = purpose == LookUpPurpose::kReading;
   FoundFile found{client.cache.find_name(name)};
   while (!found.file) {
     CO_RETURN_IF_ERROR(check_name(name.name));
@@ -100,7 +101,9 @@ Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, bool r
   }
   FileRef file = std::move(found.file);
   if (found.has_current_inode) co_return file;
-  const Result<Attributes> attributes = co_await get_current_attributes(client, *file, scope);
+  const auto get_attributes =
+      purpose == LookUpPurpose::kOpening ? get_opening_attributes : get_current_attributes;
+  const Result<Attributes> attributes = co_await get_attributes(client, *file, scope);
   // A freed inode means that the entry has changed since it was read.
   if (attributes.get_code() == ESTALE && !is_bug_planted("lookup_not_repeated")) {
     co_return Error{kConflict};
@@ -140,7 +143,7 @@ Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope) {
   CO_ASSIGN_OR_RETURN(const MutationGuard guard,
                       co_await begin_create(client, *directory, shard, scope));
   FileActivity& activity = file->get_activity();
-  activity.is_writer = false;
+  activity.suspend_writing();
   request.progress = activity.unpublished;
   client.cache.take_back(request.file, shard, false);
   request.released = client.cache.release_file(client.cache.find_name(request.name).get(), shard);

@@ -6,9 +6,11 @@
 
 namespace mayfly {
 
-/// Returns the file of `name`, whose attributes are then current. With `requests_contents`, the
-/// same reply may bring a small file's data into the block cache.
-Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, bool requests_contents,
+/// Selects among `FileSystem::look_up`, `look_up_for_reading` and `look_up_for_opening`.
+enum class LookUpPurpose : uint8_t { kAttributes, kReading, kOpening };
+
+/// Returns the file of `name`, whose attributes are then as current as `purpose` requires.
+Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUpPurpose purpose,
                                    RequestScope scope);
 
 /// Returns the new file. This node is a writer of a regular one, and must close it.

@@ -49,11 +49,11 @@ auto OpenFile::retry_with_locks(RetryLimits limits, Attempt attempt) {
   });
 }
 
-Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
+Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits) {
   bool has_truncated = false;
   is_opening_ = true;
   const auto attempt = [&](RequestScope scope) -> Task<Result<Attributes>> {
-    if (truncates && !has_truncated) {
+    if (options.truncates && !has_truncated) {
       CO_RETURN_IF_ERROR(co_await truncate_to_zero(client_, *file_, scope));
       has_truncated = true;
     }
@@ -63,7 +63,9 @@ Task<Result<Attributes>> OpenFile::open(bool truncates, RetryLimits limits) {
                                               : hold_file(client_, *file_, scope)));
     CO_RETURN_IF_ERROR(check_regular_file(file_->inode.attributes.type));
     is_opening_ = false;
-    co_return co_await get_current_attributes(client_, *file_, scope);
+    const auto get_attributes =
+        options.ignores_size ? get_opening_attributes : get_current_attributes;
+    co_return co_await get_attributes(client_, *file_, scope);
   };
   co_return co_await retry_operation(client_.node, limits, attempt);
 }
@@ -113,7 +115,7 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
 Task<Status> OpenFile::flush(RetryLimits limits) {
   record_flush(client_, *file_, handle_, LockKind::kFlock);
   return retry_operation(client_.node, limits, [this](RequestScope scope) {
-    return publish_writes(client_, *file_, scope);
+    return flush_writes(client_, *file_, scope);
   });
 }
 

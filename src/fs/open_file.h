@@ -12,7 +12,7 @@ class OpenFile {
   FileState& get_state() const { return *file_; }
 
   /// Registers the handle with the inode's primary, and returns the current attributes.
-  Task<Result<Attributes>> open(bool truncates, RetryLimits limits);
+  Task<Result<Attributes>> open(OpenOptions options, RetryLimits limits);
 
   // See the methods of `FileSystem`.
   Task<Result<ReadResult>> read(uint64_t offset, uint64_t length, RetryLimits limits);

@@ -19,6 +19,14 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
     return add_pending_writes(get_target().look_up_for_reading(directory, std::move(name)));
   }
 
+  Task<Result<Attributes>> look_up_for_opening(FileId directory, std::string name) override {
+    return add_pending_writes(get_target().look_up_for_opening(directory, std::move(name)));
+  }
+
+  Task<Result<Attributes>> get_attributes_for_opening(FileId file) override {
+    return call_after_writes(file, &FileSystem::get_attributes_for_opening, file);
+  }
+
   Task<Result<Attributes>> get_attributes(FileId file) override {
     return call_after_writes(file, &FileSystem::get_attributes, file);
   }

@@ -48,27 +48,46 @@ Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, R
   co_return {};
 }
 
-Task<Status> send_publish(Client& client, FileState& file, bool may_unregister,
-                          RequestScope scope) {
+enum class PublishMode : uint8_t { kImmediate, kFlush, kClose };
+
+Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, RequestScope scope) {
   FileActivity& activity = file.get_activity();
   PublishWrites request{file.get_id(), activity.unpublished};
-  if (may_unregister && activity.writable_handle_count == 0) {
+  if (mode == PublishMode::kClose && activity.writable_handle_count == 0) {
     // The registration may also be that of the file's creator, whose handle does not exist yet.
     if (!activity.was_created_here && client.cache.has_pending_create(file.get_shard())) {
       co_return Error{kConflict};
     }
     request.removes_writer = true;
-    activity.is_writer = false;
+    activity.suspend_writing();
     client.cache.take_back(file.get_id(), file.get_shard(), false);
     request.released = client.cache.release_file(&file, file.get_shard());
   } else if (!request.progress) {
     co_return {};
+  } else if (mode != PublishMode::kImmediate) {
+    if (activity.may_defer_flushes && client.cache.has_hold(file, Hold::kHeld)) {
+      activity.unpublished->is_deferred = true;
+    }
+    if (activity.unpublished->is_deferred) co_return {};
+    request.requests_deferral = activity.is_writer && activity.writable_handle_count > 1;
   }
-  CO_ASSIGN_OR_RETURN(InodeState state,
+  const uint64_t deferral_serial = activity.deferral_serial;
+  CO_ASSIGN_OR_RETURN(PublishWrites::Reply reply,
                       co_await client.shards.call(file.get_shard(), request, scope));
-  file.update_inode(std::move(state));
+  file.update_inode(std::move(reply.state));
+  if (reply.may_defer &&
+      (deferral_serial == activity.deferral_serial || is_bug_planted("overtaken_deferral_used"))) {
+    activity.may_defer_flushes = true;
+  }
   if (activity.unpublished == request.progress) activity.unpublished.reset();
   co_return {};
+}
+
+Task<Status> share_publish(Client& client, FileState& file, PublishMode mode, RequestScope scope) {
+  if (!file.activity || !file.activity->unpublished) co_return {};
+  co_return co_await client.coalescer.share_request(
+      RequestCoalescer::make_key<PublishWrites>(file.get_id(), encode(mode).bytes), scope.deadline,
+      [&] { return send_publish(client, file, mode, scope); });
 }
 
 void record_unpublished_write(FileActivity& activity, WriteProgress progress) {
@@ -164,7 +183,7 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
                                    std::optional<AppendReservation>& reservation,
                                    RequestScope scope) {
   file.get_activity().written_end = kMaxFileSize;  // The offset is not known yet.
-  CO_RETURN_IF_ERROR(co_await register_writer(client, file, {}, scope));
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, {file.get_id(), 0, 1}, scope));
   const MutationGuard guard(file);
   const uint64_t generation = file.inode.generation;
   if (!reservation || reservation->generation != generation) {
@@ -191,19 +210,26 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
 }
 
 Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope) {
-  if (!file.activity || !file.activity->unpublished) co_return {};
-  co_return co_await client.coalescer.share_request(
-      RequestCoalescer::make_key<PublishWrites>(file.get_id()), scope.deadline,
-      [&] { return send_publish(client, file, false, scope); });
+  return share_publish(client, file, PublishMode::kImmediate, scope);
+}
+
+Task<Status> flush_writes(Client& client, FileState& file, RequestScope scope) {
+  return share_publish(client, file, PublishMode::kFlush, scope);
 }
 
 Task<Status> unregister_writer(Client& client, FileState& file, RequestScope scope) {
   return change_registration(file.get_activity(), scope.deadline,
-                             send_publish(client, file, true, scope));
+                             send_publish(client, file, PublishMode::kClose, scope));
 }
 
 Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scope) {
   const auto send_request = [&]() -> Task<Status> {
+    if (has_shared_registration(client, file) && file.inode.chunk_limit == 0) {
+      record_unpublished_write(file.get_activity(),
+                               {.generation = file.inode.generation,
+                                .mtime_ns = client.node.executor.get_wall_time_ns()});
+      co_return {};
+    }
     CO_RETURN_IF_ERROR(co_await change_attributes(client, file, {.size = 0}, scope));
     co_return {};
   };

@@ -27,13 +27,17 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
 /// Publishes the size and mtime of the completed writes.
 Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope);
 
+/// As above, but the primary of a shared file may have agreed to collect them when it needs them.
+Task<Status> flush_writes(Client& client, FileState& file, RequestScope scope);
+
 /// As above, and ends the registration unless a writable handle is open.
 Task<Status> unregister_writer(Client& client, FileState& file, RequestScope scope);
 
 Task<Result<Attributes>> change_attributes(Client& client, FileState& file,
                                            const AttributeChange& change, RequestScope scope);
 
-/// Implements O_TRUNC. The concurrent calls of a node share their requests.
+/// Implements O_TRUNC. The concurrent calls of a node share their requests, and a writer of a
+/// shared file that is still empty after a truncate needs none.
 Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scope);
 
 }  // namespace mayfly

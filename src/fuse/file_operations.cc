@@ -40,12 +40,14 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
 }
 
 Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, int flags) {
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await resolver_.get_attributes(caller, file));
   if (!resolver_.is_reopening(caller, file)) {
-    CO_RETURN_IF_ERROR(check_permission(caller, attributes, get_required_access(flags)));
+    CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, file, get_required_access(flags)));
   }
-  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
-                      co_await file_system_.open_file(file, make_open_options(flags)));
+  OpenOptions options = make_open_options(flags);
+  // The kernel uses its size for reading, and for the descriptor's offset after an append.
+  options.ignores_size =
+      (flags & (O_ACCMODE | O_APPEND)) == O_WRONLY && !page_cache_.has_readers(file);
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await file_system_.open_file(file, options));
   co_return co_await register_file(opened, flags);
 }
 

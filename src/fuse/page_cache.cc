@@ -69,11 +69,15 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes) {
       .validated = attributes,
       .size = attributes.size,
       .outdated_serial = ++serial_};
-  CachedFile& cached = files_.try_emplace(file.id, initial).first->second;
+  const auto [position, is_new] = files_.try_emplace(file.id, initial);
+  CachedFile& cached = position->second;
+  // A lookup does not ask for the size of a file that this node writes.
+  const bool may_be_too_short =
+      looked_up_file == file.id ? looked_up_size < attributes.size : attributes.has_several_writers;
   // A writer can change pages without changing the version. And the file may have grown since the
   // kernel's lookup, which writes could hide from it.
-  if (cached.read_write_count == 0 &&
-      (file.is_writable || (cached.has_pages && cached.validated.has_writer))) {
+  if (cached.read_write_count == 0 && (file.is_writable || (is_new && may_be_too_short) ||
+                                       (cached.has_pages && cached.validated.has_writer))) {
     mark_outdated(file.id);
   }
   cached.open_serial = ++serial_;
@@ -83,7 +87,7 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes) {
     ++cached.read_only_count;
     if (!std::exchange(is_polling_, true)) executor_.spawn(poll_read_only_files());
   }
-  if (file.is_writable && cached.read_write_count == 0) co_return {};
+  if (file.is_writable && cached.read_write_count == 0 && !may_be_too_short) co_return {};
   co_return co_await revalidate_pages(attributes);
 }
 
@@ -108,6 +112,12 @@ Task<> PageCache::drop_closed_file(FileId file) {
 bool PageCache::is_file_open(FileId file) const {
   const auto cached = files_.find(file);
   return cached != files_.end() && cached->second.open_count > 0;
+}
+
+bool PageCache::has_readers(FileId file) const {
+  const auto cached = files_.find(file);
+  return cached != files_.end() &&
+         cached->second.read_only_count + cached->second.read_write_count > 0;
 }
 
 Task<Result<ReadResult>> PageCache::read_pages(KernelFile file, uint64_t offset, uint64_t length) {

@@ -65,6 +65,9 @@ class PageCache {
 
   bool has_pages(FileId file) const { return files_.at(file).has_pages; }
 
+  /// Returns whether a descriptor that can read `file` is open.
+  bool has_readers(FileId file) const;
+
   /// Makes the kernel drop its pages in `range` of an open file.
   Task<Status> drop_pages(FileRange range);
 

@@ -7,7 +7,7 @@ namespace mayfly {
 Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, std::string name) {
   const bool should_pin = retries_.contains(caller.thread);
   while (true) {
-    Result<Attributes> attributes = co_await file_system_.look_up(directory, name);
+    Result<Attributes> attributes = co_await file_system_.look_up_for_opening(directory, name);
     if (!attributes || !should_pin) co_return attributes;
     Result<PinnedInode> pinned = co_await pin_inode(*attributes);
     if (pinned.get_code() == ESTALE) continue;
@@ -18,7 +18,12 @@ Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, 
 }
 
 Task<Result<Attributes>> PathResolver::get_attributes(Caller caller, FileId file) {
-  Result<Attributes> attributes = co_await file_system_.get_attributes(file);
+  return use_pin_if_freed(caller, file, file_system_.get_attributes(file));
+}
+
+Task<Result<Attributes>> PathResolver::use_pin_if_freed(Caller caller, FileId file,
+                                                        Task<Result<Attributes>> query) {
+  Result<Attributes> attributes = co_await query;
   const PinnedInode* pinned = find_pinned_inode(caller, file);
   if (pinned && attributes.get_code() == ESTALE) co_return pinned->attributes;
   co_return attributes;
@@ -42,7 +47,9 @@ bool PathResolver::is_reopening(Caller caller, FileId file) const {
 }
 
 Task<Status> PathResolver::check_access(Caller caller, FileId file, int access) {
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(caller, file));
+  CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await use_pin_if_freed(caller, file, file_system_.get_attributes_for_opening(file)));
   co_return check_permission(caller, attributes, access);
 }
 

@@ -24,6 +24,7 @@ class PathResolver {
   PathResolver(Executor& executor, FileSystem& file_system)
       : executor_(executor), file_system_(file_system) {}
 
+  /// The size may be old, since the kernel asks again for `stat`, and `PageCache` corrects an open.
   Task<Result<Attributes>> look_up(Caller caller, FileId directory, std::string name);
   Task<Result<Attributes>> get_attributes(Caller caller, FileId file);
   Task<Result<std::string>> read_symlink(Caller caller, FileId file);
@@ -58,6 +59,8 @@ class PathResolver {
     PinnedInode pinned;
   };
 
+  Task<Result<Attributes>> use_pin_if_freed(Caller caller, FileId file,
+                                            Task<Result<Attributes>> query);
   Task<Result<PinnedInode>> pin_inode(Attributes attributes);
   Task<> close_handle(FileHandle handle);
   void record_retry(Caller caller, PinnedInode pinned);

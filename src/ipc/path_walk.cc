@@ -45,9 +45,7 @@ Task<Status> PathWalk::walk_components(bool stops_at_parent, bool follows_symlin
       ancestry_.pop_back();
       continue;
     }
-    const auto look_up =
-        requests_contents_ ? &FileSystem::look_up_for_reading : &FileSystem::look_up;
-    CO_ASSIGN_OR_RETURN(const Attributes file, co_await (context_.file_system.*look_up)(
+    CO_ASSIGN_OR_RETURN(const Attributes file, co_await (context_.file_system.*look_up_)(
                                                    ancestry_.back().id, std::string(name)));
     context_.cache.export_file(file.id);
     if (file.type == FileType::kSymlink && (follows_symlink || !remaining_.empty())) {

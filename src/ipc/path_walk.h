@@ -23,8 +23,9 @@ class PathWalk {
   /// Returns the file that the path names. With `follows_symlink`, that is never a symlink.
   Task<Result<Attributes>> resolve_file(bool follows_symlink);
 
-  /// Announces that the caller reads the file next. See `FileSystem::look_up_for_reading`.
-  void request_contents() { requests_contents_ = true; }
+  /// Selects a variant of `FileSystem::look_up` for what the caller does next.
+  using LookUpMethod = decltype(&FileSystem::look_up);
+  void set_look_up_method(LookUpMethod method) { look_up_ = method; }
 
   /// Returns the last component and its directory, which the user may change. `resolve_file` may
   /// be called afterwards.
@@ -42,7 +43,7 @@ class PathWalk {
   std::string_view remaining_ = path_;
   absl::InlinedVector<Attributes, 4> ancestry_;  ///< From the start to the current file.
   int symlink_count_ = 0;
-  bool requests_contents_ = false;
+  LookUpMethod look_up_ = &FileSystem::look_up;
 };
 
 }  // namespace mayfly::ipc

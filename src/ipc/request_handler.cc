@@ -129,10 +129,15 @@ Task<Result<OpenedFile>> RequestHandler::create_new_file(const Request& request,
 
 Task<Result<OpenedFile>> RequestHandler::open_existing_file(const Request& request,
                                                             PathWalk& walk) {
-  if (request.operation == Operation::kOpenForPin) walk.request_contents();
+  // The client asks for the size whenever it needs it.
+  OpenOptions options = make_open_options(request.flags);
+  options.ignores_size = options.is_writable;
+  if (options.ignores_size) walk.set_look_up_method(&FileSystem::look_up_for_opening);
+  if (request.operation == Operation::kOpenForPin) {
+    walk.set_look_up_method(&FileSystem::look_up_for_reading);
+  }
   CO_ASSIGN_OR_RETURN(const Attributes file,
                       co_await walk.resolve_file(!has_flag(request, O_NOFOLLOW)));
-  const OpenOptions options = make_open_options(request.flags);
   // Only the kernel's own truncate discards dirty pages and faults accesses past the new end.
   if (file.type != FileType::kRegular ||
       (options.truncates && context_.kernel_files.is_file_open(file.id))) {

@@ -106,9 +106,9 @@ Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp
       grant.contents = co_await read_small_file(operation.shard, inode.state);
     grant.inode = inode;
   }
-  grant.is_delegated =
-      !operation.attempt.is_read_only() &&
-      operation.shard.get_holders().add_holder(grant.file, operation.get_request_id(), true, false);
+  grant.is_delegated = !operation.attempt.is_read_only() &&
+                       operation.shard.get_holders().add_holder(
+                           grant.file, operation.get_request_id(), true, Hold::kHeld);
   co_return grant;
 }
 
@@ -135,7 +135,7 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const Create
   CO_ASSIGN_OR_RETURN(InodeGrant grant,
                       operation.attempt.submit_with_reply(
                           std::move(mutation), InodeGrant{make_inode_state(file, inode)}));
-  if (shard.get_holders().add_holder(file, operation.get_request_id(), true, true)) {
+  if (shard.get_holders().add_holder(file, operation.get_request_id(), true, Hold::kDelegated)) {
     grant.hold = Hold::kDelegated;
   }
   co_return grant;

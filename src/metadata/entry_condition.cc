@@ -1,13 +1,13 @@
 #include "metadata/entry_condition.h"
 
-#include "metadata/inodes.h"
+#include "metadata/writers.h"
 
 namespace mayfly {
 namespace {
 
 Task<Result<int64_t>> read_ctime(MetadataShard& shard, FileId file) {
   if (shard.has_inode_of(file)) {
-    CO_ASSIGN_OR_RETURN(const Inode inode, co_await recover_inode(shard, file));
+    CO_ASSIGN_OR_RETURN(const Inode inode, co_await collect_flushes(shard, file));
     co_return inode.ctime_ns;
   }
   const ShardId inode_shard = get_inode_shard(file);

@@ -41,7 +41,7 @@ Task<> HolderTable::recover_holders() {
     const LeasedNode member{members[index], context_.get_view().get_lease_id(members[index])};
     CO_ASSIGN_OR_RETURN(const auto files, co_await call_holder(member, request));
     for (const FileId file : files) {
-      if (add_holder(file, {member.node, member.lease}, false, false)) {
+      if (add_holder(file, {member.node, member.lease}, false, Hold::kHeld)) {
         Row& row = rows_.at({file, member.node});
         row.is_recovered = row.may_have_locks = true;
       }
@@ -59,8 +59,7 @@ Task<Status> HolderTable::wait_for_recovery() {
   co_return shard_->is_deposed() ? Status(Error{kNotServing}) : Status();
 }
 
-bool HolderTable::add_holder(FileId file, const RequestId& request, bool has_name,
-                             bool has_attributes) {
+bool HolderTable::add_holder(FileId file, const RequestId& request, bool has_name, Hold hold) {
   if (!context_.is_lease_current(request.node, request.lease)) return false;
   // Only a new row starts a shrink, which could otherwise recall every retry of this very grant.
   if (node_total_ * kBudgetBytesPerRow > context_.budget.metadata_cache_bytes && !is_shrinking_ &&
@@ -70,9 +69,11 @@ bool HolderTable::add_holder(FileId file, const RequestId& request, bool has_nam
   const auto [position, is_new] = rows_.try_emplace({file, request.node});
   node_total_ += is_new ? 1 : 0;
   Row& row = position->second;
-  row = {std::max(row.added_by, request.get_order()), row.has_name || has_name,
-         row.has_attributes || has_attributes, row.is_recovered,
-         row.may_have_locks || has_attributes};
+  row.added_by = std::max(row.added_by, request.get_order());
+  row.has_name |= has_name;
+  row.has_attributes |= hold == Hold::kDelegated;
+  row.may_have_locks |= hold == Hold::kDelegated;
+  row.has_shared_hold |= hold == Hold::kShared;
   return true;
 }
 
@@ -95,8 +96,9 @@ std::vector<LeasedNode> HolderTable::select_holders(FileId file, RecallScope sco
   for (auto next = rows_.lower_bound({file, {}}); next != rows_.end(); ++next) {
     const auto& [key, row] = *next;
     if (key.first != file) break;
-    if (scope == RecallScope::kAll ||
-        (scope == RecallScope::kName ? row.has_name : row.has_attributes)) {
+    if (scope == RecallScope::kAll || (scope == RecallScope::kName && row.has_name) ||
+        (scope == RecallScope::kAttributes && row.has_attributes) ||
+        (scope == RecallScope::kSharedHold && row.has_shared_hold)) {
       holders.push_back({key.second, row.added_by.first});
     }
   }
@@ -132,6 +134,18 @@ Task<Result<std::vector<LeasedNode>>> HolderTable::drain_file(FileId file,
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(nodes.size(), kCallConcurrency, drain_node));
   co_return active_writers;
+}
+
+Task<Result<std::vector<EndDeferral::Reply>>> HolderTable::end_deferrals(
+    FileId file, std::vector<LeasedNode> writers) {
+  const EndDeferral request{file};
+  std::vector<EndDeferral::Reply> replies(writers.size());
+  const auto ask_writer = [&](size_t index) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(replies[index], co_await call_holder(writers[index], request));
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(writers.size(), kCallConcurrency, ask_writer));
+  co_return replies;
 }
 
 Task<Result<std::optional<SetLock::Conflict>>> HolderTable::find_delegated_lock(
@@ -173,7 +187,7 @@ Task<Result<Recall::Reply>> HolderTable::send_recall(LeasedNode holder, Recall r
     const auto row = rows_.find({file, holder.node});
     if (row == rows_.end() || row->second.added_by > latest_grant) continue;
     if (std::ranges::count(reply.files_in_use, file) > 0) {
-      row->second.has_name = row->second.has_attributes = false;
+      row->second.has_name = row->second.has_attributes = row->second.has_shared_hold = false;
     } else {
       rows_.erase(row);
       --node_total_;

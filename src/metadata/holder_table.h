@@ -11,6 +11,7 @@ namespace mayfly {
 enum class RecallScope : uint8_t {
   kName,        ///< Those that cache the file's entry.
   kAttributes,  ///< Those that cache its attributes.
+  kSharedHold,  ///< Those that have `Hold::kShared`.
   kAll,
 };
 
@@ -28,7 +29,7 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
   Task<> recover_holders();
 
   /// Records the sender of `request`. Returns false if its lease id has ended.
-  bool add_holder(FileId file, const RequestId& request, bool has_name, bool has_attributes);
+  bool add_holder(FileId file, const RequestId& request, bool has_name, Hold hold);
 
   /// Removes the sender of `request`, unless a later request may have added it.
   void remove_holder(FileId file, const RequestId& request);
@@ -43,6 +44,10 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
   /// that may still have the file open for writing.
   Task<Result<std::vector<LeasedNode>>> drain_file(FileId file, std::vector<LeasedNode> writers);
 
+  /// Returns the reply of each of `writers`.
+  Task<Result<std::vector<EndDeferral::Reply>>> end_deferrals(FileId file,
+                                                              std::vector<LeasedNode> writers);
+
   /// Ends the delegations of `request.file`, apart from that of `sender`, and returns a lock that a
   /// node has granted under one. The caller must keep new holders out meanwhile.
   Task<Result<std::optional<SetLock::Conflict>>> find_delegated_lock(NodeId sender,
@@ -55,6 +60,7 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
     bool has_attributes = false;
     bool is_recovered = false;    ///< The request that added it in an earlier term is unknown.
     bool may_have_locks = false;  ///< The node has had a delegation since it last reported none.
+    bool has_shared_hold = false;
   };
   using Rows = absl::btree_map<std::pair<FileId, NodeId>, Row>;
 

@@ -104,20 +104,20 @@ Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file) {
 
 Hold grant_hold(MetadataOperation operation, FileId file, const Inode& inode) {
   const bool is_delegated =
+      inode.deferring_writers.empty() &&
       std::ranges::all_of(inode.writers,
                           [&](LeasedNode writer) { return writer == operation.get_sender(); }) &&
       (inode.type != FileType::kRegular || !is_locked_by_other_node(operation, file));
+  const Hold hold = is_delegated ? Hold::kDelegated : Hold::kShared;
   HolderTable& holders = operation.shard.get_holders();
-  if (!holders.add_holder(file, operation.get_request_id(), false, is_delegated))
-    return Hold::kNone;
-  return is_delegated ? Hold::kDelegated : Hold::kHeld;
+  return holders.add_holder(file, operation.get_request_id(), false, hold) ? hold : Hold::kNone;
 }
 
 Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file) {
   if (operation.attempt.is_read_only()) {
     co_return co_await read_inode_as_survivor(operation.shard, file);
   }
-  CO_ASSIGN_OR_RETURN(const Inode inode, co_await recover_inode(operation.shard, file));
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await collect_flushes(operation.shard, file));
   InodeGrant grant{make_inode_state(file, inode), grant_hold(operation, file, inode)};
   // An import writes in later epochs without recalling this grant.
   if (inode.is_importing && !is_bug_planted("importing_grant_reads_backups")) co_return grant;
@@ -145,7 +145,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   const auto& [file, change] = request;
   CO_ASSIGN_OR_RETURN(const Inode on_arrival, shard.load_inode(file));
   const FileLatch latch = co_await shard.latch_file(file);
-  CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await collect_flushes(shard, file));
   if (change.size) CO_RETURN_IF_ERROR(check_regular_file(inode.type));
   if (change.size > kMaxFileSize) co_return Error{EFBIG};
   if (change.annotation && inode.type != FileType::kDirectory) co_return Error{ENOTDIR};
@@ -158,6 +158,9 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
     CO_RETURN_IF_ERROR(co_await shard.get_holders().drain_file(file, inode.writers));
   } else {
     CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kAttributes));
+    if (change.mode && !is_bug_planted("chmod_keeps_shared_holds")) {
+      CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kSharedHold));
+    }
   }
   if (change.size && inode.is_importing) co_await shard.get_imports().drain_steps(file);
 

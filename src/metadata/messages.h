@@ -35,6 +35,7 @@ struct InodeState {
 enum class Hold : uint8_t {
   kNone,
   kHeld,       ///< The primary sends a `Recall` before it truncates or frees the inode.
+  kShared,     ///< It also does so before it changes the mode or raises a chunk limit of 0.
   kDelegated,  ///< It does so before any change, apart from those of this node's own writes.
 };
 
@@ -179,17 +180,22 @@ struct WriteProgress {
   uint64_t generation = 0;
   uint64_t end = 0;
   int64_t mtime_ns = 0;
+  bool is_deferred = false;  ///< It was flushed without a message, and may have been collected.
 
   friend bool operator==(const WriteProgress&, const WriteProgress&) = default;
 };
 
 struct PublishWrites {
   MAYFLY_SHARD_REQUEST("metadata.publish_writes", kMetadata, kMutate);
-  using Reply = InodeState;
+  struct Reply {
+    InodeState state;
+    bool may_defer = false;  ///< The sender's flushes need no message until `EndDeferral`.
+  };
 
   FileId file;
   std::optional<WriteProgress> progress;
   bool removes_writer = false;
+  bool requests_deferral = false;
   FileId released;
 };
 
@@ -282,6 +288,15 @@ struct Recall {
   /// The node also completes its writes to the files, and its creates in them, and starts no
   /// others without a new `AddWriter` or `AddEntryShard`.
   bool drains = false;
+};
+
+/// Makes a node publish its later flushes of `file`, and returns its unpublished writes.
+struct EndDeferral {
+  static constexpr std::string_view kName = "metadata.end_deferral";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = std::optional<WriteProgress>;
+
+  FileId file;
 };
 
 /// A new primary asks which files of `shard` a node has in use. The node adopts `epoch` first,

@@ -90,6 +90,8 @@ struct Inode {
   /// Until this is set, only the creator has written, and it may extend `local_range`.
   bool is_placement_final = false;
   std::vector<LeasedNode> writers;
+  /// The writers that may have completed flushes without a message. See `collect_flushes`.
+  std::vector<LeasedNode> deferring_writers;
   uint32_t registration_count = 0;  ///< See `Attributes`.
 
   // Directories.

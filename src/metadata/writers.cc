@@ -9,6 +9,9 @@
 namespace mayfly {
 namespace {
 
+/// With fewer, the flushes do not load the primary, and a sole survivor would miss a new version.
+constexpr size_t kMinWritersForDeferral = 3;
+
 bool contains_node(std::span<const LeasedNode> nodes, LeasedNode node) {
   return std::ranges::count(nodes, node) > 0;
 }
@@ -19,6 +22,38 @@ bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
   const bool is_first_write = chunk_count > 0 && std::exchange(inode.is_unwritten, false);
   if (chunk_count <= inode.chunk_limit) return is_first_write;
   inode.chunk_limit = 2 * chunk_count;
+  return true;
+}
+
+bool is_evicted(const MetadataShard& shard, LeasedNode writer) {
+  return !shard.get_context().is_lease_current(writer.node, writer.lease);
+}
+
+/// See `apply_write_progress`.
+bool apply_progress_of(LeasedNode writer, Inode& inode, const WriteProgress& progress) {
+  if (!contains_node(inode.writers, writer)) return false;
+  if (progress.generation != inode.generation && !is_bug_planted("old_generation_published")) {
+    return false;
+  }
+  // It has been collected, and the mtime may have been set since.
+  if (progress.is_deferred && !contains_node(inode.deferring_writers, writer)) return true;
+  inode.size = std::max(inode.size, progress.end);
+  // A deferred flush arrives after later ones of other nodes.
+  inode.mtime_ns = inode.ctime_ns =
+      progress.is_deferred ? std::max(progress.mtime_ns, inode.ctime_ns + 1) : progress.mtime_ns;
+  return true;
+}
+
+/// Adds the sender to the deferring writers, unless a collection is likely.
+bool grant_deferral(MetadataOperation operation, FileId file, Inode& inode) {
+  // The latch's owner may be collecting, and each append would have to.
+  if (inode.writers.size() < kMinWritersForDeferral || inode.append_end > 0 ||
+      !operation.shard.try_latch_file(file)) {
+    return false;
+  }
+  if (!contains_node(inode.deferring_writers, operation.get_sender())) {
+    inode.deferring_writers.push_back(operation.get_sender());
+  }
   return true;
 }
 
@@ -61,6 +96,7 @@ Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
   if (std::erase_if(inode.writers, is_removed) > 0) {
     inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
   }
+  if (std::erase_if(inode.deferring_writers, is_removed) > 0) inode.mtime_ns = inode.ctime_ns;
   Mutation mutation;
   put_inode(mutation, file, inode);
   co_return shard.get_primary().submit_mutation(std::move(mutation));
@@ -77,6 +113,11 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
       co_await shard.get_holders().recall_file(file, RecallScope::kAttributes, sender.node));
   CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
   CO_RETURN_IF_ERROR(check_regular_file(inode.type));
+  if (inode.is_unwritten && request.chunk_count > 0 &&
+      !is_bug_planted("first_write_keeps_shared_holds")) {
+    CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kSharedHold));
+    CO_ASSIGN_OR_RETURN(inode, co_await recover_inode(shard, file));
+  }
 
   const bool is_new = !contains_node(inode.writers, sender);
   if (is_new) {
@@ -97,34 +138,39 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
   co_return InodeGrant{make_inode_state(file, inode), grant_hold(operation, file, inode)};
 }
 
-Task<Result<InodeState>> serve_request(MetadataOperation operation, const PublishWrites& request) {
+Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
+                                                 const PublishWrites& request) {
   operation.shard.get_holders().remove_holder(request.released, operation.get_request_id());
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
   if (!contains_node(inode.writers, operation.get_sender())) {
     // The sender wrote under an earlier lease id, so the size comes from the chunks.
     const FileLatch latch = co_await operation.shard.latch_file(request.file);
     CO_ASSIGN_OR_RETURN(inode, co_await recover_inode(operation.shard, request.file));
-    co_return make_inode_state(request.file, inode);
+    co_return PublishWrites::Reply{make_inode_state(request.file, inode)};
   }
   if (request.progress) apply_write_progress(operation, inode, *request.progress);
-  if (request.removes_writer) std::erase(inode.writers, operation.get_sender());
+  const bool may_defer =
+      request.requests_deferral && grant_deferral(operation, request.file, inode);
+  if (request.removes_writer) {
+    std::erase(inode.writers, operation.get_sender());
+    std::erase(inode.deferring_writers, operation.get_sender());
+  }
   Mutation mutation;
   put_inode(mutation, request.file, inode);
-  co_return operation.attempt.submit_with_reply(std::move(mutation),
-                                                make_inode_state(request.file, inode));
+  co_return operation.attempt.submit_with_reply(
+      std::move(mutation), PublishWrites::Reply{make_inode_state(request.file, inode), may_defer});
 }
 
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request) {
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
-  const auto is_evicted = [&](LeasedNode writer) {
-    return !operation.shard.get_context().is_lease_current(writer.node, writer.lease);
-  };
-  if (std::ranges::any_of(inode.writers, is_evicted)) {
+  if (!inode.deferring_writers.empty() ||
+      std::ranges::any_of(inode.writers, std::bind_front(is_evicted, std::cref(operation.shard)))) {
     // The size lacks acknowledged writes. The latch's owner may be draining this very append.
     const std::optional<FileLatch> latch = operation.shard.try_latch_file(request.file);
     if (!latch) co_return Error{kConflict};
-    CO_RETURN_IF_ERROR(co_await remove_evicted_writers(operation.shard, request.file, inode));
+    CO_ASSIGN_OR_RETURN(inode, co_await collect_flushes(operation.shard, request.file));
   }
+  if (inode.is_unwritten) co_return Error{kConflict};  // Only `AddWriter` recalls the shared holds.
   const uint64_t offset = std::max({inode.size, inode.append_end, request.minimum_offset});
   if (offset > kMaxFileSize || request.length > kMaxFileSize - offset) co_return Error{EFBIG};
   inode.append_end = offset + request.length;
@@ -146,21 +192,33 @@ Task<Status> serve_request(MetadataOperation operation, const CancelAppend& requ
 
 bool apply_write_progress(MetadataOperation operation, Inode& inode,
                           const WriteProgress& progress) {
-  if (!contains_node(inode.writers, operation.get_sender())) return false;
-  if (progress.generation != inode.generation && !is_bug_planted("old_generation_published")) {
-    return false;
+  return apply_progress_of(operation.get_sender(), inode, progress);
+}
+
+Task<Result<Inode>> collect_flushes(MetadataShard& shard, FileId file) {
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
+  if (inode.deferring_writers.empty() || is_bug_planted("flushes_not_collected")) co_return inode;
+  const std::vector<LeasedNode> writers = inode.deferring_writers;
+  CO_ASSIGN_OR_RETURN(const auto unpublished,
+                      co_await shard.get_holders().end_deferrals(file, writers));
+  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
+  for (size_t index = 0; index < writers.size(); ++index) {
+    if (unpublished[index]) apply_progress_of(writers[index], inode, *unpublished[index]);
   }
-  inode.size = std::max(inode.size, progress.end);
-  inode.mtime_ns = inode.ctime_ns = progress.mtime_ns;
-  return true;
+  // An evicted writer may not have answered. It stays until its size is rebuilt from the chunks.
+  std::erase_if(inode.deferring_writers,
+                [&](LeasedNode writer) { return !is_evicted(shard, writer); });
+  Mutation mutation;
+  put_inode(mutation, file, inode);
+  CO_RETURN_IF_ERROR(shard.get_primary().submit_mutation(std::move(mutation)));
+  CO_RETURN_IF_ERROR(co_await remove_evicted_writers(shard, file, inode));
+  co_return inode;
 }
 
 Task<Status> remove_evicted_writers(MetadataShard& shard, FileId file, Inode& inode) {
   while (true) {
-    std::vector<LeasedNode> members;
-    std::ranges::copy_if(inode.writers, std::back_inserter(members), [&](LeasedNode writer) {
-      return shard.get_context().is_lease_current(writer.node, writer.lease);
-    });
+    std::vector<LeasedNode> members = inode.writers;
+    std::erase_if(members, std::bind_front(is_evicted, std::cref(shard)));
     if (members.size() == inode.writers.size()) co_return {};
     CO_RETURN_IF_ERROR(co_await rebuild_size(shard, file, inode, members));
   }

@@ -8,13 +8,19 @@
 namespace mayfly {
 
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWriter& request);
-Task<Result<InodeState>> serve_request(MetadataOperation operation, const PublishWrites& request);
+Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
+                                                 const PublishWrites& request);
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request);
 Task<Status> serve_request(MetadataOperation operation, const CancelAppend& request);
 
 /// Returns false, and changes nothing, if the sender is no writer or `progress` predates a
 /// truncate.
 bool apply_write_progress(MetadataOperation operation, Inode& inode, const WriteProgress& progress);
+
+/// As `recover_inode`, but the result covers every completed flush. The many processes of a node
+/// that write a shared file flush it without a message, once the node is among the inode's
+/// `deferring_writers`. Whoever needs the size or the times first asks those nodes.
+Task<Result<Inode>> collect_flushes(MetadataShard& shard, FileId file);
 
 /// These remove registrations and rebuild the size: the first those of evicted nodes, the second
 /// those of nodes that no longer have the file open. The caller holds the latch of `file`.

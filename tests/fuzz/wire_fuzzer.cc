@@ -21,9 +21,9 @@ using MessageTypes = boost::mp11::mp_list<
     Backfill, ExportChanges, CheckRepairSpace, ReadBackup, ReadFallback, OfferBackup, RecallGrant,
     SealMigration, CancelRequest, LookUp, CreateEntry, RemoveEntry, RenameEntry, ListEntries,
     GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend,
-    CancelAppend, WriteData, ReadData, Recall, ReportHolds, SetLock, GetDataEnd, TrimData, DropLink,
-    CheckEmpty, FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted, SetParent, ForgetRename,
-    CreateUnnamedFile, CreateWholeFile, LinkFile>;
+    CancelAppend, WriteData, ReadData, Recall, EndDeferral, ReportHolds, SetLock, GetDataEnd,
+    TrimData, DropLink, CheckEmpty, FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted,
+    SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

@@ -53,11 +53,14 @@ Task<Status> Recorder::call_file_system(Operation& operation) {
   const FileId directory = operation.entry.directory;
   const std::string name{operation.entry.name};
   const FileId file = operation.file;
-  const OpenOptions options{operation.is_writable, operation.truncates, operation.is_exclusive};
+  const OpenOptions options{operation.is_writable, operation.truncates, operation.is_exclusive,
+                            operation.ignores_size};
   const auto store = std::bind_front(store_attributes, std::ref(operation));
   switch (operation.kind) {
     case kLookUp:
-      // FUSE uses the first method, and the preload library's `open` the second.
+      if (operation.ignores_size)
+        co_return store(co_await files.look_up_for_opening(directory, name));
+      // The preload library uses the first method for `stat`, and the second for `open`.
       if (operation.start.tick % 4 < 2) co_return store(co_await files.look_up(directory, name));
       co_return store(co_await files.look_up_for_reading(directory, name));
     case kCreate:

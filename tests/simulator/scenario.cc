@@ -63,6 +63,23 @@ void draw_workload(Simulation& simulation, Scenario& scenario) {
   add_weighted_subset(simulation, simulation.draw_element({0.3, 0.5, 0.8}), scenario.actions);
 }
 
+/// Flushes are deferred only while several nodes each have several writable handles of a file.
+void draw_shared_file(Simulation& simulation, Scenario& scenario) {
+  scenario.shares_one_file = scenario.cluster.node_count >= 3 && simulation.draw_bool(0.12);
+  if (!scenario.shares_one_file) return;
+  scenario.name_count = 1;
+  scenario.file_span = 4 * scenario.cluster.chunk_size;
+  scenario.actions = {Action::kStat, Action::kRead, Action::kCreate, Action::kCreateTruncating};
+  for (const Action action :
+       {Action::kCreate, Action::kCreateTruncating, Action::kWrite, Action::kFlush}) {
+    scenario.actions.insert(scenario.actions.end(), simulation.draw_element({1, 4, 12}), action);
+  }
+  for (const Action action : {Action::kLookUp, Action::kChmod, Action::kTruncate, Action::kAppend,
+                              Action::kClose, Action::kLockedUpdate, Action::kUnlink}) {
+    if (simulation.draw_bool(0.3)) scenario.actions.push_back(action);
+  }
+}
+
 }  // namespace
 
 std::string Scenario::to_string() const {
@@ -77,6 +94,7 @@ std::string Scenario::to_string() const {
 Scenario draw_scenario(Simulation& simulation) {
   Scenario scenario{.cluster = draw_cluster_options(simulation)};
   draw_workload(simulation, scenario);
+  draw_shared_file(simulation, scenario);
   draw_storage(simulation, scenario);
   add_weighted_subset(simulation, 0.5, scenario.faults);
   scenario.fault_count = scenario.faults.empty() ? 0 : simulation.draw_between(0, 10);

@@ -52,6 +52,7 @@ struct Scenario {
   ClusterOptions cluster;
   bool is_space_limited = false;
   bool has_only_large_writes = false;
+  bool shares_one_file = false;  ///< All clients write one checkpoint, and seldom ask for its size.
 
   uint32_t clients_per_node = 0;
   uint32_t name_count = 0;

@@ -87,6 +87,9 @@ class Workload::Client {
     if (request.is_on_entry() && workload_.io_error_count_ >= kMaxIoErrorCount) {
       request = {.kind = Kind::kLookUp, .entry = request.entry};
     }
+    if (request.is_writable || request.kind == Kind::kLookUp) {
+      request.ignores_size = random_.draw_bool(scenario_.shares_one_file ? 0.8 : 0.2);
+    }
     if (request.opener) request.held_lock = held_locks_[request.opener];
     const Operation* operation = co_await recorder_.execute_operation(std::move(request));
     if (operation->kind >= Kind::kLock) {

@@ -15,7 +15,9 @@ struct SizeRange {
 /// Returns the file sizes that are consistent with the result of `operation`.
 std::optional<SizeRange> get_observed_size(const Operation& operation) {
   if (!operation.has_succeeded()) return std::nullopt;
-  if (operation.attributes) return {{operation.attributes->size, operation.attributes->size}};
+  if (const auto& attributes = operation.attributes) {
+    return {{attributes->size, operation.ignores_size ? kMaxFileSize : attributes->size}};
+  }
   if (operation.kind == kAppend) return {{operation.offset, operation.offset}};
   if (operation.kind != kRead) return std::nullopt;
   const uint64_t end = get_end_offset(operation);

@@ -77,6 +77,7 @@ struct Operation {
   bool is_exclusive = false;  ///< O_EXCL or RENAME_NOREPLACE.
   bool is_writable = false;
   bool truncates = false;
+  bool ignores_size = false;  ///< The size in `attributes` may be too small.
 
   FileId file;  ///< An argument, or the result of an operation on `entry`.
   const Operation* opener = nullptr;
