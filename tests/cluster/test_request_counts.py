@@ -1,17 +1,19 @@
 """What unmodified programs cost the primaries."""
 
+import os
 import subprocess
+from contextlib import ExitStack
+
+
+def count_served_requests(store):
+    return sum(node["requests_served"] for node in store.get_status()["nodes"])
 
 
 def count_requests(store, script):
     """Returns the output of the shell `script` on node 1, and the requests that it caused."""
-
-    def sum_counters():
-        return sum(node["requests_served"] for node in store.get_status()["nodes"])
-
-    previous_count = sum_counters()
+    previous_count = count_served_requests(store)
     output = subprocess.check_output(["sh", "-ec", script], cwd=store.mounts[1], timeout=120)
-    return output, sum_counters() - previous_count
+    return output, count_served_requests(store) - previous_count
 
 
 def test_hot_file_costs_no_request_for_each_process(start_store):
@@ -36,3 +38,27 @@ def test_find_and_rm_visit_only_the_shards_of_small_directories(start_store):
     assert request_count <= 10 * directory_count
     assert count_requests(store, "rm -rf tree")[1] <= 30 * directory_count
     assert not (store.mounts[2] / "tree").exists()
+
+
+def test_shared_file_costs_no_request_for_each_open_and_fsync(start_store):
+    store = start_store()
+    offset = 64 << 20  # Writes to the first chunk would publish the size themselves.
+    paths = [mount / "checkpoint" for mount in store.mounts]
+    with ExitStack() as files:
+        for path in paths:
+            files.enter_context(open(path, "wb"))
+        previous_count = count_served_requests(store)
+        for index in range(64):
+            descriptor = os.open(paths[1], os.O_WRONLY | os.O_CREAT)
+            os.pwrite(descriptor, b"x", offset + index)
+            os.fsync(descriptor)
+            os.close(descriptor)
+        assert count_served_requests(store) - previous_count <= 64 + 8
+
+        # Node 2 has the file open for writing, so its lookups return an old size.
+        with open(paths[2], "rb") as file, open(os.devnull, "wb") as sink:
+            assert os.sendfile(sink.fileno(), file.fileno(), offset, 100) == 64
+        descriptor = os.open(paths[0], os.O_WRONLY | os.O_APPEND)
+        files.callback(os.close, descriptor)
+        os.write(descriptor, b"x")
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == offset + 65
