@@ -51,7 +51,7 @@ FileCache::FileCache(const NodeContext& context)
         co_return find_delegated_lock(query);
       });
   context.endpoint.handle_calls<EndDeferral>(
-      [this](CallContext&, EndDeferral request) { return end_deferral(request.file); });
+      [this](CallContext&, EndDeferral request) { return end_deferral(request); });
   context.endpoint.handle_calls<ReportHolds>([this](CallContext& call, ReportHolds request) {
     return report_holds(call.sender, request);
   });
@@ -291,9 +291,9 @@ Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
   co_return reply;
 }
 
-Task<Result<EndDeferral::Reply>> FileCache::end_deferral(FileId id) {
-  CO_RETURN_IF_ERROR(check_membership());
-  const FileRef file = get_file(id);
+Task<Result<EndDeferral::Reply>> FileCache::end_deferral(EndDeferral request) {
+  if (request.lease != lease_) co_return Error{kNotServing};
+  const FileRef file = get_file(request.file);
   if (!is_bug_planted("collection_keeps_deferral")) file->get_activity().end_deferral();
   co_return file->get_activity().unpublished;
 }

@@ -118,7 +118,7 @@ class FileCache {
   void apply_view_change(std::span<const ShardId> changed);
   Status check_membership() const;
   Task<Result<Recall::Reply>> serve_recall(Recall recall);
-  Task<Result<EndDeferral::Reply>> end_deferral(FileId id);
+  Task<Result<EndDeferral::Reply>> end_deferral(EndDeferral request);
   Task<Result<ReportHolds::Reply>> report_holds(NodeId primary, ReportHolds request);
 
   const NodeContext& context_;

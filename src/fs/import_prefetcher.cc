@@ -43,10 +43,10 @@ Task<Status> demand_chunk(Client& client, ImportPart part) {
   FileRef file;
   if (!part.name.empty()) {
     const EntryName name{part.file, part.name};
-    Result<FileRef> found = co_await look_up_name(client, name, true, scope);
+    Result<FileRef> found = co_await look_up_name(client, name, LookUpPurpose::kReading, scope);
     if (found.get_code() == ENOENT && may_be_importing(client, name.directory)) {
       CO_RETURN_IF_ERROR(co_await poll_import(client, part, scope.deadline));
-      found = co_await look_up_name(client, name, true, scope);
+      found = co_await look_up_name(client, name, LookUpPurpose::kReading, scope);
     }
     CO_ASSIGN_OR_RETURN(file, std::move(found));
     if (file->inode.attributes.type != FileType::kRegular) co_return {};

@@ -138,9 +138,9 @@ Task<Result<std::vector<LeasedNode>>> HolderTable::drain_file(FileId file,
 
 Task<Result<std::vector<EndDeferral::Reply>>> HolderTable::end_deferrals(
     FileId file, std::vector<LeasedNode> writers) {
-  const EndDeferral request{file};
   std::vector<EndDeferral::Reply> replies(writers.size());
   const auto ask_writer = [&](size_t index) -> Task<Status> {
+    const EndDeferral request{file, writers[index].lease};
     CO_ASSIGN_OR_RETURN(replies[index], co_await call_holder(writers[index], request));
     co_return {};
   };

@@ -297,6 +297,7 @@ struct EndDeferral {
   using Reply = std::optional<WriteProgress>;
 
   FileId file;
+  LeaseId lease;  ///< A node with another one refuses: it may have restarted, and lost the answer.
 };
 
 /// A new primary asks which files of `shard` a node has in use. The node adopts `epoch` first,
