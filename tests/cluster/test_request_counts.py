@@ -46,7 +46,9 @@ def test_shared_file_costs_no_request_for_each_open_and_fsync(start_store):
     paths = [mount / "checkpoint" for mount in store.mounts]
     with ExitStack() as files:
         for path in paths:
-            files.enter_context(open(path, "wb"))
+            file = files.enter_context(open(path, "wb"))
+        os.pwrite(file.fileno(), b"x", 0)
+        assert paths[2].stat().st_size == 1
         previous_count = count_served_requests(store)
         for index in range(64):
             descriptor = os.open(paths[1], os.O_WRONLY | os.O_CREAT)
@@ -56,9 +58,7 @@ def test_shared_file_costs_no_request_for_each_open_and_fsync(start_store):
         assert count_served_requests(store) - previous_count <= 64 + 8
 
         # Node 2 has the file open for writing, so its lookups return an old size.
-        with open(paths[2], "rb") as file, open(os.devnull, "wb") as sink:
-            assert os.sendfile(sink.fileno(), file.fileno(), offset, 100) == 64
-        descriptor = os.open(paths[0], os.O_WRONLY | os.O_APPEND)
+        descriptor = os.open(paths[2], os.O_WRONLY | os.O_APPEND)
         files.callback(os.close, descriptor)
         os.write(descriptor, b"x")
         assert os.lseek(descriptor, 0, os.SEEK_CUR) == offset + 65

@@ -134,5 +134,20 @@ TEST_F(PageCacheTest, RecordsAreEvictedOnlyAfterAnInvalidation) {
   EXPECT_EQ(local.run_task(cache.write_back(file, 0, page)).get_code(), EIO);
 }
 
+TEST_F(PageCacheTest, OpenExtendsTheSizeOfAnOlderLookup) {
+  uint64_t kernel_size = 0;
+  const auto extend_file = [&](FileRange, uint64_t minimum_size) -> Task<Status> {
+    kernel_size = minimum_size;
+    co_return {};
+  };
+  PageCache new_cache(local.get_executor(), local_files, kKiB, extend_file);
+  new_cache.record_reply({.id = file.id, .size = 1});
+  const Attributes current = *local.run_task(local_files.get_attributes(file.id));
+  EXPECT_TRUE(local.run_task(new_cache.add_file({.id = file.id}, current)));
+  EXPECT_EQ(kernel_size, page.size());
+  new_cache.remove_file({.id = file.id});
+  local.run_task(sleep_for(1s));  // The polling of read-only files ends.
+}
+
 }  // namespace
 }  // namespace mayfly
