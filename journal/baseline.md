@@ -27,7 +27,7 @@ python3 -m benchmarks.comparison --projections 512 --systems mayfly \
 | write-results | 0.32 (0.31-0.33) | 0.66 (0.54-0.71) |
 | remove-intermediates | 0.14 (0.13-0.16) | 0.10 (0.09-0.12) |
 
-## Gain of the current version
+## Gain of later versions
 
 | Launch to teardown | `baseline-v1` | `9d28210` | Speedup |
 | --- | --- | --- | --- |
@@ -35,7 +35,21 @@ python3 -m benchmarks.comparison --projections 512 --systems mayfly \
 | `main-job-3x` | 11.5 (9.65-11.9) | 9.03 (7.31-10.0) | 1.27x |
 
 The `main-job-3x` ranges overlap: both versions slowed from round to round. Within each round the speedup was
-1.32x, 1.27x and 1.19x. The phase times of `9d28210` were not recorded, and later commits were not measured.
+1.32x, 1.27x and 1.19x. The phase times of `9d28210` were not recorded.
+
+Commit `6f26a2d` was measured the same way on another VM of that kind, with seeds 7101 to 7103. Medians, in seconds:
+
+| Phase | `main-job`: `baseline-v1` | `6f26a2d` | `main-job-3x`: `baseline-v1` | `6f26a2d` |
+| --- | --- | --- | --- | --- |
+| launch to teardown | 8.53 | 3.65 | 12.6 | 7.73 |
+| read-projections | 0.68 | 0.64 | 0.66 | 0.95 |
+| read-slabs | 2.41 | 0.52 | 2.43 | 0.57 |
+| write-intermediates | 1.88 | 0.91 | 3.32 | 2.54 |
+| read-intermediates | 1.29 | 0.49 | 1.24 | 0.74 |
+| write-shared-checkpoint | 0.53 | 0.22 | 0.62 | 0.25 |
+| write-results | 0.38 | 0.24 | 0.73 | 0.50 |
+
+`read-projections` now includes waiting for the overlapped stage-in.
 
 ## When the tag was set
 
