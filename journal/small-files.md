@@ -50,3 +50,20 @@ close to a lease, and a heap of tens of gigabytes of small files would exceed it
 only reasoned about. Trimming more often revisits every free chunk each time. Releasing pages outside
 the lock reaches only the calling thread's arena. Slabs in the page arena would bound it, but waste
 up to half a page on buffers of several KiB.
+
+Any allocation under the executor's mutex waits for that lock, so a trim does hold up all requests and
+lease renewals. Later runs of `store_benchmark files`, one each, at a load average of 50 to 70:
+
+| Files on the node | One trim after all were freed | A trim for each 64 MiB freed |
+|---|---|---|
+| 6 million (2.7 GB) | 0.38 s | Up to 0.78 s |
+| 24 million (10.6 GB) | 1.86 s | Stopped after 500 s |
+
+So trimming early is worse. Copies are interleaved in the heap, and a half-freed heap has the most
+chunks, each of which costs a system call in every trim. That exposed a second problem: such a heap's
+holes count as excess, and the store trimmed every 10 s for as long as there was any. A heap of 256 MiB
+or more is now trimmed again only after it has shrunk by 1/256 of the memory.
+
+**A single trim is still not bounded.** Refusing to trim a large heap would leave an emptied store
+without capacity. Allocating the free chunks and releasing them one by one reaches, again, one arena.
+The fix is an allocator that purges in steps, which changes every footprint that the budget charges.

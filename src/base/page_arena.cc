@@ -29,6 +29,8 @@ static_assert(sizeof(ArenaRegion) == kArenaPageSize);
 
 constexpr int64_t kPageBytes = kArenaPageSize;
 constexpr int64_t kMinTrimBytes = kMiB;
+/// A smaller heap is trimmed within 0.1 s.
+constexpr int64_t kLargeHeapBytes = 256 * kMiB;
 constexpr size_t kMinBatchSize = 2;
 constexpr size_t kMaxBatchSize = 64;
 
@@ -69,12 +71,18 @@ class PageArena {
     const bool is_growing = free_pages_.size() < pages.size();
     // The cache pops from the back, and ascending addresses help the hardware prefetcher.
     std::generate(pages.rbegin(), pages.rend(), [this] { return take_page(); });
-    const int64_t min_trim_bytes = std::max(kMinTrimBytes, get_tracked_bytes() / 256);
-    if (is_growing && is_over_limit() && heap_peak_bytes_ - heap_bytes_ > min_trim_bytes) {
+    if (is_growing && is_over_limit() && has_heap_shrunk_from(heap_peak_bytes_)) {
       heap_peak_bytes_ = heap_bytes_.load();
       lock.unlock();
-      trim_heap();
+      release_heap_pages();
     }
+  }
+
+  bool trim_heap() {
+    const int64_t trimmed_bytes = trimmed_heap_bytes_;
+    if (trimmed_bytes >= kLargeHeapBytes && !has_heap_shrunk_from(trimmed_bytes)) return false;
+    release_heap_pages();
+    return true;
   }
 
   void return_pages(std::span<std::byte* const> pages) {
@@ -107,6 +115,15 @@ class PageArena {
   int64_t get_tracked_bytes() const { return arena_bytes_ + heap_peak_bytes_; }
   bool is_over_limit() const { return get_tracked_bytes() > tracked_limit_bytes_; }
 
+  bool has_heap_shrunk_from(int64_t earlier_bytes) const {
+    return earlier_bytes - heap_bytes_ > std::max(kMinTrimBytes, get_tracked_bytes() / 256);
+  }
+
+  void release_heap_pages() {
+    trimmed_heap_bytes_ = heap_bytes_.load();
+    malloc_trim(0);
+  }
+
   std::byte* take_page() {
     if (!free_pages_.empty()) return pop_page(free_pages_);
     arena_bytes_ += kPageBytes;
@@ -138,6 +155,7 @@ class PageArena {
   std::atomic<int64_t> heap_bytes_ = 0;
   std::atomic<int64_t> heap_peak_bytes_ =
       0;  ///< The maximum since the arena last trimmed the heap.
+  std::atomic<int64_t> trimmed_heap_bytes_ = 0;  ///< `heap_bytes_` at the last trim.
   std::atomic<int64_t> tracked_limit_bytes_ = 0;
   std::atomic<int64_t> untracked_limit_bytes_ = 0;
 };
@@ -223,6 +241,6 @@ uint64_t measure_excess_resident_bytes(uint64_t lent_bytes) {
   return kIsSanitized ? 0 : get_arena().measure_excess_bytes(lent_bytes);
 }
 
-void trim_heap() { malloc_trim(0); }
+bool trim_heap() { return get_arena().trim_heap(); }
 
 }  // namespace mayfly

@@ -74,7 +74,9 @@ uint64_t measure_resident_bytes();
 /// hold tracked memory for the time being.
 uint64_t measure_excess_resident_bytes(uint64_t lent_bytes);
 
-/// Returns the heap's free pages to the kernel. The time grows with the heap's size.
-void trim_heap();
+/// Returns the heap's free pages to the kernel, unless the heap is large and has hardly shrunk
+/// since the last trim. Returns whether it did. A trim blocks all allocation, for a time that grows
+/// with the heap's size, even if it frees nothing.
+bool trim_heap();
 
 }  // namespace mayfly

@@ -78,6 +78,19 @@ TEST_F(ResidentMemoryTest, FollowsTheBudgetWhenTheHeapIsFragmented) {
   EXPECT_EXIT(fill_store_and_exit({3901, 64 * kKiB}, 2, 0), testing::ExitedWithCode(0), "");
 }
 
+TEST_F(ResidentMemoryTest, LargeHeapIsTrimmedAgainOnlyAfterItHasShrunk) {
+  const auto trim_and_exit = [] {
+    constexpr int64_t kHalfHeapBytes = kGiB;
+    MAYFLY_CHECK(trim_heap() && trim_heap());
+    track_heap_bytes(2 * kHalfHeapBytes);
+    MAYFLY_CHECK(trim_heap() && !trim_heap());
+    track_heap_bytes(-kHalfHeapBytes);
+    MAYFLY_CHECK(trim_heap() && !trim_heap());
+    _exit(0);
+  };
+  EXPECT_EXIT(trim_and_exit(), testing::ExitedWithCode(0), "");
+}
+
 TEST_F(ResidentMemoryTest, CapacityReturnsWithoutWritesWhenTheExcessEnds) {
   StoreFixture fixture({4 * kMiB, 0});
   fixture.store->charge_metadata(kMiB);
