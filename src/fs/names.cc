@@ -41,6 +41,26 @@ Task<Result<MutationGuard>> begin_create(Client& client, FileState& directory, S
   co_return MutationGuard(directory);
 }
 
+Task<> guard_until_cancelled(Client& client, [[maybe_unused]] FileRef directory,
+                             MutationGuard guard, ShardId shard) {
+  const MutationGuard local_guard = std::move(guard);  // It must end before `directory`.
+  std::ignore = co_await client.shards.wait_for_cancellations(shard, {});
+}
+
+/// Sends a create under the `guard` of its directory. If it times out, the guard lasts until it is
+/// cancelled: it could otherwise still add its entry after `rmdir`.
+template <typename Request>
+Task<Result<typename Request::Reply>> call_with_guard(Client& client, ShardId shard,
+                                                      const Request& request, MutationGuard& guard,
+                                                      RequestScope scope) {
+  auto reply = co_await client.shards.call(shard, request, scope);
+  if (reply.get_code() == ETIMEDOUT && !is_bug_planted("timed_out_create_forgotten")) {
+    client.node.executor.spawn(guard_until_cancelled(
+        client, client.cache.get_file(request.name.directory), std::move(guard), shard));
+  }
+  co_return reply;
+}
+
 /// Records that the request of `pending` has made this node the first writer of `file`.
 void record_creation(const PendingGrant& pending, FileState& file) {
   file.get_activity().was_created_here = true;
@@ -73,11 +93,11 @@ Task<Status> send_create(Client& client, const CreateEntry& request, RequestScop
   if (client.cache.find_name(request.name)) co_return Error{EEXIST};
   const ShardId shard = get_entry_shard(client.node.layout, request.name);
   const FileRef directory = client.cache.get_file(request.name.directory);
-  CO_ASSIGN_OR_RETURN(const MutationGuard guard,
-                      co_await begin_create(client, *directory, shard, scope));
+  CO_ASSIGN_OR_RETURN(MutationGuard guard, co_await begin_create(client, *directory, shard, scope));
   const bool is_regular = request.type == FileType::kRegular;
   const PendingGrant pending(client.cache, shard, scope.lease, is_regular);
-  CO_ASSIGN_OR_RETURN(InodeGrant grant, co_await client.shards.call(shard, request, scope));
+  CO_ASSIGN_OR_RETURN(InodeGrant grant,
+                      co_await call_with_guard(client, shard, request, guard, scope));
 
   file = client.cache.get_file(grant.state.attributes.id);
   if (grant.hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
@@ -162,9 +182,8 @@ Task<Status> create_closed_file(Client& client, const EntryName& name, WholeFile
                        request.size >= kMinBulkBytes);
   const ShardId shard = get_entry_shard(client.node.layout, name);
   const FileRef directory = client.cache.get_file(name.directory);
-  CO_ASSIGN_OR_RETURN(const MutationGuard guard,
-                      co_await begin_create(client, *directory, shard, scope));
-  co_return co_await client.shards.call(shard, request, scope);
+  CO_ASSIGN_OR_RETURN(MutationGuard guard, co_await begin_create(client, *directory, shard, scope));
+  co_return co_await call_with_guard(client, shard, request, guard, scope);
 }
 
 Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope) {

@@ -45,6 +45,26 @@ TEST(TimedOutWriteTest, KeepsItsFileUntilItIsCancelled) {
   EXPECT_GT(run_with_bug("timed_out_write_forgotten", scenario), 0);
 }
 
+TEST(TimedOutCreateTest, AddsNoEntryToARemovedDirectory) {
+  const auto has_orphaned_entry = [] {
+    ClusterOptions options = make_test_options();
+    options.io_timeout = 3s;
+    TestCluster cluster(options);
+    const TestFile directory = cluster.add_directory();
+    const EntryName name = cluster.make_name(kOtherShard, directory.id);
+    cluster.filter_requests<CreateEntry>(kClient, FrameAction::kHold);
+    cluster.filter_requests<CancelRequest>(kClient, FrameAction::kDrop);
+    EXPECT_EQ(cluster.client.make_directory(name).get_code(), EIO);
+    const auto removal = cluster.observer.remove_directory(directory.name);
+    cluster.run_briefly();
+    cluster.release_frames();
+    cluster.run_briefly();
+    return removal.get_code() == 0 && cluster.observer.look_up(name).get_code() == 0;
+  };
+  EXPECT_FALSE(has_orphaned_entry());
+  EXPECT_TRUE(run_with_bug("timed_out_create_forgotten", has_orphaned_entry));
+}
+
 TEST(TimedOutLockTest, DoesNotOutliveItsHandle) {
   const auto scenario = [] {
     ClusterOptions options = make_test_options();
