@@ -49,7 +49,10 @@ bool may_see_uncommitted_mutation(const History& history, const Operation& obser
   return std::ranges::any_of(history.operations, [&](const Operation& mutation) {
     const bool is_relevant = !observer.is_on_entry() || mutation.entry == observer.entry ||
                              mutation.new_entry == observer.entry;
-    return is_entry_mutation(mutation) && is_relevant && mutation.may_take_effect() &&
+    // The observer's eviction reverts the mutation, and its retry on the next primary may fail.
+    const bool may_be_pending =
+        mutation.may_take_effect() || history.was_evicted_during(observer, mutation);
+    return is_entry_mutation(mutation) && is_relevant && may_be_pending &&
            !is_ordered_before(mutation, observer) && !is_ordered_before(observer, mutation);
   });
 }

@@ -76,6 +76,18 @@ TEST_F(NamespaceCheckTest, SoleSurvivorsLookupIdentifiesOnlyADirectoryThatWasCre
   EXPECT_THAT(find_violation(), StartsWith("namespace"));
 }
 
+TEST_F(NamespaceCheckTest, SoleSurvivorMaySeeAFailedCreateOnlyIfItsEvictionRevertsIt) {
+  Operation& create = start_operation({.kind = kMakeSymlink, .error = EEXIST, .entry = kA});
+  add_operation(make_success(kLookUp, kA, {10}, FileType::kSymlink));
+  history.operations.back().end.is_sole_survivor = true;
+  epoch = {2};
+  add_operation(make_success(kCreate, kA));
+  end_operation(create);
+  EXPECT_THAT(find_violation(), StartsWith("namespace"));
+  history.lease_ends.emplace(create.node, epoch);
+  EXPECT_EQ(find_violation(), "");
+}
+
 TEST_F(NamespaceCheckTest, RejectsAReusedFileId) {
   add_operation(make_success(kCreate, kA));
   add_operation({.kind = kUnlink, .entry = kA});
