@@ -48,7 +48,8 @@ GrantedLeases ChangePlanner::grant_leases(const RenewalRequests& requests) {
   return granted;
 }
 
-ViewChange ChangePlanner::plan_change(const RenewalRequests& requests) {
+ViewChange ChangePlanner::plan_change(const RenewalRequests& requests,
+                                      const absl::btree_set<NodeId>& responsive_voters) {
   const View& view = context_.view;
   if (view.get_member_count() > kMinMemberCount) revoke_leases(requests);
   ViewChange change;
@@ -66,6 +67,7 @@ ViewChange ChangePlanner::plan_change(const RenewalRequests& requests) {
                          [&](MigrationStep step) { return view.can_apply_step(step); });
   }
   change.evicted = select_evictions(view.get_member_count() - kMinMemberCount);
+  if (!is_bug_planted("quorum_needs_joined_nodes")) limit_joins(change, responsive_voters);
   return change;
 }
 
@@ -124,6 +126,19 @@ std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {
     nodes.pop_back();
   }
   return nodes;
+}
+
+/// A request may be seconds old, and its sender dead. Nodes therefore join as voters only while
+/// `responsive_voters` remain a quorum without them, and can evict them again.
+void ChangePlanner::limit_joins(ViewChange& change,
+                                absl::btree_set<NodeId> responsive_voters) const {
+  for (const NodeId node : change.evicted) responsive_voters.erase(node);
+  const size_t remaining_count = context_.view.get_member_count() - change.evicted.size();
+  while (!change.joined.empty() && remaining_count < kMaxVoterCount &&
+         std::min(remaining_count + change.joined.size(), kMaxVoterCount) >=
+             2 * responsive_voters.size()) {
+    change.joined.pop_back();
+  }
 }
 
 bool ChangePlanner::has_caught_up(NodeId node, const RenewalRequest& request) const {

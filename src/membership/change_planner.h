@@ -26,7 +26,8 @@ class ChangePlanner {
   GrantedLeases grant_leases(const RenewalRequests& requests);
 
   /// Returns the next change, which may be empty. Call it after `grant_leases`.
-  ViewChange plan_change(const RenewalRequests& requests);
+  ViewChange plan_change(const RenewalRequests& requests,
+                         const absl::btree_set<NodeId>& responsive_voters);
 
   /// Returns the change that replaces the exited members by the sender of `request`, or an empty
   /// one if that `node` cannot join. It needs no term.
@@ -44,6 +45,7 @@ class ChangePlanner {
   void record_change(const ViewChange& change);
   void revoke_leases(const RenewalRequests& requests);
   std::vector<NodeId> select_evictions(size_t max_count) const;
+  void limit_joins(ViewChange& change, absl::btree_set<NodeId> responsive_voters) const;
   bool has_caught_up(NodeId node, const RenewalRequest& request) const;
   bool can_join(NodeId node, const RenewalRequest& request) const;
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kResendInterval = 50ms;
 constexpr Duration kRoundTimeout = 1s;
+constexpr Duration kMaxVoteAge = 3 * kHeartbeatInterval;
 
 }  // namespace
 
@@ -48,6 +49,15 @@ Task<Result<Consensus::Promises>> Consensus::prepare_ballot() {
 }
 
 Task<bool> Consensus::confirm_quorum() { return run_accept_phase(std::nullopt); }
+
+absl::btree_set<NodeId> Consensus::get_responsive_voters() const {
+  absl::btree_set<NodeId> voters = round_.granted;
+  voters.insert(context_.self);
+  if (context_.executor.get_time() < previous_round_.start_time + kMaxVoteAge) {
+    voters.insert(previous_round_.granted.begin(), previous_round_.granted.end());
+  }
+  return voters;
+}
 
 Task<bool> Consensus::decide_change(const ViewChange& change) {
   ViewLog& log = context_.log;
@@ -104,7 +114,7 @@ Task<bool> Consensus::run_accept_phase(std::optional<ViewChange> change) {
 /// Returns true once the granted votes and this node's form a quorum in the unchanged epoch.
 Task<bool> Consensus::collect_votes(VoteRequest request) {
   MAYFLY_CHECK(context_.log.can_vote());
-  round_ = {.id = round_.id + 1};
+  previous_round_ = std::exchange(round_, {round_.id + 1, context_.executor.get_time()});
   request.round_id = round_.id;
   request.epoch = context_.log.get_epoch();
   request.unstarted_nodes = context_.processes.get_unstarted_nodes();

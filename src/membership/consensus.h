@@ -38,6 +38,9 @@ class Consensus {
   /// Returns whether a quorum has accepted a confirmation that was sent after this call began.
   Task<bool> confirm_quorum();
 
+  /// Returns this node, and the voters that granted its last round or a recent one before it.
+  absl::btree_set<NodeId> get_responsive_voters() const;
+
   /// Returns whether this call has decided `change` and appended it to the log.
   Task<bool> decide_change(const ViewChange& change);
 
@@ -56,6 +59,7 @@ class Consensus {
   /// The votes that peers have granted to one request.
   struct Round {
     uint64_t id = 0;
+    TimePoint start_time;
     absl::btree_set<NodeId> granted;
     Promises promises;
   };
@@ -80,6 +84,7 @@ class Consensus {
   MembershipContext& context_;
   EpochState state_;
   Round round_;
+  Round previous_round_;  ///< It also has the votes that arrived after its quorum.
   Condition round_changed_;
 };
 

@@ -111,7 +111,7 @@ Task<> Leader::serve_batch() {
   ViewChange change;
   if (co_await consensus_.confirm_quorum() || is_bug_planted("renew_without_quorum")) {
     batch->granted = planner_.grant_leases(batch->requests);
-    change = planner_.plan_change(batch->requests);
+    change = planner_.plan_change(batch->requests, consensus_.get_responsive_voters());
   }
   batch->completed.notify_all();
   if (!change.is_empty() && consensus_.is_prepared()) co_await publish_change(change);

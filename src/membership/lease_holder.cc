@@ -27,6 +27,9 @@ LeaseHolder::LeaseHolder(MembershipContext& context)
       [](CallContext&, LinkProbe) -> Task<Status> { co_return Status(); });
   context_.leader_tracker.set_observer([this] { schedule_request(0ms); });
   context_.log.add_observer([this](const ViewChange&, std::span<const ShardId>) {
+    // A later view could make a step applicable again that has already been applied.
+    std::erase_if(migration_steps_,
+                  [this](MigrationStep step) { return !context_.view.can_apply_step(step); });
     if (!has_lease()) schedule_request(0ms);
   });
   context_.executor.post([this] { context_.executor.spawn(run_requests()); });
@@ -117,8 +120,6 @@ void LeaseHolder::send_requests() {
   std::erase_if(replaced_, [this](BackupReplacement replacement) {
     return !context_.view.can_apply_replaced(replacement);
   });
-  std::erase_if(migration_steps_,
-                [this](MigrationStep step) { return !context_.view.can_apply_step(step); });
   const RenewalRequest request{.epoch = context_.log.get_epoch(),
                                .lease_id = context_.log.get_lease_id(),
                                .is_urgent = !has_lease(),

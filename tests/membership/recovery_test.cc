@@ -109,6 +109,29 @@ TEST(RecoveryTest, DeadNodeIsNotLeftAsOneOfTheLastTwoMembers) {
   }
 }
 
+TEST(RecoveryTest, NodesThatDieAfterAskingToJoinDoNotEndTheQuorum) {
+  // Nodes 2 and 3 die. Node 3 has asked to join, and node 2 either has too or is still a member.
+  for (const std::vector<NodeId>& joining_nodes : {std::vector<NodeId>{{3}}, {{3}, {2}}}) {
+    for (const std::string_view bug : {"", "quorum_needs_joined_nodes"}) {
+      MembershipCluster cluster({.node_count = 4, .planted_bug = bug});
+      ASSERT_TRUE(cluster.wait_for_all_leases());
+      for (const NodeId node : joining_nodes) {
+        cluster.crash_node_with_notice(node);
+        ASSERT_TRUE(cluster.wait_for_all_leases());
+      }
+      const RenewalRequest request{.epoch = cluster.get_view({0}).get_epoch(), .incarnation = {1}};
+      cluster.get_executor({0}).set_paused(true);
+      for (const NodeId node : joining_nodes) cluster.get_endpoint(node).send({0}, request);
+      cluster.run_for(10ms);
+      for (const NodeId node : {NodeId{2}, NodeId{3}}) cluster.crash_node(node);
+      cluster.run_for(350ms);  // Less than the election timeout.
+      cluster.get_executor({0}).set_paused(false);
+      cluster.run_for(5s);
+      EXPECT_EQ(cluster.wait_for_all_leases(30s), bug.empty()) << joining_nodes.size();
+    }
+  }
+}
+
 TEST(RecoveryTest, DelayedExitNoticeDoesNotEvictTheNextIncarnation) {
   MembershipCluster cluster;
   crash_lowest_ranks(cluster, 1);
@@ -122,6 +145,20 @@ TEST(RecoveryTest, LargeClusterSurvivesTheDeathOfItsLeader) {
   MembershipCluster cluster({.node_count = 1000});
   crash_lowest_ranks(cluster, 1, get_timeout_factor(1000) * 3s);
   EXPECT_EQ(cluster.get_view({999}).get_epoch(), Epoch{2});
+}
+
+TEST(MigrationStepTest, AbortedMigrationDoesNotBeginAgain) {
+  MembershipCluster cluster;
+  ASSERT_TRUE(cluster.wait_for_all_leases());
+  const View& view = cluster.get_view({0});
+  MigrationStep step{MigrationAction::kBegin};
+  while (!view.can_apply_step(step)) ++step.target.node.value;
+  cluster.get_membership({1}).propose_migration_step(step);
+  ASSERT_TRUE(wait_for_epoch(cluster, {0}, {2}));
+  cluster.get_membership({0}).propose_migration_step(
+      {MigrationAction::kAbort, step.shard, {step.target.node, {2}}});
+  cluster.run_for(2s);
+  EXPECT_EQ(view.get_epoch(), Epoch{3});
 }
 
 TEST(ViewDeliveryTest, RenewalsDeliverAViewWhoseUpdateWasLost) {
