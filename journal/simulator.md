@@ -198,14 +198,14 @@ failed with the header workload.
 |---|---|---|
 | 267798 | **An entry in a removed directory** | A `mkdir` timed out, which ended its guard of the parent. `rmdir` then drained the node and succeeded before the request arrived. The guard now lasts until the request is cancelled |
 | 232170 and four others | **The store stopped for good** | The leader acted on a request to join that was seconds old. Its sender had died, and so had a member or a second such sender: two of four voters. Nodes now join only while the voters of the last two rounds are a quorum without them |
-| 525698, 709933, 564897 | Thousands of migrations; a read that timed out; a crash of the final comparison | A node dropped an obsolete step only when it sent a renewal, so the injector's step began its migration again and again. Each view woke two readers, whose grants then recalled each other in a tiny holder table. Steps are now dropped at each view |
+| 525698, 709933, 564897 | Thousands of migrations; a read that timed out; a crash of the final comparison | A node dropped an obsolete step only when it sent a renewal, so the injector's step began its migration again and again. Each view probably woke two readers, whose grants then recalled each other in a tiny holder table. Steps are now dropped at each view |
 | 756620 | The checker rejected a valid history | A sole survivor saw a pending `symlink`. Its eviction reverted that, and the retry got `EEXIST`. The checker had allowed only retries that succeed or time out |
 | 456883 | Not fixed: a renamed file had its old name again | Excess crashes lost the shard of the new name before the source learned the outcome. Keeping the entry prepared would make an intact file unreachable, so this is documented. The checker still rejects it |
 | 486735 | Not fixed: a shard stayed waiting | The primary crashed during re-protection of a full store of 300 KB for each node, and the node with the old copy had no space for the overlay. Freeing the backfilled data of the later copies might suffice; that was not built |
 
 Asking the joining node once more was only reasoned about: it leaves the same window for that node, and
 its successor could answer. The rule leaves a window of 300 ms in which a member must die, after the
-joining node has. The two readers of 564897 still retry in step for as long as views change every 25 ms.
+joining node has.
 
 `overwrites_not_fenced` and `stale_backup_serves_reads` each passed 100,000 seeds, so only their directed
 tests cover them.
