@@ -65,3 +65,42 @@ MPI would provide barriers, but a dead rank ends or hangs its collectives. The c
 TCP server with a connection for each rank. It detects silent machines with kernel keepalives, so a rank
 that is blocked in a paused mount is not mistaken for a dead one. It sends assignments one by one; that
 start skew has not been measured at thousands of ranks.
+
+## Cross-check with IOR and mdtest
+
+IOR and mdtest 4.2.0+dev ran alternately with `mayfly-bench operations` at commit `019b963`, each on a new
+instance of each system of `benchmarks.comparison`, Mayfly with the preload library. The commands were those of
+[docs/benchmarks.md](../docs/benchmarks.md#single-operations) at half the counts and sizes, with 16 ranks, each on
+its node's mount, `IOR_FAKE_NODES=8` and `IOR_FAKE_TASK_PER_NODES=2`. `MPI_Barrier` was replaced by one that sleeps
+between polls: with Open MPI's own, one trial of mdtest on Mayfly reached a third of mayfly-bench's rates for empty files.
+
+Other work kept the load average of the 32-core VM between 45 and 305, so only ratios of adjacent runs mean
+anything, and a bias below about 1.5x cannot be resolved. Each cell is mayfly-bench's rate over that of IOR or
+mdtest, as median (min-max). No run failed.
+
+| Phase | Mayfly, 11 pairs | GlusterFS, 3 pairs | MooseFS, 3 pairs |
+|---|---|---|---|
+| `create-empty` | 1.02 (0.42-1.28) | 0.96 (0.89-1.02) | 1.17 (0.89-1.59) |
+| `stat-empty` | 1.03 (0.47-2.54) | 1.13 (0.95-1.24) | 1.43 (0.95-1.47) |
+| `remove-empty` | 1.08 (0.49-1.57) | 1.00 (0.84-1.06) | 1.26 (1.11-1.52) |
+| `write-small` | 1.06 (0.64-1.48) | 1.24 (0.94-1.33) | 1.39 (1.22-2.12) |
+| `read-small` | 0.98 (0.40-1.91) | 1.09 (1.04-1.27) | 1.48 (1.29-1.64) |
+| `remove-small` | 1.31 (0.51-1.92) | 1.27 (0.80-1.30) | 1.35 (1.19-2.32) |
+| `write-large` | 1.70 (0.35-2.73) | 1.02 (0.73-1.24) | 1.29 (1.10-2.47) |
+| `read-large` | 1.05 (0.51-1.45) | 0.88 (0.88-1.34) | 1.30 (1.19-3.31) |
+| `read-random` | 1.18 (0.84-2.34) | 1.05 (0.81-1.17) | 1.43 (0.96-2.27) |
+| `write-shared` | 3.95 (1.04-4.45) | 0.92 (0.91-1.21) | 1.08 (1.00-1.29) |
+| `read-shared` | 1.22 (0.61-5.51) | 1.21 (0.81-1.55) | 1.06 (0.89-1.45) |
+
+Nine of Mayfly's eleven rows agree within 1.31x, and the peers' rows within 1.48x. Two rows favour Mayfly.
+`write-large` ranges over a factor of 8, and its cause is open. `write-shared` is systematic. I suspected IOR's
+`O_RDWR` and its `lseek` before each write, but the cause is the order of the phases: mayfly-bench removes its large
+files first, while IOR's `-k` keeps them. From the same state the two tools agree (MiB/s, two runs each, load average 50):
+
+| Shared-file writes on Mayfly | mayfly-bench | IOR |
+|---|---|---|
+| In a new store | 300, 758 | 678, 641 |
+| After the `large` suite has written and removed its files | 1685, 1577 | 1413, 1416 |
+
+Presumably the daemons then reuse resident memory and take no page faults; I did not profile it. The peers show no
+such difference. This should be repeated on an idle machine.
