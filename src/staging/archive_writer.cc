@@ -28,17 +28,24 @@ Status finish_file(ArchiveFile& file, uint64_t file_size, PreservedAttributes at
 
 /// Makes the chunks of `work` durable, reads them back and compares them with `expected`.
 Result<ArchiveAttributes> sync_and_verify(ArchiveFile& file, const ChunkWork& work,
-                                          const CopyBuffer& buffer, const FileChecksum& expected) {
+                                          uint64_t written_bytes, const CopyBuffer& buffer,
+                                          const FileChecksum& expected) {
   RETURN_IF_ERROR(file.sync_data());
   ASSIGN_OR_RETURN(const ArchiveAttributes attributes, file.get_attributes());
   if (attributes.size != work.file_size) {
     return make_error(kConflict, "the copy in the archive has {} bytes, expected {}",
                       attributes.size, work.file_size);
   }
+  uint64_t total_bytes = 0;
+  for (const ByteRange chunk : work.chunks) total_bytes += chunk.get_length();
   FileChecksum actual{work.file_size};
   for (const ByteRange chunk : work.chunks) {
     RETURN_IF_ERROR(file.bypass_cache(chunk));
-    RETURN_IF_ERROR(RangeReader(file, chunk, buffer, actual).read_remaining_pieces());
+    RangeReader reader(file, chunk, buffer, actual);
+    // The file is sparse until all nodes have written. Each search could then scan far beyond the
+    // chunk, under a lock that blocks the writers.
+    if (written_bytes == total_bytes) reader.disable_hole_search();
+    RETURN_IF_ERROR(reader.read_remaining_pieces());
   }
   if (actual != expected) return Error{kConflict, "checksum mismatch on reading the archive back"};
   return attributes;
@@ -154,13 +161,14 @@ auto ArchiveWriter::write_chunks(const ChunkWork& work, LazyArchiveFile& file,
                               [&](const OpenedFile& source) {
                                 return copy_ranges(work, source, file, memory.buffer);
                               }));
+  const uint64_t written_bytes = file.get_transferred_bytes();
   const auto verify_chunks = [&](ArchiveFile& file) -> Result<WrittenChunks> {
     if (attributes) RETURN_IF_ERROR(finish_file(file, work.file_size, *attributes));
     ASSIGN_OR_RETURN(const ArchiveAttributes verified,
-                     sync_and_verify(file, work, memory.buffer, checksum));
+                     sync_and_verify(file, work, written_bytes, memory.buffer, checksum));
     return WrittenChunks{checksum, verified};
   };
-  co_return co_await file.run_and_close(verify_chunks, file.get_transferred_bytes());
+  co_return co_await file.run_and_close(verify_chunks, written_bytes);
 }
 
 Task<Result<FileChecksum>> ArchiveWriter::copy_ranges(const ChunkWork& work,

@@ -32,6 +32,9 @@ class RangeReader {
         end_(range.end),
         extent_{range.begin, range.begin} {}
 
+  /// Reads the rest of the range without searching for holes, which then read as zeros.
+  void disable_hole_search() { extent_.end = end_; }
+
   bool is_finished() const { return extent_.begin == end_; }
 
   /// Reads the next data into the start of the buffer and returns its range, which is empty if only

@@ -157,6 +157,15 @@ TEST_F(StageOutTest, CopiesEveryKindOfEntryDurably) {
   }
 }
 
+TEST_F(StageOutTest, ReadBackSearchesForHolesOnlyInSparseFiles) {
+  std::set<std::string> searched_paths;
+  get_archive().set_faults(
+      {.on_hole_search = [&](const std::string& path) { searched_paths.insert(path); }});
+  ASSERT_TRUE(check_success(stage_out()));
+  ASSERT_EQ(searched_paths.size(), 1U);
+  EXPECT_TRUE(is_temporary_file_of(*searched_paths.begin(), "sparse"));
+}
+
 TEST_F(StageOutTest, RepetitionCopiesOnlyFailedChangedAndMissingFiles) {
   set_archive_hook([](const Operation& operation) {
     return is_temporary_file_of(operation.path, "large") ? Error{ENOSPC} : Status();

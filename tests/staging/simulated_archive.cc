@@ -79,6 +79,7 @@ class SimulatedArchive::File final : public ArchiveFile {
   }
 
   Result<ByteRange> find_data(ByteRange range) override {
+    if (archive_.faults_.on_hole_search) archive_.faults_.on_hole_search(path_);
     const auto first_page = inode_->allocated_pages.lower_bound(range.begin / kPageSize);
     if (first_page == inode_->allocated_pages.end()) return ByteRange{range.end, range.end};
     uint64_t end_page = *first_page;

@@ -35,6 +35,7 @@ class SimulatedArchive final : public Archive {
     std::function<Status(const Operation&)> before_operation;
     /// Returns whether a read that bypasses the cache flips a bit. Cached reads are always right.
     std::function<bool(uint64_t file_size)> corrupts_read;
+    std::function<void(const std::string& path)> on_hole_search;
   };
 
   SimulatedArchive();
