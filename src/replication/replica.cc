@@ -39,6 +39,14 @@ void Replica::apply_backfill(Mutation page) {
   apply_mutation(*store_, std::move(page));
 }
 
+void Replica::discard_backfill() {
+  if (!overlay_) return;
+  for (auto range = store_->find_next_range({}, 0, kMaxPageBytes); range;
+       range = store_->find_next_range(range->file, range->end, kMaxPageBytes)) {
+    apply_backfill({.data = {{*range}}});
+  }
+}
+
 bool Replica::seal_migration(SealMigration seal) {
   applied_sequence_ = std::max(applied_sequence_, seal.start_sequence);
   if (applied_sequence_ < seal.end_sequence) return false;

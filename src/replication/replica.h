@@ -29,6 +29,8 @@ class Replica {
 
   /// Does nothing if the copy is in sync, as it still is after both holders were evicted at once.
   void apply_backfill(Mutation page);
+  /// Frees the file data outside the overlay, unless the copy is in sync.
+  void discard_backfill();
 
   /// Takes over the stream position and the uncertain changes of the backup that this copy will
   /// replace. Returns false if some forwarded mutations are still missing.

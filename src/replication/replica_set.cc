@@ -128,6 +128,10 @@ void ReplicaSet::restart_reprotection(ShardId id, LocalShard& shard) {
   } else if (state == ShardState::kWaiting) {
     const std::vector<CopyId> copies = context_.get_view().get_fallback_copies(id);
     if (copies.empty() || copies.front().node != context_.get_self()) return;
+    // The merge may need this space, and any later backfill starts from the beginning.
+    for (const auto& [created, replica] : shard.replicas) {
+      if (!is_bug_planted("merge_keeps_backfill")) replica->discard_backfill();
+    }
     if (auto replica = find_replica(id, copies.front().created)) {
       context_.executor.spawn(reprotector_.merge_overlays(id, std::move(replica), stop));
     }

@@ -152,6 +152,31 @@ TEST(ReprotectionTest, ReplacedBackupKeepsItsOverlayForAMerge) {
   EXPECT_EQ(cluster.observer.load_file(cluster.file.name).get(), "new old");
 }
 
+TEST(ReprotectionRuleTest, MergeTakesTheSpaceOfAnUnfinishedBackfill) {
+  const auto is_readable = [] {
+    SyncingCluster cluster;
+    const std::string contents = make_contents(cluster.get_layout().chunk_size);
+    cluster.client.store_file(cluster.file.name, contents).get();
+    for (const NodeId node : {kObserver, kSpare, kClient}) cluster.fill_store(node);
+    cluster.resume_node(kPrimary);
+    cluster.clear_filters();
+    Store& store = cluster.get_node(kPrimary).get_store();
+    const auto has_backfill = [&] {
+      return store.get_usage().backup_data_bytes >= contents.size();
+    };
+    EXPECT_TRUE(cluster.get_simulation().run_until(has_backfill, 60s));
+    cluster.crash_node(kBackup);
+    // Less than `contents` fits.
+    const StoreUsage usage = store.get_usage();
+    store.charge_metadata(static_cast<int64_t>(usage.capacity.total_bytes / 1000 * 995 -
+                                               usage.used.total_bytes - 2 * kBlockSize));
+    const auto read = cluster.observer.load_file(cluster.file.name);
+    return read.get_code() == 0 && read.get() == contents;
+  };
+  EXPECT_TRUE(is_readable());
+  EXPECT_FALSE(run_with_bug("merge_keeps_backfill", is_readable));
+}
+
 TEST(ReprotectionTest, ShardRecoversAfterBothHoldersPause) {
   TestCluster cluster;
   const TestFile file = cluster.add_file();
