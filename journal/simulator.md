@@ -201,7 +201,7 @@ failed with the header workload.
 | 525698, 709933, 564897 | Thousands of migrations; a read that timed out; a crash of the final comparison | A node dropped an obsolete step only when it sent a renewal, so the injector's step began its migration again and again. Each view probably woke two readers, whose grants then recalled each other in a tiny holder table. Steps are now dropped at each view |
 | 756620 | The checker rejected a valid history | A sole survivor saw a pending `symlink`. Its eviction reverted that, and the retry got `EEXIST`. The checker had allowed only retries that succeed or time out |
 | 456883 | Not fixed: a renamed file had its old name again | Excess crashes lost the shard of the new name before the source learned the outcome. Keeping the entry prepared would make an intact file unreachable, so this is documented. The checker still rejects it |
-| 486735 | Not fixed: a shard stayed waiting | The primary crashed during re-protection of a full store of 300 KB for each node, and the node with the old copy had no space for the overlay. Freeing the backfilled data of the later copies might suffice; that was not built |
+| 486735 | A shard stayed waiting | The primary crashed during re-protection of a full store, and the node with the old copy had no space for the overlay. I first only documented this; see below |
 
 Asking the joining node once more was only reasoned about: it leaves the same window for that node, and
 its successor could answer. The rule leaves a window of 300 ms in which a member must die, after the
@@ -209,3 +209,12 @@ joining node has.
 
 `overwrites_not_fenced` and `stale_backup_serves_reads` each passed 100,000 seeds, so only their directed
 tests cover them.
+
+## A million seeds
+
+At 5334412, 4 of 1,000,000 seeds failed, and no earlier cause other than that of 486735 returned.
+
+| Seeds | Effect | Cause |
+|---|---|---|
+| 82175, 394983 | **A shard stayed waiting** | The store was not too small, as I had assumed. The node with the old copy had rejoined and become the shard's new backup, and that copy's backfill occupied the space that the merge needed: 164 of 268 KB. A merge now frees it first. A node that is full of other data still cannot merge |
+| 308175, 695379 | `ENOENT` for a name of the input | One of two separated members showed an uncommitted imported directory, and the workload used its id on the other. That node took the missing import record for a finished import. It now waits for its peer. Real clients do not pass ids between nodes |

@@ -112,6 +112,11 @@ Task<Result<AwaitImport::Reply>> serve_request(MetadataOperation operation,
                                                const AwaitImport& request) {
   ImportScheduler& imports = operation.shard.get_imports();
   const bool is_read_only = operation.attempt.is_read_only();
+  // The other node may have shown an inode that this copy has yet to receive.
+  if (is_read_only && !operation.shard.load_inode(request.part.file) &&
+      !is_bug_planted("missing_inode_has_arrived")) {
+    co_return Error{kNotServing};
+  }
   Result<bool> has_arrived = imports.has_part_arrived(request.part);
   if (has_arrived && !*has_arrived && !is_read_only) {
     has_arrived = co_await imports.await_part(request.part);

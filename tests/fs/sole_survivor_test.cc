@@ -1,4 +1,5 @@
 #include "file_system_fixture.h"
+#include "metadata/import_messages.h"
 #include "replication/messages.h"
 
 namespace mayfly {
@@ -38,6 +39,17 @@ TEST(SoleSurvivorTest, ReadThatWaitsForMemoryUntilThePeerReturnsSeesItsUnpublish
   cluster.rejoin_node(kSpare);
   stalled_write.get();
   EXPECT_EQ(read.get(), "data");
+}
+
+TEST(SoleSurvivorTest, ImportedDirectoryThatItsCopyLacksIsNotEmpty) {
+  const auto look_up_name = [] {
+    TestCluster cluster({.node_count = 2});
+    cluster.pause_node(kSpare);
+    cluster.run_for(10s);
+    return cluster.observer.look_up({make_file_id({1}, kImportedIdBit | 3), "name"}).get_code();
+  };
+  EXPECT_EQ(look_up_name(), EIO);
+  EXPECT_EQ(run_with_bug("missing_inode_has_arrived", look_up_name), ENOENT);
 }
 
 TEST(SoleSurvivorTest, IdOfARevertedCreateIsNotReused) {
