@@ -8,14 +8,22 @@ namespace mayfly {
 
 void Credit::Releaser::operator()(CreditPool* pool) const { pool->release(amount); }
 
+std::optional<Credit> CreditPool::try_acquire(uint64_t amount) {
+  const std::lock_guard lock(mutex_);
+  return try_acquire_locked(amount);
+}
+
+std::optional<Credit> CreditPool::try_acquire_locked(uint64_t amount) {
+  if (!waiters_.empty() || amount > available_) return std::nullopt;
+  available_ -= amount;
+  return Credit(this, amount);
+}
+
 std::optional<Credit> CreditPool::acquire_or_enqueue(uint64_t amount, GrantCallback on_grant) {
   if (amount == 0) return Credit();
   amount = std::min(amount, capacity_);
   const std::lock_guard lock(mutex_);
-  if (waiters_.empty() && amount <= available_) {
-    available_ -= amount;
-    return Credit(this, amount);
-  }
+  if (std::optional<Credit> credit = try_acquire_locked(amount)) return credit;
   waiters_.push_back({amount, std::move(on_grant)});
   return std::nullopt;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -39,6 +40,9 @@ class CreditPool {
 
   explicit CreditPool(uint64_t capacity) : capacity_(capacity), available_(capacity) {}
 
+  /// Returns the credit if all of `amount` is available now.
+  std::optional<Credit> try_acquire(uint64_t amount);
+
   /// Returns the credit if it is available now. Otherwise returns nothing, and a thread that
   /// later returns credit calls `on_grant`.
   std::optional<Credit> acquire_or_enqueue(uint64_t amount, GrantCallback on_grant);
@@ -47,6 +51,7 @@ class CreditPool {
   Task<Credit> acquire(uint64_t amount);
 
   uint64_t get_capacity() const { return capacity_; }
+  uint64_t get_acquired_amount() const { return capacity_ - available_; }
   bool has_waiters() const;
 
  private:
@@ -57,11 +62,12 @@ class CreditPool {
     GrantCallback on_grant;
   };
 
+  std::optional<Credit> try_acquire_locked(uint64_t amount);
   void release(uint64_t amount);
 
   const uint64_t capacity_;
   mutable std::mutex mutex_;
-  uint64_t available_;
+  std::atomic<uint64_t> available_;  ///< Changes only under `mutex_`.
   bool is_granting_ = false;
   std::deque<Waiter> waiters_;
 };

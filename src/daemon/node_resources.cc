@@ -72,7 +72,6 @@ Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t lo
   const Size disk = settings.disk.value_or(host.is_disk_in_memory ? Size() : kDefaultDiskSize);
   const uint64_t free_disk_bytes = host.free_disk_bytes / local_node_count;
   node.disk_bytes = std::min(disk.to_bytes(free_disk_bytes), free_disk_bytes);
-  if (node.disk_bytes > 0) enlarge_read_pools(node.budget, node.memory_bytes);
 
   node.thread_count =
       settings.thread_count != 0

@@ -8,8 +8,10 @@
 namespace mayfly {
 namespace {
 
-/// Data that was fetched ahead may be dropped for other readahead after this time.
+/// A fetch that has been idle for this time may be dropped for other readahead.
 constexpr Duration kReadaheadRetention = 200ms;
+/// A fetch whose memory is a loan is dropped when it has been idle for a whole interval.
+constexpr Duration kLoanCheckInterval = 1s;
 /// Releasing this much memory occupies a thread for a few milliseconds.
 constexpr uint64_t kReleaseStepBytes = 16 * kMiB;
 
@@ -22,7 +24,7 @@ uint64_t BlockCache::Reader::round_up(uint64_t offset) const {
 }
 
 BlockCache::BlockCache(std::span<std::byte> region, uint64_t readahead_bytes)
-    : table_(region), history_(table_.get_capacity()), readahead_limit_(readahead_bytes) {}
+    : table_(region), history_(table_.get_capacity()), readahead_pool_(readahead_bytes) {}
 
 bool BlockCache::is_cacheable(const Client& client, const FileState& file) {
   // Readahead would take a chunk that is not yet imported for a hole.
@@ -56,6 +58,7 @@ void BlockCache::insert_small_file(const Attributes& file, const BlockList& cont
 
 Task<uint64_t> BlockCache::read_from_table(const Reader& reader, uint64_t begin, uint64_t end,
                                            BlockList& blocks) {
+  const std::shared_ptr<Fetch> fetch = find_next_fetch(reader, begin);
   co_await RunUnlocked([&] {
     while (begin < end) {
       const auto length = static_cast<uint16_t>(std::min(reader.round_up(begin + 1), end) - begin);
@@ -66,6 +69,8 @@ Task<uint64_t> BlockCache::read_from_table(const Reader& reader, uint64_t begin,
       begin += length;
     }
   });
+  // Small reads put a fetch's last block into the table before they have finished it.
+  if (fetch && fetch->blocks && fetch->range.end <= begin) remove_fetch(*fetch);
   co_return begin;
 }
 
@@ -75,12 +80,16 @@ Task<Result<uint64_t>> BlockCache::read_from_fetch(const Reader& reader, uint64_
   const uint64_t first = round_down(begin);
   std::shared_ptr<Fetch> fetch = find_next_fetch(reader, begin);
   if (!fetch || fetch->range.begin > begin)
-    fetch = start_fetch(reader, first, reader.round_up(end), false);
-  start_readahead(reader, reader.round_up(end), readahead);
-  while (!fetch->blocks) {
-    if (reader.scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
+    fetch = start_fetch(reader, first, reader.round_up(end), std::nullopt);
+  const ReadaheadWindow window = start_readahead(reader, reader.round_up(end), readahead);
+  while (!fetch->blocks && !reader.scope.deadline.has_passed()) {
     co_await fetch->completed.wait(reader.scope.deadline.get_earliest_time());
   }
+  for (const std::shared_ptr<Fetch>& later : window) {
+    --later->window_count;
+    link_if_idle(*later, reader.client.node.executor.get_time());
+  }
+  if (!fetch->blocks) co_return Error{ETIMEDOUT};
   // The fetch may have had the earlier deadline of another read.
   if (fetch->blocks->get_code() == ETIMEDOUT) co_return Error{kConflict};
   CO_RETURN_IF_ERROR(*fetch->blocks);
@@ -129,22 +138,22 @@ std::shared_ptr<BlockCache::Fetch> BlockCache::find_next_fetch(const Reader& rea
                                                                                     : nullptr;
 }
 
-std::shared_ptr<BlockCache::Fetch> BlockCache::start_fetch(const Reader& reader, uint64_t begin,
-                                                           uint64_t end, bool is_readahead) {
+std::shared_ptr<BlockCache::Fetch> BlockCache::start_fetch(
+    const Reader& reader, uint64_t begin, uint64_t end,
+    std::optional<ReadaheadMemory> readahead_memory) {
   if (const auto next = find_next_fetch(reader, begin)) end = std::min(end, next->range.begin);
   end = std::min(end, begin + kMaxIoSize);  // Rounding to blocks lengthens an unaligned read.
   auto fetch = std::make_shared<Fetch>();
   fetch->range = {reader.file.id, begin, end};
   fetch->version = reader.file.version;
-  fetch->is_readahead = is_readahead;
-  if (is_readahead) readahead_bytes_ += end - begin;
+  fetch->readahead_memory = std::move(readahead_memory);
   fetches_[{reader.file.id, reader.file.version, end}] = fetch;
   reader.client.node.executor.spawn(run_fetch(reader.client, fetch, reader.scope));
   return fetch;
 }
 
 Task<> BlockCache::run_fetch(Client& client, std::shared_ptr<Fetch> fetch, RequestScope scope) {
-  const FileRef file = client.cache.get_file(fetch->range.file);
+  FileRef file = client.cache.get_file(fetch->range.file);
   fetch->blocks = co_await read_chunks(client, *file, fetch->range, file->backup_reads, scope);
   const bool is_unchanged =
       is_cacheable(client, *file) && file->inode.attributes.version == fetch->version;
@@ -152,44 +161,69 @@ Task<> BlockCache::run_fetch(Client& client, std::shared_ptr<Fetch> fetch, Reque
     fetch->blocks = Error{kConflict};
   }
   fetch->completed.notify_all();
-  if (!fetch->is_readahead || !*fetch->blocks) co_return remove_fetch(*fetch);
-  fetch->completion_time = client.node.executor.get_time();
-  unread_fetches_.push_back(*fetch);
+  if (!fetch->readahead_memory || !*fetch->blocks) co_return remove_fetch(*fetch);
+  Executor& executor = client.node.executor;
+  link_if_idle(*fetch, executor.get_time());
+  file.reset();
+  while (fetch->readahead_memory && fetch->readahead_memory->is_loan) {
+    const TimePoint start_time = executor.get_time();
+    co_await fetch->removed.wait(start_time + kLoanCheckInterval);
+    if (fetch->is_linked() && fetch->idle_since <= start_time) remove_fetch(*fetch);
+  }
 }
 
 void BlockCache::remove_fetch(Fetch& fetch) {
   const auto found = fetches_.find({fetch.range.file, fetch.version, fetch.range.end});
   if (found == fetches_.end() || found->second.get() != &fetch) return;
-  if (fetch.is_readahead) readahead_bytes_ -= fetch.range.end - fetch.range.begin;
+  fetch.readahead_memory.reset();
+  fetch.removed.notify_all();
   fetch.unlink();
   fetches_.erase(found);
 }
 
-void BlockCache::start_readahead(const Reader& reader, uint64_t offset, uint64_t length) {
+void BlockCache::link_if_idle(Fetch& fetch, TimePoint now) {
+  if (!fetch.blocks || !fetch.readahead_memory || fetch.window_count > 0) return;
+  fetch.idle_since = now;
+  idle_fetches_.push_back(fetch);
+}
+
+BlockCache::ReadaheadWindow BlockCache::start_readahead(const Reader& reader, uint64_t offset,
+                                                        uint64_t length) {
+  ReadaheadWindow window;
   const uint64_t piece_length = std::clamp(round_down(length / 2), kBlockSize, kMaxIoSize);
   const uint64_t limit = offset + length;
   while (offset + piece_length <= limit && offset < reader.file.size) {
     std::shared_ptr<Fetch> fetch = find_next_fetch(reader, offset);
     if (!fetch || fetch->range.begin > offset) {
-      if (table_.contains(reader.get_key(offset)) ||
-          !make_readahead_room(reader.client.node.executor.get_time(), piece_length)) {
-        return;
-      }
-      fetch = start_fetch(reader, offset, reader.round_up(offset + piece_length), true);
+      if (table_.contains(reader.get_key(offset))) break;
+      // A piece that crossed a multiple of 1 MiB would need two disk reads.
+      const uint64_t end =
+          reader.round_up(offset + std::min(piece_length, kMaxIoSize - offset % kMaxIoSize));
+      auto memory = reserve_readahead_memory(reader.client.node, end - offset);
+      if (!memory) break;
+      fetch = start_fetch(reader, offset, end, std::move(memory));
     }
     offset = fetch->range.end;
+    ++fetch->window_count;
+    fetch->unlink();
+    window.push_back(std::move(fetch));
   }
+  return window;
 }
 
-bool BlockCache::make_readahead_room(TimePoint now, uint64_t length) {
-  while (readahead_bytes_ + length > readahead_limit_) {
-    if (unread_fetches_.empty() ||
-        now < unread_fetches_.front().completion_time + kReadaheadRetention) {
-      return false;
+std::optional<BlockCache::ReadaheadMemory> BlockCache::reserve_readahead_memory(
+    const NodeContext& node, uint64_t length) {
+  while (true) {
+    if (auto credit = readahead_pool_.try_acquire(length)) return {{*std::move(credit)}};
+    if (auto loan = node.store.try_lend_memory(LoanPurpose::kReadahead, length)) {
+      return {{*std::move(loan), /*is_loan=*/true}};
     }
-    remove_fetch(unread_fetches_.front());
+    if (idle_fetches_.empty() ||
+        node.executor.get_time() < idle_fetches_.front().idle_since + kReadaheadRetention) {
+      return std::nullopt;
+    }
+    remove_fetch(idle_fetches_.front());
   }
-  return true;
 }
 
 }  // namespace mayfly

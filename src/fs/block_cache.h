@@ -14,7 +14,8 @@ namespace mayfly {
 /// copy and does not displace hot files.
 class BlockCache {
  public:
-  /// `region` holds the `BlockTable`. `readahead_bytes` bounds the data that is fetched ahead.
+  /// `region` holds the `BlockTable`. `readahead_bytes` bounds the data that is fetched ahead,
+  /// apart from what the store lends.
   BlockCache(std::span<std::byte> region, uint64_t readahead_bytes);
 
   static bool is_cacheable(const Client& client, const FileState& file);
@@ -32,15 +33,27 @@ class BlockCache {
   void insert_small_file(const Attributes& file, const BlockList& contents);
 
  private:
-  /// A request for whole blocks. It is linked while its result waits for a reader.
+  struct ReadaheadMemory {
+    Credit credit;
+    bool is_loan = false;  ///< Whether it belongs to the store.
+  };
+
+  /// A request for whole blocks. It is linked while it is idle: its result is unread, and it lies
+  /// in no `ReadaheadWindow`.
   struct Fetch : ListHook {
     FileRange range;
     uint64_t version = 0;
-    bool is_readahead = false;
+    std::optional<ReadaheadMemory> readahead_memory;
     std::optional<Result<BlockList>> blocks;
-    TimePoint completion_time;
+    uint32_t window_count = 0;
+    TimePoint idle_since;
     Condition completed;
+    Condition removed;
   };
+
+  /// The fetches ahead of a read in progress. They must outlast its wait for an earlier, slower
+  /// one.
+  using ReadaheadWindow = std::vector<std::shared_ptr<Fetch>>;
 
   /// One read, and the version of the file that it began with.
   struct Reader {
@@ -54,11 +67,12 @@ class BlockCache {
 
   std::shared_ptr<Fetch> find_next_fetch(const Reader& reader, uint64_t offset) const;
   std::shared_ptr<Fetch> start_fetch(const Reader& reader, uint64_t begin, uint64_t end,
-                                     bool is_readahead);
+                                     std::optional<ReadaheadMemory> readahead_memory);
   Task<> run_fetch(Client& client, std::shared_ptr<Fetch> fetch, RequestScope scope);
   void remove_fetch(Fetch& fetch);
-  void start_readahead(const Reader& reader, uint64_t offset, uint64_t length);
-  bool make_readahead_room(TimePoint now, uint64_t length);
+  ReadaheadWindow start_readahead(const Reader& reader, uint64_t offset, uint64_t length);
+  void link_if_idle(Fetch& fetch, TimePoint now);
+  std::optional<ReadaheadMemory> reserve_readahead_memory(const NodeContext& node, uint64_t length);
 
   /// These append the blocks from `begin` on, and return the offset that they have reached.
   Task<uint64_t> read_from_table(const Reader& reader, uint64_t begin, uint64_t end,
@@ -70,11 +84,10 @@ class BlockCache {
   bool is_table_suspended_ = false;
   size_t insertion_count_ = 0;  ///< Insertions that run outside the executor.
   AccessHistory history_;
-  const uint64_t readahead_limit_;
-  uint64_t readahead_bytes_ = 0;
+  CreditPool readahead_pool_;
   /// By file, version and end offset. The fetches of one version do not overlap.
   absl::btree_map<std::tuple<FileId, uint64_t, uint64_t>, std::shared_ptr<Fetch>> fetches_;
-  IntrusiveList<Fetch> unread_fetches_;
+  IntrusiveList<Fetch> idle_fetches_;
 };
 
 }  // namespace mayfly

@@ -14,20 +14,29 @@ std::shared_ptr<Replica> find_in_sync_backup(const NodeContext& context, const R
   return replicas.find_replica(shard, assignment.backup.created);
 }
 
-Task<Result<BlockList>> read_settled_data(const NodeContext& context, ReplicaSet& replicas,
-                                          CallContext& call, ReadSettledData request) {
-  const FileRange& range = request.range;
-  call.reply_credit = co_await replicas.get_reply_memory().acquire(range.end - range.begin);
+/// Returns null if this node must refuse `request`.
+std::shared_ptr<Replica> find_serving_backup(const NodeContext& context, const ReplicaSet& replicas,
+                                             const ReadSettledData& request) {
   const bool has_current_view =
       context.membership.has_lease() && context.get_epoch() >= request.epoch;
   if (request.shard.value >= context.layout.shard_count ||
       (!has_current_view && !is_bug_planted("stale_backup_serves_reads"))) {
-    co_return Error{kNotServing};
+    return nullptr;
   }
   const std::shared_ptr<Replica> replica = find_in_sync_backup(context, replicas, request.shard);
-  if (!replica || !(request.may_read_disk || replica->get_store().is_resident(range))) {
-    co_return Error{kNotServing};
-  }
+  return replica && (request.may_read_disk || replica->get_store().is_resident(request.range))
+             ? replica
+             : nullptr;
+}
+
+Task<Result<BlockList>> read_settled_data(const NodeContext& context, ReplicaSet& replicas,
+                                          CallContext& call, ReadSettledData request) {
+  // A refusal must not wait for the reply memory, which disk reads hold for milliseconds.
+  if (!find_serving_backup(context, replicas, request)) co_return Error{kNotServing};
+  const FileRange& range = request.range;
+  call.reply_credit = co_await replicas.acquire_reply_memory(range.end - range.begin);
+  const std::shared_ptr<Replica> replica = find_serving_backup(context, replicas, request);
+  if (!replica) co_return Error{kNotServing};
   replicas.record_application_request();
   Result<BlockList> blocks = co_await replica->get_store().read_blocks(range);
   if (blocks && blocks->size() > kMaxFrameBufferCount) co_return Error{EMSGSIZE};

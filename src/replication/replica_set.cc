@@ -46,6 +46,13 @@ std::shared_ptr<PrimaryShard> ReplicaSet::open_read_only(ShardId shard) const {
   return std::make_shared<PrimaryShard>(context_, ledger_, shard, std::move(replica));
 }
 
+Task<Credit> ReplicaSet::acquire_reply_memory(uint64_t bytes) {
+  std::optional<Credit> credit = reply_memory_.try_acquire(bytes);
+  if (!credit) credit = context_.store.try_lend_memory(LoanPurpose::kReply, bytes);
+  if (credit) co_return *std::move(credit);
+  co_return co_await reply_memory_.acquire(bytes);
+}
+
 std::shared_ptr<Replica> ReplicaSet::find_replica(ShardId shard, Epoch created) const {
   const auto found = shards_.find(shard);
   if (found == shards_.end()) return nullptr;

@@ -28,7 +28,7 @@ class ReplicaSet {
   std::shared_ptr<Replica> find_replica(ShardId shard, Epoch created) const;
 
   /// Bounds the memory of data that is read for other nodes.
-  CreditPool& get_reply_memory() { return reply_memory_; }
+  Task<Credit> acquire_reply_memory(uint64_t bytes);
 
   void record_application_request() { reprotector_.record_application_request(); }
 

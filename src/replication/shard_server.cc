@@ -23,7 +23,7 @@ Task<Status> check_written_data(const NodeContext& context, PrimaryShard& shard,
 }  // namespace
 
 Task<> ShardOperation::acquire_reply_memory(uint64_t bytes) {
-  call_.reply_credit = co_await replicas_.get_reply_memory().acquire(bytes);
+  call_.reply_credit = co_await replicas_.acquire_reply_memory(bytes);
 }
 
 Task<Status> ShardOperation::reserve_space(Space space) {

@@ -79,16 +79,6 @@ Result<MemoryBudget> divide_memory(uint64_t memory_bytes, uint32_t node_count) {
                     memory_bytes, node_count, min_bytes / kMiB);
 }
 
-void enlarge_read_pools(MemoryBudget& budget, uint64_t memory_bytes) {
-  const uint64_t excess_bytes = memory_bytes - std::min(memory_bytes, kSmallNodeBytes);
-  const uint64_t target_bytes = std::min({excess_bytes / 8, memory_bytes / 64, kMaxPoolBytes});
-  for (uint64_t* pool_bytes : {&budget.readahead_bytes, &budget.reply_bytes}) {
-    const uint64_t increase = target_bytes - std::min(target_bytes, *pool_bytes);
-    *pool_bytes += increase;
-    budget.store_bytes -= increase;
-  }
-}
-
 void enforce_memory_budget(const MemoryBudget& budget) {
   // glibc coalesces its fast bins all at once, which takes seconds after millions of deletes.
   mallopt(M_MXFAST, 0);

@@ -27,10 +27,6 @@ struct MemoryBudget {
 /// Divides `memory_bytes`, or returns EINVAL with the minimum if it is too small.
 Result<MemoryBudget> divide_memory(uint64_t memory_bytes, uint32_t node_count);
 
-/// Moves memory from the store to the pools that bound the reads in flight. A node with a disk
-/// needs them for its queue depth, and its capacity depends little on its RAM.
-void enlarge_read_pools(MemoryBudget& budget, uint64_t memory_bytes);
-
 /// Declares that this process is one daemon with `budget`. Freed memory then stays resident up to
 /// the budget, and the store's RAM tier shrinks by whatever the rest of the process uses too much.
 void enforce_memory_budget(const MemoryBudget& budget);

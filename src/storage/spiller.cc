@@ -96,7 +96,7 @@ bool Spiller::is_eviction_due() const {
 }
 
 uint64_t Spiller::get_overflow_bytes() const {
-  const uint64_t used_bytes = tiers_.get_memory_used_bytes();
+  const uint64_t used_bytes = tiers_.get_occupied_bytes();
   return used_bytes - std::min(used_bytes, tiers_.get_memory_capacity_bytes());
 }
 

@@ -132,6 +132,10 @@ class TieredStore final : public Store {
     components_.tiers.set_borrowed_memory(bytes);
   }
 
+  std::optional<Credit> try_lend_memory(LoanPurpose purpose, uint64_t bytes) override {
+    return components_.tiers.try_lend_memory(purpose, bytes);
+  }
+
   Task<> wait_for_memory() override { return components_.spiller.wait_for_memory(); }
 
   bool is_disk_hung(Duration timeout) const override {

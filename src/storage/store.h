@@ -8,6 +8,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/block.h"
+#include "base/credit_pool.h"
 #include "base/executor.h"
 #include "base/ids.h"
 #include "base/result.h"
@@ -92,6 +93,9 @@ struct StoreUsage {
   uint64_t backup_data_bytes = 0;   ///< File data in the other copies.
 };
 
+/// Each has its own limit, since readahead without replies would stall.
+enum class LoanPurpose : uint8_t { kReadahead, kReply };
+
 /// A node's RAM and SSD tiers, shared by all its shard copies. It must outlive them.
 class Store {
  public:
@@ -107,6 +111,11 @@ class Store {
 
   /// Lets the RAM tier use `bytes` of another component's budget, which that one has released.
   virtual void set_borrowed_memory(uint64_t bytes) = 0;
+
+  /// Lends `bytes` of free RAM to a read in flight, so that the disk's queue can be deep. Returns
+  /// nothing unless the disk has ample free space. The capacity still includes the loan, so it must
+  /// end soon after the read.
+  virtual std::optional<Credit> try_lend_memory(LoanPurpose purpose, uint64_t bytes) = 0;
 
   /// Waits until the RAM tier has room for what was written before the call, or no more data can
   /// move to the disk. A writer awaits it before releasing the credit of the written buffers.

@@ -11,6 +11,8 @@ namespace {
 /// The index of a larger disk would not fit in RAM.
 constexpr uint64_t kMaxDiskToMemoryRatio = 320;
 constexpr uint64_t kMaxDiskBytes = std::numeric_limits<DiskPage>::max() * kBlockSize;
+/// The free disk space below which no RAM is lent, as a multiple of `headroom_bytes`.
+constexpr uint64_t kMinFreeDiskHeadrooms = 4;
 constexpr Duration kMeasurementInterval = 100ms;
 constexpr Duration kHeapTrimInterval = 10s;
 
@@ -25,6 +27,7 @@ TierLimits compute_tier_limits(const StoreOptions& options) {
   limits.disk_bytes =
       std::min({options.disk_bytes, memory_bytes * kMaxDiskToMemoryRatio, kMaxDiskBytes});
   limits.headroom_bytes = std::min(memory_bytes / 16, 4 * kGiB);
+  limits.max_loan_bytes = limits.headroom_bytes / 2;
   limits.max_dirty_bytes = memory_bytes / 4;
   limits.batch_bytes = std::clamp(memory_bytes / 32, 2 * kBlockSize, kMiB);
   limits.max_concurrent_batches = std::clamp<size_t>(memory_bytes / (8 * kMiB), 2, 8);
@@ -67,6 +70,17 @@ void Tiers::replace_blocks(BlockCounts old_counts, BlockCounts new_counts) {
   block_counts_.dirty += new_counts.dirty - old_counts.dirty;
   block_counts_.clean += new_counts.clean - old_counts.clean;
   MAYFLY_CHECK(block_counts_.dirty >= 0 && block_counts_.clean >= 0);
+}
+
+std::optional<Credit> Tiers::try_lend_memory(LoanPurpose purpose, uint64_t bytes) {
+  // Data that was admitted against the lent RAM must fit on the disk instead.
+  const bool has_disk_space =
+      disk_allocator_.get_used_bytes() + kMinFreeDiskHeadrooms * limits_.headroom_bytes <
+      disk_allocator_.get_capacity_bytes();
+  if (!has_disk_space || get_occupied_bytes() + bytes > get_memory_capacity_bytes()) {
+    return std::nullopt;
+  }
+  return (purpose == LoanPurpose::kReadahead ? readahead_loans_ : reply_loans_).try_acquire(bytes);
 }
 
 StoreUsage Tiers::get_usage() const {

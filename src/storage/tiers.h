@@ -16,6 +16,7 @@ struct TierLimits {
   uint64_t memory_bytes = 0;  ///< For buffers and metadata.
   uint64_t disk_bytes = 0;
   uint64_t headroom_bytes = 0;   ///< The RAM that spilling keeps free.
+  uint64_t max_loan_bytes = 0;   ///< The part of it that may be lent for each `LoanPurpose`.
   uint64_t max_dirty_bytes = 0;  ///< Beyond this, blocks are written ahead of need.
   uint64_t batch_bytes = 0;      ///< The least data that one spill should write.
   size_t max_concurrent_batches = 0;
@@ -62,6 +63,14 @@ class Tiers {
   }
   void set_borrowed_memory(uint64_t bytes) { borrowed_bytes_ = bytes; }
 
+  std::optional<Credit> try_lend_memory(LoanPurpose purpose, uint64_t bytes);
+
+  /// Returns the RAM that is used or lent.
+  uint64_t get_occupied_bytes() const {
+    return get_memory_used_bytes() + readahead_loans_.get_acquired_amount() +
+           reply_loans_.get_acquired_amount();
+  }
+
   StoreUsage get_usage() const;
 
  private:
@@ -71,6 +80,8 @@ class Tiers {
   Executor& executor_;
   const TierLimits limits_;
   DiskAllocator disk_allocator_;
+  CreditPool readahead_loans_{limits_.max_loan_bytes};
+  CreditPool reply_loans_{limits_.max_loan_bytes};
   uint64_t metadata_bytes_ = 0;
   uint64_t buffer_bytes_ = 0;
   uint64_t primary_data_bytes_ = 0;

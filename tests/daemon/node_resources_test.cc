@@ -24,18 +24,6 @@ TEST(NodeResourcesTest, DaemonsOfOneHostShareIt) {
   EXPECT_EQ(node.thread_count, 1);
 }
 
-TEST(NodeResourcesTest, DiskMovesMemoryFromTheStoreToReadsInFlight) {
-  const auto get_budget = [](uint64_t disk_bytes) {
-    const ClusterSettings settings{.node_count = 2, .memory = Size{kGiB}, .disk = Size{disk_bytes}};
-    return divide_host_capacity(kHost, 1, settings)->budget;
-  };
-  const MemoryBudget with_disk = get_budget(kGiB);
-  const MemoryBudget without_disk = get_budget(0);
-  EXPECT_GT(with_disk.readahead_bytes, 4 * without_disk.readahead_bytes);
-  EXPECT_EQ(with_disk.store_bytes + with_disk.readahead_bytes + with_disk.reply_bytes,
-            without_disk.store_bytes + without_disk.readahead_bytes + without_disk.reply_bytes);
-}
-
 TEST(NodeResourcesTest, TmpfsIsADiskOnlyOnRequest) {
   HostCapacity host = kHost;
   host.is_disk_in_memory = true;

@@ -107,6 +107,42 @@ TEST_F(BlockCacheTest, SequentialReadFindsItsDataFetchedAhead) {
   expect_contents(2 * kMiB, kMiB);
 }
 
+TEST_F(BlockCacheTest, ReadaheadOutlastsTheWaitForAnEarlierFetch) {
+  const FileHandle other = client.open_file(cluster.add_file(contents, kOtherShard).id).get();
+  cluster.filter_replies<ReadData>(kPrimary, FrameAction::kHold);
+  const auto first_read = client.read_file(handle, kBlockSize, kMiB - kBlockSize);
+  cluster.run_briefly();
+  cluster.clear_filters();
+  const auto second_read = client.read_file(handle, 0, kMiB);  // Fills the readahead pool.
+  cluster.run_for(300ms);
+  client.read_file(other, 0, kMiB).get();
+  cluster.release_frames();
+  EXPECT_TRUE(first_read.get() == contents.substr(kBlockSize, kMiB - kBlockSize));
+  EXPECT_TRUE(second_read.get() == contents.substr(0, kMiB));
+  cluster.filter_requests<ReadData>(kClient, FrameAction::kHold);
+  expect_contents(kMiB, kMiB);
+}
+
+TEST(ReadaheadLoanTest, StoreWithADiskLendsMemoryForAWhile) {
+  ClusterOptions options = make_cache_options();
+  options.budget.readahead_bytes = 0;
+  options.budget.store_bytes = 64 * kMiB;
+  options.disk_bytes = 256 * kMiB;
+  TestCluster cluster(options);
+  const FileId file = cluster.add_file(make_contents(kFileSize)).id;
+  const FileHandle handle = cluster.client.open_file(file).get();
+  const auto count_fetches = [&](uint64_t offset) {
+    cluster.take_requests();
+    cluster.client.read_file(handle, offset, kMiB).get();
+    cluster.run_briefly();
+    return count_requests<ReadData>(cluster.take_requests());
+  };
+  EXPECT_EQ(count_fetches(0), 3);
+  EXPECT_EQ(count_fetches(kMiB), 0);
+  cluster.run_for(3s);
+  EXPECT_EQ(count_fetches(2 * kMiB), 2);
+}
+
 TEST_F(BlockCacheTest, NeighbouringSlabsStartNoReadahead) {
   for (uint64_t slab = 5; slab < 8; ++slab) expect_contents(slab * 48'000, 48'000);
   cluster.run_briefly();

@@ -1,4 +1,5 @@
 #include "storage/store_fixture.h"
+#include "storage/tiers.h"
 
 namespace mayfly {
 namespace {
@@ -35,6 +36,35 @@ TEST(StoreTest, BorrowedMemoryHoldsDataUntilItIsReturned) {
   fixture.executor.run_task(fixture.store->wait_for_memory());
   EXPECT_LE(fixture.get_usage().memory_used_bytes, kTieredOptions.memory_bytes);
   fixture.expect_file_contents(kFile, 20 * kMiB);
+}
+
+TEST(StoreTest, LendsTheHeadroomWhileTheDiskHasSpace) {
+  StoreFixture fixture({.memory_bytes = 8 * kMiB, .disk_bytes = 16 * kMiB});
+  const auto try_lend = [&](LoanPurpose purpose) {
+    return fixture.store->try_lend_memory(purpose, 200 * kKiB);
+  };
+  fixture.write_file(*fixture.shard, FileId{fixture.file_count++}, 10 * kMiB);
+  fixture.finish_background_work();
+  std::optional<Credit> loan = try_lend(LoanPurpose::kReadahead);
+  EXPECT_TRUE(loan);
+  EXPECT_FALSE(try_lend(LoanPurpose::kReadahead));
+  EXPECT_TRUE(try_lend(LoanPurpose::kReply));
+  loan.reset();
+  fixture.write_file(*fixture.shard, FileId{fixture.file_count++}, 12 * kMiB);
+  fixture.finish_background_work();
+  EXPECT_FALSE(try_lend(LoanPurpose::kReadahead));
+}
+
+TEST(StoreTest, WritersDoNotFillLentMemory) {
+  StoreFixture fixture({.memory_bytes = 8 * kMiB, .disk_bytes = 64 * kMiB});
+  const std::optional<Credit> loan =
+      fixture.store->try_lend_memory(LoanPurpose::kReply, 256 * kKiB);
+  ASSERT_TRUE(loan);
+  const uint64_t limit = compute_tier_limits({8 * kMiB, 64 * kMiB}).memory_bytes - 256 * kKiB;
+  while (fixture.file_count < 200) {
+    fixture.write_file(*fixture.shard, FileId{fixture.file_count++}, 64 * kKiB);
+    ASSERT_LE(fixture.get_usage().memory_used_bytes, limit);
+  }
 }
 
 TEST(StoreTest, SmallBlocksArePackedOnDisk) {
