@@ -112,7 +112,12 @@ Task<Status> FileOperations::set_lock(fuse_file_info info, FileLock lock, bool s
   if (!should_wait) interruption = {};
   CO_RETURN_IF_ERROR(co_await file_system_.set_lock(file.handle, lock, interruption));
   if (lock.range.type == LockType::kUnlocked || !page_cache_.has_pages(file.id)) co_return {};
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file.id));
+  co_return co_await revalidate_pages(file.id);
+}
+
+Task<Status> FileOperations::revalidate_pages(FileId file) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file));
+  if (!is_file_open(file)) co_return {};
   co_return co_await page_cache_.revalidate_pages(attributes);
 }
 

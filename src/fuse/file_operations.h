@@ -48,6 +48,7 @@ class FileOperations final : public KernelFiles {
                         std::stop_token interruption);
 
   bool is_file_open(FileId file) const override { return page_cache_.is_file_open(file); }
+  bool has_readers(FileId file) const override { return page_cache_.has_readers(file); }
   bool may_be_mapped(FileId file) const override {
     return page_cache_.get_mappable_files().contains(file);
   }
@@ -55,6 +56,7 @@ class FileOperations final : public KernelFiles {
   Task<Status> write_back_pages(FileRange range) override {
     return page_cache_.drop_dirty_pages(range);
   }
+  Task<Status> revalidate_pages(FileId file) override;
   Task<Status> report_write(FileRange range) override {
     return page_cache_.apply_external_write(range);
   }

@@ -13,6 +13,9 @@ class KernelFiles {
 
   virtual bool is_file_open(FileId file) const = 0;
 
+  /// Returns whether the file has a readable descriptor or a mapping.
+  virtual bool has_readers(FileId file) const = 0;
+
   /// Returns whether a mapping may have changes that only the kernel can read.
   virtual bool may_be_mapped(FileId file) const = 0;
 
@@ -21,6 +24,9 @@ class KernelFiles {
 
   /// Stores the changes that mappings have made in `range`. Call it before writing it.
   virtual Task<Status> write_back_pages(FileRange range) = 0;
+
+  /// Makes mappings show other nodes' changes, as an `open`, `stat` or lock on the mount does.
+  virtual Task<Status> revalidate_pages(FileId file) = 0;
 
   /// Brings the kernel's size and pages up to date after a write to `range`.
   virtual Task<Status> report_write(FileRange range) = 0;

@@ -47,6 +47,9 @@ Task<Status> PathWalk::walk_components(bool stops_at_parent, bool follows_symlin
     }
     CO_ASSIGN_OR_RETURN(const Attributes file, co_await (context_.file_system.*look_up_)(
                                                    ancestry_.back().id, std::string(name)));
+    if (context_.kernel_files.has_readers(file.id)) {
+      CO_RETURN_IF_ERROR(co_await context_.kernel_files.revalidate_pages(file.id));
+    }
     context_.cache.export_file(file.id);
     if (file.type == FileType::kSymlink && (follows_symlink || !remaining_.empty())) {
       CO_RETURN_IF_ERROR(co_await follow_symlink(file.id));

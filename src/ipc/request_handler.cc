@@ -154,7 +154,11 @@ Task<Result<OpenedFile>> RequestHandler::open_existing_file(const Request& reque
 Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
                                                         std::span<std::byte> buffer) {
   FileSystem& file_system = context_.file_system;
+  KernelFiles& kernel_files = context_.kernel_files;
   if (request.operation == Operation::kGetAttributes) {
+    if (kernel_files.has_readers(request.file)) {
+      CO_RETURN_IF_ERROR(co_await kernel_files.revalidate_pages(request.file));
+    }
     const Result<Attributes> attributes = co_await file_system.get_attributes(request.file);
     context_.cache.export_file(request.file);
     co_return make_reply(attributes);
@@ -172,7 +176,7 @@ Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
   }
   const auto own = files_.find(handle);
   const bool is_own = own != files_.end() && own->second == request.file;
-  if (!is_own && !context_.kernel_files.has_handle(request.file, handle)) co_return Error{EBADF};
+  if (!is_own && !kernel_files.has_handle(request.file, handle)) co_return Error{EBADF};
 
   switch (request.operation) {
     case Operation::kRead:
@@ -181,19 +185,21 @@ Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
     case Operation::kAppend:
       co_return co_await write_file(request, buffer.first(request.length));
     case Operation::kTruncate:
-      if (context_.kernel_files.is_file_open(request.file)) co_return Error{kUseMount};
+      if (kernel_files.is_file_open(request.file)) co_return Error{kUseMount};
       co_return make_reply(
           co_await file_system.set_attributes(request.file, {.size = request.length}));
     case Operation::kFlush:
       // fsync covers the file's mappings, which only the kernel can write back without dropping.
-      if (has_flag(request, O_SYNC) && context_.kernel_files.may_be_mapped(request.file)) {
+      if (has_flag(request, O_SYNC) && kernel_files.may_be_mapped(request.file)) {
         co_return Error{kUseMount};
       }
       co_return make_reply(co_await file_system.flush_file(handle));
     case Operation::kSetSharedLock: {
       const LockType type = request.flags == LOCK_SH ? LockType::kShared : LockType::kUnlocked;
       const FileLock lock{{LockKind::kFlock, handle.value}, {type}};
-      co_return make_reply(co_await file_system.set_lock(handle, lock, {}));
+      CO_RETURN_IF_ERROR(co_await file_system.set_lock(handle, lock, {}));
+      if (type == LockType::kUnlocked || !kernel_files.has_readers(request.file)) co_return Reply();
+      co_return make_reply(co_await kernel_files.revalidate_pages(request.file));
     }
     case Operation::kClose:
       if (!is_own) co_return Error{EBADF};
@@ -224,7 +230,8 @@ Task<Result<Reply>> RequestHandler::read_file(const Request& request, FileHandle
   }
   CO_ASSIGN_OR_RETURN(ReadResult data,
                       co_await context_.file_system.read_file(handle, offset, output.size()));
-  context_.cache.export_file(request.file);
+  // Clients answer `stat` of an exported file themselves, which would leave its mappings outdated.
+  if (!context_.kernel_files.has_readers(request.file)) context_.cache.export_file(request.file);
   co_await RunUnlocked(
       [&] { copy_blocks(std::exchange(data.blocks, {}), offset, output.first(data.length)); });
   co_return Reply{.value = data.length};

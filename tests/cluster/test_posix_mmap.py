@@ -26,6 +26,25 @@ def test_new_mapping_sees_the_latest_close(paths):
             assert new_mapping[:] == b"b" * 10000
 
 
+@pytest.mark.parametrize("access", [mmap.ACCESS_READ, mmap.ACCESS_WRITE], ids=["read", "write"])
+def test_open_stat_and_lock_refresh_an_existing_mapping(paths, access):
+    paths[0].write_bytes(bytes(10000))
+    with map_file(paths[1], access) as mapping, open_descriptor(paths[1], os.O_RDONLY) as reader:
+        refresh_calls = [
+            paths[1].stat,
+            lambda: os.close(os.open(paths[1], os.O_RDONLY)),
+            lambda: os.close(os.open(paths[1], os.O_WRONLY)),
+            lambda: os.fstat(reader),
+            lambda: fcntl.flock(reader, fcntl.LOCK_SH),
+        ]
+        assert mapping[0] == 0
+        for value, refresh in enumerate(refresh_calls, start=1):
+            with open_descriptor(paths[0], os.O_WRONLY) as writer:
+                os.write(writer, bytes([value]))
+            refresh()
+            assert mapping[0] == value
+
+
 def test_private_mapping_leaves_the_file_unchanged(paths):
     paths[0].write_bytes(b"original")
     with map_file(paths[1], mmap.ACCESS_COPY) as mapping:

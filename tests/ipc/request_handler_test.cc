@@ -10,9 +10,11 @@ namespace {
 class NoKernelFiles final : public KernelFiles {
  public:
   bool is_file_open(FileId) const override { return false; }
+  bool has_readers(FileId) const override { return false; }
   bool may_be_mapped(FileId) const override { return false; }
   bool has_handle(FileId, FileHandle) const override { return false; }
   Task<Status> write_back_pages(FileRange) override { co_return {}; }
+  Task<Status> revalidate_pages(FileId) override { co_return {}; }
   Task<Status> report_write(FileRange) override { co_return {}; }
 };
 
