@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from ..worker import Worker
 from .base import Workload
+from .checkpoints import Checkpoints, TruncatedCheckpoints
 from .directories import DirectoryMoves, Listings
 from .imported import ImportedFiles, ImportedListings
 from .names import ExclusiveCreates, ReplacingRenames, UnlinkedFiles
@@ -31,6 +32,7 @@ MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
         DirectoryMoves: 1,
     },
     "locality": {SequentialFiles: 1, SharedLocks: 1},
+    "checkpoint": {Checkpoints: 4, TruncatedCheckpoints: 1},
     "imported": {ImportedFiles: 3, ImportedListings: 1},
     "s3": {
         ReplacedObjects: 12,
