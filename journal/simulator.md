@@ -218,3 +218,5 @@ At 5334412, 4 of 1,000,000 seeds failed, and no earlier cause other than that of
 |---|---|---|
 | 82175, 394983 | **A shard stayed waiting** | The store was not too small, as I had assumed. The node with the old copy had rejoined and become the shard's new backup, and that copy's backfill occupied the space that the merge needed: 164 of 268 KB. A merge now frees it first. A node that is full of other data still cannot merge |
 | 308175, 695379 | `ENOENT` for a name of the input | One of two separated members showed an uncommitted imported directory, and the workload used its id on the other. That node took the missing import record for a finished import. It now waits for its peer. Real clients do not pass ids between nodes |
+
+At 4ce43fb, seeds 0 to 499,999 were clean: 185 million operations, 528,000 evictions and 2.6 million migrations.
