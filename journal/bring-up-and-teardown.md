@@ -102,3 +102,17 @@ store was still at epoch 1 after bring-up, and none left a process or a mount.
 | local | 256 | 3.3, 3.2, 2.2 | 0.11, 0.15, 0.12 | 1.3, 2.3, 2.1 |
 | local | 1,000 | 15.9, 3.8, 5.6, 8.7 | 0.68, 0.27, 0.21, 0.26 | 6.7, 1.7, 1.6, 6.4 |
 | mpi | 256 | 2.1 | 0.06 | 0.7 |
+
+On an idle machine of that size, 1,000 daemons are ready in 1.2 to 1.7 s and gone in under 1 s. Under `mpirun`,
+`down` takes 6.5 s. The daemons have exited after about 1 s, but 2.5 s later `mpirun` had yet to reap 439 of them.
+The monitor gives a launcher 3 s to exit by itself before `SIGTERM`. That was left, since a killed `srun` would
+mark every job's step as cancelled.
+
+## Running out of ports
+
+The 35th bring-up in a row of 256 local daemons failed: the connections of earlier stores held all ephemeral
+ports in `TIME_WAIT`, and a listener could bind none. The first fix reset every outgoing connection at its close.
+No message is lost by that: control calls and the rendezvous await their replies, the transport's one-way
+messages may be lost anyway, and Linux delivers what has arrived before a reset. But a reset is not retransmitted,
+and the servers use no keepalive, so with packet loss they would keep sessions forever. Only connections within one
+host are therefore reset. Three series of 50 bring-ups then passed.

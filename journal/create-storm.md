@@ -32,17 +32,52 @@ On 16 VMs, 1,024 opens took 0.87 s before and 0.22 s after (one run each, with o
 of one chunk and at most one writer do not get the mark. Registering only at the first write was rejected
 without a trial: stage-out must see that a file is open for writing.
 
-## What remains
+## Sharing was not enough
 
-At 256 nodes the busiest node serves 2.6 times the mean with 32 records a process, and 3.1 times with 16.
+At 256 nodes the busiest node served 2.6 times the mean with 32 records a process, and 3.1 times with 16.
 The 1.5 of 32 nodes had suggested success, but the excess grows with the processes of the whole job, and the
 mean only with those of a node. Requests are shared only while they overlap, and processes finish at
-different times. Through FUSE the ratio is 21 with 8 records, probably because the kernel serializes a
-node's calls, so that none overlap.
+different times. Through FUSE the ratio was 21 with 8 records: the kernel serializes a node's `fsync` calls
+and its lookups for `O_CREAT`, so none overlap. We first believed that only a weaker promise could help.
 
-A node has at most one request of each kind in flight, so the primary's queue is bounded, and more calls
-share a request as it slows down. Removing the rest needs a lease on a file with writers, and `fsync`
-without a new `mtime`. That relaxes a promise, and was not built.
+| Option | Verdict |
+|---|---|
+| Delay each request, so that more processes share it | Reasoned about only. Serialized calls would each pay the delay |
+| Delegate the attributes of a file with writers, and recall them at each flush | Reasoned about only. Opens and closes that interleave would recall every node each time |
+| Skip a flush that does not raise the known size | Reasoned about only. It hides the new `mtime` and version from other nodes' page caches |
+| **Opens that need no size, and flushes that the primary collects** | Built. No promise changes |
+
+- An open for writing needs the mode, not the size. A *shared hold* promises a recall before the mode changes,
+  and before the first write after a truncate, so a further `O_TRUNC` is local too. FUSE cannot tell what a
+  lookup is for, so its lookups may return an old size, and the open corrects the kernel where that matters.
+- A flush needs to be visible only to someone who asks. The inode lists the nodes that may defer, so a new
+  primary knows them, and an evicted one is covered by the rebuild from the chunks. Each permission comes with a
+  published flush and costs at most one call to end it, so a job that polls the size pays a constant factor.
+  The price: such a `stat` waits for a failed writer's eviction.
+
+The first version ended a deferral with an ordinary recall. That voided the grant of the very lookup that had
+caused it, so serial opens cost 4 requests each forever. The storm did not show it, since its opens precede its
+flushes; a test with one process after another did. `EndDeferral` now leaves names and holds alone.
+
+| Busiest node over the mean, checkpoints only | Before | After |
+|---|---|---|
+| 32 local daemons, 8 records, preload | 1.28 | 1.09 |
+| The same through FUSE | 3.48 | 1.39 |
+| 256 local daemons, 8 processes each, 16 records, FUSE | 19.7 | 8.0 |
+| 256 VMs, 32 records, preload (other commits lie between) | 2.6 | 1.24 |
+| 256 VMs, FUSE | 21 with 8 records | 1.51 with 32 |
+
+The ratio depends on the data that each node writes. The comparable figure is the excess for each node of the
+store: through FUSE it fell from about 210 requests to 19. They are lookups, creates, registrations, a raise of
+the chunk limit at each doubling, and two publications for each checkpoint. Raising the limit in larger steps
+would save about three, but slow each read through `O_RDWR`. The two halves were not measured separately.
+
+The simulator got a workload in which all clients write one file. Of its first 1,000 seeds, 3 to 16 failed for
+each of four planted bugs in the first version.
+
+One write of the FUSE run on 256 VMs took 19 s, in a phase whose 99th percentile was 2.2 s. With 256 local
+daemons the longest took 0.6 s, and 1.0 s before the change. A comparison with the old code on 256 VMs was
+planned, but the machines were not available.
 
 ## Scaling
 
