@@ -33,3 +33,8 @@ Readahead gains nothing measurable on loopback: the main job took 7.0 to 7.3 s w
 - A read of 1 MiB at an unaligned offset was rounded to whole blocks, past the largest request.
 - After a time as the sole survivor, a node kept a delegation whose attributes hid its own writer,
   and served stale blocks. The simulator found it (seeds 13922 and 19991).
+- A fetch that had arrived could be dropped after 200 ms while its reader still waited for an earlier one, and
+  was then fetched again. The fetches ahead of a read in progress now stay. At 300 Mbit/s, 16 network namespaces
+  read 539 and 548 MiB/s against 533 and 532; 16 machines read 516 against 518 (one run each).
+- Small sequential reads put a fetch's last block into the cache and finished it from there, so the fetch kept its
+  part of the readahead pool for 200 ms. A test that counts fetches showed it when the pieces' boundaries changed.

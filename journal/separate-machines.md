@@ -185,3 +185,30 @@ The interfaces' counters, sampled each second on two nodes, show 30 to 36 MiB/s 
 a large transfer, and then a tail of one to three seconds in which the slowest connections finish. The shared
 file is uneven throughout: the records in flight cover 12 chunks, fewer than there are nodes. Small chunks fix
 much of that, but slowed staging by 30 to 60% earlier, and multiply the shards that a delete must visit.
+
+## Congestion control and the tail
+
+The same setup, with files of 16 MiB and 80 records, so each node moves 1 GiB in a large phase of about 30 s.
+The first four rows are from one set of machines and the last two from another. MiB/s:
+
+| Variant | Large write | Large read | Shared write |
+|---|---|---|---|
+| BBR, before readahead kept its window (node-cache.md) | 485 | 518 | |
+| BBR | 479 | 516 | |
+| BBR, pools of 16 MiB instead of 64 (`--memory 4GiB`) | 398 | 482 | |
+| CUBIC | 500 | 557 | |
+| BBR, commit a4911f2 | 487 | 532 | 249 |
+| CUBIC, commit a4911f2, three runs | 500-510 | 555-559 | 246-253 |
+
+- My guess was that dropped readahead wasted the line. It did not, measurably, on these machines.
+- Fewer bytes in flight, the option proposed above, lose: calls gather on the slowest connections and fill the pools.
+  More of them gain nothing: with readahead borrowed from the store, 16 network namespaces read 541 to 551 MiB/s,
+  against 539 and 548.
+- In the second row's read phase, the nodes received a mean of 34 MiB/s of the possible 36.5 for 25 s. The rate
+  then fell over the last 5 s. So about half of the loss is in the steady state and half in the tail. The start
+  takes less than a second.
+- A connection gets its share of the link whatever its backlog. One 1 MiB call took 17 to 28 s in every run.
+  Serving a node's connections in the order of their requests was not built.
+- CUBIC, the kernel's own default, reaches the target for reads; these machines default to BBR. The daemon does not
+  select it (reasoned only): an unprivileged process may not be allowed to, and CUBIC is much slower under random loss.
+- The shared file does not respond to any of this. Its records in flight still cover fewer chunks than there are nodes.

@@ -134,6 +134,45 @@ then took 0.60-0.76 s instead of 0.86-1.63 s. The whole job's 8.3-9.1 s against 
 A node of 512 MiB could then no longer fill 85% of its memory, which a fault test requires, so the pools now
 grow only above that size, as the block cache does.
 
+## Lending RAM to reads
+
+Fixed pools trade capacity against queue depth, and a small node has neither to spare. But spilling keeps a
+sixteenth of the RAM tier free for bursts of writes, and that is idle during reads. Readahead and replies may now
+borrow half of it each, once their own pools are used up. Writers wait for spilling rather than fill lent RAM. A
+store whose disk is nearly full lends nothing, since its admitted data needs all RAM. The enlarged pools are gone.
+
+The same commit lets a backup refuse a read before it waits for reply memory, and ends readahead pieces at
+multiples of 1 MiB, where segments end. Three alternating rounds on an idle VM, in their order:
+
+| | Enlarged pools | Loans |
+|---|---|---|
+| fio's sequential reads, MiB/s | 1981, 2319, 2215 | 2337, 2446, 2346 |
+| Reads, 8 nodes of 256 MiB | 1356, 1429, 941 | 2490, 1823, 2267 |
+| Reads, 2 nodes of 1 GiB | 2239, 2193, 1946 | 2431, 2392, 2507 |
+| `main-job-3x`, s | 5.84, 6.72, 7.18 | 5.77, 5.72, 6.85 |
+| `main-job`, s | 7.10 (the VM's first), 3.77, 4.05 | 3.43, 3.39, 3.78 |
+
+The gains of the two jobs are within the spread. Parts of the change, with 2 nodes of 256 MiB on each of six
+VMs of 8 cores, where processor time probably limits the rate; the median of the six, in MiB/s:
+
+| Variant | Reads |
+|---|---|
+| Before (two runs on each) | 883 |
+| Loans, with unaligned pieces | 1088 |
+| Loans, with aligned pieces (chosen) | 1194 |
+| Loans of twice the size | 1265 |
+| The same, and spilling frees RAM beyond the loans | 1332 |
+
+With 8 nodes on 32 busy cores the last variant read 2535 MiB/s and the chosen one 2540, so the loans stay within the
+free RAM. The early refusal was not timed by itself.
+
+A first version dropped a borrowed fetch 2 s after it had arrived. On links of 300 Mbit/s a reader waits longer than
+that for an earlier fetch, and 16 nodes then read 387 and 462 MiB/s instead of 539 and 548. Only idle fetches
+expire now (node-cache.md), which gave 541 to 551.
+
+Stores without a disk do not lend (reasoned only): their writers cannot wait for spilling, so a loan could take the
+daemon over `--memory`.
+
 ## Can the tests fail?
 
 | Rule removed | Failing tests |
