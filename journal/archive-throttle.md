@@ -42,8 +42,8 @@ a low processor priority was rejected too, because they also run callbacks under
 
 On the quiet machine the run fell from 26.1 s to 23.0 s, together with other changes of the store in
 between; the target was 22 s. Reading the input in name order, in which it is prefetched, gives 22.4 s.
-I did not break the remaining 2.4 s down. They include bring-up, the first step's input, the last step's
-results, teardown, and the job's own barriers and I/O to the store.
+[Prefetching](import-prefetch.md) later met the target. The remaining 2.4 s included bring-up, the first
+step's input, the last step's results, teardown, and the job's own barriers and I/O to the store.
 
 The job is in lockstep on purpose. If unsynchronized processes spent a third of their time waiting for a
 shared cap, the archive would be nearly saturated throughout, and no overlap could help.

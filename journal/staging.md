@@ -88,3 +88,36 @@ archive directory's lock, until a sample of the threads showed nearly all of the
 
 The second change also raised stage-in from 26 to 50 thousand files a second. The last figure is from
 half as many files, and includes other changes of the store.
+
+## Stage-out without a cap
+
+The target is twice the speed of `cp` out of GlusterFS: 0.10 s for 256 files of 3.75 MB, and 0.37 s for one
+file of 0.96 GB. To find the floor, a C++ program wrote the same amount to tmpfs from a buffer of 256 KiB,
+synced it and read it back, without a source and without checksums. Six runs each on the quiet 32-core VM:
+
+| Writers | 256 files, s | One file, s |
+|---|---|---|
+| 1 process | | 0.53-0.56 |
+| 8 processes | 0.09-0.11 | 0.46-0.49 |
+| 16 processes | 0.08-0.10 | |
+| 32 processes | 0.09-0.10 | 0.51-0.56 |
+| 256 processes | 0.11-0.13 | |
+| 32, after `fallocate` | | 0.45-0.47 |
+| 32, through `mmap` | | 0.24-0.25 |
+
+**256 files.** Beyond 8 writers, only the processor time grows. A profile of the daemons has 67% in `pwrite`
+and `pread`, with the kernel's LRU lock as the largest item. The floor leaves 0.01 s for the command's start,
+the walk, the store's reads and three checksums, so I left the 0.14 to 0.15 s as they are.
+
+**One file.** tmpfs serializes writes on the inode's lock, but that explained only 0.5 s of 0.79 s.
+
+| Change | Busy machine, three runs | Outcome |
+|---|---|---|
+| None | 1.57-1.92 s | |
+| At most 4, or 1, writers of a file on each node | 1.47-1.69 s, 1.35-1.54 s | Rejected. I had blamed the lock's queue of 256 threads. After the next change it gained nothing |
+| The read-back of dense chunks does not search for holes | 0.86-0.97 s | Kept. On the quiet VM, 0.79 (0.76-0.84) s became 0.57 (0.56-0.57) s |
+| Writes through `mmap` | Not built | It is the only way to the target on tmpfs. But a full or failing archive would kill the daemon with `SIGBUS`, and a path for tmpfs alone serves no durable archive |
+
+The copy is sparse until all nodes have written, so the check of `st_blocks` that spares dense files the
+search never applied. Each chunk's `SEEK_HOLE` scanned to the end of the written run, under the writers' lock.
+A Python version of the floor program took 0.57 s for the 256 files, so it did not become a benchmark column.
