@@ -77,7 +77,22 @@ each of four planted bugs in the first version.
 
 One write of the FUSE run on 256 VMs took 19 s, in a phase whose 99th percentile was 2.2 s. With 256 local
 daemons the longest took 0.6 s, and 1.0 s before the change. A comparison with the old code on 256 VMs was
-planned, but the machines were not available.
+planned, but the machines were not available. On 64 VMs, through FUSE, the two versions ran alternately:
+
+| Seconds, three runs each | Before | After |
+|---|---|---|
+| Writing after `O_CREAT` | 8.7, 8.0, 7.5 | **12.8, 10.9, 10.2** |
+| Writing after `O_TRUNC` and a barrier | 9.0, 7.7, 8.6 | 9.2, 8.7, 8.4 |
+| The longest write of either | 1.9, 2.2, 2.2 | 1.8, 1.4, 1.5 |
+
+So the stall did not recur, but **the first checkpoint became about a third slower through FUSE**. The likely
+cause, which was not verified: the kernel serializes writes that extend its size of the file. The slow lookups
+had let a few processes finish first, and told the kernel their size. Now all processes start at once, as
+they always did after a barrier. Giving the kernel a larger size while a node only writes might speed up both
+phases, and was not tried. With the preload library on 256 VMs the rates did not change: 15.4 and 19.4 MiB/s a
+node, against 15.6 and 19.7.
+
+The request counts of these six runs are void: a monitoring script listed each mount's root once a second.
 
 ## Scaling
 
