@@ -72,8 +72,7 @@ Task<Status> PageCache::add_file(KernelFile file, Attributes attributes) {
   const auto [position, is_new] = files_.try_emplace(file.id, initial);
   CachedFile& cached = position->second;
   // A lookup does not ask for the size of a file that this node writes.
-  const bool may_be_too_short =
-      looked_up_file == file.id ? looked_up_size < attributes.size : attributes.has_several_writers;
+  const bool may_be_too_short = (looked_up_file == file.id ? looked_up_size : 0) < attributes.size;
   // A writer can change pages without changing the version. And the file may have grown since the
   // kernel's lookup, which writes could hide from it.
   if (cached.read_write_count == 0 && (file.is_writable || (is_new && may_be_too_short) ||

@@ -140,13 +140,17 @@ TEST_F(PageCacheTest, OpenExtendsTheSizeOfAnOlderLookup) {
     kernel_size = minimum_size;
     co_return {};
   };
-  PageCache new_cache(local.get_executor(), local_files, kKiB, extend_file);
-  new_cache.record_reply({.id = file.id, .size = 1});
-  const Attributes current = *local.run_task(local_files.get_attributes(file.id));
-  EXPECT_TRUE(local.run_task(new_cache.add_file({.id = file.id}, current)));
-  EXPECT_EQ(kernel_size, page.size());
-  new_cache.remove_file({.id = file.id});
-  local.run_task(sleep_for(1s));  // The polling of read-only files ends.
+  Attributes current = *local.run_task(local_files.get_attributes(file.id));
+  current.has_several_writers = false;  // The node that extended the file has closed it.
+  for (const bool is_lookup_forgotten : {false, true}) {
+    PageCache new_cache(local.get_executor(), local_files, kKiB, extend_file);
+    kernel_size = 1;
+    if (!is_lookup_forgotten) new_cache.record_reply({.id = file.id, .size = kernel_size});
+    EXPECT_TRUE(local.run_task(new_cache.add_file({.id = file.id}, current)));
+    EXPECT_EQ(kernel_size, page.size()) << is_lookup_forgotten;
+    new_cache.remove_file({.id = file.id});
+    local.run_task(sleep_for(1s));  // The polling of read-only files ends.
+  }
 }
 
 }  // namespace

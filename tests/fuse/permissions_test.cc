@@ -19,7 +19,8 @@ class PermissionsTest : public SimulatedStoreTest {
 
   const FileId file = create_file("file");
   PathResolver resolver{local.get_executor(), local_files};
-  PageCache page_cache{local.get_executor(), local_files, kMiB, nullptr};
+  PageCache page_cache{local.get_executor(), local_files, kMiB,
+                       [](FileRange, uint64_t) -> Task<Status> { co_return {}; }};
   EntryCache entry_cache{local.get_executor(), local.get_stack().get_file_cache()};
   NamespaceOperations names{local.get_executor(), local_files, resolver, entry_cache};
   FileOperations files{local_files, resolver, page_cache};
