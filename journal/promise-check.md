@@ -231,3 +231,58 @@ makes the placement final), and that an import copies a leftover precopy directo
 | `BackupCopiesSpillFirstWhileTheDiskKeepsUp` | Weaker, as the product is | A burst now takes any clean block. That costs time, not data |
 | 20 flipped bits; `EvictionReturnsUnspentGrants`; `TreeThatKeepsChangingIsReported`; a verified file is skipped in a read-only archive | As strict | The same outcomes are required, of the new behavior |
 | All others | As strict | Additions, moved helpers, renames and new constants |
+
+## Third review: shared files, prefetching and restarts
+
+The reviewer wrote none of the code or tests under review, which are those after 6f26a2d. The fixes and
+additions below are the reviewer's own. All local runs were on a busy machine.
+
+### New promises and paths
+
+| Promise or path | Checked on real daemons by |
+|---|---|
+| A deferred `fsync` or `close` is visible to every later `open`, `stat` and `lseek` | `Checkpoints` (new). The other shared files hardly reach that path: it needs three writing nodes, two handles on a node, and data beyond the first chunk |
+| An `O_TRUNC` that a node answers itself erases what others have written | `TruncatedCheckpoints` (new) |
+| A prefetch changes no result of an import | The `imported` mix: its files have several chunks and consecutive numbers |
+| Reads on memory that the store lends are right, and stay under `--memory` | `locality` and `imported` on nodes that spill; peak RSS |
+| A restarted node's paths never lead to the local disk | `test_lifecycle_restart.py`, as root and as `nobody` |
+| An existing mapping shows changes after an `open`, `stat` or lock | Nothing, apart from locks. Now `test_open_stat_and_lock_refresh_an_existing_mapping` |
+| `mtime` after a deferred flush; `F_OFD_SETLK` under faults | Only the simulator and directed tests |
+
+Daemons with one rule removed fail both cases of `test_promises_checkpoint.py`:
+
+| Removed rule | Violations: mount, preload |
+|---|---|
+| `flushes_not_collected` | 20, 26 |
+| `collection_keeps_deferral` | 23, 16 |
+| `first_write_keeps_shared_holds` | 8, 5 |
+
+### Defects
+
+Both were found by reading, in the front ends, which the simulator does not run.
+
+| Wrong result | Cause | Fix, and the test that failed before it |
+|---|---|---|
+| A mapping kept old data after a preloaded `stat` or `open`. Older than 6f26a2d | Those calls bypass the kernel, and nothing revalidated its pages. A read-only mapping caught up at the next poll, a writable one never | The daemon revalidates if the kernel has a reader of the file. The mapping test above |
+| `mmap` or `sendfile` without `fstat` could use an old size after `open`. Shown on `PageCache` alone | A writing node's lookup may now return an old size, which the open corrects. If another file's lookup had taken the slot of that size, it did so only while several nodes still wrote | A forgotten size counts as 0. `OpenExtendsTheSizeOfAnOlderLookup` |
+
+Reasoned only, and left: a lock with `SEEK_END` on a new `O_WRONLY` descriptor uses the kernel's size,
+which can be old if the node already writes the file.
+
+Wrong guesses: that a new file has a chunk limit of 0, so that a local `O_TRUNC` could miss its first write
+(the limit starts at 1), and that the stage-out of one file gives the archive directory its parent's mode.
+
+### Verdicts on changed tests
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `TestNodeFault::test_stage_out` waits for temporary files to go | Weaker, and justified | The manual already allowed a resumed node that one file. One that stays or is renamed still fails the test |
+| The two tests of a killed supervisor expect root's dead mount | Stricter for applications, **weaker** for teardown in one case | They now require the error. As root, six combinations of killed processes left nothing within 4 s. A seventh, everything but the watchdog, leaves the dead mounts, where it used to leave only files. The next `down` removed both, and the manual says so |
+| The simulator's checker splits writes at 16 KiB | Weaker, and justified | It concerns only concurrent or failed writes, which may interleave or be partial. It applies to files without a local range too |
+| A sole survivor's lookup may see a create that later fails | **Weaker**, as the product is | It needs the reader's own eviction during that create. Only `docs/testing.md` said so; now `docs/failures.md` does |
+| A fifth of the simulated lookups and writable opens may return too small a size | Weaker for those calls, and justified | That is the new interface. The size may still not be too large, and `stat` and reads are as strict |
+| 12% of the simulated clusters of three or more share one file | As strict | No fault was removed. The other workloads have that many fewer seeds |
+| `ReadFetchesOnlyItsChunkAndAsksOnce` avoids a chunk's first byte | As strict | That byte now prefetches, which has its own tests |
+| `DiskMovesMemoryFromTheStoreToReadsInFlight` is gone | As strict | So is its feature. Loans have their own tests |
+| A test worker exits 2 minutes after its timeout, and is not restarted | Stricter | A hang now fails the run |
+| All others | As strict | Additions, moved helpers and changed messages |
