@@ -37,3 +37,5 @@ daemon` has no monitor. That leaves 1 in N of the bad nodes fatal.
 
 - The second registration opened a new connection, and rank 0 took the end of the old one for a crash.
 - An excluded rank's empty mount path counted as a prefix of every stage-out destination.
+- A node could report ready without a lease, if its own write used none of its shards. `status` then said
+  `degraded` just after `up`, in 13 and 15 of 60 runs on a busy machine. A node now waits for its lease.

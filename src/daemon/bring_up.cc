@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "daemon/node_checks.h"
 #include "placement/view.h"
@@ -16,6 +17,7 @@ namespace {
 constexpr uint64_t kSpareDescriptorCount = 256;
 constexpr ControlTimeouts kReportTimeouts{.connect = 5s};
 constexpr ControlTimeouts kReplacementTimeouts{.reply = 10s};
+constexpr Duration kLeasePollInterval = 10ms;
 
 /// The clock also orders incarnations that died before any node had recorded them.
 Incarnation make_next_incarnation(Incarnation previous) {
@@ -163,7 +165,21 @@ class BringUp {
     RETURN_IF_ERROR(share_failure(node_.state->save_store(node_.store)));
     RETURN_IF_ERROR(share_failure(node_.data_process->check_replicated_write(
         self_.mount, options_.rank, deadline_, interrupt_descriptor_)));
+    RETURN_IF_ERROR(share_failure(wait_for_lease()));
     return rendezvous_->report_ready();
+  }
+
+  /// A node serves its shards only under a lease, and its own write may have used none of them.
+  Status wait_for_lease() const {
+    while (true) {
+      const Duration timeout = deadline_ - get_steady_time();
+      if (timeout <= 0s) return make_error(ETIMEDOUT, "the node got no lease by the deadline");
+      ASSIGN_OR_RETURN(const NodeReport report,
+                       call_server(self_.get_control_address(), secret_, GetNodeReport{},
+                                   {timeout, timeout, interrupt_descriptor_}));
+      if (report.has_lease) return {};
+      std::this_thread::sleep_for(kLeasePollInterval);
+    }
   }
 
   Status share_failure(const Status& status) {
