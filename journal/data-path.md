@@ -103,6 +103,35 @@ loop on every core, small writes then took 1.2-1.6 ms against 1.1-2.5 ms (five r
 
 Returning a small file's data with its lookup took open, read and close from 35-58 to 69-96 k/s (in different runs).
 
+## Small operations beside bulk traffic
+
+Their p99 was 7 to 9 times the median, against a target of 5. My guess was the scheduler: 8 polling threads, 32 bulk
+threads and 16 clients share 32 cores. `benchmarks.overheads` on an idle VM, variants in turn; each cell is the
+median of three runs, as median and p99 in µs. The two tables are from different VMs.
+
+| Variant | Create, write, close | Open, read, close |
+|---|---|---|
+| None | 1198, 7645 | 251, 2349 |
+| A time slice of 100 µs for the polling thread (`sched_setattr`) | 1172, 7980 | 271, 2213 |
+| The same, and `SCHED_BATCH` for bulk threads | 1144, 7951 | 245, 2295 |
+| The first, and slices of 300 µs for bulk threads | 1093, 8343 | 227, 2230 |
+| `SCHED_BATCH` and nice 19 for bulk threads | 1051, 7868 | 205, 2285 |
+| No polling in daemons or clients | 1735, 6028 | 543, 2303 |
+
+No scheduling parameter mattered. The tail was our own: the polling thread copied large reads into the clients'
+buffers, 512 KiB at a time, and small requests queued behind those copies.
+
+| Variant | Create, write, close | Open, read, close | 1 MiB reads, MiB/s | Stat, k/s | Main job, s |
+|---|---|---|---|---|---|
+| None | 1162, 8486 | 248, 2319 | 8,098*, 9,135, 9,286 | 143-156 | 3.39-3.40* |
+| Large reads are copied on a bulk thread (chosen) | 1035, 3783 | 203, 1337 | 8,144-8,558 | 103-169 | 3.25-3.65 |
+| Also, polling pauses after a yield of 200 µs instead of 1 ms | 1095, 4042 | 253, 1301 | 8,292-8,559 | 154-164 | 3.40-3.45 |
+| The same after 50 µs | 1381, 4227 | 389, 1690 | 8,227-8,611 | 80-106 | 3.68-3.97 |
+
+The starred read rate is the VM's first run. The hand-off costs large reads up to 10%, and halves both tails. Small
+reads still miss the target, at 6.6. The last variant meets it, but only by a slower median, so it was not taken.
+What remains of their tail was not traced.
+
 ## Creates
 
 A create and its close are two replicated mutations, eight messages, and the daemon's one polling thread is

@@ -233,7 +233,8 @@ Task<Result<Reply>> RequestHandler::read_file(const Request& request, FileHandle
   // Clients answer `stat` of an exported file themselves, which would leave its mappings outdated.
   if (!context_.kernel_files.has_readers(request.file)) context_.cache.export_file(request.file);
   co_await RunUnlocked(
-      [&] { copy_blocks(std::exchange(data.blocks, {}), offset, output.first(data.length)); });
+      [&] { copy_blocks(std::exchange(data.blocks, {}), offset, output.first(data.length)); },
+      data.length >= kMinBulkBytes);
   co_return Reply{.value = data.length};
 }
 
