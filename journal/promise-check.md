@@ -281,8 +281,9 @@ Wrong guesses: that a new file has a chunk limit of 0, so that a local `O_TRUNC`
 | The simulator's checker splits writes at 16 KiB | Weaker, and justified | It concerns only concurrent or failed writes, which may interleave or be partial. It applies to files without a local range too |
 | A sole survivor's lookup may see a create that later fails | **Weaker**, as the product is | It needs the reader's own eviction during that create. Only `docs/testing.md` said so; now `docs/failures.md` does |
 | A fifth of the simulated lookups and writable opens may return too small a size | Weaker for those calls, and justified | That is the new interface. The size may still not be too large, and `stat` and reads are as strict |
-| 12% of the simulated clusters of three or more share one file | As strict | No fault was removed. The other workloads have that many fewer seeds |
+| 12% of the simulated clusters of three or more share one file | As strict | No fault was removed. The other workloads have that many fewer seeds. Each of the five new rules, when removed, fails 2 to 30 of 1,000 seeds |
 | `ReadFetchesOnlyItsChunkAndAsksOnce` avoids a chunk's first byte | As strict | That byte now prefetches, which has its own tests |
+| `ReadaheadDoesNotCacheAMissingChunkAsAHole` has a longer file | As strict | It still fails without its rule |
 | `DiskMovesMemoryFromTheStoreToReadsInFlight` is gone | As strict | So is its feature. Loans have their own tests |
 | A test worker exits 2 minutes after its timeout, and is not restarted | Stricter | A hang now fails the run |
 | All others | As strict | Additions, moved helpers and changed messages |
