@@ -147,8 +147,15 @@ daemon for cached pages, so no protocol can make it exact while a daemon is paus
   6.18, `sendfile` from an `O_RDWR | O_APPEND` descriptor stayed stale even after a `read`.
 
 The preload library already called `fstat` first. For other processes, the daemon now revalidates its
-read-only files every 250 ms. It skips a file that has shrunk if a `read` or seek may be asking for the
-size, because the kernel would ignore that reply.
+read-only files every 250 ms.
+
+That polling caused a wrong answer of its own: one run of the differential test got the size from before
+another node's truncate at `SEEK_END`. Any notification makes the kernel ignore a `GETATTR` reply that is in
+flight, and only that reply can shrink the file. Skipping files that had already shrunk was not enough, since
+the truncate can also come between the poll's query and its invalidation. Sixteen processes that truncate and
+seek for 15 s got 3 wrong sizes in 93,185 rounds. The polling now ends at a file's first `read` or seek, which
+leaves only that first call exposed. Making the truncate wait for the invalidation was only reasoned about: the
+invalidation can wait for a page whose `READ` waits for that truncate.
 
 ## A request that overwrote another
 

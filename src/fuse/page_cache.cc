@@ -57,6 +57,12 @@ bool PageCache::CachedFile::has_only_local_changes(const Attributes& attributes)
          validated.truncate_count == attributes.truncate_count;
 }
 
+bool PageCache::CachedFile::needs_polling() const {
+  // An invalidation makes the kernel ignore the reply to a concurrent size query, so SEEK_END would
+  // miss a truncate. A file with such queries is revalidated by them.
+  return read_only_count > 0 && read_write_count == 0 && !has_size_queries;
+}
+
 void PageCache::CachedFile::detect_truncate(const Attributes& attributes) {
   may_be_too_long |=
       attributes.size < size && attributes.truncate_count != validated.truncate_count;
@@ -281,7 +287,7 @@ Task<> PageCache::poll_read_only_files() {
     co_await sleep_for(kPollInterval);
     absl::btree_set<FileId> polled_files;
     for (const auto& [file, cached] : files_) {
-      if (cached.read_only_count > 0 && cached.read_write_count == 0) polled_files.insert(file);
+      if (cached.needs_polling()) polled_files.insert(file);
     }
     // The next `read` reports a failure.
     for (const FileId file : polled_files) std::ignore = co_await poll_file(file);
@@ -292,9 +298,7 @@ Task<> PageCache::poll_read_only_files() {
 Task<Status> PageCache::poll_file(FileId file) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file));
   const CachedFile* cached = find_file(file);
-  if (cached == nullptr || cached->read_write_count > 0) co_return {};
-  // The kernel would ignore the smaller size in a concurrent reply, and SEEK_END would miss it.
-  if (attributes.size < cached->size && cached->has_size_queries) co_return {};
+  if (cached == nullptr || !cached->needs_polling()) co_return {};
   co_return co_await revalidate_pages(attributes);
 }
 

@@ -116,6 +116,7 @@ class PageCache {
 
     bool is_older_than(const Attributes& attributes) const;
     bool has_only_local_changes(const Attributes& attributes) const;
+    bool needs_polling() const;
 
     /// Sets `may_be_too_long` if another node has shortened the file.
     void detect_truncate(const Attributes& attributes);

@@ -153,5 +153,25 @@ TEST_F(PageCacheTest, OpenExtendsTheSizeOfAnOlderLookup) {
   }
 }
 
+TEST_F(PageCacheTest, PollingSkipsAFileThatHasHadASizeQuery) {
+  for (const bool has_size_query : {false, true}) {
+    size_t invalidation_count = 0;
+    PageCache new_cache(local.get_executor(), local_files, kKiB,
+                        [&](FileRange, uint64_t) -> Task<Status> {
+                          ++invalidation_count;
+                          co_return {};
+                        });
+    const Attributes current = *local.run_task(local_files.get_attributes(file.id));
+    EXPECT_TRUE(local.run_task(new_cache.add_file({.id = file.id}, current)));
+    if (has_size_query) new_cache.record_size_query(file.id);
+    invalidation_count = 0;
+    EXPECT_TRUE(remote.run_task(remote_files.set_attributes(file.id, {.size = current.size + 1})));
+    local.run_task(sleep_for(1s));
+    EXPECT_EQ(invalidation_count, has_size_query ? 0 : 1);
+    new_cache.remove_file({.id = file.id});
+    local.run_task(sleep_for(1s));
+  }
+}
+
 }  // namespace
 }  // namespace mayfly
