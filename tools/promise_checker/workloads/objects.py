@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any
+from xml.etree import ElementTree
 
 from ..cells import decode_cell, encode_cell
 from ..history import ABSENT, PRESENT, TORN, Kind, Operation
@@ -16,6 +17,15 @@ from .base import Workload
 from .names import ReplacingRenames
 
 ERRNO_BY_STATUS = {404: errno.ENOENT, 412: errno.EEXIST, 503: errno.EIO, 507: errno.ENOSPC}
+STATUS_BY_CODE = {"PreconditionFailed": 412, "ServiceUnavailable": 503, "InsufficientStorage": 507}
+
+
+def restore_error_status(http_response: Any, parsed: dict[str, Any], **_: Any) -> None:
+    """A slow completion has its error in the body of a 200 response, where botocore drops it."""
+    metadata = parsed["ResponseMetadata"]
+    if metadata["HTTPStatusCode"] == 200 and http_response.status_code != 200:
+        code = ElementTree.fromstring(http_response.content).findtext("Code", "")
+        metadata["HTTPStatusCode"] = STATUS_BY_CODE.get(code, 500)
 
 
 class S3Client:
@@ -34,6 +44,7 @@ class S3Client:
         self._headers: dict[str, str] = {}
         self._client.meta.events.register(
             "before-call.s3", lambda params, **_: params["headers"].update(self._headers))
+        self._client.meta.events.register("after-call.s3", restore_error_status)
 
     def send_request(self, method: str, headers: dict[str, str], **parameters: Any) -> Any:
         self._headers = headers
