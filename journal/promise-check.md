@@ -285,5 +285,7 @@ Wrong guesses: that a new file has a chunk limit of 0, so that a local `O_TRUNC`
 | `ReadFetchesOnlyItsChunkAndAsksOnce` avoids a chunk's first byte | As strict | That byte now prefetches, which has its own tests |
 | `ReadaheadDoesNotCacheAMissingChunkAsAHole` has a longer file | As strict | It still fails without its rule |
 | `DiskMovesMemoryFromTheStoreToReadsInFlight` is gone | As strict | So is its feature. Loans have their own tests |
+| Polling ends at a file's first size query | **Weaker**, as the product is | No test was relaxed, but the manual now lists two more limits of `sendfile` and `SEEK_END` |
+| The checker reads the code of an S3 error in a 200 response | The reviewer's own change | See [separate-machines.md](separate-machines.md#all-interfaces-and-mixes) |
 | A test worker exits 2 minutes after its timeout, and is not restarted | Stricter | A hang now fails the run |
 | All others | As strict | Additions, moved helpers and changed messages |

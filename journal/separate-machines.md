@@ -86,6 +86,61 @@ evicted nodes. Round 3 had **one violation**: a read-back got the `ESTALE` of a 
 driving script had started the next recording on that mount before the read-back ended, which is the
 documented cause. Round 4 left 15 s for each read-back instead of 8.
 
+### All interfaces and mixes
+
+Rounds 5 (commit f7f4af0) and 6 (bf6973a) used the same kind of machines and options, but a new store for
+each fault, so that rank 0 is known to lead. Each had 15 s of load and one fault of 6 s. Every other rank
+ran under `mayfly exec`, and at least two nodes read back each target, a returned victim among them. The
+destroyed machine ran no workers. Times are those of the longest operation on another node.
+
+Two workers of `posix` and one of `bulk` on each node:
+
+| Round | Fault | Operations | Violations | `posix` | 1 MiB write |
+|---|---|---|---|---|---|
+| 5 | Follower: power loss, restart | 13,681 | 0 | 2.26 s | 1.93 s |
+| 5 | Follower: partition, then power loss, restart | 12,661 | 0 | 2.13 s | 1.99 s |
+| 5 | Follower: pause | 14,925 | 0 | 1.90 s | 1.76 s |
+| 6 | Follower: two-way partition | 12,342 | 0 | 1.97 s | 1.82 s |
+| 6 | Leader: power loss, restart | 12,274 | 0 | 2.19 s | 2.12 s |
+| 5 | Leader: partition, then power loss, restart | 16,752 | 0 | 2.32 s | 2.24 s |
+| 5 | Leader: pause | 14,734 | 0 | 2.26 s | 2.13 s |
+| 5 | Leader: two-way partition | 16,295 | 0 | 2.32 s | 2.18 s |
+| 5 | Leader: cannot send | 15,702 | 0 | 2.22 s | 1.98 s |
+| 5 | Leader: cannot receive | 16,873 | 0 | 2.24 s | 2.16 s |
+| 5 | Leader: destroyed, with the mixes below as well | 10,404 | 0 | 2.41 s | 2.15 s |
+
+Two workers of `checkpoint` and one each of `locality`, `s3` and `imported`:
+
+| Round | Fault | Operations | Violations | `checkpoint` | `locality` | `s3` | `imported` |
+|---|---|---|---|---|---|---|---|
+| 5 | Follower: partition, then power loss, restart | 20,820 | 0 | 1.76 s | 1.99 s | 2.22 s | 3.91 s |
+| 6 | Follower: pause | 17,203 | 0 | 1.98 s | 1.82 s | 2.13 s | 3.70 s |
+| 5 | Follower: two-way partition | 20,942 | 0 | 1.80 s | 1.88 s | 2.29 s | 3.53 s |
+| 5 | Follower: cannot send | 19,839 | 0 | 2.07 s | 1.97 s | 2.68 s | 3.77 s |
+| 5 | Leader: power loss, restart | 19,373 | 0 | 2.24 s | 2.12 s | 2.35 s | 3.75 s |
+| 5 | Leader: pause | 21,062 | **1** | 2.12 s | 2.13 s | 2.34 s | 4.16 s |
+| 6 | Leader: pause | 17,562 | 0 | 2.13 s | 2.04 s | 2.62 s | 4.18 s |
+| 6 | Leader: two-way partition | 18,383 | 0 | 2.30 s | 2.79 s | 2.36 s | 3.18 s |
+| 5 | Leader: cannot receive | 21,363 | 0 | 2.27 s | 2.24 s | 2.45 s | 3.77 s |
+| 5 | Leader: destroyed, with the mixes above as well | 15,814 | 0 | 2.16 s | 2.40 s | 2.50 s | 4.74 s |
+
+Every fault evicted exactly its node. None of the 349,004 operations returned wrong data, and the only
+other errors were 16 `EIO` on evicted nodes. The highest peak RSS was 217 of 256 MiB.
+
+- **The violation was an error on the paused node that the checker could not classify**, in a conditional
+  S3 create that lost its race. Replaying the worker's seed showed a multipart upload. A completion that
+  takes over 5 s has its error in the body of a 200 response, as documented; botocore drops that code, and
+  the checker's client mapped only statuses. A local pause during a completion gave the same symptom, with
+  `ServiceUnavailable` in the body. The original body was not logged, so its code is inferred. The client
+  now reads the code, and any other than the three that it knew by status is still a violation. Round 6
+  used that client, but had no such response. The first guess was an `EMLINK` from a repeated link.
+- Operations of `imported` **exceed 3 s**. They read up to 9.6 MB through `--archive-bandwidth 50M`, which
+  keeps the import of 715 MiB running across the fault. On one machine without a fault, one took 2.13 s.
+- The machines share no archive. Each had its own copy, and a preloaded shim gave the copies one `ctime`.
+  A temporary program began the import with the class that `mayfly run` uses.
+- No teardown left a process, a mount or a file of its store. But three times a power loss brought back the
+  disk directory of the *previous* store, whose `rmdir` was not yet synced. Its disk file has no name.
+
 ## Line rate
 
 Sixteen machines of 8 cores, each limited to 300 Mbit/s in each direction, `--memory 16GiB --disk 0`,
