@@ -286,6 +286,24 @@ Wrong guesses: that a new file has a chunk limit of 0, so that a local `O_TRUNC`
 | `ReadaheadDoesNotCacheAMissingChunkAsAHole` has a longer file | As strict | It still fails without its rule |
 | `DiskMovesMemoryFromTheStoreToReadsInFlight` is gone | As strict | So is its feature. Loans have their own tests |
 | Polling ends at a file's first size query | **Weaker**, as the product is | No test was relaxed, but the manual now lists two more limits of `sendfile` and `SEEK_END` |
-| The checker reads the code of an S3 error in a 200 response | The reviewer's own change | See [separate-machines.md](separate-machines.md#all-interfaces-and-mixes) |
+| The checker reads the code of an S3 error in a 200 response | As strict, by another reviewer | See below, and [separate-machines.md](separate-machines.md#all-interfaces-and-mixes) |
 | A test worker exits 2 minutes after its timeout, and is not restarted | Stricter | A hang now fails the run |
 | All others | As strict | Additions, moved helpers and changed messages |
+
+## Fourth review: S3 errors in a 200 response
+
+The reviewer wrote neither the endpoint nor commit 11ecaa9, and ran only the client's unit tests.
+
+- **As strict.** Three codes now get the errno that their HTTP status already had, and the same checks
+  apply: `EIO` needs an evicted node or a scenario that allows it, and `EEXIST` another creator. Any other
+  code is still `EPROTO`.
+- **A damaged success body was not the cause.** With the old client and botocore 1.29.27, a connection
+  that closes early gives `EIO`, and malformed XML an uncaught parse error. Only an `<Error>` or an empty
+  body gives `EPROTO`, and `send_slow_response` always sends the XML declaration. An empty body now raises
+  a parse error too, which `termination` reports.
+- **The original code remains unknown.** `InternalError`, which stands for any errno without a mapping,
+  `InvalidPart` or `NoSuchUpload` would have looked the same and would be a defect. Reading the completion
+  in `src/s3` showed no cause for them; the file system's errors below it were not traced. The checker
+  would still report them, but the rerun had no late error, so it does not confirm the diagnosis.
+- `test_s3_client.py` now uses the endpoint's chunked format, and adds `InsufficientStorage`, a late
+  success, an early close and three malformed bodies. The old client fails 4 of its 9 cases.
