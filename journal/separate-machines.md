@@ -267,3 +267,50 @@ The first four rows are from one set of machines and the last two from another. 
 - CUBIC, the kernel's own default, reaches the target for reads; these machines default to BBR. The daemon does not
   select it (reasoned only): an unprivileged process may not be allowed to, and CUBIC is much slower under random loss.
 - The shared file does not respond to any of this. Its records in flight still cover fewer chunks than there are nodes.
+
+## Node death on 256 machines
+
+`node-death` with the options of [performance.md](../docs/performance.md#node-death), one run each. The
+consensus leader's machine was destroyed.
+
+| Measurement | Commit `a8901a5` | Before writer-local placement | Target |
+|---|---|---|---|
+| Longest 1 MiB write on a survivor (before the fault) | 2.52 s (0.43 s) | 2.68 s (1.02 s) | 3 s |
+| Writes during re-protection | 99% of 12,080 MiB/s | 98% of 5,565 MiB/s | 80% |
+| Re-protection | 269 MB in 1.5 s | 481 MB in 3.0 s | |
+| Survivors that sent, and that received | 128, 128 | 128, 128 | 100 |
+| Highest peak RSS | 86.5% of `--memory` | 87.2% | 100% |
+| Violations of the promises | 0 in 719,116 operations | 0 in 522,546 | 0 |
+
+## The storms at commit bf6973a
+
+One set of 256 machines. From the start, its tunnels to four machines were partly silent, on one of them to
+most peers. They recovered over five minutes. The runs should have waited for that, or left out those machines.
+No failed run was repeated.
+
+- Three `bring-up` runs were ready after 0.65, 0.47 and 10.7 s, without an eviction, and the store of `create`
+  after 20.9 s. The logs show no cause. The older code did not run on this network, so a regression is not
+  excluded.
+- In the first phase of `create`, the leader evicted the three nodes whose links were still failed, and no
+  other. A process on the worst of them got `EIO` from `open`, which ended the run. So there are no request
+  counts for this commit.
+- `node-death` ran on the other 252 machines. Its `bulk` mix had no violation in 878,383 operations. Its
+  `posix` mix had **three** in 92,948, and the `fill` mix was therefore not read back.
+
+All three are moves of a directory to another parent that gave `EIO` after 60.0 to 60.1 s. Two ended 6 s before
+the eviction, and so before the fault. The histories of the 251 workers show an overloaded rename lock:
+
+| Directory moves | |
+|---|---|
+| Count | 1,681 |
+| Completed a second, in four intervals of 10 s before the fault | 16 to 19 |
+| In progress at the ends of those intervals | 194 to 212 |
+| Median, 90th and 99th percentile | 6.2, 24.6 and 48.1 s |
+| Longest other operation of the mix | 2.52 s, during the fault |
+
+`LockRenames` refuses with `kConflict` while the lock is held, and the client retries after at most 100 ms. So
+an old request has no better chance than a new one. With 200 waiters and 17 moves a second, a first-come,
+first-served queue would bound the wait at about 12 s; random order gives the long tail that was measured. This
+follows from the code and the histories, and no fix was tried. The lock did not change after `a8901a5`. The
+time that the load runs before the fault was not controlled: here the mix ran for 97 s, and a run shorter
+than `--io-timeout` can hardly show the error.
