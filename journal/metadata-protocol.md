@@ -29,6 +29,18 @@ If the client times out or is evicted while the transaction goes on, `rmdir` suc
 is linked into a directory that no longer exists. So a rename is never abandoned (the caller only
 stops waiting), and the target refuses a transaction whose requester's lease id has ended.
 
+### Starvation at the rename lock
+
+A move that found the lock taken aborted and retried, so an old move had no better chance than a new one.
+On 252 machines, three of 1,681 moves [timed out](separate-machines.md#the-storms-at-commit-bf6973a) after
+60 s, where the median was 6 s. No smaller test had had enough concurrent moves.
+
+| Option | Verdict |
+|---|---|
+| Wait at the lock, in order | Reasoned only. A waiter's prepared entry would block lookups and listings for the whole wait. And a holder that replaces a waiter's target directory would drain that waiter: a deadlock |
+| Keep refusing, and grant only to the oldest move | Reasoned only. The lock would be idle for half a backoff, up to 50 ms, after each move |
+| **Grant to any of the 16 oldest** | Built. It adds no waiting, and the queue is volatile: a failover loses only the order |
+
 ## Truncate
 
 The plan had a generation number on every data write. That needs a record for each file in each

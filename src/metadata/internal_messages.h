@@ -57,6 +57,7 @@ struct LockRenames {
   using Reply = Empty;
 
   TransactionId transaction;
+  FileId directory;  ///< Identifies the move across its transactions.
 };
 
 /// Decides a rename: creates or replaces its target entry, or returns the earlier decision.

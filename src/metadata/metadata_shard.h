@@ -7,6 +7,7 @@
 #include "metadata/holder_table.h"
 #include "metadata/import_scheduler.h"
 #include "metadata/internal_messages.h"
+#include "metadata/rename_queue.h"
 #include "replication/shard_client.h"
 #include "replication/shard_server.h"
 
@@ -47,6 +48,7 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
   HolderTable& get_holders() const { return *holders_; }
   ImportScheduler& get_imports() { return imports_; }
   const ImportScheduler& get_imports() const { return imports_; }
+  RenameQueue& get_rename_queue() { return rename_queue_; }
   bool has_inode_of(FileId file) const { return get_inode_shard(file) == primary_->get_id(); }
 
   /// Returns ESTALE if the inode does not exist.
@@ -128,6 +130,7 @@ class MetadataShard : public std::enable_shared_from_this<MetadataShard> {
   ImportScheduler imports_;
   absl::flat_hash_set<FileId> latched_files_;
   absl::flat_hash_set<FileId> merging_files_;
+  RenameQueue rename_queue_;
   Condition released_;
   SizeMeasurement last_measurement_;
   std::map<UpdateKind, UpdateQueue> updates_;

@@ -14,7 +14,7 @@ constexpr ShardId kRenameLockShard{0};
 Task<Status> check_directory_move(MetadataShard& shard, TransactionId id, FileId directory,
                                   FileId new_parent) {
   if (!is_bug_planted("directory_renames_not_serialized")) {
-    CO_RETURN_IF_ERROR(co_await shard.call_shard(kRenameLockShard, LockRenames{id}));
+    CO_RETURN_IF_ERROR(co_await shard.call_shard(kRenameLockShard, LockRenames{id, directory}));
   }
   for (FileId ancestor = new_parent; ancestor != kRootDirectory;) {
     if (ancestor == directory) co_return Error{EINVAL};
@@ -119,9 +119,15 @@ Task<Status> serve_request(MetadataOperation operation, const LinkEntry& request
 }
 
 Task<Status> serve_request(MetadataOperation operation, const LockRenames& request) {
-  if (const auto holder = load_record(operation.shard.get_store(), make_rename_lock_key())) {
-    co_return *holder == request.transaction ? Status() : Error{kConflict};
-  }
+  MetadataShard& shard = operation.shard;
+  const auto holder = load_record(shard.get_store(), make_rename_lock_key());
+  if (holder == request.transaction) co_return {};
+  RenameQueue& queue = shard.get_rename_queue();
+  const bool is_eligible =
+      queue.record_attempt(request.directory, shard.get_context().executor.get_time()) ||
+      is_bug_planted("directory_moves_not_queued");
+  if (holder || !is_eligible) co_return Error{kConflict};
+  queue.remove_move(request.directory);
   Mutation mutation;
   put_record(mutation, make_rename_lock_key(), request.transaction);
   co_return operation.attempt.submit_mutation(std::move(mutation));
