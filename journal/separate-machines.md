@@ -314,3 +314,30 @@ first-served queue would bound the wait at about 12 s; random order gives the lo
 follows from the code and the histories, and no fix was tried. The lock did not change after `a8901a5`. The
 time that the load runs before the fault was not controlled: here the mix ran for 97 s, and a run shorter
 than `--io-timeout` can hardly show the error.
+
+## Node death with the rename queue
+
+Commit 8d3c8f6 [queues the moves](metadata-protocol.md#starvation-at-the-rename-lock). One `node-death` run
+with the same options, on a new set of 256 machines with no failed link reported:
+
+| Measurement | `bf6973a` | `8d3c8f6` |
+|---|---|---|
+| Load before the fault | About 83 s | At least 70 s; about 100 s, estimated |
+| Violations in the `posix` mix | 3 in 92,948 operations | 0 in 83,131 |
+| Violations in the `bulk` mix | 0 in 878,383 | 0 in 1,142,310 |
+| Longest 1 MiB write on a survivor (before the fault) | 3.05 s (0.75 s) | 2.68 s (0.41 s) |
+| Writes during re-protection | 98% of 10,616 MiB/s | 99% of 11,586 MiB/s |
+| Re-protection, and the busiest sender's part | 258 MB in 2.5 s, 10.4 MB | 269 MB in 1.5 s, 8.8 MB |
+
+The estimate scales the first run's duration by the `bulk` operations over the write rate. The commits differ
+in no failover code, so the shorter stall is variation between runs.
+
+**The rate and the percentiles of directory moves were not measured.** Copying the binaries to the machines
+took over half of their allocation, which then ended during the read-back of the `fill` mix. The histories
+were to be archived after that step, and were lost; they should have been archived as soon as the workers
+stopped. The read-back had run for at least 25 s without a result, and its normal duration was never recorded.
+`bring-up` and `create` did not run.
+
+So the run shows that no move reached the timeout of 60 s, but not the margin. The `posix` mix completed 11%
+fewer operations in what was probably a longer time. Its workers mostly wait for the rename lock, so the queue
+may have lowered the rate of moves; these were also different machines.
