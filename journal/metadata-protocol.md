@@ -39,7 +39,23 @@ On 252 machines, three of 1,681 moves [timed out](separate-machines.md#the-storm
 |---|---|
 | Wait at the lock, in order | Reasoned only. A waiter's prepared entry would block lookups and listings for the whole wait. And a holder that replaces a waiter's target directory would drain that waiter: a deadlock |
 | Keep refusing, and grant only to the oldest move | Reasoned only. The lock would be idle for half a backoff, up to 50 ms, after each move |
-| **Grant to any of the 16 oldest** | Built. It adds no waiting, and the queue is volatile: a failover loses only the order |
+| **Grant to any of the oldest few** | Built. It adds no waiting, and the queue is volatile: a failover loses only the order |
+
+200 processes on 200 local daemons each moved a directory back and forth for 8 s, in runs that alternated
+with the old code, three for each variant:
+
+| Moves that may take the lock | Moves a second | p99, s | Longest, s |
+|---|---|---|---|
+| All (six runs) | 277-312 | 3.9-4.5 | 6.1-8.4, about the whole run |
+| The 16 oldest | 119-133 | 2.6-2.8 | 3.0-3.2 |
+| **The 64 oldest** | 207-224 | 2.4-2.7 | 3.8-4.0 |
+
+I had expected no loss of throughput. But new moves, whose backoff is still short, had kept the lock busy, and
+old ones retry only about ten times a second. The run on 256 machines had the limit of 16.
+
+Not solved: refused moves still cost mutations. In the simulator, 512 concurrent moves out of one shard time
+out with and without the queue, probably because the holder's release waits behind the cleanups of refused
+moves. Thousands of concurrent moves would overload the lock's primary in the same way (reasoned only).
 
 ## Truncate
 

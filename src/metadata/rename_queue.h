@@ -13,7 +13,7 @@ namespace mayfly {
 class RenameQueue {
  public:
   /// This many of the oldest moves compete, so that the lock is not idle during one's backoff.
-  static constexpr size_t kEligibleCount = 16;
+  static constexpr size_t kEligibleCount = 64;
 
   /// Records an attempt to move `directory`, and returns whether it may take a free lock.
   bool record_attempt(FileId directory, TimePoint now);

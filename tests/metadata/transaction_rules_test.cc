@@ -123,7 +123,7 @@ TEST(TransactionRuleTest, DirectoryMovesFormNoCycle) {
 }
 
 TEST(TransactionRuleTest, LaterDirectoryMovesDoNotOvertakeEarlierOnes) {
-  constexpr size_t kMoveCount = 64;
+  constexpr size_t kMoveCount = 2 * RenameQueue::kEligibleCount;
   const auto count_overtaken_moves = [] {
     TestCluster cluster;
     const FileId parent = cluster.add_directory().id;
@@ -140,7 +140,7 @@ TEST(TransactionRuleTest, LaterDirectoryMovesDoNotOvertakeEarlierOnes) {
     cluster.filter_requests<LinkEntry>(kPrimary, kDrop);  // The first move keeps the lock.
     start_moves(1, kMainShard);
     const auto earlier_moves = start_moves(kMoveCount, kOtherShard);
-    const auto later_moves = start_moves(kMoveCount, kOtherShard);
+    const auto later_moves = start_moves(kMoveCount / 4, kOtherShard);
     cluster.clear_filters();
     EXPECT_TRUE(cluster.get_simulation().run_until(
         [&] { return std::ranges::any_of(later_moves, &Future<Empty>::is_ready); }, 1min));
