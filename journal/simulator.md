@@ -220,4 +220,4 @@ At 5334412, 4 of 1,000,000 seeds failed, and no earlier cause other than that of
 | 308175, 695379 | `ENOENT` for a name of the input | One of two separated members showed an uncommitted imported directory, and the workload used its id on the other. That node took the missing import record for a finished import. It now waits for its peer. Real clients do not pass ids between nodes |
 
 At 4ce43fb, seeds 0 to 499,999 were clean: 185 million operations, 528,000 evictions and 2.6 million migrations.
-At bf6973a and again at 8d3c8f6, with the shared-file workload, seeds 0 to 99,999 were clean: 37 million operations and 106,000 evictions.
+At bf6973a, 8d3c8f6 and c603db2, with the shared-file workload, seeds 0 to 99,999 were clean: 37 million operations and 106,000 evictions.

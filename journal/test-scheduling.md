@@ -41,3 +41,9 @@ The first two were corrected after that run.
 - The two tests with 32 daemons of 1 GiB started together, and both exceeded the 150 s of their fill.
   The run cannot separate their own contention from the machine's load.
 - The three cluster suites in turn are still the longest chain of dependent steps.
+
+## On an idle machine
+
+At 34f9f7b, in a new clone with an empty ccache and the packages installed, the whole run took 727 s and 303
+minutes of CPU time. The three builds took 81, 278 and 123 s, and the cluster suites 274, 71 and 102 s. Lint
+ended last, 137 s after the last test.
