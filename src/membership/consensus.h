@@ -1,7 +1,7 @@
 #pragma once
 
-#include "membership/acceptor.h"
 #include "membership/context.h"
+#include "membership/paxos_acceptor.h"
 
 namespace mayfly {
 
@@ -67,7 +67,7 @@ class Consensus {
   struct EpochState {
     TimePoint idle_since;                                       ///< See `Vote::idle_ms`.
     std::optional<std::pair<NodeId, uint64_t>> accepted_round;  ///< Its sender and id.
-    Acceptor acceptor;
+    PaxosAcceptor acceptor;
     Ballot highest_ballot;
     std::optional<Ballot> prepared_ballot;
   };

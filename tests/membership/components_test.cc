@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "membership/acceptor.h"
 #include "membership/lease_table.h"
+#include "membership/paxos_acceptor.h"
 #include "membership/view_log.h"
 #include "support/simulated_network.h"
 
@@ -30,7 +30,7 @@ struct StandaloneLog {
 };
 
 TEST(AcceptorTest, ConfirmationSupersedesOnlyTheChangeOfALowerBallot) {
-  Acceptor acceptor;
+  PaxosAcceptor acceptor;
   EXPECT_TRUE(acceptor.accept_proposal({{1, {0}}, ViewChange{.evicted = {{2}}}}));
   EXPECT_FALSE(acceptor.accept_proposal({{1, {0}}}));
   EXPECT_TRUE(acceptor.promise_ballot({2, {1}}));

@@ -9,7 +9,7 @@ namespace mayfly {
 /// A voter's Paxos state for one epoch.
 ///
 /// Invariant: it accepts no proposal below its promise, and keeps the newest that it has accepted.
-class Acceptor {
+class PaxosAcceptor {
  public:
   Ballot get_promised() const { return promised_; }
   const std::optional<Proposal>& get_accepted() const { return accepted_; }
