@@ -7,17 +7,12 @@
 #include <set>
 
 #include "cli/exit_codes.h"
+#include "cli/job_staging.h"
 #include "cli/preload.h"
-#include "cli/stage_in_monitor.h"
-#include "cli/staging_commands.h"
 #include "cli/store_sampler.h"
 #include "cli/summary_file.h"
 #include "launcher/launch_monitor.h"
 #include "launcher/teardown.h"
-#include "staging/background_stage_out.h"
-#include "staging/paths.h"
-#include "staging/plan_heartbeat.h"
-#include "staging/report_writer.h"
 
 namespace mayfly {
 namespace {
@@ -25,15 +20,6 @@ namespace {
 constexpr Duration kCommandPollInterval = 10ms;
 /// How long COMMAND may take to exit after a forwarded signal. The rest is for stage-out.
 constexpr Duration kCommandExitTimeout = 10s;
-/// Longer than a failover takes.
-constexpr Duration kRecoveryTimeout = 5s;
-constexpr int kStageOutAttemptCount = 2;
-
-std::vector<Transfer> select_transfers(std::vector<Transfer> transfers, Direction direction) {
-  std::erase_if(transfers,
-                [&](const Transfer& transfer) { return transfer.direction != direction; });
-  return transfers;
-}
 
 bool has_terminal() { return FileDescriptor(::open("/dev/tty", O_RDONLY | O_CLOEXEC)).get() >= 0; }
 
@@ -49,11 +35,6 @@ int report_failure(JobSummary& summary, const Error& error, int exit_code) {
   return report_error(error, exit_code);
 }
 
-bool wait_until_available(absl::FunctionRef<StoreStatus()> query_status) {
-  return poll_until([&] { return query_status().state != StoreState::kUnavailable; },
-                    kRecoveryTimeout, kRecoveryTimeout / 20);
-}
-
 /// The part of `mayfly run` between bring-up and teardown.
 class Job {
  public:
@@ -65,17 +46,14 @@ class Job {
         signals_(signals),
         summary_(summary),
         sampler_(store_, summary.timeline, summary.start_time),
-        plan_{select_transfers(arguments.transfers, Direction::kStageOut),
-              arguments.staging.report_paths} {}
+        staging_(arguments, store_, signals, summary) {}
 
   int run_phases() {
     report_excluded_ranks(store_.nodes);
-    if (const Status status = check_paths(); !status) {
+    if (const Status status = staging_.check_paths(); !status) {
       return report_failure(summary_, status.get_error(), kExitUsage);
     }
-    const auto inputs = select_transfers(arguments_.transfers, Direction::kStageIn);
-    const Status stage_in_status = stage_in(inputs);
-    if (!inputs.empty()) summary_.end_phase("stage-in");
+    const Status stage_in_status = staging_.stage_in();
     if (const int number = signals_.take_signal()) return get_signal_exit_code(number);
     if (!stage_in_status) {
       sampler_.take_final_sample();
@@ -83,28 +61,23 @@ class Job {
     }
 
     export_variables();
-    const auto heartbeat = prepare_stage_out();
-    if (!heartbeat) return report_failure(summary_, heartbeat.get_error(), kExitStoreFailed);
+    if (const Status status = staging_.prepare_stage_out(); !status) {
+      return report_failure(summary_, status.get_error(), kExitStoreFailed);
+    }
     int exit_code = run_command();
     summary_.command_exit_code = exit_code;
     summary_.end_phase("command");
 
     std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress lines may have ended with COMMAND.
-    StoreAccess current_store = store_;
-    std::ignore = current_store.refresh_nodes();  // The next steps report a failed store.
-    const Status stage_out_status = stage_out(current_store);
-    if (summary_.stage_out) {
-      summary_.stage_out->status = stage_out_status;
-      summary_.end_phase("stage-out");
-    }
+    const Status stage_out_status = staging_.stage_out();
     monitor_.set_exit_policy({.keeps_store = false});
     const bool is_store_available =
         wait_until_available([this] { return sampler_.take_final_sample(); });
-    if (stage_in_monitor_ && is_store_available) {
-      const Status status = stage_in_monitor_->finish_stage_in(plan_.report_paths.report);
+    if (is_store_available) {
+      const Status status = staging_.finish_stage_in();
       if (!status) exit_code = report_failure(summary_, status.get_error(), kExitStageInFailed);
       // COMMAND was ended before it could create what the stage-out then misses.
-      if (stage_in_monitor_->is_input_too_large()) return exit_code;
+      if (staging_.is_input_too_large()) return exit_code;
     }
     if (!stage_out_status) {
       return report_failure(summary_, stage_out_status.get_error(), kExitStageOutFailed);
@@ -117,37 +90,6 @@ class Job {
   }
 
  private:
-  /// A destination that fails only after COMMAND would lose the results at teardown.
-  Status check_paths() const {
-    RETURN_IF_ERROR(check_transfer_paths(store_, arguments_.transfers));
-    if (store_.get_local_nodes().empty()) return {};  // Only nodes have to mount the archive.
-    for (const Transfer& transfer : plan_.transfers) {
-      RETURN_IF_ERROR(check_destination(transfer.archive_directory));
-    }
-    return {};
-  }
-
-  Status stage_in(std::vector<Transfer> transfers) {
-    if (transfers.empty()) return {};
-    const StagingClientOptions options{.is_interrupted = [this] { return signals_.is_pending(); }};
-    if (!can_overlap_stage_in()) {
-      return run_transfers(make_daemon_connector(store_), transfers, options);
-    }
-    RETURN_IF_ERROR(normalize_transfers(transfers));
-    stage_in_monitor_.emplace(make_daemon_connector(store_), std::move(transfers), options);
-    return stage_in_monitor_->begin_stage_in();
-  }
-
-  bool can_overlap_stage_in() const {
-    if (arguments_.staging_mode == StagingMode::kBlocking) return false;
-    const Status support = check_overlap_support(arguments_.transfers);
-    if (!support) {
-      report_error({ENOTSUP, support.get_error().to_string() + "; COMMAND waits for the stage-in"},
-                   0);
-    }
-    return support.is_ok();
-  }
-
   void export_variables() const {
     std::vector<std::string> mounts;
     for (const NodeDescription& node : store_.get_local_nodes()) mounts.push_back(node.mount);
@@ -164,22 +106,8 @@ class Job {
     }
   }
 
-  /// Gives the plan to the daemons before anything exists in the archive that it has to remove.
-  Result<std::unique_ptr<PlanHeartbeat>> prepare_stage_out() {
-    if (arguments_.staging_mode == StagingMode::kOverlapped && !plan_.transfers.empty()) {
-      RETURN_IF_ERROR(normalize_transfers(plan_.transfers));
-      background_stage_out_.emplace(make_daemon_connector(store_), plan_.transfers);
-      plan_.transfers = background_stage_out_->get_transfers();
-    }
-    ASSIGN_OR_RETURN(auto heartbeat, start_plan_heartbeat(make_daemon_connector(store_), plan_));
-    const Status status = background_stage_out_ ? background_stage_out_->start_passes() : Status();
-    if (!status)
-      report_error({EIO, status.get_error().to_string() + "; stage-out waits for COMMAND"}, 0);
-    return heartbeat;
-  }
-
   int run_command() const {
-    const bool has_plan = !plan_.transfers.empty();
+    const bool has_plan = !staging_.get_plan().transfers.empty();
     const auto prepare_child = [&](pid_t target) {
       // The child names itself, because this process may be killed just after the fork.
       monitor_.set_exit_policy({has_plan, target});
@@ -198,7 +126,7 @@ class Job {
     TimePoint kill_time = kNoDeadline;
     while (!command.has_exited()) {
       wait_for_input({signals_.get_descriptor()}, get_steady_time() + kCommandPollInterval);
-      const bool is_input_too_large = stage_in_monitor_ && stage_in_monitor_->is_input_too_large();
+      const bool is_input_too_large = staging_.is_input_too_large();
       if (const int number =
               is_input_too_large && kill_time == kNoDeadline ? SIGTERM : signals_.take_signal()) {
         command.send_signal(number);
@@ -209,28 +137,6 @@ class Job {
     return command.get_exit_code();
   }
 
-  Status stage_out(const StoreAccess& store) {
-    if (plan_.transfers.empty()) return {};
-    StageOutResult& result = summary_.stage_out.emplace();
-    // A scheduler may repeat SIGTERM, so only a user's SIGINT abandons the data.
-    const StagingClientOptions options{
-        .report_paths = plan_.report_paths,
-        .is_interrupted = [this] { return signals_.take_signal() == SIGINT; },
-        .on_totals = std::bind_front(&StageOutResult::add_totals, &result)};
-    if (background_stage_out_) {
-      RETURN_IF_ERROR(background_stage_out_->finish_passes(options.is_interrupted));
-    }
-    for (int attempt = 1;; ++attempt) {
-      result = {};
-      Status status = run_transfers(make_daemon_connector(store), plan_.transfers, options);
-      if (status || status.get_code() == ECANCELED || attempt == kStageOutAttemptCount) {
-        return status;
-      }
-      report_error({EIO, status.get_error().to_string() + "; retrying before teardown"}, 0);
-      wait_until_available([&] { return query_store_status(store); });
-    }
-  }
-
   const Arguments& arguments_;
   const StoreAccess store_;
   const LaunchMonitor& monitor_;
@@ -238,16 +144,8 @@ class Job {
   JobSummary& summary_;
   const rlimit descriptor_limit_ = get_descriptor_limit();  ///< Before `sampler_` raises it.
   StoreSampler sampler_;
-  StageOutPlan plan_;
-  std::optional<StageInMonitor> stage_in_monitor_;
-  std::optional<BackgroundStageOut> background_stage_out_;
+  JobStaging staging_;
 };
-
-Status check_staging_arguments(const Arguments& arguments) {
-  std::vector<Transfer> transfers = arguments.transfers;
-  RETURN_IF_ERROR(normalize_transfers(transfers));
-  return check_report_paths(arguments.staging.report_paths);
-}
 
 int run_with_store(const Arguments& arguments, JobSummary& summary) {
   const TerminationSignals signals;

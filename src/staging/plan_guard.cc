@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/task_group.h"
+#include "staging/plan_runner.h"
 
 namespace mayfly::staging {
 namespace {
@@ -54,9 +55,12 @@ Task<Status> PlanGuard::renew_plan(RenewPlan request) {
 
 void PlanGuard::merge_state(PlanState state) {
   if (state.version <= state_.version) return;
+  const bool has_plan_changed = encode(state.plan).bytes != encode(state_.plan).bytes;
   state_ = std::move(state);
   silent_tick_count_ = 0;
   if (!std::exchange(is_monitoring_, true)) environment_.executor.spawn(monitor_owner());
+  if (!has_plan_changed) return;
+  for (const auto& callback : plan_callbacks_) callback();
 }
 
 /// Merges states with the holders in both directions. Returns how many other nodes answered.
@@ -109,46 +113,13 @@ Task<> PlanGuard::run_plan_once() {
   is_running_plan_ = true;
   const PlanState::Version version = state_.version;
   // An owner that has returned meanwhile keeps its store and runs the plan again itself.
-  if (co_await run_plan(*state_.plan) && state_.version == version) {
+  if (co_await run_plan(environment_, coordinator_, *state_.plan) && state_.version == version) {
     state_.version.is_finished = true;
     silent_tick_count_ = 0;
     co_await exchange_state();
     co_await announce_finished_plan();
   }
   is_running_plan_ = false;
-}
-
-/// Fails if this node was evicted meanwhile; the next member then runs the plan.
-Task<Status> PlanGuard::run_plan(StageOutPlan plan) {
-  BlockingRunner& runner = environment_.runner;
-  std::optional<ReportWriter> writer;
-  co_await runner.run_callback([&] { writer.emplace(plan.report_paths).remove_old_files(); });
-  for (const Transfer& transfer : plan.transfers) {
-    writer->begin_transfer(transfer.archive_directory);
-    CO_RETURN_IF_ERROR(co_await run_transfer(transfer, *writer));
-  }
-  const Status status = co_await runner.run_function([&] {
-    return writer->write_report([](const ReportLine& line) {
-      if (line.record.error) spdlog::error("stage-out: {}", describe_failure(line));
-    });
-  });
-  if (!status) spdlog::error("stage-out: {}", status.get_error().to_string());
-  co_return {};
-}
-
-Task<Status> PlanGuard::run_transfer(const Transfer& transfer, ReportWriter& writer) {
-  Executor& executor = environment_.executor;
-  const OpenJob request{{executor.get_random()}, transfer, {executor.get_random()}};
-  CO_ASSIGN_OR_RETURN(const auto job, coordinator_.open_job(request));
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const JobUpdate update, co_await job->poll_update());
-    if (!update.events.empty()) {
-      co_await environment_.runner.run_callback([&] {
-        for (const ReportEvent& event : update.events) writer.add_event(event);
-      });
-    }
-    if (update.totals) co_return {};
-  }
 }
 
 Task<> PlanGuard::announce_finished_plan() {

@@ -37,6 +37,19 @@ class PlanGuard {
   /// Returns whether this node holds a plan with transfers, which its owner has not withdrawn.
   bool has_plan() const { return state_.plan && !state_.plan->transfers.empty(); }
 
+  /// Returns the plan as this node knows it: absent before the first heartbeat, after the owner has
+  /// withdrawn it, and on most nodes that are not holders. Copy it before a suspension point.
+  const std::optional<StageOutPlan>& get_plan() const { return state_.plan; }
+
+  /// Calls `callback` on the executor after each change of the value of `get_plan`.
+  void add_plan_callback(std::function<void()> callback) {
+    plan_callbacks_.push_back(std::move(callback));
+  }
+
+  /// Returns whether this node is running the final stage-out in place of the owner, or the daemons
+  /// have finished it.
+  bool has_begun_final_stage_out() const { return is_running_plan_ || state_.version.is_finished; }
+
   /// While the result exists, this node renews the plan itself. An open connection from the same
   /// host proves that the owner is alive, even if it is stopped.
   std::shared_ptr<void> attach_local_owner() const { return local_owner_token_; }
@@ -46,8 +59,6 @@ class PlanGuard {
   Task<size_t> exchange_state();
   Task<> monitor_owner();
   Task<> run_plan_once();
-  Task<Status> run_plan(StageOutPlan plan);
-  Task<Status> run_transfer(const Transfer& transfer, ReportWriter& writer);
   Task<> announce_finished_plan();
   void notify_daemon();
 
@@ -55,6 +66,7 @@ class PlanGuard {
   Coordinator& coordinator_;
   const std::shared_ptr<void> local_owner_token_ = std::make_shared<Empty>();
   PlanState state_;
+  std::vector<std::function<void()>> plan_callbacks_;
   size_t silent_tick_count_ = 0;
   bool is_monitoring_ = false;
   bool is_running_plan_ = false;

@@ -13,9 +13,19 @@ namespace {
 constexpr Duration kHeartbeatInterval = 1s;
 /// Short enough to pass several paused daemons within the plan's timeout.
 constexpr Duration kReplyTimeout = 1500ms;
-constexpr Duration kStartTimeout = 30s;
+constexpr Duration kConfirmationTimeout = 30s;
 constexpr Duration kRetryDelay = 20ms;
 constexpr size_t kWithdrawalTryCount = 3;
+
+Status normalize_plan(StageOutPlan& plan) {
+  RETURN_IF_ERROR(normalize_transfers(plan.transfers));
+  RETURN_IF_ERROR(check_report_paths(plan.report_paths));
+  for (std::string* path : {&plan.report_paths.report, &plan.report_paths.checksum_list}) {
+    if (path->empty()) continue;
+    ASSIGN_OR_RETURN(*path, make_absolute_path(*path));
+  }
+  return {};
+}
 
 class HeartbeatThread final : public PlanHeartbeat {
  public:
@@ -33,16 +43,31 @@ class HeartbeatThread final : public PlanHeartbeat {
   }
 
   Status start_thread() {
-    const TimePoint deadline = std::chrono::steady_clock::now() + kStartTimeout;
-    for (Status status = send_heartbeat(); !status; status = send_heartbeat()) {
-      if (std::chrono::steady_clock::now() > deadline) return status;
-      std::this_thread::sleep_for(kRetryDelay);
-    }
+    RETURN_IF_ERROR(send_until_confirmed());
     thread_ = std::jthread([this](const std::stop_token& stop) { send_until_stopped(stop); });
     return {};
   }
 
+  Status update_plan(StageOutPlan plan) override {
+    RETURN_IF_ERROR(normalize_plan(plan));
+    {
+      const std::lock_guard lock(mutex_);
+      plan.end_time_ns = request_.plan->end_time_ns;
+      request_.plan = std::move(plan);
+    }
+    return send_until_confirmed();
+  }
+
  private:
+  Status send_until_confirmed() {
+    const TimePoint deadline = std::chrono::steady_clock::now() + kConfirmationTimeout;
+    for (Status status = send_heartbeat(); !status; status = send_heartbeat()) {
+      if (std::chrono::steady_clock::now() > deadline) return status;
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+    return {};
+  }
+
   void send_until_stopped(const std::stop_token& stop) {
     std::mutex mutex;
     std::condition_variable_any stopped;
@@ -55,6 +80,7 @@ class HeartbeatThread final : public PlanHeartbeat {
 
   /// After a failure, the next heartbeat goes to the next rank.
   Status send_heartbeat() {
+    const std::lock_guard lock(mutex_);
     Status status = call_daemon();
     if (!status) {
       channel_ = nullptr;
@@ -72,6 +98,7 @@ class HeartbeatThread final : public PlanHeartbeat {
   }
 
   const DaemonConnector connector_;
+  std::mutex mutex_;  ///< Guards `request_`, `node_` and `channel_`.
   staging::RenewPlan request_;
   NodeId node_;
   DaemonChannel channel_;
@@ -82,12 +109,7 @@ class HeartbeatThread final : public PlanHeartbeat {
 
 Result<std::unique_ptr<PlanHeartbeat>> start_plan_heartbeat(DaemonConnector connector,
                                                             StageOutPlan plan) {
-  RETURN_IF_ERROR(normalize_transfers(plan.transfers));
-  RETURN_IF_ERROR(check_report_paths(plan.report_paths));
-  for (std::string* path : {&plan.report_paths.report, &plan.report_paths.checksum_list}) {
-    if (path->empty()) continue;
-    ASSIGN_OR_RETURN(*path, make_absolute_path(*path));
-  }
+  RETURN_IF_ERROR(normalize_plan(plan));
   auto heartbeat = std::make_unique<HeartbeatThread>(std::move(connector), std::move(plan));
   RETURN_IF_ERROR(heartbeat->start_thread());
   return heartbeat;

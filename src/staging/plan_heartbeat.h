@@ -13,6 +13,10 @@ namespace mayfly {
 class PlanHeartbeat {
  public:
   virtual ~PlanHeartbeat() = default;
+
+  /// Replaces the plan, except for its end time, and returns once the daemons have it. After a
+  /// failure, the heartbeats still carry the new plan. Thread-safe.
+  virtual Status update_plan(StageOutPlan plan) = 0;
 };
 
 /// Returns once the daemons have `plan`. Relative paths start at the working directory.

@@ -33,6 +33,8 @@ struct ReportPaths {
 struct StageOutPlan {
   std::vector<Transfer> transfers;
   ReportPaths report_paths;
+  int64_t end_time_ns =
+      0;  ///< When the scheduler ends the job, since the Unix epoch; 0 if unknown.
 };
 
 }  // namespace mayfly

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "cli/arguments.h"
+#include "cli/job_summary.h"
+#include "cli/stage_in_monitor.h"
+#include "cli/store_status.h"
+#include "daemon/store_access.h"
+#include "staging/background_stage_out.h"
+#include "staging/plan_heartbeat.h"
+
+namespace mayfly {
+
+/// Checks what needs no store, so that a usage error costs no bring-up.
+Status check_staging_arguments(const Arguments& arguments);
+
+/// Polls for as long as a failover may take. Returns whether the store is available.
+bool wait_until_available(absl::FunctionRef<StoreStatus()> query_status);
+
+/// The staging steps of `mayfly run`, declared in the order of their calls. The constructor's
+/// arguments must outlive the object. Its destructor withdraws the plan from the daemons.
+class JobStaging {
+ public:
+  JobStaging(const Arguments& arguments, const StoreAccess& store,
+             const TerminationSignals& signals, JobSummary& summary);
+
+  /// A destination that fails only after COMMAND would lose the results at teardown.
+  Status check_paths() const;
+
+  /// Returns once COMMAND may start.
+  Status stage_in();
+
+  /// Gives the plan to the daemons before anything exists in the archive that it has to remove.
+  Status prepare_stage_out();
+
+  /// Requires a successful `prepare_stage_out`.
+  PlanHeartbeat& get_heartbeat() const { return *heartbeat_; }
+
+  const StageOutPlan& get_plan() const { return plan_; }
+
+  /// Returns whether the input is known not to fit, so that COMMAND should be ended.
+  bool is_input_too_large() const {
+    return stage_in_monitor_ && stage_in_monitor_->is_input_too_large();
+  }
+
+  /// Runs the final stage-out, and records it in the summary.
+  Status stage_out();
+
+  /// Fails if an overlapped stage-in has failed. The store must be available.
+  Status finish_stage_in();
+
+ private:
+  Status run_stage_in(std::vector<Transfer> transfers);
+  bool can_overlap_stage_in() const;
+  Status run_stage_out(const StoreAccess& store, StageOutResult& result);
+
+  const Arguments& arguments_;
+  const StoreAccess& store_;
+  const TerminationSignals& signals_;
+  JobSummary& summary_;
+  StageOutPlan plan_;
+  std::optional<StageInMonitor> stage_in_monitor_;
+  std::optional<BackgroundStageOut> background_stage_out_;
+  std::unique_ptr<PlanHeartbeat> heartbeat_;
+};
+
+}  // namespace mayfly

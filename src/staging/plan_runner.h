@@ -1,0 +1,12 @@
+#pragma once
+
+#include "staging/coordinator.h"
+
+namespace mayfly::staging {
+
+/// Runs the final stage-out of `plan` in place of its owner, and writes its report. Fails only if
+/// this node was evicted meanwhile; the next member then runs the plan.
+Task<Status> run_plan(const StagingEnvironment& environment, Coordinator& coordinator,
+                      StageOutPlan plan);
+
+}  // namespace mayfly::staging
