@@ -43,13 +43,17 @@ demo_packages=(
 
 test_packages=(
   awscli
+  busybox-static
   clang-format-19
   clang-tidy-19
+  debian-archive-keyring
+  e2fsprogs
   fio
   flake8
   git
   groff-base
   iproute2
+  kmod
   libclang-rt-19-dev
   llvm-19
   munge
@@ -66,12 +70,14 @@ test_packages=(
   python3-pytest-timeout
   python3-pytest-xdist
   python3-zarr
+  qemu-system-x86
   rclone
   rsync
   shellcheck
   slurm-client
   slurmctld
   slurmd
+  xz-utils
 )
 
 case "$*" in

@@ -1,0 +1,19 @@
+"""The guest fixture itself."""
+
+import pytest
+
+from support.guest import GUEST_TESTS_DIRECTORY, run_in_guest, run_pytest_in_guest
+
+
+@pytest.mark.parametrize("kernel", ["5.10", "6.1"])
+def test_guest_runs_selected_kernel_and_discards_writes(kernel, tmp_path):
+    (tmp_path / "file").write_text("host\n")
+    script = f"cat {tmp_path}/file; echo guest > {tmp_path}/file && uname -r; exit 3"
+    result = run_in_guest(["sh", "-c", script], kernel)
+    assert result.returncode == 3
+    assert result.stdout.startswith(f"host\n{kernel}.")
+    assert (tmp_path / "file").read_text() == "host\n"
+
+
+def test_guest_has_cgroups_and_nfs():
+    run_pytest_in_guest(GUEST_TESTS_DIRECTORY / "guest_environment.py")
