@@ -52,7 +52,8 @@ class ArchiveFile {
   virtual ~ArchiveFile() = default;
 
   virtual Result<ArchiveAttributes> get_attributes() = 0;
-  virtual Status set_attributes(PreservedAttributes attributes) = 0;
+  virtual Status set_mode(uint32_t mode) = 0;
+  virtual Status set_mtime(int64_t mtime_ns) = 0;
   virtual Status set_size(uint64_t size) = 0;
 
   /// Returns the first part of `range` that is not a hole, or an empty range at `range.end`.
@@ -80,7 +81,13 @@ class ArchiveListing {
   virtual Result<std::vector<ListedEntry>> read_entries(size_t max_count) = 0;
 };
 
-enum class OpenMode : uint8_t { kRead, kUpdate, kCreateExclusive };
+enum class OpenMode : uint8_t { kRead, kUpdate };
+
+/// The attributes of a directory to change. Another user's directory keeps its own.
+struct DirectoryUpdate {
+  std::optional<uint32_t> mode;
+  std::optional<int64_t> mtime_ns;
+};
 
 /// The durable file system that all nodes share. Every method blocks, so protocol code calls them
 /// through a `BlockingRunner`. Errors are errno values, with a message that names the operation.
@@ -95,20 +102,24 @@ class Archive {
   virtual Result<std::unique_ptr<ArchiveFile>> open_file(const std::string& path,
                                                          OpenMode mode) = 0;
 
+  /// Creates `path`, which must not exist, and opens it for update. The directory's default ACL
+  /// applies to `mode`, and the process's umask does not.
+  virtual Result<std::unique_ptr<ArchiveFile>> create_file(const std::string& path,
+                                                           uint32_t mode) = 0;
+
   virtual Status set_mode(const std::string& path, uint32_t mode) = 0;
   virtual Result<std::string> read_symlink(const std::string& path) = 0;
   virtual Status make_symlink(const std::string& path, const std::string& target) = 0;
   virtual Status rename_file(const std::string& path, const std::string& new_path) = 0;
   virtual Status unlink_file(const std::string& path) = 0;
 
-  /// The process's umask applies to `mode`.
-  virtual Status make_directory(const std::string& path, uint32_t mode) = 0;
+  /// Treats `mode` as `create_file` does. Without one, the directory gets that of `mkdir`(1).
+  virtual Status make_directory(const std::string& path, std::optional<uint32_t> mode) = 0;
   virtual Status remove_directory(const std::string& path) = 0;
   virtual Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) = 0;
 
-  /// Sets `attributes`, if present, and makes them and the directory's entries durable.
-  virtual Status sync_directory(const std::string& path,
-                                std::optional<PreservedAttributes> attributes) = 0;
+  /// Applies `update`, and makes it and the directory's entries durable.
+  virtual Status sync_directory(const std::string& path, DirectoryUpdate update) = 0;
 };
 
 }  // namespace mayfly

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "staging/archive_directories.h"
+
 namespace mayfly::staging {
 namespace {
 
@@ -19,11 +21,13 @@ std::vector<ByteRange> find_extents(const BlockList& blocks) {
   return extents;
 }
 
-/// Adds the hole at the end of `file`, if it has one, and sets `attributes`.
+/// Adds the hole at the end of `file`, if it has one, and applies the store's `attributes`.
 Status finish_file(ArchiveFile& file, uint64_t file_size, PreservedAttributes attributes) {
   ASSIGN_OR_RETURN(const ArchiveAttributes current, file.get_attributes());
   if (current.size < file_size) RETURN_IF_ERROR(file.set_size(file_size));
-  return file.set_attributes(attributes);
+  const uint32_t mode = get_final_file_mode(current.preserved.mode, attributes.mode);
+  if (mode != current.preserved.mode) RETURN_IF_ERROR(file.set_mode(mode));
+  return file.set_mtime(attributes.mtime_ns);
 }
 
 /// Makes the chunks of `work` durable, reads them back and compares them with `expected`.
@@ -86,7 +90,7 @@ Task<Result<VerifiedCopy>> ArchiveWriter::write_copy(const Attributes& source,
   CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
   CO_ASSIGN_OR_RETURN(VerifiedCopy copy,
                       co_await use_archive_file(
-                          attempt_, path, OpenMode::kCreateExclusive,
+                          attempt_, path, NewFile{get_initial_file_mode(source.mode)},
                           [&](LazyArchiveFile& file) { return write_contents(source, file); }));
   if (!attempt_.get_job().transfer.computes_sha256) co_return copy;
   CO_ASSIGN_OR_RETURN(copy.sha256,

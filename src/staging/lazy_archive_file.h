@@ -1,15 +1,23 @@
 #pragma once
 
+#include <variant>
+
 #include "staging/attempt.h"
 
 namespace mayfly::staging {
+
+struct NewFile {
+  uint32_t mode = 0;  ///< The argument of `Archive::create_file`.
+};
+
+using OpenRequest = std::variant<OpenMode, NewFile>;
 
 /// An archive file that the first blocking call on it opens and the last one may close, because a
 /// switch to a blocking thread and back costs more than copying a small file.
 class LazyArchiveFile {
  public:
-  LazyArchiveFile(const Attempt& attempt, std::string path, OpenMode mode)
-      : attempt_(attempt), path_(std::move(path)), mode_(mode) {}
+  LazyArchiveFile(const Attempt& attempt, std::string path, OpenRequest request)
+      : attempt_(attempt), path_(std::move(path)), request_(request) {}
 
   const std::string& get_path() const { return path_; }
 
@@ -24,7 +32,7 @@ class LazyArchiveFile {
     return attempt_.call_archive(
         [this, function](Archive& archive) -> std::invoke_result_t<Function, ArchiveFile&> {
           if (!file_) {
-            ASSIGN_OR_RETURN(file_, archive.open_file(path_, mode_));
+            ASSIGN_OR_RETURN(file_, open_file(archive));
           }
           return function(*file_);
         },
@@ -48,9 +56,15 @@ class LazyArchiveFile {
   }
 
  private:
+  Result<std::unique_ptr<ArchiveFile>> open_file(Archive& archive) const {
+    if (const auto* file = std::get_if<NewFile>(&request_))
+      return archive.create_file(path_, file->mode);
+    return archive.open_file(path_, std::get<OpenMode>(request_));
+  }
+
   const Attempt& attempt_;
   const std::string path_;
-  const OpenMode mode_;
+  const OpenRequest request_;
   std::unique_ptr<ArchiveFile> file_;
   uint64_t transferred_bytes_ = 0;
 };
@@ -58,9 +72,9 @@ class LazyArchiveFile {
 /// Awaits `use(LazyArchiveFile&)`, and closes the file outside the executor.
 template <typename Use>
 std::invoke_result_t<Use, LazyArchiveFile&> use_archive_file(const Attempt& attempt,
-                                                             std::string path, OpenMode mode,
+                                                             std::string path, OpenRequest request,
                                                              Use use) {
-  LazyArchiveFile file(attempt, std::move(path), mode);
+  LazyArchiveFile file(attempt, std::move(path), request);
   auto result = co_await use(file);
   co_await file.close_file();
   co_return result;

@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -50,10 +51,36 @@ ArchiveAttributes convert_attributes(const struct stat& status) {
           .inode = status.st_ino};
 }
 
-Status apply_attributes(int descriptor, PreservedAttributes attributes) {
-  RETURN_IF_ERROR(check_call(::fchmod(descriptor, attributes.mode), "chmod"));
-  return check_call(::futimens(descriptor, make_file_times(attributes.mtime_ns).data()), "utimens");
+Status change_mode(int descriptor, uint32_t mode) {
+  return check_call(::fchmod(descriptor, mode), "chmod");
 }
+
+Status change_mtime(int descriptor, int64_t mtime_ns) {
+  return check_call(::futimens(descriptor, make_file_times(mtime_ns).data()), "utimens");
+}
+
+/// Only the owner may change a mode or an mtime. Network file systems refuse with either code.
+Status ignore_missing_ownership(const Status& status) {
+  return status.get_code() == EPERM || status.get_code() == EACCES ? Status() : status;
+}
+
+/// Clears the umask of the calling thread alone. The store's modes already have the application's
+/// umask applied, and a `chmod` after the creation would override a default ACL. Where a seccomp
+/// filter refuses `unshare`, the umask stays, as for a direct write.
+class ClearedUmask {
+ public:
+  ClearedUmask() {
+    if (::unshare(CLONE_FS) == 0) original_mask_ = ::umask(0);
+  }
+  ClearedUmask(const ClearedUmask&) = delete;
+  ClearedUmask& operator=(const ClearedUmask&) = delete;
+  ~ClearedUmask() {
+    if (original_mask_) ::umask(*original_mask_);
+  }
+
+ private:
+  std::optional<mode_t> original_mask_;
+};
 
 class PosixFile final : public ArchiveFile {
  public:
@@ -65,9 +92,8 @@ class PosixFile final : public ArchiveFile {
     return convert_attributes(status);
   }
 
-  Status set_attributes(PreservedAttributes attributes) override {
-    return apply_attributes(file_.get(), attributes);
-  }
+  Status set_mode(uint32_t mode) override { return change_mode(file_.get(), mode); }
+  Status set_mtime(int64_t mtime_ns) override { return change_mtime(file_.get(), mtime_ns); }
 
   Status set_size(uint64_t size) override {
     return check_call(::ftruncate(file_.get(), static_cast<off_t>(size)), "truncate");
@@ -181,9 +207,16 @@ class PosixArchive final : public Archive {
 
   Result<std::unique_ptr<ArchiveFile>> open_file(const std::string& path, OpenMode mode) override {
     // O_NONBLOCK: the path may have become a FIFO since it was listed.
-    int flags = mode == OpenMode::kRead ? O_RDONLY | O_NONBLOCK : O_RDWR;
-    if (mode == OpenMode::kCreateExclusive) flags |= O_CREAT | O_EXCL;
-    FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR));
+    const int flags = mode == OpenMode::kRead ? O_RDONLY | O_NONBLOCK : O_RDWR;
+    FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW));
+    RETURN_IF_ERROR(check_call(file.get(), "open"));
+    return std::make_unique<PosixFile>(std::move(file));
+  }
+
+  Result<std::unique_ptr<ArchiveFile>> create_file(const std::string& path,
+                                                   uint32_t mode) override {
+    const ClearedUmask cleared_umask;
+    FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, mode));
     RETURN_IF_ERROR(check_call(file.get(), "open"));
     return std::make_unique<PosixFile>(std::move(file));
   }
@@ -211,8 +244,10 @@ class PosixArchive final : public Archive {
     return check_call(::unlink(path.c_str()), "unlink");
   }
 
-  Status make_directory(const std::string& path, uint32_t mode) override {
-    return check_call(::mkdir(path.c_str(), mode), "mkdir");
+  Status make_directory(const std::string& path, std::optional<uint32_t> mode) override {
+    std::optional<ClearedUmask> cleared_umask;
+    if (mode) cleared_umask.emplace();
+    return check_call(::mkdir(path.c_str(), mode.value_or(ACCESSPERMS)), "mkdir");
   }
 
   Status remove_directory(const std::string& path) override {
@@ -225,11 +260,15 @@ class PosixArchive final : public Archive {
     return std::make_unique<PosixListing>(directory);
   }
 
-  Status sync_directory(const std::string& path,
-                        std::optional<PreservedAttributes> attributes) override {
+  Status sync_directory(const std::string& path, DirectoryUpdate update) override {
     const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     RETURN_IF_ERROR(check_call(directory.get(), "open"));
-    if (attributes) RETURN_IF_ERROR(apply_attributes(directory.get(), *attributes));
+    if (update.mode) {
+      RETURN_IF_ERROR(ignore_missing_ownership(change_mode(directory.get(), *update.mode)));
+    }
+    if (update.mtime_ns) {
+      RETURN_IF_ERROR(ignore_missing_ownership(change_mtime(directory.get(), *update.mtime_ns)));
+    }
     return check_call(::fsync(directory.get()), "fsync of the directory");
   }
 };

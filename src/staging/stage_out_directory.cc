@@ -2,10 +2,10 @@
 
 #include <sys/stat.h>
 
-#include <filesystem>
 #include <map>
 
 #include "base/planted_bug.h"
+#include "staging/archive_directories.h"
 #include "staging/temporary_name.h"
 
 namespace mayfly::staging {
@@ -14,26 +14,14 @@ namespace {
 constexpr size_t kScanPageSize = 256;
 constexpr size_t kMaxForeignTemporaryCount = 1024;
 
-/// Creates `path` with `mode`, and its missing ancestors, durably.
-Status create_directories(Archive& archive, const std::filesystem::path& path, uint32_t mode) {
-  Status status = archive.make_directory(path, mode);
-  if (status.get_code() == ENOENT && path.has_relative_path()) {
-    RETURN_IF_ERROR(create_directories(archive, path.parent_path(), ACCESSPERMS));
-    status = archive.make_directory(path, mode);
-  }
-  if (!status && status.get_code() != EEXIST) return status;
-  // An existing directory may come from a lost attempt, but may also have an unreadable parent.
-  const Status sync_status = archive.sync_directory(path.parent_path(), {});
-  return status ? sync_status : Status();
-}
-
-/// Creates the directory `path` unless it exists, and returns its mode.
-Result<uint32_t> ensure_subdirectory(Archive& archive, const std::string& path) {
-  const Status status = archive.make_directory(path, S_IRWXU);
-  if (status) return S_IRWXU;
+/// Creates the directory `path` unless it exists. Returns the mode of an existing one.
+Result<std::optional<uint32_t>> ensure_subdirectory(Archive& archive, const std::string& path,
+                                                    uint32_t store_mode) {
+  const Status status = create_directory(archive, path, store_mode);
+  if (status) return std::optional<uint32_t>();
   if (status.get_code() != EEXIST) return status.get_error();
   ASSIGN_OR_RETURN(const ArchiveAttributes existing, archive.get_attributes(path));
-  if (existing.type == EntryType::kDirectory) return existing.preserved.mode;
+  if (existing.type == EntryType::kDirectory) return std::optional(existing.preserved.mode);
   return make_system_error(ENOTDIR, "mkdir in the archive");
 }
 
@@ -99,9 +87,11 @@ class StageOutDirectory final : public DirectoryCopier {
   }
 
   Task<Status> finish_destination() override {
-    const auto attributes = work_.path.empty() ? std::nullopt : std::optional(attributes_);
-    CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
-        [&](Archive& archive) { return archive.sync_directory(archive_path_, attributes); }));
+    CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
+      if (work_.path.empty()) return archive.sync_directory(archive_path_, {});
+      if (!original_mode_) return finish_directory(archive, archive_path_, attributes_);
+      return archive.sync_directory(archive_path_, {original_mode_, attributes_.mtime_ns});
+    }));
     co_return unlink_status_;
   }
 
@@ -131,20 +121,24 @@ class StageOutDirectory final : public DirectoryCopier {
 
   Task<Status> create_root() {
     return attempt_.call_archive([this](Archive& archive) {
-      return create_directories(archive, archive_path_, attributes_.mode | S_IRWXU);
+      return create_root_directory(archive, archive_path_, attributes_.mode);
     });
   }
 
-  /// Makes an existing directory writable until it gets its final mode.
+  /// Makes an existing read-only directory of this user writable until it is finished.
   Task<Status> create_subdirectory() {
-    CO_ASSIGN_OR_RETURN(const uint32_t mode, co_await attempt_.call_archive([&](Archive& archive) {
-      return ensure_subdirectory(archive, archive_path_);
-    }));
-    if ((mode & S_IRWXU) == S_IRWXU) co_return {};
+    CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> mode,
+                        co_await attempt_.call_archive([&](Archive& archive) {
+                          return ensure_subdirectory(archive, archive_path_, attributes_.mode);
+                        }));
+    if (!mode || (*mode & S_IRWXU) == S_IRWXU) co_return {};
     // After a pause, `mode` may be the final mode that a successor has set.
     CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
-    co_return co_await attempt_.call_archive(
-        [&](Archive& archive) { return archive.set_mode(archive_path_, mode | S_IRWXU); });
+    const Status status = co_await attempt_.call_archive([&](Archive& archive) {
+      return archive.set_mode(archive_path_, get_writable_mode(*mode, attributes_.mode));
+    });
+    if (status) original_mode_ = mode;
+    co_return status.get_code() == EPERM ? Status() : status;
   }
 
   /// Unlinks what this job's earlier attempts left. Another job may still be running, so its files
@@ -171,6 +165,8 @@ class StageOutDirectory final : public DirectoryCopier {
   Status unlink_temporary_file(Archive& archive, const TemporaryName& name) const {
     if (is_bug_planted("staging_keeps_temporary_files")) return {};
     Status status = archive.unlink_file(join_path(archive_path_, name.to_string()));
+    // A sticky directory protects the temporary files of other users.
+    if (status.get_code() == EPERM && name.job != attempt_.get_job().id) return {};
     return status.get_code() == ENOENT ? Status() : status;
   }
 
@@ -199,6 +195,7 @@ class StageOutDirectory final : public DirectoryCopier {
   std::optional<DirectoryEntry> source_file_;  ///< If set, it counts as the only entry.
   bool is_source_file_listed_ = false;
   PreservedAttributes attributes_;
+  std::optional<uint32_t> original_mode_;  ///< Set while the directory is made writable.
   std::multimap<uint64_t, TemporaryName> foreign_temporaries_;  ///< By name hash.
   Status unlink_status_;  ///< A temporary file that remains could still be renamed.
 };

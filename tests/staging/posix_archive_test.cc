@@ -16,7 +16,7 @@ using testing::Pair;
 class PosixArchiveTest : public testing::Test, public ReportFiles {};
 
 TEST_F(PosixArchiveTest, ReadsUnalignedSparseFileBackPastCache) {
-  const auto file = *get_posix_archive().open_file(get_path("file"), OpenMode::kCreateExclusive);
+  const auto file = *get_posix_archive().create_file(get_path("file"), 0600);
   const std::string data(70'001, 'x');
   std::string contents(3 * kMiB + data.size(), '\0');
   for (const uint64_t offset : {kMiB + 5, 3 * kMiB}) {
@@ -51,7 +51,8 @@ TEST_F(PosixArchiveTest, ListsTypesAndNeitherFollowsSymlinkNorBlocksOnFifo) {
 
 TEST_F(PosixArchiveTest, KeepsMtimeBefore1970) {
   const PreservedAttributes attributes{01750, -1'500'000'001};
-  ASSERT_TRUE(get_posix_archive().sync_directory(get_path(""), attributes));
+  ASSERT_TRUE(
+      get_posix_archive().sync_directory(get_path(""), {attributes.mode, attributes.mtime_ns}));
   EXPECT_EQ(get_posix_archive().get_attributes(get_path(""))->preserved, attributes);
 }
 

@@ -67,8 +67,13 @@ class SimulatedArchive::File final : public ArchiveFile {
 
   Result<ArchiveAttributes> get_attributes() override { return inode_->get_attributes(); }
 
-  Status set_attributes(PreservedAttributes attributes) override {
-    inode_->set_attributes(attributes);
+  Status set_mode(uint32_t mode) override {
+    inode_->set_attributes({mode, inode_->attributes.mtime_ns});
+    return {};
+  }
+
+  Status set_mtime(int64_t mtime_ns) override {
+    inode_->set_attributes({inode_->attributes.mode, mtime_ns});
     return {};
   }
 
@@ -229,10 +234,14 @@ Status SimulatedArchive::set_mode(const std::string& path, uint32_t mode) {
 }
 
 Result<std::unique_ptr<ArchiveFile>> SimulatedArchive::open_file(const std::string& path,
-                                                                 OpenMode mode) {
-  ASSIGN_OR_RETURN(const auto inode, mode == OpenMode::kCreateExclusive
-                                         ? create_inode({"creat", path}, {.attributes = {0600}})
-                                         : find_inode({"open", path}));
+                                                                 OpenMode) {
+  ASSIGN_OR_RETURN(const auto inode, find_inode({"open", path}));
+  return std::make_unique<File>(*this, path, inode);
+}
+
+Result<std::unique_ptr<ArchiveFile>> SimulatedArchive::create_file(const std::string& path,
+                                                                   uint32_t mode) {
+  ASSIGN_OR_RETURN(const auto inode, create_inode({"creat", path}, {.attributes = {mode}}));
   return std::make_unique<File>(*this, path, inode);
 }
 
@@ -266,8 +275,8 @@ Status SimulatedArchive::unlink_file(const std::string& path) {
   return {};
 }
 
-Status SimulatedArchive::make_directory(const std::string& path, uint32_t mode) {
-  RETURN_IF_ERROR(create_inode({"mkdir", path}, {EntryType::kDirectory, {mode}}));
+Status SimulatedArchive::make_directory(const std::string& path, std::optional<uint32_t> mode) {
+  RETURN_IF_ERROR(create_inode({"mkdir", path}, {EntryType::kDirectory, {mode.value_or(0755)}}));
   return {};
 }
 
@@ -285,10 +294,12 @@ Result<std::unique_ptr<ArchiveListing>> SimulatedArchive::open_directory(const s
   return std::make_unique<Listing>(list_directory(path));
 }
 
-Status SimulatedArchive::sync_directory(const std::string& path,
-                                        std::optional<PreservedAttributes> attributes) {
-  ASSIGN_OR_RETURN(const auto inode, find_inode({"fsync", path}, attributes.has_value()));
-  if (attributes) inode->set_attributes(*attributes);
+Status SimulatedArchive::sync_directory(const std::string& path, DirectoryUpdate update) {
+  ASSIGN_OR_RETURN(const auto inode, find_inode({"fsync", path}, update.mode || update.mtime_ns));
+  if (update.mode || update.mtime_ns) {
+    inode->set_attributes({update.mode.value_or(inode->attributes.mode),
+                           update.mtime_ns.value_or(inode->attributes.mtime_ns)});
+  }
   inode->is_synced = true;
   for (const ListedEntry& entry : list_directory(path)) {
     inodes_.at(join_path(path, entry.name))->is_entry_synced = true;

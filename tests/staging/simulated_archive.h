@@ -53,16 +53,16 @@ class SimulatedArchive final : public Archive {
   Result<ArchiveAttributes> get_attributes(const std::string& path) override;
   Status set_mtime(const std::string& path, int64_t mtime_ns) override;
   Result<std::unique_ptr<ArchiveFile>> open_file(const std::string& path, OpenMode mode) override;
+  Result<std::unique_ptr<ArchiveFile>> create_file(const std::string& path, uint32_t mode) override;
   Status set_mode(const std::string& path, uint32_t mode) override;
   Result<std::string> read_symlink(const std::string& path) override;
   Status make_symlink(const std::string& path, const std::string& target) override;
   Status rename_file(const std::string& path, const std::string& new_path) override;
   Status unlink_file(const std::string& path) override;
-  Status make_directory(const std::string& path, uint32_t mode) override;
+  Status make_directory(const std::string& path, std::optional<uint32_t> mode) override;
   Status remove_directory(const std::string& path) override;
   Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) override;
-  Status sync_directory(const std::string& path,
-                        std::optional<PreservedAttributes> attributes) override;
+  Status sync_directory(const std::string& path, DirectoryUpdate update) override;
 
  private:
   struct Inode;

@@ -1,0 +1,87 @@
+#include "staging/archive_directories.h"
+
+#include <sys/stat.h>
+
+#include <filesystem>
+
+namespace mayfly::staging {
+namespace {
+
+constexpr uint32_t kSharedPermissions = S_IRWXG | S_IRWXO;
+
+bool is_read_only(uint32_t mode) { return (mode & S_IRWXU) != S_IRWXU; }
+
+bool is_provisional(uint32_t archive_mode, uint32_t store_mode) {
+  return is_read_only(store_mode) && !is_read_only(archive_mode) && (archive_mode & S_ISVTX) != 0 &&
+         (archive_mode & kSharedPermissions & ~store_mode) == 0;
+}
+
+/// Syncs the parent of `path`, given the result of creating `path`.
+Status sync_new_entry(Archive& archive, const std::filesystem::path& path, const Status& creation) {
+  if (!creation && creation.get_code() != EEXIST) return creation;
+  // An existing directory may come from a lost attempt, but may also have an unreadable parent.
+  const Status status = archive.sync_directory(path.parent_path(), {});
+  return creation ? status : Status();
+}
+
+/// Calls `create`, and again after creating the ancestors of `path` if they are missing.
+template <typename Create>
+Status create_with_ancestors(Archive& archive, const std::filesystem::path& path, Create create) {
+  Status status = create();
+  if (status.get_code() == ENOENT && path.has_relative_path()) {
+    RETURN_IF_ERROR(create_ancestors(archive, path));
+    status = create();
+  }
+  return sync_new_entry(archive, path, status);
+}
+
+}  // namespace
+
+Status create_directory(Archive& archive, const std::string& path, uint32_t store_mode) {
+  const uint32_t mode = get_writable_mode(store_mode, store_mode);
+  RETURN_IF_ERROR(archive.make_directory(path, mode & (ACCESSPERMS | S_ISVTX)));
+  // mkdir ignores these two bits.
+  const uint32_t id_bits = store_mode & (S_ISUID | S_ISGID);
+  if (id_bits == 0) return {};
+  ASSIGN_OR_RETURN(const ArchiveAttributes created, archive.get_attributes(path));
+  if ((created.preserved.mode & id_bits) == id_bits) return {};
+  return archive.set_mode(path, created.preserved.mode | id_bits);
+}
+
+Status create_ancestors(Archive& archive, const std::string& path) {
+  const std::filesystem::path parent = std::filesystem::path(path).parent_path();
+  return create_with_ancestors(archive, parent,
+                               [&] { return archive.make_directory(parent, std::nullopt); });
+}
+
+Status create_root_directory(Archive& archive, const std::string& path, uint32_t store_mode) {
+  return create_with_ancestors(
+      archive, path, [&] { return create_directory(archive, path, store_mode | S_IRWXU); });
+}
+
+uint32_t get_writable_mode(uint32_t archive_mode, uint32_t store_mode) {
+  return archive_mode | S_IRWXU | (is_read_only(store_mode) ? S_ISVTX : 0);
+}
+
+Status finish_directory(Archive& archive, const std::string& path, PreservedAttributes store) {
+  DirectoryUpdate update{.mtime_ns = store.mtime_ns};
+  if (is_read_only(store.mode)) {
+    ASSIGN_OR_RETURN(const ArchiveAttributes current, archive.get_attributes(path));
+    if (is_provisional(current.preserved.mode, store.mode)) {
+      constexpr uint32_t kProvisionalBits = S_IRWXU | S_ISVTX;
+      update.mode = (current.preserved.mode & ~kProvisionalBits) | (store.mode & kProvisionalBits);
+    }
+  }
+  return archive.sync_directory(path, update);
+}
+
+// The nodes that write the other chunks open the file by its name.
+uint32_t get_initial_file_mode(uint32_t store_mode) {
+  return (store_mode & ACCESSPERMS) | S_IRUSR | S_IWUSR;
+}
+
+uint32_t get_final_file_mode(uint32_t archive_mode, uint32_t store_mode) {
+  return (archive_mode & kSharedPermissions) | (store_mode & ~kSharedPermissions);
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,116 @@
+"""Stage-out gives directories and files the permissions that a direct write would give them."""
+
+import os
+import pwd
+import stat
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.store import Store
+from support.unprivileged import copy_programs, get_unprivileged_prefix
+
+ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
+OWNER, OWNING_GROUP, NAMED_GROUP, MASK, OTHERS = 0x01, 0x04, 0x08, 0x10, 0x20
+PROJECT_GROUP = 2002
+
+# Takes the destination as its argument.
+WRITE_TREE = """umask 002; cd "$1"; mkdir -p project/new/deeper plain/new
+for directory in project project/new project/new/deeper plain/new; do
+  echo data > $directory/shared
+  (umask 077; echo data > $directory/private; mkdir $directory/private_directory)
+  (umask 222; echo data > $directory/read_only; mkdir $directory/read_only_directory)
+done"""
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changing an owner requires root")
+
+
+def read_permissions(directory):
+    """Returns {relative path: (mode, group, ACLs)}."""
+    return {
+        str(path.relative_to(directory)): (
+            stat.filemode(path.stat().st_mode),
+            path.stat().st_gid,
+            {name: os.getxattr(path, name) for name in os.listxattr(path)},
+        )
+        for path in directory.rglob("*")
+    }
+
+
+def create_project_archive(directory):
+    """Creates a setgid directory whose default ACL admits a second group and no others."""
+    project = directory / "project"
+    project.mkdir(parents=True)
+    os.chown(project, -1, PROJECT_GROUP)
+    project.chmod(0o2770)
+    entries = [(OWNER, 7, -1), (OWNING_GROUP, 7, -1), (NAMED_GROUP, 7, 2003), (MASK, 5, -1),
+               (OTHERS, 0, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    os.setxattr(project, DEFAULT_ACL, acl)
+    return directory
+
+
+@requires_root
+@pytest.mark.parametrize("staging", ["blocking"])
+def test_new_entries_equal_those_of_direct_write(store, tmp_path, staging):
+    archive = create_project_archive(tmp_path / "archive")
+    reference = create_project_archive(tmp_path / "reference")
+    subprocess.run(["sh", "-ec", WRITE_TREE, "sh", reference], check=True)
+    # A default ACL overrides the umask of a direct write. Stage-out keeps the narrower mode.
+    for path in reference.glob("project/**/private*"):
+        path.chmod(path.stat().st_mode & ~0o077)
+    for path in reference.glob("project/**/read_only*"):
+        path.chmod(path.stat().st_mode & ~0o222)
+
+    store.run_job(3, "--staging", staging, "--stage-out", "/", archive, "--", "sh", "-ec",
+                  f'set -- "$MAYFLY_ROOT"; {WRITE_TREE}; sleep 1', umask=0o077)
+
+    actual = read_permissions(archive)
+    assert actual == read_permissions(reference)
+    assert actual["project/new/shared"][:2] == ("-rw-r-----", PROJECT_GROUP)
+    assert ACCESS_ACL in actual["project/new/shared"][2]
+
+
+def test_existing_directories_keep_their_modes(store, tmp_path):
+    archive = tmp_path / "archive"
+    # The mode in the archive, and the mode in the store.
+    modes = [(0o2770, 0o755), (0o700, 0o777), (0o755, 0o555), (0o550, 0o755), (0o500, 0o555),
+             (0o3775, 0o2775), (0o1777, 0o555)]
+    script = 'cd "$MAYFLY_ROOT"'
+    for index, (archive_mode, store_mode) in enumerate(modes):
+        (archive / str(index)).mkdir(parents=True)
+        (archive / str(index)).chmod(archive_mode)
+        script += f"; mkdir {index}; echo data > {index}/file; chmod {store_mode:o} {index}"
+
+    store.run_job(2, "--stage-out", "/", archive, "--", "sh", "-ec", script)
+
+    for index, (archive_mode, _) in enumerate(modes):
+        assert stat.S_IMODE((archive / str(index)).stat().st_mode) == archive_mode
+        assert (archive / str(index) / "file").read_text() == "data\n"
+
+
+@requires_root
+def test_directories_of_another_user_are_filled(monkeypatch):
+    user = pwd.getpwnam("nobody")
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        directory.chmod(0o777)
+        copy_programs(directory, "mayfly", monkeypatch)
+        (directory / "devices").mkdir()
+        archive = directory / "archive"
+        for path in [archive, archive / "scan"]:
+            path.mkdir()
+            os.chown(path, 4001, user.pw_gid)
+            path.chmod(0o3775)
+        with Store(directory / "store") as store:
+            os.chown(store.directory, user.pw_uid, user.pw_gid)
+            store.command_prefix = get_unprivileged_prefix(user, directory / "devices")
+            script = 'cd "$MAYFLY_ROOT"; mkdir -p scan/new; echo data > scan/new/volume'
+            store.run_job(2, "--stage-out", "/", archive, "--", "sh", "-ec", script, cwd=directory)
+
+        assert (archive / "scan/new/volume").read_text() == "data\n"
+        assert stat.S_IMODE((archive / "scan").stat().st_mode) == 0o3775
+        assert (archive / "scan/new").stat().st_mode & stat.S_ISGID
