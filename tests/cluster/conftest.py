@@ -3,12 +3,14 @@
 import contextlib
 import faulthandler
 import itertools
+import os
 import sys
 
 import pytest
 
 from support.manual_daemons import ManualDaemons
 from support.ports import reserve_port
+from support.slurm import IsolatedSlurmCluster
 from support.store import Store
 
 # Parts of the ids of the longest tests, by decreasing duration.
@@ -69,3 +71,13 @@ def daemons(store):
     """Starts the four ranks of `store` one by one."""
     with reserve_port() as port:
         yield ManualDaemons(store, 4, port)
+
+
+@pytest.fixture
+def start_slurm():
+    """A function that starts an `IsolatedSlurmCluster` with the given arguments."""
+    if os.geteuid() != 0:
+        pytest.skip("a set of namespaces for each node needs root")
+    with contextlib.ExitStack() as stack:
+        yield lambda *arguments, **options: stack.enter_context(
+            IsolatedSlurmCluster(*arguments, **options))

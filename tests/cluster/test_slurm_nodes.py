@@ -1,0 +1,47 @@
+"""Faults of whole nodes, with their slurmd and workers, under a job of an unprivileged user."""
+
+from support.system import wait_until
+
+# Each node writes a result. After the file `proceed` appears, the batch host reads all of them.
+SCRIPT = """
+exec mayfly run --interface eth0 --memory 128M --disk 256M --disk-dir /media \
+  --stage-out /results results -- bash -ec '
+    mkdir $MAYFLY_ROOT/results
+    srun --overlap sh -c "hostname > $MAYFLY_ROOT/results/\\$SLURM_PROCID"
+    echo written
+    until [ -e proceed ]; do sleep 0.1; done
+    cat $MAYFLY_ROOT/results/*'
+"""
+
+
+def start_job(slurm):
+    job = slurm.submit_job("--nodes=3", "--no-kill", script=SCRIPT)
+    job.wait_for_output("written")
+    return job
+
+
+def assert_job_completes(slurm, job):
+    assert job.wait_for_end() == "COMPLETED"
+    results = {path.name: path.read_text() for path in slurm.shared_directory.glob("results/*")}
+    assert results == {str(index): f"node{index}\n" for index in range(3)}
+    wait_until(lambda: not slurm.find_leftovers())
+
+
+def test_results_of_a_node_survive_its_power_loss(start_slurm):
+    slurm = start_slurm(3, SlurmdTimeout=10)
+    job = start_job(slurm)
+    slurm.power_off_node("node2")
+    assert not slurm.hosts["node2"].find_processes()
+    (slurm.shared_directory / "proceed").touch()
+    assert_job_completes(slurm, job)
+
+
+def test_results_of_a_paused_node_are_readable(start_slurm):
+    slurm = start_slurm(3)
+    job = start_job(slurm)
+    assert slurm.find_leftovers()
+    slurm.pause_node("node1")
+    (slurm.shared_directory / "proceed").touch()
+    job.wait_for_output("node0\nnode1\nnode2\n")
+    slurm.resume_node("node1")
+    assert_job_completes(slurm, job)
