@@ -31,6 +31,8 @@ class DataServer {
       : options_(std::move(options)),
         secret_(secret),
         supervisor_(supervisor),
+        archive_threads_(get_staging_concurrency(get_budget().staging_bytes)),
+        fallback_threads_(get_staging_concurrency(get_budget().staging_bytes)),
         staging_threads_(get_staging_concurrency(get_budget().staging_bytes)) {}
 
   Status start_serving(FileDescriptor fuse_device, std::string_view socket_name) {
@@ -124,7 +126,7 @@ class DataServer {
           create_write_behind_file_system(*executor_, node_->get_file_system(), write_behind_bytes);
     }
     archive_throttle_.emplace(
-        *executor_, *endpoint_, *membership_, staging_threads_,
+        *executor_, *endpoint_, *membership_, archive_threads_,
         ArchiveThrottleOptions{options_.settings.archive_limits,
                                get_staging_concurrency(get_budget().staging_bytes),
                                [this] { return node_->get_counters().application_io_count; }});
@@ -138,6 +140,8 @@ class DataServer {
         .archive = get_posix_archive(),
         .runner = staging_threads_,
         .throttle = *archive_throttle_,
+        .fallback_runner = fallback_threads_,
+        .check_mount = std::bind_front(&MountChecker::check_mount, &mount_checker_),
         .layout = layout,
         .memory_bytes = get_budget().staging_bytes,
         .on_plan_finished = [this] { supervisor_.send_message("tear down"); }});
@@ -214,6 +218,9 @@ class DataServer {
   DataServerOptions options_;
   const Secret& secret_;
   const MessagePipe& supervisor_;
+  MountChecker mount_checker_;
+  ThreadPool archive_threads_;
+  ThreadPool fallback_threads_;
   ThreadPool staging_threads_;
   std::unique_ptr<ThreadedExecutor> executor_;
   std::unique_ptr<Transport> transport_;

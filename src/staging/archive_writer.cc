@@ -9,7 +9,7 @@
 namespace mayfly::staging {
 namespace {
 
-Error make_change_error() { return {kConflict, "the file changed during the copy"}; }
+Error make_change_error() { return {kFileNotClosed, "the file changed during the copy"}; }
 
 /// Returns the maximal ranges that `blocks` cover.
 std::vector<ByteRange> find_extents(const BlockList& blocks) {
@@ -73,12 +73,15 @@ Task<Result<Attributes>> ArchiveWriter::get_stable_attributes(FileId file) {
     co_return Error{ENOENT, "the file was removed or replaced during the stage-out"};
   }
   CO_RETURN_IF_ERROR(result);
-  if (result->has_writer) co_return Error{kConflict, "the file is open for writing"};
+  const bool is_partial = attempt_.get_job().transfer.is_partial;
+  if (result->has_writer && !is_partial)
+    co_return Error{kFileNotClosed, "the file is open for writing"};
   if (result->is_damaged) co_return Error{EIO, "a writeback of mapped pages of the file failed"};
   co_return result;
 }
 
 Task<Status> ArchiveWriter::check_unchanged(const Attributes& source) {
+  if (attempt_.get_job().transfer.is_partial) co_return {};
   CO_ASSIGN_OR_RETURN(const Attributes current, co_await get_stable_attributes(source.id));
   co_return current.version == source.version ? Status() : make_change_error();
 }
@@ -158,7 +161,7 @@ Task<Result<VerifiedCopy>> ArchiveWriter::write_contents(const Attributes& sourc
 auto ArchiveWriter::write_chunks(const ChunkWork& work, LazyArchiveFile& file,
                                  std::optional<PreservedAttributes> attributes)
     -> Task<Result<WrittenChunks>> {
-  const BudgetedBuffer memory = co_await context_.acquire_buffer(work.file_size);
+  const BudgetedBuffer memory = co_await context_.acquire_buffer(attempt_, work.file_size);
   CO_ASSIGN_OR_RETURN(
       const FileChecksum checksum,
       co_await use_store_file(file_system_, file_system_.open_file(work.store_file, {}),
@@ -180,7 +183,8 @@ Task<Result<FileChecksum>> ArchiveWriter::copy_ranges(const ChunkWork& work,
                                                       LazyArchiveFile& file,
                                                       const CopyBuffer& buffer) {
   // This spares the archive the rest of a large file that `check_unchanged` would refuse.
-  if (source.attributes.version > work.store_version) co_return make_change_error();
+  if (source.attributes.version > work.store_version && !attempt_.get_job().transfer.is_partial)
+    co_return make_change_error();
   const std::span<std::byte> bytes = buffer.get_bytes();
   FileChecksum checksum{work.file_size};
   for (const ByteRange chunk : work.chunks) {
@@ -227,7 +231,7 @@ Task<Result<std::vector<ByteRange>>> ArchiveWriter::read_piece(FileHandle source
 
 /// Digests of parts cannot be combined, so this node reads the whole file from the store in order.
 Task<Result<std::string>> ArchiveWriter::compute_sha256(FileHandle source, uint64_t file_size) {
-  const BudgetedBuffer memory = co_await context_.acquire_buffer(file_size);
+  const BudgetedBuffer memory = co_await context_.acquire_buffer(attempt_, file_size);
   const std::span<std::byte> bytes = memory.buffer.get_bytes();
   crypto_hash_sha256_state state;
   crypto_hash_sha256_init(&state);

@@ -13,7 +13,7 @@ class ArchiveWriter {
   ArchiveWriter(WorkerContext& context, Attempt& attempt, FileSystem& file_system)
       : context_(context), attempt_(attempt), file_system_(file_system) {}
 
-  /// Fails unless `file` has a name, no writer and no damage.
+  /// Fails unless `file` has a name, no damage and, unless the transfer is partial, no writer.
   Task<Result<Attributes>> get_stable_attributes(FileId file);
 
   /// Fails unless the file still is as `get_stable_attributes` returned it in `source`. Only that

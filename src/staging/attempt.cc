@@ -1,5 +1,7 @@
 #include "staging/attempt.h"
 
+#include "base/planted_bug.h"
+
 namespace mayfly::staging {
 
 bool is_node_available(const Membership& membership) {
@@ -19,6 +21,21 @@ Attempt::Attempt(const StagingEnvironment& environment, Job job, Lineage lineage
 
 std::string Attempt::get_archive_path(std::string_view path) const {
   return join_path(job_.transfer.archive_directory, path);
+}
+
+Status Attempt::check_mount() const {
+  const std::optional<ArchiveMount>& mount = job_.transfer.mount;
+  return mount && !is_bug_planted("staging_ignores_missing_mount")
+             ? environment_.check_mount(*mount)
+             : Status();
+}
+
+/// The mount can vanish during a call, which then fails with an error such as ENOENT.
+Error Attempt::classify_error(const Error& error) const {
+  if (job_.transfer.direction != Direction::kStageOut) return error;
+  if (is_archive_fault(error.code)) return {kArchiveFault, error.to_string()};
+  const Status status = check_mount();
+  return status ? error : Error{kArchiveFault, status.get_error().to_string()};
 }
 
 Status Attempt::check_active() const {

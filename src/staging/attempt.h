@@ -28,14 +28,43 @@ class Attempt : public ListHook {
   std::string get_archive_path(std::string_view path) const;
 
   /// Yields `function(Archive&)`, which blocks and transfers up to `byte_count` bytes, once the
-  /// throttle admits it.
+  /// throttle admits it. If the transfer's mount is missing on this node, yields that error
+  /// instead, or the default value of a type that is no `Result`. In a stage-out, errors that
+  /// waiting may fix get the code `kArchiveFault`.
   template <typename Function>
   auto call_archive(Function function, uint64_t byte_count = 0) const {
+    using Value = std::invoke_result_t<Function, Archive&>;
+    return call_open_file(
+        [this, function = std::move(function)](Archive& archive) mutable -> Value {
+          const Status status = check_mount();
+          if (status) return function(archive);
+          if constexpr (kIsResult<Value>) return status.get_error();
+          return {};
+        },
+        byte_count);
+  }
+
+  /// As `call_archive`, without the check of the mount, for a function that uses no path, or
+  /// calls `check_mount` first.
+  template <typename Function>
+  auto call_open_file(Function function, uint64_t byte_count = 0) const {
+    auto call = [this, function = std::move(function)]() mutable {
+      auto value = function(environment_.archive);
+      if constexpr (kIsResult<decltype(value)>) {
+        if (!value) value = classify_error(value.get_error());
+      }
+      return value;
+    };
+    if (job_.transfer.is_fallback)
+      return environment_.fallback_runner.run_function(std::move(call));
     const bool is_background = job_.mode == JobMode::kPrecopy;
     return environment_.throttle.run_function(
         {is_background ? ArchivePriority::kBackground : ArchivePriority::kForeground, byte_count},
-        std::bind_front(std::move(function), std::ref(environment_.archive)));
+        std::move(call));
   }
+
+  /// Fails if the transfer's mount is missing on this node. It blocks.
+  Status check_mount() const;
 
   void mark_revoked() { is_revoked_ = true; }
   bool has_lease_ended() const { return environment_.membership.get_lease_id() != lease_; }
@@ -49,6 +78,11 @@ class Attempt : public ListHook {
   Task<Status> confirm_lease() const;
 
  private:
+  template <typename Value>
+  static constexpr bool kIsResult = requires(Value value) { value.get_error(); };
+
+  Error classify_error(const Error& error) const;
+
   const StagingEnvironment& environment_;
   const Job job_;
   const Lineage lineage_;

@@ -52,7 +52,7 @@ class DirectoryWalk {
       ++totals_.unlisted_directory_count;
       record = make_unlisted_record(path_, listing_status.get_error().to_string());
     } else if (!destination_status_) {
-      record.error = destination_status_.get_error().to_string();
+      record = make_failed_record(path_, EntryType::kDirectory, destination_status_.get_error());
     }
     if (record.error) {
       CO_RETURN_IF_ERROR(co_await publish_records(std::vector(1, record)));
@@ -106,7 +106,8 @@ class DirectoryWalk {
 
   Task<Status> fail_paths(std::string directory, const PathList& paths, Error error) {
     for (const std::string& path : paths) {
-      const FileRecord record{.path = join_path(directory, path), .error = error.to_string()};
+      const FileRecord record =
+          make_failed_record(join_path(directory, path), EntryType::kRegular, error);
       CO_RETURN_IF_ERROR(co_await publish_records(std::vector(1, record)));
     }
     co_return {};
@@ -142,7 +143,7 @@ class DirectoryWalk {
     for (auto& group :
          group_by_primary(environment.membership.get_view(), std::exchange(pending_files_, {}),
                           kMaxBatchSize, get_shard)) {
-      Credit window_slot = co_await context_.sent_batches.acquire(1);
+      Credit window_slot = co_await context_.get_pools(attempt_).sent_batches.acquire(1);
       batches_.spawn(copy_batch(std::move(group), std::move(window_slot)));
     }
   }
@@ -164,9 +165,8 @@ class DirectoryWalk {
     std::vector<FileRecord> records;
     records.reserve(entries.size());
     for (const ListedEntry& entry : entries) {
-      records.push_back({.path = join_path(path_, entry.name),
-                         .type = entry.type,
-                         .error = destination_status_.get_error().to_string()});
+      records.push_back(make_failed_record(join_path(path_, entry.name), entry.type,
+                                           destination_status_.get_error()));
     }
     return records;
   }

@@ -8,6 +8,7 @@
 #include "membership/membership.h"
 #include "rpc/endpoint.h"
 #include "staging/archive.h"
+#include "staging/archive_mount.h"
 #include "staging/archive_throttle.h"
 #include "staging/paths.h"
 
@@ -26,7 +27,11 @@ struct StagingEnvironment {
   ImportControl& imports;
   Archive& archive;
   BlockingRunner& runner;     ///< For blocking work that does not touch the archive.
-  ArchiveThrottle& throttle;  ///< For every call of `archive`.
+  ArchiveThrottle& throttle;  ///< For the calls of `archive`.
+  /// Calls `archive` for fallback transfers. A hung archive may occupy all threads of `throttle`.
+  BlockingRunner& fallback_runner;
+  /// As `MountChecker::check_mount`.
+  std::function<Status(const ArchiveMount&)> check_mount;
   Layout layout;
   uint64_t memory_bytes = 0;  ///< `MemoryBudget::staging_bytes`.
   /// Is called on the executor of every reachable node, at most once, after the daemons have run

@@ -29,7 +29,7 @@ class LazyArchiveFile {
   template <typename Function>
   auto run_function(Function function, uint64_t byte_count = 0) {
     transferred_bytes_ += byte_count;
-    return attempt_.call_archive(
+    return attempt_.call_open_file(
         [this, function](Archive& archive) -> std::invoke_result_t<Function, ArchiveFile&> {
           if (!file_) {
             ASSIGN_OR_RETURN(file_, open_file(archive));
@@ -57,6 +57,7 @@ class LazyArchiveFile {
 
  private:
   Result<std::unique_ptr<ArchiveFile>> open_file(Archive& archive) const {
+    RETURN_IF_ERROR(attempt_.check_mount());
     if (const auto* file = std::get_if<NewFile>(&request_))
       return archive.create_file(path_, file->mode);
     return archive.open_file(path_, std::get<OpenMode>(request_));

@@ -95,6 +95,7 @@ Result<PathSelection> select_failed_paths(const std::string& report_path,
     const FileRecord& record = line->record;
     const bool lacks_sha256 =
         transfer.computes_sha256 && record.type == EntryType::kRegular && record.sha256.empty();
+    if (record.marks_unfinished_job) continue;
     if (record.error || lacks_sha256) RETURN_IF_ERROR(selection.add_path(record.path));
   }
   if (has_line) return selection;
@@ -112,7 +113,7 @@ Status copy_unselected_lines(const std::string& report_path, const Transfer& tra
     if (std::exchange(archive_directory, line->archive_directory) != line->archive_directory) {
       writer.begin_transfer(archive_directory);
     }
-    if (archive_directory != transfer.archive_directory ||
+    if (archive_directory != transfer.archive_directory || line->record.marks_unfinished_job ||
         !selection.contains_path(line->record.path)) {
       writer.add_event(line->record);
     }

@@ -65,13 +65,17 @@ Result<EntryType> get_type(const Json& object) {
   return static_cast<EntryType>(found - kTypeNames.begin());
 }
 
-Result<uint64_t> get_checksum(const Json& object) {
-  ASSIGN_OR_RETURN(const std::string text, get_string(object, "checksum"));
+std::string format_checksum(uint64_t checksum) {
+  return fmt::format("{}{:016x}", kChecksumPrefix, checksum);
+}
+
+Result<uint64_t> get_checksum(const Json& object, const std::string& key) {
+  ASSIGN_OR_RETURN(const std::string text, get_string(object, key));
   uint64_t checksum = 0;
   const char* end = text.data() + text.size();
   if (!text.starts_with(kChecksumPrefix) || text.size() != kChecksumPrefix.size() + 16 ||
       std::from_chars(text.data() + kChecksumPrefix.size(), end, checksum, 16).ptr != end) {
-    return make_field_error(object, "checksum",
+    return make_field_error(object, key,
                             fmt::format("{} and 16 hexadecimal digits", kChecksumPrefix));
   }
   return checksum;
@@ -84,27 +88,54 @@ Result<std::string> get_sha256(const Json& object) {
   return make_field_error(object, "sha256", "64 hexadecimal digits");
 }
 
-Status parse_outcome(const Json& object, FileRecord& record) {
-  ASSIGN_OR_RETURN(const std::string status, get_string(object, "status"));
-  if (status == "failed") {
-    ASSIGN_OR_RETURN(record.error, get_string(object, "error"));
-    return {};
-  }
-  if (status != "ok") return make_field_error(object, "status", "ok or failed");
-  const Json size = object.value("size", Json());
+Result<uint64_t> get_size(const Json& object, const std::string& key) {
+  const Json size = object.value(key, Json());
   // A table library may save 9 as 9.0 when the column also has nulls.
   const double value = size.is_number() ? size.get<double>() : -1;
   const bool is_exact_integer = value >= 0 && value < 0x1p53 && std::trunc(value) == value;
   if (!size.is_number_unsigned() && !is_exact_integer) {
-    return make_field_error(object, "size", "a non-negative integer");
+    return make_field_error(object, key, "a non-negative integer");
   }
-  record.size = size.get<uint64_t>();
-  ASSIGN_OR_RETURN(record.checksum, get_checksum(object));
+  return size.get<uint64_t>();
+}
+
+Result<std::optional<SavedCopy>> get_saved_copy(const Json& object) {
+  if (object.value("saved_path", Json()).is_null()) return std::nullopt;
+  SavedCopy copy{.is_partial = object.value("partial", Json()) == true};
+  ASSIGN_OR_RETURN(copy.path, get_path(object, "saved_path"));
+  ASSIGN_OR_RETURN(copy.size, get_size(object, "saved_size"));
+  ASSIGN_OR_RETURN(copy.checksum, get_checksum(object, "saved_checksum"));
+  return copy;
+}
+
+Status parse_outcome(const Json& object, FileRecord& record) {
+  ASSIGN_OR_RETURN(const std::string status, get_string(object, "status"));
+  if (status == "failed") {
+    ASSIGN_OR_RETURN(record.error, get_string(object, "error"));
+    ASSIGN_OR_RETURN(record.saved_copy, get_saved_copy(object));
+    record.marks_unfinished_job = object.value("unfinished", Json()) == true;
+    return {};
+  }
+  if (status != "ok") return make_field_error(object, "status", "ok or failed");
+  ASSIGN_OR_RETURN(record.size, get_size(object, "size"));
+  ASSIGN_OR_RETURN(record.checksum, get_checksum(object, "checksum"));
   ASSIGN_OR_RETURN(record.sha256, get_sha256(object));
   return {};
 }
 
 }  // namespace
+
+FileRecord make_failed_record(std::string path, EntryType type, const Error& error) {
+  return {
+      .path = std::move(path), .type = type, .error = error.to_string(), .error_code = error.code};
+}
+
+ReportLine make_unfinished_job_line(std::string archive_directory, std::string_view cause) {
+  return {std::move(archive_directory),
+          {.type = EntryType::kDirectory,
+           .error = fmt::format("the job is unfinished: {}", cause),
+           .marks_unfinished_job = true}};
+}
 
 FileRecord make_unlisted_record(std::string path, std::string_view cause) {
   return {.path = std::move(path),
@@ -118,17 +149,28 @@ std::string format_report_line(const ReportLine& line) {
   set_path(object, "path", record.path.empty() ? "." : record.path);
   object["status"] = record.error ? "failed" : "ok";
   object["size"] = record.error ? Json() : Json(record.size);
-  object["checksum"] =
-      record.error ? Json() : Json(fmt::format("{}{:016x}", kChecksumPrefix, record.checksum));
+  object["checksum"] = record.error ? Json() : Json(format_checksum(record.checksum));
   object["error"] = record.error ? Json(*record.error) : Json();
   object["type"] = kTypeNames.at(static_cast<size_t>(record.type));
   set_path(object, "archive", line.archive_directory);
   if (!record.sha256.empty()) object["sha256"] = record.sha256;
+  if (const std::optional<SavedCopy>& copy = record.saved_copy) {
+    set_path(object, "saved_path", copy->path);
+    object["saved_size"] = copy->size;
+    object["saved_checksum"] = format_checksum(copy->checksum);
+    object["partial"] = copy->is_partial;
+  }
+  if (record.marks_unfinished_job) object["unfinished"] = true;
   object["version"] = kFormatVersion;
   return dump_json(object);
 }
 
 std::string format_checksum_line(const ReportLine& line) {
+  if (line.record.marks_unfinished_job) {
+    return format_checksum_line(
+        {line.archive_directory,
+         {.path = ".mayfly-the-job-is-unfinished", .sha256 = std::string(64, '0')}});
+  }
   std::string path = join_path(line.archive_directory, line.record.path);
   const int escape_count =
       absl::StrReplaceAll({{"\\", "\\\\"}, {"\n", "\\n"}, {"\r", "\\r"}}, &path);

@@ -17,6 +17,21 @@ enum class CopyMethod : uint8_t {
   kSkipped,
 };
 
+/// A call to the archive failed in a way that waiting may fix, such as ENOSPC or a missing mount.
+inline constexpr int kArchiveFault = 1100;
+/// The store's file is open for writing, is changing, or has lost its writer before the close.
+inline constexpr int kFileNotClosed = 1101;
+
+/// A verified copy of a failed file, outside the archive directory.
+struct SavedCopy {
+  std::string path;  ///< Absolute.
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+  bool is_partial = false;  ///< The store's file may have been incomplete.
+
+  friend bool operator==(const SavedCopy&, const SavedCopy&) = default;
+};
+
 /// The outcome for one file. A directory has a record only if it failed.
 struct FileRecord {
   std::string path;  ///< Relative to the staged directory; empty for that directory.
@@ -26,10 +41,15 @@ struct FileRecord {
   std::optional<std::string> error;
   std::string sha256;  ///< In hexadecimal; empty if it was not computed.
   CopyMethod method = CopyMethod::kCopied;
+  int error_code = 0;  ///< Of `error`, if it is known. A report does not store it.
+  std::optional<SavedCopy> saved_copy;
+  bool marks_unfinished_job = false;
 
   bool is_valid() const { return type <= EntryType::kOther && method <= CopyMethod::kSkipped; }
   friend bool operator==(const FileRecord&, const FileRecord&) = default;
 };
+
+FileRecord make_failed_record(std::string path, EntryType type, const Error& error);
 
 /// Returns the record of a directory that may have entries that the report lacks.
 FileRecord make_unlisted_record(std::string path, std::string_view cause);
@@ -41,10 +61,15 @@ struct ReportLine {
   friend bool operator==(const ReportLine&, const ReportLine&) = default;
 };
 
+/// Returns the failed line that keeps a report from verifying because its job did not finish. It
+/// belongs at the start of the report.
+ReportLine make_unfinished_job_line(std::string archive_directory, std::string_view cause);
+
 /// Returns one JSON object, without a line terminator.
 std::string format_report_line(const ReportLine& line);
 
-/// Returns what `sha256sum` prints for the absolute path of `line`, without a line terminator.
+/// Returns what `sha256sum` prints for the absolute path of `line`, without a line terminator. The
+/// line of an unfinished job names a file that does not exist, so that `sha256sum -c` fails.
 std::string format_checksum_line(const ReportLine& line);
 
 /// Fails with EINVAL and names the field if `text` is malformed.

@@ -101,6 +101,12 @@ Task<Result<WorkResult>> Scheduler::serve_work(NodeId sender, RunWork request) {
 Task<Result<WorkResult>> Scheduler::claim_and_run_work(NodeId sender, RunWork& request) {
   Attempt attempt(environment_, std::move(request.job), std::move(request.lineage));
   register_attempt(attempt);
+  // The sender of refused work finally runs it itself, so one node's missing mount fails no file.
+  const Job& job = attempt.get_job();
+  if (job.transfer.mount && job.mode != JobMode::kMeasure &&
+      sender != environment_.endpoint.get_self()) {
+    CO_RETURN_IF_ERROR(co_await attempt.call_archive([](Archive&) { return Status(); }));
+  }
   // Without the claim, a delayed or duplicated request could run after its job has ended.
   const Status claim = co_await environment_.endpoint.call(sender, ClaimWork{attempt.get_id()});
   if (!is_bug_planted("staging_ignores_claim")) CO_RETURN_IF_ERROR(claim);

@@ -192,7 +192,7 @@ class StageInCopier final : public Copier {
   Task<Result<std::optional<FileRecord>>> copy_small_file(const Location& location,
                                                           LazyArchiveFile& source,
                                                           const ArchiveAttributes& attributes) {
-    const BudgetedBuffer memory = co_await context_.acquire_buffer(attributes.size);
+    const BudgetedBuffer memory = co_await context_.acquire_buffer(attempt_, attributes.size);
     if (memory.buffer.get_bytes().size() < attributes.size) co_return std::nullopt;
     FileChecksum checksum{attributes.size};
     const auto read_file = [&](ArchiveFile& file) -> Result<bool> {
@@ -230,7 +230,7 @@ class StageInCopier final : public Copier {
 
   Task<Result<FileChecksum>> copy_ranges(const ChunkWork& work, LazyArchiveFile& source,
                                          FileHandle handle) {
-    const BudgetedBuffer memory = co_await context_.acquire_buffer(work.file_size);
+    const BudgetedBuffer memory = co_await context_.acquire_buffer(attempt_, work.file_size);
     FileChecksum checksum{work.file_size};
     for (const ByteRange chunk : work.chunks) {
       std::optional<RangeReader> reader;

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/units.h"
+#include "staging/archive_mount.h"
 #include "staging/path_filter.h"
 
 namespace mayfly {
@@ -19,6 +21,13 @@ struct Transfer {
   bool computes_sha256 = false;  ///< For stage-out only.
   /// The archive directory with the background copies of a stage-out, which removes it; or empty.
   std::string precopy_directory;
+  /// If set, a node calls the archive only while it has this file system.
+  std::optional<ArchiveMount> mount;
+  /// Also copies files that are open or changing. In a `StageOutPlan`, the files go to the partial
+  /// directory of `archive_directory`, and the report has them as partial.
+  bool is_partial = false;
+  /// Uses threads and buffers that a hung archive cannot occupy, and no `ArchiveLimits`.
+  bool is_fallback = false;
 
   bool is_valid() const { return direction <= Direction::kStageOut; }
 };
@@ -29,10 +38,24 @@ struct ReportPaths {
   std::string checksum_list;  ///< In the format of `sha256sum`.
 };
 
+/// The directory below a stage-out's archive directory that has the partial files of all jobs.
+inline constexpr std::string_view kPartialDirectoryName = ".mayfly-partial";
+
+/// What the final stage-out does with files that cannot get their final names.
+struct StageOutPolicy {
+  /// How long the archive may fail, or make no progress.
+  int64_t archive_timeout_ns = Duration(15min).count();
+  std::string fallback_directory;  ///< Absolute, or empty.
+  std::optional<ArchiveMount> fallback_mount;
+  std::string job_label = "job";  ///< Names the job's partial and fallback directories.
+};
+
 /// What the daemons do if the process that owns the store disappears.
 struct StageOutPlan {
   std::vector<Transfer> transfers;
   ReportPaths report_paths;
+  StageOutPolicy policy;
+  std::string unfinished_cause;  ///< Why the report must not verify; empty once COMMAND succeeded.
   int64_t end_time_ns =
       0;  ///< When the scheduler ends the job, since the Unix epoch; 0 if unknown.
 };

@@ -13,7 +13,7 @@ namespace {
 class RetryPolicy {
  public:
   std::optional<Duration> get_next_delay(int error_code) {
-    if (error_code == kConflict) {
+    if (error_code == kConflict || error_code == kFileNotClosed) {
       // The delays add up to 1.55 s, which covers the asynchronous release of a FUSE handle.
       if (conflict_delay_ > kMaxConflictDelay) return std::nullopt;
       return std::exchange(conflict_delay_, 2 * conflict_delay_);
@@ -74,7 +74,7 @@ Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
   } else if (const auto* batch = std::get_if<BatchWork>(&work)) {
     result.records = co_await copy_batch(attempt, *copier, *batch);
   } else {
-    const Credit slot = co_await context_.running_chunk_work.acquire(1);
+    const Credit slot = co_await context_.get_pools(attempt).running_chunk_work.acquire(1);
     CO_RETURN_IF_ERROR(attempt.check_active());
     result.checksum = co_await copier->copy_chunks(std::get<ChunkWork>(work));
   }
@@ -87,21 +87,20 @@ Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier&
   const auto record_copy = [&](const ListedEntry& entry, Credit file_slot) -> Task<Status> {
     const auto result =
         co_await copy_with_retries(attempt, copier, batch, entry, std::move(file_slot));
-    records.push_back(
-        result ? *result : FileRecord{.type = entry.type, .error = result.get_error().to_string()});
+    records.push_back(result ? *result : make_failed_record("", entry.type, result.get_error()));
     records.back().path = join_path(batch.directory_path, entry.name);
     context_.publisher.add_progress(attempt, {.finished_file_count = 1});
     co_return attempt.check_active();
   };
   TaskGroup copies(context_.environment.executor);
   for (const ListedEntry& entry : batch.entries) {
-    copies.spawn(record_copy(entry, co_await context_.running_files.acquire(1)));
+    copies.spawn(record_copy(entry, co_await context_.get_pools(attempt).running_files.acquire(1)));
   }
   Status status = co_await copies.join();
   if (status) status = co_await copier.finish_batch(batch);
   for (FileRecord& record : records) {
     if (status || record.error) continue;
-    record = {.path = record.path, .type = record.type, .error = status.get_error().to_string()};
+    record = make_failed_record(record.path, record.type, status.get_error());
   }
   co_return records;
 }
@@ -118,7 +117,7 @@ Task<Result<FileRecord>> Worker::copy_with_retries(const Attempt& attempt, Copie
     if (!delay) co_return result;
     file_slot = {};
     co_await sleep_for(*delay);
-    file_slot = co_await context_.running_files.acquire(1);
+    file_slot = co_await context_.get_pools(attempt).running_files.acquire(1);
   }
 }
 

@@ -27,6 +27,13 @@ Task<Status> add_chunk_checksum(Task<Result<WorkResult>> call, FileChecksum& che
 
 }  // namespace
 
+WorkPools::WorkPools(size_t window_size, size_t concurrency, uint64_t buffer_capacity)
+    : sent_batches(window_size),
+      running_files(concurrency),
+      sent_chunk_work(window_size),
+      running_chunk_work(concurrency),
+      buffer_bytes(buffer_capacity) {}
+
 WorkerContext::WorkerContext(const StagingEnvironment& environment,
                              Scheduler::WorkHandler work_handler)
     : environment(environment),
@@ -37,13 +44,11 @@ WorkerContext::WorkerContext(const StagingEnvironment& environment,
       concurrency(get_staging_concurrency(environment.memory_bytes)),
       window_size(scale_limit(environment, 8, 64 * kKiB, 16)),
       page_size(scale_limit(environment, 16, 16 * kKiB, 256)),
-      sent_batches(window_size),
-      running_files(concurrency),
-      sent_chunk_work(window_size),
-      running_chunk_work(concurrency),
-      buffer_bytes(environment.memory_bytes / 2) {}
+      archive_pools(window_size, concurrency, environment.memory_bytes / 2),
+      fallback_pools(window_size, concurrency, environment.memory_bytes / 8) {}
 
-Task<BudgetedBuffer> WorkerContext::acquire_buffer(uint64_t length) {
+Task<BudgetedBuffer> WorkerContext::acquire_buffer(const Attempt& attempt, uint64_t length) {
+  CreditPool& buffer_bytes = get_pools(attempt).buffer_bytes;
   const uint64_t piece_size =
       std::clamp(std::bit_floor(buffer_bytes.get_capacity() / concurrency), kBlockSize, kMaxIoSize);
   const uint64_t size = std::min(length, piece_size);
@@ -66,7 +71,7 @@ Task<Result<FileChecksum>> WorkerContext::distribute_chunks(Attempt& attempt, Ch
     }
     for (auto& group : group_by_primary(environment.membership.get_view(), std::move(chunks),
                                         kChunksPerWork, get_shard)) {
-      Credit window_slot = co_await sent_chunk_work.acquire(1);
+      Credit window_slot = co_await get_pools(attempt).sent_chunk_work.acquire(1);
       if (calls.has_failed()) break;
       work.chunks = std::move(group.items);
       calls.spawn(add_chunk_checksum(scheduler.run_work(attempt, group.shard, work, on_loss),

@@ -12,16 +12,29 @@ struct BudgetedBuffer {
   CopyBuffer buffer;
 };
 
+/// The limits on a node's work. A holder of one pool's credit waits only for pools that are
+/// declared later, on any node, so the pools cannot deadlock.
+struct WorkPools {
+  WorkPools(size_t window_size, size_t concurrency, uint64_t buffer_capacity);
+
+  CreditPool sent_batches;
+  CreditPool running_files;
+  CreditPool sent_chunk_work;
+  CreditPool running_chunk_work;
+  CreditPool buffer_bytes;
+};
+
 /// What all attempts on a node share. Half of the memory budget is for copy buffers and a quarter
 /// for the tables of copies; the other limits keep the state of waiting work within the rest.
-///
-/// A holder of one pool's credit waits only for pools that are declared later, on any node, so the
-/// pools cannot deadlock.
 struct WorkerContext {
   WorkerContext(const StagingEnvironment& environment, Scheduler::WorkHandler work_handler);
 
+  WorkPools& get_pools(const Attempt& attempt) {
+    return attempt.get_job().transfer.is_fallback ? fallback_pools : archive_pools;
+  }
+
   /// Returns a buffer for copying `length` bytes in one or more pieces.
-  Task<BudgetedBuffer> acquire_buffer(uint64_t length);
+  Task<BudgetedBuffer> acquire_buffer(const Attempt& attempt, uint64_t length);
 
   /// Returns the first chunk of a file, which is empty if the file is.
   ByteRange get_first_chunk(uint64_t file_size) const {
@@ -42,11 +55,8 @@ struct WorkerContext {
   const size_t window_size;  ///< The limit on this node's outstanding calls of each kind of work.
   const size_t page_size;    ///< The number of directory entries that are distributed together.
   size_t sent_directory_count = 0;
-  CreditPool sent_batches;
-  CreditPool running_files;
-  CreditPool sent_chunk_work;
-  CreditPool running_chunk_work;
-  CreditPool buffer_bytes;
+  WorkPools archive_pools;
+  WorkPools fallback_pools;  ///< Calls that hang in the archive never return their credit.
 };
 
 /// Items whose shards have the same primary.

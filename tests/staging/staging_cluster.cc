@@ -33,6 +33,7 @@ class StagingCluster::Runner final : public BlockingRunner {
     co_await sleep_for(cluster_.simulation_.get_random_duration(100us, 5ms));
     cluster_.calling_node_ = node_;
     function();
+    if (std::exchange(cluster_.is_call_hung_, false)) co_await sleep_for(1000h);
     co_await sleep_for(cluster_.simulation_.get_random_duration(100us, 5ms));
   }
 
@@ -75,6 +76,8 @@ std::shared_ptr<void> StagingCluster::attach_services(SimulatedNode& node) {
       .archive = archive_,
       .runner = services->runner,
       .throttle = *services->throttle,
+      .fallback_runner = services->runner,
+      .check_mount = [this](const ArchiveMount&) { return check_mount_(calling_node_); },
       .layout = {node.get_view().get_shard_count(), ClusterOptions().chunk_size},
       .memory_bytes = kStagingBytes,
       .on_plan_finished = [this, id = node.get_id()] { finished_nodes_.insert(id); },

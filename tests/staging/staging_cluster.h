@@ -33,6 +33,14 @@ class StagingCluster {
   /// Pauses `node` once it has decided on its next blocking call, which it makes when it resumes.
   void pause_before_next_archive_call(NodeId node) { node_to_pause_ = node; }
 
+  /// Makes the current operation of the archive never return.
+  void hang_current_call() { is_call_hung_ = true; }
+
+  /// `check_mount` decides for a node whether it has the mount of a transfer.
+  void set_mount_check(std::function<Status(NodeId)> check_mount) {
+    check_mount_ = std::move(check_mount);
+  }
+
   /// Returns the nodes whose `on_plan_finished` was called.
   const std::set<NodeId>& get_finished_nodes() const { return finished_nodes_; }
 
@@ -82,6 +90,8 @@ class StagingCluster {
   ReportFiles files_;
   NodeId calling_node_;
   std::optional<NodeId> node_to_pause_;
+  bool is_call_hung_ = false;
+  std::function<Status(NodeId)> check_mount_ = [](NodeId) { return Status(); };
   std::set<NodeId> finished_nodes_;
   SimulatedCluster nodes_;
 };
