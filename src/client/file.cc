@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 
+#include "client/clock.h"
 #include "fuse/client_interface.h"
 
 namespace mayfly::client {
@@ -15,6 +16,9 @@ constexpr int kCreationFlags = O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_CLOEX
 
 /// The kernel's MAX_RW_COUNT.
 constexpr uint64_t kMaxTransferLength = 0x7ffff000;
+
+/// The daemon may have announced the writes of an older file as unsynced (`kAnnouncementDelay`).
+constexpr Duration kMaxSilentCloseAge = 100ms;
 
 /// Returns the length of a transfer, or the kernel's error for its arguments.
 int64_t check_transfer(bool is_permitted, std::span<const iovec> segments, int64_t offset) {
@@ -58,6 +62,7 @@ int File::open(Location location, int flags, mode_t mode) {
     return kUseMount;
   }
   mount_ = location.mount;
+  if ((flags & O_ACCMODE) != O_RDONLY) open_time_ = get_time();
   flags_ = flags & kStatusFlags;
   const bool may_pin = (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY;
   if (const auto file = get_connection().get_mirror().resolve_path(location.path)) {
@@ -195,6 +200,11 @@ int64_t File::append(std::span<const iovec> segments, int64_t& end_offset) {
 int File::truncate(int64_t size) {
   if (size < 0 || (flags_ & O_ACCMODE) == O_RDONLY) return -EINVAL;
   return -get_connection().send_request(make_request(Operation::kTruncate, 0, size)).error;
+}
+
+bool File::has_visible_close() const {
+  return has_unpublished_writes_ || has_shared_lock_ ||
+         ((flags_ & O_ACCMODE) != O_RDONLY && get_time() - open_time_ > kMaxSilentCloseAge);
 }
 
 int File::send_flush(int flags) {

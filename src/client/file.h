@@ -64,7 +64,7 @@ class File {
   int sync() { return send_flush(O_SYNC); }
 
   /// Returns whether others could tell if the daemon closed the file late, without a `flush`.
-  bool has_visible_close() const { return has_unpublished_writes_ || has_shared_lock_; }
+  bool has_visible_close() const;
 
  private:
   Connection& get_connection() const { return *mount_.connection; }
@@ -79,6 +79,7 @@ class File {
   ConnectedMount mount_;
   FileId id_;
   int flags_ = 0;
+  TimePoint open_time_;  ///< Of a writable file.
   std::atomic<uint64_t>* pin_ = nullptr;
   std::atomic<uint64_t>* lock_pin_ = nullptr;
   std::atomic<uint64_t> handle_ = 0;

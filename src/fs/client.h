@@ -33,6 +33,7 @@ struct Client {
   ArrivedChunks arrived_chunks;
   ImportPrefetcher prefetcher;
   uint64_t handle_count = 0;
+  uint64_t modification_count = 0;  ///< See `SyncTracker`.
   uint32_t local_range_count = 0;
 };
 

@@ -383,6 +383,7 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<OpenedFile>> open_created(FileRef file, OpenOptions options) {
     const Attributes attributes = file->get_attributes();
+    record_modification(client_, *file);
     const FileHandle writer = add_handle(std::move(file), true);
     if (options.is_writable) co_return OpenedFile{writer, attributes};
     const Result<OpenedFile> reader = co_await open_file(attributes.id, {});

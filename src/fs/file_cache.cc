@@ -123,7 +123,9 @@ std::vector<FileRef> FileCache::get_files_in_use() {
 
 bool FileCache::has_unpublished_writes(FileId id) const {
   const auto found = files_.find(id);
-  return found != files_.end() && found->second->activity && found->second->activity->unpublished;
+  if (found == files_.end() || !found->second->activity) return false;
+  const FileActivity& activity = *found->second->activity;
+  return activity.unpublished || activity.syncs.has_open_announcement();
 }
 
 bool FileCache::export_file(FileId id) {
@@ -282,6 +284,7 @@ Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
     if (FileActivity* activity = file->activity.get()) {
       while (recall.drains && activity->mutation_count > 0) co_await activity->changed.wait();
       reply.may_be_writing = reply.may_be_writing || activity->writable_handle_count > 0;
+      reply.sync = activity->syncs.make_report();
     }
     if (file->reference_count > 1 && file->get_shard() == recall.shard) {
       reply.files_in_use.push_back(id);
@@ -295,7 +298,8 @@ Task<Result<EndDeferral::Reply>> FileCache::end_deferral(EndDeferral request) {
   if (request.lease != lease_) co_return Error{kNotServing};
   const FileRef file = get_file(request.file);
   if (!is_bug_planted("collection_keeps_deferral")) file->get_activity().end_deferral();
-  co_return file->get_activity().unpublished;
+  co_return EndDeferral::Reply{file->get_activity().unpublished,
+                               file->get_activity().syncs.make_report()};
 }
 
 Task<Result<ReportHolds::Reply>> FileCache::report_holds(NodeId primary, ReportHolds request) {

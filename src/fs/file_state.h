@@ -5,6 +5,7 @@
 
 #include "base/condition.h"
 #include "fs/file_system.h"
+#include "fs/sync_tracker.h"
 #include "metadata/messages.h"
 
 namespace mayfly {
@@ -33,6 +34,7 @@ struct FileActivity {
   uint64_t deferral_serial = 0;  ///< A change voids the permissions to defer that are in flight.
   uint64_t written_end = 0;      ///< No write that this node has begun reaches beyond it.
   std::optional<WriteProgress> unpublished;
+  SyncTracker syncs;
   std::vector<LockHolder> lock_holders;
   std::vector<ShardId> missing_entry_shards;  ///< For the next `AddEntryShard`.
   Condition changed;

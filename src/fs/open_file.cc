@@ -56,6 +56,7 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
     if (options.truncates && !has_truncated) {
       CO_RETURN_IF_ERROR(co_await truncate_to_zero(client_, *file_, scope));
       has_truncated = true;
+      if (is_writable_) record_modification(client_, *file_);
     }
     // EROFS would tell the caller that the file still has its data.
     if (has_truncated) scope.is_refusable = false;
@@ -87,19 +88,22 @@ Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryL
 Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
                              const ByteMask* mask, RetryLimits limits) {
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
+  if (bytes.empty()) co_return {};
   const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
-  co_return co_await retry_with_locks(limits, [&](RequestScope scope) {
+  const auto attempt = [&](RequestScope scope) {
     return write_data(client_, *file_, offset, bytes, mask, scope);
-  });
+  };
+  co_return co_await track_write(client_, *file_, retry_with_locks(limits, attempt));
 }
 
 Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryLimits limits) {
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
   const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
   std::optional<AppendReservation> reservation;
-  co_return co_await retry_with_locks(limits, [&](RequestScope scope) {
+  const auto attempt = [&](RequestScope scope) {
     return append_data(client_, *file_, bytes, reservation, scope);
-  });
+  };
+  co_return co_await track_write(client_, *file_, retry_with_locks(limits, attempt));
 }
 
 Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
@@ -114,6 +118,7 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
 
 Task<Status> OpenFile::flush(RetryLimits limits) {
   record_flush(client_, *file_, handle_, LockKind::kFlock);
+  if (is_writable_) file_->get_activity().syncs.record_sync();
   return retry_operation(client_.node, limits, [this](RequestScope scope) {
     return flush_writes(client_, *file_, scope);
   });
@@ -159,9 +164,12 @@ Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock, RetryLi
 Task<Status> OpenFile::close(RetryLimits limits) {
   const bool has_locks = !get_lock_owners(*file_, handle_).empty();
   if (!is_writable_ && !has_locks) co_return {};
-  if (is_writable_) --file_->get_activity().writable_handle_count;
+  FileActivity& activity = file_->get_activity();
+  if (is_writable_ && (--activity.writable_handle_count == 0 || !is_opening_)) {
+    activity.syncs.record_sync();
+  }
   record_close(client_, *file_, handle_);
-  const bool has_visible_effect = has_locks || (!is_opening_ && file_->get_activity().unpublished);
+  const bool has_visible_effect = has_locks || (!is_opening_ && must_publish_sync(client_, *file_));
   Task<Status> release = release_handle(client_, std::move(file_), handle_, is_writable_);
   if (has_visible_effect) co_return co_await run_detached(std::move(release), limits.deadline);
   client_.node.executor.spawn(discard_status(std::move(release)));

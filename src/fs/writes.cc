@@ -7,6 +7,11 @@
 namespace mayfly {
 namespace {
 
+/// Writes beside the inode publish themselves, so a small file's close waits for no message. It
+/// does once they have been unsynced for this long, so that an eviction is known to have
+/// interrupted them. The preload library's `kMaxSilentCloseAge` must stay well below it.
+constexpr Duration kAnnouncementDelay = 200ms;
+
 /// Runs `change` while no other `AddWriter` or removal is in flight, since they must not reorder.
 Task<Status> change_registration(FileActivity& activity, Deadline deadline, Task<Status> change) {
   while (activity.is_changing_registration) {
@@ -32,8 +37,12 @@ std::optional<AddWriter> plan_registration(const Client& client, FileState& file
 }
 
 Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
-  const std::optional<AddWriter> request = plan_registration(client, file, range);
+  std::optional<AddWriter> request = plan_registration(client, file, range);
   if (!request) co_return {};
+  // The flush of such a write sends a message anyway.
+  if (request->local_range || request->chunk_count > 1)
+    file.activity->syncs.announce_modifications();
+  request->sync = file.activity->syncs.make_report();
   if (request->local_range && !file.inode.local_range) ++client.local_range_count;
   if (request->local_range && !is_bug_planted("write_ignores_unknown_placement")) {
     file.get_activity().is_placement_unknown = true;
@@ -48,11 +57,36 @@ Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, R
   co_return {};
 }
 
+bool must_report_sync(const Client& client, const FileState& file) {
+  const SyncTracker& syncs = file.activity->syncs;
+  // A sole survivor accepts no report, and counts its own files as synced.
+  return syncs.has_unreported_sync() && !client.node.membership.is_sole_survivor() &&
+         !is_bug_planted("announced_sync_not_reported") &&
+         (syncs.has_open_announcement() || file.inode.attributes.has_lost_writer);
+}
+
+Task<> announce_if_unsynced(Client& client, FileId id, uint64_t serial) {
+  co_await sleep_for(kAnnouncementDelay);
+  const FileRef file = client.cache.get_file(id);
+  FileActivity* activity = file->activity.get();
+  if (activity == nullptr || activity->writable_handle_count == 0 || activity->may_defer_flushes ||
+      !activity->syncs.needs_announcement(serial) || !file->inode.attributes.is_linked) {
+    co_return;
+  }
+  activity->syncs.announce_modifications();
+  const PublishWrites request{.file = id, .sync = activity->syncs.make_report()};
+  auto reply = co_await client.shards.call(file->get_shard(), request,
+                                           {client.node.membership.get_lease_id()});
+  if (reply) file->update_inode(std::move(reply->state));
+}
+
 enum class PublishMode : uint8_t { kImmediate, kFlush, kClose };
 
 Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, RequestScope scope) {
   FileActivity& activity = file.get_activity();
-  PublishWrites request{file.get_id(), activity.unpublished};
+  PublishWrites request{.file = file.get_id(),
+                        .progress = activity.unpublished,
+                        .sync = activity.syncs.make_report()};
   if (mode == PublishMode::kClose && activity.writable_handle_count == 0) {
     // The registration may also be that of the file's creator, whose handle does not exist yet.
     if (!activity.was_created_here && client.cache.has_pending_create(file.get_shard())) {
@@ -62,19 +96,22 @@ Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, Req
     activity.suspend_writing();
     client.cache.take_back(file.get_id(), file.get_shard(), false);
     request.released = client.cache.release_file(&file, file.get_shard());
-  } else if (!request.progress) {
-    co_return {};
-  } else if (mode != PublishMode::kImmediate) {
+  } else if (mode == PublishMode::kImmediate) {
+    if (!request.progress) co_return {};
+  } else {
     if (activity.may_defer_flushes && client.cache.has_hold(file, Hold::kHeld)) {
-      activity.unpublished->is_deferred = true;
+      if (activity.unpublished) activity.unpublished->is_deferred = true;
+      co_return {};
     }
-    if (activity.unpublished->is_deferred) co_return {};
+    if ((!request.progress || request.progress->is_deferred) && !must_report_sync(client, file))
+      co_return {};
     request.requests_deferral = activity.is_writer && activity.writable_handle_count > 1;
   }
   const uint64_t deferral_serial = activity.deferral_serial;
   CO_ASSIGN_OR_RETURN(PublishWrites::Reply reply,
                       co_await client.shards.call(file.get_shard(), request, scope));
   file.update_inode(std::move(reply.state));
+  activity.syncs.confirm_report(request.sync);
   if (reply.may_defer &&
       (deferral_serial == activity.deferral_serial || is_bug_planted("overtaken_deferral_used"))) {
     activity.may_defer_flushes = true;
@@ -84,7 +121,7 @@ Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, Req
 }
 
 Task<Status> share_publish(Client& client, FileState& file, PublishMode mode, RequestScope scope) {
-  if (!file.activity || !file.activity->unpublished) co_return {};
+  if (!must_publish_sync(client, file)) co_return {};
   co_return co_await client.coalescer.share_request(
       RequestCoalescer::make_key<PublishWrites>(file.get_id(), encode(mode).bytes), scope.deadline,
       [&] { return send_publish(client, file, mode, scope); });
@@ -101,8 +138,9 @@ void record_unpublished_write(FileActivity& activity, WriteProgress progress) {
 
 /// Keeps a file in use, so that it is not freed before a timed-out write arrives at `shard`.
 /// Nothing would erase that write's data.
-Task<> hold_until_cancelled(Client& client, [[maybe_unused]] FileRef file, ShardId shard) {
-  std::ignore = co_await client.shards.wait_for_cancellations(shard, {});
+Task<> hold_until_cancelled(Client& client, FileRef file, ShardId shard) {
+  std::ignore =
+      co_await track_write(client, *file, client.shards.wait_for_cancellations(shard, {}));
 }
 
 Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
@@ -128,7 +166,9 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
         hold_until_cancelled(client, client.cache.get_file(file.get_id()), shard));
   }
   if (!reply) {
-    // The write may have changed the inode all the same.
+    // The write may have changed the inode, or left data beyond the published size, all the same.
+    if (reply.get_code() == ETIMEDOUT && !request.progress)
+      file.get_activity().syncs.announce_modifications();
     file.hold = std::min(file.hold, Hold::kHeld);
     co_return reply.get_error();
   }
@@ -155,6 +195,17 @@ Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, 
 }
 
 }  // namespace
+
+void record_modification(Client& client, FileState& file) {
+  const uint64_t serial = ++client.modification_count;
+  if (file.get_activity().syncs.record_modification(serial)) {
+    client.node.executor.spawn(announce_if_unsynced(client, file.get_id(), serial));
+  }
+}
+
+bool must_publish_sync(const Client& client, const FileState& file) {
+  return file.activity && (file.activity->unpublished || must_report_sync(client, file));
+}
 
 Task<Status> register_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
   if (!plan_registration(client, file, range)) co_return {};

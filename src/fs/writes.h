@@ -12,6 +12,23 @@ struct AppendReservation {
   uint64_t generation = 0;
 };
 
+/// Records a create, an O_TRUNC open, or the begin or end of a write, as unsynced.
+void record_modification(Client& client, FileState& file);
+
+/// Awaits `write`, which counts as unsynced until a sync that begins after it has ended.
+template <typename T>
+Task<T> track_write(Client& client, FileState& file, Task<T> write) {
+  record_modification(client, file);
+  file.activity->syncs.begin_write();
+  T result = co_await write;
+  file.activity->syncs.end_write();
+  record_modification(client, file);
+  co_return result;
+}
+
+/// Returns whether the close or fsync that has just been recorded must wait for a message.
+bool must_publish_sync(const Client& client, const FileState& file);
+
 /// Registers this node as a writer of `range`, which may be empty, unless it is one already.
 Task<Status> register_writer(Client& client, FileState& file, FileRange range, RequestScope scope);
 

@@ -33,10 +33,22 @@ struct Attributes {
   /// file's contents did not change between them.
   uint64_t version = 0;
   uint32_t truncate_count = 0;
-  uint32_t registration_count = 0;   ///< How often a node has become a writer since the create.
+  uint32_t registration_count = 0;  ///< How often a node has become a writer since the create.
+  /// Changes whenever a close or fsync has followed modifications of the contents, and when a
+  /// writer is evicted that may have done so. It is 0 only until the creator first closes or syncs
+  /// the file. For a file with writers it is current only in the result of `collect_attributes`.
+  uint32_t sync_count = 0;
   bool is_linked = true;             ///< False once the file has lost its name.
   bool has_writer = false;           ///< Some node has the file open for writing.
   bool has_several_writers = false;  ///< More than one node has.
+  /// Some node has created, written or emptied the file (or is writing it), and has not closed or
+  /// synced it since. It is exact in the result of `collect_attributes`, and may elsewhere be set
+  /// for any file with a writer. If two such results do not have it, and have equal `sync_count`,
+  /// `truncate_count` and `size`, the contents did not change between them.
+  bool has_unsynced_writes = false;
+  /// A node was evicted while it was known to have unsynced writes. Its own later sync, another
+  /// writer's close after a write, or a truncate to 0 clears it.
+  bool has_lost_writer = false;
   bool is_damaged = false;  ///< A writeback of mapped pages failed; truncating to 0 clears it.
   /// Some data or entries are still only in the archive. It is cleared without a recall or a new
   /// version, and is never set again.

@@ -125,7 +125,10 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const Create
               .mtime_ns = now_ns,
               .ctime_ns = now_ns,
               .symlink_target = request.symlink_target};
-  if (request.type == FileType::kRegular) inode.writers.push_back(operation.get_sender());
+  if (request.type == FileType::kRegular) {
+    inode.writers.push_back(operation.get_sender());
+    inode.sync_count = 0;
+  }
   if (request.type == FileType::kDirectory) inode.parent = request.name.directory;
 
   Mutation mutation;

@@ -40,9 +40,9 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
   /// or are evicted. The caller must keep new holders out meanwhile.
   Task<Status> recall_file(FileId file, RecallScope scope, std::optional<NodeId> exempt = {});
 
-  /// As above for all holders and `writers`, and also drains their mutations. Returns the nodes
-  /// that may still have the file open for writing.
-  Task<Result<std::vector<LeasedNode>>> drain_file(FileId file, std::vector<LeasedNode> writers);
+  /// As above for all holders and `writers`, and also drains their mutations. Returns the replies.
+  using RecallReplies = absl::btree_map<LeasedNode, Recall::Reply>;
+  Task<Result<RecallReplies>> drain_file(FileId file, std::vector<LeasedNode> writers);
 
   /// Returns the reply of each of `writers`.
   Task<Result<std::vector<EndDeferral::Reply>>> end_deferrals(FileId file,

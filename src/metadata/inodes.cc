@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
 #include "metadata/locks.h"
+#include "metadata/writer_syncs.h"
 #include "metadata/writers.h"
 
 namespace mayfly {
@@ -64,7 +65,12 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
   if (!inode.writers.empty() && !inode.needs_trim) {
     CO_ASSIGN_OR_RETURN(inode.size, co_await measure_size(shard, file, inode, inode.size));
   }
-  inode.writers.clear();
+  while (!inode.writers.empty()) {
+    const LeasedNode writer = inode.writers.back();
+    // The survivor's own writes have ended too, but it may still close the file.
+    if (!is_evicted(shard, writer)) apply_sync_report(inode, writer, {.synced_serial = UINT64_MAX});
+    remove_writer(inode, writer, WriterExit::kEvicted);
+  }
   inode.is_importing = is_imported_id(file);  // The end of its import may be uncommitted.
   co_return InodeGrant{make_inode_state(file, inode)};
 }
@@ -81,9 +87,12 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .version = inode.version,
                               .truncate_count = static_cast<uint32_t>(inode.generation),
                               .registration_count = inode.registration_count,
+                              .sync_count = inode.sync_count,
                               .is_linked = inode.is_linked,
                               .has_writer = !inode.writers.empty(),
                               .has_several_writers = inode.writers.size() > 1,
+                              .has_unsynced_writes = !inode.writers.empty() && !inode.is_synced,
+                              .has_lost_writer = !inode.lost_writers.empty(),
                               .is_damaged = inode.is_damaged,
                               .is_importing = inode.is_importing};
   // A limit of 0 makes a registered node ask again before its first write.
@@ -168,6 +177,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   Mutation mutation;
   inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
   if (change.size) inode.mtime_ns = inode.ctime_ns;
+  if (change.size == 0) inode.lost_writers.clear();
   if (truncates) {
     begin_truncate(mutation, file, inode, *change.size);
     truncate_import(shard, mutation, file, inode);

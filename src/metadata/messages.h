@@ -5,6 +5,7 @@
 #include "metadata/byte_mask.h"
 #include "metadata/file_lock.h"
 #include "metadata/records.h"
+#include "metadata/sync_report.h"
 #include "replication/space.h"
 
 /// Declares the constants of a `ShardRequest`.
@@ -173,6 +174,7 @@ struct AddWriter {
   /// Replaces the inode's, unless its placement is final. A request without one makes it final, so
   /// that a delayed earlier request cannot move what the sender writes next.
   std::optional<LocalRange> local_range;
+  SyncReport sync;
 };
 
 /// The effect of a node's writes on an inode.
@@ -197,6 +199,7 @@ struct PublishWrites {
   bool removes_writer = false;
   bool requests_deferral = false;
   FileId released;
+  SyncReport sync;
 };
 
 /// Creates a regular file without an entry, and makes the sender its writer.
@@ -281,6 +284,7 @@ struct Recall {
   struct Reply {
     std::vector<FileId> files_in_use;  ///< The node still holds these.
     bool may_be_writing = false;
+    SyncReport sync;  ///< Of the last of `files`.
   };
 
   ShardId shard;
@@ -294,7 +298,10 @@ struct Recall {
 struct EndDeferral {
   static constexpr std::string_view kName = "metadata.end_deferral";
   static constexpr Channel kChannel = Channel::kMetadata;
-  using Reply = std::optional<WriteProgress>;
+  struct Reply {
+    std::optional<WriteProgress> unpublished;
+    SyncReport sync;
+  };
 
   FileId file;
   LeaseId lease;  ///< A node with another one refuses: it may have restarted, and lost the answer.

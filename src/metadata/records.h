@@ -67,6 +67,13 @@ struct EntryShards {
   std::vector<ShardId> to_list(uint32_t shard_count) const;
 };
 
+/// The highest serial numbers in the `SyncReport`s of a registered writer.
+struct WriterSync {
+  LeasedNode writer;
+  uint64_t synced_serial = 0;
+  uint64_t announced_serial = 0;
+};
+
 struct Inode {
   FileType type = FileType::kRegular;
   uint32_t mode = 0;
@@ -93,6 +100,11 @@ struct Inode {
   /// The writers that may have completed flushes without a message. See `collect_flushes`.
   std::vector<LeasedNode> deferring_writers;
   uint32_t registration_count = 0;  ///< See `Attributes`.
+  uint32_t sync_count = 1;          ///< See `Attributes`.
+  /// A poll found no unsynced writes, and no node has been allowed to write since.
+  bool is_synced = false;
+  std::vector<WriterSync> writer_syncs;
+  std::vector<NodeId> lost_writers;
 
   // Directories.
   FileId parent;

@@ -34,7 +34,8 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation,
               .mtime_ns = now_ns,
               .ctime_ns = now_ns,
               .is_linked = false,
-              .writers = {operation.get_sender()}};
+              .writers = {operation.get_sender()},
+              .sync_count = 0};
   Mutation mutation;
   const FileId file{shard.allocate_id(mutation)};
   put_inode(mutation, file, inode);
@@ -70,6 +71,9 @@ Task<Status> serve_request(MetadataOperation operation, const LinkFile& request)
 
   if (request.progress) apply_write_progress(operation, inode, *request.progress);
   inode.writers.clear();
+  inode.writer_syncs.clear();
+  inode.lost_writers.clear();
+  ++inode.sync_count;
   inode.is_linked = true;
   inode.annotation = request.annotation;
   put_inode(mutation, request.file, inode);

@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
 #include "metadata/inodes.h"
+#include "metadata/writer_syncs.h"
 
 namespace mayfly {
 namespace {
@@ -25,8 +26,8 @@ bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
   return true;
 }
 
-bool is_evicted(const MetadataShard& shard, LeasedNode writer) {
-  return !shard.get_context().is_lease_current(writer.node, writer.lease);
+bool has_evicted_writer(const MetadataShard& shard, const Inode& inode) {
+  return std::ranges::any_of(inode.writers, std::bind_front(is_evicted, std::cref(shard)));
 }
 
 /// See `apply_write_progress`.
@@ -82,27 +83,66 @@ Task<Result<bool>> extend_over_chunks(MetadataShard& shard, FileId file, Inode& 
   co_return true;
 }
 
-/// Keeps only the writers in `kept`. The requests that measure the size carry this node's epoch,
-/// so they also make the chunks' shards commit the pending writes of evicted nodes and reject later
-/// ones. Overwrites need that too: without a writer, the file's data is cached by version.
+/// Keeps only the writers in `kept`, and stores `is_synced`. The requests that measure the size
+/// carry this node's epoch, so they also make the chunks' shards commit the pending writes of
+/// evicted nodes and reject later ones. Overwrites need that too: without a writer, the file's data
+/// is cached by version.
 Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
-                          std::span<const LeasedNode> kept) {
+                          std::span<const LeasedNode> kept, std::optional<bool> is_synced = {}) {
   const auto is_removed = [&](LeasedNode writer) { return !contains_node(kept, writer); };
   const bool asks_all_shards =
       std::ranges::any_of(inode.writers, is_removed) && !is_bug_planted("overwrites_not_fenced");
-  CO_RETURN_IF_ERROR(
+  CO_ASSIGN_OR_RETURN(
+      const bool has_grown,
       co_await extend_over_chunks(shard, file, inode, asks_all_shards ? 0 : inode.size));
-  // A removed writer may have overwritten data without publishing it.
-  if (std::erase_if(inode.writers, is_removed) > 0) {
+  const WriterExit eviction = has_grown && inode.writers.size() == 1
+                                  ? WriterExit::kEvictedWithUnpublishedWrites
+                                  : WriterExit::kEvicted;
+  for (const LeasedNode writer : std::vector(inode.writers)) {
+    if (!is_removed(writer)) continue;
+    // It may have overwritten data without publishing it.
     inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
+    if (contains_node(inode.deferring_writers, writer)) inode.mtime_ns = inode.ctime_ns;
+    remove_writer(inode, writer, is_evicted(shard, writer) ? eviction : WriterExit::kClosed);
   }
-  if (std::erase_if(inode.deferring_writers, is_removed) > 0) inode.mtime_ns = inode.ctime_ns;
+  inode.is_synced = is_synced.value_or(inode.is_synced);
   Mutation mutation;
   put_inode(mutation, file, inode);
   co_return shard.get_primary().submit_mutation(std::move(mutation));
 }
 
+/// Removes the evicted writers first, so that a close counts as later than their eviction.
+Task<> recover_before_close(MetadataShard& shard, FileId file) {
+  const Result<Inode> inode = shard.load_inode(file);
+  if (!inode || !has_evicted_writer(shard, *inode)) co_return;
+  // A close succeeds without it, and the owner of the latch does the same.
+  if (const auto latch = shard.try_latch_file(file))
+    std::ignore = co_await recover_inode(shard, file);
+}
+
+Task<Result<PublishWrites::Reply>> publish_without_registration(MetadataOperation operation,
+                                                                const PublishWrites& request) {
+  // The sender wrote under an earlier lease id, so the size comes from the chunks.
+  const FileLatch latch = co_await operation.shard.latch_file(request.file);
+  CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(operation.shard, request.file));
+  if (!apply_former_writer_report(inode, operation.get_sender().node, request.sync)) {
+    co_return PublishWrites::Reply{make_inode_state(request.file, inode)};
+  }
+  CO_RETURN_IF_ERROR(
+      co_await operation.shard.get_holders().recall_file(request.file, RecallScope::kAttributes));
+  CO_ASSIGN_OR_RETURN(inode, operation.shard.load_inode(request.file));
+  apply_former_writer_report(inode, operation.get_sender().node, request.sync);
+  Mutation mutation;
+  put_inode(mutation, request.file, inode);
+  co_return operation.attempt.submit_with_reply(
+      std::move(mutation), PublishWrites::Reply{make_inode_state(request.file, inode)});
+}
+
 }  // namespace
+
+bool is_evicted(const MetadataShard& shard, LeasedNode writer) {
+  return !shard.get_context().is_lease_current(writer.node, writer.lease);
+}
 
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWriter& request) {
   MetadataShard& shard = operation.shard;
@@ -130,7 +170,10 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
   }
   const bool has_new_placement = update_placement(
       inode, is_new ? std::nullopt : request.local_range, shard.get_context().layout.chunk_size);
-  if (raise_chunk_limit(inode, request.chunk_count) || has_new_placement || is_new) {
+  const bool has_new_report = apply_sync_report(inode, sender, request.sync);
+  const bool was_synced = std::exchange(inode.is_synced, false);
+  if (raise_chunk_limit(inode, request.chunk_count) || has_new_placement || is_new ||
+      has_new_report || was_synced) {
     Mutation mutation;
     put_inode(mutation, file, inode);
     CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
@@ -141,20 +184,16 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
 Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
                                                  const PublishWrites& request) {
   operation.shard.get_holders().remove_holder(request.released, operation.get_request_id());
+  if (request.removes_writer) co_await recover_before_close(operation.shard, request.file);
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
   if (!contains_node(inode.writers, operation.get_sender())) {
-    // The sender wrote under an earlier lease id, so the size comes from the chunks.
-    const FileLatch latch = co_await operation.shard.latch_file(request.file);
-    CO_ASSIGN_OR_RETURN(inode, co_await recover_inode(operation.shard, request.file));
-    co_return PublishWrites::Reply{make_inode_state(request.file, inode)};
+    co_return co_await publish_without_registration(operation, request);
   }
+  apply_sync_report(inode, operation.get_sender(), request.sync);
   if (request.progress) apply_write_progress(operation, inode, *request.progress);
   const bool may_defer =
       request.requests_deferral && grant_deferral(operation, request.file, inode);
-  if (request.removes_writer) {
-    std::erase(inode.writers, operation.get_sender());
-    std::erase(inode.deferring_writers, operation.get_sender());
-  }
+  if (request.removes_writer) remove_writer(inode, operation.get_sender(), WriterExit::kClosed);
   Mutation mutation;
   put_inode(mutation, request.file, inode);
   co_return operation.attempt.submit_with_reply(
@@ -163,8 +202,7 @@ Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
 
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request) {
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
-  if (!inode.deferring_writers.empty() ||
-      std::ranges::any_of(inode.writers, std::bind_front(is_evicted, std::cref(operation.shard)))) {
+  if (!inode.deferring_writers.empty() || has_evicted_writer(operation.shard, inode)) {
     // The size lacks acknowledged writes. The latch's owner may be draining this very append.
     const std::optional<FileLatch> latch = operation.shard.try_latch_file(request.file);
     if (!latch) co_return Error{kConflict};
@@ -199,11 +237,14 @@ Task<Result<Inode>> collect_flushes(MetadataShard& shard, FileId file) {
   CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
   if (inode.deferring_writers.empty() || is_bug_planted("flushes_not_collected")) co_return inode;
   const std::vector<LeasedNode> writers = inode.deferring_writers;
-  CO_ASSIGN_OR_RETURN(const auto unpublished,
+  CO_ASSIGN_OR_RETURN(const auto replies,
                       co_await shard.get_holders().end_deferrals(file, writers));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   for (size_t index = 0; index < writers.size(); ++index) {
-    if (unpublished[index]) apply_progress_of(writers[index], inode, *unpublished[index]);
+    if (!contains_node(inode.writers, writers[index])) continue;
+    const auto& [unpublished, sync] = replies[index];
+    if (unpublished) apply_progress_of(writers[index], inode, *unpublished);
+    apply_sync_report(inode, writers[index], sync);
   }
   // An evicted writer may not have answered. It stays until its size is rebuilt from the chunks.
   std::erase_if(inode.deferring_writers,
@@ -227,10 +268,27 @@ Task<Status> remove_evicted_writers(MetadataShard& shard, FileId file, Inode& in
 Task<Status> poll_writers(MetadataShard& shard, FileId file) {
   CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
   if (inode.writers.empty()) co_return {};
-  CO_ASSIGN_OR_RETURN(const std::vector<LeasedNode> active_writers,
+  CO_ASSIGN_OR_RETURN(const HolderTable::RecallReplies replies,
                       co_await shard.get_holders().drain_file(file, inode.writers));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
-  co_return co_await rebuild_size(shard, file, inode, active_writers);
+  std::vector<LeasedNode> active_writers;
+  bool has_new_report = false;
+  bool is_synced = true;
+  for (const auto& [node, reply] : replies) {
+    if (!contains_node(inode.writers, node)) continue;
+    has_new_report |= apply_sync_report(inode, node, reply.sync);
+    if (reply.may_be_writing) active_writers.push_back(node);
+    is_synced &= !reply.sync.has_unsynced_writes || is_bug_planted("unsynced_writes_not_polled");
+  }
+  if (has_new_report) {
+    Mutation mutation;
+    put_inode(mutation, file, inode);
+    CO_RETURN_IF_ERROR(shard.get_primary().submit_mutation(std::move(mutation)));
+  }
+  // The creator cannot report a create whose reply is on its way.
+  co_return co_await rebuild_size(
+      shard, file, inode, active_writers,
+      is_synced && (inode.sync_count > 0 || !inode.lost_writers.empty()));
 }
 
 Task<Status> measure_shared_file(MetadataOperation operation, FileId file, TimePoint arrival_time) {

@@ -13,6 +13,8 @@ Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request);
 Task<Status> serve_request(MetadataOperation operation, const CancelAppend& request);
 
+bool is_evicted(const MetadataShard& shard, LeasedNode writer);
+
 /// Returns false, and changes nothing, if the sender is no writer or `progress` predates a
 /// truncate.
 bool apply_write_progress(MetadataOperation operation, Inode& inode, const WriteProgress& progress);

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+namespace mayfly {
+
+/// What a writer's node knows about its modifications of one file and the closes and fsyncs that
+/// followed them. The serial numbers increase on each node, so reports may arrive in any order.
+struct SyncReport {
+  /// The last modification that a sync has followed; 0 if the primary knows of that sync.
+  uint64_t synced_serial = 0;
+  /// An unsynced modification, or 0. The sync that follows it returns only once it is reported.
+  uint64_t announced_serial = 0;
+  bool has_unsynced_writes = false;  ///< Announced or not.
+};
+
+}  // namespace mayfly

@@ -1,0 +1,67 @@
+#include "metadata/writer_syncs.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+
+namespace mayfly {
+namespace {
+
+void count_sync(Inode& inode) { inode.sync_count = std::max(inode.sync_count + 1, 1U); }
+
+WriterSync get_writer_sync(const Inode& inode, LeasedNode writer) {
+  const auto found = std::ranges::find(inode.writer_syncs, writer, &WriterSync::writer);
+  return found == inode.writer_syncs.end() ? WriterSync{writer} : *found;
+}
+
+void erase_writer_sync(Inode& inode, LeasedNode writer) {
+  std::erase_if(inode.writer_syncs, [&](const WriterSync& sync) { return sync.writer == writer; });
+}
+
+}  // namespace
+
+bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report) {
+  WriterSync sync = get_writer_sync(inode, writer);
+  const bool has_new_sync = report.synced_serial > sync.synced_serial;
+  if (!has_new_sync && report.announced_serial <= sync.announced_serial) return false;
+  if (has_new_sync) {
+    count_sync(inode);
+    if (report.announced_serial == 0) std::erase(inode.lost_writers, writer.node);
+  }
+  sync.synced_serial = std::max(sync.synced_serial, report.synced_serial);
+  sync.announced_serial = std::max(sync.announced_serial, report.announced_serial);
+  erase_writer_sync(inode, writer);
+  inode.writer_syncs.push_back(sync);
+  return true;
+}
+
+bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& report) {
+  if (report.synced_serial == 0 || report.announced_serial > 0) return false;
+  // Any other removal of the registration has counted as a sync.
+  if (std::erase(inode.lost_writers, node) == 0) return false;
+  count_sync(inode);
+  return true;
+}
+
+void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
+  const WriterSync sync = get_writer_sync(inode, writer);
+  const bool may_have_deferred_close =
+      std::erase(inode.deferring_writers, writer) > 0 && !is_bug_planted("deferring_writer_lost");
+  std::erase(inode.writers, writer);
+  erase_writer_sync(inode, writer);
+  if (exit == WriterExit::kClosed) {
+    if (sync.synced_serial > 0) inode.lost_writers.clear();
+    if (inode.sync_count == 0 && inode.lost_writers.empty()) count_sync(inode);
+    return;
+  }
+  const bool is_lost =
+      !may_have_deferred_close && (sync.announced_serial > sync.synced_serial ||
+                                   exit == WriterExit::kEvictedWithUnpublishedWrites);
+  // The node may have overwritten data, and closed the file, without a report.
+  if (!is_lost || inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
+  if (is_lost && std::ranges::count(inode.lost_writers, writer.node) == 0) {
+    inode.lost_writers.push_back(writer.node);
+  }
+}
+
+}  // namespace mayfly

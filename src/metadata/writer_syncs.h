@@ -1,0 +1,26 @@
+#pragma once
+
+// Which of a file's modifications applications have closed or synced: the inode's side of
+// `Attributes::sync_count` and `Attributes::has_lost_writer`. See fs/sync_tracker.h.
+
+#include "metadata/records.h"
+#include "metadata/sync_report.h"
+
+namespace mayfly {
+
+/// Merges the report of the registered `writer`, and returns whether `inode` has changed.
+bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report);
+
+/// As above for a node whose registration has ended.
+bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& report);
+
+enum class WriterExit : uint8_t {
+  kClosed,
+  kEvicted,
+  kEvictedWithUnpublishedWrites,
+};
+
+/// Ends the registration of `writer`.
+void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit);
+
+}  // namespace mayfly

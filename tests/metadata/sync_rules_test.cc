@@ -1,0 +1,190 @@
+// `sync_count`, `has_unsynced_writes` and `has_lost_writer` tell a complete file from one that an
+// application is still writing, or never finished.
+
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+#include "metadata/messages.h"
+
+namespace mayfly {
+namespace {
+
+constexpr OpenOptions kTruncating{.is_writable = true, .truncates = true};
+
+/// The client has created the file and keeps it open.
+struct NewFile {
+  Attributes collect_attributes() const {
+    return cluster.observer.call(&FileSystem::collect_attributes, id).get();
+  }
+  void write_at(uint64_t offset) const { cluster.client.write_file(handle, offset, "x").get(); }
+  void flush_file() const { cluster.client.call(&FileSystem::flush_file, handle).get(); }
+
+  TestCluster cluster;
+  const EntryName name = cluster.make_name();
+  const FileHandle handle = cluster.client.create_file(name).get();
+  const FileId id = cluster.client.look_up(name).get().id;
+  const uint64_t remote_offset = cluster.find_chunk_offset(id, kOtherShard);
+};
+
+TEST(SyncCountTest, ChangesOnlyWithASyncOfModifications) {
+  NewFile file;
+  EXPECT_EQ(file.collect_attributes().sync_count, 0);
+  uint32_t count = 0;
+  for (const uint64_t offset : {uint64_t{0}, file.remote_offset, file.remote_offset, uint64_t{0}}) {
+    file.write_at(offset);
+    file.cluster.run_for(offset == 0 && count > 0 ? 1s : 0s);
+    Attributes attributes = file.collect_attributes();
+    EXPECT_TRUE(attributes.has_unsynced_writes);
+    EXPECT_EQ(attributes.sync_count, count);
+    file.flush_file();
+    attributes = file.collect_attributes();
+    EXPECT_FALSE(attributes.has_unsynced_writes);
+    EXPECT_NE(attributes.sync_count, count);
+    count = attributes.sync_count;
+    file.flush_file();
+    EXPECT_EQ(file.collect_attributes().sync_count, count);
+  }
+  file.cluster.client.close_file(file.handle).get();
+  file.cluster.client.close_file(file.cluster.client.open_file(file.id, kWritable).get()).get();
+  EXPECT_EQ(file.collect_attributes().sync_count, count);
+}
+
+TEST(SyncCountTest, EmptyAndWholeFilesCountAsClosed) {
+  NewFile file;
+  const TestClient& client = file.cluster.client;
+  client.close_file(file.handle).get();
+  EXPECT_NE(file.collect_attributes().sync_count, 0);
+  client.call(&FileSystem::create_whole_file, kRootDirectory, "whole", {}).get();
+  EXPECT_NE(client.look_up({kRootDirectory, "whole"}).get().sync_count, 0);
+  const OpenedFile unnamed =
+      client.call(&FileSystem::create_unnamed_file, kRootDirectory, "linked", 0600).get();
+  client.call(&FileSystem::link_file, unnamed.handle, kRootDirectory, "linked", "", {}).get();
+  EXPECT_NE(client.look_up({kRootDirectory, "linked"}).get().sync_count, 0);
+}
+
+TEST(UnsyncedWritesTest, PollFindsAnOverwriteOfAnUnlinkedFile) {
+  const auto scenario = [] {
+    NewFile file;
+    file.write_at(file.remote_offset);
+    file.flush_file();
+    file.cluster.observer.unlink_file(file.name).get();
+    EXPECT_FALSE(file.collect_attributes().has_unsynced_writes);
+    file.write_at(file.remote_offset);
+    return file.collect_attributes().has_unsynced_writes;
+  };
+  EXPECT_TRUE(scenario());
+  EXPECT_FALSE(run_with_bug("unsynced_writes_not_polled", scenario));
+}
+
+TEST(UnsyncedWritesTest, OnlyTheWritersOwnSyncClearsThem) {
+  NewFile file;
+  file.flush_file();
+  const TestClient peer = file.cluster.get_client(kSpare);
+  const FileHandle peer_handle = peer.open_file(file.id, kTruncating).get();
+  file.write_at(0);
+  file.flush_file();
+  EXPECT_TRUE(file.collect_attributes().has_unsynced_writes);
+  peer.call(&FileSystem::flush_file, peer_handle).get();
+  EXPECT_FALSE(file.collect_attributes().has_unsynced_writes);
+}
+
+TEST(UnsyncedWritesTest, SyncDoesNotCoverAWriteInFlight) {
+  NewFile file;
+  file.write_at(file.remote_offset);
+  file.cluster.filter_requests<WriteData>(kClient, FrameAction::kHold);
+  const auto write = file.cluster.client.write_file(file.handle, file.remote_offset, "y");
+  file.cluster.run_briefly();
+  file.flush_file();
+  file.cluster.release_frames();
+  write.get();
+  EXPECT_TRUE(file.collect_attributes().has_unsynced_writes);
+}
+
+TEST(LostWriterTest, IsSetForUnsyncedWrites) {
+  for (const bool is_small : {false, true}) {
+    NewFile file;
+    file.write_at(is_small ? 0 : file.remote_offset);
+    if (is_small) file.cluster.run_for(1s);
+    file.cluster.crash_and_evict(kClient);
+    const Attributes attributes = file.collect_attributes();
+    EXPECT_TRUE(attributes.has_lost_writer);
+    EXPECT_FALSE(attributes.has_unsynced_writes);
+    EXPECT_EQ(attributes.sync_count, 0);
+    EXPECT_FALSE(file.cluster.observer.set_attributes(file.id, {.size = 0}).get().has_lost_writer);
+  }
+}
+
+TEST(LostWriterTest, IsSetForGrowthAfterASync) {
+  NewFile file;
+  file.write_at(file.remote_offset);
+  file.flush_file();
+  file.write_at(file.remote_offset + 1);
+  file.cluster.crash_and_evict(kClient);
+  EXPECT_TRUE(file.collect_attributes().has_lost_writer);
+}
+
+TEST(LostWriterTest, IsNotSetOnceASyncHasReturned) {
+  const auto scenario = [](Duration open_time) {
+    NewFile file;
+    file.write_at(0);
+    file.cluster.run_for(open_time);
+    file.flush_file();
+    file.cluster.crash_and_evict(kClient);
+    return file.collect_attributes();
+  };
+  for (const Duration open_time : {0s, 1s}) {
+    const Attributes attributes = scenario(open_time);
+    EXPECT_FALSE(attributes.has_lost_writer);
+    EXPECT_NE(attributes.sync_count, 0);
+  }
+  EXPECT_TRUE(
+      run_with_bug("announced_sync_not_reported", [&] { return scenario(1s); }).has_lost_writer);
+}
+
+TEST(LostWriterTest, IsNotSetAfterADeferredFlush) {
+  const auto scenario = [] {
+    NewFile file;
+    for (const NodeId node : {kSpare, kBackup, kClient}) {
+      file.cluster.get_client(node).open_file(file.id, kWritable).get();
+    }
+    for (const uint64_t offset : {file.remote_offset, 100 * file.remote_offset}) {
+      file.write_at(offset);
+      file.flush_file();
+    }
+    file.cluster.crash_and_evict(kClient);
+    return file.collect_attributes().has_lost_writer;
+  };
+  EXPECT_FALSE(scenario());
+  EXPECT_TRUE(run_with_bug("deferring_writer_lost", scenario));
+}
+
+TEST(LostWriterTest, IsClearedByTheResumedNodeOrAnotherWriter) {
+  for (const bool resumes : {false, true}) {
+    NewFile file;
+    file.write_at(file.remote_offset);
+    file.cluster.pause_and_evict(kClient);
+    if (resumes) {
+      EXPECT_TRUE(file.collect_attributes().has_lost_writer);
+      file.cluster.rejoin_node(kClient);
+      file.flush_file();
+    } else {
+      file.cluster.observer.store_file(file.name, "y").get();
+    }
+    const Attributes attributes = file.cluster.observer.look_up(file.name).get();
+    EXPECT_FALSE(attributes.has_lost_writer);
+    EXPECT_NE(attributes.sync_count, 0);
+  }
+}
+
+TEST(LostWriterTest, OverwriteBeforeAnEvictionChangesTheSyncCount) {
+  NewFile file;
+  file.write_at(0);
+  file.flush_file();
+  const uint32_t count = file.collect_attributes().sync_count;
+  file.write_at(0);
+  file.cluster.crash_and_evict(kClient);
+  EXPECT_NE(file.collect_attributes().sync_count, count);
+}
+
+}  // namespace
+}  // namespace mayfly
