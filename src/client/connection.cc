@@ -58,7 +58,7 @@ void Call::detach_request() {
   const SlotMask slots = connection_.get_deleter().slots;
   Connection& connection = *connection_.release();
   connection.detached_slots_ |= slots;
-  if (connection.slot_waiter_count_ > 0) connection.reclaim_detached_slots();
+  if (!connection.slot_waiters_.is_empty()) connection.reclaim_detached_slots();
 }
 
 void Call::Releaser::operator()(Connection* connection) const { connection->release_slots(slots); }
@@ -79,15 +79,17 @@ Connection* Connection::connect_to_daemon(std::string_view socket_name, void* st
     regions[index] = ipc::Mapping(descriptors[index].get(), protection);
     if (!regions[index]) return nullptr;
   }
+  const FileOwner visible_owner = ipc::get_peer_ids(socket.get()).value_or(message.hello.owner);
   PrivateDescriptor* const kept = PrivateDescriptor::create(std::move(socket));
   if (kept == nullptr) return nullptr;
-  return new (storage) Connection(*kept, message.hello.owner, std::move(regions));
+  return new (storage) Connection(*kept, message.hello.owner, visible_owner, std::move(regions));
 }
 
-Connection::Connection(PrivateDescriptor& socket, FileOwner owner,
+Connection::Connection(PrivateDescriptor& socket, FileOwner owner, FileOwner visible_owner,
                        std::array<ipc::Mapping, ipc::kRegionCount> regions)
     : socket_(socket),
       owner_(owner),
+      visible_owner_(visible_owner),
       regions_(std::move(regions)),
       header_(
           *reinterpret_cast<ipc::SessionHeader*>(regions_[ipc::kSessionRegion].get_bytes().data())),
@@ -98,21 +100,10 @@ Connection::Connection(PrivateDescriptor& socket, FileOwner owner,
 Call Connection::begin_call(size_t buffer_size, bool may_wait) {
   const size_t count =
       std::max<size_t>(divide_rounding_up(buffer_size, buffer_.size() / ipc::kSlotCount), 1);
-  while (is_usable()) {
-    const SlotMask reserved = reserved_slots_;
-    if (const SlotMask slots = reserve_slots(count)) {
-      // The daemon may still read the buffer of a call that gave up when the socket was lost.
-      return is_usable() ? Call(*this, slots) : Call();
-    }
-    if (reclaim_detached_slots()) continue;
-    if (!may_wait) break;
-    ++slot_waiter_count_;
-    if (!ipc::wait_on_futex(reserved_slots_, reserved, kCheckInterval)) {
-      CallScope::deliver_unhandled_signals();
-    }
-    --slot_waiter_count_;
-  }
-  return {};
+  SlotMask slots = slot_waiters_.is_empty() ? try_reserve_slots(count) : 0;
+  if (slots == 0 && may_wait) slots = wait_for_slots(count);
+  // The daemon may still read the buffer of a call that gave up when the socket was lost.
+  return slots != 0 && is_usable() ? Call(*this, slots) : Call();
 }
 
 ipc::Reply Connection::send_request(ipc::Request request, std::initializer_list<StorePath> paths) {
@@ -154,9 +145,33 @@ SlotMask Connection::reserve_slots(size_t count) {
   return 0;
 }
 
+SlotMask Connection::try_reserve_slots(size_t count) {
+  const SlotMask slots = reserve_slots(count);
+  return slots == 0 && reclaim_detached_slots() ? reserve_slots(count) : slots;
+}
+
+/// Returns 0 if the connection has become unusable.
+SlotMask Connection::wait_for_slots(size_t count) {
+  const uint32_t ticket = slot_waiters_.take_ticket();
+  while (!slot_waiters_.wait_until_first(ticket, kCheckInterval)) {
+    CallScope::deliver_unhandled_signals();
+  }
+  SlotMask slots = 0;
+  while (is_usable()) {
+    const SlotMask reserved = reserved_slots_;
+    slots = try_reserve_slots(count);
+    if (slots != 0) break;
+    if (!ipc::wait_on_futex(reserved_slots_, reserved, kCheckInterval)) {
+      CallScope::deliver_unhandled_signals();
+    }
+  }
+  slot_waiters_.remove_first();
+  return slots;
+}
+
 void Connection::release_slots(SlotMask slots) {
   reserved_slots_ &= ~slots;
-  if (slot_waiter_count_ > 0) ipc::wake_futex_waiters(reserved_slots_);
+  if (!slot_waiters_.is_empty()) ipc::wake_futex_waiters(reserved_slots_);
 }
 
 bool Connection::reclaim_detached_slots() {

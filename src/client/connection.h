@@ -2,6 +2,7 @@
 
 #include "client/mirror_reader.h"
 #include "client/private_descriptor.h"
+#include "client/ticket_queue.h"
 #include "fs/block_table.h"
 #include "ipc/mapping.h"
 
@@ -52,14 +53,19 @@ class Connection {
   /// Once false, it stays false.
   bool is_usable() const { return !is_socket_lost_ && mirror_.is_daemon_alive(); }
 
+  /// Returns the daemon's ids, which decide about access.
   FileOwner get_owner() const { return owner_; }
+
+  /// Returns the same ids in this process's user namespace, as `stat` reports them.
+  FileOwner get_visible_owner() const { return visible_owner_; }
+
   const MirrorReader& get_mirror() const { return mirror_; }
   const BlockTable& get_blocks() const { return blocks_; }
   size_t get_buffer_size() const { return buffer_.size(); }
 
   /// Reserves a slot with `buffer_size` bytes, at most `get_buffer_size()`. Fails if the connection
-  /// is unusable, or if none is free and `may_wait` is false. A thread that has a call must not
-  /// wait.
+  /// is unusable, or if it would have to wait and `may_wait` is false. Waiting threads are served
+  /// in order, and before all others. A thread that has a call must not wait.
   Call begin_call(size_t buffer_size, bool may_wait = true);
 
   /// Sends `request` with `paths` as its path arguments, and waits for the reply.
@@ -75,11 +81,13 @@ class Connection {
  private:
   friend class Call;
 
-  Connection(PrivateDescriptor& socket, FileOwner owner,
+  Connection(PrivateDescriptor& socket, FileOwner owner, FileOwner visible_owner,
              std::array<ipc::Mapping, ipc::kRegionCount> regions);
 
   std::atomic<uint64_t>* add_pin(FileId file, FileId pinned_id);
   ipc::SlotMask reserve_slots(size_t count);
+  ipc::SlotMask try_reserve_slots(size_t count);
+  ipc::SlotMask wait_for_slots(size_t count);
   void release_slots(ipc::SlotMask slots);
   bool reclaim_detached_slots();
   void ring_doorbell();
@@ -87,6 +95,7 @@ class Connection {
 
   PrivateDescriptor& socket_;
   const FileOwner owner_;
+  const FileOwner visible_owner_;
   const std::array<ipc::Mapping, ipc::kRegionCount> regions_;
   ipc::SessionHeader& header_;
   const std::span<std::byte> buffer_;
@@ -95,7 +104,7 @@ class Connection {
   std::atomic<bool> is_socket_lost_ = false;
   std::atomic<ipc::SlotMask> reserved_slots_ = 0;
   std::atomic<ipc::SlotMask> detached_slots_ = 0;
-  std::atomic<uint32_t> slot_waiter_count_ = 0;
+  TicketQueue slot_waiters_;
 };
 
 }  // namespace mayfly::client

@@ -14,6 +14,7 @@
 #include <atomic>
 #include <cerrno>
 #include <climits>
+#include <optional>
 #include <string_view>
 
 #include "fs/posix_attributes.h"
@@ -34,12 +35,18 @@ inline sockaddr_un make_socket_address(std::string_view name) {
   return address;
 }
 
-/// Any user can bind or connect to an abstract socket, so both ends check.
-inline bool is_peer_same_user(int socket) {
+/// Returns the ids of the other end, as the caller's user namespace maps them.
+inline std::optional<FileOwner> get_peer_ids(int socket) {
   ucred peer = {};
   socklen_t size = sizeof(peer);
-  return ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         peer.uid == ::geteuid();
+  if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
+  return FileOwner{peer.uid, peer.gid};
+}
+
+/// Any user can bind or connect to an abstract socket, so both ends check.
+inline bool is_peer_same_user(int socket) {
+  const std::optional<FileOwner> peer = get_peer_ids(socket);
+  return peer && peer->user == ::geteuid();
 }
 
 struct Hello {
