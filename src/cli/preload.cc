@@ -6,6 +6,7 @@
 
 #include "cli/exit_codes.h"
 #include "daemon/system.h"
+#include "preload/asan_option.h"
 
 namespace mayfly {
 
@@ -26,6 +27,10 @@ Status enable_preload() {
   const char* const value = std::getenv("LD_PRELOAD");
   std::string libraries = value != nullptr ? value : "";
   if (libraries.find(library) != std::string::npos) return {};
+  // The library has this option as a default too, which a program's own defaults would replace.
+  std::string asan_options = preload::kAsanLinkOrderOption;
+  if (const char* const options = std::getenv("ASAN_OPTIONS")) (asan_options += ':') += options;
+  ::setenv("ASAN_OPTIONS", asan_options.c_str(), 1);
   libraries += (libraries.empty() ? "" : ":") + library;
   ::setenv("LD_PRELOAD", libraries.c_str(), 1);
   return {};

@@ -10,11 +10,12 @@ target_include_directories(mayfly_client INTERFACE ${PROJECT_SOURCE_DIR}/src ${x
 target_compile_options(mayfly_client INTERFACE -fno-exceptions -fvisibility=hidden
                        -U_FORTIFY_SOURCE -U_GLIBCXX_ASSERTIONS)
 target_link_libraries(mayfly_client INTERFACE Threads::Threads)
-target_link_options(mayfly_client INTERFACE -nostdlib++ LINKER:--as-needed,-z,now,-z,nodelete
-                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_link_options(mayfly_client INTERFACE -nostdlib++ LINKER:--as-needed,-z,now,-z,nodelete)
 
 add_library(mayfly_c_api SHARED mayfly.cc)
 target_link_libraries(mayfly_c_api PRIVATE mayfly_client)
+target_link_options(mayfly_c_api PRIVATE
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(mayfly_c_api INTERFACE $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>)
 set_target_properties(mayfly_c_api PROPERTIES OUTPUT_NAME mayfly SOVERSION ${PROJECT_VERSION_MAJOR}
                       PUBLIC_HEADER ${CMAKE_CURRENT_SOURCE_DIR}/mayfly.h

@@ -33,6 +33,7 @@ class LazyConnection {
 
 pthread_once_t mount_list_once = PTHREAD_ONCE_INIT;
 std::atomic<bool> has_mount_list = false;
+std::atomic<bool> are_mounts_forgotten = false;
 constinit MountList mount_list;
 constinit std::array<LazyConnection, MountList::kMaxMountCount> connections;
 
@@ -77,16 +78,18 @@ void reset_after_fork() {
 }  // namespace
 
 struct stat ConnectedMount::make_status(const Attributes& attributes) const {
-  struct stat status = make_stat(attributes, connection->get_owner());
+  struct stat status = make_stat(attributes, connection->get_visible_owner());
   status.st_dev = device;
   return status;
 }
 
 bool may_be_in_mount(const char* path) {
-  if (path == nullptr || *path == '\0') return false;
+  if (path == nullptr || *path == '\0' || are_mounts_forgotten) return false;
   if (!has_mount_list) return true;
   return *path == '/' ? find_mount_of_path(path) != nullptr : !mount_list.get_entries().empty();
 }
+
+void forget_mounts() { are_mounts_forgotten = true; }
 
 bool is_store_directory(int descriptor) {
   const std::optional<InodeIdentity> identity = identify_descriptor(descriptor);

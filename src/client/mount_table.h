@@ -25,6 +25,9 @@ struct Location {
 /// system call.
 bool may_be_in_mount(const char* path);
 
+/// Leaves every later path to the kernel, also in the children of `fork`. Needs no `CallScope`.
+void forget_mounts();
+
 /// Returns whether `descriptor` is a directory of a Mayfly mount.
 bool is_store_directory(int descriptor);
 

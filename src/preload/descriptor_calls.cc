@@ -1,6 +1,7 @@
 // The replacements of the calls that close, duplicate or control descriptors. To the application,
 // the library's private descriptors look closed.
 
+#include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
@@ -88,16 +89,23 @@ MAYFLY_INTERPOSE(int, close, int descriptor) {
 }
 
 MAYFLY_INTERPOSE(int, close_range, unsigned first, unsigned last, int flags) {
+  const auto forward = [flags](unsigned begin, unsigned end) {
+    return next_close_range.is_defined() ? next_close_range(begin, end, flags)
+                                         : call_kernel(SYS_close_range, begin, end, flags);
+  };
   if (first <= last && (flags & ~CLOSE_RANGE_UNSHARE) == 0) {
-    if (flags != 0 && next_close_range(UINT_MAX, UINT_MAX, flags) != 0) return -1;
+    if (flags != 0 && forward(UINT_MAX, UINT_MAX) != 0) return -1;
     first = close_known_descriptors(first, last);
     if (first > last) return 0;
   }
-  return next_close_range(first, last, flags);
+  return forward(first, last);
 }
 
 MAYFLY_INTERPOSE(void, closefrom, int first) {
-  next_closefrom(static_cast<int>(close_known_descriptors(std::max(first, 0), INT_MAX)));
+  first = static_cast<int>(close_known_descriptors(std::max(first, 0), INT_MAX));
+  if (next_closefrom.is_defined()) return next_closefrom(first);
+  if (call_kernel(SYS_close_range, first, UINT_MAX, 0) == 0) return;
+  for (const int limit = ::getdtablesize(); first < limit; ++first) next_close(first);
 }
 
 MAYFLY_INTERPOSE(int, dup, int source) {
@@ -170,6 +178,10 @@ MAYFLY_INTERPOSE(long, syscall, long number, ...) {
       return wrap_dup3(get_integer(0), get_integer(1), get_integer(2));
     case SYS_umask:
       return ::umask(get_integer(0));
+    case SYS_unshare:
+      return ::unshare(get_integer(0));
+    case SYS_setns:
+      return ::setns(get_integer(0), get_integer(1));
     case SYS_io_setup:
     case SYS_io_uring_setup:
       disable_placeholders();

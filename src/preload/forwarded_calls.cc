@@ -22,8 +22,9 @@ namespace {
 /// For calls that rely on the kernel's cached size, which `stat` no longer refreshes.
 void materialize_with_size(int descriptor) {
   run_in_scope(is_tracked(descriptor), [descriptor] {
+    const DescriptionRef description = find_description(descriptor);
     struct stat status = {};
-    ::fstat(descriptor, &status);
+    if (description && !description->is_placeholder) ::fstat(descriptor, &status);
   });
   materialize_descriptor(descriptor);
 }
@@ -95,6 +96,7 @@ MAYFLY_ALIAS(fallocate64, fallocate);
 
 MAYFLY_INTERPOSE(int, posix_fallocate, int descriptor, off_t offset, off_t length) {
   materialize_descriptor(descriptor);
+  if (const int error = std::exchange(materialization_error, 0)) return error;
   return next_posix_fallocate(descriptor, offset, length);
 }
 MAYFLY_ALIAS(posix_fallocate64, posix_fallocate);
@@ -206,9 +208,32 @@ MAYFLY_INTERPOSE(ssize_t, readlinkat, int directory, const char* path, char* buf
   return next_readlinkat(directory, path, buffer, size);
 }
 
-MAYFLY_INTERPOSE(char*, realpath, const char* path, char* buffer) {
+MAYFLY_INTERPOSE(ssize_t, __readlink_chk, const char* path, char* buffer, size_t size,
+                 size_t capacity) {
+  materialize_for_path(path);
+  return next___readlink_chk(path, buffer, size, capacity);
+}
+
+MAYFLY_INTERPOSE(ssize_t, __readlinkat_chk, int directory, const char* path, char* buffer,
+                 size_t size, size_t capacity) {
+  materialize_for_path(path);
+  return next___readlinkat_chk(directory, path, buffer, size, capacity);
+}
+
+/// The older version differs only in that it refuses a null `buffer`.
+MAYFLY_INTERPOSE_ALL_VERSIONS(char*, realpath, "GLIBC_2.3", const char* path, char* buffer) {
   materialize_for_path(path);
   return next_realpath(path, buffer);
+}
+
+MAYFLY_INTERPOSE(char*, __realpath_chk, const char* path, char* buffer, size_t capacity) {
+  materialize_for_path(path);
+  return next___realpath_chk(path, buffer, capacity);
+}
+
+MAYFLY_INTERPOSE(char*, canonicalize_file_name, const char* path) {
+  materialize_for_path(path);
+  return next_canonicalize_file_name(path);
 }
 
 MAYFLY_INTERPOSE(int, chmod, const char* path, mode_t mode) {
@@ -302,7 +327,9 @@ MAYFLY_INTERPOSE(int, aio_fsync, int operation, aiocb* request) {
 }
 MAYFLY_ALIAS(aio_fsync64, aio_fsync);
 
-MAYFLY_INTERPOSE(int, lio_listio, int mode, aiocb* const* requests, int count, sigevent* event) {
+/// The older version omits the notifications of the single requests.
+MAYFLY_INTERPOSE_ALL_VERSIONS(int, lio_listio, "GLIBC_2.4", int mode, aiocb* const* requests,
+                              int count, sigevent* event) {
   materialize_all_descriptors();
   return next_lio_listio(mode, requests, count, event);
 }
@@ -336,6 +363,12 @@ MAYFLY_INTERPOSE(int, ppoll, pollfd* requests, nfds_t count, const timespec* tim
                  const sigset_t* mask) {
   materialize_polled_descriptors(requests, count);
   return next_ppoll(requests, count, timeout, mask);
+}
+
+MAYFLY_INTERPOSE(int, __ppoll_chk, pollfd* requests, nfds_t count, const timespec* timeout,
+                 const sigset_t* mask, size_t capacity) {
+  materialize_polled_descriptors(requests, std::min(count, capacity / sizeof(pollfd)));
+  return next___ppoll_chk(requests, count, timeout, mask, capacity);
 }
 
 MAYFLY_INTERPOSE(int, select, int limit, fd_set* readable, fd_set* writable, fd_set* exceptional,

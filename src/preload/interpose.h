@@ -4,33 +4,14 @@
 
 #include <dlfcn.h>
 
-#include <atomic>
-
 #include "client/call_scope.h"
 #include "client/path_operations.h"
+#include "preload/next_function.h"
 
 namespace mayfly::preload {
 
 // The *64 functions are aliases, and the __xstat family has one layout.
 static_assert(sizeof(long) == sizeof(int64_t), "the preload library needs a 64-bit platform");
-
-/// The definition of a function that the preload library hides.
-template <typename Function>
-class NextFunction {
- public:
-  explicit constexpr NextFunction(const char* name) : name_(name) {}
-
-  Function* resolve_address() {
-    if (address_ == nullptr) address_ = reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name_));
-    return address_;
-  }
-
-  auto operator()(auto... arguments) { return resolve_address()(arguments...); }
-
- private:
-  const char* name_;
-  std::atomic<Function*> address_ = nullptr;
-};
 
 /// Calls `function` inside a `CallScope`, if `is_needed` and a scope is available.
 void run_in_scope(bool is_needed, auto function) {
@@ -55,18 +36,51 @@ Value run_or_forward(bool is_needed, auto operation, Forward forward) {
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the arguments are types and parameter lists.
 
-/// Starts the definition of `wrap_<name>`, which is exported as `name`, and defines `next_<name>`.
-/// The C++ name keeps it free of the attributes in libc's headers, such as nonnull. `next_<name>`
-/// is resolved at load time, because `dlsym` is not safe in a signal handler or after `vfork`.
-#define MAYFLY_INTERPOSE(Value, name, ...)                                                 \
-  static constinit NextFunction<Value(__VA_ARGS__)> next_##name{#name};                    \
-  [[gnu::constructor]] static void resolve_##name() { next_##name.resolve_address(); }     \
+/// Starts the definition of `wrap_<name>`, which is exported as `name`. The C++ name keeps it free
+/// of the attributes in libc's headers, such as nonnull.
+#define MAYFLY_EXPORT(Value, name, ...)                                                    \
   extern "C" [[gnu::visibility("default")]] Value wrap_##name(__VA_ARGS__) __asm__(#name); \
   Value wrap_##name(__VA_ARGS__)
 
+/// Adds `symbol` to the list of replaced functions, which `dlsym` consults.
+#define MAYFLY_LIST_NAME(name, symbol) \
+  [[gnu::used, gnu::section("mayfly_names")]] static const char* const name_of_##name = #symbol
+
+/// Defines `next_<name>`. It is resolved at load time, because `dlsym` is not safe in a signal
+/// handler or after `vfork`.
+#define MAYFLY_DEFINE_NEXT(Function, name, symbol, version)                            \
+  static constinit NextFunction<Function> next_##name{#symbol, version};               \
+  [[gnu::constructor]] static void resolve_##name() { next_##name.resolve_address(); } \
+  MAYFLY_LIST_NAME(name, symbol)
+
+/// Starts the definition of `wrap_<name>`, which replaces every version of `name`. `next_<name>` is
+/// its `version`.
+#define MAYFLY_INTERPOSE_ALL_VERSIONS(Value, name, version, ...) \
+  MAYFLY_DEFINE_NEXT(Value(__VA_ARGS__), name, name, version);   \
+  MAYFLY_EXPORT(Value, name, __VA_ARGS__)
+
+/// As above, for a function whose versions are the same.
+#define MAYFLY_INTERPOSE(Value, name, ...) \
+  MAYFLY_INTERPOSE_ALL_VERSIONS(Value, name, nullptr, __VA_ARGS__)
+
+/// Starts the definition of `wrap_<name>`, which replaces only `version` of `symbol`, and defines
+/// `next_<name>`. `separator` is "@@" for the default version and "@" for others. exports.map must
+/// have the version.
+#define MAYFLY_INTERPOSE_VERSION(Value, name, symbol, separator, version, ...) \
+  MAYFLY_DEFINE_NEXT(Value(__VA_ARGS__), name, symbol, version);               \
+  __asm__(".symver wrap_" #name ", " #symbol separator version);               \
+  extern "C" [[gnu::visibility("default")]] Value wrap_##name(__VA_ARGS__)
+
 /// Also exports the replacement of `target` as `name`.
 #define MAYFLY_ALIAS(name, target)         \
+  MAYFLY_LIST_NAME(name, name);            \
   extern "C" [[gnu::visibility("default"), \
                gnu::alias(#target)]] decltype(wrap_##target) wrap_##name __asm__(#name)
 
 // NOLINTEND(bugprone-macro-parentheses)
+
+#if __has_cpp_attribute(clang::musttail)
+#define MAYFLY_TAIL_CALL [[clang::musttail]]
+#else
+#define MAYFLY_TAIL_CALL
+#endif

@@ -1,5 +1,6 @@
 // The replacements of the calls that take a path.
 
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <cstdarg>
@@ -150,28 +151,36 @@ MAYFLY_INTERPOSE(int, __openat_2, int directory, const char* path, int flags) {
 }
 MAYFLY_ALIAS(__openat64_2, __openat_2);
 
+// glibc has these four since 2.33.
+
+MAYFLY_INTERPOSE(int, fstatat, int directory, const char* path, struct stat* status, int flags) {
+  return get_status(directory, path, status, flags, [&] {
+    return next_fstatat.is_defined() ? next_fstatat(directory, path, status, flags)
+                                     : call_kernel(SYS_newfstatat, directory, path, status, flags);
+  });
+}
+MAYFLY_ALIAS(fstatat64, fstatat);
+
 MAYFLY_INTERPOSE(int, stat, const char* path, struct stat* status) {
+  if (!next_stat.is_defined()) return wrap_fstatat(AT_FDCWD, path, status, 0);
   return get_status(AT_FDCWD, path, status, 0, [&] { return next_stat(path, status); });
 }
 MAYFLY_ALIAS(stat64, stat);
 
 MAYFLY_INTERPOSE(int, lstat, const char* path, struct stat* status) {
+  if (!next_lstat.is_defined()) return wrap_fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
   return get_status(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW,
                     [&] { return next_lstat(path, status); });
 }
 MAYFLY_ALIAS(lstat64, lstat);
 
 MAYFLY_INTERPOSE(int, fstat, int descriptor, struct stat* status) {
-  return get_status(descriptor, "", status, AT_EMPTY_PATH,
-                    [&] { return next_fstat(descriptor, status); });
+  return get_status(descriptor, "", status, AT_EMPTY_PATH, [&] {
+    return next_fstat.is_defined() ? next_fstat(descriptor, status)
+                                   : call_kernel(SYS_fstat, descriptor, status);
+  });
 }
 MAYFLY_ALIAS(fstat64, fstat);
-
-MAYFLY_INTERPOSE(int, fstatat, int directory, const char* path, struct stat* status, int flags) {
-  return get_status(directory, path, status, flags,
-                    [&] { return next_fstatat(directory, path, status, flags); });
-}
-MAYFLY_ALIAS(fstatat64, fstatat);
 
 MAYFLY_INTERPOSE(int, statx, int directory, const char* path, int flags, unsigned mask,
                  struct statx* status) {

@@ -71,6 +71,9 @@ void make_real(Description& description, client::ConnectedMount mount, FileId fi
 }
 
 void report_failure(const Description& description, int error) {
+  // Once the mount is detached, the error of a path below it is arbitrary.
+  if (!description.file.get_mount().connection->is_usable()) error = ENOTCONN;
+  materialization_error = error;
   std::array<char, 2 * sizeof(description.path)> text;
   const int length = std::snprintf(text.data(), text.size(),
                                    "mayfly: cannot reopen '%s' on the mount (errno %d)\n",
@@ -116,12 +119,13 @@ void finish_fork_in_child() {
 bool needs_real_descriptors() {
   const char* const value = std::getenv("MAYFLY_REAL_DESCRIPTORS");
   // liburing makes its system calls directly.
-  return (value != nullptr && std::string_view(value) == "1") ||
-         ::dlsym(RTLD_DEFAULT, "io_uring_queue_init") != nullptr;
+  const bool has_liburing = get_libc_dlsym()(RTLD_DEFAULT, "io_uring_queue_init") != nullptr;
+  ::dlerror();  // The program must not see the message.
+  return has_liburing || (value != nullptr && std::string_view(value) == "1");
 }
 
 [[gnu::constructor]] void initialize_placeholders() {
-  are_placeholders_disabled = needs_real_descriptors();
+  if (needs_real_descriptors()) are_placeholders_disabled = true;
   ::pthread_atfork(prepare_fork, finish_fork_in_parent, finish_fork_in_child);
 }
 
@@ -223,10 +227,9 @@ void prepare_record_lock(int descriptor) {
 }
 
 void disable_placeholders() {
-  run_in_scope(true, [] {
-    const std::lock_guard lock(state.mutex);
-    are_placeholders_disabled = true;
-  });
+  // Also before the library is initialized. The lock waits for `install_placeholder`.
+  are_placeholders_disabled = true;
+  run_in_scope(true, [] { const std::lock_guard lock(state.mutex); });
   materialize_all_descriptors();
 }
 

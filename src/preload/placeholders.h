@@ -24,8 +24,8 @@ void track_real_descriptor(int descriptor, int directory, const char* path, int 
 /// As `dup2`, but `target` keeps its close-on-exec flag.
 void replace_descriptor(int source, int target);
 
-/// The caller has locked `description` exclusively. A failure is reported on standard error, since
-/// the call that follows can only fail with EBADF.
+/// The caller has locked `description` exclusively. A failure sets `materialization_error`. It is
+/// also reported on standard error, since calls such as `fork` and `poll` succeed despite it.
 void materialize_description(Description& description);
 
 // These enter a scope if they have work to do, and do nothing where none is available.

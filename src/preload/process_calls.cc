@@ -3,6 +3,7 @@
 
 #include <alloca.h>
 #include <spawn.h>
+#include <sys/syscall.h>
 
 #include <cstdarg>
 #include <cstdio>
@@ -61,19 +62,29 @@ MAYFLY_INTERPOSE(int, clone, int (*function)(void*), void* stack, int flags, voi
   return next_clone(function, stack, flags, argument, parent_thread, thread_storage, child_thread);
 }
 
-MAYFLY_INTERPOSE(int, posix_spawn, pid_t* process, const char* path,
-                 const posix_spawn_file_actions_t* actions, const posix_spawnattr_t* attributes,
-                 Strings arguments, Strings environment) {
-  materialize_all_descriptors();
-  return next_posix_spawn(process, path, actions, attributes, arguments, environment);
-}
+#define MAYFLY_INTERPOSE_SPAWN(name, symbol, separator, version)                                \
+  MAYFLY_INTERPOSE_VERSION(int, name, symbol, separator, version, int* child, const char* path, \
+                           const posix_spawn_file_actions_t* actions,                           \
+                           const posix_spawnattr_t* attributes, Strings arguments,              \
+                           Strings environment) {                                               \
+    materialize_all_descriptors();                                                              \
+    return next_##name.is_defined()                                                             \
+               ? next_##name(child, path, actions, attributes, arguments, environment)          \
+               : ENOSYS;                                                                        \
+  }
 
-MAYFLY_INTERPOSE(int, posix_spawnp, pid_t* process, const char* name,
-                 const posix_spawn_file_actions_t* actions, const posix_spawnattr_t* attributes,
-                 Strings arguments, Strings environment) {
-  materialize_all_descriptors();
-  return next_posix_spawnp(process, name, actions, attributes, arguments, environment);
-}
+MAYFLY_INTERPOSE_SPAWN(pidfd_spawn, pidfd_spawn, "@@", "GLIBC_2.39")
+MAYFLY_INTERPOSE_SPAWN(pidfd_spawnp, pidfd_spawnp, "@@", "GLIBC_2.39")
+#ifdef __x86_64__
+MAYFLY_INTERPOSE_SPAWN(posix_spawn, posix_spawn, "@@", "GLIBC_2.15")
+MAYFLY_INTERPOSE_SPAWN(posix_spawnp, posix_spawnp, "@@", "GLIBC_2.15")
+// These versions pass a script without a "#!" line to the shell.
+MAYFLY_INTERPOSE_SPAWN(old_posix_spawn, posix_spawn, "@", "GLIBC_2.2.5")
+MAYFLY_INTERPOSE_SPAWN(old_posix_spawnp, posix_spawnp, "@", "GLIBC_2.2.5")
+#else
+MAYFLY_INTERPOSE_SPAWN(posix_spawn, posix_spawn, "@@", "GLIBC_2.17")
+MAYFLY_INTERPOSE_SPAWN(posix_spawnp, posix_spawnp, "@@", "GLIBC_2.17")
+#endif
 
 MAYFLY_INTERPOSE(int, system, const char* command) {
   materialize_all_descriptors();
@@ -103,7 +114,9 @@ MAYFLY_INTERPOSE(int, fexecve, int descriptor, Strings arguments, Strings enviro
 MAYFLY_INTERPOSE(int, execveat, int directory, const char* path, Strings arguments,
                  Strings environment, int flags) {
   materialize_all_descriptors();
-  return next_execveat(directory, path, arguments, environment, flags);
+  return next_execveat.is_defined()
+             ? next_execveat(directory, path, arguments, environment, flags)
+             : call_kernel(SYS_execveat, directory, path, arguments, environment, flags);
 }
 
 MAYFLY_INTERPOSE(int, execv, const char* path, Strings arguments) {

@@ -73,10 +73,11 @@ def test_c_api(start_store):
     run_test_program(start_store(3, "--memory", "1G"), (), "c_api_test")
 
 
-def test_library_needs_only_libc_and_exports_no_cpp_symbols():
+def test_library_needs_only_glibc_and_exports_no_cpp_symbols():
     headers = subprocess.check_output(["objdump", "-p", PRELOAD_LIBRARY], text=True)
     needed = {line.split()[1] for line in headers.splitlines() if "NEEDED" in line}
-    assert {name for name in needed if not name.startswith("ld-")} == {"libc.so.6"}
+    glibc_libraries = {"libc.so.6", "libdl.so.2", "libpthread.so.0", "librt.so.1"}
+    assert {name for name in needed if not name.startswith("ld-")} == glibc_libraries
     assert " _Z" not in subprocess.check_output(["nm", "-D", PRELOAD_LIBRARY], text=True)
 
 

@@ -1,0 +1,29 @@
+# glibc moved libdl, libpthread and librt into libc by 2.34, under new symbol versions. The library
+# links against stubs of the three, which are not installed. It then needs those libraries and their
+# functions in any version, and loads with every glibc from 2.28 on.
+function(mayfly_add_glibc_stub name soversion)
+  set(source ${CMAKE_CURRENT_BINARY_DIR}/${name}_stub.cc)
+  list(TRANSFORM ARGN REPLACE ".+" "extern \"C\" void \\0() {}\n" OUTPUT_VARIABLE definitions)
+  string(JOIN "" definitions ${definitions})
+  file(CONFIGURE OUTPUT ${source} CONTENT "${definitions}")
+  # A module has no soname or search path of CMake's, so nothing loads it at run time.
+  add_library(${name}_stub MODULE ${source})
+  target_compile_options(${name}_stub PRIVATE -fno-sanitize=all)
+  target_link_options(${name}_stub PRIVATE -fno-sanitize=all -nostdlib
+                      LINKER:-soname,lib${name}.so.${soversion})
+endfunction()
+
+# Links `target` against the stubs that the remaining arguments name.
+function(mayfly_link_glibc_stubs target)
+  foreach(name IN LISTS ARGN)
+    add_dependencies(${target} ${name}_stub)
+    target_link_options(${target} PRIVATE
+                        "LINKER:--push-state,--no-as-needed,$<TARGET_FILE:${name}_stub>,--pop-state")
+  endforeach()
+endfunction()
+
+mayfly_add_glibc_stub(dl 2 dlerror dlvsym)
+mayfly_add_glibc_stub(pthread 0 pthread_once pthread_rwlock_rdlock pthread_rwlock_unlock
+                      pthread_rwlock_wrlock pthread_sigmask pthread_testcancel)
+# `dlsym(RTLD_NEXT)` would not find the AIO functions in a librt that only a plugin has loaded.
+mayfly_add_glibc_stub(rt 1)
