@@ -91,7 +91,7 @@ ssize_t delay_transfer(int descriptor, ssize_t byte_count) {
     return next(__VA_ARGS__);                                                                \
   }()
 
-// In both, the first parameter is named `file`.
+// In both, the parameter `file` decides whether the call is delayed.
 #define DELAY_OPERATION(type, name, parameters, ...) \
   extern "C" type name parameters {                  \
     delay_operation(file);                           \
@@ -101,6 +101,9 @@ ssize_t delay_transfer(int descriptor, ssize_t byte_count) {
   extern "C" ssize_t name parameters { return delay_transfer(file, CALL_NEXT(name, __VA_ARGS__)); }
 
 DELAY_OPERATION(int, lstat, (const char* file, struct stat* status), file, status)
+DELAY_OPERATION(int, statx,
+                (int directory, const char* file, int flags, unsigned mask, struct statx* status),
+                directory, file, flags, mask, status)
 DELAY_OPERATION(int, rename, (const char* file, const char* new_path), file, new_path)
 DELAY_OPERATION(int, unlink, (const char* file), file)
 DELAY_OPERATION(int, mkdir, (const char* file, mode_t mode), file, mode)

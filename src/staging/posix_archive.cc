@@ -11,12 +11,15 @@
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
+#include "staging/path_revalidator.h"
 #include "staging/temporary_name.h"
 
 namespace mayfly {
 namespace {
 
 constexpr uint64_t kStatBlockSize = 512;
+/// For how long a call that succeeds may have used a name that another node has since changed.
+constexpr Duration kMaxNameAge = 500ms;
 
 Status check_call(int64_t result, std::string_view operation) {
   if (result >= 0) return {};
@@ -24,9 +27,10 @@ Status check_call(int64_t result, std::string_view operation) {
   return make_system_error(code, fmt::format("{} in the archive", operation));
 }
 
-int64_t to_nanoseconds(const timespec& time) {
+int64_t to_nanoseconds(const statx_timestamp& time) {
   constexpr int64_t kMaxSeconds = INT64_MAX / std::nano::den - 1;
-  return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * std::nano::den + time.tv_nsec;
+  return std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * std::nano::den +
+         time.tv_nsec;
 }
 
 /// Returns the argument of `utimensat` that sets only the mtime.
@@ -42,13 +46,43 @@ EntryType get_entry_type(mode_t mode) {
   return S_ISLNK(mode) ? EntryType::kSymlink : EntryType::kOther;
 }
 
-ArchiveAttributes convert_attributes(const struct stat& status) {
-  return {.type = get_entry_type(status.st_mode),
-          .preserved = {status.st_mode & ALLPERMS, to_nanoseconds(status.st_mtim)},
-          .size = static_cast<uint64_t>(status.st_size),
-          .ctime_ns = to_nanoseconds(status.st_ctim),
-          .allocated_bytes = static_cast<uint64_t>(status.st_blocks) * kStatBlockSize,
-          .inode = status.st_ino};
+/// Returns the server's attributes of `name` in `descriptor`, or of `descriptor` if `name` is
+/// empty.
+Result<ArchiveAttributes> fetch_attributes(int descriptor, const char* name) {
+  const int flags =
+      AT_STATX_FORCE_SYNC | AT_SYMLINK_NOFOLLOW | (descriptor >= 0 ? AT_EMPTY_PATH : 0);
+  struct statx status{};
+  RETURN_IF_ERROR(check_call(::statx(descriptor, name, flags, STATX_BASIC_STATS, &status), "stat"));
+  return ArchiveAttributes{
+      .type = get_entry_type(status.stx_mode),
+      .preserved = {status.stx_mode & uint32_t{ALLPERMS}, to_nanoseconds(status.stx_mtime)},
+      .size = status.stx_size,
+      .ctime_ns = to_nanoseconds(status.stx_ctime),
+      .allocated_bytes = status.stx_blocks * kStatBlockSize,
+      .inode = status.stx_ino};
+}
+
+/// Returns whether an operation on a path may fail with `code` only because of a cache.
+bool is_lookup_error(int code) {
+  return code == ENOENT || code == ESTALE || code == ENOTDIR || code == EACCES;
+}
+
+Result<FileDescriptor> open_path(const std::string& path, int flags, uint32_t mode = 0) {
+  FileDescriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, mode)));
+  RETURN_IF_ERROR(check_call(file.get(), "open"));
+  return file;
+}
+
+/// Waits for a lease to be released or a migrated file to be recalled, but never for the writer of
+/// a FIFO, which `path` may have become since it was listed.
+Result<FileDescriptor> open_for_reading(const std::string& path) {
+  Result<FileDescriptor> file = open_path(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  if (file) RETURN_IF_ERROR(check_call(::fcntl(file->get(), F_SETFL, 0), "fcntl"));
+  if (file.get_code() != EAGAIN) return file;
+  ASSIGN_OR_RETURN(const FileDescriptor inode, open_path(path, O_PATH | O_NOFOLLOW));
+  ASSIGN_OR_RETURN(const ArchiveAttributes attributes, fetch_attributes(inode.get(), ""));
+  if (attributes.type != EntryType::kRegular) return file;
+  return open_path(fmt::format("/proc/self/fd/{}", inode.get()), O_RDONLY);
 }
 
 Status change_mode(int descriptor, uint32_t mode) {
@@ -86,11 +120,7 @@ class PosixFile final : public ArchiveFile {
  public:
   explicit PosixFile(FileDescriptor file) : file_(std::move(file)) {}
 
-  Result<ArchiveAttributes> get_attributes() override {
-    struct stat status{};
-    RETURN_IF_ERROR(check_call(::fstat(file_.get(), &status), "stat"));
-    return convert_attributes(status);
-  }
+  Result<ArchiveAttributes> get_attributes() override { return fetch_attributes(file_.get(), ""); }
 
   Status set_mode(uint32_t mode) override { return change_mode(file_.get(), mode); }
   Status set_mtime(int64_t mtime_ns) override { return change_mtime(file_.get(), mtime_ns); }
@@ -194,75 +224,91 @@ class PosixListing final : public ArchiveListing {
 class PosixArchive final : public Archive {
  public:
   Result<ArchiveAttributes> get_attributes(const std::string& path) override {
-    struct stat status{};
-    RETURN_IF_ERROR(check_call(::lstat(path.c_str(), &status), "stat"));
-    return convert_attributes(status);
+    return use_paths([&] { return fetch_attributes(AT_FDCWD, path.c_str()); }, path);
   }
 
   Status set_mtime(const std::string& path, int64_t mtime_ns) override {
-    return check_call(
-        ::utimensat(AT_FDCWD, path.c_str(), make_file_times(mtime_ns).data(), AT_SYMLINK_NOFOLLOW),
-        "utimens");
+    const auto times = make_file_times(mtime_ns);
+    return call_on_paths(
+        "utimens",
+        [&] { return ::utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW); },
+        path);
   }
 
   Result<std::unique_ptr<ArchiveFile>> open_file(const std::string& path, OpenMode mode) override {
-    // O_NONBLOCK: the path may have become a FIFO since it was listed.
-    const int flags = mode == OpenMode::kRead ? O_RDONLY | O_NONBLOCK : O_RDWR;
-    FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW));
-    RETURN_IF_ERROR(check_call(file.get(), "open"));
+    // Another node has just created the file, possibly under the name of an earlier one.
+    if (mode == OpenMode::kUpdate) revalidator_.revalidate_path(path, Clock::now());
+    const auto open = [&] {
+      return mode == OpenMode::kRead ? open_for_reading(path)
+                                     : open_path(path, O_RDWR | O_NOFOLLOW);
+    };
+    ASSIGN_OR_RETURN(FileDescriptor file, use_paths(open, path));
     return std::make_unique<PosixFile>(std::move(file));
   }
 
   Result<std::unique_ptr<ArchiveFile>> create_file(const std::string& path,
                                                    uint32_t mode) override {
     const ClearedUmask cleared_umask;
-    FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, mode));
-    RETURN_IF_ERROR(check_call(file.get(), "open"));
+    ASSIGN_OR_RETURN(
+        FileDescriptor file,
+        use_paths([&] { return open_path(path, O_RDWR | O_CREAT | O_EXCL, mode); }, path));
     return std::make_unique<PosixFile>(std::move(file));
   }
 
   Status set_mode(const std::string& path, uint32_t mode) override {
-    return check_call(::chmod(path.c_str(), mode), "chmod");
+    return call_on_paths("chmod", [&] { return ::chmod(path.c_str(), mode); }, path);
   }
 
   Result<std::string> read_symlink(const std::string& path) override {
     std::array<char, PATH_MAX> target{};
-    const ssize_t length = ::readlink(path.c_str(), target.data(), target.size());
-    RETURN_IF_ERROR(check_call(length, "readlink"));
+    ssize_t length = 0;
+    const auto read_target = [&] {
+      return length = ::readlink(path.c_str(), target.data(), target.size());
+    };
+    RETURN_IF_ERROR(call_on_paths("readlink", read_target, path));
     return std::string(target.data(), length);
   }
 
   Status make_symlink(const std::string& path, const std::string& target) override {
-    return check_call(::symlink(target.c_str(), path.c_str()), "symlink");
+    return call_on_paths("symlink", [&] { return ::symlink(target.c_str(), path.c_str()); }, path);
   }
 
   Status rename_file(const std::string& path, const std::string& new_path) override {
-    return check_call(::rename(path.c_str(), new_path.c_str()), "rename");
+    return call_on_paths(
+        "rename", [&] { return ::rename(path.c_str(), new_path.c_str()); }, path, new_path);
   }
 
   Status unlink_file(const std::string& path) override {
-    return check_call(::unlink(path.c_str()), "unlink");
+    return call_on_paths("unlink", [&] { return ::unlink(path.c_str()); }, path);
   }
 
   Status make_directory(const std::string& path, std::optional<uint32_t> mode) override {
     std::optional<ClearedUmask> cleared_umask;
     if (mode) cleared_umask.emplace();
-    return check_call(::mkdir(path.c_str(), mode.value_or(ACCESSPERMS)), "mkdir");
+    return call_on_paths(
+        "mkdir", [&] { return ::mkdir(path.c_str(), mode.value_or(ACCESSPERMS)); }, path);
   }
 
   Status remove_directory(const std::string& path) override {
-    return check_call(::rmdir(path.c_str()), "rmdir");
+    return call_on_paths("rmdir", [&] { return ::rmdir(path.c_str()); }, path);
   }
 
   Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) override {
-    DIR* directory = ::opendir(path.c_str());
-    RETURN_IF_ERROR(check_call(directory == nullptr ? -1 : 0, "opendir"));
-    return std::make_unique<PosixListing>(directory);
+    DIR* directory = nullptr;
+    const auto open = [&] {
+      directory = ::opendir(path.c_str());
+      return directory == nullptr ? -1 : 0;
+    };
+    RETURN_IF_ERROR(call_on_paths("opendir", open, path));
+    auto listing = std::make_unique<PosixListing>(directory);
+    // With the mount option `nocto`, opening does not discard outdated entries.
+    RETURN_IF_ERROR(fetch_attributes(::dirfd(directory), ""));
+    return listing;
   }
 
   Status sync_directory(const std::string& path, DirectoryUpdate update) override {
-    const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    RETURN_IF_ERROR(check_call(directory.get(), "open"));
+    ASSIGN_OR_RETURN(const FileDescriptor directory,
+                     use_paths([&] { return open_path(path, O_RDONLY | O_DIRECTORY); }, path));
     if (update.mode) {
       RETURN_IF_ERROR(ignore_missing_ownership(change_mode(directory.get(), *update.mode)));
     }
@@ -271,6 +317,28 @@ class PosixArchive final : public Archive {
     }
     return check_call(::fsync(directory.get()), "fsync of the directory");
   }
+
+ private:
+  using Clock = PathRevalidator::Clock;
+
+  /// Returns the `Result` of `operation()`, which resolves `paths`. A failed lookup is repeated
+  /// without this node's cache, so it is never that cache's answer.
+  template <typename Operation>
+  std::invoke_result_t<Operation> use_paths(Operation operation, const auto&... paths) {
+    const Clock::time_point start_time = Clock::now();
+    (revalidator_.revalidate_path(paths, start_time - kMaxNameAge), ...);
+    auto result = operation();
+    if (!is_lookup_error(result.get_code())) return result;
+    (revalidator_.revalidate_path(paths, start_time), ...);
+    return operation();
+  }
+
+  /// As `use_paths`, for a system call that sets errno.
+  Status call_on_paths(std::string_view name, auto call, const auto&... paths) {
+    return use_paths([&] { return check_call(call(), name); }, paths...);
+  }
+
+  PathRevalidator revalidator_;
 };
 
 }  // namespace

@@ -1,9 +1,14 @@
 #include "staging/posix_archive.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+
+#include <csignal>
+#include <thread>
 
 #include <gmock/gmock.h>
 
+#include "base/file_descriptor.h"
 #include "base/units.h"
 #include "staging/range_reader.h"
 #include "staging/report_files.h"
@@ -47,6 +52,24 @@ TEST_F(PosixArchiveTest, ListsTypesAndNeitherFollowsSymlinkNorBlocksOnFifo) {
   EXPECT_EQ(archive.open_file(get_path("symlink"), OpenMode::kRead).get_code(), ELOOP);
   EXPECT_EQ((*archive.open_file(get_path("fifo"), OpenMode::kRead))->get_attributes()->type,
             EntryType::kOther);
+}
+
+TEST_F(PosixArchiveTest, WaitsUntilLeaseIsReleased) {
+  const FileDescriptor holder(::open(get_path("leased").c_str(), O_RDWR | O_CREAT, 0600));
+  ASSERT_EQ(::write(holder.get(), "data", 4), 4);
+  // Unlike SIGIO, this signal is ignored by default.
+  ASSERT_EQ(::fcntl(holder.get(), F_SETSIG, SIGURG), 0);
+  ASSERT_EQ(::fcntl(holder.get(), F_SETLEASE, F_WRLCK), 0);
+  const std::jthread releaser([&](const std::stop_token& stop) {
+    while (::fcntl(holder.get(), F_GETLEASE) == F_WRLCK && !stop.stop_requested()) {
+      std::this_thread::sleep_for(50ms);
+    }
+    ::fcntl(holder.get(), F_SETLEASE, F_UNLCK);
+  });
+  const auto file = get_posix_archive().open_file(get_path("leased"), OpenMode::kRead);
+  ASSERT_TRUE(file);
+  std::array<std::byte, 8> bytes{};
+  EXPECT_EQ(*(*file)->read_bytes(0, bytes), 4);
 }
 
 TEST_F(PosixArchiveTest, KeepsMtimeBefore1970) {
