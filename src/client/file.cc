@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "client/clock.h"
+#include "client/file_size_limit.h"
 #include "fuse/client_interface.h"
 
 namespace mayfly::client {
@@ -75,6 +76,7 @@ int File::open(Location location, int flags, mode_t mode) {
         get_connection().send_request({operation, flags, mode}, {location.path});
     if (reply.error != 0) return -reply.error;
     id_ = reply.attributes.id;
+    directory_ = reply.directory;
     handle_ = reply.value;
     if (handle_ != 0 || try_pin(reply.attributes)) return 0;
   }
@@ -138,15 +140,21 @@ int File::copy_shared_lock(int descriptor) const {
 }
 
 int File::reopen_on_mount() const {
-  std::array<char, PATH_MAX> path = {};
-  const ReopenName name = make_reopen_name(id_);
-  if (mount_.directory.size() + 1 + name.size() >= path.size()) return -ENAMETOOLONG;
-  char* end = std::ranges::copy(mount_.directory, path.data()).out;
-  *end++ = '/';
-  std::ranges::copy(name, end);
-  const int descriptor = ::open(path.data(), flags_ | O_CLOEXEC);
+  const int result = mount_.open_by_id(id_, flags_ | O_CLOEXEC);
+  if (result >= 0) return result;
+  // Once the mount is detached, the error of a path below it is arbitrary.
+  if (!get_connection().is_usable()) return -ENOTCONN;
   // The inode is gone only if the node was evicted, which must not read as a missing file.
-  return descriptor >= 0 ? descriptor : errno == ENOENT || errno == ESTALE ? -EIO : -errno;
+  return result == -ENOENT || result == -ESTALE ? -EIO : result;
+}
+
+bool File::is_watched() const {
+  return (flags_ & O_ACCMODE) != O_RDONLY &&
+         get_connection().get_mirror().get_watches().is_watched(directory_, id_);
+}
+
+bool File::must_write_on_mount(std::optional<uint64_t> end_offset) const {
+  return is_watched() || may_exceed_file_size_limit(end_offset);
 }
 
 int File::get_status(struct stat& status) const {
@@ -199,6 +207,7 @@ int64_t File::append(std::span<const iovec> segments, int64_t& end_offset) {
 
 int File::truncate(int64_t size) {
   if (size < 0 || (flags_ & O_ACCMODE) == O_RDONLY) return -EINVAL;
+  if (must_write_on_mount(size)) return kUseMount;
   return -get_connection().send_request(make_request(Operation::kTruncate, 0, size)).error;
 }
 

@@ -51,6 +51,13 @@ class File {
   /// Returns the offset of SEEK_END. With O_RDWR it covers the unpublished writes of all nodes.
   int64_t get_end_offset() const;
 
+  /// Returns whether the file is writable, and writing or closing it must raise inotify events.
+  bool is_watched() const;
+
+  /// Returns whether a write that ends at `end_offset`, if that is known, needs the kernel: for
+  /// inotify events or RLIMIT_FSIZE. Ask before `write` and `append`.
+  bool must_write_on_mount(std::optional<uint64_t> end_offset) const;
+
   /// `read` may fail with `kUseMount`.
   int64_t read(std::span<const iovec> segments, int64_t offset) const;
   int64_t write(std::span<const iovec> segments, int64_t offset);
@@ -78,6 +85,7 @@ class File {
 
   ConnectedMount mount_;
   FileId id_;
+  FileId directory_;  ///< The parent at the time of `open`, if known.
   int flags_ = 0;
   TimePoint open_time_;  ///< Of a writable file.
   std::atomic<uint64_t>* pin_ = nullptr;

@@ -6,6 +6,7 @@
 
 #include "client/call_scope.h"
 #include "client/file.h"
+#include "client/file_size_limit.h"
 
 using mayfly::FileDescriptor;
 using mayfly::client::CallScope;
@@ -125,8 +126,11 @@ int64_t mayfly_pwrite(mayfly_file* file, const void* buffer, size_t length, int6
   const iovec segment = {const_cast<void*>(buffer), length};
   return run_on_file(
       file,
-      [&](File& shared) {
+      [&](File& shared) -> int64_t {
         const bool appends = (shared.get_flags() & O_APPEND) != 0;
+        client::invalidate_file_size_limit();  // This library does not see `setrlimit`.
+        if (shared.must_write_on_mount(appends ? std::nullopt : std::optional(offset + length)))
+          return kUseMount;
         return appends ? shared.append({&segment, 1}, offset) : shared.write({&segment, 1}, offset);
       },
       [&](int descriptor) { return ::pwrite(descriptor, buffer, length, offset); });
@@ -137,6 +141,7 @@ int mayfly_fsync(mayfly_file* file) {
 }
 
 int mayfly_ftruncate(mayfly_file* file, int64_t size) {
+  client::invalidate_file_size_limit();
   return run_on_file(
       file, [&](File& shared) { return shared.truncate(size); },
       [&](int descriptor) { return ::ftruncate(descriptor, size); });

@@ -21,6 +21,8 @@ class MirrorReader {
   /// May return an earlier lease id of the node, or 0.
   LeaseId get_lease_id() const { return get_lease().id; }
 
+  const ipc::WatchTable& get_watches() const { return layout_.header->watches; }
+
   /// Finds only files that have no writer.
   std::optional<Attributes> find_attributes(FileId file) const;
 

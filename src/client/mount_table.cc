@@ -3,6 +3,7 @@
 #include "client/call_scope.h"
 #include "client/clock.h"
 #include "client/mount_list.h"
+#include "fuse/client_interface.h"
 #include "placement/layout.h"
 
 namespace mayfly::client {
@@ -23,6 +24,9 @@ class LazyConnection {
     }
     return connection_;
   }
+
+  /// Returns null before the first successful `get_connection`.
+  Connection* find_connection() const { return connection_; }
 
  private:
   std::atomic<Connection*> connection_ = nullptr;
@@ -59,6 +63,13 @@ const MountEntry* find_mount_of_device(dev_t device) {
   return find_mount([device](const MountEntry& mount) { return mount.device == device; });
 }
 
+Connection* connect_to_mount(const MountEntry* mount) {
+  if (mount == nullptr) return nullptr;
+  Connection* const connection =
+      connections[mount - mount_list.get_entries().data()].get_connection(mount->socket_name);
+  return connection != nullptr && connection->is_usable() ? connection : nullptr;
+}
+
 /// The child has neither the parent's mappings nor its other threads, so it starts anew.
 void reset_after_fork() {
   const CallScope scope;
@@ -81,6 +92,17 @@ struct stat ConnectedMount::make_status(const Attributes& attributes) const {
   struct stat status = make_stat(attributes, connection->get_visible_owner());
   status.st_dev = device;
   return status;
+}
+
+int ConnectedMount::open_by_id(FileId file, int flags) const {
+  std::array<char, PATH_MAX> path = {};
+  const ReopenName name = make_reopen_name(file);
+  if (directory.size() + 1 + name.size() >= path.size()) return -ENAMETOOLONG;
+  char* end = std::ranges::copy(directory, path.data()).out;
+  *end++ = '/';
+  std::ranges::copy(name, end);
+  const int descriptor = ::open(path.data(), flags);
+  return descriptor >= 0 ? descriptor : -errno;
 }
 
 bool may_be_in_mount(const char* path) {
@@ -109,14 +131,23 @@ std::optional<Location> locate_path(int directory, const char* path) {
     store_path.path.remove_prefix(mount->directory.size());
   } else if (const std::optional<InodeIdentity> start = identify_descriptor(directory)) {
     // The inode stays right when the directory is renamed, and needs no tracking of chdir.
-    mount = find_mount_of_device(start->device);
+    if (start->type == S_IFDIR) mount = find_mount_of_device(start->device);
     store_path.directory = {start->inode};
   }
-  if (mount == nullptr) return std::nullopt;
-  Connection* const connection =
-      connections[mount - mount_list.get_entries().data()].get_connection(mount->socket_name);
-  if (connection == nullptr || !connection->is_usable()) return std::nullopt;
+  Connection* const connection = connect_to_mount(mount);
+  if (connection == nullptr) return std::nullopt;
   return Location{{connection, mount->device, mount->directory}, store_path};
+}
+
+Connection* connect_to_device(dev_t device) {
+  ::pthread_once(&mount_list_once, load_mount_list);
+  return connect_to_mount(find_mount_of_device(device));
+}
+
+void send_to_connected_daemons(const ipc::Request& request) {
+  for (const LazyConnection& lazy : std::span(connections).first(mount_list.get_entries().size())) {
+    if (Connection* const connection = lazy.find_connection()) connection->send_request(request);
+  }
 }
 
 }  // namespace mayfly::client

@@ -14,6 +14,9 @@ struct ConnectedMount {
 
   /// Returns what the kernel would report for a file with `attributes`.
   struct stat make_status(const Attributes& attributes) const;
+
+  /// Opens `file` through the mount by its reopen name. Returns the descriptor.
+  int open_by_id(FileId file, int flags) const;
 };
 
 struct Location {
@@ -34,5 +37,11 @@ bool is_store_directory(int descriptor);
 /// Finds the store of the path `path`, which is relative to the descriptor `directory` as for
 /// `openat`, and connects to its daemon. Returns nothing if the call must be left to the kernel.
 std::optional<Location> locate_path(int directory, const char* path);
+
+/// Returns the connection to the daemon of the mount that has `device`, or null.
+Connection* connect_to_device(dev_t device);
+
+/// Sends `request` through each connection that the process has made, and waits for the replies.
+void send_to_connected_daemons(const ipc::Request& request);
 
 }  // namespace mayfly::client

@@ -27,12 +27,16 @@ constinit Registry registry;
 
 }  // namespace
 
-std::optional<InodeIdentity> identify_descriptor(int descriptor) {
+std::optional<InodeIdentity> identify_path(int directory, const char* path, int flags) {
   struct statx status = {};
-  constexpr int kFlags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
-  if (::statx(descriptor, "", kFlags, STATX_TYPE | STATX_INO, &status) != 0) return std::nullopt;
+  flags |= AT_STATX_DONT_SYNC;
+  if (::statx(directory, path, flags, STATX_TYPE | STATX_INO, &status) != 0) return std::nullopt;
   return InodeIdentity{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
                        static_cast<mode_t>(status.stx_mode & S_IFMT)};
+}
+
+std::optional<InodeIdentity> identify_descriptor(int descriptor) {
+  return identify_path(descriptor, "", AT_EMPTY_PATH);
 }
 
 PrivateDescriptor* PrivateDescriptor::create(FileDescriptor descriptor) {

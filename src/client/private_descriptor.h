@@ -19,6 +19,9 @@ struct InodeIdentity {
   friend bool operator==(const InodeIdentity&, const InodeIdentity&) = default;
 };
 
+/// Has the arguments of `fstatat`, but does not refresh the attributes.
+std::optional<InodeIdentity> identify_path(int directory, const char* path, int flags);
+
 /// Sends no FUSE request. AT_FDCWD names the working directory.
 std::optional<InodeIdentity> identify_descriptor(int descriptor);
 

@@ -36,6 +36,14 @@ inline ReopenName make_reopen_name(FileId file) {
   return name;
 }
 
+/// The reopen name of a *placeholder id* leads to a socket inode for which every `stat` fails with
+/// EBADF. No file or directory alias has such an id. Each process takes an inode of its own, so
+/// that processes do not contend for one reference count.
+inline constexpr uint64_t kFirstPlaceholderId = ~uint64_t{0} << 32;
+
+inline FileId make_placeholder_id(pid_t process) { return {kFirstPlaceholderId + process}; }
+inline bool is_placeholder_id(FileId file) { return file.value >= kFirstPlaceholderId; }
+
 inline std::optional<FileId> parse_reopen_name(std::string_view name) {
   if (name.size() != sizeof(ReopenName) || !name.starts_with(kReopenPrefix)) return std::nullopt;
   FileId file;

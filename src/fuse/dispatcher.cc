@@ -114,8 +114,18 @@ void configure_connection(void* /*dispatcher*/, fuse_conn_info* connection) {
   connection->max_background = kMaxBackgroundRequests;
 }
 
+void send_placeholder_entry(fuse_req_t request, FileId placeholder) {
+  fuse_entry_param entry = {.ino = placeholder.value};
+  entry.attr.st_ino = placeholder.value;
+  entry.attr.st_mode = S_IFSOCK;
+  entry.attr.st_nlink = 1;
+  ::fuse_reply_entry(request, &entry);
+}
+
 void add_attribute_callbacks(fuse_lowlevel_ops& callbacks) {
   callbacks.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    const std::optional<FileId> file = parse_reopen_name(name);
+    if (file && is_placeholder_id(*file)) return send_placeholder_entry(request, *file);
     post_entry_request(request, &NamespaceOperations::look_up, parent, name);
   };
   callbacks.forget = [](fuse_req_t request, fuse_ino_t node, uint64_t count) {
@@ -123,6 +133,7 @@ void add_attribute_callbacks(fuse_lowlevel_ops& callbacks) {
     ::fuse_reply_none(request);
   };
   callbacks.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+    if (is_placeholder_id({inode})) return FuseRequest(request).send_error(EBADF);
     if (info) return post_request(request, &FileOperations::get_open_file_attributes, *info);
     post_request(request, &FileOperations::get_attributes, get_file_id(request, inode));
   };

@@ -11,6 +11,7 @@
 
 #include "ipc/protocol.h"
 #include "ipc/shared_table.h"
+#include "ipc/watch_table.h"
 
 namespace mayfly::ipc {
 
@@ -60,6 +61,7 @@ struct alignas(2 * kCacheLineSize) MirrorHeader {
   /// before that.
   pthread_mutex_t daemon_mutex;
   SequenceLocked<MirroredLease> lease;
+  WatchTable watches;
 
   /// Reads the mutex's futex word: no function of glibc works on a read-only mapping.
   bool is_daemon_alive() const {

@@ -22,6 +22,8 @@ class MirrorWriter final : public CacheObserver {
   /// Clients ignore the mirror after `lease.expiry`.
   void publish_lease(MirroredLease lease);
 
+  WatchTable& get_watches() const { return layout_.header->watches; }
+
   void add_pin_table(PinTable& table) { pin_tables_.push_back(&table); }
   void remove_pin_table(PinTable& table) { std::erase(pin_tables_, &table); }
 

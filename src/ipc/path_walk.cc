@@ -23,7 +23,8 @@ Task<Result<EntryName>> PathWalk::resolve_writable_entry() {
   const std::string_view name = take_component(remaining);
   if (name.empty() || name == "." || name == "..") co_return Error{kUseMount};
   CO_RETURN_IF_ERROR(check_directory(W_OK | X_OK));
-  co_return EntryName{ancestry_.back().id, std::string(name)};
+  directory_ = ancestry_.back().id;
+  co_return EntryName{directory_, std::string(name)};
 }
 
 Task<Status> PathWalk::walk_components(bool stops_at_parent, bool follows_symlink) {
@@ -45,8 +46,9 @@ Task<Status> PathWalk::walk_components(bool stops_at_parent, bool follows_symlin
       ancestry_.pop_back();
       continue;
     }
-    CO_ASSIGN_OR_RETURN(const Attributes file, co_await (context_.file_system.*look_up_)(
-                                                   ancestry_.back().id, std::string(name)));
+    directory_ = ancestry_.back().id;
+    CO_ASSIGN_OR_RETURN(const Attributes file,
+                        co_await (context_.file_system.*look_up_)(directory_, std::string(name)));
     if (context_.kernel_files.has_readers(file.id)) {
       CO_RETURN_IF_ERROR(co_await context_.kernel_files.revalidate_pages(file.id));
     }

@@ -31,6 +31,9 @@ class PathWalk {
   /// be called afterwards.
   Task<Result<EntryName>> resolve_writable_entry();
 
+  /// Returns the directory of the last resolved component, or `FileId()` if there was none.
+  FileId get_directory() const { return directory_; }
+
  private:
   /// Walks until `remaining_` is empty or, with `stops_at_parent`, has one component.
   Task<Status> walk_components(bool stops_at_parent, bool follows_symlink);
@@ -42,6 +45,7 @@ class PathWalk {
   std::string path_;
   std::string_view remaining_ = path_;
   absl::InlinedVector<Attributes, 4> ancestry_;  ///< From the start to the current file.
+  FileId directory_;
   int symlink_count_ = 0;
   LookUpMethod look_up_ = &FileSystem::look_up;
 };

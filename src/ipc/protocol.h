@@ -22,7 +22,7 @@
 namespace mayfly::ipc {
 
 /// Increase it with every change of a shared layout. A client of another version uses the mount.
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 
 /// The error code of a request that had no effect, and that the client must repeat on the mount.
 inline constexpr int kUseMount = EREMOTE;
@@ -74,10 +74,10 @@ struct HelloMessage {
 
 /// Each comment lists the fields of the request and, after the arrow, those of the reply.
 enum class Operation : uint8_t {
-  kLookUp,           ///< paths[0], flags (O_NOFOLLOW) -> attributes
-  kOpen,             ///< paths[0], flags (of open(2)), mode -> attributes, value (the handle)
-  kOpenForPin,       ///< As kOpen, but the handle is 0 if the client can pin the file instead
-  kMakeDirectory,    ///< paths[0], mode
+  kLookUp,         ///< paths[0], flags (O_NOFOLLOW) -> attributes
+  kOpen,           ///< paths[0], flags (of open(2)), mode -> attributes, value (handle), directory
+  kOpenForPin,     ///< As kOpen, but the handle is 0 if the client can pin the file instead
+  kMakeDirectory,  ///< paths[0], mode
   kRemoveDirectory,  ///< paths[0]
   kUnlink,           ///< paths[0]
   kRename,           ///< paths, flags (RENAME_NOREPLACE)
@@ -90,6 +90,9 @@ enum class Operation : uint8_t {
   kFlush,            ///< file, handle, flags (O_SYNC for `fsync`)
   kSetSharedLock,    ///< file, handle, flags (LOCK_SH or LOCK_UN); does not wait
   kClose,            ///< file, handle
+  kAddWatch,         ///< file, handle (a key of the client's choice); see watch_table.h
+  kRemoveWatch,      ///< handle (the key)
+  kKeepWatches,      ///< The client's current watches outlast it
 };
 
 /// A path relative to `directory`. The texts of a request's paths lie in its buffer, in order.
@@ -116,6 +119,7 @@ struct Reply {
   bool has_unpublished_writes = false;  ///< If false, kClose has no effect that others could see.
   uint64_t value = 0;
   Attributes attributes;
+  FileId directory;  ///< The parent of an opened file, or `FileId()` if the path was empty.
 };
 
 // NOLINTNEXTLINE(performance-enum-size): a futex has 32 bits.

@@ -49,6 +49,7 @@ Result<Reply> make_reply(const Result<Attributes>& attributes) {
 }  // namespace
 
 Task<Reply> RequestHandler::handle_request(Request request, std::span<std::byte> buffer) {
+  if (request.operation >= Operation::kAddWatch) co_return handle_watch_request(request);
   const bool has_path = request.operation <= Operation::kRename;
   const Result<Reply> reply = co_await (has_path ? handle_path_request(request, buffer)
                                                  : handle_file_request(request, buffer));
@@ -59,13 +60,41 @@ Task<Reply> RequestHandler::handle_request(Request request, std::span<std::byte>
   co_return Reply{code == ESTALE ? EIO : code};
 }
 
-Task<> RequestHandler::close_handles() {
+Task<> RequestHandler::release_resources() {
+  watches_.remove_all_watches();
   for (const auto& [handle, file] : std::exchange(files_, {})) {
     if (const Status status = co_await context_.file_system.close_file(handle); !status) {
       spdlog::warn("closing inode {} for a client that has exited failed: {}", file,
                    status.get_error().to_string());
     }
   }
+}
+
+Reply RequestHandler::handle_watch_request(const Request& request) {
+  switch (request.operation) {
+    case Operation::kAddWatch:
+      watches_.add_watch(request.handle, request.file);
+      return {};
+    case Operation::kRemoveWatch:
+      watches_.remove_watch(request.handle);
+      return {};
+    case Operation::kKeepWatches:
+      watches_.keep_watches();
+      return {};
+    default:
+      return {EINVAL};
+  }
+}
+
+Task<Result<EntryName>> RequestHandler::resolve_changed_entry(PathWalk& walk) {
+  CO_ASSIGN_OR_RETURN(EntryName entry, co_await walk.resolve_writable_entry());
+  const WatchTable& watches = watches_.get_table();
+  if (watches.is_empty()) co_return entry;
+  const Result<Attributes> file =
+      co_await context_.file_system.look_up_for_opening(entry.directory, entry.name);
+  if (watches.is_watched(entry.directory, file ? file->id : entry.directory))
+    co_return Error{kUseMount};
+  co_return entry;
 }
 
 Task<Result<Reply>> RequestHandler::handle_path_request(const Request& request,
@@ -80,7 +109,7 @@ Task<Result<Reply>> RequestHandler::handle_path_request(const Request& request,
   }
 
   FileSystem& file_system = context_.file_system;
-  CO_ASSIGN_OR_RETURN(const EntryName entry, co_await walk.resolve_writable_entry());
+  CO_ASSIGN_OR_RETURN(const EntryName entry, co_await resolve_changed_entry(walk));
   if (request.operation == Operation::kMakeDirectory) {
     const uint32_t mode = request.mode & (ACCESSPERMS | S_ISVTX);
     co_return make_reply(co_await file_system.make_directory(entry.directory, entry.name, mode));
@@ -93,7 +122,7 @@ Task<Result<Reply>> RequestHandler::handle_path_request(const Request& request,
   }
   CO_ASSIGN_OR_RETURN(std::string target_path, take_path(buffer, request.paths[1].length));
   PathWalk target_walk(context_, request.paths[1].directory, std::move(target_path));
-  CO_ASSIGN_OR_RETURN(const EntryName target, co_await target_walk.resolve_writable_entry());
+  CO_ASSIGN_OR_RETURN(const EntryName target, co_await resolve_changed_entry(target_walk));
   // getcwd reports the new path of a directory only if the kernel makes the rename.
   const Status status =
       co_await file_system.rename_file(entry.directory, entry.name, target.directory, target.name,
@@ -117,11 +146,13 @@ Task<Result<Reply>> RequestHandler::open_path(const Request& request, PathWalk& 
   }
   CO_RETURN_IF_ERROR(opened);
   if (opened->handle != FileHandle()) files_.emplace(opened->handle, opened->attributes.id);
-  co_return Reply{.value = opened->handle.value, .attributes = opened->attributes};
+  co_return Reply{.value = opened->handle.value,
+                  .attributes = opened->attributes,
+                  .directory = walk.get_directory()};
 }
 
 Task<Result<OpenedFile>> RequestHandler::create_new_file(const Request& request, PathWalk& walk) {
-  CO_ASSIGN_OR_RETURN(const EntryName entry, co_await walk.resolve_writable_entry());
+  CO_ASSIGN_OR_RETURN(const EntryName entry, co_await resolve_changed_entry(walk));
   co_return co_await context_.file_system.create_file(entry.directory, entry.name,
                                                       request.mode & kModeMask,
                                                       make_open_options(request.flags | O_EXCL));
@@ -141,6 +172,10 @@ Task<Result<OpenedFile>> RequestHandler::open_existing_file(const Request& reque
   // Only the kernel's own truncate discards dirty pages and faults accesses past the new end.
   if (file.type != FileType::kRegular ||
       (options.truncates && context_.kernel_files.is_file_open(file.id))) {
+    co_return Error{kUseMount};
+  }
+  if ((options.is_writable || options.truncates) &&
+      watches_.get_table().is_watched(walk.get_directory(), file.id)) {
     co_return Error{kUseMount};
   }
   const int access = get_required_access(request.flags & (O_ACCMODE | O_TRUNC));

@@ -5,6 +5,7 @@
 #include "ipc/context.h"
 #include "ipc/path_walk.h"
 #include "ipc/protocol.h"
+#include "ipc/session_watches.h"
 
 namespace mayfly::ipc {
 
@@ -14,18 +15,25 @@ class RequestHandler {
   /// Further files of the client use the mount.
   static constexpr size_t kMaxHandleCount = 1024;
 
-  explicit RequestHandler(const Context& context) : context_(context) {}
+  RequestHandler(const Context& context, WatchTable& watches)
+      : context_(context), watches_(watches) {}
 
   /// `request` may hold any values. `buffer` reaches from the request's part to the end of the
   /// client's buffer, whose contents may change at any time.
   Task<Reply> handle_request(Request request, std::span<std::byte> buffer);
 
-  /// Closes all handles. No request may be in progress.
-  Task<> close_handles();
+  /// Closes all handles and removes all watches. No request may be in progress.
+  Task<> release_resources();
 
  private:
   Task<Result<Reply>> handle_path_request(const Request& request, std::span<std::byte> buffer);
   Task<Result<Reply>> handle_file_request(const Request& request, std::span<std::byte> buffer);
+  Reply handle_watch_request(const Request& request);
+
+  /// Returns the entry that a request changes. Fails with `kUseMount` if that raises inotify
+  /// events.
+  Task<Result<EntryName>> resolve_changed_entry(PathWalk& walk);
+
   Task<Result<Reply>> open_path(const Request& request, PathWalk& walk);
   Task<Result<OpenedFile>> create_new_file(const Request& request, PathWalk& walk);
   Task<Result<OpenedFile>> open_existing_file(const Request& request, PathWalk& walk);
@@ -36,6 +44,7 @@ class RequestHandler {
 
   const Context& context_;
   absl::btree_map<FileHandle, FileId> files_;
+  SessionWatches watches_;
 };
 
 }  // namespace mayfly::ipc

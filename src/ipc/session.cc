@@ -24,7 +24,7 @@ Session::Session(Executor& executor, const Context& context, MirrorWriter& mirro
       region_(std::move(region)),
       header_(*reinterpret_cast<SessionHeader*>(region_.get_bytes().data())),
       socket_(std::move(socket)),
-      handler_(context) {}
+      handler_(context, mirror.get_watches()) {}
 
 void Session::start_serving() {
   executor_.post([this] {
@@ -94,7 +94,7 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
 Task<> Session::end_session(std::shared_ptr<Session> self) {
   mirror_.remove_pin_table(header_.pins);
   while (busy_slots_ != 0) co_await slot_finished_.wait();
-  co_await handler_.close_handles();
+  co_await handler_.release_resources();
   executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
 }
 

@@ -2,11 +2,14 @@
 // the library's private descriptors look closed.
 
 #include <sched.h>
+#include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
+#include <bit>
 #include <cstdarg>
 
+#include "client/file_size_limit.h"
 #include "preload/descriptor_io.h"
 #include "preload/interpose.h"
 #include "preload/placeholders.h"
@@ -161,8 +164,10 @@ MAYFLY_INTERPOSE(int, ioctl, int descriptor, unsigned long command, ...) {
       [&] { return next_ioctl(descriptor, command, argument); });
 }
 
+MAYFLY_LIST_NAME(syscall, syscall);
+
 /// Runtimes use `syscall` for whatever their oldest libc lacks, and libaio for everything.
-MAYFLY_INTERPOSE(long, syscall, long number, ...) {
+MAYFLY_EXPORT(long, syscall, long number, ...) {
   std::array<long, 6> values;
   va_list arguments;
   va_start(arguments, number);
@@ -182,6 +187,9 @@ MAYFLY_INTERPOSE(long, syscall, long number, ...) {
       return ::unshare(get_integer(0));
     case SYS_setns:
       return ::setns(get_integer(0), get_integer(1));
+    case SYS_inotify_add_watch:
+      return ::inotify_add_watch(get_integer(0), std::bit_cast<const char*>(values[1]),
+                                 get_integer(2));
     case SYS_io_setup:
     case SYS_io_uring_setup:
       disable_placeholders();
@@ -191,7 +199,7 @@ MAYFLY_INTERPOSE(long, syscall, long number, ...) {
     case SYS_execve:
     case SYS_execveat:
     case SYS_sendmsg:
-      materialize_all_descriptors();
+      prepare_inheritance();
       break;
     case SYS_futex:
     case SYS_getcpu:
@@ -202,7 +210,10 @@ MAYFLY_INTERPOSE(long, syscall, long number, ...) {
       // An argument that only looks like a descriptor costs time, and does no harm.
       for (const size_t index : {0, 1, 2}) materialize_descriptor(get_integer(index));
   }
-  return next_syscall(number, values[0], values[1], values[2], values[3], values[4], values[5]);
+  const long result =
+      libc_syscall(number, values[0], values[1], values[2], values[3], values[4], values[5]);
+  if (number == SYS_setrlimit || number == SYS_prlimit64) client::invalidate_file_size_limit();
+  return result;
 }
 
 }  // namespace mayfly::preload

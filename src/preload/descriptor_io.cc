@@ -75,9 +75,19 @@ struct Transfer {
     return result;
   }
 
+  /// Returns nothing if the daemon or the kernel chooses the offset.
+  std::optional<uint64_t> get_end_offset(std::optional<int64_t> offset) const {
+    if (is_append() || (!offset && !description.is_placeholder)) return std::nullopt;
+    const uint64_t start = offset ? *offset : description.offset;
+    return start + std::max<int64_t>(client::get_transfer_length(segments), 0);
+  }
+
+  bool is_append() const { return (description.file.get_flags() & O_APPEND) != 0; }
+
   int64_t run_call(std::optional<int64_t> offset) const {
-    if (direction == Direction::kWrite && (description.file.get_flags() & O_APPEND) != 0) {
-      return run_at_end(/*moves_offset=*/!offset);
+    if (direction == Direction::kWrite) {
+      if (description.file.must_write_on_mount(get_end_offset(offset))) return kUseMount;
+      if (is_append()) return run_at_end(/*moves_offset=*/!offset);
     }
     if (offset) return run_at_offset(*offset);
     return description.is_placeholder ? run_at_placeholder_offset() : run_at_kernel_offset();
@@ -163,6 +173,7 @@ int release_descriptor(int descriptor) {
   const DescriptionRef description = find_description(descriptor);
   if (!description) return 0;
   const ExclusiveLock lock(description->mutex);
+  if (description->file.is_watched()) materialize_description(*description);  // IN_CLOSE_WRITE
   exchange_description(descriptor, nullptr);
   return has_descriptors(*description) ? flush_placeholder(*description)
                                        : description->file.close();
@@ -173,7 +184,8 @@ void publish_writes_for_exit() {
   for (int descriptor = 0; descriptor < get_descriptor_limit(); ++descriptor) {
     use_placeholder(descriptor, [](Description& description) {
       // The kernel releases the lock of a real descriptor before the parent sees the exit.
-      return description.file.has_pinned_lock() ? kUseMount : flush_placeholder(description);
+      const bool needs_kernel = description.file.has_pinned_lock() || description.file.is_watched();
+      return needs_kernel ? kUseMount : flush_placeholder(description);
     });
   }
 }

@@ -4,7 +4,9 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "fuse/client_interface.h"
 #include "preload/interpose.h"
+#include "preload/watches.h"
 
 namespace mayfly::preload {
 namespace {
@@ -23,14 +25,11 @@ struct PlaceholderState {
 constinit PlaceholderState state;
 std::atomic<bool> are_placeholders_disabled = false;
 
-client::PrivateDescriptor* get_prototype() {
+client::PrivateDescriptor* get_prototype(const client::ConnectedMount& mount) {
   const std::lock_guard lock(state.mutex);
   if (state.prototype == nullptr) {
-    const FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    std::array<char, 48> path;
-    std::snprintf(path.data(), path.size(), "/proc/thread-self/fd/%d", socket.get());
-    state.prototype =
-        client::PrivateDescriptor::create(FileDescriptor(::open(path.data(), O_PATH | O_CLOEXEC)));
+    state.prototype = client::PrivateDescriptor::create(
+        FileDescriptor(mount.open_by_id(make_placeholder_id(::getpid()), O_PATH | O_CLOEXEC)));
   }
   return state.prototype;
 }
@@ -71,8 +70,6 @@ void make_real(Description& description, client::ConnectedMount mount, FileId fi
 }
 
 void report_failure(const Description& description, int error) {
-  // Once the mount is detached, the error of a path below it is arbitrary.
-  if (!description.file.get_mount().connection->is_usable()) error = ENOTCONN;
   materialization_error = error;
   std::array<char, 2 * sizeof(description.path)> text;
   const int length = std::snprintf(text.data(), text.size(),
@@ -92,6 +89,7 @@ void materialize_range(int begin, int end, std::optional<FileId> file = {}) {
 }
 
 void prepare_fork() {
+  keep_watches();
   run_in_scope(true, [] {
     {
       const std::lock_guard lock(state.mutex);
@@ -135,7 +133,7 @@ int open_placeholder(int directory, const char* path, int flags, mode_t mode) {
   if (are_placeholders_disabled) return kUseMount;
   const std::optional<client::Location> location = client::locate_path(directory, path);
   if (!location) return kUseMount;
-  client::PrivateDescriptor* const prototype = get_prototype();
+  client::PrivateDescriptor* const prototype = get_prototype(location->mount);
   const DescriptionRef description = create_description();
   if (prototype == nullptr || !description) return kUseMount;
   // The number comes first: an open that fails with EMFILE must not have created the file.
@@ -201,6 +199,11 @@ void materialize_descriptor(int descriptor) {
 
 void materialize_all_descriptors() {
   run_in_scope(get_descriptor_limit() > 0, [] { materialize_range(0, get_descriptor_limit()); });
+}
+
+void prepare_inheritance() {
+  keep_watches();
+  materialize_all_descriptors();
 }
 
 void materialize_for_path(const char* path) {

@@ -1,8 +1,9 @@
 #pragma once
 
 // Opening a file through FUSE costs several wake-ups of the daemon, so `open` returns a
-// *placeholder*: an O_PATH descriptor of a closed socket. The kernel refuses I/O on it with EBADF,
-// and reopening it through /proc with ENXIO, so a call that the library misses fails.
+// *placeholder*: an O_PATH descriptor of a socket inode that the mount makes up. The kernel refuses
+// I/O on it with EBADF and reopening it through /proc with ENXIO, and the mount refuses `fstat`. So
+// a call that the library misses fails.
 //
 // Before a call that needs the kernel, the description is *materialized*: the file is opened on the
 // mount, and replaces the placeholder under each of its numbers.
@@ -32,6 +33,9 @@ void materialize_description(Description& description);
 
 void materialize_descriptor(int descriptor);
 void materialize_all_descriptors();
+
+/// Call it before another process or program gets the descriptors.
+void prepare_inheritance();
 
 /// Materializes all descriptors if `path` may lead to one through /proc or /dev/fd.
 void materialize_for_path(const char* path);

@@ -44,7 +44,7 @@ MAYFLY_ALIAS(_Exit, _exit);
 /// must be a jump.
 MAYFLY_INTERPOSE(pid_t, vfork, void) {
 #if __has_cpp_attribute(clang::musttail)
-  materialize_all_descriptors();
+  prepare_inheritance();
   [[clang::musttail]] return next_vfork.resolve_address()();
 #else
   return ::fork();
@@ -52,13 +52,13 @@ MAYFLY_INTERPOSE(pid_t, vfork, void) {
 }
 
 MAYFLY_INTERPOSE(pid_t, _Fork, void) {
-  materialize_all_descriptors();
+  prepare_inheritance();
   return next__Fork();
 }
 
 MAYFLY_INTERPOSE(int, clone, int (*function)(void*), void* stack, int flags, void* argument,
                  pid_t* parent_thread, void* thread_storage, pid_t* child_thread) {
-  materialize_all_descriptors();
+  prepare_inheritance();
   return next_clone(function, stack, flags, argument, parent_thread, thread_storage, child_thread);
 }
 
@@ -67,7 +67,7 @@ MAYFLY_INTERPOSE(int, clone, int (*function)(void*), void* stack, int flags, voi
                            const posix_spawn_file_actions_t* actions,                           \
                            const posix_spawnattr_t* attributes, Strings arguments,              \
                            Strings environment) {                                               \
-    materialize_all_descriptors();                                                              \
+    prepare_inheritance();                                                                      \
     return next_##name.is_defined()                                                             \
                ? next_##name(child, path, actions, attributes, arguments, environment)          \
                : ENOSYS;                                                                        \
@@ -87,33 +87,33 @@ MAYFLY_INTERPOSE_SPAWN(posix_spawnp, posix_spawnp, "@@", "GLIBC_2.17")
 #endif
 
 MAYFLY_INTERPOSE(int, system, const char* command) {
-  materialize_all_descriptors();
+  prepare_inheritance();
   return next_system(command);
 }
 
 MAYFLY_INTERPOSE(FILE*, popen, const char* command, const char* mode) {
-  materialize_all_descriptors();
+  prepare_inheritance();
   return next_popen(command, mode);
 }
 
 MAYFLY_INTERPOSE(int, execve, const char* path, Strings arguments, Strings environment) {
-  materialize_all_descriptors();
+  prepare_inheritance();
   return next_execve(path, arguments, environment);
 }
 
 MAYFLY_INTERPOSE(int, execvpe, const char* name, Strings arguments, Strings environment) {
-  materialize_all_descriptors();
+  prepare_inheritance();
   return next_execvpe(name, arguments, environment);
 }
 
 MAYFLY_INTERPOSE(int, fexecve, int descriptor, Strings arguments, Strings environment) {
-  materialize_all_descriptors();
+  prepare_inheritance();
   return next_fexecve(descriptor, arguments, environment);
 }
 
 MAYFLY_INTERPOSE(int, execveat, int directory, const char* path, Strings arguments,
                  Strings environment, int flags) {
-  materialize_all_descriptors();
+  prepare_inheritance();
   return next_execveat.is_defined()
              ? next_execveat(directory, path, arguments, environment, flags)
              : call_kernel(SYS_execveat, directory, path, arguments, environment, flags);

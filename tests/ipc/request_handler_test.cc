@@ -36,7 +36,8 @@ struct PinnedLockTest : testing::Test {
   NoKernelFiles kernel_files;
   const Context context{node.get_file_system(), node.get_stack().get_file_cache(),
                         node.get_membership(), kernel_files};
-  RequestHandler handler{context};
+  WatchTable watches;
+  RequestHandler handler{context, watches};
   std::array<std::byte, 3> buffer = {};
 };
 
