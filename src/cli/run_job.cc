@@ -11,6 +11,7 @@
 #include "cli/preload.h"
 #include "cli/store_sampler.h"
 #include "cli/summary_file.h"
+#include "daemon/oom_priority.h"
 #include "launcher/launch_monitor.h"
 #include "launcher/teardown.h"
 
@@ -112,6 +113,7 @@ class Job {
       // The child names itself, because this process may be killed just after the fork.
       monitor_.set_exit_policy({has_plan, target});
       ::setrlimit(RLIMIT_NOFILE, &descriptor_limit_);
+      raise_own_oom_score();
     };
     // A process outside the foreground group could not read the terminal.
     const SpawnOptions options{.has_own_group = !has_terminal(), .before_exec = prepare_child};

@@ -8,6 +8,7 @@
 #include "daemon/bring_up.h"
 #include "daemon/control_server.h"
 #include "daemon/launcher_loss.h"
+#include "daemon/oom_priority.h"
 #include "membership/exit_notice.h"
 #include "runtime/tcp_transport.h"
 
@@ -176,7 +177,9 @@ Status run_supervisor(const DaemonOptions& options) {
   ASSIGN_OR_RETURN(const Secret secret, options.secret_file.empty()
                                             ? Secret::take_from_environment(kSecretVariable)
                                             : Secret::load_file(options.secret_file));
+  reset_inherited_oom_score();
   ASSIGN_OR_RETURN(std::unique_ptr<LocalNode> node, bring_up_node(options, secret, signals));
+  start_worker_scanner();
   if (!options.launch_monitor) {
     spdlog::info("rank {} is ready at {}", options.rank,
                  node->store.nodes[options.rank.value].mount);

@@ -117,11 +117,13 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
 }
 
 Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_descriptor) {
-  const auto unset_variables = [](pid_t) {
+  const auto set_environment = [](pid_t) {
     for (const char* name : kWorkerTaskVariables) ::unsetenv(name);
+    // Otherwise one OOM kill ends the daemons of all nodes. srun has the option only since 24.11.
+    ::setenv("SLURM_OOM_KILL_STEP", "0", 1);
   };
   return SpawnedProcess::start(
-      command, {.output_descriptor = output_descriptor, .before_exec = unset_variables});
+      command, {.output_descriptor = output_descriptor, .before_exec = set_environment});
 }
 
 }  // namespace mayfly

@@ -1,0 +1,129 @@
+#include "daemon/oom_priority.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+#include <vector>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "daemon/system.h"
+
+namespace mayfly {
+namespace {
+
+constexpr std::string_view kMaxAdjustment = "1000\n";
+constexpr const char* kOwnAdjustmentPath = "/proc/self/oom_score_adj";
+constexpr Duration kScanInterval = 100ms;
+
+/// A failure is ignored: the process may have exited, and it runs as well without the adjustment.
+void write_adjustment(const char* path, std::string_view value) {
+  const FileDescriptor file(::open(path, O_WRONLY | O_CLOEXEC));
+  std::ignore = ::write(file.get(), value.data(), value.size());
+}
+
+std::string read_file_or_empty(const std::filesystem::path& path) {
+  Result<std::string> text = read_whole_file(path);
+  return text ? std::move(*text) : std::string();
+}
+
+std::filesystem::path read_executable(const std::filesystem::path& process_directory) {
+  std::error_code error;
+  return std::filesystem::read_symlink(process_directory / "exe", error);
+}
+
+/// Returns `starttime` of proc_pid_stat(5), or 0 if the process has exited.
+uint64_t read_start_ticks(const std::filesystem::path& process_directory) {
+  constexpr size_t kIndexAfterName = 20;
+  const std::string text = read_file_or_empty(process_directory / "stat");
+  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
+  uint64_t ticks = 0;
+  const bool is_valid =
+      fields.size() > kIndexAfterName && absl::SimpleAtoi(fields[kIndexAfterName], &ticks);
+  return is_valid ? ticks : 0;
+}
+
+std::string read_last_allocated_pid() {
+  const std::string text = read_file_or_empty("/proc/loadavg");
+  return text.substr(text.rfind(' ') + 1);
+}
+
+std::vector<pid_t> list_processes() {
+  std::vector<pid_t> pids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    if (pid_t pid = 0; absl::SimpleAtoi(entry->path().filename().native(), &pid)) {
+      pids.push_back(pid);
+    }
+  }
+  return pids;
+}
+
+}  // namespace
+
+void raise_own_oom_score() { write_adjustment(kOwnAdjustmentPath, kMaxAdjustment); }
+
+void reset_inherited_oom_score() {
+  if (read_file_or_empty(kOwnAdjustmentPath) == kMaxAdjustment) {
+    write_adjustment(kOwnAdjustmentPath, "0");
+  }
+}
+
+WorkerScanner::WorkerScanner(std::string job_variable)
+    : job_variable_(std::move(job_variable)),
+      executable_(read_executable("/proc/self")),
+      start_ticks_(read_start_ticks("/proc/self")) {}
+
+void WorkerScanner::scan_processes() {
+  const uint64_t index = scan_index_++;
+  const bool is_full_scan = index % kScansPerPeriod == 0;
+  const std::string previous_pid = std::exchange(last_allocated_pid_, read_last_allocated_pid());
+  if (!is_full_scan && index >= latest_end_index_ && previous_pid == last_allocated_pid_) return;
+
+  std::unordered_map<pid_t, uint64_t> end_indexes;
+  latest_end_index_ = 0;
+  for (const pid_t pid : list_processes()) {
+    const auto known = end_indexes_.find(pid);
+    uint64_t end_index = known == end_indexes_.end() ? index + kScansPerPeriod : known->second;
+    if ((is_full_scan || index < end_index) && try_raising_oom_score(pid)) end_index = 0;
+    end_indexes.emplace(pid, end_index);
+    latest_end_index_ = std::max(latest_end_index_, end_index);
+  }
+  end_indexes_ = std::move(end_indexes);
+}
+
+bool WorkerScanner::try_raising_oom_score(pid_t pid) const {
+  const std::filesystem::path directory = fmt::format("/proc/{}", pid);
+  struct stat status = {};
+  if (::stat(directory.c_str(), &status) != 0 || status.st_uid != ::geteuid()) return false;
+  const std::filesystem::path adjustment_path = directory / "oom_score_adj";
+  if (read_file_or_empty(adjustment_path) == kMaxAdjustment) return true;
+  if (read_start_ticks(directory) < start_ticks_ || read_executable(directory) == executable_) {
+    return false;
+  }
+  const std::string environment = '\0' + read_file_or_empty(directory / "environ");
+  if (environment.find('\0' + job_variable_ + '\0') == std::string::npos) return false;
+  write_adjustment(adjustment_path.c_str(), kMaxAdjustment);
+  return true;
+}
+
+void start_worker_scanner() {
+  for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}) {
+    const std::string job_id = get_variable(name);
+    if (job_id.empty()) continue;
+    // Detached, because a scan can wait for a worker whose file system hangs.
+    std::thread([job_variable = fmt::format("{}={}", name, job_id)] {
+      for (WorkerScanner scanner(job_variable);; std::this_thread::sleep_for(kScanInterval)) {
+        scanner.scan_processes();
+      }
+    }).detach();
+    return;
+  }
+}
+
+}  // namespace mayfly
