@@ -67,6 +67,15 @@ std::vector<FileRange> split_access(const Layout& layout, FileId file, uint64_t 
   return ranges;
 }
 
+Task<Status> read_source(ImportSource& source, SourceFile file, FileRange range,
+                         ImportSource::BlockHandler on_blocks) {
+  const std::stop_source promotion;
+  promotion.request_stop();
+  CO_RETURN_IF_ERROR(co_await source.read_range(std::move(file), range.begin, range.end,
+                                                promotion.get_token(), std::move(on_blocks)));
+  co_return {};
+}
+
 /// Replaces `range` within `blocks` with the data of `source`.
 Task<Status> overlay_source(Client& client, const SourceFile& source, FileRange range,
                             Duration timeout, BlockList& blocks) {
@@ -75,11 +84,8 @@ Task<Status> overlay_source(Client& client, const SourceFile& source, FileRange 
     append_blocks(*merged, std::move(piece));
     co_return {};
   };
-  const std::stop_source promotion;
-  promotion.request_stop();
   const Status status =
-      co_await run_detached(client.importer->source->read_range(source, range.begin, range.end,
-                                                                promotion.get_token(), on_blocks),
+      co_await run_detached(read_source(*client.importer->source, source, range, on_blocks),
                             client.shards.make_deadline(timeout));
   if (!status) co_return Error{EIO, status.get_error().to_string()};
   append_blocks(*merged, slice_blocks(blocks, range.end, kMaxFileSize));

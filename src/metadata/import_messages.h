@@ -78,7 +78,7 @@ struct ImportEntry {
 /// From an inode's primary: copies `range`, which lies within one chunk, from `source`.
 struct ImportChunk {
   MAYFLY_SHARD_REQUEST("metadata.import_chunk", kMetadata, kMutate);
-  using Reply = Empty;
+  using Reply = uint64_t;  ///< The result of `ImportSource::read_range`.
 
   FileRange range;
   SourceFile source;

@@ -13,6 +13,7 @@ enum class Table : char {
   kPendingFiles = 'R',
   kFailedImports = 'X',
   kBitmaps = 'B',
+  kHoles = 'H',
   kFailures = 'F',
   kTokens = 'S',
   kTotals = 'T',
@@ -42,6 +43,22 @@ RecordKey<Import> make_import_key(const Import& import) {
 RecordKey<uint64_t> make_bitmap_key(FileId file, uint64_t chunk_index) {
   return make_table_key<uint64_t>(Table::kBitmaps, file.value,
                                   encode(chunk_index / kChunksPerBitmap).bytes);
+}
+
+/// The keys of a file sort by `end_index`.
+RecordKey<uint64_t> make_hole_key(FileId file, uint64_t end_index) {
+  return make_table_key<uint64_t>(Table::kHoles, file.value, make_key('E', end_index));
+}
+
+/// Returns the index of the first chunk from `index` on that is not in the same recorded hole.
+uint64_t skip_hole(const ShardStore& store, FileId file, uint64_t index) {
+  const std::string prefix = make_table_key<uint64_t>(Table::kHoles, file.value).bytes;
+  scan_prefix(store, prefix, make_hole_key(file, index + 1).bytes.substr(prefix.size()),
+              [&](std::string_view suffix, std::string_view value) {
+                if (Decoder(value).read_value<uint64_t>() <= index) index = get_key_id(suffix);
+                return false;
+              });
+  return index;
 }
 
 RecordKey<ImportTotals> make_totals_key() {
@@ -94,8 +111,11 @@ std::optional<uint64_t> find_missing_chunk(const MetadataShard& shard, const Imp
     const uint64_t bitmap =
         load_record(shard.get_store(), make_bitmap_key(import.file, index)).value_or(0);
     const int arrived_count = std::countr_one(bitmap >> index % kChunksPerBitmap);
-    if (arrived_count == 0) return index;
-    index += arrived_count;
+    const uint64_t next_index = arrived_count > 0
+                                    ? index + arrived_count
+                                    : skip_hole(shard.get_store(), import.file, index);
+    if (next_index == index) return index;
+    index = next_index;
   }
   return std::nullopt;
 }
@@ -141,12 +161,21 @@ void truncate_import(const MetadataShard& shard, Mutation& mutation, FileId file
 }
 
 void mark_chunk_arrived(const MetadataShard& shard, Mutation& mutation, Import import,
-                        uint64_t chunk_index) {
+                        uint64_t chunk_index, uint64_t hole_end) {
+  const bool is_last_included =
+      hole_end >= import.source.size || is_bug_planted("import_hole_covers_data");
+  const uint64_t end_index = std::max(
+      chunk_index + 1, is_last_included ? count_chunks(shard, hole_end)
+                                        : hole_end / shard.get_context().layout.chunk_size);
   if (chunk_index != import.first_missing_chunk) {
     const RecordKey<uint64_t> key = make_bitmap_key(import.file, chunk_index);
     const uint64_t bit = uint64_t{1} << chunk_index % kChunksPerBitmap;
     put_record(mutation, key, load_record(shard.get_store(), key).value_or(0) | bit);
-  } else if (const auto next_index = find_missing_chunk(shard, import, chunk_index + 1)) {
+    const RecordKey<uint64_t> hole_key = make_hole_key(import.file, end_index);
+    if (chunk_index + 1 < load_record(shard.get_store(), hole_key).value_or(end_index)) {
+      put_record(mutation, hole_key, chunk_index + 1);
+    }
+  } else if (const auto next_index = find_missing_chunk(shard, import, end_index)) {
     import.first_missing_chunk = *next_index;
     put_record(mutation, make_import_key(import), import);
   } else {
@@ -178,11 +207,13 @@ void add_import_failure(Mutation& mutation, FileId file, std::string_view name,
 
 void erase_import(const ShardStore& store, Mutation& mutation, FileId file) {
   erase_record(mutation, make_import_key(*load_import(store, file)));
-  const std::string prefix = make_table_key<uint64_t>(Table::kBitmaps, file.value).bytes;
-  scan_prefix(store, prefix, {}, [&](std::string_view suffix, std::string_view) {
-    mutation.records.push_back({prefix + std::string(suffix)});
-    return true;
-  });
+  for (const Table table : {Table::kBitmaps, Table::kHoles}) {
+    const std::string prefix = make_table_key<uint64_t>(table, file.value).bytes;
+    scan_prefix(store, prefix, {}, [&](std::string_view suffix, std::string_view) {
+      mutation.records.push_back({prefix + std::string(suffix)});
+      return true;
+    });
+  }
 }
 
 }  // namespace mayfly

@@ -6,6 +6,7 @@
 //   R file             Import         a regular file with missing chunks
 //   X file             Import         either of them after a failure
 //   B file page        uint64_t       a bit for each of 64 chunks, set if the chunk has arrived
+//   H file end         uint64_t       the first chunk of a hole that ends before chunk `end`
 //   F file [name]      ImportFailure  a line of the report; it outlasts the file
 //   S token            FileId         the reply to a `BeginImport`
 //   T 0                ImportTotals
@@ -51,8 +52,10 @@ void add_import(const MetadataShard& shard, Mutation& mutation, FileId file, Ino
 /// Gives up the source's data beyond `inode.size`. No chunk of `file` may be in flight.
 void truncate_import(const MetadataShard& shard, Mutation& mutation, FileId file, Inode& inode);
 
+/// Also marks the chunks within the hole that follows the chunk and ends at offset `hole_end`.
+/// Requests for those may still be in flight, since they store nothing.
 void mark_chunk_arrived(const MetadataShard& shard, Mutation& mutation, Import import,
-                        uint64_t chunk_index);
+                        uint64_t chunk_index, uint64_t hole_end);
 
 /// Erases the import of `file` and clears the flag of its inode.
 void mark_import_complete(const MetadataShard& shard, Mutation& mutation, FileId file);

@@ -74,7 +74,7 @@ Task<Status> store_blocks(MetadataOperation operation, FileId file, BlockList bl
   co_return {};
 }
 
-Task<Status> copy_chunk(MetadataOperation operation, const ImportChunk& request) {
+Task<Result<uint64_t>> copy_chunk(MetadataOperation operation, const ImportChunk& request) {
   const FileRange& range = request.range;
   Importer& importer = operation.shard.get_imports().get_importer();
   CO_ASSIGN_OR_RETURN(ImportSource* const source, importer.get_source());
@@ -152,12 +152,12 @@ Task<Status> serve_request(MetadataOperation operation, const ImportEntry& reque
   co_return {};
 }
 
-Task<Status> serve_request(MetadataOperation operation, const ImportChunk& request) {
-  const Status status = co_await copy_chunk(operation, request);
+Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ImportChunk& request) {
+  const Result<uint64_t> result = co_await copy_chunk(operation, request);
   // A reader must not wait for migrations, since it can use the source meanwhile.
-  const bool is_refused = status.get_code() == ENOSPC || status.get_code() == kSpacePending;
+  const bool is_refused = result.get_code() == ENOSPC || result.get_code() == kSpacePending;
   operation.shard.get_imports().get_importer().has_refused_last_chunk = is_refused;
-  co_return is_refused ? Error{ENOSPC} : status;
+  co_return is_refused ? Error{ENOSPC} : result;
 }
 
 Task<Result<GetImportState::Reply>> serve_request(MetadataOperation operation,

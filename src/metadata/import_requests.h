@@ -8,7 +8,7 @@ Task<Result<FileId>> serve_request(MetadataOperation operation, const BeginImpor
 Task<Result<AwaitImport::Reply>> serve_request(MetadataOperation operation,
                                                const AwaitImport& request);
 Task<Status> serve_request(MetadataOperation operation, const ImportEntry& request);
-Task<Status> serve_request(MetadataOperation operation, const ImportChunk& request);
+Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ImportChunk& request);
 Task<Result<GetImportState::Reply>> serve_request(MetadataOperation operation,
                                                   const GetImportState& request);
 Task<Result<ListImportFailures::Reply>> serve_request(MetadataOperation operation,

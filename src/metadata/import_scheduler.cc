@@ -141,9 +141,10 @@ Task<Status> ImportScheduler::import_part(const ImportPart& part, Step& step) {
   // A failover could undo the inode's creation, and its id would then name another file.
   CO_RETURN_IF_ERROR(co_await shard_.get_primary().wait_for_commit());
   if (import.type == FileType::kRegular) {
-    const Status outcome =
+    const Result<uint64_t> hole_end =
         co_await import_chunk(shard_, import, part.chunk_index, step.demand.get_token());
-    co_return record_outcome(part, step, outcome);
+    if (hole_end) step.hole_end = *hole_end;
+    co_return record_outcome(part, step, hole_end ? Status() : hole_end.get_error());
   }
   if (!part.name.empty()) co_return co_await import_name(shard_, import, part.name);
   const Status outcome = co_await import_directory(shard_, import, step.demand.get_token());
@@ -170,7 +171,7 @@ Status ImportScheduler::record_outcome(const ImportPart& part, const Step& step,
   } else if (!outcome) {
     mark_import_failed(mutation, *import, outcome.get_error());
   } else if (import->type == FileType::kRegular) {
-    mark_chunk_arrived(shard_, mutation, *import, part.chunk_index);
+    mark_chunk_arrived(shard_, mutation, *import, part.chunk_index, step.hole_end);
   } else {
     mark_import_complete(shard_, mutation, part.file);
   }

@@ -43,6 +43,7 @@ class ImportScheduler {
   struct Step {
     std::stop_source demand;  ///< Stopped once an operation waits for the part.
     bool is_running = false;
+    uint64_t hole_end = 0;  ///< The result of `import_chunk`.
     std::optional<Status> outcome;
     Condition finished;
   };

@@ -50,8 +50,10 @@ class ImportSource {
   /// Passes the data between the offsets `begin` and `end` to `on_blocks`, in non-empty pieces of
   /// at most `kMaxIoSize` bytes. The data is that of `file`'s version only if the call succeeds.
   /// The call has background priority until a stop is requested of `promotion`.
-  virtual Task<Status> read_range(SourceFile file, uint64_t begin, uint64_t end,
-                                  std::stop_token promotion, BlockHandler on_blocks) = 0;
+  /// Returns the end of the hole that follows `end`, or `end` if the source knows of none. If the
+  /// range is a hole in `file`'s version, `on_blocks` is not called even if the call fails.
+  virtual Task<Result<uint64_t>> read_range(SourceFile file, uint64_t begin, uint64_t end,
+                                            std::stop_token promotion, BlockHandler on_blocks) = 0;
 };
 
 }  // namespace mayfly

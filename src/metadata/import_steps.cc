@@ -11,15 +11,16 @@ namespace {
 
 /// Awaits `start()`, and once more after an error of the source, which may be transient.
 template <typename Start>
-Task<Status> retry_once(Start start) {
-  const Status status = co_await start();
-  if (status.get_code() != EIO) co_return status;
+std::invoke_result_t<Start> retry_once(Start start) {
+  const auto result = co_await start();
+  if (result.get_code() != EIO) co_return result;
   co_return co_await start();
 }
 
-/// Returns whether `status` is an error that a later step or a later primary would not avoid.
-bool is_permanent_failure(const Status& status) {
-  return !status && status.get_code() != ENOSPC && status.get_code() != kNotServing;
+/// Returns whether `result` is an error that a later step or a later primary would not avoid.
+template <typename T>
+bool is_permanent_failure(const Result<T>& result) {
+  return !result && result.get_code() != ENOSPC && result.get_code() != kNotServing;
 }
 
 struct SlotRequest {
@@ -70,17 +71,17 @@ Task<Status> import_listed_entry(MetadataShard& shard, ImportEntry request, Cred
 
 }  // namespace
 
-Task<Status> import_chunk(MetadataShard& shard, const Import& import, uint64_t chunk_index,
-                          std::stop_token demand) {
+Task<Result<uint64_t>> import_chunk(MetadataShard& shard, const Import& import,
+                                    uint64_t chunk_index, std::stop_token demand) {
   const Layout& layout = shard.get_context().layout;
   const uint64_t begin = chunk_index * layout.chunk_size;
   const FileRange range{import.file, begin, std::min(begin + layout.chunk_size, import.end)};
-  const Status status = co_await retry_once([&] {
+  const Result<uint64_t> result = co_await retry_once([&] {
     return shard.call_shard(layout.get_chunk_shard(import.file, chunk_index),
                             ImportChunk{range, import.source, demand.stop_requested()});
   });
-  if (status && demand.stop_requested()) ++shard.get_imports().get_importer().progress_count;
-  co_return is_permanent_failure(status) ? Error{EIO, status.get_error().to_string()} : status;
+  if (result && demand.stop_requested()) ++shard.get_imports().get_importer().progress_count;
+  co_return is_permanent_failure(result) ? Error{EIO, result.get_error().to_string()} : result;
 }
 
 Task<Status> import_name(MetadataShard& shard, const Import& directory, std::string name) {

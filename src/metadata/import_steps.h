@@ -10,8 +10,9 @@
 
 namespace mayfly {
 
-Task<Status> import_chunk(MetadataShard& shard, const Import& import, uint64_t chunk_index,
-                          std::stop_token demand);
+/// Returns the end of the hole that follows the chunk, which may be empty.
+Task<Result<uint64_t>> import_chunk(MetadataShard& shard, const Import& import,
+                                    uint64_t chunk_index, std::stop_token demand);
 
 /// Ignores errors of the source: the listing decides whether `name` exists or has failed.
 Task<Status> import_name(MetadataShard& shard, const Import& directory, std::string name);

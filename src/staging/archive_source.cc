@@ -69,24 +69,36 @@ class VersionReader {
     return std::min(unread_.get_length(), buffer_.get_bytes().size());
   }
 
+  /// Returns the end of the hole that follows the range, once the range has been read.
+  uint64_t get_hole_end() const { return hole_end_; }
+
   /// Returns the next data, or nothing if only a hole remained. The first call opens the file, the
-  /// last one closes it, and both check its version.
+  /// last one closes it, and both check its version after reading.
   Result<BlockList> read_piece() {
-    if (!file_) {
+    const bool is_first = !file_;
+    if (is_first) {
       ASSIGN_OR_RETURN(file_, archive_.open_file(version_.path, OpenMode::kRead));
-      RETURN_IF_ERROR(check_version());
       reader_.emplace(*file_, unread_, buffer_, checksum_);
     }
-    ASSIGN_OR_RETURN(const ByteRange piece, reader_->read_piece());
-    unread_.begin = piece.end;
-    if (unread_.get_length() == 0) {
-      RETURN_IF_ERROR(check_version());
-      close_file();
-    }
+    const Result<ByteRange> result = read_and_find_hole();
+    const bool is_last = unread_.get_length() == 0;
+    if (is_first || is_last || !result) RETURN_IF_ERROR(check_version());
+    ASSIGN_OR_RETURN(const ByteRange piece, result);
+    if (is_last) close_file();
     return make_blocks(piece.begin, buffer_.get_bytes().first(piece.get_length()));
   }
 
  private:
+  Result<ByteRange> read_and_find_hole() {
+    ASSIGN_OR_RETURN(const ByteRange piece, reader_->read_piece());
+    unread_.begin = piece.end;
+    if (piece.get_length() == 0) {
+      ASSIGN_OR_RETURN(const ByteRange data, file_->find_data({unread_.end, version_.size}));
+      hole_end_ = data.begin;
+    }
+    return piece;
+  }
+
   Status check_version() {
     ASSIGN_OR_RETURN(const ArchiveAttributes attributes, file_->get_attributes());
     if (make_source_file(version_.path, attributes) == version_) return {};
@@ -96,6 +108,7 @@ class VersionReader {
   Archive& archive_;
   const SourceFile version_;
   ByteRange unread_;
+  uint64_t hole_end_ = unread_.end;
   const CopyBuffer buffer_;
   FileChecksum checksum_{version_.size};
   std::unique_ptr<ArchiveFile> file_;
@@ -130,8 +143,8 @@ class ArchiveSource final : public ImportSource {
     co_return make_source_error(entry.get_error());
   }
 
-  Task<Status> read_range(SourceFile file, uint64_t begin, uint64_t end, std::stop_token promotion,
-                          BlockHandler on_blocks) override {
+  Task<Result<uint64_t>> read_range(SourceFile file, uint64_t begin, uint64_t end,
+                                    std::stop_token promotion, BlockHandler on_blocks) override {
     const bool is_background = co_await background_reads_.acquire_slot({}, promotion);
     if (!is_background) co_await demanded_reads_.acquire_slot({});
     const absl::Cleanup release_slot = [&] {
@@ -148,7 +161,8 @@ class ArchiveSource final : public ImportSource {
       if (blocks && !blocks->empty()) status = co_await on_blocks(*std::move(blocks));
     }
     if (reader.is_open()) co_await environment_.runner.run_callback([&] { reader.close_file(); });
-    co_return status;
+    CO_RETURN_IF_ERROR(status);
+    co_return reader.get_hole_end();
   }
 
  private:

@@ -23,12 +23,13 @@ class DemandOnlySource final : public ImportSource {
     co_return SourceEntry{{std::move(path), contents.size()}};
   }
 
-  Task<Status> read_range(SourceFile /*file*/, uint64_t begin, uint64_t end,
-                          std::stop_token promotion, BlockHandler on_blocks) override {
+  Task<Result<uint64_t>> read_range(SourceFile /*file*/, uint64_t begin, uint64_t end,
+                                    std::stop_token promotion, BlockHandler on_blocks) override {
     while (!promotion.stop_requested() || is_hung) co_await sleep_for(10ms);
     read_bytes += end - begin;
-    co_return co_await on_blocks(
-        make_blocks(begin, std::as_bytes(std::span(contents)).subspan(begin, end - begin)));
+    CO_RETURN_IF_ERROR(co_await on_blocks(
+        make_blocks(begin, std::as_bytes(std::span(contents)).subspan(begin, end - begin))));
+    co_return end;
   }
 
   std::string contents = make_contents(5 * ClusterOptions().chunk_size / 2);

@@ -167,8 +167,9 @@ Task<Result<SourceEntry>> ImportedInput::read_entry(std::string path, std::strin
   co_return found->second.source;
 }
 
-Task<Status> ImportedInput::read_range(SourceFile file, uint64_t begin, uint64_t end,
-                                       std::stop_token promotion, BlockHandler on_blocks) {
+Task<Result<uint64_t>> ImportedInput::read_range(SourceFile file, uint64_t begin, uint64_t end,
+                                                 std::stop_token promotion,
+                                                 BlockHandler on_blocks) {
   const Operation& write = *members_.at(file.path).operations.at(1);
   const Executor& executor = co_await CurrentExecutor();
   while (!is_root_listed_) co_await sleep_for(kShortDelay);  // Its names must fit.
@@ -184,7 +185,7 @@ Task<Status> ImportedInput::read_range(SourceFile file, uint64_t begin, uint64_t
     CO_RETURN_IF_ERROR(co_await on_blocks(make_blocks(begin, bytes)));
     begin += length;
   }
-  co_return {};
+  co_return std::max(end, write.offset);
 }
 
 std::unique_ptr<ImportedInput> draw_input(Simulation& simulation, const Scenario& scenario,

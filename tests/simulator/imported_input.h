@@ -29,8 +29,8 @@ class ImportedInput final : public ImportSource {
   Task<Status> list_directory(SourceFile directory, NameHandler on_name) override;
   Task<Result<SourceEntry>> read_entry(std::string path, std::string filter,
                                        bool is_demanded) override;
-  Task<Status> read_range(SourceFile file, uint64_t begin, uint64_t end, std::stop_token promotion,
-                          BlockHandler on_blocks) override;
+  Task<Result<uint64_t>> read_range(SourceFile file, uint64_t begin, uint64_t end,
+                                    std::stop_token promotion, BlockHandler on_blocks) override;
 
  private:
   struct Member {

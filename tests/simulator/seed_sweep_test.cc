@@ -90,9 +90,10 @@ INSTANTIATE_TEST_SUITE_P(LockRules, PlantedBugTest,
                          [](const auto& info) { return info.param; });
 
 INSTANTIATE_TEST_SUITE_P(ImportRules, PlantedBugTest,
-                         testing::Values("change_skips_import", "import_ignores_truncate",
-                                         "import_not_fenced", "import_skips_drain",
-                                         "imports_not_resumed", "read_skips_import"),
+                         testing::Values("change_skips_import", "import_hole_covers_data",
+                                         "import_ignores_truncate", "import_not_fenced",
+                                         "import_skips_drain", "imports_not_resumed",
+                                         "read_skips_import"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace
