@@ -21,9 +21,14 @@ constexpr uint64_t kBufferSize = kMiB;
 /// Threads share a larger file in segments of this size.
 constexpr uint64_t kSegmentSize = 64 * kMiB;
 
-/// Checks the type and the size of the file of `line`, and returns the checksum of `range`.
-Result<FileChecksum> read_segment(const ReportLine& line, ByteRange range,
-                                  const CopyBuffer& buffer) {
+struct SegmentContents {
+  FileChecksum checksum;
+  uint64_t hole_end = 0;  ///< No data lies between the segment and this offset.
+};
+
+/// Checks the type and the size of the file of `line`, and reads `range`.
+Result<SegmentContents> read_segment(const ReportLine& line, ByteRange range,
+                                     const CopyBuffer& buffer) {
   const FileRecord& record = line.record;
   if (record.error) return make_error(EIO, "the report records a failure: {}", *record.error);
   Archive& archive = get_posix_archive();
@@ -38,12 +43,14 @@ Result<FileChecksum> read_segment(const ReportLine& line, ByteRange range,
     ASSIGN_OR_RETURN(const std::string target, archive.read_symlink(path));
     checksum.file_size = target.size();
     checksum.add_bytes(0, std::as_bytes(std::span(target)));
-    return checksum;
+    return SegmentContents{checksum};
   }
   ASSIGN_OR_RETURN(const auto file, archive.open_file(path, OpenMode::kRead));
   RETURN_IF_ERROR(file->bypass_cache(range));
   RETURN_IF_ERROR(RangeReader(*file, range, buffer, checksum).read_remaining_pieces());
-  return checksum;
+  if (checksum.term_sum != 0 || range.end == record.size) return SegmentContents{checksum};
+  ASSIGN_OR_RETURN(const ByteRange next_data, file->find_data({range.end, record.size}));
+  return SegmentContents{checksum, next_data.begin};
 }
 
 /// Returns the totals of the report, or empty counters if it is a pipe and can be read only once.
@@ -118,18 +125,27 @@ class Verifier {
     return {};
   }
 
-  void finish_segment(const Segment& segment, const Result<FileChecksum>& checksum) {
+  void finish_segment(const Segment& segment, const Result<SegmentContents>& contents) {
     const std::lock_guard lock(mutex_);
     FileState& file = *segment.file;
-    if (checksum) {
-      file.checksum.add_ranges(*checksum);
+    if (contents) {
+      file.checksum.add_ranges(contents->checksum);
       progress_.copied_bytes += segment.range.get_length();
+      if (current_file_ == segment.file) skip_hole(contents->hole_end);
     } else {
-      file.status = checksum.get_error();
+      file.status = contents.get_error();
       if (current_file_ == segment.file) current_file_.reset();
     }
     if (--file.running_segment_count == 0 && current_file_ != segment.file) finish_file(file);
     renderer_.show_progress(progress_, Clock::now());
+  }
+
+  /// Leaves the file's last segment, so that `take_segment` ends the file.
+  void skip_hole(uint64_t hole_end) {
+    FileState& file = *current_file_;
+    if (hole_end <= file.next_offset) return;
+    const uint64_t offset = (hole_end - 1) / kSegmentSize * kSegmentSize;
+    progress_.copied_bytes += offset - std::exchange(file.next_offset, offset);
   }
 
   void finish_file(FileState& file) {
