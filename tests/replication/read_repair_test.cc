@@ -162,11 +162,18 @@ int fail_over_and_store_file(TestCluster& cluster) {
   return cluster.observer.store_file(name, "other").get_code();
 }
 
+/// Leaves the write as the shard's last mutation: without the flush, its announcement would follow.
+void write_new_file(const TestCluster& cluster, const EntryName& name) {
+  const FileHandle handle = cluster.client.create_file(name).get();
+  cluster.client.write_file(handle, 0, "data").get();
+  cluster.client.call(&FileSystem::flush_file, handle).get();
+}
+
 TEST(ReadRepairTest, PromotionOpensTheShardAlthoughItsLastWriteIsUnreadable) {
   const auto scenario = [] {
     TestCluster cluster(make_spilling_options());
     const EntryName name = cluster.make_name();
-    cluster.client.write_file(cluster.client.create_file(name).get(), 0, "data").get();
+    write_new_file(cluster, name);
     spill_and_fail_backup_disk(cluster);
     if (const int code = fail_over_and_store_file(cluster)) return code;
     EXPECT_EQ(cluster.observer.load_file(name).get_code(), EIO);
@@ -181,7 +188,7 @@ TEST(ReadRepairTest, PromotionOpensTheShardAlthoughItsLastWriteIsUnreadable) {
 TEST(ReadRepairTest, MergeKeepsACommittedWriteThatThePromotionSkipped) {
   TestCluster cluster(make_spilling_options());
   const EntryName name = cluster.make_name();
-  cluster.client.write_file(cluster.client.create_file(name).get(), 0, "data").get();
+  write_new_file(cluster, name);
   spill_and_fail_backup_disk(cluster);
   ASSERT_EQ(fail_over_and_store_file(cluster), 0);
   cluster.crash_and_evict(kBackup);
