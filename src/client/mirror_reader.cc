@@ -28,7 +28,11 @@ std::optional<Attributes> MirrorReader::resolve_path(StorePath& path) const {
   }
   if (!is_lease_valid(lease)) return std::nullopt;
   path = unresolved;
-  return file ? std::optional(file->attributes) : std::nullopt;
+  if (!file ||
+      (file->attributes.type == FileType::kDirectory && get_time() >= file->times_expiry)) {
+    return std::nullopt;
+  }
+  return file->attributes;
 }
 
 ipc::MirroredLease MirrorReader::get_lease() const {

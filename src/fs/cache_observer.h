@@ -14,7 +14,9 @@ class CacheObserver {
 
   /// May be called repeatedly with the same value. The observer may forget a value at any time.
   virtual void publish_name(FileId directory, std::string_view name, FileId file) = 0;
-  virtual void publish_attributes(const Attributes& attributes) = 0;
+
+  /// The mtime and the ctime of a directory may change, and are current until `times_expiry`.
+  virtual void publish_attributes(const Attributes& attributes, TimePoint times_expiry) = 0;
 
   /// No reader may find the value after these return.
   virtual void withdraw_name(FileId directory, std::string_view name) = 0;

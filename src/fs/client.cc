@@ -1,5 +1,7 @@
 #include "fs/client.h"
 
+#include "base/planted_bug.h"
+
 namespace mayfly {
 namespace {
 
@@ -11,6 +13,13 @@ struct DetachedResult {
 Task<> store_status(Task<Status> task, std::shared_ptr<DetachedResult> result) {
   result->status = co_await task;
   result->completed.notify_all();
+}
+
+bool has_current_inode(const Client& client, const FileState& file) {
+  return client.cache.has_hold(file, Hold::kDelegated) &&
+         (file.times_expiry == TimePoint::max() ||
+          client.node.executor.get_time() < file.times_expiry ||
+          is_bug_planted("directory_times_never_expire"));
 }
 
 }  // namespace
@@ -30,7 +39,7 @@ Task<Status> fetch_inode(Client& client, FileState& file, SizeSource size_source
                          RequestScope scope) {
   const auto send_request = [&]() -> Task<Status> {
     // The request that this call has waited for may have brought a delegation.
-    if (size_source != SizeSource::kWriters && client.cache.has_hold(file, Hold::kDelegated)) {
+    if (size_source != SizeSource::kWriters && has_current_inode(client, file)) {
       co_return {};
     }
     const PendingGrant pending(client.cache, file.get_shard(), scope.lease);
@@ -47,7 +56,7 @@ Task<Status> fetch_inode(Client& client, FileState& file, SizeSource size_source
 
 Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,
                                                 RequestScope scope) {
-  if (!client.cache.has_hold(file, Hold::kDelegated)) {
+  if (!has_current_inode(client, file)) {
     CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kInode, scope));
   }
   co_return file.get_attributes();
@@ -68,7 +77,9 @@ bool has_shared_registration(const Client& client, const FileState& file) {
 
 Task<Result<Attributes>> get_opening_attributes(Client& client, FileState& file,
                                                 RequestScope scope) {
-  if (has_shared_registration(client, file)) co_return file.get_attributes();
+  if (client.cache.has_hold(file, Hold::kDelegated) || has_shared_registration(client, file)) {
+    co_return file.get_attributes();
+  }
   co_return co_await get_current_attributes(client, file, scope);
 }
 

@@ -35,6 +35,7 @@ struct Client {
   uint64_t handle_count = 0;
   uint64_t modification_count = 0;  ///< See `SyncTracker`.
   uint32_t local_range_count = 0;
+  uint32_t directory_publisher_count = 0;
 };
 
 /// When an operation gives up.

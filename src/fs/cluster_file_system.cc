@@ -1,5 +1,6 @@
 #include "fs/cluster_file_system.h"
 
+#include "fs/directory_changes.h"
 #include "fs/import_waits.h"
 #include "fs/listing.h"
 #include "fs/names.h"
@@ -66,7 +67,7 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<AnnotatedAttributes>> get_annotated_attributes(FileId id) override {
     CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
     CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes(id));
-    co_return AnnotatedAttributes{attributes, file->inode.annotation};
+    co_return AnnotatedAttributes{attributes, file->inode.annotation, file->inode.birth_time_ns};
   }
 
   Task<Result<Attributes>> measure_attributes(FileId id) override {
@@ -77,13 +78,19 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<Attributes>> collect_attributes(FileId id) override {
     CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
     Result<Attributes> attributes = co_await get_attributes(id);
-    if (!attributes || !attributes->has_writer) co_return attributes;
+    if (!attributes || (!attributes->has_writer && attributes->type != FileType::kDirectory)) {
+      co_return attributes;
+    }
     CO_RETURN_IF_ERROR(co_await run_operation(fetch_inode, std::ref(*file), SizeSource::kWriters));
     co_return file->get_attributes();
   }
 
   Task<Result<Attributes>> set_attributes(FileId id, AttributeChange change) override {
     CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    // A later publication would move the ctime again. Setting the mtime voids it.
+    if (file->has_unpublished_entry_changes() && !change.mtime_ns) {
+      CO_RETURN_IF_ERROR(co_await run_operation(publish_entry_changes, std::ref(*file)));
+    }
     co_return co_await run_operation(change_attributes, std::ref(*file), change);
   }
 
@@ -101,6 +108,19 @@ class ClusterFileSystem final : public FileSystem {
         {directory, std::move(name)}, FileType::kSymlink, 0777, std::move(target)};
     co_return co_await get_attributes_of(
         run_in_directory(directory, kChange, create_entry, request));
+  }
+
+  Task<Result<Attributes>> make_special_file(FileId directory, std::string name, FileType type,
+                                             uint32_t mode) override {
+    MAYFLY_CHECK(type == FileType::kFifo || type == FileType::kSocket);
+    return get_attributes_of(run_in_directory(
+        directory, kChange, create_entry, CreateEntry{{directory, std::move(name)}, type, mode}));
+  }
+
+  Task<Result<Attributes>> make_link(FileId directory, std::string name, FileId id) override {
+    CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    co_return co_await run_in_directory(directory, kChange, create_link,
+                                        EntryName{directory, std::move(name)}, std::ref(*file));
   }
 
   Task<Result<std::string>> read_symlink(FileId id) override {
@@ -396,7 +416,9 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<OpenedFile>> open_existing(const EntryName& name, OpenOptions options) {
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await look_up_for_opening(name.directory, name.name));
-    if (attributes.type == FileType::kSymlink) co_return Error{EEXIST};
+    if (attributes.type != FileType::kRegular && attributes.type != FileType::kDirectory) {
+      co_return Error{EEXIST};
+    }
     if (attributes.type == FileType::kRegular &&
         !is_access_granted(options.user, attributes, options.required_access)) {
       co_return Error{EACCES};

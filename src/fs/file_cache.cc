@@ -22,7 +22,11 @@ uint64_t count_text_bytes(const FileState& file) {
 void FileReleaser::operator()(FileState* file) const { cache->remove_reference(*file); }
 
 PendingGrant::PendingGrant(FileCache& cache, ShardId shard, LeaseId lease, bool creates_file)
-    : cache_(cache), shard_(shard), creates_file_(creates_file), is_void_(lease != cache.lease_) {
+    : cache_(cache),
+      shard_(shard),
+      start_time_(cache.context_.executor.get_time()),
+      creates_file_(creates_file),
+      is_void_(lease != cache.lease_) {
   cache.pending_grants_.push_back(*this);
 }
 
@@ -99,6 +103,12 @@ void FileCache::install_inode(const PendingGrant& pending, FileState& file, Inod
   }
   // A sole survivor's reply omits the writers, so an earlier delegation must not keep it cached.
   if (grant.hold == Hold::kNone) file.hold = std::min(file.hold, Hold::kHeld);
+  if (file.inode.attributes.type == FileType::kDirectory) {
+    file.times_expiry = std::max(file.times_expiry, pending.start_time_ + kDirectoryTimesTimeout);
+    pending.cache_.update_export(file);
+  } else {
+    file.times_expiry = TimePoint::max();
+  }
 }
 
 bool FileCache::has_pending_create(ShardId shard) const {
@@ -138,8 +148,13 @@ bool FileCache::export_file(FileId id) {
     return false;
   }
   file.is_exported = true;
-  observer_->publish_attributes(file.get_attributes());
+  update_export(file);
   return true;
+}
+
+void FileCache::update_export(const FileState& file) {
+  if (!file.is_exported || observer_ == nullptr) return;
+  observer_->publish_attributes(file.get_attributes(), file.times_expiry);
 }
 
 std::optional<LockOwner> FileCache::find_delegated_lock(const FindDelegatedLock& query) {

@@ -44,6 +44,7 @@ class PendingGrant : public ListHook {
 
   FileCache& cache_;
   const ShardId shard_;
+  const TimePoint start_time_;
   const bool creates_file_;
   bool is_void_;
   std::vector<FileId> recalled_files_;
@@ -96,6 +97,9 @@ class FileCache {
   /// attributes.
   bool export_file(FileId id);
   void withdraw_attributes(FileState& file);
+
+  /// Passes the attributes of `file` to the observer again, if it may have them.
+  void update_export(const FileState& file);
 
   /// Answers `query`, also for the observer's readers.
   std::optional<LockOwner> find_delegated_lock(const FindDelegatedLock& query);

@@ -24,6 +24,10 @@ Attributes FileState::get_attributes() const {
       attributes.mtime_ns = attributes.ctime_ns = activity->unpublished->mtime_ns;
     }
   }
+  if (has_unpublished_entry_changes()) {
+    attributes.mtime_ns = attributes.ctime_ns =
+        std::max(attributes.ctime_ns, activity->directory.unpublished->time_ns);
+  }
   // After an eviction the inode no longer counts this node's writable handles.
   if (activity && activity->writable_handle_count > 0 && !activity->is_writer &&
       hold != Hold::kDelegated) {

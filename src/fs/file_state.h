@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/condition.h"
+#include "fs/directory_activity.h"
 #include "fs/file_system.h"
 #include "fs/sync_tracker.h"
 #include "metadata/messages.h"
@@ -36,7 +37,7 @@ struct FileActivity {
   std::optional<WriteProgress> unpublished;
   SyncTracker syncs;
   std::vector<LockHolder> lock_holders;
-  std::vector<ShardId> missing_entry_shards;  ///< For the next `AddEntryShard`.
+  DirectoryActivity directory;
   Condition changed;
 
   void end_deferral() {
@@ -61,6 +62,7 @@ struct FileState : ListHook {
   bool is_exported = false;                     ///< The `CacheObserver` may have the attributes.
   uint32_t reference_count = 0;
   uint64_t hold_serial = 0;       ///< Increases whenever the hold ends.
+  TimePoint times_expiry;         ///< When the delegation stops covering the mtime and the ctime.
   std::optional<EntryName> name;  ///< Set while the entry is delegated.
   EntryShards entry_shards;       ///< Those in which this node may create, under its hold.
   std::unique_ptr<FileActivity> activity;
@@ -76,10 +78,15 @@ struct FileState : ListHook {
                                            &FileActivity::LockHolder::may_exclude_readers);
   }
 
+  bool has_unpublished_entry_changes() const {
+    return activity && activity->directory.unpublished &&
+           activity->directory.unpublished->generation == inode.generation;
+  }
+
   /// Adopts `state` unless a newer one is known.
   void update_inode(InodeState state);
 
-  /// Returns the attributes with this node's unpublished writes.
+  /// Returns the attributes with this node's unpublished writes and changes of entries.
   Attributes get_attributes() const;
 };
 

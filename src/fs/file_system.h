@@ -70,6 +70,7 @@ class FileSystem {
 
   /// As `look_up` and `get_attributes`, but while this node has the file open for writing, the
   /// size, times and version may lack other nodes' writes. Further opens then send no message.
+  /// The times of a directory may be of any age, so a path walk sends no message for them.
   virtual Task<Result<Attributes>> look_up_for_opening(FileId directory, std::string name) = 0;
   virtual Task<Result<Attributes>> get_attributes_for_opening(FileId file) = 0;
 
@@ -81,7 +82,8 @@ class FileSystem {
   virtual Task<Result<Attributes>> measure_attributes(FileId file) = 0;
 
   /// As `get_attributes`, but first collects the size from every node that has the file open for
-  /// writing, and drops the registrations of those that have closed it.
+  /// writing, and drops the registrations of those that have closed it. The times of a directory
+  /// cover the completed changes of all nodes.
   virtual Task<Result<Attributes>> collect_attributes(FileId file) = 0;
 
   virtual Task<Result<Attributes>> set_attributes(FileId file, AttributeChange change) = 0;
@@ -90,6 +92,15 @@ class FileSystem {
                                                   uint32_t mode) = 0;
   virtual Task<Result<Attributes>> make_symlink(FileId directory, std::string name,
                                                 std::string target) = 0;
+
+  /// Creates a FIFO or a socket. The store holds only its name and attributes.
+  virtual Task<Result<Attributes>> make_special_file(FileId directory, std::string name,
+                                                     FileType type, uint32_t mode) = 0;
+
+  /// Gives `file` a further name. Fails with EPERM for a directory, with EMLINK at `kMaxLinkCount`,
+  /// and with ESTALE if it has no name.
+  virtual Task<Result<Attributes>> make_link(FileId directory, std::string name, FileId file) = 0;
+
   virtual Task<Result<std::string>> read_symlink(FileId file) = 0;
   virtual Task<Status> unlink_file(FileId directory, std::string name) = 0;
   virtual Task<Status> remove_directory(FileId directory, std::string name) = 0;
@@ -116,7 +127,7 @@ class FileSystem {
                                                           uint32_t max_count) = 0;
 
   /// Creates and opens a regular file, or opens the existing one. Fails with EISDIR if the name is
-  /// a directory and with EEXIST if it is a symlink.
+  /// a directory and with EEXIST if it has any other type.
   virtual Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                                OpenOptions options) = 0;
   virtual Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) = 0;

@@ -44,6 +44,13 @@ class ForwardingFileSystem : public FileSystem {
                                         std::string target) override {
     return target_.make_symlink(directory, std::move(name), std::move(target));
   }
+  Task<Result<Attributes>> make_special_file(FileId directory, std::string name, FileType type,
+                                             uint32_t mode) override {
+    return target_.make_special_file(directory, std::move(name), type, mode);
+  }
+  Task<Result<Attributes>> make_link(FileId directory, std::string name, FileId file) override {
+    return target_.make_link(directory, std::move(name), file);
+  }
   Task<Result<std::string>> read_symlink(FileId file) override {
     return target_.read_symlink(file);
   }

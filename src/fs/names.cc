@@ -2,63 +2,29 @@
 
 #include "base/planted_bug.h"
 #include "fs/block_cache.h"
+#include "fs/directory_changes.h"
+#include "metadata/links.h"
 #include "metadata/whole_files.h"
 
 namespace mayfly {
 namespace {
 
-/// Bounds the memory of a cached directory.
-constexpr size_t kMaxCachedEntryShards = 64;
-
-/// Registers the shards of all creates that wait for `directory`.
-Task<Status> add_entry_shards(Client& client, FileState& directory, RequestScope scope) {
-  const AddEntryShard request{directory.get_id(),
-                              std::exchange(directory.get_activity().missing_entry_shards, {})};
-  if (request.shards.empty() || directory.entry_shards.is_all) co_return {};
-  const PendingGrant pending(client.cache, directory.get_shard(), scope.lease);
-  auto reply = co_await client.shards.call(directory.get_shard(), request, scope);
-  if (!reply) co_return reply.get_code() == ESTALE ? Error{ENOENT} : reply.get_error();
-  if (!pending.is_valid_for(directory.get_id()) || reply->grant.hold == Hold::kNone) {
-    co_return Error{kConflict};
-  }
-  FileCache::install_inode(pending, directory, std::move(reply->grant));
-  EntryShards& known = directory.entry_shards;
-  if (reply->is_spread || known.shards.size() >= kMaxCachedEntryShards) known = {reply->is_spread};
-  for (const ShardId shard : request.shards) known.insert(shard);
-  co_return {};
-}
-
-/// Permits creating an entry of `directory` in `shard`, and delays `rmdir` until the guard ends.
-Task<Result<MutationGuard>> begin_create(Client& client, FileState& directory, ShardId shard,
-                                         RequestScope scope) {
-  if (!directory.entry_shards.contains(shard)) {
-    directory.get_activity().missing_entry_shards.push_back(shard);
-    CO_RETURN_IF_ERROR(co_await client.coalescer.share_request(
-        RequestCoalescer::make_key<AddEntryShard>(directory.get_id()), scope.deadline,
-        [&] { return add_entry_shards(client, directory, scope); }));
-    if (!directory.entry_shards.contains(shard)) co_return Error{kConflict};
-  }
-  co_return MutationGuard(directory);
-}
-
-Task<> guard_until_cancelled(Client& client, [[maybe_unused]] FileRef directory,
-                             MutationGuard guard, ShardId shard) {
-  const MutationGuard local_guard = std::move(guard);  // It must end before `directory`.
-  std::ignore = co_await client.shards.wait_for_cancellations(shard, {});
-}
-
-/// Sends a create under the `guard` of its directory. If it times out, the guard lasts until it is
-/// cancelled: it could otherwise still add its entry after `rmdir`.
+/// Sends `request`, which adds its entry `name` in `shard`, and finishes the change.
 template <typename Request>
-Task<Result<typename Request::Reply>> call_with_guard(Client& client, ShardId shard,
-                                                      const Request& request, MutationGuard& guard,
-                                                      RequestScope scope) {
-  auto reply = co_await client.shards.call(shard, request, scope);
-  if (reply.get_code() == ETIMEDOUT && !is_bug_planted("timed_out_create_forgotten")) {
-    client.node.executor.spawn(guard_until_cancelled(
-        client, client.cache.get_file(request.name.directory), std::move(guard), shard));
-  }
-  co_return reply;
+Task<Status> send_entry_creation(Client& client, ShardId shard, const Request& request,
+                                 RequestScope scope) {
+  DirectoryChange change(client, request.name.directory);
+  CO_RETURN_IF_ERROR(co_await change.begin_create(shard, scope));
+  const Status status = co_await client.shards.call(shard, request, scope);
+  co_await DirectoryChange::finish_change(std::move(change), shard, status.get_code(), scope);
+  co_return status;
+}
+
+/// A transaction's entry is inaccessible until the deciding `shard` returns, which may never
+/// happen.
+Status check_deciding_shard(const Client& client, ShardId shard) {
+  if (client.node.get_view().get_assignment(shard).state != ShardState::kWaiting) return {};
+  return make_error(kConflict, "shard {}, which must decide the change, is unavailable", shard);
 }
 
 /// Records that the request of `pending` has made this node the first writer of `file`.
@@ -92,18 +58,20 @@ Task<Status> send_create(Client& client, const CreateEntry& request, RequestScop
                          FileRef& file) {
   if (client.cache.find_name(request.name)) co_return Error{EEXIST};
   const ShardId shard = get_entry_shard(client.node.layout, request.name);
-  const FileRef directory = client.cache.get_file(request.name.directory);
-  CO_ASSIGN_OR_RETURN(MutationGuard guard, co_await begin_create(client, *directory, shard, scope));
+  DirectoryChange change(client, request.name.directory);
+  CO_RETURN_IF_ERROR(co_await change.begin_create(shard, scope));
   const bool is_regular = request.type == FileType::kRegular;
   const PendingGrant pending(client.cache, shard, scope.lease, is_regular);
-  CO_ASSIGN_OR_RETURN(InodeGrant grant,
-                      co_await call_with_guard(client, shard, request, guard, scope));
-
-  file = client.cache.get_file(grant.state.attributes.id);
-  if (grant.hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
-  FileCache::install_inode(pending, *file, std::move(grant));
-  if (is_regular) record_creation(pending, *file);
-  co_return {};
+  Result<InodeGrant> grant = co_await client.shards.call(shard, request, scope);
+  const Status status = grant ? Status() : grant.get_error();
+  if (grant) {
+    file = client.cache.get_file(grant->state.attributes.id);
+    if (grant->hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
+    FileCache::install_inode(pending, *file, *std::move(grant));
+    if (is_regular) record_creation(pending, *file);
+  }
+  co_await DirectoryChange::finish_change(std::move(change), shard, status.get_code(), scope);
+  co_return status;
 }
 
 }  // namespace
@@ -157,11 +125,10 @@ Task<Result<FileRef>> create_unnamed_inode(Client& client, const EntryName& name
 
 Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope) {
   const FileRef file = client.cache.get_file(request.file);
-  const FileRef directory = client.cache.get_file(request.name.directory);
   const ShardId shard = file->get_shard();
   if (shard != get_entry_shard(client.node.layout, request.name)) co_return Error{EXDEV};
-  CO_ASSIGN_OR_RETURN(const MutationGuard guard,
-                      co_await begin_create(client, *directory, shard, scope));
+  DirectoryChange change(client, request.name.directory);
+  CO_RETURN_IF_ERROR(co_await change.begin_create(shard, scope));
   FileActivity& activity = file->get_activity();
   activity.suspend_writing();
   request.progress = activity.unpublished;
@@ -169,6 +136,7 @@ Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope) {
   request.released = client.cache.release_file(client.cache.find_name(request.name).get(), shard);
   CO_RETURN_IF_ERROR(co_await client.shards.call(shard, request, scope));
   if (activity.unpublished == request.progress) activity.unpublished.reset();
+  co_await DirectoryChange::finish_change(std::move(change), shard, 0, scope);
   co_return {};
 }
 
@@ -180,33 +148,57 @@ Task<Status> create_closed_file(Client& client, const EntryName& name, WholeFile
   CreateWholeFile request{name, file.mode, file.mtime_ns, file.contents.size()};
   co_await RunUnlocked([&] { request.blocks = make_blocks(0, file.contents); },
                        request.size >= kMinBulkBytes);
-  const ShardId shard = get_entry_shard(client.node.layout, name);
-  const FileRef directory = client.cache.get_file(name.directory);
-  CO_ASSIGN_OR_RETURN(MutationGuard guard, co_await begin_create(client, *directory, shard, scope));
-  co_return co_await call_with_guard(client, shard, request, guard, scope);
+  co_return co_await send_entry_creation(client, get_entry_shard(client.node.layout, name), request,
+                                         scope);
+}
+
+Task<Result<Attributes>> create_link(Client& client, const EntryName& name, FileState& file,
+                                     RequestScope scope) {
+  CO_RETURN_IF_ERROR(check_name(name.name));
+  if (client.cache.find_name(name)) co_return Error{EEXIST};
+  CO_ASSIGN_OR_RETURN(Attributes earlier, co_await get_opening_attributes(client, file, scope));
+  if (earlier.type == FileType::kDirectory) co_return Error{EPERM};
+  CO_RETURN_IF_ERROR(check_deciding_shard(client, file.get_shard()));
+  CO_RETURN_IF_ERROR(co_await send_entry_creation(client, get_entry_shard(client.node.layout, name),
+                                                  CreateLink{name, file.get_id(), earlier.type},
+                                                  scope));
+  // The link exists, so a failure from here on must not fail or repeat the operation.
+  ++earlier.link_count;
+  const Result<Attributes> current = co_await get_current_attributes(client, file, scope);
+  co_return current ? *current : earlier;
 }
 
 Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope) {
   CO_RETURN_IF_ERROR(check_name(request.name.name));
   const ShardId shard = get_entry_shard(client.node.layout, request.name);
+  DirectoryChange change(client, request.name.directory);
+  CO_RETURN_IF_ERROR(co_await change.begin_removal(scope));
   request.released = client.cache.release_file(client.cache.find_name(request.name).get(), shard);
-  co_return co_await client.shards.call(shard, request, scope);
+  const Status status = co_await client.shards.call(shard, request, scope);
+  co_await DirectoryChange::finish_change(std::move(change), shard, status.get_code(), scope);
+  co_return status;
 }
 
 Task<Status> move_entry(Client& client, RenameEntry request, RequestScope scope) {
   CO_RETURN_IF_ERROR(check_name(request.source.name));
   CO_RETURN_IF_ERROR(check_name(request.target.name));
-  const FileRef directory = client.cache.get_file(request.target.directory);
   const ShardId target_shard = get_entry_shard(client.node.layout, request.target);
-  // The source would be inaccessible until the target's shard returns, which may never happen.
-  if (client.node.get_view().get_assignment(target_shard).state == ShardState::kWaiting) {
-    co_return make_error(kConflict, "shard {} of the new name is unavailable", target_shard);
+  CO_RETURN_IF_ERROR(check_deciding_shard(client, target_shard));
+  std::optional<DirectoryChange> removal;
+  if (request.source.directory != request.target.directory) {
+    CO_RETURN_IF_ERROR(
+        co_await removal.emplace(client, request.source.directory).begin_removal(scope));
   }
-  CO_ASSIGN_OR_RETURN(const MutationGuard guard,
-                      co_await begin_create(client, *directory, target_shard, scope));
+  DirectoryChange creation(client, request.target.directory);
+  CO_RETURN_IF_ERROR(co_await creation.begin_create(target_shard, scope));
   const ShardId shard = get_entry_shard(client.node.layout, request.source);
   request.released = client.cache.release_file(client.cache.find_name(request.source).get(), shard);
-  co_return co_await client.shards.call(shard, request, scope);
+  const Status status = co_await client.shards.call(shard, request, scope);
+  co_await DirectoryChange::finish_change(std::move(creation), shard, status.get_code(), scope);
+  if (removal) {
+    co_await DirectoryChange::finish_change(*std::move(removal), shard, status.get_code(), scope);
+  }
+  co_return status.get_code() == EALREADY ? Status() : status;
 }
 
 }  // namespace mayfly

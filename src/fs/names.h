@@ -26,6 +26,10 @@ Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope);
 Task<Status> create_closed_file(Client& client, const EntryName& name, WholeFile file,
                                 RequestScope scope);
 
+/// Returns the attributes of `file` with its new name.
+Task<Result<Attributes>> create_link(Client& client, const EntryName& name, FileState& file,
+                                     RequestScope scope);
+
 Task<Status> remove_entry(Client& client, RemoveEntry request, RequestScope scope);
 
 /// Keeps the target directory alive until the rename is decided, so `scope` must have no deadline.

@@ -19,6 +19,8 @@ struct FileOwner {
 
 inline mode_t get_type_bits(FileType type) {
   if (type == FileType::kDirectory) return S_IFDIR;
+  if (type == FileType::kFifo) return S_IFIFO;
+  if (type == FileType::kSocket) return S_IFSOCK;
   return type == FileType::kSymlink ? S_IFLNK : S_IFREG;
 }
 
@@ -32,7 +34,7 @@ inline struct stat make_stat(const Attributes& attributes, FileOwner owner) {
   status.st_ino = attributes.id.value;
   status.st_mode = get_type_bits(attributes.type) | attributes.mode;
   // For a directory, 1 tells find that the number of subdirectories is unknown.
-  status.st_nlink = attributes.is_linked ? 1 : 0;
+  status.st_nlink = attributes.link_count;
   status.st_uid = owner.user;
   status.st_gid = owner.group;
   status.st_size = static_cast<off_t>(attributes.size);

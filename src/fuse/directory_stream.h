@@ -19,6 +19,8 @@ class DirectoryStream {
   /// serializes the calls for one stream.
   Task<Result<ListingReply>> read_entries(uint64_t offset, size_t max_size);
 
+  FileId get_directory() const { return directory_; }
+
  private:
   void restart_listing();
 

@@ -69,13 +69,24 @@ Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, File
   if (!change.mode && !change.size && !change.mtime_ns) {
     co_return co_await resolver_.get_attributes(caller, file);
   }
-  co_return co_await file_system_.set_attributes(file, change);
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await file_system_.set_attributes(file, change));
+  resolver_.get_retained_attributes().record_attributes(attributes);
+  co_return attributes;
 }
 
 Task<Result<EntryReply>> NamespaceOperations::make_node(Caller caller, FileId directory,
                                                         std::string name, mode_t mode) {
-  if (!S_ISREG(mode)) co_return Error{EPERM};
+  if (!S_ISREG(mode) && !S_ISFIFO(mode) && !S_ISSOCK(mode)) co_return Error{EPERM};
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  if (!S_ISREG(mode)) {
+    const FileType type = S_ISFIFO(mode) ? FileType::kFifo : FileType::kSocket;
+    CO_ASSIGN_OR_RETURN(
+        const Attributes attributes,
+        co_await file_system_.make_special_file(directory, std::move(name), type, mode & ALLPERMS));
+    resolver_.get_retained_attributes().record_attributes(attributes);
+    co_return EntryReply{attributes};
+  }
   CO_ASSIGN_OR_RETURN(const OpenedFile file,
                       co_await file_system_.create_file(directory, std::move(name), mode & ALLPERMS,
                                                         {.is_exclusive = true}));
@@ -95,6 +106,12 @@ Task<Result<EntryReply>> NamespaceOperations::make_symlink(Caller caller, FileId
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
   co_return make_entry_reply(
       co_await file_system_.make_symlink(directory, std::move(name), std::move(target)));
+}
+
+Task<Result<EntryReply>> NamespaceOperations::make_link(Caller caller, FileId directory,
+                                                        std::string name, FileId file) {
+  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  co_return make_entry_reply(co_await file_system_.make_link(directory, std::move(name), file));
 }
 
 Task<Status> NamespaceOperations::unlink_file(Caller caller, FileId directory, std::string name) {
@@ -120,7 +137,10 @@ Task<Status> NamespaceOperations::rename_entry(Caller caller, FileId directory, 
 }
 
 Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileId directory) {
-  CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, R_OK));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await resolver_.get_opening_attributes(caller, directory));
+  CO_RETURN_IF_ERROR(check_permission(caller, attributes, R_OK));
+  resolver_.get_retained_attributes().add_open_directory(attributes);
   const uint64_t handle = next_stream_handle_++;
   streams_.try_emplace(handle, file_system_, directory);
   co_return OpenReply{handle};
@@ -133,6 +153,7 @@ Task<Result<ListingReply>> NamespaceOperations::read_directory(uint64_t handle, 
 }
 
 Task<Status> NamespaceOperations::release_directory(uint64_t handle) {
+  resolver_.get_retained_attributes().remove_open_directory(streams_.at(handle).get_directory());
   streams_.erase(handle);
   const auto lock_handle = lock_handles_.extract(handle);
   if (!lock_handle) co_return {};

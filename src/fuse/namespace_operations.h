@@ -30,13 +30,15 @@ class NamespaceOperations {
   Task<Result<Attributes>> set_attributes(Caller caller, FileId file, struct stat values,
                                           int fields, bool has_handle);
 
-  /// Creates a regular file; fails with EPERM for every other type in `mode`.
+  /// Creates a regular file, a FIFO or a socket; fails with EPERM if `mode` names a device.
   Task<Result<EntryReply>> make_node(Caller caller, FileId directory, std::string name,
                                      mode_t mode);
   Task<Result<EntryReply>> make_directory(Caller caller, FileId directory, std::string name,
                                           mode_t mode);
   Task<Result<EntryReply>> make_symlink(Caller caller, FileId directory, std::string name,
                                         std::string target);
+  Task<Result<EntryReply>> make_link(Caller caller, FileId directory, std::string name,
+                                     FileId file);
   Task<Status> unlink_file(Caller caller, FileId directory, std::string name);
   Task<Status> remove_directory(Caller caller, FileId directory, std::string name);
   Task<Status> rename_entry(Caller caller, FileId directory, std::string name, FileId new_directory,

@@ -8,6 +8,7 @@ Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, 
   const bool should_pin = retries_.contains(caller.thread);
   while (true) {
     Result<Attributes> attributes = co_await file_system_.look_up_for_opening(directory, name);
+    if (attributes) retained_attributes_.record_attributes(*attributes);
     if (!attributes || !should_pin) co_return attributes;
     Result<PinnedInode> pinned = co_await pin_inode(*attributes);
     if (pinned.get_code() == ESTALE) continue;
@@ -18,7 +19,15 @@ Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, 
 }
 
 Task<Result<Attributes>> PathResolver::get_attributes(Caller caller, FileId file) {
-  return use_pin_if_freed(caller, file, file_system_.get_attributes(file));
+  Result<Attributes> attributes =
+      co_await use_pin_if_freed(caller, file, file_system_.get_attributes(file));
+  if (attributes.get_code() == ESTALE) co_return retained_attributes_.get_removed_attributes(file);
+  if (attributes) retained_attributes_.record_attributes(*attributes);
+  co_return attributes;
+}
+
+Task<Result<Attributes>> PathResolver::get_opening_attributes(Caller caller, FileId file) {
+  return use_pin_if_freed(caller, file, file_system_.get_attributes_for_opening(file));
 }
 
 Task<Result<Attributes>> PathResolver::use_pin_if_freed(Caller caller, FileId file,
@@ -47,9 +56,7 @@ bool PathResolver::is_reopening(Caller caller, FileId file) const {
 }
 
 Task<Status> PathResolver::check_access(Caller caller, FileId file, int access) {
-  CO_ASSIGN_OR_RETURN(
-      const Attributes attributes,
-      co_await use_pin_if_freed(caller, file, file_system_.get_attributes_for_opening(file)));
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_opening_attributes(caller, file));
   co_return check_permission(caller, attributes, access);
 }
 

@@ -7,6 +7,7 @@
 
 #include "fs/file_system.h"
 #include "fuse/caller.h"
+#include "fuse/retained_attributes.h"
 
 namespace mayfly {
 
@@ -27,6 +28,7 @@ class PathResolver {
   /// The size may be old, since the kernel asks again for `stat`, and `PageCache` corrects an open.
   Task<Result<Attributes>> look_up(Caller caller, FileId directory, std::string name);
   Task<Result<Attributes>> get_attributes(Caller caller, FileId file);
+  Task<Result<Attributes>> get_opening_attributes(Caller caller, FileId file);
   Task<Result<std::string>> read_symlink(Caller caller, FileId file);
 
   /// Looks up a reopen name (see client_interface.h).
@@ -45,6 +47,8 @@ class PathResolver {
 
   /// Records that a request has completed a system call of `caller`.
   void end_retry(Caller caller);
+
+  RetainedAttributes& get_retained_attributes() { return retained_attributes_; }
 
  private:
   struct PinnedInode {
@@ -69,6 +73,7 @@ class PathResolver {
   Executor& executor_;
   FileSystem& file_system_;
   absl::flat_hash_map<pid_t, Retry> retries_;
+  RetainedAttributes retained_attributes_;
 };
 
 }  // namespace mayfly

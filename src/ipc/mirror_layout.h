@@ -33,6 +33,7 @@ struct NameEntry {
 
   bool is_empty() const { return name_length == 0; }
   Key get_key() const { return {directory, {name.data(), name_length}}; }
+  bool supersedes(const NameEntry& stored) const { return file != stored.file; }
 };
 
 /// The attributes of a file without a writer.
@@ -45,9 +46,13 @@ struct AttributeEntry {
   };
 
   Attributes attributes;
+  TimePoint times_expiry;  ///< See `CacheObserver::publish_attributes`.
 
   bool is_empty() const { return attributes.id == FileId(); }
   Key get_key() const { return {attributes.id}; }
+  bool supersedes(const AttributeEntry& stored) const {
+    return times_expiry != stored.times_expiry || attributes.ctime_ns != stored.attributes.ctime_ns;
+  }
 };
 
 struct MirroredLease {

@@ -30,8 +30,8 @@ void MirrorWriter::publish_name(FileId directory, std::string_view name, FileId 
   layout_.names.insert(entry);
 }
 
-void MirrorWriter::publish_attributes(const Attributes& attributes) {
-  layout_.attributes.insert({attributes});
+void MirrorWriter::publish_attributes(const Attributes& attributes, TimePoint times_expiry) {
+  layout_.attributes.insert({attributes, times_expiry});
 }
 
 void MirrorWriter::withdraw_name(FileId directory, std::string_view name) {

@@ -28,7 +28,7 @@ class MirrorWriter final : public CacheObserver {
   void remove_pin_table(PinTable& table) { std::erase(pin_tables_, &table); }
 
   void publish_name(FileId directory, std::string_view name, FileId file) override;
-  void publish_attributes(const Attributes& attributes) override;
+  void publish_attributes(const Attributes& attributes, TimePoint times_expiry) override;
   void withdraw_name(FileId directory, std::string_view name) override;
   void withdraw_attributes(FileId file) override;
   bool is_file_pinned(FileId file) const override;

@@ -14,7 +14,9 @@ constexpr int kMaxSymlinkCount = 8;
 
 Task<Result<Attributes>> PathWalk::resolve_file(bool follows_symlink) {
   CO_RETURN_IF_ERROR(co_await walk_components(/*stops_at_parent=*/false, follows_symlink));
-  co_return ancestry_.back();
+  // A path that ends in "." or ".." names a directory whose times the walk has not refreshed.
+  if (ancestry_.back().type != FileType::kDirectory) co_return ancestry_.back();
+  co_return co_await context_.file_system.get_attributes(ancestry_.back().id);
 }
 
 Task<Result<EntryName>> PathWalk::resolve_writable_entry() {
@@ -30,7 +32,7 @@ Task<Result<EntryName>> PathWalk::resolve_writable_entry() {
 Task<Status> PathWalk::walk_components(bool stops_at_parent, bool follows_symlink) {
   if (ancestry_.empty()) {
     CO_ASSIGN_OR_RETURN(ancestry_.emplace_back(),
-                        co_await context_.file_system.get_attributes(start_));
+                        co_await context_.file_system.get_attributes_for_opening(start_));
     context_.cache.export_file(start_);
   }
   while (!remaining_.empty()) {
@@ -47,8 +49,9 @@ Task<Status> PathWalk::walk_components(bool stops_at_parent, bool follows_symlin
       continue;
     }
     directory_ = ancestry_.back().id;
+    const LookUpMethod look_up = remaining_.empty() ? look_up_ : &FileSystem::look_up_for_opening;
     CO_ASSIGN_OR_RETURN(const Attributes file,
-                        co_await (context_.file_system.*look_up_)(directory_, std::string(name)));
+                        co_await (context_.file_system.*look_up)(directory_, std::string(name)));
     if (context_.kernel_files.has_readers(file.id)) {
       CO_RETURN_IF_ERROR(co_await context_.kernel_files.revalidate_pages(file.id));
     }

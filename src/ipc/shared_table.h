@@ -65,13 +65,17 @@ class SharedTable {
     return std::nullopt;
   }
 
-  /// Does nothing if the key is present. Evicts another entry if its set is full.
+  /// Keeps an entry with the same key unless `entry.supersedes` it. Evicts another entry if its
+  /// set is full.
   void insert(const Entry& entry) {
     Set& set = get_set(entry.get_key());
     SequenceLocked<Entry>* target = nullptr;
     for (SequenceLocked<Entry>& way : set) {
       const Entry stored = *way.load();
-      if (stored.get_key() == entry.get_key()) return;
+      if (stored.get_key() == entry.get_key()) {
+        if (entry.supersedes(stored)) way.store(entry);
+        return;
+      }
       if (target == nullptr && stored.is_empty()) target = &way;
     }
     (target != nullptr ? *target : set[eviction_count_++ % set.size()]).store(entry);

@@ -14,13 +14,14 @@ namespace mayfly {
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
 inline constexpr size_t kMaxAnnotationLength = 16 * kKiB;
+inline constexpr uint32_t kMaxLinkCount = 1 << 20;
 inline constexpr uint32_t kModeMask = 07777;
 inline constexpr uint64_t kMaxFileSize = std::numeric_limits<int64_t>::max();
 
 /// The largest length of one read, write or append.
 inline constexpr uint64_t kMaxIoSize = kMiB;
 
-enum class FileType : uint8_t { kRegular, kDirectory, kSymlink };
+enum class FileType : uint8_t { kRegular, kDirectory, kSymlink, kFifo, kSocket };
 
 struct Attributes {
   FileId id;
@@ -38,7 +39,8 @@ struct Attributes {
   /// writer is evicted that may have done so. It is 0 only until the creator first closes or syncs
   /// the file. For a file with writers it is current only in the result of `collect_attributes`.
   uint32_t sync_count = 0;
-  bool is_linked = true;             ///< False once the file has lost its name.
+  uint32_t link_count = 1;           ///< The number of names, which is 1 for a directory.
+  bool is_linked = true;             ///< False once the file has lost its last name.
   bool has_writer = false;           ///< Some node has the file open for writing.
   bool has_several_writers = false;  ///< More than one node has.
   /// Some node has created, written or emptied the file (or is writing it), and has not closed or
@@ -60,6 +62,7 @@ struct Attributes {
 struct AnnotatedAttributes {
   Attributes attributes;
   std::string annotation;
+  int64_t birth_time_ns = 0;  ///< Of a directory.
 };
 
 /// What a name must refer to when a request takes effect. The default accepts everything.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
-#include "metadata/entries.h"
+#include "metadata/directory_times.h"
 #include "metadata/inodes.h"
 #include "metadata/locks.h"
 
@@ -17,17 +17,10 @@ size_t get_entry_shard_limit(const Layout& layout) {
   return std::min(std::max(layout.shard_count / kShardsPerNode, 16U), layout.shard_count / 2);
 }
 
-/// Adds `shards` to the entry shards of `inode`. Returns the mutation, unless none is new.
-std::optional<Mutation> add_entry_shards(const Layout& layout, FileId directory, Inode& inode,
-                                         std::span<const ShardId> shards) {
-  EntryShards& entry_shards = inode.entry_shards;
-  const size_t previous_count = entry_shards.shards.size();
+void add_entry_shards(const Layout& layout, EntryShards& entry_shards,
+                      std::span<const ShardId> shards) {
   for (const ShardId shard : shards) entry_shards.insert(shard);
-  if (entry_shards.shards.size() == previous_count) return std::nullopt;
   if (entry_shards.shards.size() > get_entry_shard_limit(layout)) entry_shards = {.is_all = true};
-  Mutation mutation;
-  put_inode(mutation, directory, inode);
-  return mutation;
 }
 
 /// Returns the error of removing `directory`, whose import may still add entries.
@@ -42,9 +35,11 @@ Error refuse_removal_during_import(MetadataShard& shard, FileId directory) {
 
 Task<Status> register_entry_shard(MetadataShard& shard, FileId directory, ShardId entry_shard) {
   CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(directory));
-  if (auto mutation =
-          add_entry_shards(shard.get_context().layout, directory, inode, {&entry_shard, 1})) {
-    CO_RETURN_IF_ERROR(shard.get_primary().submit_mutation(*std::move(mutation)));
+  if (!inode.entry_shards.contains(entry_shard)) {
+    add_entry_shards(shard.get_context().layout, inode.entry_shards, {&entry_shard, 1});
+    Mutation mutation;
+    put_inode(mutation, directory, inode);
+    CO_RETURN_IF_ERROR(shard.get_primary().submit_mutation(std::move(mutation)));
   }
   co_return co_await shard.get_primary().wait_for_commit();
 }
@@ -62,10 +57,12 @@ Task<Result<AddEntryShard::Reply>> serve_request(MetadataOperation operation,
   const FileLatch latch = co_await operation.shard.latch_file(directory);
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(directory));
   if (inode.type != FileType::kDirectory) co_return Error{ENOTDIR};
-  if (auto mutation = add_entry_shards(operation.shard.get_context().layout, directory, inode,
-                                       request.shards)) {
-    CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(*std::move(mutation)));
-  }
+  CO_RETURN_IF_ERROR(remove_evicted_entry_writers(operation.shard, directory, inode));
+  add_entry_shards(operation.shard.get_context().layout, inode.entry_shards, request.shards);
+  add_entry_writer(inode, operation.get_request_id());
+  Mutation mutation;
+  put_inode(mutation, directory, inode);
+  CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
   co_return AddEntryShard::Reply{
       {make_inode_state(directory, inode), grant_hold(operation, directory, inode)},
       inode.entry_shards.is_all};
@@ -83,8 +80,8 @@ Task<Status> serve_request(MetadataOperation operation, const SetParent& request
 Task<Status> serve_request(MetadataOperation operation, const CheckEmpty& request) {
   Status status;
   const auto check_entry = [&](std::string_view, std::string_view value) {
-    const auto prepared_by = Decoder(value).read_value<Entry>().prepared_by;
-    const bool may_be_removed = prepared_by && *prepared_by != request.transaction &&
+    const auto entry = Decoder(value).read_value<Entry>();
+    const bool may_be_removed = entry.preparation && !entry.is_prepared_by(request.transaction) &&
                                 !is_bug_planted("rmdir_counts_prepared_entries");
     status = Error{may_be_removed ? kConflict : ENOTEMPTY};
     return may_be_removed;
@@ -110,28 +107,6 @@ Task<Status> serve_request(MetadataOperation operation, const FreeDirectory& req
   erase_record(mutation, make_inode_key(request.directory));
   erase_locks(shard, mutation, request.directory);
   co_return operation.attempt.submit_mutation(std::move(mutation));
-}
-
-Task<Status> run_intent(MetadataShard& shard, TransactionId id,
-                        const RemoveDirectoryIntent& intent) {
-  const Entry entry = *shard.load_entry(intent.name);
-  const Status outcome = co_await shard.call_shard(get_inode_shard(entry.file),
-                                                   FreeDirectory{entry.file, *entry.prepared_by});
-  const auto* replacement = std::get_if<Entry>(&intent.purpose);
-
-  Mutation mutation;
-  if (outcome && replacement != nullptr) {
-    put_record(mutation, make_entry_key(intent.name), *replacement);
-  } else {
-    resolve_entry(mutation, intent.name, entry, outcome);
-  }
-  if (replacement != nullptr) {
-    put_record(mutation, make_decision_key(*entry.prepared_by), outcome);
-  } else {
-    store_outcome(shard, mutation, std::get<RequestId>(intent.purpose), outcome);
-  }
-  erase_record(mutation, make_intent_key(id));
-  co_return shard.get_primary().submit_mutation(std::move(mutation));
 }
 
 }  // namespace mayfly

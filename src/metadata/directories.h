@@ -19,7 +19,4 @@ Task<Status> serve_request(MetadataOperation operation, const SetParent& request
 Task<Status> serve_request(MetadataOperation operation, const CheckEmpty& request);
 Task<Status> serve_request(MetadataOperation operation, const FreeDirectory& request);
 
-Task<Status> run_intent(MetadataShard& shard, TransactionId id,
-                        const RemoveDirectoryIntent& intent);
-
 }  // namespace mayfly

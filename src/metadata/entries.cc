@@ -3,9 +3,10 @@
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
 #include "metadata/entry_condition.h"
+#include "metadata/entry_removal.h"
 #include "metadata/inodes.h"
 #include "metadata/intents.h"
-#include "metadata/orphans.h"
+#include "metadata/links.h"
 
 namespace mayfly {
 namespace {
@@ -13,28 +14,13 @@ namespace {
 /// Keeps a `RequestBatch` of listings small.
 constexpr uint64_t kMaxListingBytes = 2 * kKiB;
 
-/// A sole survivor cannot finish a transaction. It derives from the other shard's records whether
-/// the transaction has removed the prepared `entry`.
-Task<Result<bool>> is_removed_by_transaction(MetadataShard& shard, const Entry& entry) {
-  const auto intent = load_record(shard.get_store(), make_intent_key(*entry.prepared_by));
-  if (const auto* rename = intent ? std::get_if<RenameIntent>(&*intent) : nullptr) {
-    const ShardId target_shard = get_entry_shard(shard.get_context().layout, rename->target);
-    co_return co_await shard.call_shard(target_shard, IsRenameCommitted{*entry.prepared_by});
-  }
-  const auto directory =
-      co_await shard.call_shard(get_inode_shard(entry.file), GetDirectory{entry.file});
-  if (!directory && directory.get_code() != ESTALE) co_return directory.get_error();
-  co_return !directory;
-}
-
 /// Returns the entry as no transaction can change it retroactively.
 Task<Result<LatchedEntry>> read_entry(MetadataOperation operation, const EntryName& name) {
   if (!operation.attempt.is_read_only()) co_return co_await latch_entry(operation.shard, name);
   std::optional<Entry> entry = operation.shard.load_entry(name);
-  if (entry && entry->prepared_by) {
-    CO_ASSIGN_OR_RETURN(const bool is_removed,
-                        co_await is_removed_by_transaction(operation.shard, *entry));
-    if (is_removed) entry.reset();
+  if (entry && entry->preparation) {
+    CO_ASSIGN_OR_RETURN(entry,
+                        co_await derive_prepared_entry(operation.shard, name, Entry(*entry)));
   }
   co_return LatchedEntry{entry};
 }
@@ -46,13 +32,14 @@ Task<Result<LatchedEntry>> latch_entry(MetadataShard& shard, const EntryName& na
   while (!shard.get_primary().is_deposed()) {
     const std::optional<Entry> entry = shard.load_entry(name);
     if (!entry) co_return LatchedEntry{};
-    if (!entry->prepared_by) {
+    if (!entry->preparation) {
       if (auto latch = shard.try_latch_file(entry->file)) {
         co_return LatchedEntry{entry, *std::move(latch)};
       }
       // An obsolete `FreeDirectory` drains under this latch although the entry is not prepared.
       if (transaction && entry->type == FileType::kDirectory) co_return Error{kConflict};
-    } else if (transaction && entry->prepared_by != transaction) {
+    } else if (transaction && !entry->is_prepared_by(*transaction) &&
+               !entry->preparation->is_awaitable) {
       co_return Error{kConflict};
     }
     co_await shard.get_release_condition().wait();
@@ -68,22 +55,32 @@ Task<Status> run_transaction(MetadataOperation operation, const EntryName& name,
   CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(entry.file, RecallScope::kName));
   Mutation mutation;
   const TransactionId transaction = add_intent(shard, mutation, intent);
-  entry.prepared_by = on_behalf_of.value_or(transaction);
+  const bool is_awaitable =
+      std::holds_alternative<RemoveEntryIntent>(intent) && entry.type != FileType::kDirectory;
+  entry.preparation = {on_behalf_of.value_or(transaction), is_awaitable};
+  co_return co_await run_prepared_transaction(operation, name, entry, std::move(mutation),
+                                              transaction, std::move(latched.latch));
+}
+
+Task<Status> run_prepared_transaction(MetadataOperation operation, const EntryName& name,
+                                      const Entry& entry, Mutation mutation,
+                                      TransactionId transaction, FileLatch latch) {
+  MetadataShard& shard = operation.shard;
   put_record(mutation, make_entry_key(name), entry);
   CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
-  latched.latch = {};
+  latch = {};
   start_intent(shard, transaction);
-  while (shard.load_entry(name).value_or(Entry{}).prepared_by == entry.prepared_by &&
+  while (shard.load_entry(name).value_or(Entry{}).is_prepared_by(entry.preparation->transaction) &&
          !shard.get_primary().is_deposed()) {
     co_await shard.get_release_condition().wait();
   }
   co_return co_await shard.get_primary().wait_until_open();
 }
 
-void resolve_entry(Mutation& mutation, const EntryName& name, const Entry& entry,
-                   const Status& outcome) {
-  if (outcome) return erase_record(mutation, make_entry_key(name));
-  put_record(mutation, make_entry_key(name), {entry.file, entry.type});
+void resolve_entry(Mutation& mutation, const EntryName& name, std::optional<Entry> result) {
+  if (!result) return erase_record(mutation, make_entry_key(name));
+  result->preparation.reset();
+  put_record(mutation, make_entry_key(name), *result);
 }
 
 void store_outcome(const MetadataShard& shard, Mutation& mutation, const RequestId& request,
@@ -95,7 +92,7 @@ void store_outcome(const MetadataShard& shard, Mutation& mutation, const Request
 Task<Result<EntryGrant>> serve_request(MetadataOperation operation, const LookUp& request) {
   if (is_bug_planted("lookup_ignores_prepared_entry")) {
     const std::optional<Entry> entry = operation.shard.load_entry(request.name);
-    if (entry && entry->prepared_by) co_return EntryGrant{entry->file, entry->type};
+    if (entry && entry->preparation) co_return EntryGrant{entry->file, entry->type};
   }
   CO_ASSIGN_OR_RETURN(const LatchedEntry latched, co_await read_entry(operation, request.name));
   if (!latched.entry) co_return Error{ENOENT};
@@ -129,7 +126,10 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const Create
     inode.writers.push_back(operation.get_sender());
     inode.sync_count = 0;
   }
-  if (request.type == FileType::kDirectory) inode.parent = request.name.directory;
+  if (request.type == FileType::kDirectory) {
+    inode.parent = request.name.directory;
+    inode.birth_time_ns = now_ns;
+  }
 
   Mutation mutation;
   const FileId file{shard.allocate_id(mutation)};
@@ -151,14 +151,13 @@ Task<Status> serve_request(MetadataOperation operation, const RemoveEntry& reque
   if (!latched.entry) co_return Error{ENOENT};
   CO_RETURN_IF_ERROR(check_removable(latched.entry->type, request.is_directory));
   CO_RETURN_IF_ERROR(co_await check_condition(shard, latched.entry, request.condition));
-  if (request.is_directory) {
-    co_return co_await run_transaction(
-        operation, request.name, std::move(latched),
-        RemoveDirectoryIntent{request.name, operation.get_request_id()});
+  if (needs_removal_transaction(shard, *latched.entry)) {
+    co_return co_await run_transaction(operation, request.name, std::move(latched),
+                                       RemoveEntryIntent{request.name, operation.get_request_id()});
   }
   Mutation mutation;
   CO_ASSIGN_OR_RETURN(const auto intent,
-                      co_await unlink_inode(shard, mutation, latched.entry->file));
+                      co_await drop_link(shard, mutation, latched.entry->get_link()));
   erase_record(mutation, make_entry_key(request.name));
   CO_RETURN_IF_ERROR(operation.attempt.submit_with_reply(std::move(mutation)));
   start_intent(shard, intent);
@@ -173,7 +172,7 @@ Task<Result<ListEntries::Reply>> serve_request(MetadataOperation operation,
   const auto add_entry = [&](std::string_view name, std::string_view value) {
     const auto entry = Decoder(value).read_value<Entry>();
     byte_count += name.size() + value.size();
-    if (entry.prepared_by) {
+    if (entry.preparation) {
       prepared = {request.directory, std::string(name)};
     } else {
       reply.entries.push_back({std::string(name), entry.file, entry.type});

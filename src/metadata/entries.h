@@ -22,7 +22,8 @@ struct LatchedEntry {
 inline constexpr TransactionId kNoTransaction{};
 
 /// Waits until the entry is not prepared, and latches its file. If `transaction` is given, fails
-/// with kConflict instead of waiting for another one, so that transactions cannot deadlock.
+/// with kConflict instead of waiting for another one, so that transactions cannot deadlock,
+/// unless that one is awaitable.
 Task<Result<LatchedEntry>> latch_entry(MetadataShard& shard, const EntryName& name,
                                        std::optional<TransactionId> transaction = {});
 
@@ -32,9 +33,14 @@ Task<Status> run_transaction(MetadataOperation operation, const EntryName& name,
                              LatchedEntry latched, const Intent& intent,
                              std::optional<TransactionId> on_behalf_of = {});
 
-/// Makes `mutation` erase the prepared `entry` if `outcome` is a success, and else restore it.
-void resolve_entry(Mutation& mutation, const EntryName& name, const Entry& entry,
-                   const Status& outcome);
+/// Submits `mutation`, which stores the intent `transaction`, with the prepared `entry`. Then
+/// releases `latch`, and waits until the intent has resolved the entry.
+Task<Status> run_prepared_transaction(MetadataOperation operation, const EntryName& name,
+                                      const Entry& entry, Mutation mutation,
+                                      TransactionId transaction, FileLatch latch);
+
+/// Makes `mutation` replace the prepared entry `name` with `result`, or erase it.
+void resolve_entry(Mutation& mutation, const EntryName& name, std::optional<Entry> result);
 
 /// Makes `mutation` store `outcome` as the reply to the request that began a transaction.
 void store_outcome(const MetadataShard& shard, Mutation& mutation, const RequestId& request,

@@ -27,7 +27,10 @@ FileId add_imported_entry(const MetadataShard& shard, Mutation& mutation, const 
               .mtime_ns = source.file.mtime_ns,
               .ctime_ns = context.executor.get_wall_time_ns(),
               .symlink_target = source.symlink_target};
-  if (source.type == FileType::kDirectory) inode.parent = name.directory;
+  if (source.type == FileType::kDirectory) {
+    inode.parent = name.directory;
+    inode.birth_time_ns = inode.mtime_ns;
+  }
   inode.chunk_limit =
       std::max(inode.chunk_limit, divide_rounding_up(inode.size, context.layout.chunk_size));
   FileId file{shard.allocate_id(mutation)};

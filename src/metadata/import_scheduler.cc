@@ -83,7 +83,7 @@ std::optional<ImportPart> ImportScheduler::find_unstarted_part(FileType type,
     const FileId file = import->file;
     if (type == FileType::kDirectory && !steps_.contains({file})) return ImportPart{file};
     // Running steps would keep an unlinked file from being freed.
-    if (type == FileType::kDirectory || !shard_.load_inode(file)->is_linked) continue;
+    if (type == FileType::kDirectory || shard_.load_inode(file)->count_links() == 0) continue;
     auto index = find_missing_chunk(shard_, *import, file == first.file ? first.chunk_index : 0);
     for (; index; index = find_missing_chunk(shard_, *import, *index + 1)) {
       if (!steps_.contains({file, *index})) return ImportPart{file, *index};

@@ -4,6 +4,7 @@
 
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
+#include "metadata/directory_times.h"
 #include "metadata/locks.h"
 #include "metadata/writer_syncs.h"
 #include "metadata/writers.h"
@@ -71,6 +72,9 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
     if (!is_evicted(shard, writer)) apply_sync_report(inode, writer, {.synced_serial = UINT64_MAX});
     remove_writer(inode, writer, WriterExit::kEvicted);
   }
+  if (!inode.entry_writers.empty()) {  // They cannot publish their changes any more.
+    inode.mtime_ns = inode.ctime_ns += kDirectoryTimeStepNs;
+  }
   inode.is_importing = is_imported_id(file);  // The end of its import may be uncommitted.
   co_return InodeGrant{make_inode_state(file, inode)};
 }
@@ -88,7 +92,8 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .truncate_count = static_cast<uint32_t>(inode.generation),
                               .registration_count = inode.registration_count,
                               .sync_count = inode.sync_count,
-                              .is_linked = inode.is_linked,
+                              .link_count = inode.count_links(),
+                              .is_linked = inode.count_links() > 0,
                               .has_writer = !inode.writers.empty(),
                               .has_several_writers = inode.writers.size() > 1,
                               .has_unsynced_writes = !inode.writers.empty() && !inode.is_synced,
@@ -97,8 +102,9 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .is_importing = inode.is_importing};
   // A limit of 0 makes a registered node ask again before its first write.
   const uint64_t chunk_limit = inode.is_unwritten ? 0 : inode.chunk_limit;
-  return {attributes,        inode.generation,         inode.emptied_generation, chunk_limit,
-          inode.local_range, inode.is_placement_final, inode.symlink_target,     inode.annotation};
+  return {attributes,           inode.generation,  inode.emptied_generation,
+          chunk_limit,          inode.local_range, inode.is_placement_final,
+          inode.symlink_target, inode.annotation,  inode.birth_time_ns};
 }
 
 Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file) {
@@ -106,6 +112,7 @@ Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file) {
   if (inode.needs_trim && !is_bug_planted("truncate_not_resumed")) {
     CO_RETURN_IF_ERROR(co_await finish_truncate(shard, file, inode));
   }
+  CO_RETURN_IF_ERROR(remove_evicted_entry_writers(shard, file, inode));
   if (!inode.writers.empty())
     CO_RETURN_IF_ERROR(co_await remove_evicted_writers(shard, file, inode));
   co_return inode;
@@ -139,6 +146,9 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetIno
   FileLatch latch;
   if (!operation.attempt.is_read_only()) {
     const TimePoint arrival_time = operation.shard.get_context().executor.get_time();
+    if (request.size_source == SizeSource::kWriters) {
+      CO_RETURN_IF_ERROR(co_await collect_entry_changes(operation.shard, request.file));
+    }
     latch = co_await operation.shard.latch_file(request.file);
     if (request.size_source == SizeSource::kWriters) {
       CO_RETURN_IF_ERROR(co_await poll_writers(operation.shard, request.file));
@@ -175,7 +185,10 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
 
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   Mutation mutation;
-  inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
+  const int64_t now_ns = shard.get_context().executor.get_wall_time_ns();
+  const bool is_directory = inode.type == FileType::kDirectory;
+  inode.ctime_ns = is_directory ? get_next_directory_time(inode.ctime_ns, now_ns) : now_ns;
+  if (is_directory && change.mtime_ns) begin_times_generation(inode);
   if (change.size) inode.mtime_ns = inode.ctime_ns;
   if (change.size == 0) inode.lost_writers.clear();
   if (truncates) {

@@ -1,6 +1,7 @@
 #include "metadata/intents.h"
 
-#include "metadata/directories.h"
+#include "metadata/entry_removal.h"
+#include "metadata/links.h"
 #include "metadata/orphans.h"
 #include "metadata/rename.h"
 
@@ -39,7 +40,7 @@ void start_intent(MetadataShard& shard, std::optional<TransactionId> transaction
   shard.get_context().executor.spawn(run_stages(shard.shared_from_this(), *transaction));
 }
 
-void resume_intents(MetadataShard& shard) {
+std::vector<TransactionId> list_intents(const MetadataShard& shard) {
   std::vector<TransactionId> transactions;
   const std::string first_key = make_intent_key({}).bytes;
   shard.get_store().scan_records(first_key, [&](std::string_view key, std::string_view) {
@@ -47,7 +48,11 @@ void resume_intents(MetadataShard& shard) {
     transactions.push_back({get_key_id(key)});
     return true;
   });
-  for (const TransactionId transaction : transactions) start_intent(shard, transaction);
+  return transactions;
+}
+
+void resume_intents(MetadataShard& shard) {
+  for (const TransactionId transaction : list_intents(shard)) start_intent(shard, transaction);
 }
 
 Status erase_intent(MetadataShard& shard, TransactionId transaction) {

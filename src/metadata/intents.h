@@ -11,6 +11,8 @@ TransactionId add_intent(MetadataShard& shard, Mutation& mutation, const Intent&
 /// its next stage, and ends by erasing itself. Does nothing without a `transaction`.
 void start_intent(MetadataShard& shard, std::optional<TransactionId> transaction);
 
+std::vector<TransactionId> list_intents(const MetadataShard& shard);
+
 /// Starts the intents that earlier primaries have left.
 void resume_intents(MetadataShard& shard);
 

@@ -25,13 +25,6 @@ struct TrimData {
   bool is_valid() const { return offset <= kMaxFileSize; }
 };
 
-struct DropLink {
-  MAYFLY_SHARD_REQUEST("metadata.drop_link", kMetadata, kMutate);
-  using Reply = Empty;
-
-  FileId file;
-};
-
 /// Fails with ENOTEMPTY if the shard holds an entry of `directory`. If other transactions have
 /// prepared all of them, it fails with kConflict: their removal may be visible elsewhere already.
 struct CheckEmpty {
@@ -78,6 +71,7 @@ struct IsRenameCommitted {
   using Reply = bool;
 
   TransactionId transaction;
+  EntryName target;
 };
 
 struct SetParent {

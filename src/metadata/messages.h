@@ -31,6 +31,7 @@ struct InodeState {
   bool is_placement_final = false;
   std::string symlink_target;
   std::string annotation;
+  int64_t birth_time_ns = 0;
 };
 
 enum class Hold : uint8_t {
@@ -95,6 +96,7 @@ struct RemoveEntry {
 };
 
 /// Goes to the shard of `source`. The sender must hold the target directory as for `CreateEntry`.
+/// Fails with EALREADY if both names refer to the same file, which POSIX counts as a success.
 struct RenameEntry {
   MAYFLY_SHARD_REQUEST("metadata.rename_entry", kMetadata, kMutate);
   using Reply = Empty;
@@ -125,6 +127,7 @@ struct GetDirectory {
   FileId directory;
 };
 
+/// Registers the sender as an entry writer of `directory`, and allows it to create in `shards`.
 struct AddEntryShard {
   MAYFLY_SHARD_REQUEST("metadata.add_entry_shard", kMetadata, kMutate);
   struct Reply {

@@ -3,12 +3,13 @@
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
 #include "metadata/directories.h"
+#include "metadata/directory_times.h"
 #include "metadata/entries.h"
 #include "metadata/import_requests.h"
 #include "metadata/inodes.h"
 #include "metadata/intents.h"
+#include "metadata/links.h"
 #include "metadata/locks.h"
-#include "metadata/orphans.h"
 #include "metadata/rename.h"
 #include "metadata/unnamed_files.h"
 #include "metadata/whole_files.h"
@@ -35,7 +36,8 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<CreateUnnamedFile, LinkFile, CreateWholeFile>(server);
   handle_requests<RenameEntry, LockRenames, LinkEntry, ForgetRename, IsRenameCommitted>(server);
   handle_requests<GetDirectory, AddEntryShard, SetParent, CheckEmpty, FreeDirectory>(server);
-  handle_requests<GetInode, SetAttributes, DropLink, SetLock>(server);
+  handle_requests<GetInode, SetAttributes, PublishEntryChanges, SetLock>(server);
+  handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
   handle_requests<AddWriter, PublishWrites, ReserveAppend, CancelAppend>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, TrimData>(server);
   handle_requests<BeginImport, AwaitImport, ImportEntry, ImportChunk>(server);

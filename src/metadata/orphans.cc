@@ -28,36 +28,15 @@ std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation
 
 }  // namespace
 
-Task<Result<std::optional<TransactionId>>> unlink_inode(MetadataShard& shard, Mutation& mutation,
-                                                        FileId file) {
-  CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kAll));
-  if (!shard.has_inode_of(file)) co_return add_intent(shard, mutation, DropLinkIntent{file});
-  Result<Inode> inode = shard.load_inode(file);
-  if (!inode || !inode->is_linked) co_return std::nullopt;
-  if (is_in_use(shard, file, *inode)) {
-    inode->is_linked = false;
-    put_inode(mutation, file, *inode);
-    co_return add_intent(shard, mutation, OrphanIntent{file});
+std::optional<TransactionId> free_or_orphan_inode(MetadataShard& shard, Mutation& mutation,
+                                                  FileId file, Inode& inode) {
+  if (is_in_use(shard, file, inode)) {
+    put_inode(mutation, file, inode);
+    return add_intent(shard, mutation, OrphanIntent{file});
   }
-  const std::optional<Intent> intent = erase_inode(shard, mutation, file, *inode);
-  if (!intent) co_return std::nullopt;
-  co_return add_intent(shard, mutation, *intent);
-}
-
-Task<Status> serve_request(MetadataOperation operation, const DropLink& request) {
-  const FileLatch latch = co_await operation.shard.latch_file(request.file);
-  Mutation mutation;
-  CO_ASSIGN_OR_RETURN(const auto intent,
-                      co_await unlink_inode(operation.shard, mutation, request.file));
-  CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
-  start_intent(operation.shard, intent);
-  co_return {};
-}
-
-Task<Status> run_intent(MetadataShard& shard, TransactionId id, const DropLinkIntent& intent) {
-  CO_RETURN_IF_ERROR(
-      co_await shard.update_shard(get_inode_shard(intent.file), DropLink{intent.file}));
-  co_return erase_intent(shard, id);
+  const std::optional<Intent> intent = erase_inode(shard, mutation, file, inode);
+  if (!intent) return std::nullopt;
+  return add_intent(shard, mutation, *intent);
 }
 
 Task<Status> run_intent(MetadataShard& shard, TransactionId id, const OrphanIntent& intent) {

@@ -6,14 +6,12 @@
 
 namespace mayfly {
 
-/// Recalls `file`, and makes `mutation` unlink its inode, which may be in another shard. The caller
-/// holds the latch, submits `mutation` without suspending, and starts the returned intent.
-Task<Result<std::optional<TransactionId>>> unlink_inode(MetadataShard& shard, Mutation& mutation,
-                                                        FileId file);
+/// Makes `mutation` free `inode`, which has lost its last link, or store it as an orphan. The
+/// caller holds the latch, has recalled `file`, and starts the returned intent after the
+/// submission.
+std::optional<TransactionId> free_or_orphan_inode(MetadataShard& shard, Mutation& mutation,
+                                                  FileId file, Inode& inode);
 
-Task<Status> serve_request(MetadataOperation operation, const DropLink& request);
-
-Task<Status> run_intent(MetadataShard& shard, TransactionId id, const DropLinkIntent& intent);
 Task<Status> run_intent(MetadataShard& shard, TransactionId id, const OrphanIntent& intent);
 Task<Status> run_intent(MetadataShard& shard, TransactionId id, const EraseChunksIntent& intent);
 

@@ -58,6 +58,10 @@ RecordKey<Entry> make_entry_key(const EntryName& name) {
 
 RecordKey<Inode> make_inode_key(FileId file) { return {make_key('I', file.value)}; }
 
+RecordKey<Empty> make_link_key(Link link) {
+  return {make_key('K', link.file.value, encode(link.id).bytes)};
+}
+
 RecordKey<Intent> make_intent_key(TransactionId transaction) {
   return {make_key('T', transaction.value)};
 }

@@ -4,6 +4,7 @@
 //
 //   E directory name         Entry        in the shard that the name hashes to
 //   I file                   Inode        in the shard that the id names
+//   K file link              Empty        a link that was added, beside the inode
 //   L file kind type owner   locks        beside the inode
 //   T transaction            Intent       in the shard that began the transaction
 //   D transaction            Status       a rename's decision, beside its target entry
@@ -42,11 +43,33 @@ inline ShardId get_entry_shard(const Layout& layout, const EntryName& name) {
   return layout.get_entry_shard(name.directory, name.name);
 }
 
+/// Identifies one of the names of `file`, across renames.
+struct Link {
+  FileId file;
+  TransactionId id;  ///< The transaction that added it, or `kOriginalLink`.
+};
+
+/// The name with which a file was created.
+inline constexpr TransactionId kOriginalLink{};
+
 struct Entry {
+  struct Preparation {
+    TransactionId transaction;
+    /// The transaction waits for no directory and no other transaction, so any request may wait
+    /// for it.
+    bool is_awaitable = false;
+  };
+
   FileId file;
   FileType type = FileType::kRegular;
+  TransactionId link_id = kOriginalLink;
   /// Set while a transaction is deciding the entry's fate. Other requests for it wait.
-  std::optional<TransactionId> prepared_by;
+  std::optional<Preparation> preparation;
+
+  Link get_link() const { return {file, link_id}; }
+  bool is_prepared_by(TransactionId transaction) const {
+    return preparation && preparation->transaction == transaction;
+  }
 };
 
 /// A node under one lease id. Whatever it has registered ends with that lease id.
@@ -55,6 +78,12 @@ struct LeasedNode {
   LeaseId lease;
 
   friend auto operator<=>(const LeasedNode&, const LeasedNode&) = default;
+};
+
+/// A node that may have unpublished changes of a directory's entries.
+struct EntryWriter {
+  LeasedNode node;
+  uint64_t request_serial = 0;  ///< Of its latest registration.
 };
 
 /// The shards that may hold a directory's entries, so that a small directory is cheap to list.
@@ -81,7 +110,8 @@ struct Inode {
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;
   uint64_t version = 0;
-  bool is_linked = true;
+  bool has_original_link = true;
+  uint32_t added_link_count = 0;
   bool is_importing = false;
 
   // Regular files.
@@ -89,7 +119,9 @@ struct Inode {
   bool needs_trim = false;  ///< A truncate has yet to erase the data beyond `size`.
   /// A truncate has emptied the file, and no node has been allowed to write since.
   bool is_unwritten = false;
-  uint64_t generation = 0;          ///< Counts truncates. Sizes from an older generation are void.
+  /// Counts truncates, or how often the mtime of a directory was set. Sizes and times from an older
+  /// generation are void.
+  uint64_t generation = 0;
   uint64_t emptied_generation = 0;  ///< The generation that the last truncate to size 0 began.
   uint64_t chunk_limit = 1;  ///< No chunk from this index on holds data. Writers raise it first.
   uint64_t append_end = 0;   ///< The end of the last range that was assigned to an append.
@@ -109,14 +141,24 @@ struct Inode {
   // Directories.
   FileId parent;
   EntryShards entry_shards;
+  std::vector<EntryWriter> entry_writers;
+  int64_t birth_time_ns = 0;
 
   std::string symlink_target;
   std::string annotation;
+
+  uint32_t count_links() const { return added_link_count + (has_original_link ? 1 : 0); }
 };
 
-/// Tells the inode of `file`, in another shard, that its entry is gone.
+/// Tells the inode, in another shard, that the entry of `link` is gone.
 struct DropLinkIntent {
-  FileId file;
+  Link link;
+};
+
+/// Adds the link of the prepared entry `name` to its inode.
+struct CreateLinkIntent {
+  RequestId request;
+  EntryName name;
 };
 
 /// Frees an unlinked inode once no node has it open.
@@ -149,9 +191,9 @@ struct ForgetRenameIntent {
   std::vector<ShardId> shards;
 };
 
-/// Removes the directory of the prepared entry `name` if it is empty, either for an `rmdir`
+/// Frees the directory, or drops the link, of the prepared entry `name`: either for a `RemoveEntry`
 /// request or to put a renamed entry in its place.
-struct RemoveDirectoryIntent {
+struct RemoveEntryIntent {
   EntryName name;
   std::variant<RequestId, Entry> purpose;
 };
@@ -159,7 +201,7 @@ struct RemoveDirectoryIntent {
 /// Work that spans shards. It is replicated before it starts and each step is idempotent, so a new
 /// primary finishes it by running it again.
 using Intent = std::variant<DropLinkIntent, OrphanIntent, EraseChunksIntent, RenameIntent,
-                            ForgetRenameIntent, RemoveDirectoryIntent>;
+                            ForgetRenameIntent, RemoveEntryIntent, CreateLinkIntent>;
 
 /// The key of a record whose value is a `T`.
 template <typename T>
@@ -172,6 +214,7 @@ uint64_t get_key_id(std::string_view key);
 
 RecordKey<Entry> make_entry_key(const EntryName& name);
 RecordKey<Inode> make_inode_key(FileId file);
+RecordKey<Empty> make_link_key(Link link);
 RecordKey<Intent> make_intent_key(TransactionId transaction);
 RecordKey<Status> make_decision_key(TransactionId transaction);
 RecordKey<TransactionId> make_rename_lock_key();

@@ -2,8 +2,9 @@
 
 #include "base/planted_bug.h"
 #include "metadata/entries.h"
+#include "metadata/entry_removal.h"
 #include "metadata/intents.h"
-#include "metadata/orphans.h"
+#include "metadata/links.h"
 
 namespace mayfly {
 namespace {
@@ -28,12 +29,12 @@ Task<Status> check_directory_move(MetadataShard& shard, TransactionId id, FileId
 
 /// Returns the transaction that an earlier attempt of the request has begun, or `kNoTransaction`.
 TransactionId find_own_transaction(MetadataOperation operation, const EntryName& source) {
-  const std::optional<TransactionId> id =
-      operation.shard.load_entry(source).value_or(Entry{}).prepared_by;
-  if (!id) return kNoTransaction;
-  const auto intent = load_record(operation.shard.get_store(), make_intent_key(*id));
+  const auto preparation = operation.shard.load_entry(source).value_or(Entry{}).preparation;
+  if (!preparation) return kNoTransaction;
+  const TransactionId id = preparation->transaction;
+  const auto intent = load_record(operation.shard.get_store(), make_intent_key(id));
   const auto* rename = intent ? std::get_if<RenameIntent>(&*intent) : nullptr;
-  return rename != nullptr && rename->request == operation.get_request_id() ? *id : kNoTransaction;
+  return rename != nullptr && rename->request == operation.get_request_id() ? id : kNoTransaction;
 }
 
 std::optional<Status> load_decision(const MetadataShard& shard, TransactionId transaction) {
@@ -50,7 +51,7 @@ Task<Status> serve_request(MetadataOperation operation, const RenameEntry& reque
   if (!source.entry) co_return Error{ENOENT};
   if (request.refuses_directory && source.entry->type == FileType::kDirectory)
     co_return Error{EISDIR};
-  if (request.source == request.target) co_return request.may_replace ? Status() : Error{EEXIST};
+  if (request.source == request.target) co_return Error{request.may_replace ? EALREADY : EEXIST};
   co_return co_await run_transaction(operation, request.source, std::move(source),
                                      RenameIntent{operation.get_request_id(), request.source,
                                                   request.target, request.may_replace});
@@ -66,7 +67,7 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const RenameInte
   LinkEntry link{.transaction = id,
                  .requester = {intent.request.node, intent.request.lease},
                  .target = intent.target,
-                 .entry = {entry.file, entry.type},
+                 .entry = {entry.file, entry.type, entry.link_id},
                  .may_replace = intent.may_replace};
   if (moves_directory) {
     next_stage.shards.insert(next_stage.shards.begin(), kRenameLockShard);
@@ -81,7 +82,7 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const RenameInte
   }
 
   Mutation mutation;
-  resolve_entry(mutation, intent.source, entry, outcome);
+  resolve_entry(mutation, intent.source, outcome ? std::nullopt : std::optional(entry));
   store_outcome(shard, mutation, intent.request, outcome);
   put_record(mutation, make_intent_key(id), next_stage);
   co_return shard.get_primary().submit_mutation(std::move(mutation));
@@ -98,14 +99,17 @@ Task<Status> serve_request(MetadataOperation operation, const LinkEntry& request
   std::optional<TransactionId> unlink_intent;
   if (const std::optional<Entry> replaced = target->entry) {
     if (!request.may_replace) co_return Error{EEXIST};
+    if (replaced->file == request.entry.file && !is_bug_planted("rename_merges_links")) {
+      co_return Error{EALREADY};
+    }
     CO_RETURN_IF_ERROR(check_removable(replaced->type, request.entry.type == FileType::kDirectory));
-    if (replaced->type == FileType::kDirectory) {
-      CO_RETURN_IF_ERROR(co_await run_transaction(
-          operation, request.target, *std::move(target),
-          RemoveDirectoryIntent{request.target, request.entry}, request.transaction));
+    if (needs_removal_transaction(shard, *replaced)) {
+      CO_RETURN_IF_ERROR(co_await run_transaction(operation, request.target, *std::move(target),
+                                                  RemoveEntryIntent{request.target, request.entry},
+                                                  request.transaction));
       co_return load_decision(shard, request.transaction).value_or(Error{kNotServing});
     }
-    CO_ASSIGN_OR_RETURN(unlink_intent, co_await unlink_inode(shard, mutation, replaced->file));
+    CO_ASSIGN_OR_RETURN(unlink_intent, co_await drop_link(shard, mutation, replaced->get_link()));
   } else if (!shard.get_context().is_lease_current(request.requester.node,
                                                    request.requester.lease) &&
              !is_bug_planted("evicted_requester_linked")) {
@@ -150,8 +154,13 @@ Task<Status> serve_request(MetadataOperation operation, const ForgetRename& requ
 }
 
 Task<Result<bool>> serve_request(MetadataOperation operation, const IsRenameCommitted& request) {
-  const std::optional<Status> decision = load_decision(operation.shard, request.transaction);
-  co_return decision.has_value() && decision->is_ok();
+  if (const auto decision = load_decision(operation.shard, request.transaction)) {
+    co_return decision->is_ok();
+  }
+  const std::optional<Entry> replaced = operation.shard.load_entry(request.target);
+  if (!replaced || !replaced->is_prepared_by(request.transaction)) co_return false;
+  CO_ASSIGN_OR_RETURN(const bool is_linked, co_await is_entry_linked(operation.shard, *replaced));
+  co_return !is_linked;
 }
 
 }  // namespace mayfly

@@ -4,7 +4,7 @@
 #include "metadata/entry_condition.h"
 #include "metadata/inodes.h"
 #include "metadata/intents.h"
-#include "metadata/orphans.h"
+#include "metadata/links.h"
 #include "metadata/writers.h"
 
 namespace mayfly {
@@ -33,7 +33,7 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation,
   Inode inode{.mode = request.mode & kModeMask,
               .mtime_ns = now_ns,
               .ctime_ns = now_ns,
-              .is_linked = false,
+              .has_original_link = false,
               .writers = {operation.get_sender()},
               .sync_count = 0};
   Mutation mutation;
@@ -65,7 +65,7 @@ Task<Status> serve_request(MetadataOperation operation, const LinkFile& request)
   std::optional<TransactionId> unlink_intent;
   if (replaced.entry) {
     CO_ASSIGN_OR_RETURN(unlink_intent,
-                        co_await unlink_inode(shard, mutation, replaced.entry->file));
+                        co_await drop_link(shard, mutation, replaced.entry->get_link()));
     CO_ASSIGN_OR_RETURN(inode, shard.load_inode(request.file));
   }
 
@@ -74,7 +74,7 @@ Task<Status> serve_request(MetadataOperation operation, const LinkFile& request)
   inode.writer_syncs.clear();
   inode.lost_writers.clear();
   ++inode.sync_count;
-  inode.is_linked = true;
+  inode.has_original_link = true;
   inode.annotation = request.annotation;
   put_inode(mutation, request.file, inode);
   put_record(mutation, make_entry_key(request.name), {request.file, FileType::kRegular});

@@ -22,9 +22,11 @@ Task<Result<Attributes>> find_or_make_directory(FileSystem& file_system, const E
 }
 
 Task<Result<Object>> find_marker(FileSystem& file_system, FileId directory) {
-  const auto found = co_await file_system.get_annotated_attributes(directory);
+  auto found = co_await file_system.get_annotated_attributes(directory);
   if (!found && found.get_code() != ESTALE) co_return found.get_error();
   if (!found || found->annotation.empty()) co_return make_missing_key_error();
+  // The keys below a marker are no modification of it.
+  found->attributes.mtime_ns = found->birth_time_ns;
   co_return make_object(*found);
 }
 

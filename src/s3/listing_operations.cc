@@ -127,7 +127,7 @@ Task<Result<std::map<UploadPosition, int64_t>>> select_uploads(Call& call, const
     const bool has_later_id = !after_id.empty() && position.second > after_id;
     if (position.first < query.after_key) return;
     if (position.first == query.after_key && !has_later_id) return;
-    selected[std::move(position)] = upload.directory.mtime_ns;
+    selected[std::move(position)] = upload.start_time_ns;
     if (selected.size() > query.max_count + 1) selected.erase(std::prev(selected.end()));
   };
   CO_RETURN_IF_ERROR(co_await visit_uploads(call.context.file_system, call.bucket, select_upload));
@@ -170,11 +170,11 @@ Task<Result<Response>> list_buckets(Call& call) {
   };
   XmlBuilder buckets;
   const auto add_bucket = [&](const DirectoryEntry& entry) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                        co_await call.context.file_system.get_attributes(entry.id));
+    CO_ASSIGN_OR_RETURN(const AnnotatedAttributes bucket,
+                        co_await call.context.file_system.get_annotated_attributes(entry.id));
     XmlBuilder content;
     content.add_text("Name", entry.name)
-        .add_text("CreationDate", format_time(kXmlTimeFormat, attributes.mtime_ns));
+        .add_text("CreationDate", format_time(kXmlTimeFormat, bucket.birth_time_ns));
     buckets.add_element("Bucket", content);
     co_return {};
   };

@@ -98,7 +98,8 @@ Result<HeaderList> select_stored_headers(const FieldMap& headers) {
 }
 
 Object make_object(const AnnotatedAttributes& file) {
-  const auto& [attributes, annotation] = file;
+  const Attributes& attributes = file.attributes;
+  const std::string& annotation = file.annotation;
   if (!annotation.empty()) return {attributes, Decoder(annotation).read_value<ObjectMetadata>()};
   const Encoded identity = encode(attributes.id, attributes.ctime_ns, attributes.size);
   return {attributes, {encode_hex(compute_digest(Algorithm::kMd5, identity.bytes)) + "-1"}};

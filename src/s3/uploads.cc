@@ -31,7 +31,7 @@ Task<Result<Upload>> load_upload(FileSystem& file_system, FileId bucket, std::st
   if (!found && found.get_code() != ESTALE) co_return found.get_error();
   if (!found || found->annotation.empty()) co_return make_missing_upload_error(id);
   co_return Upload{std::string(id), bucket, found->attributes,
-                   Decoder(found->annotation).read_value<UploadSettings>()};
+                   Decoder(found->annotation).read_value<UploadSettings>(), found->birth_time_ns};
 }
 
 Task<Status> remove_upload_directory(FileSystem& file_system, const DirectoryEntry& directory) {

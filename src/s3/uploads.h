@@ -24,6 +24,7 @@ struct Upload {
   FileId bucket;
   Attributes directory;
   UploadSettings settings;
+  int64_t start_time_ns = 0;
 
   EntryName get_part_entry(uint32_t number) const;
 };

@@ -42,7 +42,12 @@ class StageOutDirectory final : public DirectoryCopier {
     // The record names only the archive path, which does not reveal a mistyped store path.
     const std::string operation =
         work_.path.empty() ? "lookup of " + attempt_.get_job().transfer.store_path : "lookup";
-    CO_ASSIGN_OR_RETURN(const Attributes source, co_await call_store(operation, look_up_source()));
+    CO_ASSIGN_OR_RETURN(Attributes source, co_await call_store(operation, look_up_source()));
+    if (attempt_.get_job().mode == JobMode::kCopy) {
+      // The mtime may lack the latest changes of other nodes.
+      CO_ASSIGN_OR_RETURN(source,
+                          co_await call_store("stat", file_system_.collect_attributes(source.id)));
+    }
     cursor_.directory = source.id;
     attributes_ = {source.mode, source.mtime_ns};
     co_return {};

@@ -9,6 +9,7 @@ namespace {
 using MessageCountTest = FileSystemTest;
 
 TEST_F(MessageCountTest, OnlyTheFirstOpenSendsARequest) {
+  cluster.run_for(1s);  // The creator of the file publishes the times of its directory.
   for (const size_t expected_count : {1, 0}) {
     cluster.take_requests();
     const FileHandle handle = client.open_file(client.look_up(file.name).get().id).get();

@@ -194,7 +194,8 @@ TEST(SmallDirectoryTest, ListingAndRemovalCostRequestsForEachEntryAndNotForEachN
       cluster.client.remove_directory({directory, entry}).get();
     previous_count = count_served_requests(cluster);
     cluster.client.remove_directory(name).get();
-    EXPECT_LE(count_served_requests(cluster) - previous_count, entry_count + 2);
+    // The registration in the parent, `RemoveEntry` and `FreeDirectory`.
+    EXPECT_LE(count_served_requests(cluster) - previous_count, entry_count + 3);
   }
 }
 

@@ -4,7 +4,9 @@
 #include <cstdint>
 
 #include "membership/messages.h"
+#include "metadata/directory_times.h"
 #include "metadata/internal_messages.h"
+#include "metadata/links.h"
 #include "metadata/messages.h"
 #include "metadata/whole_files.h"
 #include "replication/messages.h"
@@ -23,7 +25,8 @@ using MessageTypes = boost::mp11::mp_list<
     GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend,
     CancelAppend, WriteData, ReadData, Recall, EndDeferral, ReportHolds, SetLock, GetDataEnd,
     TrimData, DropLink, CheckEmpty, FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted,
-    SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile>;
+    SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink,
+    HasLink, PublishEntryChanges, FlushEntryChanges>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

@@ -149,6 +149,9 @@ class TreeWalk {
           break;
         case FileType::kSymlink:
           execute_operation({.kind = kReadSymlink, .file = lookup.file});
+          break;
+        default:
+          break;
       }
     }
   }
