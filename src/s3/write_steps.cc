@@ -1,5 +1,7 @@
 #include "s3/write_steps.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "s3/key_tree.h"
 #include "s3/text.h"
 
@@ -30,7 +32,9 @@ Task<Status> finish_object(Call& call, ObjectWriter& writer, const ObjectMetadat
 Task<Result<ObjectReader>> open_copy_source(Call& call) {
   FileSystem& file_system = call.context.file_system;
   const std::string text(call.headers.get_value(kCopySourceHeader));
-  CO_ASSIGN_OR_RETURN(const Target source, parse_target(text.starts_with('/') ? text : '/' + text));
+  // Unlike a request's path, this header is form-encoded: '+' is a space.
+  const std::string path = absl::StrReplaceAll(text, {{"+", "%20"}});
+  CO_ASSIGN_OR_RETURN(const Target source, parse_target(path.starts_with('/') ? path : '/' + path));
   if (!source.parameters.empty()) {
     co_return make_error(kNotImplemented, "copy source '{}' names a version", text);
   }
