@@ -35,6 +35,7 @@ struct Arguments {
   std::vector<Transfer> transfers;
   StagingMode staging_mode = StagingMode::kOverlapped;
   StagingClientOptions staging;
+  StageOutPolicy stage_out_policy;
   bool computes_sha256 = false;
   CommandLine command;
   bool disables_preload = false;

@@ -2,17 +2,20 @@
 
 #include <csignal>
 
+#include <fmt/chrono.h>
+
 #include "cli/exit_codes.h"
 #include "cli/staging_commands.h"
+#include "staging/job_report.h"
+#include "staging/owner_stage_out.h"
 #include "staging/paths.h"
-#include "staging/report_writer.h"
 
 namespace mayfly {
 namespace {
 
 /// Longer than a failover takes.
 constexpr Duration kRecoveryTimeout = 5s;
-constexpr int kStageOutAttemptCount = 2;
+constexpr Duration kMinPassWait = 5s;
 
 std::vector<Transfer> select_transfers(std::vector<Transfer> transfers, Direction direction) {
   std::erase_if(transfers,
@@ -20,12 +23,22 @@ std::vector<Transfer> select_transfers(std::vector<Transfer> transfers, Directio
   return transfers;
 }
 
+std::string make_job_label(const JobSummary& summary) {
+  return fmt::format("{:%Y%m%dT%H%M%SZ}-{:04x}", fmt::gmtime(summary.wall_start_time),
+                     static_cast<uint16_t>(make_system_client_runtime().get_random()));
+}
+
 }  // namespace
 
-Status check_staging_arguments(const Arguments& arguments) {
+Status begin_job_staging(const Arguments& arguments) {
+  const ReportPaths& paths = arguments.staging.report_paths;
+  RETURN_IF_ERROR(set_earlier_report_aside(paths));
   std::vector<Transfer> transfers = arguments.transfers;
   RETURN_IF_ERROR(normalize_transfers(transfers));
-  return check_report_paths(arguments.staging.report_paths);
+  RETURN_IF_ERROR(check_report_paths(paths));
+  transfers = select_transfers(std::move(transfers), Direction::kStageOut);
+  if (!transfers.empty()) write_unfinished_report(paths, transfers.front().archive_directory);
+  return {};
 }
 
 bool wait_until_available(absl::FunctionRef<StoreStatus()> query_status) {
@@ -40,15 +53,42 @@ JobStaging::JobStaging(const Arguments& arguments, const StoreAccess& store,
       signals_(signals),
       summary_(summary),
       plan_{.transfers = select_transfers(arguments.transfers, Direction::kStageOut),
-            .report_paths = arguments.staging.report_paths} {}
+            .report_paths = arguments.staging.report_paths,
+            .policy = arguments.stage_out_policy,
+            .unfinished_cause = "`mayfly run` was lost before COMMAND had ended"} {
+  plan_.policy.job_label = make_job_label(summary);
+}
 
-Status JobStaging::check_paths() const {
+Status JobStaging::check_paths() {
   RETURN_IF_ERROR(check_transfer_paths(store_, arguments_.transfers));
-  if (store_.get_local_nodes().empty()) return {};  // Only nodes have to mount the archive.
-  for (const Transfer& transfer : plan_.transfers) {
-    RETURN_IF_ERROR(check_destination(transfer.archive_directory));
+  RETURN_IF_ERROR(normalize_transfers(plan_.transfers));
+  for (Transfer& transfer : plan_.transfers) {
+    ASSIGN_OR_RETURN(transfer.mount, inspect_destination(transfer.archive_directory));
   }
+  StageOutPolicy& policy = plan_.policy;
+  policy.report_mount = find_report_mount();
+  if (policy.fallback_directory.empty()) return {};
+  RETURN_IF_ERROR(
+      check_transfer_paths(store_, {{Direction::kStageOut, policy.fallback_directory, "/"}}));
+  ASSIGN_OR_RETURN(policy.fallback_mount, inspect_destination(policy.fallback_directory));
   return {};
+}
+
+/// A report elsewhere may be on a local disk, and then goes to that of the node that writes it.
+std::optional<ArchiveMount> JobStaging::find_report_mount() const {
+  if (plan_.report_paths.report.empty()) return std::nullopt;
+  const std::optional<ArchiveMount> mount = find_destination_mount(
+      store_, std::filesystem::path(plan_.report_paths.report).remove_filename() / ".");
+  const auto has_same_mount = [&](const Transfer& transfer) {
+    return mount && transfer.mount && transfer.mount->mount_point == mount->mount_point;
+  };
+  return std::ranges::any_of(plan_.transfers, has_same_mount) ? mount : std::nullopt;
+}
+
+Result<std::optional<ArchiveMount>> JobStaging::inspect_destination(const std::string& path) const {
+  if (store_.get_local_nodes().empty()) return std::nullopt;  // Only nodes have to mount it.
+  RETURN_IF_ERROR(check_destination(path));
+  return find_destination_mount(store_, path);
 }
 
 Status JobStaging::stage_in() {
@@ -81,7 +121,6 @@ bool JobStaging::can_overlap_stage_in() const {
 
 Status JobStaging::prepare_stage_out() {
   if (arguments_.staging_mode == StagingMode::kOverlapped && !plan_.transfers.empty()) {
-    RETURN_IF_ERROR(normalize_transfers(plan_.transfers));
     background_stage_out_.emplace(make_daemon_connector(store_), plan_.transfers);
     plan_.transfers = background_stage_out_->get_transfers();
   }
@@ -92,34 +131,40 @@ Status JobStaging::prepare_stage_out() {
   return {};
 }
 
-Status JobStaging::stage_out() {
-  if (plan_.transfers.empty()) return {};
-  StoreAccess current_store = store_;
-  std::ignore = current_store.refresh_nodes();  // The next steps report a failed store.
-  StageOutResult& result = summary_.stage_out.emplace();
-  result.status = run_stage_out(current_store, result);
-  summary_.end_phase("stage-out");
-  return result.status;
+std::optional<Duration> JobStaging::get_remaining_time() const {
+  if (plan_.end_time_ns == 0) return std::nullopt;
+  return Duration(plan_.end_time_ns) - std::chrono::system_clock::now().time_since_epoch();
 }
 
-Status JobStaging::run_stage_out(const StoreAccess& store, StageOutResult& result) {
+/// The pass may hang in the archive. The final stage-out repeats what the pass has not finished.
+void JobStaging::wait_for_background_pass(const std::function<bool()>& is_interrupted) {
+  if (!background_stage_out_) return;
+  const TimePoint start_time = get_steady_time();
+  std::ignore = background_stage_out_->finish_passes([&] {
+    const Duration available_time = std::min(Duration(plan_.policy.archive_timeout_ns),
+                                             get_remaining_time().value_or(Duration::max()));
+    return is_interrupted() ||
+           get_steady_time() - start_time > std::max(kMinPassWait, available_time / 4);
+  });
+}
+
+Status JobStaging::stage_out(std::string unfinished_cause) {
+  if (plan_.transfers.empty()) return {};
+  plan_.unfinished_cause = std::move(unfinished_cause);
+  std::ignore = heartbeat_->update_plan(plan_);  // The next steps report a failed store.
+  StoreAccess store = store_;
+  std::ignore = store.refresh_nodes();
+  bool is_interrupted = false;
   // A scheduler may repeat SIGTERM, so only a user's SIGINT abandons the data.
-  const StagingClientOptions options{
-      .report_paths = plan_.report_paths,
-      .is_interrupted = [this] { return signals_.take_signal() == SIGINT; },
-      .on_totals = std::bind_front(&StageOutResult::add_totals, &result)};
-  if (background_stage_out_) {
-    RETURN_IF_ERROR(background_stage_out_->finish_passes(options.is_interrupted));
-  }
-  for (int attempt = 1;; ++attempt) {
-    result = {};
-    Status status = run_transfers(make_daemon_connector(store), plan_.transfers, options);
-    if (status || status.get_code() == ECANCELED || attempt == kStageOutAttemptCount) {
-      return status;
-    }
-    report_error({EIO, status.get_error().to_string() + "; retrying before teardown"}, 0);
-    wait_until_available([&] { return query_store_status(store); });
-  }
+  const StagingClientOptions options{.is_interrupted = [&] {
+    is_interrupted = is_interrupted || signals_.take_signal() == SIGINT;
+    return is_interrupted;
+  }};
+  wait_for_background_pass(options.is_interrupted);
+  summary_.stage_out = run_stage_out_as_owner(make_daemon_connector(store), plan_, options,
+                                              [this] { return get_remaining_time(); });
+  summary_.end_phase("stage-out");
+  return summary_.stage_out->status;
 }
 
 Status JobStaging::finish_stage_in() {

@@ -10,8 +10,9 @@
 
 namespace mayfly {
 
-/// Checks what needs no store, so that a usage error costs no bring-up.
-Status check_staging_arguments(const Arguments& arguments);
+/// Replaces an earlier job's report with that of an unfinished job, and checks what needs no store,
+/// so that a usage error costs no bring-up.
+Status begin_job_staging(const Arguments& arguments);
 
 /// Polls for as long as a failover may take. Returns whether the store is available.
 bool wait_until_available(absl::FunctionRef<StoreStatus()> query_status);
@@ -23,8 +24,9 @@ class JobStaging {
   JobStaging(const Arguments& arguments, const StoreAccess& store,
              const TerminationSignals& signals, JobSummary& summary);
 
-  /// A destination that fails only after COMMAND would lose the results at teardown.
-  Status check_paths() const;
+  /// A destination that fails only after COMMAND would lose the results at teardown. Also records
+  /// the file system of each destination.
+  Status check_paths();
 
   /// Returns once COMMAND may start.
   Status stage_in();
@@ -42,8 +44,9 @@ class JobStaging {
     return stage_in_monitor_ && stage_in_monitor_->is_input_too_large();
   }
 
-  /// Runs the final stage-out, and records it in the summary.
-  Status stage_out();
+  /// Runs the final stage-out, and records it in the summary. Unless `unfinished_cause` is empty,
+  /// the report does not verify.
+  Status stage_out(std::string unfinished_cause);
 
   /// Fails if an overlapped stage-in has failed. The store must be available.
   Status finish_stage_in();
@@ -51,7 +54,10 @@ class JobStaging {
  private:
   Status run_stage_in(std::vector<Transfer> transfers);
   bool can_overlap_stage_in() const;
-  Status run_stage_out(const StoreAccess& store, StageOutResult& result);
+  Result<std::optional<ArchiveMount>> inspect_destination(const std::string& path) const;
+  std::optional<ArchiveMount> find_report_mount() const;
+  std::optional<Duration> get_remaining_time() const;
+  void wait_for_background_pass(const std::function<bool()>& is_interrupted);
 
   const Arguments& arguments_;
   const StoreAccess& store_;

@@ -104,10 +104,12 @@ Json make_json(const TimelineSample& sample) {
   return object;
 }
 
-Json make_json(const StageOutResult& result) {
+Json make_json(const staging::StageOutOutcome& result) {
   return {{"status", result.status ? "ok" : "failed"},
-          {"verified_files", result.file_count},
-          {"failures", result.failure_count}};
+          {"verified_files", result.counts.verified_count},
+          {"failures", result.counts.failure_count},
+          {"partial_files", result.counts.partial_count},
+          {"fallback_files", result.counts.fallback_count}};
 }
 
 template <typename Element>
@@ -125,6 +127,14 @@ uint64_t JobSummary::sum_memory_limits() const {
   return sum;
 }
 
+TrafficBytes JobSummary::sum_traffic() const {
+  TrafficBytes bytes = timeline.merge_all_samples().total_bytes;
+  const auto* kind =
+      std::ranges::find(kTrafficKinds, &TrafficCounters::staged_out_bytes, &TrafficKind::counter);
+  if (stage_out) bytes.at(kind - kTrafficKinds.begin()) = stage_out->counts.verified_bytes;
+  return bytes;
+}
+
 std::string JobSummary::format_start_time() const {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(wall_start_time));
 }
@@ -139,11 +149,16 @@ std::string describe_event(const TimelineEvent& event) {
   return fmt::format("rank {}{} {}", *event.rank, host, phrase);
 }
 
-std::string describe_stage_out(const StageOutResult& result) {
-  std::string text = format_count(result.file_count, "file") + " verified";
+std::string describe_stage_out(const staging::StageOutOutcome& result) {
+  std::string text = format_count(result.counts.verified_count, "file") + " verified";
+  if (const uint64_t count = result.counts.fallback_count) {
+    text += fmt::format(", {} in the fallback directory", count);
+  }
+  if (const uint64_t count = result.counts.partial_count)
+    text += fmt::format(", {} partial", count);
   if (result.status) return text;
-  if (result.failure_count == 0) return "FAILED";
-  return fmt::format("FAILED: {}, {}", format_count(result.failure_count, "failure"), text);
+  if (result.counts.failure_count == 0) return "FAILED";
+  return fmt::format("FAILED: {}, {}", format_count(result.counts.failure_count, "failure"), text);
 }
 
 std::string format_summary_text(const JobSummary& summary) {
@@ -151,7 +166,7 @@ std::string format_summary_text(const JobSummary& summary) {
   std::string text = fmt::format("mayfly: exit code {} after {} on {} nodes\n", summary.exit_code,
                                  format_duration(summary.get_duration()), summary.nodes.size());
   text += format_line("time:", describe_phases(summary.phases));
-  text += format_line("traffic:", describe_traffic(total.total_bytes));
+  text += format_line("traffic:", describe_traffic(summary.sum_traffic()));
   text += format_line(
       "peak use:",
       fmt::format("{} of {} memory, {} on disk", format_size(total.memory_bytes),
@@ -173,7 +188,7 @@ std::string format_summary_json(const JobSummary& summary) {
       {"error", summary.error.empty() ? Json() : Json(summary.error)},
       {"node_count", summary.nodes.size()},
       {"phases", make_json_array(summary.phases)},
-      {"traffic", make_json(total.total_bytes)},
+      {"traffic", make_json(summary.sum_traffic())},
       {"memory_limit_bytes", summary.sum_memory_limits()},
       {"peak_memory_bytes", total.memory_bytes},
       {"peak_disk_bytes", total.disk_bytes},

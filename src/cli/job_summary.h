@@ -3,6 +3,7 @@
 #include "cli/timeline.h"
 #include "daemon/spawned_process.h"
 #include "daemon/system.h"
+#include "staging/final_stage_out.h"
 
 namespace mayfly {
 
@@ -10,17 +11,6 @@ struct JobPhase {
   std::string_view name;  ///< A literal.
   Duration start{};
   Duration end{};
-};
-
-struct StageOutResult {
-  Status status;
-  uint64_t file_count = 0;  ///< Verified in the archive.
-  uint64_t failure_count = 0;
-
-  void add_totals(uint64_t added_file_count, uint64_t added_failure_count) {
-    file_count += added_file_count;
-    failure_count += added_failure_count;
-  }
 };
 
 /// What happened during one `mayfly run`.
@@ -31,8 +21,8 @@ struct JobSummary {
   NodeTable nodes;  ///< Empty if bring-up failed.
   std::vector<JobPhase> phases;
   Timeline timeline;
-  std::optional<StageOutResult> stage_out;  ///< Absent if none ran.
-  std::optional<int> command_exit_code;     ///< Absent if COMMAND did not run.
+  std::optional<staging::StageOutOutcome> stage_out;  ///< Absent if none ran.
+  std::optional<int> command_exit_code;               ///< Absent if COMMAND did not run.
   int exit_code = 0;
   std::string error;  ///< The cause of `exit_code`, if that is not COMMAND's.
 
@@ -46,6 +36,10 @@ struct JobSummary {
 
   uint64_t sum_memory_limits() const;
 
+  /// The nodes count every byte that a stage-out reads. This counts as staged out only what the
+  /// final stage-out has verified in the archive, if one ran.
+  TrafficBytes sum_traffic() const;
+
   /// Returns the start as UTC, in the format of RFC 3339.
   std::string format_start_time() const;
 };
@@ -54,7 +48,7 @@ struct JobSummary {
 std::string describe_event(const TimelineEvent& event);
 
 /// Returns a phrase such as "12 files verified".
-std::string describe_stage_out(const StageOutResult& result);
+std::string describe_stage_out(const staging::StageOutOutcome& result);
 
 /// Returns the lines with which `mayfly run` ends.
 std::string format_summary_text(const JobSummary& summary);

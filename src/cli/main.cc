@@ -44,7 +44,11 @@ Status stage_directory(const Arguments& arguments) {
   const TerminationSignals signals;
   StagingClientOptions options = arguments.staging;
   options.is_interrupted = [&] { return signals.is_pending(); };
-  return run_transfers(make_daemon_connector(store), arguments.transfers, options);
+  Transfer transfer = arguments.transfers.at(0);
+  if (transfer.direction == Direction::kStageOut) {
+    transfer.mount = find_destination_mount(store, transfer.archive_directory);
+  }
+  return run_transfers(make_daemon_connector(store), {transfer}, options);
 }
 
 int run_subcommand(const Arguments& arguments) {

@@ -70,7 +70,7 @@ class Job {
     summary_.end_phase("command");
 
     std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress lines may have ended with COMMAND.
-    const Status stage_out_status = staging_.stage_out();
+    const Status stage_out_status = staging_.stage_out(describe_unfinished_command(exit_code));
     monitor_.set_exit_policy({.keeps_store = false});
     const bool is_store_available =
         wait_until_available([this] { return sampler_.take_final_sample(); });
@@ -107,7 +107,13 @@ class Job {
     }
   }
 
-  int run_command() const {
+  /// Returns an empty text if COMMAND has finished its work. It may exit with 0 after a signal.
+  std::string describe_unfinished_command(int exit_code) const {
+    if (exit_code != 0) return fmt::format("COMMAND exited with code {}", exit_code);
+    return has_signalled_command_ ? "COMMAND was ended by a termination signal" : "";
+  }
+
+  int run_command() {
     const bool has_plan = !staging_.get_plan().transfers.empty();
     const auto prepare_child = [&](pid_t target) {
       // The child names itself, because this process may be killed just after the fork.
@@ -124,7 +130,7 @@ class Job {
     return exit_code;
   }
 
-  int wait_for_command(SpawnedProcess& command) const {
+  int wait_for_command(SpawnedProcess& command) {
     TimePoint kill_time = kNoDeadline;
     while (!command.has_exited()) {
       wait_for_input({signals_.get_descriptor()}, get_steady_time() + kCommandPollInterval);
@@ -132,6 +138,7 @@ class Job {
       if (const int number =
               is_input_too_large && kill_time == kNoDeadline ? SIGTERM : signals_.take_signal()) {
         command.send_signal(number);
+        has_signalled_command_ = true;
         kill_time = std::min(kill_time, get_steady_time() + kCommandExitTimeout);
       }
       if (get_steady_time() >= kill_time) command.send_signal(SIGKILL);
@@ -147,6 +154,7 @@ class Job {
   const rlimit descriptor_limit_ = get_descriptor_limit();  ///< Before `sampler_` raises it.
   StoreSampler sampler_;
   JobStaging staging_;
+  bool has_signalled_command_ = false;
 };
 
 int run_with_store(const Arguments& arguments, JobSummary& summary) {
@@ -167,7 +175,7 @@ int run_with_store(const Arguments& arguments, JobSummary& summary) {
 }  // namespace
 
 int run_job(const Arguments& arguments) {
-  if (const Status status = check_staging_arguments(arguments); !status) {
+  if (const Status status = begin_job_staging(arguments); !status) {
     return report_error(status.get_error(), kExitUsage);
   }
   const Result<std::vector<SummaryFile>> files = open_summary_files(arguments.summary_paths);

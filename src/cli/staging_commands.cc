@@ -32,6 +32,27 @@ Status check_store_path(const std::string& path, const std::set<std::filesystem:
   return {};
 }
 
+/// Teardown would destroy a destination in the store. A stage-in replaces files before it reads
+/// them, so it would destroy a source in the store.
+Status check_outside_mount(const Transfer& transfer, const std::filesystem::path& mount) {
+  const std::string directory = resolve_path(transfer.archive_directory);
+  // Resolving the mount itself would block on a paused node. After a restart it can be a symlink.
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::read_symlink(mount, error);
+  const std::filesystem::path mount_path = error ? mount : mount.parent_path() / target;
+  const std::string resolved_mount = resolve_path(mount_path.parent_path()) / mount_path.filename();
+  if (is_path_within(directory, resolved_mount)) {
+    return make_error(EINVAL, "the archive directory {} is inside the store's mount {}",
+                      transfer.archive_directory, mount.string());
+  }
+  if (transfer.direction == Direction::kStageIn &&
+      (directory == "/" || is_path_within(resolved_mount, directory))) {
+    return make_error(EINVAL, "the archive directory {} contains the store's mount {}",
+                      transfer.archive_directory, mount.string());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<StoreAccess> connect_to_store(const std::filesystem::path& state_directory) {
@@ -60,14 +81,8 @@ Status check_transfer_paths(const StoreAccess& store, const std::vector<Transfer
   }
   for (const Transfer& transfer : transfers) {
     RETURN_IF_ERROR(check_store_path(transfer.store_path, mounts));
-    if (transfer.direction != Direction::kStageOut) continue;
-    const std::string destination = resolve_path(transfer.archive_directory);
     for (const std::filesystem::path& mount : mounts) {
-      // Resolving the mount itself would block on a paused node.
-      const std::string resolved_mount = resolve_path(mount.parent_path()) / mount.filename();
-      if (!is_path_within(destination, resolved_mount)) continue;
-      return make_error(EINVAL, "the archive directory {} is inside the store's mount {}",
-                        transfer.archive_directory, mount.string());
+      RETURN_IF_ERROR(check_outside_mount(transfer, mount));
     }
   }
   return {};
@@ -81,6 +96,15 @@ Status check_destination(const std::string& archive_directory) {
   const int code = errno;
   return make_system_error(code,
                            fmt::format("cannot stage out to {:?}: {:?}", path, ancestor.native()));
+}
+
+std::optional<ArchiveMount> find_destination_mount(const StoreAccess& store,
+                                                   const std::string& archive_directory) {
+  if (store.get_local_nodes().empty()) return std::nullopt;
+  const Result<std::string> path = make_absolute_path(archive_directory);
+  if (!path) return std::nullopt;
+  Result<ArchiveMount> mount = describe_archive_mount(*path);
+  return mount ? std::optional(*std::move(mount)) : std::nullopt;
 }
 
 }  // namespace mayfly

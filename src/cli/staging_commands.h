@@ -13,11 +13,17 @@ Result<StoreAccess> connect_to_store(const std::filesystem::path& state_director
 /// `store` must outlive the result.
 DaemonConnector make_daemon_connector(const StoreAccess& store);
 
-/// Fails if a stage-out's destination is inside the store, where teardown would destroy it, or if a
-/// store path is given as a path on this host instead of relative to the mount.
+/// Fails if an archive directory is inside the store, if a stage-in's source contains a mount, or
+/// if a store path is given as a path on this host instead of relative to the mount.
 Status check_transfer_paths(const StoreAccess& store, const std::vector<Transfer>& transfers);
 
 /// Fails unless the user can write to `archive_directory` on this host, or could create it.
 Status check_destination(const std::string& archive_directory);
+
+/// Returns the file system that `archive_directory` is on now. Returns nothing if this host is no
+/// node, since only nodes have to mount the archive, or if the path has an error that the stage-out
+/// reports.
+std::optional<ArchiveMount> find_destination_mount(const StoreAccess& store,
+                                                   const std::string& archive_directory);
 
 }  // namespace mayfly

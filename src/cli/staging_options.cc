@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/option_values.h"
 #include "staging/path_selection.h"
 
 namespace mayfly {
@@ -65,6 +66,27 @@ void add_report_options(CLI::App& app, Direction direction, Arguments& arguments
       ->needs(checksum);
 }
 
+void add_archive_fault_options(CLI::App& app, StageOutPolicy& policy) {
+  const auto set_timeout = [&policy](const std::string& text) {
+    const Result<Duration> timeout = parse_duration(text);
+    if (!timeout) throw CLI::ValidationError("--archive-timeout", timeout.get_error().to_string());
+    policy.archive_timeout_ns = timeout->count();
+  };
+  app.add_option_function<std::string>(
+         "--archive-timeout", set_timeout,
+         "How long the final stage-out waits for a failing archive (default: 15min)")
+      ->type_name("DURATION");
+  const auto set_directory = [&policy](const std::string& text) {
+    const auto directory = parse_directory(text);
+    if (!directory) throw CLI::ValidationError("--fallback-dir", directory.get_error().to_string());
+    policy.fallback_directory = *directory;
+  };
+  app.add_option_function<std::string>(
+         "--fallback-dir", set_directory,
+         "Shared directory for the results that the archive does not take")
+      ->type_name("DIR");
+}
+
 }  // namespace
 
 void add_run_staging_options(CLI::App& app, Arguments& arguments) {
@@ -86,6 +108,7 @@ void add_run_staging_options(CLI::App& app, Arguments& arguments) {
       ->trigger_on_parse();
   add_filter_options(app, arguments, "; for the preceding --stage-in or --stage-out");
   add_report_options(app, Direction::kStageOut, arguments);
+  add_archive_fault_options(app, arguments.stage_out_policy);
 }
 
 void add_transfer_options(CLI::App& app, Direction direction, Arguments& arguments) {

@@ -5,16 +5,30 @@
 #include <absl/strings/match.h>
 
 #include "cli/summary_page.h"
+#include "staging/detached_call.h"
+#include "staging/report_writer.h"
 
 namespace mayfly {
+namespace {
+
+constexpr Duration kWriteTimeout = 10s;
+
+Result<FileDescriptor> open_summary(const std::string& path, int flags) {
+  FileDescriptor descriptor(
+      ::open(path.c_str(), flags | O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+  if (!descriptor) return make_system_error(errno, "cannot write the summary " + path);
+  return descriptor;
+}
+
+}  // namespace
 
 Result<std::vector<SummaryFile>> open_summary_files(const std::vector<std::string>& paths) {
   std::vector<SummaryFile> files;
   for (const std::string& path : paths) {
-    FileDescriptor descriptor(
-        ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0666));
-    if (!descriptor) return make_system_error(errno, "cannot write the summary " + path);
-    files.push_back({path, std::move(descriptor)});
+    ASSIGN_OR_RETURN(FileDescriptor descriptor, open_summary(path, O_TRUNC));
+    files.push_back({path});
+    if (find_replaceable_path(path)) continue;
+    files.back().stream = std::make_shared<FileDescriptor>(std::move(descriptor));
   }
   return files;
 }
@@ -22,9 +36,13 @@ Result<std::vector<SummaryFile>> open_summary_files(const std::vector<std::strin
 Status write_summary(const SummaryFile& file, const JobSummary& summary) {
   const bool is_page =
       absl::EndsWithIgnoreCase(file.path, ".html") || absl::EndsWithIgnoreCase(file.path, ".htm");
-  return write_whole_text(file.descriptor,
-                          is_page ? format_summary_page(summary) : format_summary_json(summary),
-                          file.path);
+  const auto write_text = [file, text = is_page ? format_summary_page(summary)
+                                                : format_summary_json(summary)]() -> Status {
+    if (file.stream) return write_whole_text(*file.stream, text, file.path);
+    ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_summary(file.path, 0));
+    return write_whole_text(descriptor, text, file.path);
+  };
+  return call_with_timeout(write_text, kWriteTimeout, file.path);
 }
 
 }  // namespace mayfly

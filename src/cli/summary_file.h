@@ -7,7 +7,8 @@ namespace mayfly {
 /// A destination of `--summary`.
 struct SummaryFile {
   std::string path;
-  FileDescriptor descriptor;
+  /// Null for a regular file, which does not stay open: closing it would block on a hung archive.
+  std::shared_ptr<FileDescriptor> stream;
 };
 
 /// Creates or empties the files. Doing so before the job finds a bad path early, and leaves no

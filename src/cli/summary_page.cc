@@ -159,7 +159,7 @@ std::string render_totals(const JobSummary& summary) {
     phase_rows += render_row(phase.name, format_duration(phase.end - phase.start));
   }
   std::string traffic_rows;
-  const TrafficBytes bytes = summary.timeline.merge_all_samples().total_bytes;
+  const TrafficBytes bytes = summary.sum_traffic();
   for (size_t index = 0; index < bytes.size(); ++index) {
     traffic_rows += render_row(kTrafficKinds[index].label, format_size(bytes[index]));
   }

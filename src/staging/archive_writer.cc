@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/planted_bug.h"
 #include "staging/archive_directories.h"
 
 namespace mayfly::staging {
@@ -76,6 +77,9 @@ Task<Result<Attributes>> ArchiveWriter::get_stable_attributes(FileId file) {
   const bool is_partial = attempt_.get_job().transfer.is_partial;
   if (result->has_writer && !is_partial)
     co_return Error{kFileNotClosed, "the file is open for writing"};
+  if (result->has_lost_writer && !is_partial && !is_bug_planted("staging_ignores_lost_writer")) {
+    co_return Error{kFileNotClosed, "the node that wrote the file failed before closing it"};
+  }
   if (result->is_damaged) co_return Error{EIO, "a writeback of mapped pages of the file failed"};
   co_return result;
 }
@@ -240,6 +244,8 @@ Task<Result<std::string>> ArchiveWriter::compute_sha256(FileHandle source, uint6
     const auto piece = bytes.first(std::min(bytes.size(), file_size - offset));
     CO_ASSIGN_OR_RETURN(const std::vector<ByteRange> extents,
                         co_await read_piece(source, offset, piece));
+    // Without progress, the digest of a huge file would look like a hung archive.
+    context_.publisher.add_progress(attempt_, {.hashed_bytes = piece.size()});
     co_await context_.environment.runner.run_callback([&] {
       if (extents.empty()) std::ranges::fill(piece, std::byte{0});
       crypto_hash_sha256_update(&state, reinterpret_cast<const uint8_t*>(piece.data()),

@@ -6,8 +6,10 @@
 #include <absl/strings/escaping.h>
 
 #include "staging/job_client.h"
+#include "staging/job_report.h"
 #include "staging/path_selection.h"
 #include "staging/paths.h"
+#include "staging/transfer_display.h"
 
 namespace mayfly {
 namespace {
@@ -27,7 +29,8 @@ class TransferRunner {
       return copy_unselected_lines(*options_.retry_report_path, transfers.front(), selection,
                                    writer_);
     }
-    writer_.remove_old_files();
+    // If this fails, so does the new report, which does not stop the copy.
+    std::ignore = set_earlier_report_aside(options_.report_paths);
     return {};
   }
 
@@ -50,10 +53,9 @@ class TransferRunner {
 
  private:
   Status run_parts(const Transfer& transfer, const PathSelection& selection) {
-    const std::string label = fmt::format(
-        "{} {:?}{}", transfer.direction == Direction::kStageIn ? "stage-in" : "stage-out",
-        transfer.store_path, options_.is_dry_run ? " (dry run)" : "");
-    ProgressRenderer renderer(options_.output, label, options_.runtime.get_time());
+    ProgressRenderer renderer(options_.output,
+                              staging::make_transfer_label(transfer, options_.is_dry_run),
+                              options_.runtime.get_time());
     staging::Totals totals;
     const staging::JobObserver observer{
         .on_event = [&](const ReportEvent& event) { writer_.add_event(event); },
@@ -74,10 +76,7 @@ class TransferRunner {
       totals.add_totals(part_totals);
     }
     failure_count_ += totals.failure_count;
-    show_totals(renderer, totals);
-    options_.on_totals(
-        totals.copied_file_count + totals.precopied_file_count + totals.skipped_file_count,
-        totals.failure_count);
+    staging::show_totals(renderer, totals, options_.is_dry_run, options_.runtime.get_time());
     return {};
   }
 
@@ -86,25 +85,6 @@ class TransferRunner {
                            totals.found_file_count, totals.copied_bytes});
     if (progress.total_file_count) *progress.total_file_count += totals.found_file_count;
     return progress;
-  }
-
-  void show_totals(ProgressRenderer& renderer, const staging::Totals& totals) const {
-    if (totals.skipped_file_count != 0) {
-      renderer.show_message(fmt::format("skipped {}, already verified",
-                                        format_count(totals.skipped_file_count, "file")));
-    }
-    if (totals.precopied_file_count != 0) {
-      renderer.show_message(fmt::format("published {}, copied in the background",
-                                        format_count(totals.precopied_file_count, "file")));
-    }
-    if (options_.is_dry_run) {
-      renderer.show_message(fmt::format("would copy {}, {} bytes",
-                                        format_count(totals.copied_file_count, "file"),
-                                        totals.copied_bytes));
-    } else if (totals.copied_file_count != 0 || totals.precopied_file_count == 0) {
-      renderer.show_summary(totals.copied_file_count, totals.copied_bytes,
-                            options_.runtime.get_time());
-    }
   }
 
   void print_line(const ReportLine& line) const {

@@ -31,8 +31,6 @@ struct StagingClientOptions {
   std::FILE* output = stderr;  ///< Receives progress, the failed files and a summary.
   /// Is polled about once a second. Returning true cancels the job, which fails with ECANCELED.
   std::function<bool()> is_interrupted = [] { return false; };
-  /// Is called at the end of each transfer. `file_count` includes files that needed no new copy.
-  std::function<void(uint64_t file_count, uint64_t failure_count)> on_totals = [](auto...) {};
   ClientRuntime runtime = make_system_client_runtime();
 };
 

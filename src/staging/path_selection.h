@@ -15,6 +15,8 @@ class PathSelection {
   /// Ignores "." and extra slashes, so "" selects everything. Fails if `path` contains "..".
   Status add_path(std::string_view path);
 
+  bool is_empty() const { return paths_.empty(); }
+
   /// Returns whether the normalized `path` or one of its ancestors was added.
   bool contains_path(std::string_view path) const;
 

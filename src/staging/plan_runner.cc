@@ -2,42 +2,80 @@
 
 #include <spdlog/spdlog.h>
 
+#include "staging/final_stage_out.h"
+
 namespace mayfly::staging {
 namespace {
 
-Task<Status> run_transfer(const StagingEnvironment& environment, Coordinator& coordinator,
-                          const Transfer& transfer, ReportWriter& writer) {
-  Executor& executor = environment.executor;
-  const OpenJob request{{executor.get_random()}, transfer, {executor.get_random()}};
-  CO_ASSIGN_OR_RETURN(const auto job, coordinator.open_job(request));
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const JobUpdate update, co_await job->poll_update());
-    if (!update.events.empty()) {
-      co_await environment.runner.run_callback([&] {
-        for (const ReportEvent& event : update.events) writer.add_event(event);
-      });
-    }
-    if (update.totals) co_return {};
+class DaemonDriver final : public StageOutDriver {
+ public:
+  DaemonDriver(const StagingEnvironment& environment, Coordinator& coordinator,
+               std::function<int64_t()> get_end_time_ns)
+      : environment_(environment),
+        coordinator_(coordinator),
+        get_end_time_ns_(std::move(get_end_time_ns)),
+        lease_(environment.membership.get_lease_id()) {}
+
+  TimePoint get_time() override { return environment_.executor.get_time(); }
+  Task<> sleep_for(Duration duration) override { return mayfly::sleep_for(duration); }
+  bool is_interrupted() override { return false; }
+  void show_message(std::string_view message) override { spdlog::warn("{}", message); }
+
+  Task<> run_callback(Callback function) override {
+    return environment_.runner.run_callback(std::move(function));
   }
-}
+
+  std::optional<Duration> get_remaining_time() override {
+    const int64_t end_time_ns = get_end_time_ns_();
+    if (end_time_ns == 0) return std::nullopt;
+    return Duration(end_time_ns - environment_.executor.get_wall_time_ns());
+  }
+
+  bool is_responsible() override {
+    return !has_lost_job_ && environment_.membership.get_lease_id() == lease_;
+  }
+
+  Task<Result<Totals>> run_job(OpenJob request, const JobWatcher& watcher) override {
+    request.job = {environment_.executor.get_random()};
+    request.root_attempt = {environment_.executor.get_random()};
+    const Result<std::shared_ptr<CoordinatedJob>> job = coordinator_.open_job(request);
+    if (!job) co_return mark_job_lost(job.get_error());
+    while (!watcher.should_cancel()) {
+      const Result<JobUpdate> update = co_await (*job)->poll_update();
+      if (!update) co_return mark_job_lost(update.get_error());
+      if (!update->events.empty()) {
+        co_await run_callback([&] { std::ranges::for_each(update->events, watcher.on_event); });
+      }
+      if (update->totals) co_return *update->totals;
+      watcher.on_progress(update->progress);
+    }
+    (*job)->request_cancellation();
+    co_return Error{ECANCELED};
+  }
+
+ private:
+  /// A local job fails only if this node has no lease.
+  Error mark_job_lost(const Error& error) {
+    has_lost_job_ = true;
+    return error;
+  }
+
+  const StagingEnvironment& environment_;
+  Coordinator& coordinator_;
+  const std::function<int64_t()> get_end_time_ns_;
+  const LeaseId lease_;
+  bool has_lost_job_ = false;
+};
 
 }  // namespace
 
 Task<Status> run_plan(const StagingEnvironment& environment, Coordinator& coordinator,
-                      StageOutPlan plan) {
-  BlockingRunner& runner = environment.runner;
-  std::optional<ReportWriter> writer;
-  co_await runner.run_callback([&] { writer.emplace(plan.report_paths).remove_old_files(); });
-  for (const Transfer& transfer : plan.transfers) {
-    writer->begin_transfer(transfer.archive_directory);
-    CO_RETURN_IF_ERROR(co_await run_transfer(environment, coordinator, transfer, *writer));
-  }
-  const Status status = co_await runner.run_function([&] {
-    return writer->write_report([](const ReportLine& line) {
-      if (line.record.error) spdlog::error("stage-out: {}", describe_failure(line));
-    });
-  });
-  if (!status) spdlog::error("stage-out: {}", status.get_error().to_string());
+                      StageOutPlan plan, std::function<int64_t()> get_end_time_ns) {
+  if (!get_end_time_ns) get_end_time_ns = [end_time_ns = plan.end_time_ns] { return end_time_ns; };
+  DaemonDriver driver(environment, coordinator, std::move(get_end_time_ns));
+  const StageOutOutcome outcome = co_await run_final_stage_out(std::move(plan), driver);
+  if (!driver.is_responsible()) co_return Error{kLeaseEnded};
+  if (!outcome.status) spdlog::error("stage-out: {}", outcome.status.get_error().to_string());
   co_return {};
 }
 

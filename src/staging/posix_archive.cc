@@ -13,6 +13,7 @@
 #include "base/units.h"
 #include "staging/path_revalidator.h"
 #include "staging/temporary_name.h"
+#include "staging/transfer.h"
 
 namespace mayfly {
 namespace {
@@ -200,6 +201,7 @@ class PosixListing final : public ArchiveListing {
         break;
       }
       const std::string_view name = entry->d_name;
+      if (name == kPartialDirectoryName) continue;
       if (name == "." || name == ".." || staging::is_precopy_directory_name(name)) continue;
       entries.push_back({std::string(name), get_type(*entry), entry->d_ino});
     }

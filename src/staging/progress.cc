@@ -41,6 +41,7 @@ void Progress::add_counters(const Progress& other) {
   opened_bytes += other.opened_bytes;
   finished_file_count += other.finished_file_count;
   copied_bytes += other.copied_bytes;
+  hashed_bytes += other.hashed_bytes;
 }
 
 std::string format_count(uint64_t count, std::string_view noun) {

@@ -17,6 +17,7 @@ struct Progress {
   uint64_t finished_file_count = 0;
   uint64_t copied_bytes = 0;
   std::optional<uint64_t> total_file_count;  ///< Set once the whole tree has been listed.
+  uint64_t hashed_bytes = 0;
 
   void add_counters(const Progress& other);
 };

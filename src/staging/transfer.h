@@ -47,7 +47,8 @@ struct StageOutPolicy {
   int64_t archive_timeout_ns = Duration(15min).count();
   std::string fallback_directory;  ///< Absolute, or empty.
   std::optional<ArchiveMount> fallback_mount;
-  std::string job_label = "job";  ///< Names the job's partial and fallback directories.
+  std::optional<ArchiveMount> report_mount;  ///< Set if the report lies on the mount of a transfer.
+  std::string job_label = "job";             ///< Names the job's partial and fallback directories.
 };
 
 /// What the daemons do if the process that owns the store disappears.

@@ -1,7 +1,6 @@
 """The death of the host that runs `mayfly run`, its launcher and rank 0, with real launchers."""
 
 import contextlib
-import json
 import os
 import signal
 from pathlib import Path
@@ -9,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.slurm import SlurmCluster
+from support.staging import read_report
 from support.system import find_processes, signal_processes, wait_until
 
 NODE_COUNT = 4
@@ -62,7 +62,7 @@ def kill_launching_host(store, job):
 
 
 def assert_staged_out(directory):
-    records = map(json.loads, (directory / "report").read_text().splitlines())
+    records = read_report(directory / "report").values()
     assert [record["status"] for record in records] == ["ok"] * FILE_COUNT
     for index in range(1, FILE_COUNT + 1):
         assert (directory / f"archive/{index}").read_text() == f"{index}\n"
@@ -73,7 +73,7 @@ def test_daemons_outlive_mpirun_until_they_have_staged_out(mpi_store, tmp_path):
     assert "mayfly-task" in find_processes(mpi_store.directory).values()
     kill_launching_host(mpi_store, job)
     wait_until(lambda: "mayfly-task" not in find_processes(mpi_store.directory).values())
-    assert not (tmp_path / "report").exists()
+    assert not read_report(tmp_path / "report")
     mpi_store.assert_nothing_left(timeout_seconds=60)
     assert_staged_out(tmp_path)
 

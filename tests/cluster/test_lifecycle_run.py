@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from support.staging import read_report, read_unfinished_cause
 from support.store import wait_for_exit
 
 WRITE_RESULT = 'mkdir "$MAYFLY_ROOT/out" && echo result > "$MAYFLY_ROOT/out/file"'
@@ -28,9 +29,10 @@ def spawn_job(store, tmp_path):
     return spawn_new_job
 
 
-def assert_staged_out(tmp_path):
+def assert_staged_out(tmp_path, is_finished=False):
     assert (tmp_path / "archive/file").read_text() == "result\n"
-    assert json.loads((tmp_path / "report").read_text())["status"] == "ok"
+    assert [line["status"] for line in read_report(tmp_path / "report").values()] == ["ok"]
+    assert (read_unfinished_cause(tmp_path / "report") is None) == is_finished
 
 
 @pytest.mark.sanitizer
@@ -50,7 +52,7 @@ def test_command_gets_its_arguments_and_the_stores_variables(store):
 @pytest.mark.parametrize("script, expected_code", [("true", 0), ("exit 3", 3), ("kill -9 $$", 137)])
 def test_run_stages_out_however_the_command_ends(spawn_job, tmp_path, script, expected_code):
     wait_for_exit(spawn_job(script), expected_code)
-    assert_staged_out(tmp_path)
+    assert_staged_out(tmp_path, is_finished=expected_code == 0)
 
 
 @pytest.mark.sanitizer
@@ -81,7 +83,7 @@ def test_run_outlives_its_own_nodes_daemon(store, spawn_job, tmp_path, fault):
     getattr(store, fault)(0)
     (tmp_path / "proceed").touch()
     wait_for_exit(job)
-    assert_staged_out(tmp_path)
+    assert_staged_out(tmp_path, is_finished=True)
     assert not store.find_leftovers()
 
 

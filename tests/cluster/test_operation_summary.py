@@ -40,7 +40,9 @@ def test_summary_has_phases_bytes_and_the_stage_out(store, tmp_path, summary_opt
     assert (summary["exit_code"], summary["command_exit_code"], summary["error"]) == (3, 3, None)
     phase_names = [phase["name"] for phase in summary["phases"]]
     assert phase_names == ["bring-up", "stage-in", "command", "stage-out", "teardown"]
-    assert summary["stage_out"] == {"status": "ok", "verified_files": 1, "failures": 0}
+    assert summary["stage_out"] == {
+        "status": "ok", "verified_files": 1, "failures": 0, "partial_files": 0, "fallback_files": 0
+    }
     assert summary["samples"][-1]["staged_out_bytes"] == 2 * MIB
     assert summary["peak_memory_bytes"] >= 2 * 5 * MIB
 

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import stat
 import subprocess
 import sys
 
@@ -43,8 +44,11 @@ def list_precopies(archive):
 def assert_only_results_remain(archive, expected):
     assert os.listdir(archive) == ["results"]
     assert read_tree(archive / "results") == expected
-    assert_report_matches(archive.parent / "report", expected)
-    subprocess.run(["sha256sum", "--quiet", "-c", archive.parent / "report.sha256"], check=True)
+    assert_report_matches(archive.parent / "report", expected, is_finished=False)
+    # The list of an unfinished job also names one file that does not exist.
+    command = ["sha256sum", "--ignore-missing", "-c", archive.parent / "report.sha256"]
+    checked_count = subprocess.check_output(command).count(b": OK\n")
+    assert checked_count == sum(stat.S_ISREG(mode) for mode, *_ in expected.values())
 
 
 @pytest.mark.sanitizer

@@ -216,8 +216,8 @@ def test_daemons_run_plan_after_run_and_its_node_die(store, varied_input, output
     store.kill_node(0)
     run.kill()
     run.wait()
-    wait_until(report.exists, 120)
+    wait_until(lambda: read_report(report), 120)
     expected = read_tree(varied_input)
-    assert_report_matches(report, expected)
+    assert_report_matches(report, expected, is_finished=False)
     assert read_tree(output) == expected
     store.assert_nothing_left(60)

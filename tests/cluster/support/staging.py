@@ -41,9 +41,11 @@ def compute_checksum(contents):
 
 
 def read_report(report):
-    """Returns the lines by their exact path, and asserts that no path has two."""
+    """Returns the files' lines by their exact path, and asserts that no path has two."""
     lines = {}
     for line in map(json.loads, report.read_bytes().splitlines()):
+        if line.get("unfinished"):
+            continue
         path = line["path"]
         if "path_base64" in line:
             path = os.fsdecode(base64.b64decode(line["path_base64"]))
@@ -52,11 +54,18 @@ def read_report(report):
     return lines
 
 
+def read_unfinished_cause(report):
+    """Returns the error of the line that marks the job as unfinished, or None."""
+    lines = map(json.loads, report.read_bytes().splitlines())
+    return next((line["error"] for line in lines if line.get("unfinished")), None)
+
+
 def read_failures(report):
     return {path: line["error"] for path, line in read_report(report).items() if line["error"]}
 
 
-def assert_report_matches(report, tree):
+def assert_report_matches(report, tree, is_finished=True):
+    assert (read_unfinished_cause(report) is None) == is_finished
     actual = {
         path: (line["status"], line["size"], line["checksum"])
         for path, line in read_report(report).items()

@@ -1,0 +1,97 @@
+#include "staging/archive_wait.h"
+
+namespace mayfly::staging {
+namespace {
+
+constexpr Duration kMinRetryDelay = 500ms;
+constexpr Duration kMaxRetryDelay = 30s;
+constexpr Duration kPollInterval = 100ms;
+/// A longer gap between two readings of the clock is a suspension of the job.
+constexpr Duration kMaxClockStep = 10s;
+/// A failover or one fsync can stop all progress for a shorter time.
+constexpr Duration kMinStallTimeout = 10s;
+constexpr Duration kFirstStallMessage = 30s;
+/// The time before the job's end that is left for the report.
+constexpr Duration kReportDuration = 5s;
+
+int64_t to_seconds(Duration duration) {
+  return std::chrono::ceil<std::chrono::seconds>(duration).count();
+}
+
+}  // namespace
+
+Duration ArchiveWait::get_running_time() {
+  const TimePoint now = driver_.get_time();
+  running_time_ += std::min(now - std::exchange(last_time_, now), kMaxClockStep);
+  return running_time_;
+}
+
+bool ArchiveWait::is_abandoned() {
+  is_abandoned_ = is_abandoned_ || driver_.is_interrupted() || !driver_.is_responsible();
+  return is_abandoned_;
+}
+
+/// The fallback gets half of the time between `start_time` and the job's end.
+Duration ArchiveWait::get_time_left(Duration start_time, bool has_fallback) {
+  const Duration waited = get_running_time() - start_time;
+  const Duration time_left = Duration(policy_.archive_timeout_ns) - waited;
+  const std::optional<Duration> remaining = driver_.get_remaining_time();
+  if (!remaining) return time_left;
+  const Duration usable = *remaining - kReportDuration;
+  return std::min(time_left, has_fallback ? (usable - waited) / 2 : usable);
+}
+
+void ArchiveWait::reset_backoff() {
+  fault_time_.reset();
+  retry_delay_ = {};
+}
+
+Task<bool> ArchiveWait::wait_before_retry(std::string fault, bool has_fallback) {
+  if (!fault_time_) fault_time_ = get_running_time();
+  const Duration start_time = *fault_time_;
+  const Duration time_left = get_time_left(start_time, has_fallback);
+  if (time_left <= 0s || is_archive_hung_) {
+    driver_.show_message(fmt::format("stage-out: {}; giving up after {} s", fault,
+                                     to_seconds(get_running_time() - start_time)));
+    co_return false;
+  }
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+  driver_.show_message(fmt::format("stage-out: {}; keeping the store, and retrying for up to {} s",
+                                   fault, to_seconds(time_left)));
+  const Duration retry_time = get_running_time() + retry_delay_;
+  while (get_running_time() < retry_time && get_time_left(start_time, has_fallback) > 0s) {
+    if (is_abandoned()) co_return false;
+    co_await driver_.sleep_for(kPollInterval);
+  }
+  co_return true;
+}
+
+void ArchiveWait::begin_operation(std::string path, bool has_fallback) {
+  operation_path_ = std::move(path);
+  operation_has_fallback_ = has_fallback;
+  uses_full_timeout_ = false;
+  record_progress();
+}
+
+void ArchiveWait::record_progress() {
+  progress_time_ = get_running_time();
+  next_stall_message_ = kFirstStallMessage;
+}
+
+bool ArchiveWait::check_stall() {
+  const Duration stall = get_running_time() - progress_time_;
+  if (stall < kMinStallTimeout) return false;
+  const bool is_expected = is_archive_hung_ && !uses_full_timeout_;
+  const Duration time_left =
+      is_expected ? 0s : get_time_left(progress_time_, operation_has_fallback_);
+  if (time_left <= 0s) return true;
+  if (stall >= next_stall_message_) {
+    next_stall_message_ = stall + 2 * kFirstStallMessage;
+    driver_.show_message(
+        fmt::format("stage-out: no progress in {:?} for {} s; waiting for up to {} s",
+                    operation_path_, stall / 1s, to_seconds(time_left)));
+  }
+  return false;
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "staging/final_stage_out.h"
+
+namespace mayfly::staging {
+
+/// Decides how long the final stage-out waits for a file system that fails or does not respond.
+class ArchiveWait {
+ public:
+  /// Both arguments must outlive the object.
+  ArchiveWait(const StageOutPolicy& policy, StageOutDriver& driver)
+      : policy_(policy), driver_(driver), last_time_(driver.get_time()) {}
+
+  /// Returns a clock that stands still while the job is suspended. Call it every few seconds.
+  Duration get_running_time();
+
+  /// Returns whether the user has abandoned the stage-out, or another process has taken it over.
+  bool is_abandoned();
+
+  /// Restarts the timeout of `wait_before_retry`, because the archive has accepted more files.
+  void reset_backoff();
+
+  /// Shows `fault` and sleeps for a growing delay. Returns false instead if the wait must end.
+  Task<bool> wait_before_retry(std::string fault, bool has_fallback);
+
+  /// Starts to watch an operation on `path`, and records that it has advanced.
+  void begin_operation(std::string path, bool has_fallback);
+  void record_progress();
+
+  /// Returns whether the operation has made no progress for too long. Shows messages meanwhile.
+  bool check_stall();
+
+  /// Makes later operations on the archive wait only briefly.
+  void mark_archive_hung() { is_archive_hung_ = true; }
+  bool is_archive_hung() const { return is_archive_hung_; }
+
+  /// Exempts the current operation, which does not use the archive, from `mark_archive_hung`.
+  void use_full_timeout() { uses_full_timeout_ = true; }
+
+ private:
+  Duration get_time_left(Duration start_time, bool has_fallback);
+
+  const StageOutPolicy& policy_;
+  StageOutDriver& driver_;
+  TimePoint last_time_;
+  Duration running_time_{};
+  bool is_abandoned_ = false;
+  bool is_archive_hung_ = false;
+
+  std::optional<Duration> fault_time_;
+  Duration retry_delay_{};
+
+  std::string operation_path_;
+  bool operation_has_fallback_ = false;
+  bool uses_full_timeout_ = false;
+  Duration progress_time_{};
+  Duration next_stall_message_{};
+};
+
+}  // namespace mayfly::staging

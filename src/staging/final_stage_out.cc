@@ -1,0 +1,420 @@
+#include "staging/final_stage_out.h"
+
+#include <sys/stat.h>
+
+#include <atomic>
+#include <deque>
+#include <filesystem>
+
+#include "base/planted_bug.h"
+#include "staging/archive_wait.h"
+#include "staging/detached_call.h"
+#include "staging/job_report.h"
+#include "staging/paths.h"
+
+namespace mayfly::staging {
+namespace {
+
+/// A job fails as a whole only if the store has no daemon that can coordinate it.
+constexpr size_t kMaxJobFailureCount = 2;
+constexpr Duration kCallPollInterval = 1s;
+
+bool is_unclosed(const FileRecord& record) { return record.error_code == kFileNotClosed; }
+bool is_any_failure(const FileRecord&) { return true; }
+
+/// A directory's failure may be the consequence of a fault below it.
+bool may_be_archive_fault(const FileRecord& record) {
+  return record.error_code == kArchiveFault || record.error_code == kConflict ||
+         record.type == EntryType::kDirectory;
+}
+
+bool is_closed_file(const FileRecord& record) {
+  return record.type != EntryType::kDirectory && !is_unclosed(record);
+}
+
+PathSelection select_everything() {
+  PathSelection selection;
+  MAYFLY_CHECK(selection.add_path("").is_ok());
+  return selection;
+}
+
+/// Returns `transfer` with another destination, and without what belongs to the old one.
+Transfer redirect_transfer(const Transfer& transfer, std::string destination) {
+  return {.direction = Direction::kStageOut,
+          .archive_directory = std::move(destination),
+          .store_path = transfer.store_path,
+          .filter = transfer.filter,
+          .mount = transfer.mount};
+}
+
+/// Other users may have access to the parent, but not to the archive.
+Status create_private_directory(const std::string& path, const std::optional<ArchiveMount>& mount) {
+  if (mount) RETURN_IF_ERROR(MountChecker().check_mount(*mount));
+  std::error_code ignored;  // The next call reports it.
+  std::filesystem::create_directories(std::filesystem::path(path).parent_path(), ignored);
+  if (::mkdir(path.c_str(), S_IRWXU) == 0 || errno == EEXIST) return {};
+  const int code = errno;
+  return make_system_error(code, fmt::format("cannot create the fallback directory {:?}", path));
+}
+
+class FinalStageOut {
+ public:
+  FinalStageOut(StageOutPlan plan, StageOutDriver& driver)
+      : plan_(std::move(plan)), driver_(driver), wait_(plan_.policy, driver) {
+    for (const Transfer& transfer : plan_.transfers) {
+      states_.push_back({transfer, TransferLedger(transfer.archive_directory)});
+    }
+  }
+
+  Task<StageOutOutcome> run_phases() {
+    co_await copy_to_archive();
+    for (TransferState& state : states_) {
+      if (state.needs_listing) co_await list_missing_files(state);
+      co_await remove_precopies(state);
+    }
+    if (has_fallback() && sum_counts().failure_count != 0) co_await copy_to_fallback();
+    if (!driver_.is_responsible()) co_return StageOutOutcome{Error{kLeaseEnded}};
+    co_await driver_.run_callback([this] { show_failures(); });
+    const Status report_status = co_await write_reports();
+    co_return StageOutOutcome{describe_outcome(report_status), sum_counts()};
+  }
+
+ private:
+  struct TransferState {
+    const Transfer& transfer;
+    TransferLedger ledger;
+    bool needs_listing = false;      ///< No pass has covered the whole tree.
+    bool has_retried_paths = false;  ///< The last pass to the archive covered only some paths.
+    bool is_saved = false;           ///< For a partial transfer: a pass has saved all of it.
+  };
+
+  bool has_fallback() const { return !plan_.policy.fallback_directory.empty(); }
+  bool can_run_jobs() { return job_failure_count_ < kMaxJobFailureCount && !wait_.is_abandoned(); }
+
+  RecordCounts sum_counts() const {
+    RecordCounts counts;
+    for (const TransferState& state : states_) counts.add_counts(state.ledger.get_counts());
+    return counts;
+  }
+
+  Task<PathSelection> select_paths(const TransferState& state,
+                                   TransferLedger::Predicate predicate) {
+    return driver_.run_function(
+        [&state, predicate] { return state.ledger.select_paths(predicate); });
+  }
+
+  /// Every failure gets a second round. Further rounds are only for archive faults.
+  Task<> copy_to_archive() {
+    for (size_t round_index = 0;; ++round_index) {
+      const RecordCounts earlier = sum_counts();
+      RecordCounts round;
+      for (TransferState& state : states_) round.add_counts(co_await run_round(state, round_index));
+      const RecordCounts counts = sum_counts();
+      if (counts.failure_count == 0 || !can_run_jobs()) co_return;
+      if (counts.verified_count > earlier.verified_count ||
+          counts.partial_count > earlier.partial_count) {
+        wait_.reset_backoff();
+      }
+      if (round.archive_fault_count != 0 && !is_bug_planted("staging_gives_up_at_archive_fault")) {
+        const std::string fault =
+            fmt::format("the archive failed for {} ({})",
+                        format_count(round.archive_fault_count, "path"), round.archive_fault);
+        if (!co_await wait_.wait_before_retry(fault, has_fallback()) &&
+            (round_index != 0 || wait_.is_archive_hung()))
+          co_return;
+      } else if (round_index != 0) {
+        co_return;
+      } else if (counts.failure_count > counts.partial_count) {
+        driver_.show_message(
+            fmt::format("stage-out: {} failed; retrying before teardown",
+                        format_count(counts.failure_count - counts.partial_count, "path")));
+      }
+    }
+  }
+
+  Task<RecordCounts> run_round(TransferState& state, size_t round_index) {
+    const Transfer& transfer = state.transfer;
+    Transfer partial = redirect_transfer(
+        transfer, get_partial_directory(transfer.archive_directory, plan_.policy));
+    if (transfer.is_partial) co_return co_await save_whole_transfer(state, std::move(partial));
+    if (round_index == 0) {
+      co_return co_await run_pass(state, PassKind::kArchive, transfer, select_everything());
+    }
+    const auto predicate = round_index == 1 ? is_any_failure : may_be_archive_fault;
+    const PathSelection selection = co_await select_paths(state, predicate);
+    if (!selection.is_empty()) state.has_retried_paths = !selection.contains_path("");
+    RecordCounts counts = co_await run_pass(state, PassKind::kArchive, transfer, selection);
+    counts.add_counts(co_await run_pass(state, PassKind::kPartial, std::move(partial),
+                                        co_await select_paths(state, is_unclosed)));
+    co_return counts;
+  }
+
+  Task<RecordCounts> save_whole_transfer(TransferState& state, Transfer partial) {
+    if (state.is_saved) co_return RecordCounts();
+    const RecordCounts counts =
+        co_await run_pass(state, PassKind::kPartial, std::move(partial), select_everything());
+    state.is_saved = counts.failure_count == counts.partial_count;
+    co_return counts;
+  }
+
+  /// Only a job for the whole transfer that has no failure removes the precopies.
+  Task<> remove_precopies(TransferState& state) {
+    if (!state.has_retried_paths || state.transfer.precopy_directory.empty() ||
+        state.ledger.get_counts().failure_count != 0)
+      co_return;
+    co_await run_pass(state, PassKind::kArchive, state.transfer, select_everything());
+  }
+
+  /// A dry run to a directory that no copy has used makes no call to the archive.
+  Task<> list_missing_files(TransferState& state) {
+    Transfer listing = redirect_transfer(state.transfer, "/.mayfly-listing");
+    listing.mount.reset();
+    listing.is_fallback = true;
+    co_await run_pass(state, PassKind::kListing, std::move(listing), select_everything());
+  }
+
+  Transfer make_fallback_transfer(const Transfer& transfer, std::string_view subdirectory) const {
+    Transfer fallback = redirect_transfer(
+        transfer, fmt::format("{}/{}{}", get_fallback_directory(), subdirectory,
+                              transfer.store_path == "/" ? "" : transfer.store_path));
+    fallback.mount = plan_.policy.fallback_mount;
+    fallback.is_fallback = true;
+    return fallback;
+  }
+
+  std::string get_fallback_directory() const {
+    return join_path(plan_.policy.fallback_directory, "mayfly-" + plan_.policy.job_label);
+  }
+
+  Task<Status> create_fallback_directory() {
+    if (std::exchange(has_fallback_directory_, true)) co_return fallback_status_;
+    wait_.begin_operation(get_fallback_directory(), false);
+    wait_.use_full_timeout();
+    fallback_status_ = co_await call_file_system(
+        [path = get_fallback_directory(), mount = plan_.policy.fallback_mount](
+            std::atomic<uint64_t>&) { return create_private_directory(path, mount); });
+    if (!fallback_status_)
+      driver_.show_message("stage-out: " + fallback_status_.get_error().to_string());
+    co_return fallback_status_;
+  }
+
+  Task<> copy_to_fallback() {
+    for (TransferState& state : states_) {
+      for (const PassKind kind : {PassKind::kFallback, PassKind::kPartial}) {
+        const bool is_partial = kind == PassKind::kPartial;
+        if (state.transfer.is_partial && !is_partial) continue;
+        const auto predicate = state.transfer.is_partial ? is_any_failure
+                               : is_partial              ? is_unclosed
+                                                         : is_closed_file;
+        const PathSelection selection = co_await select_paths(state, predicate);
+        if (selection.is_empty() || !can_run_jobs()) continue;
+        if (!co_await create_fallback_directory()) co_return;
+        const RecordCounts counts = co_await run_pass(
+            state, kind, make_fallback_transfer(state.transfer, is_partial ? "partial" : "files"),
+            selection);
+        if (counts.archive_fault_count == 0) continue;
+        driver_.show_message(
+            fmt::format("stage-out: the fallback directory failed too ({})", counts.archive_fault));
+      }
+    }
+  }
+
+  /// Runs the jobs that copy `selection` with `transfer`, and merges their records into `state`.
+  Task<RecordCounts> run_pass(TransferState& state, PassKind kind, Transfer transfer,
+                              const PathSelection& selection) {
+    if (selection.is_empty()) co_return RecordCounts();
+    transfer.is_partial = kind == PassKind::kPartial;
+    TransferLedger& ledger = state.ledger;
+    co_await driver_.run_callback([&] { ledger.begin_pass(kind, transfer.archive_directory); });
+    Status status;
+    for (std::vector<std::string>& paths : selection.split_into_parts()) {
+      ledger.begin_job();
+      status = co_await run_job(
+          ledger, {.transfer = transfer,
+                   .mode = kind == PassKind::kListing ? JobMode::kDryRun : JobMode::kCopy,
+                   .selected_paths = std::move(paths)});
+      if (!status) break;
+    }
+    co_return co_await driver_.run_function([&] {
+      if (status) return ledger.end_pass(selection);
+      FileRecord record = make_unlisted_record("", status.get_error().to_string());
+      record.error_code = status.get_code();
+      ledger.add_event(record);
+      state.needs_listing =
+          state.needs_listing || (!transfer.is_fallback && status.get_code() == kArchiveFault);
+      return ledger.end_pass({});
+    });
+  }
+
+  /// Fails with `kArchiveFault` if the job makes no progress for too long.
+  Task<Status> run_job(TransferLedger& ledger, OpenJob request) {
+    if (wait_.is_abandoned()) co_return Error{ECANCELED, "staging was interrupted"};
+    if (!can_run_jobs()) co_return job_status_;
+    const bool uses_archive = !request.transfer.is_fallback;
+    const std::string destination = request.transfer.archive_directory;
+    wait_.begin_operation(destination, uses_archive && has_fallback());
+    if (!uses_archive) wait_.use_full_timeout();
+    std::string last_progress;
+    bool is_stalled = false;
+    const JobWatcher watcher{
+        .on_event = [&](const ReportEvent& event) { ledger.add_event(event); },
+        .on_progress =
+            [&](const Progress& progress) {
+              if (std::exchange(last_progress, encode(progress).bytes) != last_progress)
+                wait_.record_progress();
+            },
+        .should_cancel =
+            [&] {
+              is_stalled = is_stalled || wait_.check_stall();
+              return is_stalled || wait_.is_abandoned();
+            }};
+    const Result<Totals> totals = co_await driver_.run_job(std::move(request), watcher);
+    if (!totals && is_stalled) {
+      if (uses_archive) wait_.mark_archive_hung();
+      co_return make_error(kArchiveFault, "{:?} does not respond", destination);
+    }
+    job_failure_count_ = totals ? 0 : job_failure_count_ + 1;
+    job_status_ = totals ? Status() : totals.get_error();
+    co_return job_status_;
+  }
+
+  /// Runs `function`, which may hang, as the current operation of `wait_`. It counts its steps in
+  /// its argument.
+  Task<Status> call_file_system(std::function<Status(std::atomic<uint64_t>&)> function) {
+    const auto step_count = std::make_shared<std::atomic<uint64_t>>();
+    std::future<Status> result =
+        start_detached_call([function, step_count] { return function(*step_count); });
+    const auto is_ready = [&] {
+      return result.wait_for(kCallPollInterval) == std::future_status::ready;
+    };
+    for (uint64_t last_count = 0; !co_await driver_.run_function(is_ready);) {
+      if (std::exchange(last_count, *step_count) != last_count) wait_.record_progress();
+      if (wait_.is_abandoned()) wait_.mark_archive_hung();
+      if (wait_.check_stall()) co_return Error{EINPROGRESS, "the file system does not respond"};
+    }
+    co_return result.get();
+  }
+
+  /// The result does not refer to this object.
+  LineSource get_report_lines() const {
+    std::vector<std::shared_ptr<const RecordSpool>> spools;
+    spools.reserve(states_.size());
+    for (const TransferState& state : states_) spools.push_back(state.ledger.get_records());
+    const ReportLine unfinished_line =
+        make_unfinished_job_line(plan_.transfers.front().archive_directory, plan_.unfinished_cause);
+    return [=, is_finished = plan_.unfinished_cause.empty()](const LineHandler& on_line) -> Status {
+      if (!is_finished) on_line(unfinished_line);
+      for (const auto& spool : spools) RETURN_IF_ERROR(spool->read_lines(on_line));
+      return {};
+    };
+  }
+
+  void show_failures() const {
+    const RecordCounts counts = sum_counts();
+    if (counts.failure_count == 0) return;
+    uint64_t lost_count = 0;
+    std::ignore =
+        get_report_lines()([&](const ReportLine& line) {  // The report has the same error.
+          if (!line.record.error || line.record.marks_unfinished_job) return;
+          driver_.show_message(describe_failure(line));
+          if (!line.record.saved_copy && line.record.type != EntryType::kDirectory) ++lost_count;
+        });
+    if (lost_count == 0) return;
+    driver_.show_message(
+        fmt::format("stage-out: giving up {} named above as failed and not saved; teardown "
+                    "discards what the store has of them",
+                    format_count(lost_count, "file")));
+  }
+
+  Task<Status> write_report(const ReportPaths& paths, const std::optional<ArchiveMount>& mount) {
+    const Status status = co_await call_file_system(
+        [paths, mount, lines = get_report_lines()](std::atomic<uint64_t>& step_count) -> Status {
+          if (mount) RETURN_IF_ERROR(MountChecker().check_mount(*mount));
+          return write_report_unless_poorer(paths, [&](const LineHandler& on_line) {
+            return lines([&](const ReportLine& line) {
+              ++step_count;
+              on_line(line);
+            });
+          });
+        });
+    if (status.get_code() != EINPROGRESS) co_return status;
+    co_return make_error(EINPROGRESS, "cannot write the report {:?}: {}",
+                         paths.report.empty() ? paths.checksum_list : paths.report,
+                         status.get_error().to_string());
+  }
+
+  Task<> write_fallback_report() {
+    if (!co_await create_fallback_directory()) co_return;
+    const ReportPaths paths{join_path(get_fallback_directory(), "report.jsonl")};
+    wait_.begin_operation(paths.report, false);
+    wait_.use_full_timeout();
+    const Status status = co_await write_report(paths, plan_.policy.fallback_mount);
+    driver_.show_message(status ? fmt::format("stage-out: wrote the report to {:?}", paths.report)
+                                : "stage-out: " + status.get_error().to_string());
+  }
+
+  /// The report usually lies in the archive, and shares its faults.
+  Task<Status> write_reports() {
+    const bool has_used_fallback = has_fallback_directory_;
+    if (has_used_fallback) co_await write_fallback_report();
+    const ReportPaths& paths = plan_.report_paths;
+    if (paths.report.empty() && paths.checksum_list.empty()) co_return {};
+    Status status;
+    do {
+      wait_.begin_operation(paths.report, has_fallback() && !has_used_fallback);
+      status = co_await write_report(paths, plan_.policy.report_mount);
+    } while (!has_used_fallback && is_archive_fault(status.get_code()) &&
+             co_await wait_.wait_before_retry(status.get_error().to_string(), has_fallback()));
+    if (!status && status.get_code() != EEXIST && has_fallback() && !has_used_fallback)
+      co_await write_fallback_report();
+    co_return status;
+  }
+
+  Status describe_outcome(const Status& report_status) {
+    const RecordCounts counts = sum_counts();
+    if (counts.failure_count == 0)
+      return report_status.get_code() == EEXIST ? Status() : report_status;
+    Error error =
+        make_error(EIO, "staging failed for {}", format_count(counts.failure_count, "path"));
+    if (wait_.is_abandoned()) {
+      error = {ECANCELED, "staging was interrupted"};
+    } else if (!job_status_) {
+      error = {job_status_.get_code(), job_status_.get_error().to_string()};
+    }
+    if (counts.partial_count != 0) {
+      error.message +=
+          fmt::format("; {} saved as partial", format_count(counts.partial_count, "file"));
+    }
+    if (counts.fallback_count != 0) {
+      error.message +=
+          fmt::format("; {} saved in {:?}", format_count(counts.fallback_count, "file"),
+                      get_fallback_directory());
+    }
+    if (!report_status) error.message += "; " + report_status.get_error().to_string();
+    return error;
+  }
+
+  const StageOutPlan plan_;
+  StageOutDriver& driver_;
+  ArchiveWait wait_;
+  std::deque<TransferState> states_;
+  size_t job_failure_count_ = 0;  ///< Consecutive ones.
+  Status job_status_;             ///< Of the last job.
+  bool has_fallback_directory_ = false;
+  Status fallback_status_;
+};
+
+}  // namespace
+
+Task<StageOutOutcome> run_final_stage_out(StageOutPlan plan, StageOutDriver& driver) {
+  if (plan.transfers.empty()) co_return StageOutOutcome();
+  FinalStageOut stage_out(std::move(plan), driver);
+  co_return co_await stage_out.run_phases();
+}
+
+std::string get_partial_directory(const std::string& archive_directory,
+                                  const StageOutPolicy& policy) {
+  return join_path(join_path(archive_directory, kPartialDirectoryName), policy.job_label);
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,187 @@
+"""The final stage-out of `mayfly run` on an archive that is full, unmounted or hung."""
+
+import contextlib
+import json
+import os
+import signal
+import stat
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.posix import MIB
+from support.staging import (
+    assert_report_matches,
+    compute_checksum,
+    read_failures,
+    read_report,
+    read_tree,
+    write_files,
+)
+from support.store import wait_for_exit
+from support.system import wait_until
+
+RESULT_SIZES = {"volume": 5 * MIB, **{f"slices/{index}": 1000 + index for index in range(80)}}
+
+both_staging_modes = pytest.mark.parametrize("staging_mode", ["blocking", "overlapped"])
+
+
+def run_tool(*command):
+    subprocess.run(command, check=True, timeout=60)
+
+
+class Job:
+    """A running job that stages /out to `archive`/results. Its COMMAND succeeds on request."""
+
+    def __init__(self, store, tmp_path, archive, *options):
+        self.store = store
+        self.log = tmp_path / "log"
+        self.summary = tmp_path / "summary.json"
+        self.end_marker = tmp_path / "end"
+        script = 'echo started; until [ -e "$0" ]; do sleep 0.05; done'
+        with open(self.log, "w") as log:
+            self.process = store.spawn_cli(
+                *("run", *store.get_options(3), "--stage-out", "/out", archive / "results"),
+                *("--summary", self.summary, *options, "--", "sh", "-c", script, self.end_marker),
+                stderr=log,
+            )
+        assert self.process.stdout.readline() == "started\n", self.log.read_text()
+        self.directory = store.get_mounts()[1] / "out"
+
+    def write_results(self):
+        return read_tree(write_files(self.directory, RESULT_SIZES))
+
+    def end_command(self):
+        self.end_marker.touch()
+
+    def wait_for_message(self, text):
+        wait_until(lambda: text in self.log.read_text(), 60)
+
+    def wait_for_exit(self, expected_code):
+        """Returns the summary."""
+        try:
+            wait_for_exit(self.process, expected_code)
+        finally:
+            print(self.log.read_text())
+        return json.loads(self.summary.read_text())
+
+
+@pytest.fixture
+def archive(tmp_path):
+    """A file system of 16 MiB."""
+    path = tmp_path / "archive"
+    path.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16M", "none", path]).returncode != 0:
+        pytest.skip("mounting a tmpfs requires root")
+    yield path
+    run_tool("umount", "--lazy", path)
+
+
+@contextlib.contextmanager
+def unmount_temporarily(path, spare_directory):
+    spare_directory.mkdir()
+    run_tool("mount", "--bind", "--make-private", path, spare_directory)
+    run_tool("umount", "--lazy", path)
+    try:
+        yield
+    finally:
+        run_tool("mount", "--bind", spare_directory, path)
+        run_tool("umount", spare_directory)
+
+
+def assert_fallback_has_results(fallback, expected):
+    (job_directory,) = fallback.iterdir()
+    assert stat.S_IMODE(job_directory.stat().st_mode) == 0o700
+    assert read_tree(job_directory / "files/out") == expected
+    lines = read_report(job_directory / "report.jsonl")
+    for path, (_, _, _, checksum) in expected.items():
+        if checksum:
+            assert (lines[path]["status"], lines[path]["saved_checksum"]) == ("failed", checksum)
+            assert lines[path]["saved_path"] == str(job_directory / "files/out" / path)
+
+
+@both_staging_modes
+def test_full_archive_costs_time(store, tmp_path, archive, staging_mode):
+    report = archive / "report"
+    job = Job(store, tmp_path, archive, "--staging", staging_mode, "--report", report,
+              "--checksum", "sha256")
+    (archive / "filler").write_bytes(bytes(12 * MIB))
+    expected = job.write_results()
+    job.end_command()
+    job.wait_for_message("No space left on device); keeping the store")
+    store.run_cli("verify", report, expected_code=1)
+    (archive / "filler").unlink()
+    summary = job.wait_for_exit(0)
+    assert read_tree(archive / "results") == expected
+    assert_report_matches(report, expected)
+    assert sorted(os.listdir(archive)) == ["report", "report.sha256", "results"]
+    assert summary["traffic"]["staged_out_bytes"] == sum(RESULT_SIZES.values())
+
+
+def test_archive_that_stays_full_ends_with_the_lost_files_named(store, tmp_path, archive):
+    job = Job(store, tmp_path, archive, "--report", tmp_path / "report", "--archive-timeout", "1s")
+    write_files(job.directory, {"large": 20 * MIB, "small": 7})
+    job.end_command()
+    summary = job.wait_for_exit(123)
+    assert set(read_failures(tmp_path / "report")) == {"large"}
+    assert f'failed: "{archive}/results/large"' in job.log.read_text()
+    assert "giving up 1 file" in job.log.read_text()
+    assert summary["traffic"]["staged_out_bytes"] == 7
+
+
+@both_staging_modes
+def test_nothing_is_written_below_a_missing_mount(store, tmp_path, archive, staging_mode):
+    job = Job(store, tmp_path, archive, "--staging", staging_mode, "--report", archive / "report")
+    with unmount_temporarily(archive, tmp_path / "spare"):
+        expected = job.write_results()
+        job.end_command()
+        job.wait_for_message("the archive is not mounted")
+        assert os.listdir(archive) == []
+    job.wait_for_exit(0)
+    assert read_tree(archive / "results") == expected
+    assert_report_matches(archive / "report", expected)
+
+
+def test_mount_that_stays_missing_leads_to_the_fallback(store, tmp_path, archive):
+    job = Job(store, tmp_path, archive, "--report", archive / "report", "--archive-timeout", "1s",
+              "--fallback-dir", tmp_path / "fallback")
+    with unmount_temporarily(archive, tmp_path / "spare"):
+        expected = job.write_results()
+        job.end_command()
+        assert job.wait_for_exit(123)["stage_out"]["fallback_files"] == len(RESULT_SIZES)
+        assert os.listdir(archive) == []
+    assert_fallback_has_results(tmp_path / "fallback", expected)
+    store.run_cli("verify", archive / "report", expected_code=1)
+
+
+@pytest.mark.parametrize("is_writer_node_killed", [False, True])
+def test_unclosed_file_is_saved_as_partial(store, tmp_path, is_writer_node_killed):
+    job = Job(store, tmp_path, tmp_path, "--report", tmp_path / "report")
+    write_files(job.directory, {"scan/closed": 5})
+    contents = os.urandom(9 * MIB)
+    writer_node_pid = store.get_node(1)["pid"]  # A subprocess would flush the open file.
+    descriptor = os.open(job.directory / "scan/open", os.O_WRONLY | os.O_CREAT)
+    try:
+        assert os.write(descriptor, contents) == len(contents)
+        if is_writer_node_killed:
+            os.kill(writer_node_pid, signal.SIGKILL)
+        job.end_command()
+        summary = job.wait_for_exit(123)
+    finally:
+        with contextlib.suppress(OSError):  # The mount is gone.
+            os.close(descriptor)
+    line = read_report(tmp_path / "report")["scan/open"]
+    assert (line["status"], line["partial"]) == ("failed", True)
+    assert line["saved_checksum"] == compute_checksum(contents)
+    assert Path(line["saved_path"]).read_bytes() == contents
+    assert os.listdir(tmp_path / "results/scan") == ["closed"]
+    assert (summary["stage_out"]["verified_files"], summary["stage_out"]["partial_files"]) == (1, 1)
+    store.run_job(2, "--stage-in", tmp_path / "results", "/in", "--",
+                  "sh", "-c", 'test "$(ls -A "$MAYFLY_ROOT/in")" = scan')
+
+
+def test_fallback_directory_inside_the_store_is_refused(store, tmp_path):
+    result = store.run_job(2, "--stage-out", "/", tmp_path / "results", "--fallback-dir",
+                           store.state_directory / "mnt/1/x", "--", "true", expected_code=2)
+    assert "inside the store's mount" in result.stderr

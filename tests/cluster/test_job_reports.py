@@ -1,0 +1,102 @@
+"""A report verifies only for a job that finished, and a stage-in never reads the store."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from support.staging import read_report, read_unfinished_cause, write_files
+from support.store import wait_for_exit
+
+WRITE_RESULT = 'mkdir "$MAYFLY_ROOT/out"; echo result > "$MAYFLY_ROOT/out/volume"'
+
+
+@pytest.fixture
+def report(tmp_path):
+    return tmp_path / "report"
+
+
+@pytest.fixture
+def job_options(store, tmp_path, report):
+    """The options of every night. The first night has already finished."""
+    options = ["--stage-out", "/out", tmp_path / "archive", "--report", report]
+    options += ["--checksum", "sha256"]
+    store.run_job(2, *options, "--", "sh", "-c", WRITE_RESULT)
+    assert check_report(store, report) == (True, True)
+    return options
+
+
+def check_report(store, report, suffix=""):
+    """Returns whether `mayfly verify` and `sha256sum -c` succeed."""
+    verify = store.run_cli("verify", f"{report}{suffix}", expected_code=None)
+    sha256sum = subprocess.run(["sha256sum", "--status", "-c", f"{report}.sha256{suffix}"])
+    return verify.returncode == 0, sha256sum.returncode == 0
+
+
+def test_early_failures_keep_the_finished_report_under_another_name(store, job_options, report):
+    for options, code in [
+        (["--interface", "absent0"], 121),
+        (["--stage-in", report.parent / "absent", "/in"], 122),
+        (["--summary", report.parent / "absent/summary"], 2),
+    ]:
+        store.run_job(2, *job_options, *options, "--", "true", expected_code=code)
+        assert check_report(store, report) == (False, False)
+        assert check_report(store, report, ".previous") == (True, True)
+
+
+def test_report_of_failed_command_lists_its_files_and_does_not_verify(store, job_options, report):
+    for _ in range(2):
+        store.run_job(2, *job_options, "--", "sh", "-c", WRITE_RESULT + "; exit 3", expected_code=3)
+    assert read_unfinished_cause(report) == "the job is unfinished: COMMAND exited with code 3"
+    assert read_report(report)["volume"]["status"] == "ok"
+    assert check_report(store, report) == (False, False)
+    assert read_unfinished_cause(report.with_suffix(".unfinished"))
+    assert check_report(store, report, ".previous") == (True, True)
+
+    store.start(2)
+    store.run_cli("stage-out", "/", report.parent / "archive",
+                  "--retry", report, "--report", report)
+    assert read_unfinished_cause(report)
+
+
+def test_running_and_cancelled_job_does_not_verify(store, job_options, report):
+    script = f'trap "exit 0" TERM; {WRITE_RESULT}; echo started; while :; do sleep 0.05; done'
+    job = store.spawn_cli("run", *store.get_options(2), *job_options, "--", "sh", "-c", script)
+    assert job.stdout.readline() == "started\n"
+    assert check_report(store, report) == (False, False)
+    job.send_signal(signal.SIGTERM)
+    wait_for_exit(job, None)
+    assert read_report(report)["volume"]["status"] == "ok"
+    assert check_report(store, report) == (False, False)
+
+
+def test_report_behind_a_symlink_is_set_aside(store, job_options, report):
+    target = report.rename(report.with_name("target"))
+    report.symlink_to("target")
+    store.run_job(2, *job_options, "--interface", "absent0", "--", "true", expected_code=121)
+    assert report.is_symlink() and read_unfinished_cause(target)
+    store.run_cli("verify", f"{target}.previous")
+
+
+def test_report_on_standard_output_has_only_the_final_lines(store, tmp_path):
+    with open(tmp_path / "output", "w") as output:
+        store.run_job(2, "--stage-out", "/out", tmp_path / "archive", "--report", "/dev/stdout",
+                      "--", "sh", "-c", WRITE_RESULT, stdout=output)
+        assert os.path.samestat(os.fstat(output.fileno()), os.stat(tmp_path / "output"))
+    store.run_cli("verify", tmp_path / "output")
+
+
+def test_stage_in_refuses_a_source_in_or_around_the_store(start_store, tmp_path):
+    store = start_store(2)
+    directory = write_files(store.mounts[1] / "results", {"volume": 1000})
+    (tmp_path / "link").symlink_to(directory)
+    for source, message in [
+        (directory, "is inside"),
+        (tmp_path / "link", "is inside"),
+        (store.mounts[0], "is inside"),
+        (store.state_directory, "contains"),
+    ]:
+        result = store.run_cli("stage-in", source, "/results", expected_code=1)
+        assert f"{message} the store's mount" in result.stderr
+    assert (directory / "volume").stat().st_size == 1000
