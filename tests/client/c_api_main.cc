@@ -1,7 +1,9 @@
 // Tests libmayfly against a live store. tests/cluster/test_preload.py runs it.
 
 #include <mayfly.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <cstdio>
 #include <thread>
 
@@ -47,6 +49,22 @@ TEST_F(CApiTest, ThreadsWorkWithoutTheKernel) {
       exercise_api(std::to_string(index), size_t{200} << (3 * index));
     });
   }
+}
+
+TEST_F(CApiTest, ObeysFileSizeLimit) {
+  const pid_t child = start_child([] {
+    mayfly_file* file = nullptr;
+    ASSERT_EQ(mayfly_open("file", O_WRONLY | O_CREAT, 0644, &file), 0);
+    ASSERT_EQ(mayfly_pwrite(file, "ab", 2, 0), 2);
+    const rlimit limit = {4, 4};
+    std::signal(SIGXFSZ, SIG_IGN);
+    ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &limit), 0);
+    EXPECT_EQ(mayfly_ftruncate(file, 5), -EFBIG);
+    EXPECT_EQ(mayfly_pwrite(file, "cdef", 4, 2), 2);
+    EXPECT_EQ(mayfly_close(file), 0);
+  });
+  EXPECT_EQ(wait_for_child(child), 0);
+  EXPECT_EQ(load_on_peer("file"), "abcd");
 }
 
 TEST_F(CApiTest, FallsBackToTheKernel) {

@@ -9,30 +9,20 @@ from pathlib import Path
 
 import pytest
 
+from support.preload import PRELOAD_LIBRARY, run_test_program
 from support.store import Store
-from support.system import BIN_DIRECTORY, PRELOAD_PREFIX
+from support.system import PRELOAD_PREFIX
 from support.unprivileged import copy_programs, get_unprivileged_prefix
 
 pytestmark = pytest.mark.sanitizer
 
-PRELOAD_LIBRARY = str((BIN_DIRECTORY / "../lib/libmayfly_preload.so").resolve())
 PRINT_PRELOAD_COMMAND = ("sh", "-c", 'printf %s "$LD_PRELOAD"')
-
-
-def run_test_program(store, command_prefix, name, test_filter="*"):
-    """Runs a program whose tests use the fixture of tests/preload/store_fixture.h."""
-    directories = {
-        "MAYFLY_TEST_DIRECTORY": store.mounts[0],
-        "MAYFLY_TEST_PEER_DIRECTORY": store.mounts[1],
-    }
-    command = [*command_prefix, BIN_DIRECTORY / name, f"--gtest_filter={test_filter}"]
-    subprocess.run(command, env=os.environ | directories, check=True, timeout=500)
 
 
 @pytest.mark.parametrize(
     "command_prefix, test_filter",
     [
-        pytest.param(PRELOAD_PREFIX, "*", id="placeholders"),
+        pytest.param(PRELOAD_PREFIX, "*", id="placeholders", marks=pytest.mark.unoptimized),
         pytest.param(("env", "MAYFLY_REAL_DESCRIPTORS=1", *PRELOAD_PREFIX), "Store*", id="real"),
         # Shows that the expected results are the kernel's.
         pytest.param((), "Store*", id="without_library"),
@@ -73,6 +63,7 @@ def test_c_api(start_store):
     run_test_program(start_store(3, "--memory", "1G"), (), "c_api_test")
 
 
+@pytest.mark.unoptimized
 def test_library_needs_only_glibc_and_exports_no_cpp_symbols():
     headers = subprocess.check_output(["objdump", "-p", PRELOAD_LIBRARY], text=True)
     needed = {line.split()[1] for line in headers.splitlines() if "NEEDED" in line}

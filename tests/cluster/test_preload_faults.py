@@ -156,6 +156,30 @@ def test_daemon_exit_fails_pending_and_later_calls(live_store, start_client):
         assert failure.value.errno in (errno.ENOTCONN, errno.ECONNABORTED)
 
 
+def map_descriptor(descriptor):
+    mmap.mmap(descriptor, 1).close()
+
+
+@pytest.mark.parametrize(
+    "function, arguments",
+    [(fcntl.lockf, [fcntl.LOCK_EX]), (fcntl.flock, [fcntl.LOCK_EX]), (os.fchmod, [0o600]),
+     (os.posix_fallocate, [0, 9]), (map_descriptor, []), (os.lseek, [0, os.SEEK_DATA])],
+    ids=["lockf", "flock", "fchmod", "posix_fallocate", "mmap", "lseek"],
+)
+def test_daemon_exit_fails_calls_that_need_the_mount(live_store, start_client, function, arguments):
+    client = start_client()
+    descriptor = client.call(os.open, "file", os.O_RDWR | os.O_CREAT)
+    daemon_pid = live_store.get_node(0)["pid"]
+    os.kill(daemon_pid, signal.SIGKILL)
+    wait_until(lambda: not Path(f"/proc/{daemon_pid}").exists())
+    with pytest.raises(OSError) as failure:
+        client.call(function, descriptor, *arguments)
+    assert failure.value.errno == errno.ENOTCONN
+    with pytest.raises(OSError) as failure:
+        client.call(os.fchmod, 999, 0o600)
+    assert failure.value.errno == errno.EBADF
+
+
 def test_paused_daemon_serves_no_stale_attributes(live_store, start_client):
     client = start_client()
     client.call(verify_round_trip, 0, 5_000_000)

@@ -13,6 +13,12 @@
 
 #include "preload/store_fixture.h"
 
+#if !__GLIBC_PREREQ(2, 34)
+// A program that probes for these finds them in the preload library.
+extern "C" [[gnu::weak]] int close_range(unsigned first, unsigned last, int flags);
+extern "C" [[gnu::weak]] void closefrom(int first);
+#endif
+
 namespace mayfly {
 namespace {
 

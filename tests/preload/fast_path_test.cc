@@ -104,13 +104,20 @@ TEST_F(PlaceholderTest, PinnedFileSurvivesUnlinkOnAnyNode) {
   }
 }
 
-// Exported names of libc's functions that the library does not replace.
-extern "C" ssize_t write_directly(int, const void*, size_t) __asm__("__write");
-extern "C" int close_directly(int) __asm__("__close");
+/// Returns the result or the negated error, as Rust's rustix gets it.
+long call_kernel(long number, long first, const void* second) {
+  asm volatile("syscall" : "+a"(number) : "D"(first), "S"(second) : "rcx", "r11", "memory");
+  return number;
+}
 
 TEST_F(PlaceholderTest, MissedCallFails) {
   const FileDescriptor file = create_file("file");
   EXPECT_EQ(get_error(write_directly(file.get(), "lost", 4)), EBADF);
+  struct stat status = {};
+  EXPECT_EQ(call_kernel(SYS_fstat, file.get(), &status), -EBADF);
+  EXPECT_EQ(call_kernel(SYS_fsync, file.get(), nullptr), -EBADF);
+  EXPECT_EQ(call_kernel(SYS_fchmod, file.get(), nullptr), -EBADF);
+  EXPECT_EQ(call_kernel(SYS_ftruncate, file.get(), nullptr), -EBADF);
 }
 
 TEST_F(StoreTest, MissedCloseDoesNotRedirectLaterWrites) {

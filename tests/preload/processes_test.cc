@@ -122,6 +122,29 @@ TEST_F(StoreTest, MoreThreadsThanSlotsRead) {
   }
 }
 
+TEST_F(StoreTest, LargeWriteEndsWhileThreadsMakeSmallWrites) {
+  constexpr int kMaxRoundCount = 3000;
+  std::atomic<int> started_count = 0;
+  std::array<std::jthread, 32> threads;
+  for (size_t index = 0; index < threads.size(); ++index) {
+    threads[index] = std::jthread([&, index](const std::stop_token& stop) {
+      const FileDescriptor file = create_file(std::to_string(index));
+      ++started_count;
+      // The rounds count only once the large write has begun.
+      for (int round = 0; !stop.stop_requested(); round += started_count > std::ssize(threads)) {
+        ASSERT_LT(round, kMaxRoundCount);
+        ASSERT_EQ(::pwrite(file.get(), "x", 1, 0), 1);
+      }
+    });
+  }
+  const std::string contents = make_random_text(4 << 20);
+  const FileDescriptor file = create_file("large");
+  while (started_count < std::ssize(threads)) ::usleep(1000);
+  ++started_count;
+  write_text(file.get(), contents);
+  for (std::jthread& thread : threads) thread.request_stop();
+}
+
 TEST_F(StoreTest, SignalHandlerMayWriteAndJump) {
   run_in_child([] {
     constexpr int kSignalCount = 100;

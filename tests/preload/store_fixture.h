@@ -53,6 +53,10 @@ class StoreTest : public testing::Test {
   std::filesystem::path peer_directory;
 };
 
+// Exported names of libc's functions that the library does not replace.
+extern "C" ssize_t write_directly(int, const void*, size_t) __asm__("__write");
+extern "C" int close_directly(int) __asm__("__close");
+
 /// Returns errno if `result` is -1, and otherwise 0.
 inline int get_error(int64_t result) { return result == -1 ? errno : 0; }
 

@@ -1,0 +1,28 @@
+"""Runs and observes processes that use the preload library."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+from .system import BIN_DIRECTORY
+
+PRELOAD_LIBRARY = str((BIN_DIRECTORY / "../lib/libmayfly_preload.so").resolve())
+
+
+def run_test_program(store, command_prefix, program, test_filter="*"):
+    """Runs a program whose tests use the fixture of tests/preload/store_fixture.h."""
+    directories = {
+        "MAYFLY_TEST_DIRECTORY": store.mounts[0],
+        "MAYFLY_TEST_PEER_DIRECTORY": store.mounts[1],
+    }
+    command = [*command_prefix, BIN_DIRECTORY / program, f"--gtest_filter={test_filter}"]
+    subprocess.run(command, env=os.environ | directories, check=True, timeout=500)
+
+
+def opens_placeholder(client, name, flags=os.O_WRONLY | os.O_CREAT):
+    """Returns whether the `Client` gets a placeholder for the file `name`."""
+    descriptor = client.call(os.open, name, flags)
+    text = Path(f"/proc/{client.call(os.getpid)}/fdinfo/{descriptor}").read_text()
+    client.call(os.close, descriptor)
+    return int(re.search(r"flags:\s*(\d+)", text)[1], 8) & os.O_PATH != 0

@@ -1,0 +1,152 @@
+"""Preloaded processes raise inotify events for a preloaded watcher on their node."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import struct
+import time
+
+import pytest
+
+from support.client import Client, write_file
+from support.preload import opens_placeholder
+from support.system import PRELOAD_PREFIX, wait_until
+
+pytestmark = pytest.mark.sanitizer
+
+EVENT_NAMES = {0x2: "modify", 0x8: "close_write", 0x40: "moved_from", 0x80: "moved_to",
+               0x100: "create", 0x200: "delete", 0x800: "move_self"}
+EVENT_MASK = sum(EVENT_NAMES)
+EVENT_HEADER = struct.Struct("iIII")
+
+
+@pytest.fixture
+def mount(start_store):
+    """The mount of one node, with the empty directory "watched"."""
+    directory = start_store(2).mounts[0]
+    (directory / "watched").mkdir()
+    return directory
+
+
+@pytest.fixture
+def watcher(mount):
+    with Client(mount, PRELOAD_PREFIX) as client:
+        yield client
+
+
+@pytest.fixture
+def writer(mount):
+    with Client(mount, PRELOAD_PREFIX) as client:
+        yield client
+
+
+def add_watch(path):
+    """Returns the descriptor of a new inotify instance, and that of the watch."""
+    libc = ctypes.CDLL("libc.so.6")
+    instance = libc.inotify_init1(os.O_NONBLOCK)
+    watch = libc.inotify_add_watch(instance, os.fsencode(path), EVENT_MASK)
+    assert watch >= 0
+    return instance, watch
+
+
+def remove_watch(instance, watch):
+    assert ctypes.CDLL("libc.so.6").inotify_rm_watch(instance, watch) == 0
+
+
+def read_events(instance):
+    events = []
+    with contextlib.suppress(BlockingIOError):
+        data = os.read(instance, 65536)
+        while data:
+            _, mask, _, length = EVENT_HEADER.unpack_from(data)
+            name = data[EVENT_HEADER.size:][:length].rstrip(b"\0").decode()
+            events.append(f"{EVENT_NAMES[mask & EVENT_MASK]} {name}".strip())
+            data = data[EVENT_HEADER.size + length:]
+    return events
+
+
+def change_directory_entries():
+    write_file("watched/partial", b"data")
+    os.rename("watched/partial", "outside")
+    os.rename("outside", "watched/frame")
+    write_file("watched/frame", b"more", "ab")
+    os.unlink("watched/frame")
+    os.mkdir("watched/child")
+    os.rmdir("watched/child")
+
+
+def test_changes_of_entries_raise_events(mount, watcher, writer, tmp_path):
+    (tmp_path / "link").symlink_to(mount / "watched")
+    instance, _ = watcher.call(add_watch, tmp_path / "link")
+    writer.call(change_directory_entries)
+    assert watcher.call(read_events, instance) == [
+        "create partial", "modify partial", "close_write partial", "moved_from partial",
+        "moved_to frame", "modify frame", "close_write frame", "delete frame", "create child",
+        "delete child",
+    ]
+
+
+def test_descriptors_from_before_the_watch_raise_events(watcher, writer):
+    written, resized, closed = (
+        writer.call(os.open, f"watched/{name}", os.O_WRONLY | os.O_CREAT)
+        for name in ["written", "resized", "closed"]
+    )
+    instance, _ = watcher.call(add_watch, "watched")
+    for _ in range(2):  # The second call is on a real descriptor.
+        writer.call(os.write, written, b"data")
+        writer.call(os.ftruncate, resized, 7)
+    writer.call(os.close, closed)
+    assert watcher.call(read_events, instance) == [
+        *["modify written", "modify resized"] * 2, "close_write closed"
+    ]
+
+
+def test_watch_of_a_file_raises_events(watcher, writer):
+    writer.call(write_file, "log", b"")
+    instance, _ = watcher.call(add_watch, "log")
+    writer.call(write_file, "log", b"line", "ab")
+    writer.call(os.rename, "log", "log.1")
+    assert watcher.call(read_events, instance) == ["modify", "close_write", "move_self"]
+
+
+def test_only_watched_directories_leave_the_fast_path(watcher, writer):
+    watch = watcher.call(add_watch, "watched")
+    assert not opens_placeholder(writer, "watched/file")
+    assert opens_placeholder(writer, "watched/file", os.O_RDONLY)
+    for name in "abc":  # One of them may have the hash of the watched directory.
+        writer.call(os.mkdir, name)
+    assert any(opens_placeholder(writer, f"{name}/file") for name in "abc")
+    watcher.call(remove_watch, *watch)
+    assert opens_placeholder(writer, "watched/file")
+    watcher.call(add_watch, "watched")
+    watcher.kill_process()
+    wait_until(lambda: opens_placeholder(writer, "watched/file"))
+
+
+def continue_in_child(instance, output_path):
+    """Returns the pid of a child that writes the first events of `instance` to `output_path`."""
+    child = os.fork()
+    if child == 0:
+        while not (events := read_events(instance)):
+            time.sleep(0.01)
+        output_path.write_text(events[0])
+        signal.pause()
+    return child
+
+
+def test_inherited_watch_outlasts_its_creator(mount, watcher, writer, tmp_path):
+    instance, _ = watcher.call(add_watch, "watched")
+    output_path = tmp_path / "event"
+    output_path.touch()
+    child = watcher.call(continue_in_child, instance, output_path)
+    try:
+        (mount / "marker").mkdir()
+        watcher.call(add_watch, "marker")
+        watcher.kill_process()
+        # The daemon has then seen the exit.
+        wait_until(lambda: any(opens_placeholder(writer, f"marker/{name}") for name in "abc"))
+        writer.call(os.mkdir, "watched/child")
+        assert wait_until(output_path.read_text) == "create child"
+    finally:
+        os.kill(child, signal.SIGKILL)
