@@ -15,6 +15,13 @@ if(MAYFLY_SANITIZE)
   add_link_options(-fsanitize=${MAYFLY_SANITIZE})
 endif()
 
+option(MAYFLY_CHECK_ODR "With GCC, fail a link that has two definitions of one type" OFF)
+if(MAYFLY_CHECK_ODR)
+  # GCC compares the types of all object files during link-time optimization.
+  set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ON)
+  add_link_options(-Werror=odr -Werror=lto-type-mismatch)
+endif()
+
 find_program(MAYFLY_CCACHE ccache)
 if(MAYFLY_CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${MAYFLY_CCACHE})

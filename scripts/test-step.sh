@@ -24,6 +24,7 @@ run_step() {
     cluster-tests)
       local marker=sanitizer
       [[ $preset != release ]] || marker=
+      [[ $preset != gcc ]] || marker=unoptimized
       # Each test runs up to 8 daemons and their clients. Unlike the default mode, loadgroup assigns
       # tests singly, so that no worker gets a batch of long ones. It hangs after a worker restart.
       MAYFLY_BUILD_DIR="$PWD/build/$preset" \

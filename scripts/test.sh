@@ -1,18 +1,19 @@
 #!/usr/bin/env bash
 # Installs the dependencies, builds Mayfly and runs the linters and all tests.
-# Usage: scripts/test.sh [release|lint|asan|tsan]...    (default: all four stages)
+# Usage: scripts/test.sh [release|lint|asan|tsan|gcc]...    (default: all stages)
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
 for stage in "$@"; do
-  if [[ ! $stage =~ ^(release|lint|asan|tsan)$ ]]; then
-    echo "Unknown stage '$stage'. Usage: $0 [release|lint|asan|tsan]..." >&2
+  if [[ ! $stage =~ ^(release|lint|asan|tsan|gcc)$ ]]; then
+    echo "Unknown stage '$stage'. Usage: $0 [release|lint|asan|tsan|gcc]..." >&2
     exit 2
   fi
 done
 
 scripts/install-dependencies.sh
 scripts/unpack-scikit-image.sh
+scripts/create-conda-environments.sh
 rm -rf build/logs
 
 print_step "Running the steps of scripts/test.ninja, with their output in build/logs"
