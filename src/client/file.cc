@@ -86,6 +86,7 @@ void File::attach(const ConnectedMount& mount, FileId id, int flags) {
   mount_ = mount;
   id_ = id;
   flags_ = flags & kStatusFlags;
+  directory_ = {};  // The kernel follows renames, which this object does not see.
   is_attached_ = true;
   lock_lease_ = get_connection().get_mirror().get_lease_id();
 }

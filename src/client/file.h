@@ -85,7 +85,7 @@ class File {
 
   ConnectedMount mount_;
   FileId id_;
-  FileId directory_;  ///< The parent at the time of `open`, if known.
+  FileId directory_;  ///< The parent at the time of `open`. Unknown for an attached file.
   int flags_ = 0;
   TimePoint open_time_;  ///< Of a writable file.
   std::atomic<uint64_t>* pin_ = nullptr;

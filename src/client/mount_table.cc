@@ -63,6 +63,10 @@ const MountEntry* find_mount_of_device(dev_t device) {
   return find_mount([device](const MountEntry& mount) { return mount.device == device; });
 }
 
+std::span<const LazyConnection> get_lazy_connections() {
+  return {connections.data(), has_mount_list ? mount_list.get_entries().size() : 0};
+}
+
 Connection* connect_to_mount(const MountEntry* mount) {
   if (mount == nullptr) return nullptr;
   Connection* const connection =
@@ -144,8 +148,15 @@ Connection* connect_to_device(dev_t device) {
   return connect_to_mount(find_mount_of_device(device));
 }
 
+bool is_any_mount_watched() {
+  return std::ranges::any_of(get_lazy_connections(), [](const LazyConnection& lazy) {
+    const Connection* const connection = lazy.find_connection();
+    return connection != nullptr && !connection->get_mirror().get_watches().is_empty();
+  });
+}
+
 void send_to_connected_daemons(const ipc::Request& request) {
-  for (const LazyConnection& lazy : std::span(connections).first(mount_list.get_entries().size())) {
+  for (const LazyConnection& lazy : get_lazy_connections()) {
     if (Connection* const connection = lazy.find_connection()) connection->send_request(request);
   }
 }

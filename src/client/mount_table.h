@@ -41,6 +41,9 @@ std::optional<Location> locate_path(int directory, const char* path);
 /// Returns the connection to the daemon of the mount that has `device`, or null.
 Connection* connect_to_device(dev_t device);
 
+/// Returns whether a connected daemon has inotify watches. Needs no `CallScope`.
+bool is_any_mount_watched();
+
 /// Sends `request` through each connection that the process has made, and waits for the replies.
 void send_to_connected_daemons(const ipc::Request& request);
 

@@ -100,6 +100,14 @@ int flush_placeholder(Description& description) {
   return is_needed ? description.file.flush() : 0;
 }
 
+int prepare_placeholder_for_exit(Description& description) {
+  const SharedLock lock(description.mutex);
+  if (!description.is_placeholder) return 0;
+  // The kernel releases the lock of a real descriptor before the parent sees the exit.
+  const bool needs_kernel = description.file.has_pinned_lock() || description.file.is_watched();
+  return needs_kernel ? kUseMount : flush_placeholder(description);
+}
+
 /// Any process that shares a real descriptor can change its flags.
 bool prepare_real_transfer(int descriptor, client::File& file) {
   return ((::fcntl(descriptor, F_GETFL) ^ file.get_flags()) & (O_ACCMODE | O_APPEND)) == 0 &&
@@ -182,11 +190,11 @@ int release_descriptor(int descriptor) {
 void publish_writes_for_exit() {
   is_exiting = true;
   for (int descriptor = 0; descriptor < get_descriptor_limit(); ++descriptor) {
-    use_placeholder(descriptor, [](Description& description) {
-      // The kernel releases the lock of a real descriptor before the parent sees the exit.
-      const bool needs_kernel = description.file.has_pinned_lock() || description.file.is_watched();
-      return needs_kernel ? kUseMount : flush_placeholder(description);
-    });
+    // This includes a descriptor that a direct system call has closed.
+    const DescriptionRef description = find_description(descriptor);
+    if (!description || prepare_placeholder_for_exit(*description) != kUseMount) continue;
+    const ExclusiveLock lock(description->mutex);
+    materialize_description(*description);
   }
 }
 

@@ -236,6 +236,13 @@ MAYFLY_INTERPOSE(char*, canonicalize_file_name, const char* path) {
   return next_canonicalize_file_name(path);
 }
 
+MAYFLY_INTERPOSE(int, linkat, int descriptor, const char* path, int new_directory,
+                 const char* new_path, int flags) {
+  materialize_descriptor(descriptor);
+  materialize_for_path(path);
+  return next_linkat(descriptor, path, new_directory, new_path, flags);
+}
+
 MAYFLY_INTERPOSE(int, chmod, const char* path, mode_t mode) {
   materialize_for_path(path);
   return next_chmod(path, mode);

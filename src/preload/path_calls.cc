@@ -100,10 +100,15 @@ int remove_entry(int directory, const char* path, int flags, auto forward) {
 
 int rename_entry(int directory, const char* path, int new_directory, const char* new_path,
                  unsigned flags, auto forward) {
+  if (!may_be_in_mount(path)) return forward();
   return run_or_forward(
-      may_be_in_mount(path),
-      [&] { return client::rename_entry(directory, path, new_directory, new_path, flags); },
-      forward);
+      true, [&] { return client::rename_entry(directory, path, new_directory, new_path, flags); },
+      [&] {
+        // A file that is reopened after its rename raises no events in its new directory.
+        if (!client::CallScope::is_foreign_process() && client::is_any_mount_watched())
+          materialize_all_descriptors();
+        return forward();
+      });
 }
 
 }  // namespace

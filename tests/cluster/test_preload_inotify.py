@@ -102,6 +102,17 @@ def test_descriptors_from_before_the_watch_raise_events(watcher, writer):
     ]
 
 
+def test_open_file_that_moves_into_the_directory_raises_events(watcher, writer):
+    instance, _ = watcher.call(add_watch, "watched")
+    descriptor = writer.call(os.open, "outside", os.O_WRONLY | os.O_CREAT)
+    writer.call(os.rename, "outside", "watched/frame")
+    writer.call(os.write, descriptor, b"data")
+    writer.call(os.close, descriptor)
+    assert watcher.call(read_events, instance) == [
+        "moved_to frame", "modify frame", "close_write frame"
+    ]
+
+
 def test_watch_of_a_file_raises_events(watcher, writer):
     writer.call(write_file, "log", b"")
     instance, _ = watcher.call(add_watch, "log")

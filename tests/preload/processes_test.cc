@@ -58,10 +58,12 @@ TEST_F(StoreTest, DescriptorSurvivesExec) {
 
 TEST_F(StoreTest, ExitPublishesWrites) {
   constexpr off_t kOffset = 50'000'000;
-  for (int round = 0; round < 20; ++round) {
+  for (int round = 0; round < 40; ++round) {
     const std::string name = std::to_string(round);
     run_in_child([&] {
-      EXPECT_EQ(::pwrite(create_file(name).release(), "x", 1, kOffset), 1);
+      const int file = create_file(name).release();
+      EXPECT_EQ(::pwrite(file, "x", 1, kOffset), 1);
+      if (round >= 20) close_directly(file);
       if (round % 2 == 0) std::exit(0);
     });
     EXPECT_EQ(std::filesystem::file_size(peer_directory / name), kOffset + 1);
