@@ -5,6 +5,7 @@
 #include <absl/strings/match.h>
 
 #include "cli/summary_page.h"
+#include "staging/child_call.h"
 #include "staging/detached_call.h"
 #include "staging/report_writer.h"
 
@@ -42,7 +43,9 @@ Status write_summary(const SummaryFile& file, const JobSummary& summary) {
     ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_summary(file.path, 0));
     return write_whole_text(descriptor, text, file.path);
   };
-  return call_with_timeout(write_text, kWriteTimeout, file.path);
+  return call_with_timeout(
+      [path = file.path, write_text] { return call_in_child_process(path, write_text); },
+      kWriteTimeout, file.path);
 }
 
 }  // namespace mayfly

@@ -8,6 +8,7 @@
 
 #include "base/planted_bug.h"
 #include "staging/archive_wait.h"
+#include "staging/child_call.h"
 #include "staging/detached_call.h"
 #include "staging/job_report.h"
 #include "staging/paths.h"
@@ -191,6 +192,7 @@ class FinalStageOut {
     wait_.begin_operation(get_fallback_directory(), false);
     wait_.use_full_timeout();
     fallback_status_ = co_await call_file_system(
+        get_fallback_directory(),
         [path = get_fallback_directory(), mount = plan_.policy.fallback_mount](
             std::atomic<uint64_t>&) { return create_private_directory(path, mount); });
     if (!fallback_status_)
@@ -278,12 +280,15 @@ class FinalStageOut {
     co_return job_status_;
   }
 
-  /// Runs `function`, which may hang, as the current operation of `wait_`. It counts its steps in
-  /// its argument.
-  Task<Status> call_file_system(std::function<Status(std::atomic<uint64_t>&)> function) {
-    const auto step_count = std::make_shared<std::atomic<uint64_t>>();
-    std::future<Status> result =
-        start_detached_call([function, step_count] { return function(*step_count); });
+  /// Runs `function`, which writes `path` and may hang, as the current operation of `wait_`. It
+  /// counts its steps in its argument.
+  Task<Status> call_file_system(std::string path,
+                                std::function<Status(std::atomic<uint64_t>&)> function) {
+    const auto step_count = create_shared_counter();
+    std::future<Status> result = start_detached_call([=, can_fork = driver_.can_fork()] {
+      const auto call = [&] { return function(*step_count); };
+      return can_fork ? call_in_child_process(path, call) : call();
+    });
     const auto is_ready = [&] {
       return result.wait_for(kCallPollInterval) == std::future_status::ready;
     };
@@ -327,7 +332,13 @@ class FinalStageOut {
   }
 
   Task<Status> write_report(const ReportPaths& paths, const std::optional<ArchiveMount>& mount) {
+    // A stream has to be written by this process.
+    const bool is_list_a_stream =
+        paths.checksum_list.starts_with("/dev/") || paths.checksum_list.starts_with("/proc/");
+    const std::string path =
+        paths.report.empty() || is_list_a_stream ? paths.checksum_list : paths.report;
     const Status status = co_await call_file_system(
+        path,
         [paths, mount, lines = get_report_lines()](std::atomic<uint64_t>& step_count) -> Status {
           if (mount) RETURN_IF_ERROR(MountChecker().check_mount(*mount));
           return write_report_unless_poorer(paths, [&](const LineHandler& on_line) {
@@ -338,8 +349,7 @@ class FinalStageOut {
           });
         });
     if (status.get_code() != EINPROGRESS) co_return status;
-    co_return make_error(EINPROGRESS, "cannot write the report {:?}: {}",
-                         paths.report.empty() ? paths.checksum_list : paths.report,
+    co_return make_error(EINPROGRESS, "cannot write the report {:?}: {}", path,
                          status.get_error().to_string());
   }
 

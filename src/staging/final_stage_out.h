@@ -29,6 +29,9 @@ class StageOutDriver : public BlockingRunner {
   /// Returns false once another process has to run the plan instead.
   virtual bool is_responsible() = 0;
 
+  /// Returns whether the process is small enough for `call_in_child_process`.
+  virtual bool can_fork() const = 0;
+
   /// Runs the job of `request`, whose ids it chooses.
   virtual Task<Result<Totals>> run_job(OpenJob request, const JobWatcher& watcher) = 0;
 

@@ -18,6 +18,7 @@ class DaemonDriver final : public StageOutDriver {
 
   TimePoint get_time() override { return environment_.executor.get_time(); }
   Task<> sleep_for(Duration duration) override { return mayfly::sleep_for(duration); }
+  bool can_fork() const override { return false; }
   bool is_interrupted() override { return false; }
   void show_message(std::string_view message) override { spdlog::warn("{}", message); }
 
