@@ -10,6 +10,7 @@
 #include "staging/archive.h"
 #include "staging/archive_mount.h"
 #include "staging/archive_throttle.h"
+#include "staging/job_ending.h"
 #include "staging/paths.h"
 
 namespace mayfly {
@@ -37,6 +38,9 @@ struct StagingEnvironment {
   /// Is called on the executor of every reachable node, at most once, after the daemons have run
   /// the plan of an owner that disappeared.
   std::function<void()> on_plan_finished;
+  std::function<void(SupervisorNotice)> notify_supervisor = [](const SupervisorNotice&) {};
+  /// Returns `TrafficCounters::application_io_count`.
+  std::function<uint64_t()> get_application_io_count = [] { return 0; };
   std::string host_name = get_local_host_name();
 };
 

@@ -3,14 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "base/task_group.h"
+#include "staging/discarded_paths.h"
 #include "staging/plan_runner.h"
 
 namespace mayfly::staging {
 namespace {
 
-// Silence is counted in ticks, so suspending the whole batch job does not count.
-constexpr Duration kTickInterval = 1s;
-constexpr size_t kTimeoutTickCount = kPlanTimeout / kTickInterval;
+/// Holders exchange their states once the owner has been silent for this many ticks.
+constexpr size_t kExchangeTickCount = OwnerFailureDetector::kSuspicionTickCount / 2;
+constexpr size_t kSchedulerQueryTickCount = 10;
+constexpr size_t kAnnouncementTickCount = 15;
 constexpr Duration kCallTimeout = 500ms;
 constexpr size_t kAnnouncementTryCount = 3;
 constexpr size_t kAnnouncementConcurrency = 128;
@@ -46,20 +48,35 @@ PlanGuard::PlanGuard(const StagingEnvironment& environment, Coordinator& coordin
 }
 
 Task<Status> PlanGuard::renew_plan(RenewPlan request) {
-  merge_state({{.sequence = request.sequence}, std::move(request.plan)});
-  if (co_await exchange_state() == 0 && !environment_.membership.is_sole_survivor()) {
+  merge_state(
+      {{.sequence = request.sequence}, std::move(request.plan), std::move(request.ending_policy)});
+  const size_t reply_count = co_await exchange_state();
+  if (has_begun_final_stage_out()) {
+    // The owner waits for as long as it gets `kPlanTakenOver`.
+    if (!is_node_available(environment_.membership)) co_return Error{EAGAIN};
+    co_return Error{kPlanTakenOver,
+                    describe_ending_cause(state_.ending_cause, state_.ending_policy)};
+  }
+  if (reply_count == 0 && !environment_.membership.is_sole_survivor()) {
     co_return Error{EAGAIN, "no other node confirmed the stage-out plan"};
   }
   co_return {};
+}
+
+void PlanGuard::record_event(JobEvent event) {
+  detector_.record_event(event, environment_.executor.get_time(), state_.ending_policy);
 }
 
 void PlanGuard::merge_state(PlanState state) {
   if (state.version <= state_.version) return;
   const bool has_plan_changed = encode(state.plan).bytes != encode(state_.plan).bytes;
   state_ = std::move(state);
-  silent_tick_count_ = 0;
+  detector_.record_heartbeat();
   if (!std::exchange(is_monitoring_, true)) environment_.executor.spawn(monitor_owner());
-  if (!has_plan_changed) return;
+  if (has_plan_changed) notify_plan_change();
+}
+
+void PlanGuard::notify_plan_change() const {
   for (const auto& callback : plan_callbacks_) callback();
 }
 
@@ -85,41 +102,106 @@ Task<size_t> PlanGuard::exchange_state() {
 
 Task<> PlanGuard::monitor_owner() {
   while (state_.plan && !has_notified_daemon_) {
-    co_await sleep_for(kTickInterval);
-    if (state_.version.is_finished) {
+    co_await sleep_for(OwnerFailureDetector::kTickInterval);
+    if (state_.version.phase == PlanPhase::kFinished) {
       // The node that ran the plan has died during its announcement.
-      if (++silent_tick_count_ > kTimeoutTickCount) co_await announce_finished_plan();
+      detector_.record_tick();
+      if (detector_.get_silent_tick_count() > kAnnouncementTickCount) {
+        co_await announce_finished_plan();
+      }
       continue;
     }
     // An isolated node cannot tell whether the owner is silent.
     if (!is_node_available(environment_.membership)) continue;
-    if (++silent_tick_count_ < kTimeoutTickCount / 3) continue;
-    if (local_owner_token_.use_count() > 1) {
+    detector_.record_tick();
+    if (detector_.get_silent_tick_count() < kExchangeTickCount && !detector_.is_owner_suspected()) {
+      continue;
+    }
+    if (local_owner_token_.use_count() > 1 && state_.version.phase == PlanPhase::kOwned) {
       ++state_.version.local_renewal_count;
-      silent_tick_count_ = 0;
+      detector_.record_heartbeat();
     }
     // This finds heartbeats that only others received, and gives the plan to new holders.
     co_await exchange_state();
-    if (silent_tick_count_ >= kTimeoutTickCount && !is_running_plan_ &&
-        get_participants(environment_).front() == environment_.endpoint.get_self()) {
+    co_await inspect_silent_owner();
+    if (state_.version.phase == PlanPhase::kTakenOver && is_first_participant() &&
+        !std::exchange(is_running_plan_, true)) {
       environment_.executor.spawn(run_plan_once());
     }
   }
   is_monitoring_ = false;
 }
 
+bool PlanGuard::is_first_participant() const {
+  return is_node_available(environment_.membership) &&
+         get_participants(environment_).front() == environment_.endpoint.get_self();
+}
+
+/// Takes the plan over if there is a cause.
+Task<> PlanGuard::inspect_silent_owner() {
+  if (!detector_.is_owner_suspected()) co_return;
+  shorten_end_time();
+  if (has_begun_final_stage_out()) co_return;
+  // A node that becomes the first participant has not observed the I/O so far.
+  if (!is_first_participant() || co_await client_io_probe_.detect_client_io()) {
+    detector_.record_client_io();
+  }
+  if (!state_.plan || has_begun_final_stage_out() || !is_first_participant()) co_return;
+  const EndingPolicy& policy = state_.ending_policy;
+  if (detector_.get_silent_tick_count() % kSchedulerQueryTickCount ==
+      OwnerFailureDetector::kSuspicionTickCount) {
+    environment_.notify_supervisor(OwnerNodeQuery{policy.slurm_job});
+  }
+  const auto cause = detector_.find_ending_cause(environment_.executor.get_time(), policy);
+  if (!cause) co_return;
+  spdlog::warn("{}: running its stage-out plan", describe_ending_cause(*cause, policy));
+  state_.version.phase = PlanPhase::kTakenOver;
+  state_.ending_cause = *cause;
+  co_await exchange_state();
+}
+
+/// A silent owner cannot move the end time to the SIGKILL that follows a termination signal.
+void PlanGuard::shorten_end_time() {
+  const Executor& executor = environment_.executor;
+  const auto signal_time = detector_.get_signal_time(executor.get_time(), state_.ending_policy);
+  const Duration kill_wait(state_.ending_policy.kill_wait_ns);
+  if (!state_.plan || !signal_time || kill_wait == 0s) return;
+  const int64_t end_time_ns =
+      executor.get_wall_time_ns() + (*signal_time + kill_wait - executor.get_time()).count();
+  if (std::chrono::abs(Duration(end_time_ns - state_.plan->end_time_ns)) < 1s) return;
+  state_.plan->end_time_ns = end_time_ns;
+  notify_plan_change();
+}
+
 Task<> PlanGuard::run_plan_once() {
-  spdlog::warn("no heartbeat from `mayfly run`: running its stage-out plan");
-  is_running_plan_ = true;
-  const PlanState::Version version = state_.version;
-  // An owner that has returned meanwhile keeps its store and runs the plan again itself.
-  if (co_await run_plan(environment_, coordinator_, *state_.plan) && state_.version == version) {
-    state_.version.is_finished = true;
-    silent_tick_count_ = 0;
+  const auto get_end_time_ns = [this] { return state_.plan->end_time_ns; };
+  if (co_await run_plan(environment_, coordinator_, *state_.plan, get_end_time_ns)) {
+    co_await send_ending_notice();
+    state_.version.phase = PlanPhase::kFinished;
+    detector_.record_heartbeat();
     co_await exchange_state();
     co_await announce_finished_plan();
   }
   is_running_plan_ = false;
+}
+
+Task<> PlanGuard::send_ending_notice() {
+  const EndingPolicy policy = state_.ending_policy;
+  const EndingCause cause = state_.ending_cause;
+  std::string message =
+      fmt::format("mayfly: {}; the daemons have run the stage-out and end the store",
+                  describe_ending_cause(cause, policy));
+  const Result<DiscardedPaths> discarded =
+      co_await find_discarded_paths(environment_.file_system, policy.staged_paths);
+  if (may_discard_data(discarded)) {
+    message += "\n  discarded: " + describe_discarded_paths(discarded);
+  }
+  spdlog::warn("{}", message);
+  // After the other causes, the batch script continues or the scheduler already ends the job.
+  const bool cancels_job =
+      cause == EndingCause::kOwnerTimeout || cause == EndingCause::kOwnerNodeRemoved;
+  environment_.notify_supervisor(
+      EndingNotice{message + "\n", policy.output_path, cancels_job ? policy.slurm_job.id : ""});
 }
 
 Task<> PlanGuard::announce_finished_plan() {

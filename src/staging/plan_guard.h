@@ -1,20 +1,24 @@
 #pragma once
 
+#include "staging/client_io_probe.h"
 #include "staging/coordinator.h"
 
 namespace mayfly::staging {
 
-/// How long the owner of a plan may be silent before the daemons run the plan.
-inline constexpr Duration kPlanTimeout = 15s;
-
 /// The plan is kept on this many members, those with the lowest ranks.
 inline constexpr size_t kPlanHolderCount = 5;
+
+enum class PlanPhase : uint8_t {
+  kOwned,
+  kTakenOver,  ///< The daemons run the plan, even if its owner returns.
+  kFinished,   ///< They have written its report.
+};
 
 /// What a node knows about the plan. States are merged by taking the one with the greater version.
 struct PlanState {
   struct Version {
-    bool is_finished = false;  ///< The daemons have run the plan and written its report.
-    uint64_t sequence = 0;     ///< Of the owner's last `RenewPlan`.
+    PlanPhase phase = PlanPhase::kOwned;
+    uint64_t sequence = 0;  ///< Of the owner's last `RenewPlan`.
     uint64_t local_renewal_count = 0;
 
     friend auto operator<=>(const Version&, const Version&) = default;
@@ -22,17 +26,22 @@ struct PlanState {
 
   Version version;
   std::optional<StageOutPlan> plan;
+  EndingPolicy ending_policy;
+  EndingCause ending_cause = EndingCause::kOwnerTimeout;  ///< Valid after the takeover.
 };
 
-/// Keeps the stage-out plan on the lowest-ranked members, and runs it on the lowest once none of
-/// them has heard from its owner for `kPlanTimeout`. The plan is not kept in the store's files,
-/// because it must also work while the store is read-only or full.
+/// Keeps the stage-out plan on the lowest-ranked members, and runs it on the lowest once that one's
+/// `OwnerFailureDetector` has found a cause. The plan is not kept in the store's files, because it
+/// must also work while the store is read-only or full.
 class PlanGuard {
  public:
   PlanGuard(const StagingEnvironment& environment, Coordinator& coordinator);
 
-  /// Records a heartbeat. Fails with EAGAIN unless another node or a sole survivor holds it.
+  /// Records a heartbeat. Fails with EAGAIN unless another node or a sole survivor holds it, and
+  /// with `kPlanTakenOver` after a takeover.
   Task<Status> renew_plan(RenewPlan request);
+
+  void record_event(JobEvent event);
 
   /// Returns whether this node holds a plan with transfers, which its owner has not withdrawn.
   bool has_plan() const { return state_.plan && !state_.plan->transfers.empty(); }
@@ -48,7 +57,7 @@ class PlanGuard {
 
   /// Returns whether this node is running the final stage-out in place of the owner, or the daemons
   /// have finished it.
-  bool has_begun_final_stage_out() const { return is_running_plan_ || state_.version.is_finished; }
+  bool has_begun_final_stage_out() const { return state_.version.phase != PlanPhase::kOwned; }
 
   /// While the result exists, this node renews the plan itself. An open connection from the same
   /// host proves that the owner is alive, even if it is stopped.
@@ -58,7 +67,12 @@ class PlanGuard {
   void merge_state(PlanState state);
   Task<size_t> exchange_state();
   Task<> monitor_owner();
+  Task<> inspect_silent_owner();
+  void shorten_end_time();
+  bool is_first_participant() const;
+  void notify_plan_change() const;
   Task<> run_plan_once();
+  Task<> send_ending_notice();
   Task<> announce_finished_plan();
   void notify_daemon();
 
@@ -67,7 +81,8 @@ class PlanGuard {
   const std::shared_ptr<void> local_owner_token_ = std::make_shared<Empty>();
   PlanState state_;
   std::vector<std::function<void()>> plan_callbacks_;
-  size_t silent_tick_count_ = 0;
+  OwnerFailureDetector detector_;
+  ClientIoProbe client_io_probe_{environment_};
   bool is_monitoring_ = false;
   bool is_running_plan_ = false;
   bool has_notified_daemon_ = false;

@@ -1,5 +1,6 @@
 #include "staging/plan_heartbeat.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -11,7 +12,7 @@ namespace mayfly {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 1s;
-/// Short enough to pass several paused daemons within the plan's timeout.
+/// Short enough to pass several paused daemons before the others suspect this process.
 constexpr Duration kReplyTimeout = 1500ms;
 constexpr Duration kConfirmationTimeout = 30s;
 constexpr Duration kRetryDelay = 20ms;
@@ -19,7 +20,6 @@ constexpr size_t kWithdrawalTryCount = 3;
 
 Status normalize_plan(StageOutPlan& plan) {
   RETURN_IF_ERROR(normalize_transfers(plan.transfers));
-  RETURN_IF_ERROR(check_report_paths(plan.report_paths));
   for (std::string* path : {&plan.report_paths.report, &plan.report_paths.checksum_list}) {
     if (path->empty()) continue;
     ASSIGN_OR_RETURN(*path, make_absolute_path(*path));
@@ -52,17 +52,33 @@ class HeartbeatThread final : public PlanHeartbeat {
     RETURN_IF_ERROR(normalize_plan(plan));
     {
       const std::lock_guard lock(mutex_);
-      plan.end_time_ns = request_.plan->end_time_ns;
       request_.plan = std::move(plan);
     }
     return send_until_confirmed();
   }
 
+  Status set_ending_policy(EndingPolicy policy) override {
+    {
+      const std::lock_guard lock(mutex_);
+      request_.ending_policy = std::move(policy);
+    }
+    return send_until_confirmed();
+  }
+
+  void set_end_time_ns(int64_t end_time_ns) override { end_time_ns_ = end_time_ns; }
+  int64_t get_end_time_ns() const override { return end_time_ns_; }
+
+  Duration get_unanswered_time() const override {
+    return std::chrono::steady_clock::now() - answer_time_.load();
+  }
+
+  bool is_taken_over() const override { return is_taken_over_; }
+
  private:
   Status send_until_confirmed() {
     const TimePoint deadline = std::chrono::steady_clock::now() + kConfirmationTimeout;
     for (Status status = send_heartbeat(); !status; status = send_heartbeat()) {
-      if (std::chrono::steady_clock::now() > deadline) return status;
+      if (is_taken_over_ || std::chrono::steady_clock::now() > deadline) return status;
       std::this_thread::sleep_for(kRetryDelay);
     }
     return {};
@@ -74,15 +90,20 @@ class HeartbeatThread final : public PlanHeartbeat {
     std::unique_lock lock(mutex);
     Duration delay = kHeartbeatInterval;
     while (!stopped.wait_for(lock, stop, delay, [&] { return stop.stop_requested(); })) {
-      delay = send_heartbeat() ? kHeartbeatInterval : kRetryDelay;
+      delay = send_heartbeat() || is_taken_over_ ? kHeartbeatInterval : kRetryDelay;
     }
   }
 
   /// After a failure, the next heartbeat goes to the next rank.
   Status send_heartbeat() {
     const std::lock_guard lock(mutex_);
+    const TimePoint start_time = std::chrono::steady_clock::now();
     Status status = call_daemon();
-    if (!status) {
+    const bool is_refused = status.get_code() == staging::kPlanTakenOver;
+    if (is_refused) is_taken_over_ = true;
+    if (status || is_refused) {
+      answer_time_ = start_time;
+    } else {
       channel_ = nullptr;
       node_ = {(node_.value + 1) % connector_.node_count};
     }
@@ -94,10 +115,14 @@ class HeartbeatThread final : public PlanHeartbeat {
       ASSIGN_OR_RETURN(channel_, connector_.open_channel(node_, kReplyTimeout));
     }
     ++request_.sequence;
+    if (request_.plan) request_.plan->end_time_ns = end_time_ns_;
     return call_session(channel_, request_, kReplyTimeout);
   }
 
   const DaemonConnector connector_;
+  std::atomic<int64_t> end_time_ns_ = 0;
+  std::atomic<TimePoint> answer_time_;
+  std::atomic<bool> is_taken_over_ = false;
   std::mutex mutex_;  ///< Guards `request_`, `node_` and `channel_`.
   staging::RenewPlan request_;
   NodeId node_;

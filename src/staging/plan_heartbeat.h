@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "staging/daemon_channel.h"
+#include "staging/job_ending.h"
 #include "staging/transfer.h"
 
 namespace mayfly {
@@ -17,6 +18,20 @@ class PlanHeartbeat {
   /// Replaces the plan, except for its end time, and returns once the daemons have it. After a
   /// failure, the heartbeats still carry the new plan. Thread-safe.
   virtual Status update_plan(StageOutPlan plan) = 0;
+
+  /// Returns once the daemons have `policy`. Thread-safe, as are the remaining methods.
+  virtual Status set_ending_policy(EndingPolicy policy) = 0;
+
+  /// The next heartbeat carries the value as `StageOutPlan::end_time_ns`.
+  virtual void set_end_time_ns(int64_t end_time_ns) = 0;
+  virtual int64_t get_end_time_ns() const = 0;
+
+  /// Returns the time since the start of the last heartbeat that the daemons accepted or, after a
+  /// takeover, refused.
+  virtual Duration get_unanswered_time() const = 0;
+
+  /// Returns whether the daemons have begun to end the job themselves, which is final.
+  virtual bool is_taken_over() const = 0;
 };
 
 /// Returns once the daemons have `plan`. Relative paths start at the working directory.

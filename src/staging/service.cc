@@ -65,6 +65,12 @@ StagingService::~StagingService() = default;
 
 bool StagingService::has_stage_out_plan() const { return components_->plan_guard.has_plan(); }
 
+bool StagingService::has_job() const { return components_->plan_guard.get_plan().has_value(); }
+
+void StagingService::record_job_event(JobEvent event) {
+  components_->plan_guard.record_event(event);
+}
+
 std::unique_ptr<StagingSession> StagingService::open_session() {
   return std::make_unique<staging::Session>(components_->environment, components_->coordinator,
                                             components_->plan_guard);

@@ -30,6 +30,11 @@ class StagingService {
   /// Returns whether this node holds the stage-out plan of a `mayfly run`.
   bool has_stage_out_plan() const;
 
+  /// As `has_stage_out_plan`, but a plan without transfers counts too.
+  bool has_job() const;
+
+  void record_job_event(JobEvent event);
+
  private:
   struct Components;
 

@@ -4,6 +4,7 @@
 
 #include "staging/daemon_channel.h"
 #include "staging/import_session.h"
+#include "staging/job_ending.h"
 #include "staging/messages.h"
 
 namespace mayfly::staging {
@@ -35,12 +36,16 @@ struct PollJob {
   using Reply = JobUpdate;
 };
 
+/// The error of a `RenewPlan` after the daemons have begun to end the job themselves.
+inline constexpr int kPlanTakenOver = EOWNERDEAD;
+
 struct RenewPlan {
   using Reply = Empty;
 
   uint64_t sequence = 0;
   std::optional<StageOutPlan> plan;  ///< Absent to withdraw the plan.
   std::string host_name;
+  EndingPolicy ending_policy;
 };
 
 using SessionRequest = std::variant<OpenJob, PollJob, RenewPlan, ImportRequest>;

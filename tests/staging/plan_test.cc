@@ -1,12 +1,14 @@
 #include <gmock/gmock.h>
 
+#include "base/planted_bug.h"
 #include "staging/plan_guard.h"
 #include "staging/staging_cluster.h"
 
 namespace mayfly {
 namespace {
 
-using staging::kPlanTimeout;
+constexpr Duration kOwnerTimeout = 40s;
+constexpr Duration kGracePeriod = 20s;
 
 /// The plan's owner runs on the host of rank 0.
 class PlanTest : public testing::Test, public StagingCluster {
@@ -18,14 +20,45 @@ class PlanTest : public testing::Test, public StagingCluster {
     send_heartbeat({0});
   }
 
-  void send_heartbeat(NodeId node, bool withdraws_plan = false) {
-    staging::RenewPlan request{.sequence = ++sequence_, .host_name = "host0"};
+  Status renew_plan(NodeId node, bool withdraws_plan = false) {
+    staging::RenewPlan request{.sequence = ++sequence_,
+                               .host_name = "host0",
+                               .ending_policy = {.grace_period_ns = kGracePeriod.count(),
+                                                 .owner_timeout_ns = kOwnerTimeout.count(),
+                                                 .slurm_job = {"17", "host0"},
+                                                 .staged_paths = {"/data"}}};
     if (!withdraws_plan) {
       request.plan = {{{Direction::kStageOut, "/output", "/data"}},
                       {get_files().get_report_path()}};
     }
     channel_ = *open_channel(node);
-    ASSERT_TRUE(check_success(call_session(channel_, request, 2s)));
+    return call_session(channel_, request, 2s);
+  }
+
+  void send_heartbeat(NodeId node, bool withdraws_plan = false) {
+    ASSERT_TRUE(check_success(renew_plan(node, withdraws_plan)));
+  }
+
+  /// Appends to /scratch on `node` at intervals of half the owner timeout.
+  void run_worker(NodeId node, Duration duration) {
+    FileSystem& file_system = get_file_system(node);
+    const auto file = run_task(
+        file_system.create_file(kRootDirectory, "scratch", 0600, {.is_writable = true}), node);
+    ASSERT_TRUE(file);
+    for (Duration time{}; time < duration; time += kOwnerTimeout / 2) {
+      ASSERT_TRUE(
+          run_task(file_system.append_file(file->handle, std::as_bytes(std::span("x"))), node));
+      get_simulation().run_for(kOwnerTimeout / 2);
+    }
+  }
+
+  EndingNotice get_ending_notice() const {
+    return get_notices().empty() ? EndingNotice() : std::get<EndingNotice>(get_notices().back());
+  }
+
+  void expect_plan_starts_within(Duration timeout) {
+    EXPECT_TRUE(get_simulation().run_until([&] { return !get_output().empty(); }, timeout));
+    expect_plan_runs();
   }
 
   void close_channel() { channel_ = nullptr; }
@@ -44,7 +77,7 @@ class PlanTest : public testing::Test, public StagingCluster {
   }
 
   void send_heartbeats(NodeId node) {
-    for (int index = 0; index < 4 * kPlanTimeout / 1s; ++index) {
+    for (int index = 0; index < 4 * kOwnerTimeout / 1s; ++index) {
       send_heartbeat(node);
       get_simulation().run_for(1s);
     }
@@ -80,7 +113,7 @@ TEST_F(PlanTest, SurvivesDeathOfNodeThatRunsIt) {
 }
 
 TEST_F(PlanTest, WaitsForStoppedOwnerUntilItsConnectionCloses) {
-  get_simulation().run_for(4 * kPlanTimeout);
+  get_simulation().run_for(4 * kOwnerTimeout);
   expect_plan_has_not_run();
   close_channel();
   expect_plan_runs();
@@ -103,16 +136,83 @@ TEST_F(PlanTest, DoesNotRunOnDaemonThatMissedHeartbeats) {
 TEST_F(PlanTest, DoesNotRunAfterWholeJobWasSuspended) {
   close_channel();
   for (const NodeId node : get_nodes().get_live_nodes()) get_nodes().pause_node(node);
-  get_simulation().run_for(4 * kPlanTimeout);
+  get_simulation().run_for(4 * kOwnerTimeout);
   for (const NodeId node : get_nodes().get_live_nodes()) get_nodes().resume_node(node);
-  get_simulation().run_for(kPlanTimeout / 2);
+  get_simulation().run_for(kOwnerTimeout / 2);
   expect_plan_has_not_run();
 }
 
 TEST_F(PlanTest, DoesNotRunAfterWithdrawal) {
   send_heartbeat({0}, /*withdraws_plan=*/true);
   get_nodes().crash_node({0});
-  get_simulation().run_for(4 * kPlanTimeout);
+  get_simulation().run_for(4 * kOwnerTimeout);
+  expect_plan_has_not_run();
+}
+
+TEST_F(PlanTest, WaitsForWorkersOfSilentOwnerAndThenCancelsJob) {
+  get_nodes().crash_node({0});
+  run_worker({6}, 4 * kOwnerTimeout);
+  expect_plan_has_not_run();
+  expect_plan_runs();
+  EXPECT_EQ(get_ending_notice().job_to_cancel, "17");
+  EXPECT_THAT(get_ending_notice().message, testing::EndsWith("discarded: \"/scratch\"\n"));
+}
+
+TEST_F(PlanTest, EndsStoreUnderWorkersIfClientIoIsIgnored) {
+  planted_bug = "plan_ignores_client_io";
+  get_nodes().crash_node({0});
+  run_worker({6}, 4 * kOwnerTimeout);
+  planted_bug = {};
+  EXPECT_THAT(get_finished_nodes(), testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(PlanTest, StaysWithOwnerThatReturnsFromPartition) {
+  get_nodes().partition_nodes({{0}});
+  run_worker({6}, 2 * kOwnerTimeout);
+  get_nodes().heal_partitions();
+  send_heartbeats({1});
+  expect_plan_has_not_run();
+}
+
+TEST_F(PlanTest, RefusesOwnerThatReturnsAfterTakeover) {
+  get_nodes().crash_node({0});
+  ASSERT_TRUE(get_simulation().run_until([&] { return !get_output().empty(); }, 5min));
+  EXPECT_EQ(renew_plan({6}).get_code(), staging::kPlanTakenOver);
+  EXPECT_EQ(renew_plan({2}, /*withdraws_plan=*/true).get_code(), staging::kPlanTakenOver);
+  expect_plan_runs();
+}
+
+TEST_F(PlanTest, RunsAtOnceAfterOwnersExitAndLeavesJobToBatchScript) {
+  close_channel();
+  report_job_event(JobEvent::kOwnerExited);
+  expect_plan_starts_within(5s);
+  EXPECT_THAT(get_ending_notice().message, testing::HasSubstr("was killed"));
+  EXPECT_EQ(get_ending_notice().job_to_cancel, "");
+}
+
+TEST_F(PlanTest, RunsOnceSchedulerHasRemovedOwnersNode) {
+  get_nodes().crash_node({0});
+  ASSERT_TRUE(get_simulation().run_until([&] { return !get_notices().empty(); }, 15s));
+  EXPECT_EQ(std::get<OwnerNodeQuery>(get_notices().front()).job.owner_node, "host0");
+  report_job_event(JobEvent::kOwnerNodeRemoved);
+  expect_plan_starts_within(5s);
+  EXPECT_EQ(get_ending_notice().job_to_cancel, "17");
+}
+
+TEST_F(PlanTest, LeavesGracePeriodToWorkersIfSignalKillsOwner) {
+  close_channel();
+  report_job_event(JobEvent::kOwnerExited);
+  get_simulation().run_for(1s);
+  report_job_event(JobEvent::kTerminationSignal);
+  get_simulation().run_for(kGracePeriod - 1s);
+  expect_plan_has_not_run();
+  expect_plan_starts_within(5s);
+}
+
+TEST_F(PlanTest, ForgetsSignalThatJobHasOutlived) {
+  report_job_event(JobEvent::kTerminationSignal);
+  send_heartbeats({1});
+  get_simulation().run_for(kOwnerTimeout / 2);
   expect_plan_has_not_run();
 }
 

@@ -81,6 +81,10 @@ std::shared_ptr<void> StagingCluster::attach_services(SimulatedNode& node) {
       .layout = {node.get_view().get_shard_count(), ClusterOptions().chunk_size},
       .memory_bytes = kStagingBytes,
       .on_plan_finished = [this, id = node.get_id()] { finished_nodes_.insert(id); },
+      .notify_supervisor =
+          [this](SupervisorNotice notice) { notices_.push_back(std::move(notice)); },
+      .get_application_io_count =
+          [&node] { return node.get_stack().get_counters().application_io_count; },
       .host_name = fmt::format("host{}", node.get_id())});
   return services;
 }
@@ -119,6 +123,14 @@ Tree StagingCluster::make_input() {
   TreeEntry& sparse = tree["sparse"] = make_random_file(kBlockSize);
   sparse.contents.insert(0, 2 * chunk_size, '\0').append(2 * chunk_size, '\0');
   return tree;
+}
+
+void StagingCluster::report_job_event(JobEvent event) {
+  for (const NodeId id : nodes_.get_live_nodes()) {
+    SimulatedNode& node = nodes_.get_node(id);
+    node.get_executor().post(
+        [&node, event] { node.get_services<Services>().service->record_job_event(event); });
+  }
 }
 
 Result<DaemonChannel> StagingCluster::open_channel(NodeId node) {

@@ -7,6 +7,7 @@
 #include "simulator/simulated_cluster.h"
 #include "staging/archive_limits.h"
 #include "staging/client.h"
+#include "staging/job_ending.h"
 #include "staging/report_files.h"
 #include "staging/store_tree.h"
 
@@ -43,6 +44,12 @@ class StagingCluster {
 
   /// Returns the nodes whose `on_plan_finished` was called.
   const std::set<NodeId>& get_finished_nodes() const { return finished_nodes_; }
+
+  /// Returns what all nodes have sent to their supervisors.
+  const std::vector<SupervisorNotice>& get_notices() const { return notices_; }
+
+  /// Reports `event` to every live node.
+  void report_job_event(JobEvent event);
 
   TreeEntry make_random_file(uint64_t size);
 
@@ -93,6 +100,7 @@ class StagingCluster {
   bool is_call_hung_ = false;
   std::function<Status(NodeId)> check_mount_ = [](NodeId) { return Status(); };
   std::set<NodeId> finished_nodes_;
+  std::vector<SupervisorNotice> notices_;
   SimulatedCluster nodes_;
 };
 
