@@ -35,7 +35,7 @@ class DataServer {
         fallback_threads_(get_staging_concurrency(get_budget().staging_bytes)),
         staging_threads_(get_staging_concurrency(get_budget().staging_bytes)) {}
 
-  Status start_serving(FileDescriptor fuse_device, std::string_view socket_name) {
+  Status start_serving(FileDescriptor fuse_device, const Mount& mount) {
     limit_memory();
     ASSIGN_OR_RETURN(executor_, ThreadedExecutor::create({options_.resources.thread_count,
                                                           options_.resources.poll_duration,
@@ -49,9 +49,10 @@ class DataServer {
                                                ipc::ClientAccess::kReadOnly));
     executor_->run_callback([this] { create_protocol_stack(); });
     FileSystem& file_system = write_behind_ ? *write_behind_ : node_->get_file_system();
-    ASSIGN_OR_RETURN(fuse_server_,
-                     FuseServer::create(*executor_, file_system, node_->get_file_cache(),
-                                        std::move(fuse_device), get_budget().front_end_bytes));
+    ASSIGN_OR_RETURN(
+        fuse_server_,
+        FuseServer::create(*executor_, file_system, node_->get_file_cache(), std::move(fuse_device),
+                           mount.get_directory(), get_budget()));
     const ipc::Context context{file_system,
                                node_->get_file_cache(),
                                *membership_,
@@ -59,8 +60,8 @@ class DataServer {
                                block_memory_.descriptor.get(),
                                options_.settings.uses_write_behind,
                                options_.settings.io_timeout};
-    ASSIGN_OR_RETURN(ipc_server_,
-                     ipc::Server::create(*executor_, context, socket_name, get_budget().ipc_bytes));
+    ASSIGN_OR_RETURN(ipc_server_, ipc::Server::create(*executor_, context, mount.get_source_name(),
+                                                      get_budget().ipc_bytes));
     RETURN_IF_ERROR(create_s3_server());
     control_server_.emplace(std::move(options_.control_listener.socket),
                             ControlService::kDataProcess, secret_, 0,
@@ -247,7 +248,7 @@ class DataServer {
 void run_data_server(DataServerOptions options, const Secret& secret, Mount& mount,
                      const MessagePipe& supervisor) {
   DataServer server(std::move(options), secret, supervisor);
-  const Status status = server.start_serving(mount.take_device(), mount.get_source_name());
+  const Status status = server.start_serving(mount.take_device(), mount);
   supervisor.send_message(encode(status).bytes);
   // The supervisor sends nothing, so this returns only if it has died.
   if (status) std::ignore = supervisor.receive_message();

@@ -18,7 +18,7 @@ Task<Result<ReadReply>> DirectReads::read_file(Caller caller, fuse_file_info inf
   const KernelFile file = files_.get_file(info);
   const TimePoint earliest_pin_time = record_read_time(caller);
   auto destination = ReadDestination::kOtherMemory;
-  if (!page_cache_.get_mappable_files().empty()) {
+  if (!page_cache_.get_mapped_pages().get_mappable_files().empty()) {
     // The kernel completes a short O_DIRECT read through the page cache.
     if (!file.is_direct) co_return ReadReply{offset};
     destination = co_await inspect_caller(caller);
@@ -33,7 +33,7 @@ Task<Result<ReadReply>> DirectReads::read_file(Caller caller, fuse_file_info inf
   CO_ASSIGN_OR_RETURN(ReadResult data,
                       co_await file_system_.read_file(file.handle, offset, length));
   if (destination == ReadDestination::kUnknown &&
-      page_cache_.get_last_writeback_time() > earliest_pin_time) {
+      page_cache_.get_mapped_pages().get_last_writeback_time() > earliest_pin_time) {
     co_return Error{EINTR};
   }
   co_return ReadReply{offset, std::move(data)};
@@ -41,7 +41,7 @@ Task<Result<ReadReply>> DirectReads::read_file(Caller caller, fuse_file_info inf
 
 Task<ReadDestination> DirectReads::inspect_caller(Caller caller) {
   const Credit turn = co_await inspection_turn_.acquire(1);
-  const auto& mappable = page_cache_.get_mappable_files();
+  const auto& mappable = page_cache_.get_mapped_pages().get_mappable_files();
   inspector_ = std::jthread([this, caller, files = std::vector(mappable.begin(), mappable.end())] {
     const ReadDestination destination = find_read_destination(caller.thread, files);
     // Posting to the executor could start the next inspection on this thread, which it joins.

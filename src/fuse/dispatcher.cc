@@ -27,7 +27,11 @@ template <typename Reply>
 Task<> serve_request(Dispatcher& dispatcher, FuseRequest request, Caller caller,
                      bool is_for_open_file, Task<Result<Reply>> operation, auto on_success) {
   Result<Reply> result = co_await operation;
-  if (result) on_success(dispatcher, *result);
+  if constexpr (std::is_void_v<decltype(on_success(dispatcher, *result))>) {
+    if (result) on_success(dispatcher, *result);
+  } else {
+    if (result) co_await on_success(dispatcher, *result);
+  }
   PathResolver& resolver = std::get<PathResolver&>(dispatcher.components);
   constexpr bool kIsPathWalk = std::same_as<Reply, EntryReply> || std::same_as<Reply, SymlinkReply>;
   if (result.get_code() == ESTALE) {
@@ -40,7 +44,7 @@ Task<> serve_request(Dispatcher& dispatcher, FuseRequest request, Caller caller,
       record_attributes(std::get<PageCache&>(dispatcher.components), result);
   dispatcher.executor.post_unlocked([&dispatcher, protected_file, request = std::move(request),
                                      result = std::move(result)]() mutable {
-    if (protected_file) dispatcher.invalidator.invalidate_attributes(*protected_file);
+    if (protected_file) dispatcher.notifier.invalidate_attributes(*protected_file);
     if (result) {
       request.send_reply(*result);
     } else {
@@ -60,7 +64,7 @@ FileId get_file_id(fuse_req_t request, fuse_ino_t node) {
 /// Answers `request` with the result of `method`, which runs on the executor. It receives
 /// `arguments`, which must not point into the request's buffer, and, if it takes one, a leading
 /// `Caller` or a trailing token that signals an interruption. Before a successful reply,
-/// `on_success(dispatcher, reply)` records its effect on the kernel.
+/// `on_success(dispatcher, reply)`, which may be a task, records its effect on the kernel.
 template <typename Method, typename Component, typename... Arguments>
 void post_recorded_request(fuse_req_t request, auto on_success, Method Component::* method,
                            Arguments... arguments) {
@@ -139,11 +143,11 @@ void add_attribute_callbacks(fuse_lowlevel_ops& callbacks) {
   };
   callbacks.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
                          fuse_file_info* info) {
-    const auto record_truncate = [fields](Dispatcher& dispatcher, const Attributes& attributes) {
-      if ((fields & FUSE_SET_ATTR_SIZE) == 0) return;
-      std::get<PageCache&>(dispatcher.components).record_truncate(attributes);
+    const auto prepare_reply = [fields](Dispatcher& dispatcher, Attributes& attributes) {
+      return std::get<PageCache&>(dispatcher.components)
+          .prepare_forced_reply(attributes, (fields & FUSE_SET_ATTR_SIZE) != 0);
     };
-    post_recorded_request(request, record_truncate, &NamespaceOperations::set_attributes,
+    post_recorded_request(request, prepare_reply, &NamespaceOperations::set_attributes,
                           get_file_id(request, inode), *values, fields, info != nullptr);
   };
   callbacks.access = [](fuse_req_t request, fuse_ino_t inode, int access) {

@@ -7,7 +7,7 @@
 #include "fuse/directory_nodes.h"
 #include "fuse/file_operations.h"
 #include "fuse/namespace_operations.h"
-#include "fuse/page_invalidator.h"
+#include "fuse/notifier.h"
 
 namespace mayfly {
 
@@ -17,7 +17,7 @@ struct Dispatcher {
   FuseChannel& channel;
   EntryCache& entry_cache;
   DirectoryNodes& nodes;
-  const PageInvalidator& invalidator;
+  const Notifier& notifier;
   std::tuple<FileSystem&, PageCache&, PathResolver&, NamespaceOperations&, FileOperations&,
              DirectReads&>
       components;

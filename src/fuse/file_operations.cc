@@ -13,7 +13,6 @@ Task<Result<Attributes>> FileOperations::get_attributes(Caller caller, FileId fi
 Task<Result<Attributes>> FileOperations::get_open_file_attributes(Caller caller,
                                                                   fuse_file_info info) {
   const KernelFile file = files_.at(info.fh);
-  page_cache_.record_size_query(file.id);
   if (!file.is_read_write) co_return co_await get_attributes(caller, file.id);
   // Parallel HDF5 reads what another rank has written with only a barrier in between.
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
@@ -35,8 +34,10 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
   // A symlink has appeared since the kernel's lookup. The repeated lookup follows it.
   if (opened.get_code() == EEXIST && !options.is_exclusive) co_return Error{ESTALE};
   CO_RETURN_IF_ERROR(opened);
+  Attributes attributes = opened->attributes;
+  co_await page_cache_.prepare_forced_reply(attributes, /*is_truncate=*/false);
   CO_ASSIGN_OR_RETURN(const OpenReply reply, co_await register_file(*opened, flags));
-  co_return CreateReply{{opened->attributes}, reply};
+  co_return CreateReply{{attributes}, reply};
 }
 
 Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, int flags) {
@@ -64,24 +65,22 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t of
   const size_t size = payload.bytes.size();
   if (payload.is_in_file) payload.credit = co_await resident_overflow_.acquire(1);
   if (info.writepage) {
-    CO_RETURN_IF_ERROR(co_await page_cache_.write_back(file, offset, payload.bytes));
+    CO_RETURN_IF_ERROR(
+        co_await page_cache_.get_mapped_pages().write_back(file, offset, payload.bytes));
     co_return size;
   }
-  page_cache_.record_size(file.id, offset + size);
-  if (!file.is_direct) {
-    CO_RETURN_IF_ERROR(co_await page_cache_.record_write(file, offset, payload.bytes));
+  const FileRange range = {file.id, offset, offset + size};
+  {
+    CO_ASSIGN_OR_RETURN(const MappedPages::Transfer transfer,
+                        co_await page_cache_.begin_write(file, offset, payload.bytes));
+    if ((info.flags & O_APPEND) != 0) {
+      CO_ASSIGN_OR_RETURN(offset, co_await file_system_.append_file(file.handle, payload.bytes));
+    } else {
+      CO_RETURN_IF_ERROR(co_await file_system_.write_file(file.handle, offset, payload.bytes));
+    }
   }
-  if ((info.flags & O_APPEND) != 0) {
-    const uint64_t kernel_offset = offset;
-    CO_ASSIGN_OR_RETURN(offset, co_await file_system_.append_file(file.handle, payload.bytes));
-    if (!file.is_direct && offset != kernel_offset) page_cache_.mark_outdated(file.id);
-  } else {
-    CO_RETURN_IF_ERROR(co_await file_system_.write_file(file.handle, offset, payload.bytes));
-  }
-  payload = {};  // Dropping pages waits for other requests, which need the buffer.
-  if (file.is_direct) {
-    CO_RETURN_IF_ERROR(co_await page_cache_.drop_pages({file.id, offset, offset + size}));
-  }
+  payload = {};
+  CO_RETURN_IF_ERROR(co_await page_cache_.finish_write(file, range, offset));
   // The kernel sends no FSYNC after a direct write with O_SYNC or O_DSYNC.
   if ((info.flags & O_DSYNC) != 0) CO_RETURN_IF_ERROR(co_await sync_file(info));
   co_return size;
@@ -93,32 +92,28 @@ Task<Status> FileOperations::sync_file(fuse_file_info info) {
 
 Task<Status> FileOperations::flush_file(fuse_file_info info) {
   const Status synced = co_await sync_file(info);
-  CO_RETURN_IF_ERROR(
-      co_await file_system_.set_lock({info.fh}, {{LockKind::kPosix, info.lock_owner}}, {}));
+  CO_RETURN_IF_ERROR(co_await locks_.release_process_locks(get_file(info), info.lock_owner));
   co_return synced;
 }
 
 Task<Status> FileOperations::release_file(fuse_file_info info) {
   const KernelFile file = files_.extract(info.fh).mapped();
-  page_cache_.remove_file(file);
+  co_await page_cache_.remove_file(file);
   const Status closed = co_await file_system_.close_file(file.handle);
+  co_await locks_.remove_handle(file);
   co_await page_cache_.drop_closed_file(file.id);
   co_return closed;
 }
 
 Task<Status> FileOperations::set_lock(fuse_file_info info, FileLock lock, bool should_wait,
                                       std::stop_token interruption) {
-  const KernelFile file = files_.at(info.fh);
-  if (!should_wait) interruption = {};
-  CO_RETURN_IF_ERROR(co_await file_system_.set_lock(file.handle, lock, interruption));
-  if (lock.range.type == LockType::kUnlocked || !page_cache_.has_pages(file.id)) co_return {};
-  co_return co_await revalidate_pages(file.id);
+  return locks_.set_lock(get_file(info), lock,
+                         should_wait ? std::move(interruption) : std::stop_token());
 }
 
 Task<Status> FileOperations::revalidate_pages(FileId file) {
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file));
-  if (!is_file_open(file)) co_return {};
-  co_return co_await page_cache_.revalidate_pages(attributes);
+  co_return co_await page_cache_.revalidate_file(attributes);
 }
 
 bool FileOperations::has_handle(FileId file, FileHandle handle) const {
@@ -128,16 +123,21 @@ bool FileOperations::has_handle(FileId file, FileHandle handle) const {
 
 Task<Result<OpenReply>> FileOperations::register_file(OpenedFile opened, int flags) {
   const int access_mode = flags & O_ACCMODE;
+  const bool is_append = access_mode != O_RDONLY && (flags & O_APPEND) != 0;
+  // The page cache would split an append at page boundaries. But the kernel drops the pages that a
+  // direct write touches, even from a mapping.
+  const bool has_direct_writes =
+      is_append ||
+      (access_mode == O_WRONLY && !page_cache_.is_open_for_mapping(opened.attributes.id));
   const KernelFile file = {.id = opened.attributes.id,
                            .handle = opened.handle,
                            .is_writable = access_mode != O_RDONLY,
                            .is_read_write = access_mode == O_RDWR,
-                           // The page cache would split an append at page boundaries.
-                           .is_direct = uses_direct_reads_ || access_mode == O_WRONLY ||
-                                        (access_mode == O_RDWR && (flags & O_APPEND) != 0)};
+                           .is_append = is_append,
+                           .is_direct = uses_direct_reads_ || has_direct_writes};
   files_.emplace(file.handle.value, file);
-  if ((flags & O_TRUNC) != 0) page_cache_.record_truncate(opened.attributes);
-  const Status added = co_await page_cache_.add_file(file, opened.attributes);
+  const Status added =
+      co_await page_cache_.add_file(file, opened.attributes, (flags & O_TRUNC) != 0);
   if (added) co_return OpenReply{file.handle.value, file.is_direct};
   std::ignore = co_await release_file({.fh = file.handle.value});  // It has no writes to lose.
   co_return added.get_error();

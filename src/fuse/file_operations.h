@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fuse/channel.h"
+#include "fuse/file_locks.h"
 #include "fuse/kernel_files.h"
 #include "fuse/page_cache.h"
 #include "fuse/path_resolver.h"
@@ -16,11 +17,14 @@ namespace mayfly {
 /// The FUSE operations on regular files. Methods run on the executor.
 ///
 /// Readable files use the page cache, which the kernel revalidates with a GETATTR at each `read`,
-/// and writes through. Files opened with O_WRONLY or O_RDWR | O_APPEND bypass it.
+/// and writes through. Appends bypass it, and so does O_WRONLY unless the file may be mapped.
 class FileOperations final : public KernelFiles {
  public:
   FileOperations(FileSystem& file_system, PathResolver& resolver, PageCache& page_cache)
-      : file_system_(file_system), resolver_(resolver), page_cache_(page_cache) {}
+      : file_system_(file_system),
+        resolver_(resolver),
+        page_cache_(page_cache),
+        locks_(file_system, page_cache) {}
 
   /// Makes all files bypass the page cache, apart from their mappings. Thread-safe.
   void enable_direct_reads() { uses_direct_reads_ = true; }
@@ -49,12 +53,10 @@ class FileOperations final : public KernelFiles {
 
   bool is_file_open(FileId file) const override { return page_cache_.is_file_open(file); }
   bool has_readers(FileId file) const override { return page_cache_.has_readers(file); }
-  bool may_be_mapped(FileId file) const override {
-    return page_cache_.get_mappable_files().contains(file);
-  }
+  bool may_be_mapped(FileId file) const override { return page_cache_.may_be_mapped(file); }
   bool has_handle(FileId file, FileHandle handle) const override;
   Task<Status> write_back_pages(FileRange range) override {
-    return page_cache_.drop_dirty_pages(range);
+    return page_cache_.get_mapped_pages().write_back_range(range);
   }
   Task<Status> revalidate_pages(FileId file) override;
   Task<Status> report_write(FileRange range) override {
@@ -67,6 +69,7 @@ class FileOperations final : public KernelFiles {
   FileSystem& file_system_;
   PathResolver& resolver_;
   PageCache& page_cache_;
+  FileLocks locks_;
   std::atomic<bool> uses_direct_reads_ = false;
   CreditPool resident_overflow_{1};  ///< Using a payload in a file makes it resident.
   absl::flat_hash_map<uint64_t, KernelFile> files_;  ///< By handle.

@@ -46,6 +46,8 @@ class Mount {
   /// name of the daemon's socket.
   const std::string& get_source_name() const { return source_name_; }
 
+  const std::filesystem::path& get_directory() const { return directory_; }
+
  private:
   explicit Mount(std::filesystem::path directory);
 

@@ -47,4 +47,15 @@ void ChangedRanges::compare_page(uint64_t offset, PageView base, PageView modifi
   }
 }
 
+std::vector<ChangedRanges::Range> find_remote_changes(PageView base, PageView modified,
+                                                      PageView stored) {
+  std::vector<ChangedRanges::Range> ranges;
+  for (size_t index = 0; index < stored.size(); ++index) {
+    if (stored[index] == base[index] || modified[index] != base[index]) continue;
+    if (ranges.empty() || ranges.back().end != index) ranges.push_back({index});
+    ranges.back().end = index + 1;
+  }
+  return ranges;
+}
+
 }  // namespace mayfly

@@ -18,6 +18,9 @@ using PageView = std::span<const std::byte>;
 
 size_t get_page_size();
 
+/// Returns the offset of the page that contains `offset`.
+inline uint64_t get_page_offset(uint64_t offset) { return offset - offset % get_page_size(); }
+
 /// Returns a 64-bit checksum that is never 0.
 uint64_t hash_page(PageView page);
 
@@ -50,5 +53,10 @@ class ChangedRanges {
   ByteMask mask_;
   std::vector<Range> ranges_;
 };
+
+/// Returns the ranges of the bytes that only another node has changed: `stored` differs from `base`
+/// there, and `modified` does not. They are relative to the page, and end at the size of `stored`.
+std::vector<ChangedRanges::Range> find_remote_changes(PageView base, PageView modified,
+                                                      PageView stored);
 
 }  // namespace mayfly

@@ -10,47 +10,57 @@ constexpr size_t kEntryOverhead = 96;
 
 uint64_t get_segment_size() { return ServedPages::kSegmentPageCount * get_page_size(); }
 
+size_t get_page_index(uint64_t offset) {
+  return offset / get_page_size() % ServedPages::kSegmentPageCount;
+}
+
 }  // namespace
 
 ServedPages::ServedPages(uint64_t memory_bytes)
-    : max_segment_count_(divide_rounding_up(memory_bytes / 2, sizeof(Segment) + kEntryOverhead)),
-      max_copy_count_(memory_bytes / 2 / (get_page_size() + kEntryOverhead)) {}
+    : memory_bytes_(memory_bytes),
+      max_segment_count_(divide_rounding_up(memory_bytes / 2, sizeof(Segment) + kEntryOverhead)) {}
 
 void ServedPages::add_page(FileId file, uint64_t offset, PageView contents) {
   const SegmentKey key = get_segment_key(file, offset);
   Segment& segment = segments_[key];
   segment.key = key;
   segment.is_being_evicted = false;
+  if (segment.resident_pages.none()) resident_segments_.insert(key);
+  segment.resident_pages.set(get_page_index(offset));
+  segment.probed_pages.reset(get_page_index(offset));
+  segment.rebased_pages.reset(get_page_index(offset));
   segment.unlink();
   segment_order_.push_back(segment);
   update_page(file, offset, contents);
 }
 
 void ServedPages::update_page(FileId file, uint64_t offset, PageView contents) {
-  uint64_t* slot = find_slot(file, offset);
-  if (!slot) return;
-  *slot = hash_page(contents);
-  if (*slot == zero_checksum_) return;
-  if (!copies_.try_emplace(*slot, contents.begin(), contents.end()).second) return;
-  copy_order_.push_back(*slot);
-  if (copy_order_.size() > max_copy_count_) {
-    copies_.erase(copy_order_.front());
-    copy_order_.pop_front();
+  Segment* segment = find_segment(file, offset);
+  if (!segment) return;
+  const uint64_t checksum = segment->checksums[get_page_index(offset)] = hash_page(contents);
+  if (checksum != zero_checksum_ &&
+      copies_.try_emplace(checksum, contents.begin(), contents.end()).second) {
+    copy_order_.push_back(checksum);
   }
+  remove_excess_copies();
 }
 
 void ServedPages::remove_page(FileId file, uint64_t offset) {
-  if (uint64_t* slot = find_slot(file, offset)) *slot = 0;
+  if (Segment* segment = find_segment(file, offset)) segment->checksums[get_page_index(offset)] = 0;
 }
 
 void ServedPages::remove_file(FileId file) {
-  segments_.erase(segments_.lower_bound({file, 0}), segments_.upper_bound({file, UINT64_MAX}));
+  const SegmentKey first = {file, 0};
+  const SegmentKey last = {file, UINT64_MAX};
+  segments_.erase(segments_.lower_bound(first), segments_.upper_bound(last));
+  resident_segments_.erase(resident_segments_.lower_bound(first),
+                           resident_segments_.upper_bound(last));
 }
 
 std::optional<uint64_t> ServedPages::find_checksum(FileId file, uint64_t offset) {
-  const uint64_t* slot = find_slot(file, offset);
-  if (!slot || *slot == 0) return std::nullopt;
-  return *slot;
+  const Segment* segment = find_segment(file, offset);
+  if (!segment || segment->checksums[get_page_index(offset)] == 0) return std::nullopt;
+  return segment->checksums[get_page_index(offset)];
 }
 
 std::optional<Page> ServedPages::find_contents(uint64_t checksum) const {
@@ -58,6 +68,58 @@ std::optional<Page> ServedPages::find_contents(uint64_t checksum) const {
   const auto copy = copies_.find(checksum);
   if (copy == copies_.end()) return std::nullopt;
   return copy->second;
+}
+
+void ServedPages::mark_rebased(FileId file, uint64_t offset) {
+  if (Segment* segment = find_segment(file, offset)) {
+    segment->rebased_pages.set(get_page_index(offset));
+  }
+}
+
+bool ServedPages::is_rebased(FileId file, uint64_t offset) {
+  const Segment* segment = find_segment(file, offset);
+  return segment != nullptr && segment->rebased_pages[get_page_index(offset)];
+}
+
+std::vector<FileRange> ServedPages::list_resident_ranges(FileRange range) const {
+  const size_t page_size = get_page_size();
+  std::vector<FileRange> ranges;
+  for (auto key = resident_segments_.lower_bound(get_segment_key(range.file, range.begin));
+       key != resident_segments_.end() && *key < SegmentKey(range.file, range.end); ++key) {
+    const PageSet& pages = segments_.at(*key).resident_pages;
+    for (size_t index = 0; index < kSegmentPageCount; ++index) {
+      const uint64_t offset = key->second + index * page_size;
+      if (!pages[index] || offset + page_size <= range.begin || offset >= range.end) continue;
+      if (ranges.empty() || ranges.back().end != offset) ranges.push_back({range.file, offset});
+      ranges.back().end = offset + page_size;
+    }
+  }
+  return ranges;
+}
+
+void ServedPages::visit_ranges(std::span<const FileRange> ranges, const auto& function) {
+  for (const auto& [file, begin, end] : ranges) {
+    for (uint64_t offset = begin; offset < end;) {
+      const size_t first_index = get_page_index(offset);
+      const size_t count = std::min(kSegmentPageCount - first_index,
+                                    divide_rounding_up(end - offset, get_page_size()));
+      if (Segment* segment = find_segment(file, offset)) {
+        function(*segment, PageSet().set() >> (kSegmentPageCount - count) << first_index);
+      }
+      offset += count * get_page_size();
+    }
+  }
+}
+
+void ServedPages::begin_probe(std::span<const FileRange> ranges) {
+  visit_ranges(ranges, [](Segment& segment, PageSet pages) { segment.probed_pages |= pages; });
+}
+
+void ServedPages::end_probe(std::span<const FileRange> uncached) {
+  visit_ranges(uncached, [this](Segment& segment, PageSet pages) {
+    segment.resident_pages &= ~(pages & segment.probed_pages);
+    if (segment.resident_pages.none()) resident_segments_.erase(segment.key);
+  });
 }
 
 FileRange ServedPages::begin_eviction() {
@@ -68,17 +130,27 @@ FileRange ServedPages::begin_eviction() {
 
 void ServedPages::finish_eviction(const FileRange& range) {
   const auto segment = segments_.find({range.file, range.begin});
-  if (segment != segments_.end() && segment->second.is_being_evicted) segments_.erase(segment);
+  if (segment == segments_.end() || !segment->second.is_being_evicted) return;
+  resident_segments_.erase(segment->first);
+  segments_.erase(segment);
 }
 
 ServedPages::SegmentKey ServedPages::get_segment_key(FileId file, uint64_t offset) {
   return {file, offset - offset % get_segment_size()};
 }
 
-uint64_t* ServedPages::find_slot(FileId file, uint64_t offset) {
+ServedPages::Segment* ServedPages::find_segment(FileId file, uint64_t offset) {
   const auto segment = segments_.find(get_segment_key(file, offset));
-  if (segment == segments_.end()) return nullptr;
-  return &segment->second.checksums[offset / get_page_size() % kSegmentPageCount];
+  return segment == segments_.end() ? nullptr : &segment->second;
+}
+
+void ServedPages::remove_excess_copies() {
+  const uint64_t checksum_bytes = segments_.size() * (sizeof(Segment) + kEntryOverhead);
+  while (!copies_.empty() &&
+         checksum_bytes + copies_.size() * (get_page_size() + kEntryOverhead) > memory_bytes_) {
+    copies_.erase(copy_order_.front());
+    copy_order_.pop_front();
+  }
 }
 
 }  // namespace mayfly

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <deque>
 #include <map>
 #include <optional>
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "base/executor.h"
@@ -21,7 +23,7 @@ class ServedPages {
   /// Checksums are kept and evicted in segments of this many consecutive pages.
   static constexpr size_t kSegmentPageCount = 256;
 
-  /// Half of `memory_bytes` is for checksums and half for copies.
+  /// Checksums take up to half of `memory_bytes`, and copies all that the checksums leave.
   explicit ServedPages(uint64_t memory_bytes);
 
   /// Records that the kernel receives `contents` as the page at `offset`.
@@ -30,11 +32,25 @@ class ServedPages {
   /// Records a new base for a page that the kernel already has.
   void update_page(FileId file, uint64_t offset, PageView contents);
 
+  /// Records that the base of a page that the kernel has is unknown.
   void remove_page(FileId file, uint64_t offset);
   void remove_file(FileId file);
 
   std::optional<uint64_t> find_checksum(FileId file, uint64_t offset);
   std::optional<Page> find_contents(uint64_t checksum) const;
+
+  /// Records that a writeback of the page may be older than its base, until the next `add_page`.
+  void mark_rebased(FileId file, uint64_t offset);
+  bool is_rebased(FileId file, uint64_t offset);
+
+  /// Returns the page-aligned ranges, ascending, of the pages that overlap `range` and that the
+  /// kernel may still have.
+  std::vector<FileRange> list_resident_ranges(FileRange range) const;
+
+  /// `end_probe` records that the kernel lacks the pages in `uncached`, unless they were added
+  /// after `begin_probe`. It keeps their bases: a writeback can outlast its page before Linux 6.16.
+  void begin_probe(std::span<const FileRange> ranges);
+  void end_probe(std::span<const FileRange> uncached);
 
   /// Returns whether the caller should evict a segment before it adds pages.
   bool is_full() const { return segments_.size() >= max_segment_count_; }
@@ -47,20 +63,30 @@ class ServedPages {
  private:
   using SegmentKey = std::pair<FileId, uint64_t>;  ///< A file and the segment's offset in it.
 
+  using PageSet = std::bitset<kSegmentPageCount>;
+
   struct Segment : ListHook {
     SegmentKey key;
     bool is_being_evicted = false;
     std::array<uint64_t, kSegmentPageCount> checksums = {};  ///< 0 for a page without a record.
+    PageSet resident_pages;
+    PageSet probed_pages;
+    PageSet rebased_pages;
   };
 
   static SegmentKey get_segment_key(FileId file, uint64_t offset);
-  uint64_t* find_slot(FileId file, uint64_t offset);
+  Segment* find_segment(FileId file, uint64_t offset);
+  void remove_excess_copies();
 
+  /// Calls `function(segment, pages)` for the part of `ranges` in each recorded segment.
+  void visit_ranges(std::span<const FileRange> ranges, const auto& function);
+
+  const uint64_t memory_bytes_;
   const size_t max_segment_count_;
-  const size_t max_copy_count_;
   const uint64_t zero_checksum_ = hash_page(Page(get_page_size()));
   IntrusiveList<Segment> segment_order_;
   std::map<SegmentKey, Segment> segments_;
+  absl::btree_set<SegmentKey> resident_segments_;
   absl::flat_hash_map<uint64_t, Page> copies_;  ///< By checksum.
   std::deque<uint64_t> copy_order_;
 };

@@ -7,7 +7,7 @@
 
 #include "fuse/dispatcher.h"
 #include "fuse/message.h"
-#include "fuse/page_invalidator.h"
+#include "fuse/private_files.h"
 
 namespace mayfly {
 namespace {
@@ -16,9 +16,8 @@ namespace {
 /// the server reads it from the request and adds it to the reply.
 constexpr uint32_t kDirectMappingsFlag = 1 << (36 - 32);
 
-/// The parts of the memory, as divisors, that hold the records of mapped pages and of directories.
-constexpr uint64_t kPageMemoryDivisor = 4;
-constexpr uint64_t kNodeMemoryDivisor = 16;
+/// The part of `front_end_bytes`, as a divisor, that holds the records of directories.
+constexpr uint64_t kNodeMemoryDivisor = 12;
 
 /// Whether the next reply of this thread is to an INIT that offered `kDirectMappingsFlag`.
 thread_local bool should_accept_direct_mappings = false;
@@ -47,27 +46,26 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* /*dispatcher
 class SessionServer final : public FuseServer {
  public:
   SessionServer(ThreadedExecutor& executor, FileSystem& file_system, FileCache& file_cache,
-                int device, uint64_t memory_bytes)
-      : channel_(
-            executor, device,
-            memory_bytes - memory_bytes / kPageMemoryDivisor - memory_bytes / kNodeMemoryDivisor,
-            std::bind_front(&SessionServer::process_message, this)),
-        invalidator_(executor),
-        page_cache_(executor, file_system, memory_bytes / kPageMemoryDivisor,
-                    std::bind_front(&PageInvalidator::invalidate_pages, &invalidator_)),
+                int device, const MemoryBudget& budget)
+      : channel_(executor, device,
+                 budget.front_end_bytes - budget.front_end_bytes / kNodeMemoryDivisor,
+                 std::bind_front(&SessionServer::process_message, this)),
+        notifier_(executor, device),
+        private_files_(executor, device, notifier_),
+        page_cache_(executor, file_system, notifier_, private_files_, budget.mapped_page_bytes),
         resolver_(executor, file_system),
         entry_cache_(executor, file_cache),
         names_(executor, file_system, resolver_, entry_cache_),
         files_(file_system, resolver_, page_cache_),
         direct_reads_(executor, file_system, files_, page_cache_),
-        nodes_(memory_bytes / kNodeMemoryDivisor),
+        nodes_(budget.front_end_bytes / kNodeMemoryDivisor),
         dispatcher_{
             executor,     channel_,
             entry_cache_, nodes_,
-            invalidator_, {file_system, page_cache_, resolver_, names_, files_, direct_reads_}} {}
+            notifier_,    {file_system, page_cache_, resolver_, names_, files_, direct_reads_}} {}
 
-  Status start_session(FileDescriptor device) {
-    RETURN_IF_ERROR(invalidator_.start_thread(device.get()));
+  Status start_session(FileDescriptor device, const std::filesystem::path& directory) {
+    RETURN_IF_ERROR(notifier_.start_threads());
     const fuse_lowlevel_ops callbacks = make_fuse_callbacks();
     const fuse_custom_io io = {.writev = write_reply,
                                .read = [](int descriptor, void* buffer, size_t size, void*) {
@@ -81,13 +79,15 @@ class SessionServer final : public FuseServer {
       return make_error(EIO, "cannot create the FUSE session");
     }
     device.release();  // The session closes it.
-    return channel_.start_reading();
+    RETURN_IF_ERROR(channel_.start_reading());
+    return private_files_.start_threads(directory);
   }
 
   KernelFiles& get_kernel_files() override { return files_; }
 
  private:
   void process_message(std::span<std::byte> message) {
+    if (notifier_.process_message(message) || private_files_.process_message(message)) return;
     if (offers_direct_mappings(message)) {
       if (should_use_direct_reads()) files_.enable_direct_reads();
       should_accept_direct_mappings = true;
@@ -98,7 +98,8 @@ class SessionServer final : public FuseServer {
 
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, ::fuse_session_destroy};
   FuseChannel channel_;
-  PageInvalidator invalidator_;
+  Notifier notifier_;
+  PrivateFiles private_files_;
   PageCache page_cache_;
   PathResolver resolver_;
   EntryCache entry_cache_;
@@ -114,10 +115,11 @@ class SessionServer final : public FuseServer {
 Result<std::unique_ptr<FuseServer>> FuseServer::create(ThreadedExecutor& executor,
                                                        FileSystem& file_system,
                                                        FileCache& file_cache, FileDescriptor device,
-                                                       uint64_t memory_bytes) {
-  auto server = std::make_unique<SessionServer>(executor, file_system, file_cache, device.get(),
-                                                memory_bytes);
-  RETURN_IF_ERROR(server->start_session(std::move(device)));
+                                                       const std::filesystem::path& directory,
+                                                       const MemoryBudget& budget) {
+  auto server =
+      std::make_unique<SessionServer>(executor, file_system, file_cache, device.get(), budget);
+  RETURN_IF_ERROR(server->start_session(std::move(device), directory));
   return server;
 }
 

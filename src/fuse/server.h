@@ -1,11 +1,13 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 
 #include "base/file_descriptor.h"
 #include "fs/file_system.h"
 #include "fuse/kernel_files.h"
 #include "runtime/threaded_executor.h"
+#include "storage/memory_budget.h"
 
 namespace mayfly {
 
@@ -18,11 +20,13 @@ class FileCache;
 /// with ENOTCONN.
 class FuseServer {
  public:
-  /// Starts serving `device`, using at most `memory_bytes` (`MemoryBudget::front_end_bytes`) for
-  /// request buffers and the records of mapped pages. Thread-safe.
+  /// Starts serving `device`, which is mounted at `directory`, within the `front_end_bytes` and
+  /// `mapped_page_bytes` of `budget`. Call it outside the executor.
   static Result<std::unique_ptr<FuseServer>> create(ThreadedExecutor& executor,
                                                     FileSystem& file_system, FileCache& file_cache,
-                                                    FileDescriptor device, uint64_t memory_bytes);
+                                                    FileDescriptor device,
+                                                    const std::filesystem::path& directory,
+                                                    const MemoryBudget& budget);
 
   virtual ~FuseServer() = default;
 

@@ -6,8 +6,9 @@ namespace mayfly {
 
 /// Locks conflict only with locks of their own kind.
 enum class LockKind : uint8_t {
-  kPosix,  ///< `fcntl` locks.
-  kFlock,  ///< `flock` locks.
+  kPosix,         ///< `fcntl` locks.
+  kFlock,         ///< `flock` locks.
+  kSharedMemory,  ///< A node's reservation of a file whose mapping is shared memory.
 };
 
 enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };

@@ -36,6 +36,12 @@ uint64_t compute_block_cache_bytes(uint64_t memory_bytes) {
   return std::min(memory_bytes / 256 + excess_bytes / 8, memory_bytes / 64);
 }
 
+/// The checksums of the mapped pages take 0.23% of their size, and up to half of this part. So on
+/// large nodes they cover mappings of more than 80% of `memory_bytes`.
+uint64_t compute_mapped_page_bytes(uint64_t memory_bytes) {
+  return kMiB + (memory_bytes - std::min(memory_bytes, kSmallNodeBytes)) / 256;
+}
+
 /// Returns the total of the pools that hold `Buffer` objects.
 uint64_t sum_buffer_pools(const MemoryBudget& budget) {
   return budget.client_bytes + budget.readahead_bytes + budget.request_bytes +
@@ -43,9 +49,9 @@ uint64_t sum_buffer_pools(const MemoryBudget& budget) {
 }
 
 uint64_t sum_untracked_bytes(const MemoryBudget& budget) {
-  return budget.front_end_bytes + budget.ipc_bytes + budget.block_cache_bytes +
-         budget.staging_bytes + budget.s3_bytes + budget.metadata_cache_bytes +
-         budget.overhead_bytes;
+  return budget.front_end_bytes + budget.mapped_page_bytes + budget.ipc_bytes +
+         budget.block_cache_bytes + budget.staging_bytes + budget.s3_bytes +
+         budget.metadata_cache_bytes + budget.overhead_bytes;
 }
 
 MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
@@ -57,7 +63,8 @@ MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
                       .replication_bytes = pool_bytes,
                       .reply_bytes = pool_bytes,
                       .backfill_bytes = std::max(kMinPoolBytes, pool_bytes / 4),
-                      .front_end_bytes = std::max(2 * kMinPoolBytes, pool_bytes),
+                      .front_end_bytes = std::max(2 * kMinPoolBytes, pool_bytes) / 4 * 3,
+                      .mapped_page_bytes = compute_mapped_page_bytes(memory_bytes),
                       .ipc_bytes = compute_ipc_bytes(memory_bytes),
                       .staging_bytes = pool_bytes,
                       .s3_bytes = std::clamp(memory_bytes / 512, 512 * kKiB, kMaxPoolBytes),

@@ -17,6 +17,7 @@ struct MemoryBudget {
   uint64_t reply_bytes = 0;           ///< Payload of read replies that are not yet sent.
   uint64_t backfill_bytes = 0;        ///< Payload of outgoing backfill.
   uint64_t front_end_bytes = 0;       ///< Request buffers of the FUSE mount.
+  uint64_t mapped_page_bytes = 0;     ///< Checksums and copies of the pages that may be mapped.
   uint64_t ipc_bytes = 0;             ///< Memory shared with clients: their buffers and the mirror.
   uint64_t staging_bytes = 0;         ///< Copy buffers of stage-in and stage-out.
   uint64_t s3_bytes = 0;              ///< Body buffers and listings of the S3 endpoint.

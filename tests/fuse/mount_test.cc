@@ -11,7 +11,7 @@
 #include <gmock/gmock.h>
 
 #include "fuse/mount_watchdog.h"
-#include "fuse/page_invalidator.h"
+#include "fuse/notifier.h"
 #include "runtime/threaded_executor.h"
 
 namespace mayfly {
@@ -52,11 +52,10 @@ void die_during_invalidation(FileDescriptor device) {
   };
   callbacks.read = [](fuse_req_t request, auto...) {
     const auto executor = *ThreadedExecutor::create();
-    PageInvalidator invalidator(*executor);
-    MAYFLY_CHECK(invalidator.start_thread(
-        static_cast<FileDescriptor*>(::fuse_req_userdata(request))->get()));
+    Notifier notifier(*executor, static_cast<FileDescriptor*>(::fuse_req_userdata(request))->get());
+    MAYFLY_CHECK(notifier.start_threads());
     ::alarm(1);
-    std::ignore = executor->run_task(invalidator.invalidate_pages({kFile, 0, 1}, 0));
+    std::ignore = executor->run_task(notifier.invalidate_pages({kFile, 0, 1}, 0));
   };
   fuse_args arguments = {};
   ::fuse_opt_add_arg(&arguments, "test");

@@ -1,176 +1,165 @@
 #include "fuse/page_cache.h"
 
-#include "base/planted_bug.h"
+#include "fuse/fake_kernel.h"
 #include "fuse/simulated_store.h"
 
 namespace mayfly {
 namespace {
 
-/// Plays the kernel's part for one mapped page, with too little memory for a copy of it.
+/// Plays the kernel's part for a file of four pages.
 class PageCacheTest : public SimulatedStoreTest {
  protected:
-  PageCacheTest() {
-    EXPECT_TRUE(remote.run_task(remote_files.write_file(remote_handle, 0, page)));
-    EXPECT_TRUE(remote.run_task(remote_files.flush_file(remote_handle)));
+  PageCacheTest() { write_remotely(0, Page(full_size, std::byte{'.'})); }
+
+  ~PageCacheTest() override {
+    for (const KernelFile& file : open_files) local.run_task(cache.remove_file(file));
+    local.run_task(cache.drop_closed_file(id));
+    local.run_task(sleep_for(1s));  // The polling of read-only files ends.
+  }
+
+  void write_remotely(uint64_t offset, const Page& bytes) {
+    const FileHandle handle =
+        remote.run_task(remote_files.open_file(id, {.is_writable = true}))->handle;
+    EXPECT_TRUE(remote.run_task(remote_files.write_file(handle, offset, bytes)));
+    EXPECT_TRUE(remote.run_task(remote_files.close_file(handle)));
+  }
+
+  void truncate_remotely(uint64_t size) {
+    EXPECT_TRUE(remote.run_task(remote_files.set_attributes(id, {.size = size})));
+  }
+
+  /// Returns the size in the reply.
+  uint64_t truncate_locally(uint64_t size) {
+    Attributes attributes = *local.run_task(local_files.set_attributes(id, {.size = size}));
+    local.run_task(cache.prepare_forced_reply(attributes, /*is_truncate=*/true));
+    return attributes.size;
+  }
+
+  Attributes get_attributes() { return *local.run_task(local_files.get_attributes(id)); }
+  void revalidate_file() { EXPECT_TRUE(local.run_task(cache.revalidate_file(get_attributes()))); }
+
+  void look_up_file() {
+    const Attributes attributes = get_attributes();
+    if (!cache.record_reply(attributes)) kernel.size = attributes.size;
+  }
+
+  KernelFile open_file(bool is_read_write) {
     const OpenedFile opened =
-        *local.run_task(local_files.open_file(file.id, {.is_writable = true}));
-    file.handle = opened.handle;
-    EXPECT_TRUE(local.run_task(cache.add_file(file, opened.attributes)));
-    EXPECT_TRUE(local.run_task(cache.read_pages(file, 0, page.size())));
+        *local.run_task(local_files.open_file(id, {.is_writable = is_read_write}));
+    open_files.push_back({id, opened.handle, is_read_write, is_read_write});
+    EXPECT_TRUE(local.run_task(cache.add_file(open_files.back(), opened.attributes, false)));
+    return open_files.back();
   }
 
-  Task<Status> record_invalidation(FileRange range, uint64_t /*minimum_size*/) {
-    if (range.begin < range.end) invalidated_offsets.push_back(range.begin);
-    co_return {};
-  }
-
-  void store_byte(size_t offset) { expected[offset] = page[offset] = std::byte{'l'}; }
-
-  void write_remote_byte(size_t offset) {
-    expected[offset] = std::byte{'r'};
-    EXPECT_TRUE(
-        remote.run_task(remote_files.write_file(remote_handle, offset, {&expected[offset], 1})));
-  }
-
-  Task<> write_remote_byte_later(size_t offset, Duration delay) {
-    co_await sleep_for(delay);
-    expected[offset] = std::byte{'r'};
-    EXPECT_TRUE(co_await remote_files.write_file(remote_handle, offset, {&expected[offset], 1}));
-  }
-
-  void write_back_during_remote_writes(std::string_view bug = {}) {
-    PageCache copying_cache(local.get_executor(), local_files, kMiB, nullptr);
-    EXPECT_TRUE(local.run_task(copying_cache.add_file(file, {file.id})));
-    EXPECT_TRUE(local.run_task(copying_cache.read_pages(file, 0, page.size())));
-    for (size_t index = 0; index < 500; ++index) {
-      store_byte(2 * index);
-      remote.get_executor().post([this, index] {
-        remote.get_executor().spawn(write_remote_byte_later(2 * index + 1, index * 10us));
-      });
+  void map_pages(size_t page_count) {
+    look_up_file();
+    const KernelFile file = open_file(/*is_read_write=*/true);
+    for (uint64_t offset = 0; offset < page_count * page_size; offset += page_size) {
+      kernel.pages[offset] =
+          copy_page(*local.run_task(cache.read_pages(file, offset, page_size)), offset);
     }
-    planted_bug = bug;
-    EXPECT_TRUE(local.run_task(copying_cache.write_back(file, 0, page)));
-    local.run_task(sleep_for(1s));
-    planted_bug = {};
   }
 
-  Page read_stored_page() {
-    Page stored(page.size());
-    copy_blocks(remote.run_task(remote_files.read_file(remote_handle, 0, page.size()))->blocks, 0,
-                stored);
-    return stored;
-  }
-
-  bool is_damaged() { return remote.run_task(remote_files.get_attributes(file.id))->is_damaged; }
-
-  KernelFile file = {.id = create_file("mapped"), .is_writable = true, .is_read_write = true};
-  FileHandle remote_handle =
-      remote.run_task(remote_files.open_file(file.id, {.is_writable = true}))->handle;
-  Page page = Page(get_page_size(), std::byte{'.'});
-  Page expected = page;
-  std::vector<uint64_t> invalidated_offsets;
-  PageCache cache{local.get_executor(), local_files, kKiB,
-                  std::bind_front(&PageCacheTest::record_invalidation, this)};
+  const uint64_t page_size = get_page_size();
+  const uint64_t full_size = 4 * page_size;
+  const FileId id = create_file("file");
+  std::vector<KernelFile> open_files;
+  FakeKernel kernel;
+  PageCache cache{local.get_executor(), local_files, kernel, kernel, kMiB};
 };
 
-TEST_F(PageCacheTest, WritebackKeepsAdjacentBytesOfAnotherNode) {
-  store_byte(99);
-  write_remote_byte(100);
-  EXPECT_TRUE(local.run_task(cache.write_back(file, 0, page)));
-  EXPECT_EQ(read_stored_page(), expected);
-  EXPECT_FALSE(is_damaged());
-}
-
-TEST_F(PageCacheTest, WritebackKeepsSimultaneousWritesIntoItsGap) {
-  write_back_during_remote_writes();
-  EXPECT_EQ(read_stored_page(), expected);
-}
-
-TEST_F(PageCacheTest, MergeMustWaitForEarlierWrites) {
-  write_back_during_remote_writes("merge_skips_pending_writes");
-  EXPECT_NE(read_stored_page(), expected);
-}
-
-TEST_F(PageCacheTest, LaterWritesMustWaitForTheMerge) {
-  write_back_during_remote_writes("write_overtakes_merge");
-  EXPECT_NE(read_stored_page(), expected);
-}
-
-TEST_F(PageCacheTest, UnknownBaseFailsWithoutWritingAndMarksTheFile) {
-  write_remote_byte(98);
-  write_remote_byte(100);
-  const Page stored = expected;
-  store_byte(99);
-  EXPECT_EQ(local.run_task(cache.write_back(file, 0, page)).get_code(), EIO);
-  EXPECT_EQ(read_stored_page(), stored);
-  EXPECT_TRUE(is_damaged());
-}
-
-TEST_F(PageCacheTest, OnlyAnotherNodesWriteDropsMappablePages) {
-  const auto revalidate_file = [&] {
-    const Attributes attributes = *local.run_task(local_files.get_attributes(file.id));
-    EXPECT_TRUE(local.run_task(cache.revalidate_file(attributes)));
-    EXPECT_TRUE(cache.record_reply(attributes));
-    return !std::exchange(invalidated_offsets, {}).empty();
-  };
-  EXPECT_TRUE(remote.run_task(remote_files.close_file(remote_handle)));
-  local.run_task(sleep_for(1s));
-  EXPECT_TRUE(revalidate_file());
-
-  EXPECT_TRUE(local.run_task(local_files.write_file(file.handle, page.size(), page)));
-  EXPECT_TRUE(remote.run_task(remote_files.set_attributes(file.id, {.mode = 0600})));
-  EXPECT_FALSE(revalidate_file());
-
-  remote_handle = remote.run_task(remote_files.open_file(file.id, {.is_writable = true}))->handle;
-  write_remote_byte(0);
-  EXPECT_TRUE(remote.run_task(remote_files.close_file(remote_handle)));
-  EXPECT_TRUE(revalidate_file());
-}
-
-TEST_F(PageCacheTest, RecordsAreEvictedOnlyAfterAnInvalidation) {
-  EXPECT_THAT(invalidated_offsets, testing::IsEmpty());
-  EXPECT_TRUE(local.run_task(cache.read_pages(file, kGiB, page.size())));
-  EXPECT_THAT(invalidated_offsets, testing::ElementsAre(0));
-  EXPECT_EQ(local.run_task(cache.write_back(file, 0, page)).get_code(), EIO);
+TEST_F(PageCacheTest, OpenOfAnUnchangedFileLeavesTheKernelAlone) {
+  truncate_remotely(100);
+  look_up_file();
+  open_file(false);
+  revalidate_file();
+  EXPECT_FALSE(cache.record_reply(get_attributes()));
+  EXPECT_EQ(kernel.call_count, 0);
 }
 
 TEST_F(PageCacheTest, OpenExtendsTheSizeOfAnOlderLookup) {
-  uint64_t kernel_size = 0;
-  const auto extend_file = [&](FileRange, uint64_t minimum_size) -> Task<Status> {
-    kernel_size = minimum_size;
-    co_return {};
-  };
-  Attributes current = *local.run_task(local_files.get_attributes(file.id));
-  current.has_several_writers = false;  // The node that extended the file has closed it.
-  for (const bool is_lookup_forgotten : {false, true}) {
-    PageCache new_cache(local.get_executor(), local_files, kKiB, extend_file);
-    kernel_size = 1;
-    if (!is_lookup_forgotten) new_cache.record_reply({.id = file.id, .size = kernel_size});
-    EXPECT_TRUE(local.run_task(new_cache.add_file({.id = file.id}, current)));
-    EXPECT_EQ(kernel_size, page.size()) << is_lookup_forgotten;
-    new_cache.remove_file({.id = file.id});
-    local.run_task(sleep_for(1s));  // The polling of read-only files ends.
+  cache.record_reply({.id = id, .size = 1});
+  cache.record_reply(get_attributes());  // The kernel ignores the second of two concurrent replies.
+  open_file(false);
+  EXPECT_EQ(kernel.size, full_size);
+}
+
+TEST_F(PageCacheTest, OpenSetsTheSizeOfAForgottenLookup) {
+  open_file(false);
+  EXPECT_EQ(kernel.size, full_size);
+}
+
+TEST_F(PageCacheTest, OpenLowersTheSizeOfAnOlderLookupDespiteIgnoredReads) {
+  look_up_file();
+  truncate_remotely(100);
+  kernel.ignored_short_read_count = 3;
+  open_file(false);
+  EXPECT_EQ(kernel.size, 100);
+}
+
+TEST_F(PageCacheTest, KernelIgnoresAnOutdatedReplyForAnOpenFile) {
+  const Attributes outdated = get_attributes();
+  truncate_remotely(100);
+  look_up_file();
+  open_file(false);
+  EXPECT_TRUE(cache.record_reply(outdated));
+  EXPECT_TRUE(local.run_task(cache.revalidate_file(outdated)));
+  EXPECT_EQ(kernel.size, 100);
+}
+
+TEST_F(PageCacheTest, PollingFollowsAReadOnlyFile) {
+  look_up_file();
+  open_file(false);
+  for (const uint64_t size : {full_size + 1, page_size}) {
+    truncate_remotely(size);
+    local.run_task(sleep_for(1s));
+    EXPECT_EQ(kernel.size, size);
   }
 }
 
-TEST_F(PageCacheTest, PollingSkipsAFileThatHasHadASizeQuery) {
-  for (const bool has_size_query : {false, true}) {
-    size_t invalidation_count = 0;
-    PageCache new_cache(local.get_executor(), local_files, kKiB,
-                        [&](FileRange, uint64_t) -> Task<Status> {
-                          ++invalidation_count;
-                          co_return {};
-                        });
-    const Attributes current = *local.run_task(local_files.get_attributes(file.id));
-    EXPECT_TRUE(local.run_task(new_cache.add_file({.id = file.id}, current)));
-    if (has_size_query) new_cache.record_size_query(file.id);
-    invalidation_count = 0;
-    EXPECT_TRUE(remote.run_task(remote_files.set_attributes(file.id, {.size = current.size + 1})));
-    local.run_task(sleep_for(1s));
-    EXPECT_EQ(invalidation_count, has_size_query ? 0 : 1);
-    new_cache.remove_file({.id = file.id});
-    local.run_task(sleep_for(1s));
-  }
+TEST_F(PageCacheTest, OnlyAnotherNodesWriteDropsUnusedPages) {
+  local.run_task(sleep_for(1s));  // The remote node's registration as a writer ends.
+  map_pages(1);
+  kernel.is_mapped = false;
+  const Page bytes(page_size);
+  EXPECT_TRUE(local.run_task(local_files.write_file(open_files[0].handle, full_size, bytes)));
+  EXPECT_TRUE(remote.run_task(remote_files.set_attributes(id, {.mode = 0600})));
+  revalidate_file();
+  EXPECT_TRUE(cache.record_reply(get_attributes()));
+  EXPECT_TRUE(kernel.pages.contains(0));
+
+  write_remotely(0, bytes);
+  revalidate_file();
+  EXPECT_FALSE(kernel.pages.contains(0));
+}
+
+TEST_F(PageCacheTest, RefreshDropsOnlyTheInsideOfARewrittenRange) {
+  map_pages(4);
+  write_remotely(0, Page(3 * page_size, std::byte{'r'}));
+  revalidate_file();
+  const Page rewritten(page_size, std::byte{'r'});
+  EXPECT_THAT(kernel.pages, testing::ElementsAre(testing::Pair(0, rewritten),
+                                                 testing::Pair(2 * page_size, rewritten),
+                                                 testing::Key(3 * page_size)));
+}
+
+TEST_F(PageCacheTest, RemoteTruncateKeepsTheMappedPagesBeforeTheEnd) {
+  map_pages(4);
+  truncate_remotely(page_size + 1);
+  revalidate_file();
+  EXPECT_EQ(kernel.size, page_size + 1);
+  EXPECT_THAT(kernel.pages, testing::ElementsAre(testing::Key(0)));
+}
+
+TEST_F(PageCacheTest, ReplyToATruncateHasTheKernelsSizeUnlessItCutsAMappedPage) {
+  map_pages(2);
+  EXPECT_EQ(truncate_locally(2 * full_size), 2 * full_size);
+  EXPECT_EQ(kernel.size, 2 * full_size);
+  EXPECT_EQ(truncate_locally(2 * page_size), 2 * full_size);
+  revalidate_file();
+  EXPECT_EQ(kernel.size, 2 * page_size);
+  EXPECT_EQ(kernel.pages.size(), 2);
+  EXPECT_EQ(truncate_locally(page_size + 1), page_size + 1);
 }
 
 }  // namespace

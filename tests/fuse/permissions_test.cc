@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "fuse/fake_kernel.h"
 #include "fuse/file_operations.h"
 #include "fuse/namespace_operations.h"
 #include "fuse/simulated_store.h"
@@ -19,8 +20,8 @@ class PermissionsTest : public SimulatedStoreTest {
 
   const FileId file = create_file("file");
   PathResolver resolver{local.get_executor(), local_files};
-  PageCache page_cache{local.get_executor(), local_files, kMiB,
-                       [](FileRange, uint64_t) -> Task<Status> { co_return {}; }};
+  FakeKernel kernel;
+  PageCache page_cache{local.get_executor(), local_files, kernel, kernel, kMiB};
   EntryCache entry_cache{local.get_executor(), local.get_stack().get_file_cache()};
   NamespaceOperations names{local.get_executor(), local_files, resolver, entry_cache};
   FileOperations files{local_files, resolver, page_cache};

@@ -15,7 +15,7 @@ TEST(MemoryBudgetTest, PartsAddUpToTheLimit) {
     const MemoryBudget budget = *divide_memory(memory_bytes, 1000);
     uint64_t total_bytes = budget.store_bytes + budget.ipc_bytes + budget.block_cache_bytes +
                            budget.readahead_bytes + budget.metadata_cache_bytes + budget.s3_bytes +
-                           budget.overhead_bytes;
+                           budget.mapped_page_bytes + budget.overhead_bytes;
     for (const uint64_t pool_bytes :
          {budget.client_bytes, budget.request_bytes, budget.replication_bytes, budget.reply_bytes,
           budget.backfill_bytes, budget.front_end_bytes, budget.staging_bytes}) {
@@ -29,6 +29,12 @@ TEST(MemoryBudgetTest, PartsAddUpToTheLimit) {
 
 TEST(MemoryBudgetTest, SmallNodeLeavesMostMemoryToTheStore) {
   EXPECT_GE(divide_memory(512 * kMiB, 32)->store_bytes * 95, 512 * kMiB * 85);
+}
+
+TEST(MemoryBudgetTest, RecordsOfMappedPagesGrowWithTheMemory) {
+  for (const uint64_t memory_bytes : {4 * kGiB, 384 * kGiB, 4096 * kGiB}) {
+    EXPECT_GE(divide_memory(memory_bytes, 1000)->mapped_page_bytes, memory_bytes / 300);
+  }
 }
 
 TEST(MemoryBudgetTest, RejectsTooLittleMemoryAndNamesTheMinimum) {

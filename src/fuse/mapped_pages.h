@@ -1,0 +1,139 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "base/condition.h"
+#include "fuse/kernel_cache.h"
+#include "fuse/served_pages.h"
+
+namespace mayfly {
+
+/// One open file description of the kernel.
+struct KernelFile {
+  FileId id;
+  FileHandle handle;
+  bool is_writable = false;
+  bool is_read_write = false;  ///< Only such a file can have a writable shared mapping.
+  bool is_append = false;      ///< It was opened with O_APPEND.
+  bool is_direct = false;      ///< `read` and `write` bypass the page cache.
+};
+
+/// Merges the kernel's pages of the files that are open for reading and writing with the store, in
+/// both directions.
+///
+/// The kernel writes back whole pages, whose unmodified bytes may be older than what another node
+/// has stored since. So this class records the base of each page that the kernel receives, and
+/// writes back only the difference. And an invalidation drops a page even if a transfer into a
+/// mapping has pinned it, which loses the transfer's bytes. So other nodes' changes are patched
+/// into the pages that are in use.
+///
+/// The kernel locks a page during its READ, and often during its writeback. So these requests never
+/// wait for anything that needs a page lock. Methods run on the executor.
+class MappedPages {
+ public:
+  struct MappedFile;
+
+  /// Keeps the store and the records of a file from being compared until it is destroyed.
+  struct Transfer {
+    std::shared_ptr<MappedFile> file;
+    Credit credit;
+  };
+
+  MappedPages(Executor& executor, FileSystem& file_system, KernelPages& pages,
+              KernelDescriptors& descriptors, uint64_t memory_bytes);
+
+  /// For files with `is_read_write`. The pages from before the first of them have no record.
+  void add_file(const KernelFile& file);
+  Task<> remove_file(KernelFile file);
+
+  /// Returns the files that may have pages in a writable shared mapping.
+  const absl::btree_set<FileId>& get_mappable_files() const { return mappable_files_; }
+  TimePoint get_last_writeback_time() const { return last_writeback_time_; }
+
+  /// Returns whether a writeback has changed `file` since the previous call.
+  bool take_modification(FileId file);
+
+  /// Reads whole pages for the kernel.
+  Task<Result<ReadResult>> read_pages(KernelFile file, uint64_t offset, uint64_t length);
+
+  /// Records `bytes` that a `write` has put into the kernel's pages. Store them before destroying
+  /// the result.
+  Task<Result<Transfer>> record_write(KernelFile file, uint64_t offset,
+                                      std::span<const std::byte> bytes);
+
+  /// Stores the modified bytes of the dirty pages in `bytes`, which it may overwrite. On failure,
+  /// which is EIO if the modified bytes cannot be told, it marks the file as damaged.
+  Task<Status> write_back(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
+
+  /// Stores the modified bytes of the pages that overlap `range`. Waits for no page lock.
+  Task<Status> write_back_range(FileRange range);
+
+  // The following methods may wait for page locks. Call one at a time for each file.
+
+  /// Drops the pages that overlap `range` and are not in use, and returns the others.
+  Task<Result<std::vector<FileRange>>> drop_unused_pages(FileRange range);
+
+  /// Brings the pages that overlap `range` up to date, and returns the end of the last patch.
+  Task<Result<uint64_t>> refresh_pages(FileRange range);
+
+ private:
+  struct ChangedPage;
+  struct RefreshPlan;
+
+  std::shared_ptr<MappedFile> find_file(FileId file) const;
+  Task<Transfer> begin_transfer(FileRange range);
+  Task<> wait_for_capacity(FileRange range);
+  Task<> evict_segment();
+  Task<Status> record_partial_write(KernelFile file, uint64_t offset,
+                                    std::span<const std::byte> bytes);
+  Task<Status> update_payload(MappedFile& mapped, FileId file, uint64_t offset,
+                              std::span<std::byte> bytes);
+  Task<Status> write_changes(MappedFile& mapped, KernelFile file, uint64_t offset,
+                             std::span<const std::byte> bytes);
+  Task<Result<ChangedRanges>> find_changes(KernelFile file, uint64_t offset,
+                                           std::span<const std::byte> bytes);
+  Task<Status> report_failed_writeback(FileId file, uint64_t offset, Status status);
+
+  // In page_refresh.cc.
+  Task<Result<uint64_t>> refresh_batch(MappedFile& mapped, FileRange range);
+  Task<Result<std::vector<ChangedPage>>> find_changed_pages(KernelFile file, FileRange range);
+  Task<Result<RefreshPlan>> plan_refresh(MappedFile& mapped, FileRange range);
+
+  Executor& executor_;
+  FileSystem& file_system_;
+  KernelPages& pages_;
+  KernelDescriptors& descriptors_;
+  absl::flat_hash_map<FileId, std::shared_ptr<MappedFile>> files_;
+  absl::btree_set<FileId> mappable_files_;
+  TimePoint last_writeback_time_;
+  ServedPages served_pages_;
+  std::optional<FileRange> evicted_range_;  ///< Set while an eviction is in progress.
+  Condition eviction_finished_;
+  CreditPool refresh_slots_{2};  ///< Each holds the pages of one batch.
+};
+
+struct MappedPages::MappedFile {
+  /// A page whose patches are being applied. A writeback may have any subset of them.
+  struct PatchedPage {
+    Page old_base;
+    Page new_base;
+    bool was_read_again = false;  ///< The patches may overwrite newer bytes.
+  };
+
+  /// A transfer takes one credit, and a comparison with the store takes all.
+  Task<Credit> lock_exclusively() { return transfers.acquire(transfers.get_capacity()); }
+
+  std::vector<KernelFile> handles;  ///< Empty once the file is closed.
+  CreditPool transfers{UINT32_MAX};
+  std::map<uint64_t, PatchedPage> patched_pages;  ///< By offset.
+  bool is_modified = false;
+};
+
+/// Returns the page at `offset` of `data`, padded with zeros.
+Page copy_page(const ReadResult& data, uint64_t offset);
+
+}  // namespace mayfly

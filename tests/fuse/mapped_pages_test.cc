@@ -1,0 +1,175 @@
+#include "fuse/mapped_pages.h"
+
+#include "base/planted_bug.h"
+#include "fuse/fake_kernel.h"
+#include "fuse/simulated_store.h"
+
+namespace mayfly {
+namespace {
+
+/// Plays the kernel's part for one mapped page, with too little memory for a copy of it.
+class MappedPagesTest : public SimulatedStoreTest {
+ protected:
+  MappedPagesTest() {
+    EXPECT_TRUE(remote.run_task(remote_files.write_file(remote_handle, 0, page)));
+    EXPECT_TRUE(remote.run_task(remote_files.flush_file(remote_handle)));
+    const OpenedFile opened =
+        *local.run_task(local_files.open_file(file.id, {.is_writable = true}));
+    file.handle = opened.handle;
+    cache.add_file(file);
+    EXPECT_TRUE(local.run_task(cache.read_pages(file, 0, get_page_size())));
+  }
+
+  void refresh_page() { EXPECT_TRUE(local.run_task(cache.refresh_pages({file.id, 0, kMiB}))); }
+
+  void store_byte(size_t offset) { expected[offset] = page[offset] = std::byte{'l'}; }
+
+  void write_remote_byte(size_t offset) {
+    expected[offset] = std::byte{'r'};
+    EXPECT_TRUE(
+        remote.run_task(remote_files.write_file(remote_handle, offset, {&expected[offset], 1})));
+  }
+
+  Task<> write_remote_byte_later(size_t offset, Duration delay) {
+    co_await sleep_for(delay);
+    expected[offset] = std::byte{'r'};
+    EXPECT_TRUE(co_await remote_files.write_file(remote_handle, offset, {&expected[offset], 1}));
+  }
+
+  void write_back_during_remote_writes(std::string_view bug = {}) {
+    MappedPages copying_cache(local.get_executor(), local_files, kernel, kernel, kMiB);
+    copying_cache.add_file(file);
+    EXPECT_TRUE(local.run_task(copying_cache.read_pages(file, 0, get_page_size())));
+    for (size_t index = 0; index < 500; ++index) {
+      store_byte(2 * index);
+      remote.get_executor().post([this, index] {
+        remote.get_executor().spawn(write_remote_byte_later(2 * index + 1, index * 10us));
+      });
+    }
+    planted_bug = bug;
+    EXPECT_TRUE(local.run_task(copying_cache.write_back(file, 0, page)));
+    local.run_task(sleep_for(1s));
+    planted_bug = {};
+  }
+
+  Page read_stored_page() {
+    Page stored(get_page_size());
+    copy_blocks(remote.run_task(remote_files.read_file(remote_handle, 0, get_page_size()))->blocks,
+                0, stored);
+    return stored;
+  }
+
+  bool is_damaged() { return remote.run_task(remote_files.get_attributes(file.id))->is_damaged; }
+
+  KernelFile file = {.id = create_file("mapped"), .is_writable = true, .is_read_write = true};
+  FileHandle remote_handle =
+      remote.run_task(remote_files.open_file(file.id, {.is_writable = true}))->handle;
+  FakeKernel kernel;
+  Page& page = kernel.pages[0] = Page(get_page_size(), std::byte{'.'});
+  Page expected = page;
+  MappedPages cache{local.get_executor(), local_files, kernel, kernel, kKiB};
+};
+
+TEST_F(MappedPagesTest, WritebackKeepsAdjacentBytesOfAnotherNode) {
+  store_byte(99);
+  write_remote_byte(100);
+  EXPECT_TRUE(local.run_task(cache.write_back(file, 0, page)));
+  EXPECT_EQ(read_stored_page(), expected);
+  EXPECT_FALSE(is_damaged());
+}
+
+TEST_F(MappedPagesTest, WritebackKeepsSimultaneousWritesIntoItsGap) {
+  write_back_during_remote_writes();
+  EXPECT_EQ(read_stored_page(), expected);
+}
+
+TEST_F(MappedPagesTest, MergeMustWaitForEarlierWrites) {
+  write_back_during_remote_writes("merge_skips_pending_writes");
+  EXPECT_NE(read_stored_page(), expected);
+}
+
+TEST_F(MappedPagesTest, LaterWritesMustWaitForTheMerge) {
+  write_back_during_remote_writes("write_overtakes_merge");
+  EXPECT_NE(read_stored_page(), expected);
+}
+
+TEST_F(MappedPagesTest, UnknownBaseFailsWithoutWritingAndMarksTheFile) {
+  write_remote_byte(98);
+  write_remote_byte(100);
+  const Page stored = expected;
+  store_byte(99);
+  EXPECT_EQ(local.run_task(cache.write_back(file, 0, page)).get_code(), EIO);
+  EXPECT_EQ(read_stored_page(), stored);
+  EXPECT_TRUE(is_damaged());
+}
+
+TEST_F(MappedPagesTest, RecordsAreEvictedOnlyAfterAnInvalidation) {
+  Page payload = page;
+  EXPECT_TRUE(local.run_task(cache.read_pages(file, kGiB, payload.size())));
+  EXPECT_FALSE(kernel.pages.contains(0));
+  EXPECT_EQ(local.run_task(cache.write_back(file, 0, payload)).get_code(), EIO);
+}
+
+TEST_F(MappedPagesTest, RefreshKeepsTheStoresOfAMappedPage) {
+  store_byte(99);
+  write_remote_byte(100);
+  refresh_page();
+  EXPECT_EQ(kernel.pages.at(0), expected);
+  EXPECT_TRUE(local.run_task(cache.write_back(file, 0, page)));
+  EXPECT_EQ(read_stored_page(), expected);
+}
+
+TEST_F(MappedPagesTest, WritebackFromBeforeARefreshKeepsTheRemoteBytes) {
+  store_byte(99);
+  Page payload = page;
+  write_remote_byte(100);
+  refresh_page();
+  EXPECT_TRUE(local.run_task(cache.write_back(file, 0, payload)));
+  EXPECT_EQ(read_stored_page(), expected);
+}
+
+TEST_F(MappedPagesTest, WritebackDuringARefreshKeepsTheRemoteBytes) {
+  store_byte(99);
+  write_remote_byte(100);
+  const auto write_back_page = [&]() -> Task<> {
+    Page payload = page;
+    EXPECT_TRUE(co_await cache.write_back(file, 0, payload));
+  };
+  kernel.before_patches = write_back_page;
+  refresh_page();
+  EXPECT_EQ(read_stored_page(), expected);
+  EXPECT_EQ(page, expected);
+}
+
+TEST_F(MappedPagesTest, StoreThatUndoesARefreshIsWrittenBack) {
+  const Page original = page;
+  write_remote_byte(100);
+  refresh_page();
+  page = original;
+  EXPECT_TRUE(local.run_task(cache.write_back(file, 0, page)));
+  EXPECT_EQ(read_stored_page(), original);
+}
+
+TEST_F(MappedPagesTest, WritebackOutlastsAnUnmappedPage) {
+  store_byte(99);
+  Page payload = page;
+  write_remote_byte(100);
+  kernel.is_mapped = false;
+  refresh_page();
+  EXPECT_FALSE(kernel.pages.contains(0));
+  EXPECT_TRUE(local.run_task(cache.write_back(file, 0, payload)));
+  EXPECT_EQ(read_stored_page(), expected);
+}
+
+TEST_F(MappedPagesTest, WriteReplacesAnEarlierStoreWhoseWritebackIsPending) {
+  store_byte(99);
+  Page payload = page;
+  EXPECT_TRUE(local.run_task(cache.write_back_range({file.id, 99, 100})));
+  write_remote_byte(99);
+  refresh_page();
+  EXPECT_TRUE(local.run_task(cache.write_back(file, 0, payload)));
+  EXPECT_EQ(read_stored_page(), expected);
+}
+
+}  // namespace
+}  // namespace mayfly
