@@ -149,8 +149,12 @@ Task<Result<VerifiedCopy>> ArchiveWriter::write_contents(const Attributes& sourc
         co_await file.run_function([&](ArchiveFile& file) { return file.set_size(source.size); }));
   }
   ChunkWork work{file.get_path(), source.id, source.size, {}, source.version};
-  CO_ASSIGN_OR_RETURN(FileChecksum checksum,
-                      co_await context_.distribute_chunks(attempt_, work, abandon_temporary_file));
+  const auto find_data = [&](ByteRange range) -> Task<Result<DataMap>> {
+    co_return DataMap{{range}, range.end};
+  };
+  CO_ASSIGN_OR_RETURN(
+      FileChecksum checksum,
+      co_await context_.distribute_chunks(attempt_, work, find_data, abandon_temporary_file));
   // The first chunk comes last, so that one fsync covers it and the final attributes.
   work.chunks = {context_.get_first_chunk(source.size)};
   CO_ASSIGN_OR_RETURN(

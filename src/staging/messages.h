@@ -63,7 +63,8 @@ struct ChunkWork {
   FileId store_file;
   uint64_t file_size = 0;
   std::vector<ByteRange> chunks;
-  uint64_t store_version = 0;  ///< The version of `store_file` that a stage-out copies.
+  uint64_t store_version = 0;    ///< The version of `store_file` that a stage-out copies.
+  int64_t archive_ctime_ns = 0;  ///< That of the version of `archive_path` that a stage-in copies.
 
   bool is_valid() const {
     return std::ranges::all_of(chunks, [this](ByteRange chunk) {

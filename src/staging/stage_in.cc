@@ -6,9 +6,31 @@ namespace {
 constexpr uint32_t kDefaultDirectoryMode = 0755;
 constexpr uint64_t kMaxSmallFileSize = 256 * kKiB;
 
+Error make_change_error() { return {kConflict, "the file changed during the copy"}; }
+
 Task<Result<ArchiveAttributes>> get_archive_attributes(const Attempt& attempt,
                                                        const std::string& path) {
   return attempt.call_archive([path](Archive& archive) { return archive.get_attributes(path); });
+}
+
+/// Searches the start of `range` for data.
+Result<DataMap> map_data(ArchiveFile& file, ByteRange range, uint64_t chunk_size) {
+  constexpr size_t kMaxRangeCount = 256;
+  DataMap map{.end = range.begin};
+  while (map.end < range.end && map.ranges.size() < kMaxRangeCount) {
+    ASSIGN_OR_RETURN(const ByteRange data, file.find_data({map.end, range.end}));
+    // The node that copies a chunk finds the holes within it.
+    map.end = std::min(divide_rounding_up(data.end, chunk_size) * chunk_size, range.end);
+    if (data.get_length() > 0) map.ranges.push_back({data.begin, map.end});
+  }
+  return map;
+}
+
+/// This node may have resolved the path to another file than the one that the sender has opened.
+Status check_same_version(const ChunkWork& work, ArchiveFile& file) {
+  ASSIGN_OR_RETURN(const ArchiveAttributes attributes, file.get_attributes());
+  if (attributes.size == work.file_size && attributes.ctime_ns == work.archive_ctime_ns) return {};
+  return make_change_error();
 }
 
 class StageInDirectory final : public DirectoryCopier {
@@ -110,8 +132,11 @@ class StageInCopier final : public Copier {
 
   Task<Result<FileChecksum>> copy_chunks(const ChunkWork& work) override {
     co_return co_await use_archive_file(
-        attempt_, work.archive_path, OpenMode::kRead, [&](LazyArchiveFile& source) {
-          return use_store_file(
+        attempt_, work.archive_path, OpenMode::kRead,
+        [&](LazyArchiveFile& source) -> Task<Result<FileChecksum>> {
+          CO_RETURN_IF_ERROR(
+              co_await source.run_function(std::bind_front(check_same_version, std::cref(work))));
+          co_return co_await use_store_file(
               file_system_, file_system_.open_file(work.store_file, {.is_writable = true}),
               [&](const OpenedFile& file) { return copy_ranges(work, source, file.handle); });
         });
@@ -171,7 +196,9 @@ class StageInCopier final : public Copier {
       return file_system_.create_file(location.directory, location.name, attributes.preserved.mode,
                                       {.is_writable = true, .truncates = true});
     };
-    ChunkWork work{.archive_path = location.archive_path, .file_size = attributes.size};
+    ChunkWork work{.archive_path = location.archive_path,
+                   .file_size = attributes.size,
+                   .archive_ctime_ns = attributes.ctime_ns};
     const Result<FileChecksum> checksum = co_await use_store_file(
         file_system_, replace_entry(location, create_file), [&](const OpenedFile& file) {
           work.store_file = file.attributes.id;
@@ -220,8 +247,13 @@ class StageInCopier final : public Copier {
 
   Task<Result<FileChecksum>> copy_contents(ChunkWork work, LazyArchiveFile& source,
                                            FileHandle handle) {
+    const auto find_data = [&](ByteRange range) -> Task<Result<DataMap>> {
+      co_return co_await source.run_function([&](ArchiveFile& file) {
+        return map_data(file, range, context_.environment.layout.chunk_size);
+      });
+    };
     CO_ASSIGN_OR_RETURN(FileChecksum checksum,
-                        co_await context_.distribute_chunks(attempt_, work, nullptr));
+                        co_await context_.distribute_chunks(attempt_, work, find_data, nullptr));
     work.chunks = {context_.get_first_chunk(work.file_size)};
     CO_ASSIGN_OR_RETURN(const FileChecksum first_chunk, co_await copy_ranges(work, source, handle));
     checksum.add_ranges(first_chunk);
@@ -264,7 +296,7 @@ class StageInCopier final : public Copier {
           return was_shared ? context_.environment.archive.get_attributes(work.archive_path)
                             : file.get_attributes();
         }));
-    if (current != attributes) co_return Error{kConflict, "the file changed during the copy"};
+    if (current != attributes) co_return make_change_error();
     const AttributeChange change{.mode = attributes.preserved.mode,
                                  .mtime_ns = attributes.preserved.mtime_ns};
     CO_ASSIGN_OR_RETURN(

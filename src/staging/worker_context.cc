@@ -17,6 +17,45 @@ size_t scale_limit(const StagingEnvironment& environment, size_t count_per_node,
   return std::max(minimum, std::min(count, environment.memory_bytes / bytes_per_item));
 }
 
+/// Lists the chunks of a file that have data, apart from the first.
+class DataChunkCursor {
+ public:
+  DataChunkCursor(uint64_t chunk_size, uint64_t file_size, WorkerContext::DataFinder find_data)
+      : chunk_size_(chunk_size), file_size_(file_size), find_data_(std::move(find_data)) {}
+
+  /// Returns the offset below which all data is in the chunks returned so far.
+  uint64_t get_offset() const { return std::min(offset_, file_size_); }
+
+  /// Returns up to `max_count` chunks, and fewer only at the end of the file.
+  Task<Result<std::vector<ByteRange>>> read_chunks(size_t max_count) {
+    std::vector<ByteRange> chunks;
+    while (offset_ < file_size_ && chunks.size() < max_count) {
+      if (offset_ >= map_.end) {
+        CO_ASSIGN_OR_RETURN(map_, co_await find_data_({offset_, file_size_}));
+        range_index_ = 0;
+      }
+      if (range_index_ == map_.ranges.size()) {
+        offset_ = map_.end;
+      } else if (const ByteRange range = map_.ranges[range_index_]; range.end <= offset_) {
+        ++range_index_;
+      } else {
+        const uint64_t begin = std::max(offset_, range.begin) / chunk_size_ * chunk_size_;
+        offset_ = begin + chunk_size_;
+        chunks.push_back({begin, get_offset()});
+      }
+    }
+    co_return chunks;
+  }
+
+ private:
+  const uint64_t chunk_size_;
+  const uint64_t file_size_;
+  const WorkerContext::DataFinder find_data_;
+  uint64_t offset_ = chunk_size_;
+  DataMap map_;
+  size_t range_index_ = 0;
+};
+
 Task<Status> add_chunk_checksum(Task<Result<WorkResult>> call, FileChecksum& checksum,
                                 Credit /*window_slot*/) {
   CO_ASSIGN_OR_RETURN(const WorkResult result, co_await call);
@@ -57,6 +96,7 @@ Task<BudgetedBuffer> WorkerContext::acquire_buffer(const Attempt& attempt, uint6
 }
 
 Task<Result<FileChecksum>> WorkerContext::distribute_chunks(Attempt& attempt, ChunkWork work,
+                                                            DataFinder find_data,
                                                             Scheduler::LossHandler on_loss) {
   const Layout& layout = environment.layout;
   const auto get_shard = [&](ByteRange chunk) {
@@ -64,12 +104,18 @@ Task<Result<FileChecksum>> WorkerContext::distribute_chunks(Attempt& attempt, Ch
   };
   FileChecksum checksum{work.file_size};
   TaskGroup calls(environment.executor);
-  for (uint64_t offset = layout.chunk_size; offset < work.file_size && !calls.has_failed();) {
-    std::vector<ByteRange> chunks;
-    for (; offset < work.file_size && chunks.size() < page_size; offset += layout.chunk_size) {
-      chunks.push_back({offset, std::min(offset + layout.chunk_size, work.file_size)});
+  DataChunkCursor cursor(layout.chunk_size, work.file_size, std::move(find_data));
+  while (cursor.get_offset() < work.file_size && !calls.has_failed()) {
+    const uint64_t start_offset = cursor.get_offset();
+    Result<std::vector<ByteRange>> chunks = co_await cursor.read_chunks(page_size);
+    if (!chunks) {
+      std::ignore = co_await calls.join();
+      co_return chunks.get_error();
     }
-    for (auto& group : group_by_primary(environment.membership.get_view(), std::move(chunks),
+    uint64_t hole_bytes = cursor.get_offset() - start_offset;
+    for (const ByteRange chunk : *chunks) hole_bytes -= chunk.get_length();
+    if (hole_bytes > 0) publisher.add_progress(attempt, {.copied_bytes = hole_bytes});
+    for (auto& group : group_by_primary(environment.membership.get_view(), *std::move(chunks),
                                         kChunksPerWork, get_shard)) {
       Credit window_slot = co_await get_pools(attempt).sent_chunk_work.acquire(1);
       if (calls.has_failed()) break;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/data_map.h"
 #include "staging/precopy_table.h"
 #include "staging/range_reader.h"
 #include "staging/scheduler.h"
@@ -41,9 +42,13 @@ struct WorkerContext {
     return {0, std::min(file_size, environment.layout.chunk_size)};
   }
 
-  /// Runs `work` for every chunk of its file but the first, each on its primary. Returns their
-  /// checksum, or the first error once no attempt is running.
+  /// Searches a non-empty range of a file from its start, and covers at least one byte.
+  using DataFinder = std::function<Task<Result<DataMap>>(ByteRange)>;
+
+  /// Runs `work` for every chunk of its file but the first in which `find_data` finds data, each on
+  /// its primary. Returns their checksum, or the first error once no attempt is running.
   Task<Result<FileChecksum>> distribute_chunks(Attempt& attempt, ChunkWork work,
+                                               DataFinder find_data,
                                                Scheduler::LossHandler on_loss);
 
   const StagingEnvironment& environment;
