@@ -1,6 +1,7 @@
 #include "fs/client.h"
 
 #include "base/planted_bug.h"
+#include "fs/following.h"
 
 namespace mayfly {
 namespace {
@@ -20,6 +21,14 @@ bool has_current_inode(const Client& client, const FileState& file) {
          (file.times_expiry == TimePoint::max() ||
           client.node.executor.get_time() < file.times_expiry ||
           is_bug_planted("directory_times_never_expire"));
+}
+
+Task<Result<Attributes>> get_attributes_from(Client& client, FileState& file,
+                                             SizeSource size_source, RequestScope scope) {
+  if (!has_current_inode(client, file)) {
+    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, size_source, scope));
+  }
+  co_return file.get_attributes();
 }
 
 }  // namespace
@@ -56,18 +65,18 @@ Task<Status> fetch_inode(Client& client, FileState& file, SizeSource size_source
 
 Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,
                                                 RequestScope scope) {
-  if (!has_current_inode(client, file)) {
-    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kInode, scope));
-  }
-  co_return file.get_attributes();
+  const SizeSource size_source = is_following(file) ? SizeSource::kProgress : SizeSource::kInode;
+  return get_attributes_from(client, file, size_source, scope);
+}
+
+Task<Result<Attributes>> get_published_attributes(Client& client, FileState& file,
+                                                  RequestScope scope) {
+  return get_attributes_from(client, file, SizeSource::kInode, scope);
 }
 
 Task<Result<Attributes>> get_measured_attributes(Client& client, FileState& file,
                                                  RequestScope scope) {
-  if (!client.cache.has_hold(file, Hold::kDelegated)) {
-    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kChunks, scope));
-  }
-  co_return file.get_attributes();
+  return get_attributes_from(client, file, SizeSource::kProgress, scope);
 }
 
 bool has_shared_registration(const Client& client, const FileState& file) {
@@ -80,7 +89,7 @@ Task<Result<Attributes>> get_opening_attributes(Client& client, FileState& file,
   if (client.cache.has_hold(file, Hold::kDelegated) || has_shared_registration(client, file)) {
     co_return file.get_attributes();
   }
-  co_return co_await get_current_attributes(client, file, scope);
+  co_return co_await get_published_attributes(client, file, scope);
 }
 
 Task<Status> hold_file(Client& client, FileState& file, RequestScope scope,

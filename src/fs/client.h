@@ -5,8 +5,8 @@
 #include "fs/import_prefetcher.h"
 #include "fs/listing_cache.h"
 #include "fs/locality_options.h"
-#include "fs/request_coalescer.h"
 #include "fs/transfer_memory.h"
+#include "replication/request_coalescer.h"
 #include "replication/shard_client.h"
 #include "replication/space_ledger.h"
 
@@ -32,6 +32,7 @@ struct Client {
   const Importer* importer = nullptr;  ///< Is set, with its source, before any import begins.
   ArrivedChunks arrived_chunks;
   ImportPrefetcher prefetcher;
+  std::vector<FileId> unreported_damage;  ///< See `mark_damaged`.
   uint64_t handle_count = 0;
   uint64_t modification_count = 0;  ///< See `SyncTracker`.
   uint32_t local_range_count = 0;
@@ -70,13 +71,17 @@ Task<> discard_status(Task<Status> task);
 Task<Status> fetch_inode(Client& client, FileState& file, SizeSource size_source,
                          RequestScope scope);
 
-/// Returns current attributes: without a message if `file` is delegated.
+/// Returns current attributes: without a message if `file` is delegated. See `is_following`.
 Task<Result<Attributes>> get_current_attributes(Client& client, FileState& file,
                                                 RequestScope scope);
 
 /// As `get_current_attributes`, but see `FileSystem::measure_attributes`.
 Task<Result<Attributes>> get_measured_attributes(Client& client, FileState& file,
                                                  RequestScope scope);
+
+/// As `get_current_attributes`, but the size may lack other nodes' unflushed writes.
+Task<Result<Attributes>> get_published_attributes(Client& client, FileState& file,
+                                                  RequestScope scope);
 
 /// Returns whether this node writes `file` under `Hold::kShared`.
 bool has_shared_registration(const Client& client, const FileState& file);

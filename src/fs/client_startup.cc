@@ -1,6 +1,7 @@
 #include "fs/client_startup.h"
 
 #include "base/planted_bug.h"
+#include "fs/following.h"
 #include "fs/locks.h"
 
 namespace mayfly {
@@ -35,6 +36,10 @@ Task<> restore_holds_after_sole_survival(Client& client) {
 void start_client(Client& client) {
   client.node.endpoint.handle_calls<AwaitUnlock>(
       [&client](CallContext&, AwaitUnlock request) { return serve_await_unlock(client, request); });
+  client.node.endpoint.handle_calls<ReportProgress>(
+      [&client](CallContext&, ReportProgress request) {
+        return serve_report_progress(client, request);
+      });
   client.node.membership.add_observer([&client](const ViewChange&, std::span<const ShardId>) {
     const LeaseId lease = client.node.membership.get_lease_id();
     if (lease.value == client.node.get_epoch().value) restore_holds(client);

@@ -1,5 +1,6 @@
 #include "fs/cluster_file_system.h"
 
+#include "fs/damage.h"
 #include "fs/directory_changes.h"
 #include "fs/import_waits.h"
 #include "fs/listing.h"
@@ -77,7 +78,8 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> collect_attributes(FileId id) override {
     CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
-    Result<Attributes> attributes = co_await get_attributes(id);
+    Result<Attributes> attributes =
+        co_await run_operation(get_published_attributes, std::ref(*file));
     if (!attributes || (!attributes->has_writer && attributes->type != FileType::kDirectory)) {
       co_return attributes;
     }
@@ -90,6 +92,13 @@ class ClusterFileSystem final : public FileSystem {
     // A later publication would move the ctime again. Setting the mtime voids it.
     if (file->has_unpublished_entry_changes() && !change.mtime_ns) {
       CO_RETURN_IF_ERROR(co_await run_operation(publish_entry_changes, std::ref(*file)));
+    }
+    if (std::exchange(change.marks_damaged, false)) {
+      CO_RETURN_IF_ERROR(
+          co_await translate_errors(mark_damaged(client_, id, make_limits().deadline)));
+      if (!change.mode && !change.size && !change.mtime_ns && !change.annotation) {
+        co_return file->get_attributes();
+      }
     }
     co_return co_await run_operation(change_attributes, std::ref(*file), change);
   }
@@ -247,6 +256,20 @@ class ClusterFileSystem final : public FileSystem {
     Result<uint64_t> result = co_await call_handle<uint64_t>(handle, &OpenFile::append, bytes);
     if (result) count_written_bytes(bytes.size());
     co_return result;
+  }
+
+  Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
+    const auto found = handles_.find(handle);
+    if (found == handles_.end()) co_return Error{EBADF};
+    const Attributes file = found->second->get_state().inode.attributes;
+    // The import of a chunk would fill the hole again.
+    if (allocation.erases_data && file.is_importing && allocation.offset < file.size) {
+      const uint64_t length = std::min(allocation.length, file.size - allocation.offset);
+      CO_RETURN_IF_ERROR(
+          co_await wait_before_write(client_, file.id, allocation.offset, length, io_timeout_));
+    }
+    CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await get_usage());
+    co_return co_await call_handle<Empty>(handle, &OpenFile::allocate, allocation, usage);
   }
 
   Task<Status> flush_file(FileHandle handle) override {

@@ -144,7 +144,7 @@ bool FileCache::export_file(FileId id) {
   FileState& file = *found->second;
   if (file.name) observer_->publish_name(file.name->directory, file.name->name, id);
   if (!has_hold(file, Hold::kDelegated) || file.inode.attributes.has_writer ||
-      file.may_have_exclusive_flock()) {
+      file.may_have_exclusive_flock() || file.is_damaged()) {
     return false;
   }
   file.is_exported = true;
@@ -241,6 +241,7 @@ void FileCache::drop_name(FileState& file) {
 void FileCache::end_hold(FileState& file) {
   file.hold = Hold::kNone;
   ++file.hold_serial;
+  file.filled_size = 0;
   file.entry_shards = {};
   if (file.activity) file.activity->suspend_writing();
 }
@@ -298,8 +299,10 @@ Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
     const FileRef file = get_file(id);
     if (FileActivity* activity = file->activity.get()) {
       while (recall.drains && activity->mutation_count > 0) co_await activity->changed.wait();
-      reply.may_be_writing = reply.may_be_writing || activity->writable_handle_count > 0;
+      reply.may_be_writing = reply.may_be_writing || activity->writable_handle_count > 0 ||
+                             activity->damage_report_count > 0;
       reply.sync = activity->syncs.make_report();
+      reply.sync.has_unsynced_writes |= activity->damage_report_count > 0;
     }
     if (file->reference_count > 1 && file->get_shard() == recall.shard) {
       reply.files_in_use.push_back(id);

@@ -17,6 +17,7 @@ void FileState::update_inode(InodeState state) {
 
 Attributes FileState::get_attributes() const {
   Attributes attributes = inode.attributes;
+  attributes.is_damaged = is_damaged();
   if (activity && activity->unpublished && activity->unpublished->generation == inode.generation) {
     attributes.size = std::max(attributes.size, activity->unpublished->end);
     // A query collects a deferred flush, and the mtime may have been set since.

@@ -26,7 +26,8 @@ struct FileActivity {
 
   uint32_t writable_handle_count = 0;
   uint32_t mutation_count = 0;  ///< Writes to the file, or creates in the directory, in flight.
-  bool is_writer = false;       ///< The node is registered and has not been drained since.
+  uint32_t damage_report_count = 0;  ///< See `mark_damaged`.
+  bool is_writer = false;            ///< The node is registered and has not been drained since.
   bool is_changing_registration = false;
   bool may_defer_flushes = false;  ///< See `PublishWrites::Reply`.
   bool was_created_here = false;   ///< This node has received the reply to the file's create.
@@ -61,8 +62,10 @@ struct FileState : ListHook {
   std::optional<BackupReadGrant> backup_reads;  ///< Of the latest delegation.
   bool is_exported = false;                     ///< The `CacheObserver` may have the attributes.
   uint32_t reference_count = 0;
-  uint64_t hold_serial = 0;       ///< Increases whenever the hold ends.
-  TimePoint times_expiry;         ///< When the delegation stops covering the mtime and the ctime.
+  uint32_t read_only_handle_count = 0;
+  uint64_t filled_size = 0;  ///< Under this hold, a range before it that has no data is a hole.
+  uint64_t hold_serial = 0;  ///< Increases whenever the hold ends.
+  TimePoint times_expiry;    ///< When the delegation stops covering the mtime and the ctime.
   std::optional<EntryName> name;  ///< Set while the entry is delegated.
   EntryShards entry_shards;       ///< Those in which this node may create, under its hold.
   std::unique_ptr<FileActivity> activity;
@@ -81,6 +84,10 @@ struct FileState : ListHook {
   bool has_unpublished_entry_changes() const {
     return activity && activity->directory.unpublished &&
            activity->directory.unpublished->generation == inode.generation;
+  }
+
+  bool is_damaged() const {
+    return inode.attributes.is_damaged || (activity && activity->damage_report_count > 0);
   }
 
   /// Adopts `state` unless a newer one is known.

@@ -41,6 +41,15 @@ struct WholeFile {
   std::span<const std::byte> contents;  ///< At most `kMaxIoSize` bytes and one chunk.
 };
 
+/// The arguments of `fallocate`.
+struct Allocation {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  bool keeps_size = false;
+  bool erases_data = false;  ///< The range reads as zeros afterwards.
+  bool is_hole = false;      ///< The caller does not intend to write the range.
+};
+
 struct ReadResult {
   uint64_t length = 0;  ///< Less than requested only at the end of the file.
   BlockList blocks;     ///< Verified. The rest of the `length` bytes are holes.
@@ -62,23 +71,26 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
+  /// The size covers the writes that have returned on any node. While this node has only writable
+  /// handles of the file, it may lack those that other nodes have not flushed.
   virtual Task<Result<Attributes>> look_up(FileId directory, std::string name) = 0;
   virtual Task<Result<Attributes>> get_attributes(FileId file) = 0;
 
   /// As `look_up`, for a caller that reads the file next: a small file's data comes with the reply.
   virtual Task<Result<Attributes>> look_up_for_reading(FileId directory, std::string name) = 0;
 
-  /// As `look_up` and `get_attributes`, but while this node has the file open for writing, the
-  /// size, times and version may lack other nodes' writes. Further opens then send no message.
-  /// The times of a directory may be of any age, so a path walk sends no message for them.
+  /// As `look_up` and `get_attributes`, but without other nodes' unflushed writes. While this node
+  /// has the file open for writing, the size, times and version may lack all their writes: further
+  /// opens then send no message. The times of a directory may be of any age, so a path walk sends
+  /// no message for them.
   virtual Task<Result<Attributes>> look_up_for_opening(FileId directory, std::string name) = 0;
   virtual Task<Result<Attributes>> get_attributes_for_opening(FileId file) = 0;
 
   /// As `get_attributes`, with the annotation of the same state of the inode.
   virtual Task<Result<AnnotatedAttributes>> get_annotated_attributes(FileId file) = 0;
 
-  /// As `get_attributes`, but if this node has the file open for writing, the size covers the
-  /// unflushed writes of all nodes. That costs a query to the chunks only if others write too.
+  /// As `get_attributes`, but the size always covers the unflushed writes of all nodes. That costs
+  /// a call to each writer if other nodes write.
   virtual Task<Result<Attributes>> measure_attributes(FileId file) = 0;
 
   /// As `get_attributes`, but first collects the size from every node that has the file open for
@@ -150,7 +162,8 @@ class FileSystem {
   virtual Task<Status> link_file(FileHandle handle, FileId directory, std::string name,
                                  std::string annotation, EntryCondition condition) = 0;
 
-  /// Through a writable `handle`, it also returns the unflushed writes of other nodes.
+  /// Returns the writes that have returned on any node, and never zeros in place of a write or an
+  /// append in flight that extends the file. Fails with EIO, as opening does, for a damaged file.
   virtual Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset,
                                              uint64_t length) = 0;
 
@@ -166,6 +179,10 @@ class FileSystem {
   /// Writes `bytes` at the end of the file, apart from all other appends. Returns their offset.
   virtual Task<Result<uint64_t>> append_file(FileHandle handle,
                                              std::span<const std::byte> bytes) = 0;
+
+  /// Implements `fallocate`. It reserves no space, but fails with ENOSPC if `get_usage` shows too
+  /// little for the part of the range beyond the size. It never shrinks the file.
+  virtual Task<Status> allocate_range(FileHandle handle, Allocation allocation) = 0;
 
   /// Publishes the size and mtime that result from this node's completed writes.
   virtual Task<Status> flush_file(FileHandle handle) = 0;

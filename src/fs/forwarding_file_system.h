@@ -116,6 +116,9 @@ class ForwardingFileSystem : public FileSystem {
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
     return target_.append_file(handle, bytes);
   }
+  Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
+    return target_.allocate_range(handle, allocation);
+  }
   Task<Status> flush_file(FileHandle handle) override { return target_.flush_file(handle); }
   Task<Status> close_file(FileHandle handle) override { return target_.close_file(handle); }
   Task<Status> set_lock(FileHandle handle, FileLock lock, std::stop_token wait) override {

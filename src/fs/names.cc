@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "fs/block_cache.h"
 #include "fs/directory_changes.h"
+#include "fs/following.h"
 #include "metadata/links.h"
 #include "metadata/whole_files.h"
 
@@ -88,7 +89,9 @@ Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUp
     if (!found.file) found.file = client.cache.find_name(name);
   }
   FileRef file = std::move(found.file);
-  if (found.has_current_inode) co_return file;
+  const bool may_lack_writes = purpose != LookUpPurpose::kOpening &&
+                               file->inode.attributes.has_writer && is_following(*file);
+  if (found.has_current_inode && !may_lack_writes) co_return file;
   const auto get_attributes =
       purpose == LookUpPurpose::kOpening ? get_opening_attributes : get_current_attributes;
   const Result<Attributes> attributes = co_await get_attributes(client, *file, scope);

@@ -1,5 +1,7 @@
 #include "fs/open_file.h"
 
+#include "fs/allocation.h"
+#include "fs/damage.h"
 #include "fs/locks.h"
 #include "fs/names.h"
 #include "fs/reads.h"
@@ -37,7 +39,7 @@ Task<Status> release_handle(Client& client, FileRef file, FileHandle handle, boo
 
 OpenFile::OpenFile(Client& client, FileHandle handle, FileRef file, bool is_writable)
     : client_(client), handle_(handle), file_(std::move(file)), is_writable_(is_writable) {
-  if (is_writable) ++file_->get_activity().writable_handle_count;
+  ++(is_writable ? file_->get_activity().writable_handle_count : file_->read_only_handle_count);
 }
 
 template <typename Attempt>
@@ -63,6 +65,7 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
     CO_RETURN_IF_ERROR(co_await (is_writable_ ? register_writer(client_, *file_, {}, scope)
                                               : hold_file(client_, *file_, scope)));
     CO_RETURN_IF_ERROR(check_regular_file(file_->inode.attributes.type));
+    CO_RETURN_IF_ERROR(check_damage(*file_));
     is_opening_ = false;
     const auto get_attributes =
         options.ignores_size ? get_opening_attributes : get_current_attributes;
@@ -73,11 +76,9 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
 
 Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryLimits limits) {
   if (length > kMaxIoSize || offset > kMaxFileSize) co_return Error{EINVAL};
-  const SizeSource size_source = is_writable_ ? SizeSource::kChunks : SizeSource::kInode;
   const auto attempt = [&](RequestScope scope) -> Task<Result<ReadResult>> {
     Credit credit = co_await client_.memory.acquire_for_read(length);
-    Result<ReadResult> result =
-        co_await read_data(client_, *file_, offset, length, size_source, scope);
+    Result<ReadResult> result = co_await read_data(client_, *file_, offset, length, scope);
     CO_RETURN_IF_ERROR(check_locks(client_, *file_, handle_));
     if (result) result->credit = std::move(credit);
     co_return result;
@@ -106,9 +107,24 @@ Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryL
   co_return co_await track_write(client_, *file_, retry_with_locks(limits, attempt));
 }
 
+Task<Status> OpenFile::allocate(Allocation allocation, FileSystemUsage usage, RetryLimits limits) {
+  CO_RETURN_IF_ERROR(check_allocation(allocation));
+  if (!is_writable_) co_return Error{EBADF};
+  CO_RETURN_IF_ERROR(co_await retry_with_locks(limits, [&](RequestScope scope) {
+    return check_space(client_, *file_, allocation, usage, scope);
+  }));
+  const auto attempt = [&](RequestScope scope) {
+    return apply_allocation(client_, *file_, allocation, scope);
+  };
+  co_return co_await track_write(client_, *file_, retry_with_locks(limits, attempt));
+}
+
 Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
   // If the request does not end the registration, the primary's polls of the unnamed file do.
-  if (std::exchange(is_writable_, false)) --file_->get_activity().writable_handle_count;
+  if (std::exchange(is_writable_, false)) {
+    --file_->get_activity().writable_handle_count;
+    ++file_->read_only_handle_count;
+  }
   request.file = file_->get_id();
   co_return co_await retry_operation(client_.node, limits, [&](RequestScope scope) {
     return run_detached(link_inode(client_, request, {.lease = scope.lease, .is_refusable = true}),
@@ -162,6 +178,7 @@ Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock, RetryLi
 }
 
 Task<Status> OpenFile::close(RetryLimits limits) {
+  if (!is_writable_) --file_->read_only_handle_count;
   const bool has_locks = !get_lock_owners(*file_, handle_).empty();
   if (!is_writable_ && !has_locks) co_return {};
   FileActivity& activity = file_->get_activity();

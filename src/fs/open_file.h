@@ -19,6 +19,7 @@ class OpenFile {
   Task<Status> write(uint64_t offset, std::span<const std::byte> bytes, const ByteMask* mask,
                      RetryLimits limits);
   Task<Result<uint64_t>> append(std::span<const std::byte> bytes, RetryLimits limits);
+  Task<Status> allocate(Allocation allocation, FileSystemUsage usage, RetryLimits limits);
   Task<Status> link(LinkFile request, RetryLimits limits);
   Task<Status> flush(RetryLimits limits);
   Task<Status> set_lock(FileLock lock, std::stop_token wait, RetryLimits limits);

@@ -5,37 +5,52 @@
 #include "base/planted_bug.h"
 #include "fs/block_cache.h"
 #include "fs/chunk_reads.h"
+#include "fs/damage.h"
+#include "fs/following.h"
 
 namespace mayfly {
+namespace {
+
+Task<Result<BlockList>> read_uncached(Client& client, FileState& file, FileRange range,
+                                      RequestScope scope) {
+  const bool was_held = file.hold != Hold::kNone;
+  const uint64_t hold_serial = file.hold_serial;
+  bool may_be_unfilled = may_have_unfilled_range(client, file, range.end);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(BlockList blocks,
+                        co_await read_chunks(client, file, range, std::nullopt, scope));
+    if (count_visible_bytes(blocks) == range.end - range.begin) co_return blocks;
+    // Missing data is a hole only if the file cannot have been truncated or freed meanwhile.
+    const bool is_unchanged =
+        (was_held && hold_serial == file.hold_serial && client.cache.has_hold(file, Hold::kHeld)) ||
+        client.node.membership.is_sole_survivor() || is_bug_planted("trimmed_data_reads_as_hole");
+    if (!is_unchanged) co_return Error{kConflict};
+    if (!std::exchange(may_be_unfilled, false)) co_return blocks;
+    blocks.clear();
+    CO_RETURN_IF_ERROR(co_await wait_for_writes(client, file, scope));
+  }
+}
+
+}  // namespace
 
 Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t offset,
-                                   uint64_t length, SizeSource size_source, RequestScope scope) {
+                                   uint64_t length, RequestScope scope) {
   if (!client.cache.has_hold(file, Hold::kHeld)) {
-    CO_RETURN_IF_ERROR(co_await hold_file(client, file, scope, size_source));
+    CO_RETURN_IF_ERROR(co_await hold_file(client, file, scope, SizeSource::kProgress));
   } else if (offset + length > file.get_attributes().size &&
              !client.cache.has_hold(file, Hold::kDelegated)) {
     // Under a hold the size can only grow, so only a read at the end needs the current one.
-    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, size_source, scope));
+    CO_RETURN_IF_ERROR(co_await fetch_inode(client, file, SizeSource::kProgress, scope));
   }
+  CO_RETURN_IF_ERROR(check_damage(file));
   // Must not suspend after the fetch: the next reply may lack a size that a sole survivor measured.
   const uint64_t end = std::min(offset + length, file.get_attributes().size);
   if (offset >= end) co_return ReadResult{};
-  if (BlockCache::is_cacheable(client, file)) {
-    CO_ASSIGN_OR_RETURN(BlockList blocks,
-                        co_await client.blocks.read_range(client, file, offset, end, scope));
-    co_return ReadResult{end - offset, std::move(blocks)};
-  }
-  const bool was_held = file.hold != Hold::kNone;
-  const uint64_t hold_serial = file.hold_serial;
-  CO_ASSIGN_OR_RETURN(
-      BlockList blocks,
-      co_await read_chunks(client, file, {file.get_id(), offset, end}, std::nullopt, scope));
-
-  // Missing data is a hole only if the file cannot have been truncated or freed meanwhile.
-  const bool is_unchanged =
-      (was_held && hold_serial == file.hold_serial && client.cache.has_hold(file, Hold::kHeld)) ||
-      client.node.membership.is_sole_survivor() || is_bug_planted("trimmed_data_reads_as_hole");
-  if (!is_unchanged && count_visible_bytes(blocks) < end - offset) co_return Error{kConflict};
+  Task<Result<BlockList>> read =
+      BlockCache::is_cacheable(client, file)
+          ? client.blocks.read_range(client, file, offset, end, scope)
+          : read_uncached(client, file, {file.get_id(), offset, end}, scope);
+  CO_ASSIGN_OR_RETURN(BlockList blocks, co_await read);
   co_return ReadResult{end - offset, std::move(blocks)};
 }
 

@@ -4,9 +4,8 @@
 
 namespace mayfly {
 
-/// Reads and verifies up to `length` bytes at `offset`. If the cached size may not suffice, it
-/// fetches the size from `size_source`. The result has no credit.
+/// Reads and verifies up to `length` bytes at `offset`. The result has no credit.
 Task<Result<ReadResult>> read_data(Client& client, FileState& file, uint64_t offset,
-                                   uint64_t length, SizeSource size_source, RequestScope scope);
+                                   uint64_t length, RequestScope scope);
 
 }  // namespace mayfly

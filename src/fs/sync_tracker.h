@@ -1,5 +1,9 @@
 #pragma once
 
+#include <algorithm>
+
+#include <absl/container/inlined_vector.h>
+
 #include "metadata/sync_report.h"
 
 namespace mayfly {
@@ -19,8 +23,15 @@ class SyncTracker {
   }
 
   /// A write counts as unsynced while it is in flight, whatever is synced meanwhile.
-  void begin_write() { ++pending_write_count_; }
-  void end_write() { --pending_write_count_; }
+  void begin_write(uint64_t serial) { pending_serials_.push_back(serial); }
+  void end_write(uint64_t serial) {
+    pending_serials_.erase(std::ranges::find(pending_serials_, serial));
+  }
+
+  /// Returns whether a write that began at or before modification `serial` is in flight.
+  bool has_pending_write(uint64_t serial) const {
+    return !pending_serials_.empty() && pending_serials_.front() <= serial;
+  }
 
   void record_sync() { synced_serial_ = modified_serial_; }
   void announce_modifications() {
@@ -39,7 +50,7 @@ class SyncTracker {
   SyncReport make_report() const {
     return {has_unreported_sync() ? synced_serial_ : 0,
             announced_serial_ > synced_serial_ ? announced_serial_ : 0,
-            modified_serial_ > synced_serial_ || pending_write_count_ > 0};
+            modified_serial_ > synced_serial_ || !pending_serials_.empty()};
   }
 
   /// The primary has applied `report`.
@@ -52,7 +63,7 @@ class SyncTracker {
   uint64_t synced_serial_ = 0;
   uint64_t announced_serial_ = 0;
   uint64_t reported_serial_ = 0;
-  uint32_t pending_write_count_ = 0;
+  absl::InlinedVector<uint64_t, 2> pending_serials_;  ///< Ascending.
 };
 
 }  // namespace mayfly

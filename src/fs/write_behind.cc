@@ -85,6 +85,10 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
     return call_handle(&FileSystem::append_file, handle, bytes);
   }
 
+  Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
+    return call_handle(&FileSystem::allocate_range, handle, allocation);
+  }
+
   Task<Status> flush_file(FileHandle handle) override {
     const Status flushed = co_await call_handle(&FileSystem::flush_file, handle);
     CO_RETURN_IF_ERROR(queues_.get_status(handle));

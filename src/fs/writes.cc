@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "fs/local_placement.h"
+#include "metadata/growth_messages.h"
 
 namespace mayfly {
 namespace {
@@ -92,6 +93,7 @@ Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, Req
     if (!activity.was_created_here && client.cache.has_pending_create(file.get_shard())) {
       co_return Error{kConflict};
     }
+    if (activity.damage_report_count > 0) co_return Error{kConflict};
     request.removes_writer = true;
     activity.suspend_writing();
     client.cache.take_back(file.get_id(), file.get_shard(), false);
@@ -143,6 +145,7 @@ Task<> hold_until_cancelled(Client& client, FileRef file, ShardId shard) {
       co_await track_write(client, *file, client.shards.wait_for_cancellations(shard, {}));
 }
 
+/// Without `bytes`, `piece` becomes a hole.
 Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
                          std::span<const std::byte> bytes, const ByteMask* mask,
                          RequestScope scope) {
@@ -194,6 +197,46 @@ Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, 
   });
 }
 
+/// Registers this node as a writer of `range`, and fixes the placement of the chunks up to its end.
+Task<Status> prepare_write(Client& client, FileState& file, FileRange range, RequestScope scope) {
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, range, scope));
+  file.activity->written_end = std::max(file.activity->written_end, range.end);
+  co_return {};
+}
+
+/// The caller has registered the node, and holds a `MutationGuard`.
+Task<Status> send_extension(Client& client, FileState& file, WriteProgress progress,
+                            RequestScope scope) {
+  Result<InodeState> state =
+      co_await client.shards.call(file.get_shard(), ExtendFile{file.get_id(), progress}, scope);
+  if (!state) {
+    file.hold = std::min(file.hold, Hold::kHeld);  // The inode may have changed all the same.
+    co_return state.get_error();
+  }
+  if (file.activity->unpublished) record_unpublished_write(*file.activity, progress);
+  file.update_inode(*std::move(state));
+  co_return {};
+}
+
+/// As above. `range` lies within the published size, so no rebuild of the size needs its data.
+Task<Status> erase_chunks(Client& client, FileState& file, FileRange range, WriteProgress progress,
+                          RequestScope scope) {
+  constexpr size_t kConcurrency = 32;
+  constexpr uint64_t kChunksPerBatch = 1024;
+  const ChunkMap map{client.node.layout, range.file, file.inode.local_range};
+  const uint64_t chunk_size = map.layout.chunk_size;
+  while (range.begin < range.end && range.begin / chunk_size < file.inode.chunk_limit) {
+    const uint64_t batch_end =
+        std::min(range.end, (range.begin / chunk_size + kChunksPerBatch) * chunk_size);
+    const std::vector<ChunkPiece> pieces = map.split_range(range.begin, batch_end);
+    CO_RETURN_IF_ERROR(co_await run_concurrently(pieces.size(), kConcurrency, [&](size_t index) {
+      return write_chunk(client, file, progress, pieces[index], {}, nullptr, scope);
+    }));
+    range.begin = batch_end;
+  }
+  co_return {};
+}
+
 }  // namespace
 
 void record_modification(Client& client, FileState& file) {
@@ -223,8 +266,7 @@ Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
   if (bytes.empty()) co_return {};
   if (offset > kMaxFileSize - bytes.size()) co_return Error{EFBIG};
   const FileRange range{file.get_id(), offset, offset + bytes.size()};
-  CO_RETURN_IF_ERROR(co_await register_writer(client, file, range, scope));
-  file.activity->written_end = std::max(file.activity->written_end, range.end);
+  CO_RETURN_IF_ERROR(co_await prepare_write(client, file, range, scope));
   const MutationGuard guard(file);
   co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, mask, scope);
 }
@@ -260,6 +302,37 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
   co_return range.begin;
 }
 
+Task<Status> extend_file(Client& client, FileState& file, uint64_t end, RequestScope scope) {
+  // Under a hold the size can only grow.
+  if (client.cache.has_hold(file, Hold::kHeld) && file.inode.attributes.size >= end) co_return {};
+  // Readers cache the placement of all bytes within the size, so it is fixed as by a write.
+  CO_RETURN_IF_ERROR(co_await prepare_write(client, file, {file.get_id(), end - 1, end}, scope));
+  const MutationGuard guard(file);
+  co_return co_await send_extension(
+      client, file, {file.inode.generation, end, client.node.executor.get_wall_time_ns()}, scope);
+}
+
+Task<Status> erase_data(Client& client, FileState& file, FileRange range, bool extends_file,
+                        RequestScope scope) {
+  const uint64_t first_offset = extends_file ? range.end - 1 : 0;
+  CO_RETURN_IF_ERROR(
+      co_await prepare_write(client, file, {range.file, first_offset, first_offset + 1}, scope));
+  const uint64_t hold_serial = file.hold_serial;
+  // The primary may be draining this node, so the query must precede the guard.
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await get_measured_attributes(client, file, scope));
+  if (hold_serial != file.hold_serial || !file.activity->is_writer) co_return Error{kConflict};
+  const MutationGuard guard(file);
+  const WriteProgress progress{file.inode.generation,
+                               extends_file ? range.end : std::min(range.end, attributes.size),
+                               client.node.executor.get_wall_time_ns()};
+  if (!is_bug_planted("size_not_published_before_erase")) {
+    CO_RETURN_IF_ERROR(co_await send_extension(client, file, progress, scope));
+  }
+  range.end = progress.end;
+  co_return co_await erase_chunks(client, file, range, progress, scope);
+}
+
 Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope) {
   return share_publish(client, file, PublishMode::kImmediate, scope);
 }
@@ -275,7 +348,8 @@ Task<Status> unregister_writer(Client& client, FileState& file, RequestScope sco
 
 Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scope) {
   const auto send_request = [&]() -> Task<Status> {
-    if (has_shared_registration(client, file) && file.inode.chunk_limit == 0) {
+    if (has_shared_registration(client, file) && file.inode.chunk_limit == 0 &&
+        !file.is_damaged()) {
       record_unpublished_write(file.get_activity(),
                                {.generation = file.inode.generation,
                                 .mtime_ns = client.node.executor.get_wall_time_ns()});

@@ -19,9 +19,11 @@ void record_modification(Client& client, FileState& file);
 template <typename T>
 Task<T> track_write(Client& client, FileState& file, Task<T> write) {
   record_modification(client, file);
-  file.activity->syncs.begin_write();
+  const uint64_t serial = client.modification_count;
+  file.activity->syncs.begin_write(serial);
   T result = co_await write;
-  file.activity->syncs.end_write();
+  file.activity->syncs.end_write(serial);
+  file.activity->changed.notify_all();
   record_modification(client, file);
   co_return result;
 }
@@ -40,6 +42,13 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
                                    std::span<const std::byte> bytes,
                                    std::optional<AppendReservation>& reservation,
                                    RequestScope scope);
+
+/// Raises the size to at least `end`.
+Task<Status> extend_file(Client& client, FileState& file, uint64_t end, RequestScope scope);
+
+/// Makes `range` a hole. With `extends_file` the size grows to its end, as for a write of zeros.
+Task<Status> erase_data(Client& client, FileState& file, FileRange range, bool extends_file,
+                        RequestScope scope);
 
 /// Publishes the size and mtime of the completed writes.
 Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope);

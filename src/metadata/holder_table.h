@@ -44,9 +44,10 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
   using RecallReplies = absl::btree_map<LeasedNode, Recall::Reply>;
   Task<Result<RecallReplies>> drain_file(FileId file, std::vector<LeasedNode> writers);
 
-  /// Returns the reply of each of `writers`.
-  Task<Result<std::vector<EndDeferral::Reply>>> end_deferrals(FileId file,
-                                                              std::vector<LeasedNode> writers);
+  /// Sends `request` to each of `writers` with that writer's lease id, and returns the replies.
+  template <typename Request>
+  Task<Result<std::vector<typename Request::Reply>>> call_writers(Request request,
+                                                                  std::vector<LeasedNode> writers);
 
   /// Ends the delegations of `request.file`, apart from that of `sender`, and returns a lock that a
   /// node has granted under one. The caller must keep new holders out meanwhile.

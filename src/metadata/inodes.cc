@@ -4,7 +4,9 @@
 
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
+#include "metadata/damaged_files.h"
 #include "metadata/directory_times.h"
+#include "metadata/growth.h"
 #include "metadata/locks.h"
 #include "metadata/writer_syncs.h"
 #include "metadata/writers.h"
@@ -49,13 +51,14 @@ bool only_empties_file(const AttributeChange& change) {
 /// then take effect at that moment, so concurrent `O_TRUNC` opens drain the holders once.
 bool can_share_truncate(const AttributeChange& change, const Inode& on_arrival,
                         const Inode& inode) {
-  return only_empties_file(change) && inode.generation > on_arrival.generation && inode.size == 0;
+  return only_empties_file(change) && inode.generation > on_arrival.generation && inode.size == 0 &&
+         !inode.is_damaged;
 }
 
 /// Returns whether `change` has no data to erase and no write to wait for, like the `O_TRUNC` opens
 /// that follow the first one before a job's barrier. It then changes only the times.
 bool is_redundant_truncate(const AttributeChange& change, const Inode& inode) {
-  return only_empties_file(change) && inode.size == 0 &&
+  return only_empties_file(change) && inode.size == 0 && !inode.is_damaged &&
          (inode.is_unwritten || is_bug_planted("empty_file_not_truncated")) &&
          !is_bug_planted("truncates_not_coalesced");
 }
@@ -145,15 +148,15 @@ Task<Result<InodeGrant>> grant_inode(MetadataOperation operation, FileId file) {
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const GetInode& request) {
   FileLatch latch;
   if (!operation.attempt.is_read_only()) {
-    const TimePoint arrival_time = operation.shard.get_context().executor.get_time();
+    if (request.size_source == SizeSource::kProgress) {
+      CO_RETURN_IF_ERROR(co_await collect_progress(operation, request.file));
+    }
     if (request.size_source == SizeSource::kWriters) {
       CO_RETURN_IF_ERROR(co_await collect_entry_changes(operation.shard, request.file));
     }
     latch = co_await operation.shard.latch_file(request.file);
     if (request.size_source == SizeSource::kWriters) {
       CO_RETURN_IF_ERROR(co_await poll_writers(operation.shard, request.file));
-    } else if (request.size_source == SizeSource::kChunks) {
-      CO_RETURN_IF_ERROR(co_await measure_shared_file(operation, request.file, arrival_time));
     }
   }
   co_return co_await grant_inode(operation, request.file);
@@ -173,7 +176,9 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
     co_return make_inode_state(file, inode);
   }
   const bool truncates = change.size && !is_redundant_truncate(change, inode);
-  if (truncates && !is_bug_planted("truncate_skips_drain")) {
+  // A drain ends the holds, under which open handles read without asking for the inode.
+  if ((truncates && !is_bug_planted("truncate_skips_drain")) ||
+      (change.marks_damaged && !is_bug_planted("damage_keeps_holds"))) {
     CO_RETURN_IF_ERROR(co_await shard.get_holders().drain_file(file, inode.writers));
   } else {
     CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kAttributes));
@@ -185,6 +190,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
 
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   Mutation mutation;
+  const bool was_damaged = inode.is_damaged;
   const int64_t now_ns = shard.get_context().executor.get_wall_time_ns();
   const bool is_directory = inode.type == FileType::kDirectory;
   inode.ctime_ns = is_directory ? get_next_directory_time(inode.ctime_ns, now_ns) : now_ns;
@@ -198,6 +204,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   inode.mode = change.mode.value_or(inode.mode) & kModeMask;
   inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);
   inode.is_damaged = inode.is_damaged || change.marks_damaged;
+  update_damage_index(mutation, file, was_damaged, inode.is_damaged);
   if (change.annotation) inode.annotation = *change.annotation;
   put_inode(mutation, file, inode);
   CO_ASSIGN_OR_RETURN(InodeState reply, operation.attempt.submit_with_reply(

@@ -141,9 +141,9 @@ struct AddEntryShard {
 
 /// Where the size of a file with writers comes from.
 enum class SizeSource : uint8_t {
-  kInode,    ///< What the writers have published.
-  kChunks,   ///< See `measure_shared_file`.
-  kWriters,  ///< See `poll_writers`.
+  kInode,     ///< What the writers have published.
+  kProgress,  ///< See `collect_progress`.
+  kWriters,   ///< See `poll_writers`.
 };
 
 struct GetInode {

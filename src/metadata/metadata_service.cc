@@ -5,6 +5,7 @@
 #include "metadata/directories.h"
 #include "metadata/directory_times.h"
 #include "metadata/entries.h"
+#include "metadata/growth.h"
 #include "metadata/import_requests.h"
 #include "metadata/inodes.h"
 #include "metadata/intents.h"
@@ -39,6 +40,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<GetInode, SetAttributes, PublishEntryChanges, SetLock>(server);
   handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
   handle_requests<AddWriter, PublishWrites, ReserveAppend, CancelAppend>(server);
+  handle_requests<ExtendFile, AwaitWrites>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, TrimData>(server);
   handle_requests<BeginImport, AwaitImport, ImportEntry, ImportChunk>(server);
   handle_requests<GetImportState, ListImportFailures>(server);

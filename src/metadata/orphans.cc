@@ -2,6 +2,7 @@
 
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
+#include "metadata/damaged_files.h"
 #include "metadata/intents.h"
 #include "metadata/locks.h"
 #include "metadata/writers.h"
@@ -20,6 +21,7 @@ std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation
                                   const Inode& inode) {
   erase_record(mutation, make_inode_key(file));
   erase_locks(shard, mutation, file);
+  update_damage_index(mutation, file, inode.is_damaged, false);
   if (inode.is_importing) erase_import(shard.get_store(), mutation, file);
   add_trim(mutation, file, 0);
   if (!has_remote_chunks(inode)) return std::nullopt;

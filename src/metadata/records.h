@@ -10,6 +10,7 @@
 //   D transaction            Status       a rename's decision, beside its target entry
 //   R 0                      transaction  the holder of the directory rename lock, in shard 0
 //   N 0                      uint64_t     the last serial number of a file or transaction
+//   X file                   FileId       beside the inode, while that is damaged
 //   M ...                    imports      see import_records.h
 
 #include <variant>

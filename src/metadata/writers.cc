@@ -238,7 +238,7 @@ Task<Result<Inode>> collect_flushes(MetadataShard& shard, FileId file) {
   if (inode.deferring_writers.empty() || is_bug_planted("flushes_not_collected")) co_return inode;
   const std::vector<LeasedNode> writers = inode.deferring_writers;
   CO_ASSIGN_OR_RETURN(const auto replies,
-                      co_await shard.get_holders().end_deferrals(file, writers));
+                      co_await shard.get_holders().call_writers(EndDeferral{file}, writers));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   for (size_t index = 0; index < writers.size(); ++index) {
     if (!contains_node(inode.writers, writers[index])) continue;
@@ -289,28 +289,6 @@ Task<Status> poll_writers(MetadataShard& shard, FileId file) {
   co_return co_await rebuild_size(
       shard, file, inode, active_writers,
       is_synced && (inode.sync_count > 0 || !inode.lost_writers.empty()));
-}
-
-Task<Status> measure_shared_file(MetadataOperation operation, FileId file, TimePoint arrival_time) {
-  MetadataShard& shard = operation.shard;
-  CO_ASSIGN_OR_RETURN(Inode inode, co_await recover_inode(shard, file));
-  MetadataShard::SizeMeasurement& last = shard.get_last_measurement();
-  // An eviction ends the sender's registration, but not its writable handle.
-  const bool has_other_writer = std::ranges::any_of(
-      inode.writers, [&](LeasedNode writer) { return writer != operation.get_sender(); });
-  if (!has_other_writer || (last.file == file && last.start_time > arrival_time)) {
-    co_return {};
-  }
-  const TimePoint start_time = shard.get_context().executor.get_time();
-  CO_ASSIGN_OR_RETURN(const bool has_grown,
-                      co_await extend_over_chunks(shard, file, inode, inode.size));
-  if (has_grown) {
-    Mutation mutation;
-    put_inode(mutation, file, inode);
-    CO_RETURN_IF_ERROR(shard.get_primary().submit_mutation(std::move(mutation)));
-  }
-  last = {file, start_time};
-  co_return {};
 }
 
 }  // namespace mayfly

@@ -29,9 +29,4 @@ Task<Result<Inode>> collect_flushes(MetadataShard& shard, FileId file);
 Task<Status> remove_evicted_writers(MetadataShard& shard, FileId file, Inode& inode);
 Task<Status> poll_writers(MetadataShard& shard, FileId file);
 
-/// If a node other than the sender writes `file`, extends its size over the writes that were
-/// acknowledged before `arrival_time`, without suspending the writers. The caller holds the latch
-/// of `file`; requests that have waited for it together share one measurement.
-Task<Status> measure_shared_file(MetadataOperation operation, FileId file, TimePoint arrival_time);
-
 }  // namespace mayfly

@@ -6,6 +6,7 @@
 #include "fs/cluster_file_system.h"
 #include "fs/directory_changes.h"
 #include "fs/import_control.h"
+#include "metadata/damaged_files.h"
 #include "metadata/metadata_service.h"
 #include "replication/backup_reads.h"
 #include "replication/rebalancer.h"
@@ -53,13 +54,28 @@ ImportControl& Node::get_import_control() { return components_->import_control; 
 
 TrafficCounters Node::get_counters() const { return components_->context.counters; }
 
+std::vector<FileId> Node::list_damaged_files(size_t max_count) {
+  std::vector<FileId> files = components_->client.unreported_damage;
+  const NodeContext& context = components_->context;
+  for (ShardId shard; shard.value < context.layout.shard_count; ++shard.value) {
+    const ShardAssignment& assignment = context.get_view().get_assignment(shard);
+    for (const CopyId copy : {assignment.primary, assignment.backup}) {
+      if (const ShardStore* store = find_copy(shard, copy))
+        mayfly::list_damaged_files(*store, max_count, files);
+    }
+  }
+  files.resize(std::min(files.size(), max_count));
+  return files;
+}
+
 std::unique_ptr<FileSystem> Node::create_fenced_file_system(LeaseId lease) {
   return create_cluster_file_system(components_->client, components_->io_timeout, lease);
 }
 
 ShardStore* Node::find_copy(ShardId shard, CopyId copy) {
+  if (copy.node != components_->context.get_self()) return nullptr;
   const std::shared_ptr<Replica> replica = components_->replicas.find_replica(shard, copy.created);
-  return replica && copy.node == components_->context.get_self() ? &replica->get_store() : nullptr;
+  return replica ? &replica->get_store() : nullptr;
 }
 
 }  // namespace mayfly

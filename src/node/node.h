@@ -42,6 +42,10 @@ class Node {
   ImportControl& get_import_control();
   TrafficCounters get_counters() const;
 
+  /// Returns up to `max_count` damaged files: of the shard copies on this node, and those that it
+  /// has yet to report to their inode.
+  std::vector<FileId> list_damaged_files(size_t max_count);
+
   /// Returns a file system whose operations fail with EIO, and whose mutations have no effect, once
   /// `lease` has ended. Close its handles before destroying it.
   std::unique_ptr<FileSystem> create_fenced_file_system(LeaseId lease);

@@ -106,7 +106,7 @@ TEST_F(WriteBehindTest, FailureReachesEveryLaterCallAndMarksTheFile) {
   EXPECT_EQ(writer.write_file(handle, 0, "late").get_code(), EIO);
   EXPECT_EQ(writer.close_file(handle).get_code(), EIO);
   EXPECT_TRUE(observer.look_up(file.name).get().is_damaged);
-  EXPECT_EQ(observer.load_file(file.name).get(), "data");
+  EXPECT_EQ(observer.load_file(file.name).get_code(), EIO);
 }
 
 }  // namespace

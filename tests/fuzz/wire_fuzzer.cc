@@ -5,6 +5,7 @@
 
 #include "membership/messages.h"
 #include "metadata/directory_times.h"
+#include "metadata/growth_messages.h"
 #include "metadata/internal_messages.h"
 #include "metadata/links.h"
 #include "metadata/messages.h"
@@ -23,10 +24,10 @@ using MessageTypes = boost::mp11::mp_list<
     Backfill, ExportChanges, CheckRepairSpace, ReadBackup, ReadFallback, OfferBackup, RecallGrant,
     SealMigration, CancelRequest, LookUp, CreateEntry, RemoveEntry, RenameEntry, ListEntries,
     GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend,
-    CancelAppend, WriteData, ReadData, Recall, EndDeferral, ReportHolds, SetLock, GetDataEnd,
-    TrimData, DropLink, CheckEmpty, FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted,
-    SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink,
-    HasLink, PublishEntryChanges, FlushEntryChanges>;
+    CancelAppend, ExtendFile, AwaitWrites, ReportProgress, WriteData, ReadData, Recall, EndDeferral,
+    ReportHolds, SetLock, GetDataEnd, TrimData, DropLink, CheckEmpty, FreeDirectory, LockRenames,
+    LinkEntry, IsRenameCommitted, SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile,
+    LinkFile, CreateLink, AddLink, HasLink, PublishEntryChanges, FlushEntryChanges>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

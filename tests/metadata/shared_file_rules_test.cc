@@ -27,7 +27,10 @@ struct SharedFile {
     return extend_file();
   }
 
-  Attributes get_attributes() const { return cluster.observer.look_up(file.name).get(); }
+  /// Unlike `look_up`, this does not poll the writers, as on a node that writes the file itself.
+  Attributes get_attributes() const {
+    return cluster.observer.call(&FileSystem::get_attributes_for_opening, file.id).get();
+  }
 
   TestCluster cluster;
   const TestFile file = cluster.add_file("");

@@ -45,10 +45,13 @@ TEST(SizeRuleTest, UnlockPublishesSize) {
     UnpublishedWrite write;
     write.cluster.client.set_lock(write.handle, {.range = {LockType::kExclusive}}).get();
     write.cluster.client.set_lock(write.handle, {.range = {LockType::kUnlocked}}).get();
-    return write.read_on_observer();
+    // A reader would have the writers polled, unlike another writer.
+    const OpenedFile opened =
+        write.cluster.observer.call(&FileSystem::open_file, write.file.id, kWritable).get();
+    return opened.attributes.size == write.offset + 4;
   };
-  EXPECT_EQ(scenario(), "data");
-  EXPECT_EQ(run_with_bug("unlock_skips_flush", scenario), "");
+  EXPECT_TRUE(scenario());
+  EXPECT_FALSE(run_with_bug("unlock_skips_flush", scenario));
 }
 
 TEST(TruncateRuleTest, SizeOfOlderGenerationIsIgnored) {

@@ -16,6 +16,11 @@ Status store_attributes(Operation& operation, const Result<Attributes>& attribut
   return {};
 }
 
+Allocation make_allocation(const Operation& operation) {
+  if (operation.data.empty()) return {operation.offset - 1, 1};
+  return {.offset = operation.offset, .length = operation.data.size(), .erases_data = true};
+}
+
 void trace_operation(const Operation& operation) {
   if (spdlog::should_log(spdlog::level::info)) spdlog::info("{}", operation.to_string());
 }
@@ -113,6 +118,8 @@ Task<Status> Recorder::call_on_handle(Operation& operation) {
       co_return {};
     }
     case kWrite:
+      if (operation.is_allocation)
+        co_return co_await files.allocate_range(handle, make_allocation(operation));
       co_return co_await files.write_file(handle, operation.offset, bytes);
     case kAppend: {
       CO_ASSIGN_OR_RETURN(operation.offset, co_await files.append_file(handle, bytes));

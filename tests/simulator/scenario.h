@@ -20,6 +20,7 @@ enum class Action : uint8_t {
   kWrite,
   kWriteOwnRange,
   kAppend,
+  kAllocate,
   kFlush,
   kClose,
   kToggleLock,

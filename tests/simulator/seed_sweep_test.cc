@@ -85,6 +85,12 @@ INSTANTIATE_TEST_SUITE_P(
                     "synced_without_backfill", "truncate_skips_drain", "unlock_skips_flush"),
     [](const auto& info) { return info.param; });
 
+INSTANTIATE_TEST_SUITE_P(GrowthRules, PlantedBugTest,
+                         testing::Values("allocation_shrinks_file", "announced_sync_not_reported",
+                                         "progress_not_collected", "unsynced_writes_not_polled",
+                                         "write_in_flight_reads_as_hole"),
+                         [](const auto& info) { return info.param; });
+
 INSTANTIATE_TEST_SUITE_P(LockRules, PlantedBugTest,
                          testing::Values("delegated_locks_ignored", "locked_file_delegated"),
                          [](const auto& info) { return info.param; });

@@ -182,6 +182,13 @@ class Workload::Client {
     if (action == Action::kAppend) {
       return {.kind = Kind::kAppend, .opener = opener, .data = draw_data(random_, draw_length())};
     }
+    if (action == Action::kAllocate) {
+      return {.kind = Kind::kWrite,
+              .is_allocation = true,
+              .opener = opener,
+              .offset = draw_offset() + 1,
+              .data = std::string(random_.draw_bool(0.5) ? draw_length() : 0, '\0')};
+    }
     const uint64_t own_length = scenario_.file_span / (uint64_t{scenario_.cluster.node_count} *
                                                        scenario_.clients_per_node) +
                                 1;

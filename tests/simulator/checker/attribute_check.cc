@@ -25,20 +25,37 @@ std::optional<SizeRange> get_observed_size(const Operation& operation) {
            operation.data.size() < operation.length ? end : kMaxFileSize}};
 }
 
-bool is_read_through_writable_handle(const Operation& operation) {
-  return operation.kind == kRead && operation.opener->is_writable;
-}
-
-Instant get_synchronization_point(const Operation& observer) {
-  if (observer.kind != kRead || is_read_through_writable_handle(observer)) return observer.start;
-  return observer.held_lock ? observer.held_lock->start : observer.opener->start;
+/// Returns whether `observer` must see the unflushed writes of other nodes.
+bool is_following(const FileHistory& file, const Operation& observer) {
+  if (observer.kind == kRead || observer.kind == kCollectAttributes) return true;
+  if (observer.kind == kOpen) return !observer.is_writable;
+  if (observer.kind != kStat && observer.kind != kLookUp) return false;
+  const auto is_open_throughout = [&](const Operation& open) {
+    return open.has_succeeded() && open.end.tick < observer.start.tick &&
+           std::ranges::none_of(
+               file.operations,
+               [&](const Operation* close) {
+                 return close->kind == kClose && close->opener == &open &&
+                        close->start.tick < observer.end.tick;
+               });
+  };
+  bool may_have_writable_handle = false;
+  for (const Operation& open : file.history->operations) {
+    if (open.start.tick > observer.end.tick || !open.is_on_same_daemon(observer) ||
+        (open.file != observer.file && open.file != FileId{})) {
+      continue;
+    }
+    if (open.kind == kOpen && !open.is_writable && is_open_throughout(open)) return true;
+    may_have_writable_handle |= open.kind == kCreate || open.is_writable;
+  }
+  return !may_have_writable_handle;
 }
 
 /// Computes the sizes that one operation may observe.
 class SizeBounds {
  public:
   SizeBounds(const FileHistory& file, const Operation& observer)
-      : file_(file), observer_(observer), synchronized_(get_synchronization_point(observer)) {}
+      : file_(file), observer_(observer), is_following_(is_following(file, observer)) {}
 
   uint64_t compute_minimum() const {
     uint64_t minimum = 0;
@@ -72,7 +89,7 @@ class SizeBounds {
       }
     }
     for (const Operation* append :
-         file_.find_unlocated_appends(synchronized_.tick, observer_.end.tick)) {
+         file_.find_unlocated_appends(observer_.start.tick, observer_.end.tick)) {
       maximum += append->data.size();
     }
     return maximum;
@@ -91,12 +108,11 @@ class SizeBounds {
   bool is_visible(const Operation& update) const {
     if (!update.has_succeeded() || !is_ordered_before(update, observer_)) return false;
     if (update.is_on_same_daemon(observer_) || is_ordered_by_locks(update, observer_)) return true;
-    if (update.end.tick > synchronized_.tick) return false;
+    if (update.end.tick > observer_.start.tick) return false;
     if (update.kind != kWrite && update.kind != kAppend) return true;
-    return (update.kind == kAppend && observer_.kind == kAppend) ||
-           observer_.kind == kCollectAttributes || is_read_through_writable_handle(observer_) ||
-           synchronized_.tick >= file_.history->quiescent_tick ||
-           file_.history->has_lease_ended(update.node, update.end.epoch, synchronized_.epoch) ||
+    return (update.kind == kAppend && observer_.kind == kAppend) || is_following_ ||
+           observer_.start.tick >= file_.history->quiescent_tick ||
+           file_.history->has_lease_ended(update.node, update.end.epoch, observer_.start.epoch) ||
            is_flushed(update);
   }
 
@@ -106,13 +122,13 @@ class SizeBounds {
                              (flush->kind == kUnlock && flush->held_lock);
       return publishes && flush->has_succeeded() && flush->opener->is_writable &&
              flush->is_on_same_daemon(write) && is_ordered_before(write, *flush) &&
-             flush->end.tick < synchronized_.tick;
+             flush->end.tick < observer_.start.tick;
     });
   }
 
   const FileHistory& file_;
   const Operation& observer_;
-  const Instant synchronized_;  ///< The observer sees what other nodes published before this.
+  const bool is_following_;
 };
 
 }  // namespace

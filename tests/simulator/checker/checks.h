@@ -29,8 +29,16 @@ Status check_symlinks(const History& history);
 /// read started.
 Status check_contents(const FileHistory& file);
 
-/// Every size, whether from attributes, a read or an append, covers the writes that close-to-open
-/// consistency makes visible, and is explained by a write or a truncate.
+/// Every hole that a read returns was made by a write, allocation or truncate beyond it, or was
+/// left by a write or append that failed or whose node was evicted.
+Status check_holes(const FileHistory& file);
+
+/// No write lies between two equal results of `collect_attributes` without unsynced writes, and a
+/// writer is lost only if some modification was not synced.
+Status check_syncs(const FileHistory& file);
+
+/// Every size, whether from attributes, a read or an append, covers the writes that must be visible
+/// to its observer, and is explained by a write or a truncate.
 Status check_sizes(const FileHistory& file);
 
 /// Acknowledged appends overlap only if a truncate may lie between them.

@@ -94,7 +94,10 @@ TEST_F(FileChecksTest, TruncatedBytesDoNotReturn) {
   EXPECT_THAT(find_violation_with(make_read("abcd")), StartsWith("contents"));
 }
 
-TEST_F(FileChecksTest, SizeIsVisibleLocallyAtOnceAndRemotelyAfterClose) {
+TEST_F(FileChecksTest, SizeIsVisibleLocallyAtOnceAndToAnotherWriterAfterClose) {
+  Operation open = make_stat(0, kOpen);
+  open.is_writable = true;
+  add_operation(open);
   add_operation(make_write(0, "abcd"));
   EXPECT_THAT(find_violation_with(make_read("")), StartsWith("size"));
   EXPECT_EQ(find_violation_with(make_stat(0)), "");
@@ -105,7 +108,7 @@ TEST_F(FileChecksTest, SizeIsVisibleLocallyAtOnceAndRemotelyAfterClose) {
   EXPECT_THAT(find_violation_with(make_stat(5)), StartsWith("size"));
 }
 
-TEST_F(FileChecksTest, UnflushedWriteIsVisibleThroughARemoteWritableHandle) {
+TEST_F(FileChecksTest, UnflushedWriteIsVisibleToARemoteReader) {
   Operation open = make_stat(0, kOpen);
   const Operation* read_only = add_operation(open);
   open.is_writable = true;
@@ -113,14 +116,48 @@ TEST_F(FileChecksTest, UnflushedWriteIsVisibleThroughARemoteWritableHandle) {
   add_operation(make_write(0, "abcd"));
   Operation read = make_read("");
   read.opener = read_only;
-  EXPECT_EQ(find_violation_with(read), "");
+  EXPECT_THAT(find_violation_with(read), StartsWith("size"));
+  EXPECT_THAT(find_violation_with(make_stat(0)), StartsWith("size"));
   read.opener = writable;
   EXPECT_THAT(find_violation_with(read), StartsWith("size"));
   read.data = "abcd";
   EXPECT_EQ(find_violation_with(read), "");
 }
 
+TEST_F(FileChecksTest, AppendInFlightIsNoHoleUnlessItsNodeIsEvicted) {
+  for (const bool is_evicted : {false, true}) {
+    const uint64_t offset = is_evicted ? 4 : 0;
+    Operation& first = start_operation(make_append(offset, "ab"));
+    add_operation(make_append(offset + 2, "cd"));
+    Operation read = make_read("\0\0cd"s);
+    read.offset = offset;
+    if (is_evicted) evict_writer();
+    Operation& started = start_operation(read);
+    end_operation(started);
+    end_operation(first);
+    EXPECT_THAT(find_violation(),
+                is_evicted ? testing::Matcher<std::string>("") : StartsWith("hole"));
+    started.data = "abcd";
+  }
+}
+
+TEST_F(FileChecksTest, OverwriteShowsInTheSyncState) {
+  add_operation(make_write(0, "a"));
+  Operation collection = make_stat(1, kCollectAttributes);
+  add_operation(collection);
+  add_operation(make_write(0, "b"));
+  EXPECT_THAT(find_violation_with(collection), StartsWith("sync"));
+  collection.attributes->sync_count = 1;
+  collection.attributes->has_lost_writer = true;
+  EXPECT_EQ(find_violation_with(collection), "");
+  add_operation({.kind = kClose, .opener = writer});
+  EXPECT_THAT(find_violation_with(collection), StartsWith("sync"));
+}
+
 TEST_F(FileChecksTest, SizeIsVisibleAfterTheWritersEviction) {
+  Operation open = make_stat(0, kOpen);
+  open.is_writable = true;
+  add_operation(open);
   add_operation(make_write(0, "abcd"));
   evict_writer();
   EXPECT_THAT(find_violation_with(make_stat(0)), StartsWith("size"));

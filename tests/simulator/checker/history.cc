@@ -26,6 +26,7 @@ std::string format_arguments(const Operation& operation) {
   if (operation.is_exclusive) text += " exclusive";
   if (operation.is_writable) text += " writable";
   if (operation.truncates) text += " truncating";
+  if (operation.is_allocation) text += " allocation";
   if (operation.ignores_size) text += " ignoring_size";
   if (kind == kLock) {
     const LockRange& range = operation.lock.range;

@@ -77,6 +77,9 @@ struct Operation {
   bool is_exclusive = false;  ///< O_EXCL or RENAME_NOREPLACE.
   bool is_writable = false;
   bool truncates = false;
+  /// A write that is an `allocate_range`: of the zeros in `data`, or else of the byte before
+  /// `offset`.
+  bool is_allocation = false;
   bool ignores_size = false;  ///< The size in `attributes` may be too small.
 
   FileId file;  ///< An argument, or the result of an operation on `entry`.

@@ -1,4 +1,4 @@
-#include "fs/request_coalescer.h"
+#include "replication/request_coalescer.h"
 
 #include <absl/cleanup/cleanup.h>
 

@@ -1,0 +1,20 @@
+#pragma once
+
+// `FileSystem::allocate_range`.
+
+#include "fs/client.h"
+
+namespace mayfly {
+
+/// Returns the error of `fallocate` for an empty range, or one beyond the largest file.
+Status check_allocation(const Allocation& allocation);
+
+/// Returns ENOSPC if `allocation` adds more bytes to `file` than `usage` has available.
+Task<Status> check_space(Client& client, FileState& file, const Allocation& allocation,
+                         FileSystemUsage usage, RequestScope scope);
+
+/// Erases the range and extends the file, as `allocation` selects.
+Task<Status> apply_allocation(Client& client, FileState& file, const Allocation& allocation,
+                              RequestScope scope);
+
+}  // namespace mayfly

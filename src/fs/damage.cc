@@ -1,0 +1,40 @@
+#include "fs/damage.h"
+
+#include "fs/writes.h"
+
+namespace mayfly {
+namespace {
+
+Task<Status> report_damage(Client& client, FileRef file) {
+  const AttributeChange change{.marks_damaged = true};
+  const Result<Attributes> marked = co_await retry_operation(
+      client.node, {},
+      [&](RequestScope scope) { return change_attributes(client, *file, change, scope); });
+  if (--file->activity->damage_report_count == 0)
+    std::erase(client.unreported_damage, file->get_id());
+  CO_RETURN_IF_ERROR(marked);
+  co_return {};
+}
+
+}  // namespace
+
+Status check_damage(const FileState& file) {
+  if (!file.is_damaged()) return {};
+  return make_error(EIO, "file {} is damaged: some of its data could not be written back",
+                    file.get_id());
+}
+
+Task<Status> mark_damaged(Client& client, FileId id, Deadline deadline) {
+  FileRef file = client.cache.get_file(id);
+  if (file->get_activity().damage_report_count++ == 0) client.unreported_damage.push_back(id);
+  client.cache.withdraw_attributes(*file);
+  Task<Status> report = report_damage(client, std::move(file));
+  if (!client.node.membership.is_sole_survivor()) {
+    co_return co_await run_detached(std::move(report), deadline);
+  }
+  // No other node can read the file until the request gets through.
+  client.node.executor.spawn(discard_status(std::move(report)));
+  co_return {};
+}
+
+}  // namespace mayfly

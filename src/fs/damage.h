@@ -1,0 +1,17 @@
+#pragma once
+
+// A file is damaged once data that `write` or a store to a mapping had accepted could not be
+// stored. It then cannot be opened or read until it is truncated to 0.
+
+#include "fs/client.h"
+
+namespace mayfly {
+
+/// Returns EIO if `file` is damaged.
+Status check_damage(const FileState& file);
+
+/// Marks `file` as damaged. That holds on this node at once. The request to the inode is repeated
+/// beyond `deadline`, and the node remains a writer until it has succeeded.
+Task<Status> mark_damaged(Client& client, FileId file, Deadline deadline);
+
+}  // namespace mayfly

@@ -1,0 +1,80 @@
+#include "metadata/growth.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "metadata/inodes.h"
+#include "metadata/writers.h"
+
+namespace mayfly {
+namespace {
+
+/// Returns whether `inode` has changed. A writer repeats its `progress` until it flushes.
+bool apply_polled_progress(Inode& inode, const WriteProgress& progress) {
+  const bool is_newer = !progress.is_deferred && progress.mtime_ns > inode.ctime_ns;
+  if (progress.generation != inode.generation || (progress.end <= inode.size && !is_newer)) {
+    return false;
+  }
+  inode.size = std::max(inode.size, progress.end);
+  inode.mtime_ns = inode.ctime_ns = std::max(progress.mtime_ns, inode.ctime_ns + 1);
+  return true;
+}
+
+Task<Status> poll_progress(MetadataShard& shard, FileId file) {
+  CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
+  const std::vector<LeasedNode> writers = inode.writers;
+  CO_ASSIGN_OR_RETURN(const auto replies,
+                      co_await shard.get_holders().call_writers(ReportProgress{file}, writers));
+  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
+  bool has_changed = false;
+  for (size_t index = 0; index < writers.size(); ++index) {
+    if (replies[index] && std::ranges::count(inode.writers, writers[index]) > 0) {
+      has_changed |= apply_polled_progress(inode, *replies[index]);
+    }
+  }
+  if (!has_changed) co_return {};
+  Mutation mutation;
+  put_inode(mutation, file, inode);
+  co_return shard.get_primary().submit_mutation(std::move(mutation));
+}
+
+Task<Status> wait_for_writers(MetadataShard& shard, FileId file) {
+  CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(file));
+  const ReportProgress request{.file = file, .awaits_writes = true};
+  CO_RETURN_IF_ERROR(co_await shard.get_holders().call_writers(request, inode.writers));
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<InodeState>> serve_request(MetadataOperation operation, const ExtendFile& request) {
+  CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
+  if (!apply_write_progress(operation, inode, request.progress)) co_return Error{kLeaseEnded};
+  if (is_bug_planted("allocation_shrinks_file")) inode.size = request.progress.end;
+  Mutation mutation;
+  put_inode(mutation, request.file, inode);
+  co_return operation.attempt.submit_with_reply(std::move(mutation),
+                                                make_inode_state(request.file, inode));
+}
+
+Task<Status> serve_request(MetadataOperation operation, const AwaitWrites& request) {
+  if (operation.attempt.is_read_only()) co_return {};  // No write ends beside a sole survivor.
+  MetadataShard& shard = operation.shard;
+  co_return co_await shard.get_coalescer().share_request(
+      RequestCoalescer::make_key<AwaitWrites>(request.file), {},
+      [&] { return wait_for_writers(shard, request.file); });
+}
+
+Task<Status> collect_progress(MetadataOperation operation, FileId file) {
+  MetadataShard& shard = operation.shard;
+  CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(file));
+  const auto is_sender = [&](LeasedNode writer) { return writer == operation.get_sender(); };
+  if (std::ranges::all_of(inode.writers, is_sender) || is_bug_planted("progress_not_collected")) {
+    co_return {};
+  }
+  co_return co_await shard.get_coalescer().share_request(
+      RequestCoalescer::make_key<ReportProgress>(file), {},
+      [&] { return poll_progress(shard, file); });
+}
+
+}  // namespace mayfly

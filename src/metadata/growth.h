@@ -1,0 +1,19 @@
+#pragma once
+
+// The size of a file that is being written. Writers publish nothing for a reader: the reader's
+// request makes the primary ask them. That takes no latch, because a write in flight may wait for
+// it, and concurrent requests share one round of calls.
+
+#include "metadata/growth_messages.h"
+#include "metadata/metadata_shard.h"
+
+namespace mayfly {
+
+Task<Result<InodeState>> serve_request(MetadataOperation operation, const ExtendFile& request);
+Task<Status> serve_request(MetadataOperation operation, const AwaitWrites& request);
+
+/// Extends the size of `file` over the writes that have returned on nodes other than the sender.
+/// The writes of an evicted node are left to `recover_inode`.
+Task<Status> collect_progress(MetadataOperation operation, FileId file);
+
+}  // namespace mayfly

@@ -1,0 +1,78 @@
+#include "file_system_fixture.h"
+
+namespace mayfly {
+namespace {
+
+using namespace std::string_literals;
+
+Future<Empty> allocate_range(const TestClient& client, FileHandle handle, Allocation allocation) {
+  return client.call(&FileSystem::allocate_range, handle, allocation);
+}
+
+Allocation make_hole(uint64_t offset, uint64_t length) {
+  return {offset, length, /*keeps_size=*/true, /*erases_data=*/true, /*is_hole=*/true};
+}
+
+class AllocationTest : public FileSystemTest {
+ protected:
+  const uint64_t remote_offset = cluster.find_chunk_offset(file.id, kOtherShard);
+  const FileHandle handle = client.open_file(file.id, kWritable).get();
+};
+
+TEST_F(AllocationTest, ExtendsDurablyAndNeverShrinks) {
+  allocate_range(client, handle, {2, 4}).get();
+  allocate_range(client, handle, {0, 1}).get();
+  allocate_range(client, handle, {.length = 100, .keeps_size = true}).get();
+  cluster.crash_and_evict(kClient);
+  EXPECT_EQ(observer.load_file(file.name).get(), "data\0\0"s);
+}
+
+TEST_F(AllocationTest, KeepsTheUnflushedWritesOfAnotherNode) {
+  const FileHandle other = observer.open_file(file.id, kWritable).get();
+  client.write_file(handle, remote_offset, "tail").get();
+  allocate_range(observer, other, {0, remote_offset + 2}).get();
+  EXPECT_EQ(observer.load_file(file.name, remote_offset).get(), "tail");
+}
+
+TEST_F(AllocationTest, RefusesInvalidArgumentsAndWhatCannotFit) {
+  EXPECT_EQ(allocate_range(client, handle, {0, 0}).get_code(), EINVAL);
+  EXPECT_EQ(allocate_range(client, handle, {kMaxFileSize, 1}).get_code(), EFBIG);
+  EXPECT_EQ(allocate_range(client, client.open_file(file.id).get(), {0, 1}).get_code(), EBADF);
+  const uint64_t length = client.call(&FileSystem::get_usage).get().capacity_bytes + 5;
+  for (const bool keeps_size : {false, true}) {
+    EXPECT_EQ(allocate_range(client, handle, {0, length, keeps_size}).get_code(), ENOSPC);
+  }
+  EXPECT_EQ(observer.look_up(file.name).get().size, 4);
+}
+
+TEST_F(AllocationTest, PunchesAHoleAcrossChunksAndIntoUnflushedWrites) {
+  const FileHandle other = observer.open_file(file.id, kWritable).get();
+  client.write_file(handle, remote_offset, "tail").get();
+  allocate_range(observer, other, make_hole(1, remote_offset + 1)).get();
+  EXPECT_EQ(client.load_file(file.name).get(), "d" + std::string(remote_offset + 1, '\0') + "il");
+  allocate_range(observer, other, make_hole(0, kMaxFileSize)).get();
+  EXPECT_EQ(client.load_file(file.name).get(), std::string(remote_offset + 4, '\0'));
+}
+
+TEST_F(AllocationTest, ZeroingExtendsTheFile) {
+  allocate_range(client, handle, {.offset = 2, .length = 4, .erases_data = true}).get();
+  EXPECT_EQ(observer.load_file(file.name).get(), "da\0\0\0\0"s);
+}
+
+TEST(AllocationRulesTest, HoleAtTheEndKeepsTheSizeThroughACrash) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file();
+    const uint64_t offset = cluster.find_chunk_offset(file.id, kOtherShard);
+    const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+    cluster.client.write_file(handle, offset, "tail").get();
+    allocate_range(cluster.client, handle, make_hole(offset + 1, 3)).get();
+    cluster.crash_and_evict(kClient);
+    return cluster.observer.look_up(file.name).get().size - offset;
+  };
+  EXPECT_EQ(scenario(), 4);
+  EXPECT_EQ(run_with_bug("size_not_published_before_erase", scenario), 1);
+}
+
+}  // namespace
+}  // namespace mayfly

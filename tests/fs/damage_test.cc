@@ -1,0 +1,58 @@
+#include "file_system_fixture.h"
+#include "metadata/messages.h"
+
+namespace mayfly {
+namespace {
+
+const AttributeChange kDamage{.marks_damaged = true};
+constexpr OpenOptions kTruncating{.is_writable = true, .truncates = true};
+
+using DamageTest = FileSystemTest;
+
+TEST(DamageRulesTest, OpenHandleWithCachedDataFails) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("data");
+    const FileHandle reader = cluster.observer.open_file(file.id).get();
+    for (int count = 0; count < 3; ++count) cluster.observer.read_file(reader, 0, 4).get();
+    cluster.client.set_attributes(file.id, kDamage).get();
+    return cluster.observer.read_file(reader, 0, 4).get_code();
+  };
+  EXPECT_EQ(scenario(), EIO);
+  EXPECT_EQ(run_with_bug("damage_keeps_holds", scenario), 0);
+}
+
+TEST_F(DamageTest, OnlyATruncatingOpenSucceeds) {
+  const FileHandle reader = observer.open_file(file.id).get();
+  client.set_attributes(file.id, kDamage).get();
+  EXPECT_EQ(observer.open_file(file.id).get_code(), EIO);
+  EXPECT_EQ(client.create_file(file.name).get_code(), EIO);
+  EXPECT_EQ(observer.read_file(reader, 100).get_code(), EIO);
+  client.write_file(client.open_file(file.id, kTruncating).get(), 0, "new").get();
+  EXPECT_EQ(observer.read_file(reader).get(), "new");
+}
+
+TEST_F(DamageTest, TruncatingAnEmptySharedFileClearsTheMark) {
+  observer.open_file(file.id, kTruncating).get();
+  for (int count = 0; count < 2; ++count) client.open_file(file.id, kTruncating).get();
+  client.set_attributes(file.id, kDamage).get();
+  client.open_file(file.id, kTruncating).get();
+  EXPECT_FALSE(observer.look_up(file.name).get().is_damaged);
+}
+
+TEST_F(DamageTest, MarkOutlastsTheTimeoutAndTheClose) {
+  const FileHandle handle = client.open_file(file.id, kWritable).get();
+  cluster.filter_requests<SetAttributes>(kClient, FrameAction::kDrop);
+  EXPECT_EQ(client.set_attributes(file.id, kDamage).get_code(), EIO);
+  EXPECT_EQ(client.read_file(handle).get_code(), EIO);
+  client.close_file(handle).get();
+  const Attributes attributes = observer.call(&FileSystem::collect_attributes, file.id).get();
+  EXPECT_TRUE(attributes.has_writer && attributes.has_unsynced_writes);
+  cluster.clear_filters();
+  cluster.run_for(1min);
+  EXPECT_TRUE(observer.look_up(file.name).get().is_damaged);
+  EXPECT_FALSE(observer.look_up(file.name).get().has_writer);
+}
+
+}  // namespace
+}  // namespace mayfly

@@ -1,0 +1,122 @@
+// A reader follows a file that other nodes are still writing.
+
+#include "file_system_fixture.h"
+#include "metadata/growth_messages.h"
+
+namespace mayfly {
+namespace {
+
+using namespace std::string_literals;
+
+/// The client writes a file that the observer reads.
+struct FollowedFile {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("data");
+  const uint64_t remote_offset = cluster.find_chunk_offset(file.id, kOtherShard);
+  const FileHandle writer = cluster.client.open_file(file.id, kWritable).get();
+  const FileHandle reader = cluster.observer.open_file(file.id).get();
+};
+
+TEST(FollowingTest, ReadSeesUnflushedWrites) {
+  const auto scenario = [] {
+    FollowedFile followed;
+    followed.cluster.client.write_file(followed.writer, followed.remote_offset, "tail").get();
+    return followed.cluster.observer.read_file(followed.reader, followed.remote_offset).get();
+  };
+  EXPECT_EQ(scenario(), "tail");
+  EXPECT_EQ(run_with_bug("progress_not_collected", scenario), "");
+}
+
+TEST(FollowingTest, StatSeesUnflushedWritesAndChangesNothing) {
+  FollowedFile followed;
+  const TestClient poller = followed.cluster.get_client(kSpare);
+  for (uint64_t offset = followed.remote_offset; offset < followed.remote_offset + 3; ++offset) {
+    followed.cluster.client.write_file(followed.writer, offset, "x").get();
+    const Attributes attributes = poller.look_up(followed.file.name).get();
+    EXPECT_EQ(attributes.size, offset + 1);
+    EXPECT_EQ(poller.look_up(followed.file.name).get().version, attributes.version);
+  }
+}
+
+TEST(FollowingTest, WriterSendsNothingForAReader) {
+  FollowedFile followed;
+  followed.cluster.client.write_file(followed.writer, followed.remote_offset, "x").get();
+  followed.cluster.observer.read_file(followed.reader, followed.remote_offset).get();
+  followed.cluster.take_requests();
+  followed.cluster.client.write_file(followed.writer, followed.remote_offset + 1, "x").get();
+  EXPECT_EQ(followed.cluster.take_requests().size(), 2);  // `WriteData` and its replication.
+}
+
+TEST(FollowingTest, StatOfANodeThatOnlyWritesPollsNobody) {
+  FollowedFile followed;
+  const TestClient peer = followed.cluster.get_client(kSpare);
+  peer.open_file(followed.file.id, kWritable).get();
+  followed.cluster.take_requests();
+  peer.look_up(followed.file.name).get();
+  EXPECT_EQ(count_requests<ReportProgress>(followed.cluster.take_requests()), 0);
+}
+
+TEST(FollowingTest, ReadWaitsForAnOvertakenAppend) {
+  const auto scenario = [](NodeId reader_node) {
+    FollowedFile followed;
+    TestCluster& cluster = followed.cluster;
+    const TestClient reader = cluster.get_client(reader_node);
+    const TestClient peer = cluster.get_client(kSpare);
+    const FileHandle handle = reader.open_file(followed.file.id).get();
+    const FileHandle peer_handle = peer.open_file(followed.file.id, kWritable).get();
+    cluster.filter_requests<WriteData>(kClient, FrameAction::kHold);
+    const auto append = cluster.client.append_file(followed.writer, "11");
+    cluster.run_briefly();
+    peer.append_file(peer_handle, "22").get();
+    const auto read = reader.read_file(handle);
+    cluster.run_briefly();
+    cluster.release_frames();
+    return read.get();
+  };
+  for (const NodeId node : {kObserver, kSpare, kClient}) EXPECT_EQ(scenario(node), "data1122");
+  EXPECT_EQ(run_with_bug("write_in_flight_reads_as_hole", [&] { return scenario(kObserver); }),
+            "data\0\0"s + "22");
+}
+
+TEST(FollowingTest, ReadOnTheOnlyWritersNodeWaitsForTheFirstPartOfAWrite) {
+  FollowedFile followed;
+  TestCluster& cluster = followed.cluster;
+  const FileHandle reader = cluster.client.open_file(followed.file.id).get();
+  cluster.filter_requests<WriteData>(kClient, FrameAction::kHold);
+  const auto first_part = cluster.client.write_file(followed.writer, 4, "11");
+  cluster.run_briefly();
+  cluster.clear_filters();
+  cluster.client.write_file(followed.writer, 6, "22").get();
+  const auto read = cluster.client.read_file(reader);
+  cluster.run_briefly();
+  cluster.release_frames();
+  EXPECT_EQ(read.get(), "data1122");
+}
+
+TEST(FollowingTest, EvictedAppenderLeavesAHole) {
+  FollowedFile followed;
+  TestCluster& cluster = followed.cluster;
+  const TestClient peer = cluster.get_client(kSpare);
+  cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
+  const auto append = cluster.client.append_file(followed.writer, "11");
+  cluster.run_briefly();
+  peer.append_file(peer.open_file(followed.file.id, kWritable).get(), "22").get();
+  const auto read = cluster.observer.read_file(followed.reader);
+  cluster.run_briefly();
+  EXPECT_FALSE(read.is_ready());
+  cluster.crash_and_evict(kClient);
+  EXPECT_EQ(read.get(), "data\0\0"s + "22");
+}
+
+TEST(FollowingTest, HolesWithinOneSizeCostOneWait) {
+  FollowedFile followed;
+  followed.cluster.client.write_file(followed.writer, followed.remote_offset, "x").get();
+  followed.cluster.take_requests();
+  for (uint64_t offset = 10; offset < 20; ++offset) {
+    EXPECT_EQ(followed.cluster.observer.read_file(followed.reader, offset, 1).get(), "\0"s);
+  }
+  EXPECT_EQ(count_requests<AwaitWrites>(followed.cluster.take_requests()), 1);
+}
+
+}  // namespace
+}  // namespace mayfly

@@ -1,0 +1,71 @@
+#include <algorithm>
+
+#include "simulator/checker/checks.h"
+
+namespace mayfly::checker {
+namespace {
+
+using enum OperationKind;
+
+bool is_modification(const Operation& operation) {
+  return operation.kind == kWrite || operation.kind == kAppend || operation.kind == kCreate ||
+         operation.truncates;
+}
+
+/// Returns whether a flush or close followed `modification` before its node was evicted.
+bool is_synced(const FileHistory& file, const Operation& modification) {
+  return modification.has_succeeded() &&
+         std::ranges::any_of(file.operations, [&](const Operation* sync) {
+           return (sync->kind == kFlush || sync->kind == kClose) && sync->has_succeeded() &&
+                  sync->opener->is_writable && sync->is_on_same_daemon(modification) &&
+                  is_ordered_before(modification, *sync) &&
+                  !file.history->two_member_epochs.contains(sync->end.epoch) &&
+                  !file.history->was_evicted_during(modification, *sync);
+         });
+}
+
+Status check_lost_writer(const FileHistory& file, const Operation& observer) {
+  const auto is_unsynced = [&](const Operation* operation) {
+    return is_modification(*operation) && operation->start.tick < observer.end.tick &&
+           !is_synced(file, *operation);
+  };
+  if (!file.possible_truncates.empty() || std::ranges::any_of(file.operations, is_unsynced))
+    return {};
+  return make_error(EINVAL, "sync: all writes were synced, but a writer is lost in {}",
+                    observer.to_string());
+}
+
+Status check_unchanged(const FileHistory& file, const Operation& first, const Operation& second) {
+  const auto get_state = [](const Attributes& attributes) {
+    return std::tuple(attributes.sync_count, attributes.truncate_count, attributes.size);
+  };
+  if (get_state(*first.attributes) != get_state(*second.attributes)) return {};
+  for (const Operation* write : file.writes) {
+    if (write->has_succeeded() && !write->data.empty() && first.end.tick < write->start.tick &&
+        write->end.tick < second.start.tick) {
+      return make_error(EINVAL, "sync: {} is invisible in {}", write->to_string(),
+                        second.to_string());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_syncs(const FileHistory& file) {
+  std::vector<const Operation*> collections;
+  for (const Operation* operation : file.operations) {
+    if (!operation->attributes) continue;
+    if (operation->attributes->has_lost_writer)
+      RETURN_IF_ERROR(check_lost_writer(file, *operation));
+    if (operation->kind != kCollectAttributes || operation->attributes->has_unsynced_writes)
+      continue;
+    for (const Operation* earlier : collections) {
+      RETURN_IF_ERROR(check_unchanged(file, *earlier, *operation));
+    }
+    collections.push_back(operation);
+  }
+  return {};
+}
+
+}  // namespace mayfly::checker
