@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 Image = NDArray[np.float32]
 
 GEOMETRY_FILE_NAME = "geometry.json"
+PREVIEW_FILE_NAME = "slice.png"
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,9 @@ class Geometry:
     def save(self, raw_directory: Path) -> None:
         (raw_directory / GEOMETRY_FILE_NAME).write_text(json.dumps(asdict(self)))
 
+    def get_preview_row(self) -> int:
+        return self.row_count // 2
+
     def get_angles_in_degrees(self) -> NDArray[np.float64]:
         return np.linspace(0, 180, self.projection_count, endpoint=False)
 
@@ -36,8 +40,12 @@ def get_scan_directory(parent: Path, scan_index: int) -> Path:
     return parent / f"scan_{scan_index:05d}"
 
 
+def get_image_name(kind: str, index: int) -> str:
+    return f"{kind}_{index:05d}.tiff"
+
+
 def get_image_path(scan_directory: Path, kind: str, index: int) -> Path:
-    return scan_directory / f"{kind}_{index:05d}.tiff"
+    return scan_directory / get_image_name(kind, index)
 
 
 def find_image_paths(scan_directory: Path, kind: str) -> list[Path]:

@@ -7,6 +7,9 @@
 #SBATCH --time=8:00:00
 # The job outlives a failed node.
 #SBATCH --no-kill
+# After a preemption or the death of the batch host, it resumes from its results and checkpoints.
+#SBATCH --requeue
+#SBATCH --open-mode=append
 # 30 minutes before the time limit, `mayfly run` stops the workers and stages out what is finished.
 #SBATCH --signal=B:TERM@1800
 #
@@ -30,4 +33,5 @@ exec mayfly run \
   --stage-out /results "$archive/results" \
   --report "$archive/stage-out-$SLURM_JOB_ID.jsonl" \
   -- bash -c 'exec "$@" --slurm "$MAYFLY_ROOT"' bash \
-  "${PYTHON:-python3}" "$pipeline" --workers-per-node "$SLURM_NTASKS_PER_NODE"
+  "${PYTHON:-python3}" "$pipeline" --workers-per-node "$SLURM_NTASKS_PER_NODE" \
+  --earlier-results "$archive/results"

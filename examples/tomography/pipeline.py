@@ -1,16 +1,30 @@
-"""Runs each stage on all usable nodes, and again on the survivors if a worker fails."""
+"""Runs each stage on all usable nodes, and repeats the tasks whose outputs are missing.
+
+Only the outputs count, not the exit codes: srun can exit with 0 when a node dies under its tasks.
+This process never opens the shared directory, so it outlives the loss of its own node's mount.
+"""
 
 import argparse
+import itertools
 import os
 import subprocess
 import sys
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
-import worker
+import planner
 
-MAXIMUM_ATTEMPT_COUNT = 3
-WORKER_COMMAND = [sys.executable, worker.__file__]
+MAXIMUM_ATTEMPTS_WITHOUT_PROGRESS = 3
+# Longer than Slurm needs to notice a dead node: SlurmdTimeout is 300 s by default.
+PROBE_TIMEOUT_SECONDS = 900
+PROBE_INTERVAL_SECONDS = 5
+PLANNER_COMMAND = [sys.executable, planner.__file__]
+WORKER_COMMAND = [sys.executable, str(Path(__file__).with_name("worker.py"))]
+
+
+def read_output(command: list[str]) -> str:
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
 
 
 @dataclass
@@ -23,15 +37,18 @@ class LocalLauncher:
     def find_usable_nodes(self) -> list[str]:
         return [root for root in self.roots if os.path.isdir(Path(root, "raw"))]
 
-    def run_workers(self, stage: str, nodes: list[str]) -> bool:
+    def run_planner(self, node: str, arguments: list[str]) -> str:
+        return read_output([*PLANNER_COMMAND, node, *arguments])
+
+    def run_workers(self, nodes: list[str], plan_name: str) -> None:
         roots = nodes * self.workers_per_node
         command = [*WORKER_COMMAND, f"--count={len(roots)}"]
         processes = [
-            subprocess.Popen([*command, f"--index={index}", stage, root])
+            subprocess.Popen([*command, f"--index={index}", root, plan_name])
             for index, root in enumerate(roots)
         ]
-        exit_codes = [process.wait() for process in processes]
-        return not any(exit_codes)
+        for process in processes:
+            process.wait()
 
 
 @dataclass
@@ -42,16 +59,27 @@ class SlurmLauncher:
     workers_per_node: int
 
     def find_usable_nodes(self) -> list[str]:
+        """Waits until every node of the job has answered, or Slurm has removed it."""
         # Slurm removes a failed node from a --no-kill job, but the job's environment still has it.
         squeue = ["squeue", "--noheader", "--format=%D", "--jobs", os.environ["SLURM_JOB_ID"]]
-        srun = build_srun_command(int(subprocess.check_output(squeue)), tasks_per_node=1)
-        probe = ["sh", "-c", 'test -d "$0/raw" && echo "$SLURMD_NODENAME"', self.root]
-        return subprocess.run([*srun, *probe], stdout=subprocess.PIPE, text=True).stdout.split()
+        probe = ["sh", "-c", 'test -d "$0/raw" && echo "$SLURMD_NODENAME" || echo -', self.root]
+        deadline = time.monotonic() + PROBE_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            if node_count := int(read_output(squeue) or 0):
+                answers = read_output([*build_srun_command(node_count, 1), *probe]).split()
+                if len(answers) == node_count:
+                    return sorted(answer for answer in answers if answer != "-")
+            time.sleep(PROBE_INTERVAL_SECONDS)
+        sys.exit(f"Some of the job's nodes did not answer within {PROBE_TIMEOUT_SECONDS} s")
 
-    def run_workers(self, stage: str, nodes: list[str]) -> bool:
+    def run_planner(self, node: str, arguments: list[str]) -> str:
+        srun = [*build_srun_command(1, 1), "--nodelist", node]
+        return read_output([*srun, *PLANNER_COMMAND, self.root, *arguments])
+
+    def run_workers(self, nodes: list[str], plan_name: str) -> None:
         srun = build_srun_command(len(nodes), self.workers_per_node)
-        command = [*srun, "--nodelist", ",".join(nodes), *WORKER_COMMAND, stage, self.root]
-        return subprocess.run(command).returncode == 0
+        subprocess.run(
+            [*srun, "--nodelist", ",".join(nodes), *WORKER_COMMAND, self.root, plan_name])
 
 
 def build_srun_command(node_count: int, tasks_per_node: int) -> list[str]:
@@ -65,13 +93,26 @@ def build_srun_command(node_count: int, tasks_per_node: int) -> list[str]:
     ]
 
 
-def complete_stage(launcher: LocalLauncher | SlurmLauncher, stage: str) -> None:
-    for attempt in range(1, MAXIMUM_ATTEMPT_COUNT + 1):
+def complete_stage(
+    launcher: LocalLauncher | SlurmLauncher, stage: str, earlier_results: str | None
+) -> None:
+    planner_arguments = [stage, earlier_results] if earlier_results else [stage]
+    lowest_task_count, progress_attempt = sys.maxsize, 0
+    for attempt in itertools.count(1):
         nodes = launcher.find_usable_nodes()
-        print(f"Stage {stage}, attempt {attempt}: {len(nodes)} nodes can read raw/", flush=True)
-        if nodes and launcher.run_workers(stage, nodes):
+        answer = launcher.run_planner(nodes[0], planner_arguments).split() if nodes else []
+        task_count = int(answer[0]) if answer else sys.maxsize
+        if task_count == 0:
+            print(f"Stage {stage} is complete", flush=True)
             return
-    sys.exit(f"Stage {stage} failed {MAXIMUM_ATTEMPT_COUNT} times")
+        if task_count < lowest_task_count:
+            lowest_task_count, progress_attempt = task_count, attempt
+        if attempt - progress_attempt >= MAXIMUM_ATTEMPTS_WITHOUT_PROGRESS:
+            sys.exit(f"Stage {stage} made no progress in {attempt - progress_attempt} attempts")
+        activity = f"run {task_count} tasks" if answer else "can read raw/, but there is no plan"
+        print(f"Stage {stage}, attempt {attempt}: {len(nodes)} nodes {activity}", flush=True)
+        if answer:
+            launcher.run_workers(nodes, plan_name=answer[1])
 
 
 def main() -> None:
@@ -80,6 +121,7 @@ def main() -> None:
     location.add_argument("--slurm", metavar="ROOT", help="the directory that contains raw/")
     location.add_argument("--local", metavar="ROOT", nargs="+", help="each node's path to it")
     parser.add_argument("--workers-per-node", type=int, default=2)
+    parser.add_argument("--earlier-results", metavar="DIR", help="results that need no repeating")
     arguments = parser.parse_args()
     if arguments.workers_per_node < 1:
         parser.error(f"--workers-per-node must be at least 1, not {arguments.workers_per_node}")
@@ -89,8 +131,8 @@ def main() -> None:
         launcher = SlurmLauncher(arguments.slurm, arguments.workers_per_node)
     else:
         launcher = LocalLauncher(arguments.local, arguments.workers_per_node)
-    for stage in worker.STAGES:
-        complete_stage(launcher, stage)
+    for stage in planner.STAGES:
+        complete_stage(launcher, stage, arguments.earlier_results)
 
 
 if __name__ == "__main__":

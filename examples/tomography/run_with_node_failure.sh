@@ -29,7 +29,7 @@ daemon_pid=$(mayfly status --json | jq '.nodes[0].pid')
 pipeline_pid=$!
 
 # Worker 0 runs on node 0, and writes this checkpoint after a quarter of its rows.
-checkpoint=${mounts[1]}/work/scan_00000/checkpoint_00000.tiff
+checkpoint=${mounts[1]}/checkpoints/scan_00000/checkpoint_00000.tiff
 while [[ ! -e $checkpoint ]]; do
   if [[ ! -d /proc/$pipeline_pid ]]; then
     echo "The pipeline ended before it wrote $checkpoint" >&2

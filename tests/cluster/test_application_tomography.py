@@ -1,6 +1,8 @@
 """The scripts of examples/tomography, exactly as they are shipped."""
 
+import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -10,8 +12,7 @@ import pytest
 import tifffile
 
 from application_fixtures import CLIENT_LAYOUTS
-from support.slurm import SlurmCluster
-from support.system import BIN_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
+from support.system import BIN_DIRECTORY, REPOSITORY_DIRECTORY, signal_processes, wait_until
 
 pytest_plugins = ["application_fixtures"]
 
@@ -54,64 +55,92 @@ def test_workers_of_a_killed_node_resume_from_checkpoints(tmp_path, client_layou
     assert_shows_phantom(tmp_path / "output/archive/results/scan_00000", middle_row=32)
 
 
+def test_pipeline_fails_if_workers_exit_with_0_and_write_nothing(tmp_path):
+    example_directory = shutil.copytree(EXAMPLE_DIRECTORY, tmp_path / "example")
+    (example_directory / "worker.py").write_text("")
+    subprocess.run([sys.executable, "simulate_scans.py", tmp_path / "raw", "--rows=16"], check=True)
+    pipeline = [sys.executable, example_directory / "pipeline.py", "--local", tmp_path]
+    result = subprocess.run(pipeline, capture_output=True, text=True)
+    assert result.returncode == 1
+    assert result.stderr == "Stage normalize made no progress in 3 attempts\n"
+
+
+class NightlyJob:
+    """nightly.sbatch on 4 nodes with one worker each. There are two scans of two slabs."""
+
+    def __init__(self, slurm):
+        self.slurm = slurm
+        self.archive = slurm.shared_directory / "night"
+        example_directory = slurm.repository_directory / "examples/tomography"
+        slurm.run_as_user(sys.executable, example_directory / "simulate_scans.py",
+                          self.archive / "raw", "--rows=32")
+        self.job = slurm.submit_job(
+            "--nodes=4", "--ntasks-per-node=1", f"--chdir={example_directory}",
+            f"--output={slurm.shared_directory}/slurm-%j.out",
+            example_directory / "nightly.sbatch", self.archive,
+            environment={
+                "PYTHON": sys.executable,
+                "PYTHONPATH": slurm.repository_directory / "build/scikit-image",
+                "MAYFLY_STATE_DIR": "/tmp/state",
+                "STORE_MEMORY": "128MiB",
+                "STORE_DISK": "1GiB",
+                "STORE_DISK_DIR": "/media",
+                "STORE_INTERFACE": "eth0",
+            })
+
+    def run_in_store(self, script):
+        """Runs a shell script on the batch host, in the store's root."""
+        options = {"node_name": "node0", "environment": {"MAYFLY_STATE_DIR": "/tmp/state"}}
+        status = json.loads(self.slurm.run_as_user("mayfly", "status", "--json", **options).stdout)
+        self.slurm.run_as_user("sh", "-ec", f'cd "$0"; {script}', status["nodes"][0]["mount"],
+                               **options)
+
+    def wait_for_file(self, path):
+        self.job.wait_for_output("Stage reconstruct, attempt 1")
+        self.run_in_store(f"until [ -e {path} ]; do sleep 0.02; done")
+
+    def signal_processes(self, node_name, process_name, signal_number):
+        processes = self.slurm.hosts[node_name].find_processes()
+        signal_processes([pid for pid in processes if processes[pid] == process_name],
+                         signal_number)
+
+    def assert_completes_like_plain_run(self, plain_directory):
+        (plain_directory / "raw").symlink_to(self.archive / "raw")
+        pipeline = [sys.executable, "pipeline.py", "--workers-per-node=4", "--local"]
+        subprocess.run([*pipeline, plain_directory], check=True)
+        assert self.job.wait_for_end() == "COMPLETED"
+        wait_until(lambda: not self.slurm.find_leftovers())
+        self.slurm.run_as_user("mayfly", "verify", self.archive / "stage-out-1.jsonl")
+        subprocess.run(["diff", "-r", plain_directory / "results", self.archive / "results"],
+                       check=True)
+        assert_shows_phantom(self.archive / "results/scan_00001", middle_row=16)
+
+
 class TestNightlyJob:
-    @pytest.fixture
-    def archive(self, tmp_path):
-        command = [sys.executable, "simulate_scans.py", tmp_path / "archive/raw", "--rows=32"]
-        subprocess.run(command, check=True)
-        return tmp_path / "archive"
+    # The last worker, which runs on the last node, writes this checkpoint.
+    LAST_CHECKPOINT = "checkpoints/scan_00001/checkpoint_00016.tiff"
 
-    @pytest.fixture
-    def slurm(self):
-        with SlurmCluster(4) as cluster:
-            yield cluster
+    def test_job_outlives_the_power_loss_of_a_node(self, start_slurm, tmp_path):
+        night = NightlyJob(start_slurm(4, SlurmdTimeout=20))
+        night.wait_for_file(self.LAST_CHECKPOINT)
+        night.slurm.power_off_node("node3")
+        night.assert_completes_like_plain_run(tmp_path)
+        assert "Stage reconstruct, attempt 2: 3 nodes" in night.job.read_output()
+        assert "Resuming at row" in night.job.read_output()
 
-    @pytest.fixture
-    def job(self, store, slurm, archive):
-        """The `sbatch --wait` process of a job whose pipeline has started."""
-        log_path = archive / "job.log"
-        options = ["--wait", "--nodes=4", "--ntasks-per-node=1", f"--output={log_path}"]
-        variables = {
-            "STORE_MEMORY": "128MiB",
-            "STORE_DISK": "1GiB",
-            "STORE_DISK_DIR": store.directory,
-            "STORE_INTERFACE": "lo",
-        }
-        log_path.touch()
-        with subprocess.Popen(
-            ["sbatch", *options, "nightly.sbatch", archive],
-            env={**os.environ, **slurm.environment, **variables},
-        ) as process:
-            try:
-                wait_until(lambda: "Stage normalize" in log_path.read_text(), 60)
-                yield process
-            finally:
-                process.kill()
-                print(log_path.read_text())
+    def test_job_outlives_the_daemon_of_the_batch_host(self, start_slurm, tmp_path):
+        night = NightlyJob(start_slurm(4))
+        night.wait_for_file("checkpoints/scan_00000/checkpoint_00000.tiff")
+        night.signal_processes("node0", "mayfly-data", signal.SIGKILL)
+        night.assert_completes_like_plain_run(tmp_path)
+        assert "Stage reconstruct, attempt 2: 3 nodes" in night.job.read_output()
 
-    def test_job_outlives_a_node(self, store, slurm, archive, job, tmp_path):
-        # The last worker, which runs on the last node, writes this checkpoint.
-        checkpoint_path = store.get_mounts()[0] / "work/scan_00001/checkpoint_00016.tiff"
-        daemon_pid = store.get_node(3)["pid"]
-        wait_until(checkpoint_path.exists, TIMEOUT_SECONDS)
-        os.kill(daemon_pid, signal.SIGKILL)
-        slurm.remove_node("node3")
-        assert job.wait(TIMEOUT_SECONDS) == 0
-        assert "Stage reconstruct, attempt 2: 3 nodes" in (archive / "job.log").read_text()
-        store.assert_nothing_left()
-        store.run_cli("verify", archive / "stage-out-1.jsonl")
-
-        (tmp_path / "raw").symlink_to(archive / "raw")
-        pipeline = [sys.executable, "pipeline.py", "--workers-per-node=4", "--local", tmp_path]
-        subprocess.run(pipeline, check=True)
-        subprocess.run(["diff", "-r", tmp_path / "results", archive / "results"], check=True)
-        assert_shows_phantom(archive / "results/scan_00001", middle_row=16)
-
-    def test_signal_before_the_time_limit_stages_out(self, store, slurm, archive, job):
-        results_directory = store.get_mounts()[0] / "results"
-        wait_until(results_directory.exists, TIMEOUT_SECONDS)
-        (results_directory / "finished").write_text("result")
-        slurm.run_client("scancel", "--batch", "--signal=TERM", "1")
-        assert job.wait(TIMEOUT_SECONDS) == 128 + signal.SIGTERM
-        assert (archive / "results/finished").read_text() == "result"
-        store.assert_nothing_left()
+    def test_signal_before_the_time_limit_stages_out(self, start_slurm):
+        night = NightlyJob(start_slurm(4))
+        night.job.wait_for_output("Stage normalize")
+        night.run_in_store("printf result > results/finished")
+        night.job.cancel("--batch", "--signal=TERM")
+        night.job.wait_for_end()
+        assert night.job.get_field("ExitCode") == "143:0"
+        assert (night.archive / "results/finished").read_text() == "result"
+        wait_until(lambda: not night.slurm.find_leftovers())
