@@ -43,7 +43,7 @@ def create_parser() -> argparse.ArgumentParser:
 
     group = parser.add_argument_group("create and raw-tcp")
     group.add_argument("--processes", type=int, default=64, help="of each node")
-    group.add_argument("--suites", default="small,empty,checkpoint,large",
+    group.add_argument("--suites", default="small,empty,makedirs,checkpoint,large",
                        help="of `mayfly-bench operations`, in order")
     group.add_argument("--empty-files", type=int, default=100, help="of each process")
     group.add_argument("--shared-records", type=int, default=32, help="of each process")

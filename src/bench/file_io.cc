@@ -163,6 +163,17 @@ Status FileTree::stat_file(const FileSpec& spec) const {
   return compare_size(path, attributes, spec.size);
 }
 
+Status FileTree::ensure_directory(std::string_view path) const {
+  const std::string directory = resolve_path(path);
+  const std::string parent = directory.substr(0, directory.rfind('/'));
+  struct stat attributes = {};
+  RETURN_IF_ERROR(check_system_call(::stat(parent.c_str(), &attributes), "stat", parent));
+  const Status status =
+      check_system_call(::mkdir(directory.c_str(), ACCESSPERMS), "mkdir", directory);
+  if (status.get_code() != EEXIST) return status;
+  return check_system_call(::stat(directory.c_str(), &attributes), "stat", directory);
+}
+
 Status FileTree::copy_file(const FileSpec& spec, const FileTree& destination) const {
   ASSIGN_OR_RETURN(CheckedFile source, open_file(spec, O_RDONLY));
   RETURN_IF_ERROR(source.check_size());

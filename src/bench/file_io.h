@@ -77,6 +77,9 @@ class FileTree {
   /// Checks the size that stat(2) reports.
   Status stat_file(const FileSpec& spec) const;
 
+  /// Makes the calls of Python's `os.makedirs(path, exist_ok=True)`. The parent must exist.
+  Status ensure_directory(std::string_view path) const;
+
   /// Copies the file to the same path in `destination`.
   Status copy_file(const FileSpec& spec, const FileTree& destination) const;
 

@@ -141,7 +141,7 @@ void add_operations_options(CLI::App& command, OperationsOptions& options) {
   command.add_option("--seed", options.seed, "Seed of all contents")->capture_default_str();
   command
       .add_option("--suites", options.suites,
-                  "Comma-separated suites (default: all but checkpoint)")
+                  "Comma-separated suites (default: all but checkpoint and makedirs)")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::IsMember(get_suite_names()));

@@ -32,6 +32,17 @@ std::vector<Phase> make_empty_suite(const std::string& directory,
           make_unlink_phase("remove-empty", get_peer_files(files, 2))};
 }
 
+std::vector<Phase> make_makedirs_suite(const std::string& directory,
+                                       const OperationsOptions& options) {
+  const FileSet files = make_files_per_rank(directory, options.empty_file_count, 0, options.seed);
+  const auto create_file = [=](const StepContext& context, const FileSpec& file) -> Status {
+    RETURN_IF_ERROR(context.tree.ensure_directory(directory));
+    return context.tree.write_file(file);
+  };
+  return {make_file_phase("create-makedirs", files, create_file),
+          make_unlink_phase("remove-makedirs", get_peer_files(files, 1))};
+}
+
 std::vector<Phase> make_small_suite(const std::string& directory,
                                     const OperationsOptions& options) {
   const FileSet files =
@@ -123,7 +134,8 @@ struct Suite {
   std::vector<Phase> (*make_phases)(const std::string& directory, const OperationsOptions&);
 };
 
-constexpr std::array<Suite, 6> kSuites = {{{"empty", make_empty_suite},
+constexpr std::array<Suite, 7> kSuites = {{{"empty", make_empty_suite},
+                                           {"makedirs", make_makedirs_suite},
                                            {"small", make_small_suite},
                                            {"large", make_large_suite},
                                            {"shared", make_shared_suite},

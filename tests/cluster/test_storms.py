@@ -32,8 +32,8 @@ def test_bring_up_storm():
 @pytest.mark.parametrize("interface_option", ["", "--no-preload"])
 def test_create_storm(interface_option):
     measurements = read_measurements(start_storm(
-        f"create --nodes 8 --processes 16 --suites small,empty,checkpoint --empty-files 30 "
-        f"--shared-records 8 {interface_option}", "--memory=256M"))
+        f"create --nodes 8 --processes 16 --suites small,empty,makedirs,checkpoint "
+        f"--empty-files 30 --shared-records 8 {interface_option}", "--memory=256M"))
     assert measurements["requests-total"]["max_over_mean"] <= 1.5
 
 
