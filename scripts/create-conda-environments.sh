@@ -6,6 +6,7 @@ set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
 declare -A packages=(
+  [current-python]="python h5netcdf h5py netcdf4 xarray zarr>=3"
   [gcc13]="gxx_impl_linux-64=13"
   [glibc-2.28]="sysroot_linux-64=2.28"
   [glibc-2.34]="sysroot_linux-64=2.34"
@@ -20,6 +21,10 @@ for name in "$@"; do
   fi
   prefix=$PWD/build/conda/$name
   [[ ! -e $prefix/complete ]] || continue
+  if ! command -v micromamba >/dev/null; then
+    echo "micromamba is not on PATH, so nothing is tested with: ${packages[$name]}" >&2
+    continue
+  fi
   echo "Installing ${packages[$name]} into $prefix"
   rm -rf "$prefix"
   read -ra specifications <<<"${packages[$name]}"
