@@ -56,6 +56,7 @@ test_packages=(
   kmod
   libclang-rt-19-dev
   llvm-19
+  make
   munge
   mypy
   nftables

@@ -174,8 +174,16 @@ void add_directory_callbacks(fuse_lowlevel_ops& callbacks) {
     post_entry_request(request, &NamespaceOperations::make_symlink, parent, name,
                        std::string(target));
   };
-  callbacks.link = [](fuse_req_t request, fuse_ino_t, fuse_ino_t, const char*) {
-    FuseRequest(request).send_error(EPERM);
+  callbacks.link = [](fuse_req_t request, fuse_ino_t inode, fuse_ino_t parent, const char* name) {
+    const auto prepare_reply = [entry = KernelEntry(parent, name)](Dispatcher& dispatcher,
+                                                                   EntryReply& reply) {
+      reply.node = dispatcher.nodes.add_reference(entry, reply.attributes);
+      return std::get<PageCache&>(dispatcher.components)
+          .prepare_forced_reply(reply.attributes, /*is_truncate=*/false);
+    };
+    post_recorded_request(request, prepare_reply, &NamespaceOperations::make_link,
+                          get_file_id(request, parent), std::string(name),
+                          get_file_id(request, inode));
   };
   callbacks.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     post_request(request, &NamespaceOperations::unlink_file, get_file_id(request, parent),

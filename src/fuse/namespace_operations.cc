@@ -111,7 +111,10 @@ Task<Result<EntryReply>> NamespaceOperations::make_symlink(Caller caller, FileId
 Task<Result<EntryReply>> NamespaceOperations::make_link(Caller caller, FileId directory,
                                                         std::string name, FileId file) {
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
-  co_return make_entry_reply(co_await file_system_.make_link(directory, std::move(name), file));
+  const Result<Attributes> linked =
+      co_await file_system_.make_link(directory, std::move(name), file);
+  if (linked.get_code() != ESTALE) resolver_.end_retry(caller);
+  co_return make_entry_reply(linked);
 }
 
 Task<Status> NamespaceOperations::unlink_file(Caller caller, FileId directory, std::string name) {

@@ -18,6 +18,7 @@ DESCRIBE_TREE = r"""
 cd "$1"
 {
   find . -printf '%p %y %m %T@ %l\n'
+  find . ! -type d -printf '%p has %n names\n'
   find . -type f -exec sha256sum {} +
 } | sort | cat -v
 """
@@ -40,6 +41,9 @@ def source_tree(tmp_path):
     (root / "read-only").chmod(0o444)
     (root / "symlink").symlink_to("scan/1.tiff")
     (root / "dangling").symlink_to("missing")
+    os.link(root / "large", root / "scan/link to large")
+    os.link(root / "read-only", root / "link to read-only")
+    os.mkfifo(root / "fifo")
     # rsync does not set the mtime of a new directory or symlink if it is right to the second.
     for path in [root, *root.rglob("*")]:
         os.utime(path, ns=(0, generator.randrange(10**18)), follow_symlinks=False)
@@ -52,7 +56,7 @@ def source_tree(tmp_path):
     [
         pytest.param('cp -a "$1" "$2"', id="cp"),
         pytest.param('mkdir "$2"; tar -c --format=posix -C "$1" . | tar -xp -C "$2"', id="tar"),
-        pytest.param('rsync -a "$1/" "$2"', id="rsync"),
+        pytest.param('rsync -aH "$1/" "$2"', id="rsync"),
         pytest.param('mv "$1" "$2"', id="mv"),
     ],
 )
@@ -66,24 +70,25 @@ def test_tree_is_copied_into_within_and_out_of_the_store(clients, source_tree, c
 
 def test_rsync_transfers_only_changes(clients, source_tree):
     first, second = clients[:2]
-    synchronize = 'rsync -a --delete --out-format=%n "$1/" copy'
+    synchronize = 'rsync -aH --delete --out-format=%n "$1/" copy'
     first.run_shell(synchronize, source_tree)
     assert second.run_shell(synchronize, source_tree) == ""
 
-    (source_tree / "large").write_text("replaced")
+    (source_tree / "scan/9.tiff").write_text("replaced")
     (source_tree / "scan/7.tiff").unlink()
     changes = set(second.run_shell(synchronize, source_tree).splitlines()) - {"scan/"}
-    assert changes == {"large", "deleting scan/7.tiff"}
-    first.run_shell('diff -r --no-dereference "$1" copy', source_tree)
+    assert changes == {"scan/9.tiff", "deleting scan/7.tiff"}
+    first.run_shell('diff -r --no-dereference --exclude=fifo "$1" copy', source_tree)
 
 
 def test_find_du_and_rm(clients, source_tree):
     writer, reader = clients[:2]
     writer.run_shell('cp -a "$1" tree', source_tree)
-    assert reader.run_shell("find tree -size +8M") == "tree/large\n"
+    assert reader.run_shell("find tree -size +8M | sort") == "tree/large\ntree/scan/link to large\n"
     assert reader.run_shell("find tree -type d -empty") == "tree/scan/empty directory\n"
 
-    file_sizes = [path.lstat().st_size for path in source_tree.rglob("*") if not path.is_dir()]
+    statuses = [path.lstat() for path in source_tree.rglob("*") if not path.is_dir()]
+    file_sizes = {status.st_ino: status.st_size for status in statuses}.values()
     used_bytes = int(reader.run_shell("du --summarize --block-size=1 tree").split()[0])
     assert sum(file_sizes) <= used_bytes <= sum(file_sizes) + 4096 * len(file_sizes)
 

@@ -152,6 +152,7 @@ class DifferentialRun:
             (os.rmdir, path),
             (os.unlink, path),
             (os.symlink, self._choose_names(), path),
+            (operations.link_entry, self._choose_path(), path),
             (os.readlink, path),
             (os.access, path, os.X_OK),
             (set_attribute, path, value),

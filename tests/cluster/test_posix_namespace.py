@@ -167,9 +167,7 @@ def test_unsupported_calls_fail_with_their_fallback_errno(directories, paths):
         assert libc.fallocate(descriptor, 0, ctypes.c_long(0), ctypes.c_long(MIB)) == -1
         assert ctypes.get_errno() == errno.EOPNOTSUPP
     with expect_errno(errno.EPERM):
-        os.link(paths[0], directories[0] / "link")
-    with expect_errno(errno.EPERM):
-        os.mkfifo(directories[0] / "fifo")
+        os.mknod(directories[0] / "null", stat.S_IFCHR | 0o600, os.makedev(1, 3))
     with expect_errno(errno.EOPNOTSUPP):
         os.setxattr(paths[0], "user.name", b"value")
     with expect_errno(errno.EOPNOTSUPP):

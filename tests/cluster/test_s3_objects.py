@@ -5,6 +5,7 @@ import datetime
 import hashlib
 import io
 import os
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -241,6 +242,51 @@ def test_copy_keeps_or_replaces_the_metadata(s3_clients, bucket):
         assert read_object(s3_clients[2], bucket, "d/b", IfMatch=etag) == data
     with expect_error("PreconditionFailed"):
         s3_clients[1].copy_object(**copy, CopySourceIfNoneMatch=etag)
+
+
+@pytest.mark.parametrize("encoded_key, key", [("a+b", "a b"), ("a%20b", "a b"), ("a%2Bb", "a+b")])
+def test_copy_source_is_form_encoded(shared_store, bucket, encoded_key, key):
+    def set_copy_source(request, **_):
+        request.headers.replace_header("x-amz-copy-source", f"{bucket}/{encoded_key}")
+
+    client = create_client(shared_store, 0)
+    client.meta.events.register("before-sign.s3.CopyObject", set_copy_source)
+    for name in ("a b", "a+b"):
+        client.put_object(Bucket=bucket, Key=name, Body=name)
+    client.copy_object(Bucket=bucket, Key="copy", CopySource="replaced/replaced")
+    assert read_object(client, bucket, "copy") == key.encode()
+
+
+def test_each_name_of_a_file_is_an_object_and_a_fifo_is_none(shared_store, s3_clients, bucket):
+    directory = shared_store.mounts[1] / bucket
+    s3_clients[0].put_object(Bucket=bucket, Key="first", Body=b"old")
+    for name in ("second", "third"):
+        os.link(directory / "first", directory / name)
+    os.mkfifo(directory / "fifo")
+    assert list_keys(s3_clients[2], bucket) == (["first", "second", "third"], [])
+    with expect_error("NoSuchKey"):
+        read_object(s3_clients[2], bucket, "fifo")
+
+    s3_clients[2].put_object(Bucket=bucket, Key="second", Body=b"new")
+    assert (directory / "third").stat().st_nlink == 2
+    s3_clients[2].delete_object(Bucket=bucket, Key="first")
+    assert (directory / "third").stat().st_nlink == 1
+    assert read_object(s3_clients[0], bucket, "second") == b"new"
+    assert read_object(s3_clients[0], bucket, "third") == b"old"
+
+
+def test_new_keys_leave_the_times_of_buckets_and_markers(s3_clients, bucket):
+    def get_times():
+        buckets = {line["Name"]: line for line in s3_clients[0].list_buckets()["Buckets"]}
+        marker = s3_clients[0].list_objects_v2(Bucket=bucket)["Contents"][0]
+        return buckets[bucket]["CreationDate"], marker["Key"], marker["LastModified"]
+
+    s3_clients[0].put_object(Bucket=bucket, Key="directory/")
+    expected = get_times()
+    time.sleep(1)  # S3 has times in whole seconds.
+    for key in ("directory/key", "key"):
+        s3_clients[0].put_object(Bucket=bucket, Key=key)
+    assert get_times() == expected
 
 
 @pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])

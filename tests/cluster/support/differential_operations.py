@@ -58,6 +58,10 @@ def rename_entry(source, target, flags):
         raise OSError(ctypes.get_errno(), f"cannot rename {source} to {target}")
 
 
+def link_entry(source, target):
+    os.link(source, target, follow_symlinks=False)
+
+
 def open_file(path, flags):
     """Returns a descriptor, or None for a directory, whose offsets and locks are not comparable."""
     descriptor = os.open(path, flags)
