@@ -8,6 +8,7 @@
 
 #include "cli/preload.h"
 #include "cli/text_output.h"
+#include "daemon/exit_cost.h"
 #include "daemon/node_checks.h"
 #include "daemon/state_directory.h"
 #include "fuse/mount.h"
@@ -21,6 +22,9 @@ namespace {
 constexpr size_t kMaxLauncherOutputBytes = kMiB;
 constexpr size_t kMaxQuotedOutputBytes = 1000;
 constexpr Duration kLauncherExitTimeout = 3s;
+/// From these sizes on, a slow configuration needs over a third of Slurm's UnkillableStepTimeout.
+constexpr uint64_t kSlowExitMemoryBytes = 128 * kGiB;
+constexpr uint64_t kSlowExitDiskBytes = 200 * kGiB;
 
 enum class Severity : uint8_t { kOk, kWarning, kFailure };
 
@@ -182,6 +186,32 @@ class ResourceChecks {
             "lower --disk, or choose a larger --disk-dir"};
   }
 
+  Finding check_teardown() const {
+    const Result<NodeStorage> storage =
+        prepare_storage(settings_, {}, scratch_->get_cleanup_list());
+    const Result<NodeResources> resources =
+        storage ? divide_host_capacity(storage->host, local_node_count_, settings_)
+                : storage.get_error();
+    if (!resources) return {"not checked"};
+    const auto make_warning = [](uint64_t bytes, std::string_view cause, std::string_view fix) {
+      return Finding{
+          fmt::format("freeing {} {} is slow, so Slurm may drain the node", format_size(bytes),
+                      cause),
+          Severity::kWarning,
+          fmt::format("ask an administrator to {}, or to raise UnkillableStepTimeout", fix)};
+    };
+    if (resources->disk_bytes >= kSlowExitDiskBytes &&
+        has_synchronous_discard(storage->disk_file)) {
+      return make_warning(resources->disk_bytes, "on ext4 without a journal",
+                          "mount --disk-dir without 'discard'");
+    }
+    if (resources->memory_bytes >= kSlowExitMemoryBytes && !has_transparent_huge_pages()) {
+      return make_warning(resources->memory_bytes, "of small pages",
+                          "set transparent huge pages to 'madvise'");
+    }
+    return {"no known cause of a slow exit"};
+  }
+
   Finding check_logs() const {
     if (settings_.log_directory.empty()) return {"removed at teardown; --log-dir keeps them"};
     if (const Status status = try_log(); !status) {
@@ -255,7 +285,9 @@ class Doctor {
           "state",
           make_failure(
               scratch.get_error(),
-              fmt::format("{}\n(FUSE, memory, open files, disk and logs were not checked)", fix)));
+              fmt::format(
+                  "{}\n(FUSE, memory, open files, disk, teardown and logs were not checked)",
+                  fix)));
     }
     add_finding("state", {options_.settings.state_directory});
     const ResourceChecks checks(options_, *std::move(scratch));
@@ -263,6 +295,7 @@ class Doctor {
     add_finding("memory", checks.check_memory());
     add_finding("open files", checks.check_descriptors());
     add_finding("disk", checks.check_disk());
+    add_finding("teardown", checks.check_teardown());
     add_finding("logs", checks.check_logs());
   }
 

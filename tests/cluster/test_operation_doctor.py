@@ -1,10 +1,15 @@
 """`mayfly doctor`. The `store` fixture asserts that it leaves nothing behind."""
 
+import ctypes
+import os
 import re
+import subprocess
 
 import pytest
 
 from support.slurm import SlurmCluster
+
+PR_SET_THP_DISABLE = 41
 
 
 def run_doctor(store, *options, **run_options):
@@ -55,6 +60,29 @@ def test_descriptor_limit_agrees_with_bring_up(store):
     cause, fix = run_doctor(store, **run_options)["open files"][1].split("fix: ")
     assert "limits.conf" in fix
     assert cause.strip() in store.run_cli("up", *store.get_options(2), **run_options).stderr
+
+
+def test_large_memory_without_huge_pages_is_slow_to_free(store):
+    def disable_huge_pages():
+        ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
+
+    for memory, severity in [("176G", "WARN"), ("8G", "ok")]:
+        findings = run_doctor(store, "--memory", memory, preexec_fn=disable_huge_pages)
+        assert findings["teardown"][0] == severity
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a loop mount needs root")
+@pytest.mark.parametrize("mount_option, severity", [("discard", "WARN"), ("nodiscard", "ok")])
+def test_large_disk_with_synchronous_discard_is_slow_to_free(store, tmp_path, mount_option,
+                                                             severity):
+    image, directory = tmp_path / "image", tmp_path / "ssd"
+    directory.mkdir()
+    subprocess.run(["/sbin/mkfs.ext4", "-q", "-T", "largefile4", "-O", "^has_journal,^resize_inode",
+                    image, "1T"], check=True)
+    script = f'mount -o loop,noinit_itable,{mount_option} {image} {directory} && exec "$0" "$@"'
+    findings = run_doctor(store, "--disk-dir", directory, "--disk", "400G",
+                          command_prefix=["unshare", "--mount", "sh", "-c", script])
+    assert findings["teardown"][0] == severity
 
 
 def test_running_store_is_named_and_not_disturbed(start_store):
