@@ -1,6 +1,7 @@
 #include "fs/cluster_file_system.h"
 
 #include "fs/damage.h"
+#include "fs/data_search.h"
 #include "fs/directory_changes.h"
 #include "fs/import_waits.h"
 #include "fs/listing.h"
@@ -238,6 +239,11 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {
     return call_on_range<ReadResult>(handle, offset, length, &OpenFile::read, offset, length);
+  }
+
+  Task<Result<DataMap>> find_data(FileId id, ByteRange range) override {
+    CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    co_return co_await run_operation(search_data, std::ref(*file), range);
   }
 
   Task<Status> write_file(FileHandle handle, uint64_t offset,

@@ -7,6 +7,7 @@
 
 #include "base/block.h"
 #include "base/credit_pool.h"
+#include "base/data_map.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "fs/directory_cursor.h"
@@ -166,6 +167,11 @@ class FileSystem {
   /// append in flight that extends the file. Fails with EIO, as opening does, for a damaged file.
   virtual Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset,
                                              uint64_t length) = 0;
+
+  /// Searches `range`, which must not be empty, from its start for the chunks that have data. The
+  /// cost depends on those and on the number of shards, not on the holes. The result holds only for
+  /// a file that did not change during the call.
+  virtual Task<Result<DataMap>> find_data(FileId file, ByteRange range) = 0;
 
   /// Succeeds once two nodes hold all of `bytes`, which must stay valid until then.
   virtual Task<Status> write_file(FileHandle handle, uint64_t offset,

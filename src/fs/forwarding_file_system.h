@@ -105,6 +105,9 @@ class ForwardingFileSystem : public FileSystem {
   Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {
     return target_.read_file(handle, offset, length);
   }
+  Task<Result<DataMap>> find_data(FileId file, ByteRange range) override {
+    return target_.find_data(file, range);
+  }
   Task<Status> write_file(FileHandle handle, uint64_t offset,
                           std::span<const std::byte> bytes) override {
     return target_.write_file(handle, offset, bytes);

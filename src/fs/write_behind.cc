@@ -70,6 +70,10 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
     return call_handle(&FileSystem::read_file, handle, offset, length);
   }
 
+  Task<Result<DataMap>> find_data(FileId file, ByteRange range) override {
+    return call_after_writes(file, &FileSystem::find_data, file, range);
+  }
+
   Task<Status> write_file(FileHandle handle, uint64_t offset,
                           std::span<const std::byte> bytes) override {
     if (queues_.get_file(handle) == FileId()) return get_target().write_file(handle, offset, bytes);

@@ -2,6 +2,7 @@
 
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
+#include "metadata/data_search.h"
 #include "metadata/directories.h"
 #include "metadata/directory_times.h"
 #include "metadata/entries.h"
@@ -41,7 +42,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
   handle_requests<AddWriter, PublishWrites, ReserveAppend, CancelAppend>(server);
   handle_requests<ExtendFile, AwaitWrites>(server);
-  handle_requests<WriteData, ReadData, GetDataEnd, TrimData>(server);
+  handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);
   handle_requests<BeginImport, AwaitImport, ImportEntry, ImportChunk>(server);
   handle_requests<GetImportState, ListImportFailures>(server);
   replicas.start(std::bind_front(&MetadataService::begin_term, this));

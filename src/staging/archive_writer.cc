@@ -149,8 +149,8 @@ Task<Result<VerifiedCopy>> ArchiveWriter::write_contents(const Attributes& sourc
         co_await file.run_function([&](ArchiveFile& file) { return file.set_size(source.size); }));
   }
   ChunkWork work{file.get_path(), source.id, source.size, {}, source.version};
-  const auto find_data = [&](ByteRange range) -> Task<Result<DataMap>> {
-    co_return DataMap{{range}, range.end};
+  const auto find_data = [&](ByteRange range) {
+    return call_store("search for data", file_system_.find_data(source.id, range));
   };
   CO_ASSIGN_OR_RETURN(
       FileChecksum checksum,

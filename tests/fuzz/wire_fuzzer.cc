@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "membership/messages.h"
+#include "metadata/data_search.h"
 #include "metadata/directory_times.h"
 #include "metadata/growth_messages.h"
 #include "metadata/internal_messages.h"
@@ -25,9 +26,10 @@ using MessageTypes = boost::mp11::mp_list<
     SealMigration, CancelRequest, LookUp, CreateEntry, RemoveEntry, RenameEntry, ListEntries,
     GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend,
     CancelAppend, ExtendFile, AwaitWrites, ReportProgress, WriteData, ReadData, Recall, EndDeferral,
-    ReportHolds, SetLock, GetDataEnd, TrimData, DropLink, CheckEmpty, FreeDirectory, LockRenames,
-    LinkEntry, IsRenameCommitted, SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile,
-    LinkFile, CreateLink, AddLink, HasLink, PublishEntryChanges, FlushEntryChanges>;
+    ReportHolds, SetLock, GetDataEnd, FindDataChunks, TrimData, DropLink, CheckEmpty, FreeDirectory,
+    LockRenames, LinkEntry, IsRenameCommitted, SetParent, ForgetRename, CreateUnnamedFile,
+    CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink, PublishEntryChanges,
+    FlushEntryChanges>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.
