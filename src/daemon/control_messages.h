@@ -87,6 +87,7 @@ struct NodeReport {
   uint32_t reprotected_shard_count = 0;  ///< Since `syncing_shard_count` was last 0.
   uint32_t unavailable_shard_count = 0;
   TrafficCounters counters;
+  std::vector<FileId> damaged_files;  ///< A few of them. Two nodes report each.
 };
 
 struct GetNodeReport {

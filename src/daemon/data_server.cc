@@ -192,6 +192,7 @@ class DataServer {
   }
 
   Task<Result<NodeReport>> make_report() {
+    constexpr size_t kMaxDamagedFileCount = 4;
     CO_ASSIGN_OR_RETURN(const FileSystemUsage space, co_await node_->get_file_system().get_usage());
     const View& view = membership_->get_view();
     const StoreUsage usage = store_->get_usage();
@@ -209,7 +210,8 @@ class DataServer {
         .reprotected_shard_count = reprotected_shard_count_,
         .unavailable_shard_count =
             view.count_shards(ShardState::kWaiting) + view.count_shards(ShardState::kLost),
-        .counters = node_->get_counters()};
+        .counters = node_->get_counters(),
+        .damaged_files = node_->list_damaged_files(kMaxDamagedFileCount)};
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {
       if (!view.is_member(node)) report.evicted_nodes.push_back(node);
     }

@@ -26,6 +26,8 @@ Status check_damage(const FileState& file) {
 
 Task<Status> mark_damaged(Client& client, FileId id, Deadline deadline) {
   FileRef file = client.cache.get_file(id);
+  // A truncate would have ended the hold.
+  if (file->inode.attributes.is_damaged && client.cache.has_hold(*file, Hold::kHeld)) co_return {};
   if (file->get_activity().damage_report_count++ == 0) client.unreported_damage.push_back(id);
   client.cache.withdraw_attributes(*file);
   Task<Status> report = report_damage(client, std::move(file));

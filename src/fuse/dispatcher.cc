@@ -236,6 +236,10 @@ void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
     post_request(request, &FileOperations::write_file, *info, offset,
                  get_dispatcher(request).channel.retain_payload(bytes));
   };
+  callbacks.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
+                           fuse_file_info* info) {
+    post_request(request, &FileOperations::allocate_range, *info, mode, offset, length);
+  };
   callbacks.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
     post_request(request, &FileOperations::flush_file, *info);
   };

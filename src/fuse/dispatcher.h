@@ -25,7 +25,7 @@ struct Dispatcher {
 
 /// Returns the session's callbacks. Each copies its arguments and posts a task. For an operation
 /// without a callback libfuse replies ENOSYS, after which the kernel stops sending it and uses its
-/// generic code (copy_file_range, lseek, poll) or returns EOPNOTSUPP (xattrs, fallocate,
+/// generic code (copy_file_range, lseek, poll) or returns EOPNOTSUPP (xattrs,
 /// O_TMPFILE).
 fuse_lowlevel_ops make_fuse_callbacks();
 

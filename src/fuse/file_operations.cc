@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "fuse/allocation_mode.h"
+
 namespace mayfly {
 
 Task<Result<Attributes>> FileOperations::get_attributes(Caller caller, FileId file) {
@@ -84,6 +86,22 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t of
   // The kernel sends no FSYNC after a direct write with O_SYNC or O_DSYNC.
   if ((info.flags & O_DSYNC) != 0) CO_RETURN_IF_ERROR(co_await sync_file(info));
   co_return size;
+}
+
+Task<Status> FileOperations::allocate_range(fuse_file_info info, int mode, uint64_t offset,
+                                            uint64_t length) {
+  const KernelFile file = files_.at(info.fh);
+  CO_ASSIGN_OR_RETURN(const Allocation allocation, decode_allocation(mode, offset, length));
+  CO_RETURN_IF_ERROR(co_await file_system_.allocate_range(file.handle, allocation));
+  if (allocation.keeps_size && !allocation.erases_data) co_return {};
+  uint64_t end = offset + length;
+  if (allocation.keeps_size) {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file.id));
+    end = std::min(end, attributes.size);
+  }
+  // The kernel would otherwise zero parts of pages itself, which a writeback would take for stores.
+  const uint64_t begin = allocation.erases_data ? std::min(offset, end) : end;
+  co_return co_await page_cache_.apply_external_write({file.id, begin, end});
 }
 
 Task<Status> FileOperations::sync_file(fuse_file_info info) {

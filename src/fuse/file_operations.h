@@ -39,6 +39,7 @@ class FileOperations final : public KernelFiles {
   Task<Result<ReadReply>> read_pages(fuse_file_info info, uint64_t offset, uint64_t length);
   Task<Result<size_t>> write_file(fuse_file_info info, uint64_t offset,
                                   FuseChannel::Payload payload);
+  Task<Status> allocate_range(fuse_file_info info, int mode, uint64_t offset, uint64_t length);
   Task<Status> sync_file(fuse_file_info info);
 
   /// Handles the close of one descriptor: publishes writes and drops the process's POSIX locks.

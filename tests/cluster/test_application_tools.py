@@ -140,7 +140,7 @@ def test_executables_run_from_the_mount(clients):
     "workload",
     [
         "--ioengine=psync --rw=write --bs=1M",
-        # Without fallocate, fio recreates a file whose --size is not a multiple of --bs.
+        # fio recreates a file that is shorter than --size, so that is a multiple of --bs.
         f"--ioengine=psync --rw=randwrite --bs=47001 --size={47001 * 535}",
         "--ioengine=libaio --rw=randwrite --bs=16k --direct=1 --iodepth=16",
         "--ioengine=mmap --rw=randwrite --bs=64k",

@@ -164,7 +164,8 @@ def test_only_the_stores_user_can_own_a_file(paths):
 def test_unsupported_calls_fail_with_their_fallback_errno(directories, paths):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as descriptor:
         libc = ctypes.CDLL(None, use_errno=True)
-        assert libc.fallocate(descriptor, 0, ctypes.c_long(0), ctypes.c_long(MIB)) == -1
+        insert_range = 0x20  # FALLOC_FL_INSERT_RANGE
+        assert libc.fallocate(descriptor, insert_range, ctypes.c_long(0), ctypes.c_long(MIB)) == -1
         assert ctypes.get_errno() == errno.EOPNOTSUPP
     with expect_errno(errno.EPERM):
         os.mknod(directories[0] / "null", stat.S_IFCHR | 0o600, os.makedev(1, 3))

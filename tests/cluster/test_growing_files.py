@@ -1,0 +1,184 @@
+"""Readers follow files that other nodes are still writing, and writers preallocate them."""
+
+import ctypes
+import errno
+import os
+import random
+import subprocess
+import time
+
+import h5py
+import numpy as np
+import pytest
+
+from support.client import call_concurrently, read_file, write_file
+from support.posix import KIB, MIB, expect_errno, open_descriptor
+
+pytest_plugins = ["application_fixtures"]
+
+TIMEOUT_SECONDS = 60
+KEEP_SIZE, PUNCH_HOLE, COLLAPSE_RANGE, ZERO_RANGE = 0x01, 0x02, 0x08, 0x10
+FRAME_SHAPE = (600, 700)
+
+open_hdf5_files = []
+
+
+@pytest.fixture
+def store_options():
+    return ["--disk", "0"]
+
+
+def allocate_range(descriptor, mode, offset, length):
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.fallocate(descriptor, mode, ctypes.c_long(offset), ctypes.c_long(length)) != 0:
+        raise OSError(ctypes.get_errno(), "fallocate failed")
+
+
+@pytest.mark.sanitizer
+def test_read_and_stat_see_each_unflushed_write(clients):
+    writer = clients[0].call(os.open, "log", os.O_WRONLY | os.O_CREAT)
+    readers = [(client, client.call(os.open, "log", os.O_RDONLY)) for client in clients[1:3]]
+    generator = random.Random(1)
+    size = 0
+    for length in (100, 5 * MIB, 1, 7 * KIB, 3 * MIB + 1, 9):
+        data = generator.randbytes(length)
+        assert clients[0].call(os.write, writer, data) == length
+        size += length
+        assert clients[3].call(os.path.getsize, "log") == size
+        assert readers[0][0].call(os.fstat, readers[0][1]).st_size == size
+        for client, reader in readers:
+            assert client.call(os.read, reader, 8 * MIB) == data
+
+
+def read_growing_file(path, size):
+    data = bytearray()
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    with open(path, "rb", buffering=0) as file:
+        while len(data) < size and time.monotonic() < deadline:
+            data += file.read(MIB)
+    return data
+
+
+def write_records(index, flags, record_size, record_count):
+    with open_descriptor("log", os.O_WRONLY | flags) as descriptor:
+        for _ in range(record_count):
+            os.write(descriptor, bytes([index + 1]) * record_size)
+
+
+@pytest.mark.parametrize(
+    "writer_count, flags, record_size, record_count",
+    [(3, os.O_APPEND, 3001, 700), (1, 0, 6 * MIB + 1, 4)],
+    ids=["appends", "large_writes"],
+)
+def test_follower_reads_no_zeros(clients, writer_count, flags, record_size, record_count):
+    clients[0].call(write_file, "log", b"")
+    size = writer_count * record_size * record_count
+    clients[3].start_call(read_growing_file, "log", size)
+    call_concurrently(clients[:writer_count], write_records, flags, record_size, record_count)
+    data = clients[3].finish_call()
+    assert (len(data), data.count(0)) == (size, 0)
+    assert data == clients[2].call(read_file, "log")
+
+
+def read_last_lines_with_tail(path, line_count):
+    command = ["tail", "-f", "-s", "0.02", "-n", "1", path]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as tail:
+        try:
+            lines = [tail.stdout.readline()]
+            write_file("started", b"")
+            return lines + [tail.stdout.readline() for _ in range(line_count - 1)]
+        finally:
+            tail.kill()
+
+
+def write_after_start(descriptor, data):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not os.path.exists("started") and time.monotonic() < deadline:
+        time.sleep(0.01)
+    os.write(descriptor, data)
+
+
+def test_tail_follows_a_log_beyond_its_first_chunk(clients):
+    descriptor = clients[0].call(os.open, "log", os.O_WRONLY | os.O_CREAT)
+    clients[0].call(os.write, descriptor, b"old\n" * (2 * MIB) + b"first\n")
+    clients[2].start_call(read_last_lines_with_tail, "log", 2)
+    clients[0].call(write_after_start, descriptor, b"second\n")
+    assert clients[2].finish_call() == [b"first\n", b"second\n"]
+
+
+def create_swmr_file():
+    file = h5py.File("scan.h5", "w", libver="latest")
+    file.create_dataset(
+        "frames", (0, *FRAME_SHAPE), "u2", maxshape=(None, *FRAME_SHAPE), chunks=(1, *FRAME_SHAPE)
+    )
+    file.swmr_mode = True
+    open_hdf5_files.append((file, file["frames"]))
+
+
+def open_swmr_file():
+    file = h5py.File("scan.h5", swmr=True)
+    open_hdf5_files.append((file, file["frames"]))
+
+
+def append_frame(value):
+    frames = open_hdf5_files[0][1]
+    frames.resize(len(frames) + 1, axis=0)
+    frames[-1] = value
+    frames.flush()
+
+
+def read_last_frame_values():
+    frames = open_hdf5_files[0][1]
+    frames.refresh()
+    return np.unique(frames[-1]).tolist()
+
+
+def test_swmr_reader_gets_each_frame(clients):
+    clients[0].call(create_swmr_file)
+    clients[2].call(open_swmr_file)
+    for value in range(1, 13):
+        clients[0].call(append_frame, value)
+        assert clients[2].call(read_last_frame_values) == [value]
+
+
+def preallocate_and_write_slab(index, slab_size):
+    with open_descriptor("volume", os.O_RDWR | os.O_CREAT) as descriptor:
+        for end_index in range(index + 1, 5):
+            os.posix_fallocate(descriptor, 0, end_index * slab_size)
+            if end_index == index + 1:
+                os.pwrite(descriptor, bytes([index + 1]) * slab_size, index * slab_size)
+        os.posix_fallocate(descriptor, 0, 1)
+
+
+@pytest.mark.sanitizer
+def test_concurrent_preallocation_changes_no_byte(clients):
+    slab_size = 3 * MIB + 17
+    call_concurrently(clients, preallocate_and_write_slab, slab_size)
+    expected = b"".join(bytes([index + 1]) * slab_size for index in range(4))
+    assert clients[0].call(read_file, "volume") == expected
+
+
+def test_fallocate_modes(clients):
+    expected = bytearray(random.Random(2).randbytes(9 * MIB))
+    descriptor = clients[0].call(os.open, "file", os.O_RDWR | os.O_CREAT)
+    clients[0].call(os.write, descriptor, expected)
+    readers = [(clients[0], descriptor), (clients[2], clients[2].call(os.open, "file", os.O_RDONLY))]
+    for mode, offset, length in [
+        (KEEP_SIZE, 0, 10 * MIB),
+        (KEEP_SIZE | PUNCH_HOLE, 1001, 5 * MIB),
+        (0, 8 * MIB, MIB + 5),
+        (ZERO_RANGE, 9 * MIB - 7, 4 * KIB),
+        (KEEP_SIZE | PUNCH_HOLE, 8 * MIB + 3, 1 << 50),
+    ]:
+        clients[0].call(allocate_range, descriptor, mode, offset, length)
+        if not mode & KEEP_SIZE:
+            expected = expected.ljust(offset + length, b"\0")
+        if mode & (PUNCH_HOLE | ZERO_RANGE):
+            expected[offset:offset + length] = bytes(min(length, len(expected) - offset))
+        for client, reader in readers:
+            assert client.call(os.pread, reader, 16 * MIB, 0) == expected
+    with expect_errno(errno.ENOSPC):
+        clients[0].call(os.posix_fallocate, descriptor, 0, 1 << 50)
+    with expect_errno(errno.EOPNOTSUPP):
+        clients[0].call(allocate_range, descriptor, COLLAPSE_RANGE, 0, 4 * KIB)
+    assert clients[1].call(os.path.getsize, "file") == len(expected)
