@@ -83,6 +83,9 @@ void add_settings_options(CLI::App& app, ClusterSettings& settings) {
                     "Time limit of bring-up (default: 30s)");
   add_parsed_option(app, "--io-timeout", "DURATION", settings.io_timeout, parse_duration,
                     "Time after which unreachable data gives EIO (default: 60s)");
+  add_parsed_option(
+      app, "--grace-period", "DURATION", settings.grace_period, parse_duration,
+      "Time for applications after SIGTERM (default: 2/3 of KillWait, or 10s for run)");
   app.add_flag("--write-behind", settings.uses_write_behind,
                "Acknowledge writes only at close or fsync");
   app.add_option("--interface", settings.interface, "Network interface, such as ib0")
@@ -205,6 +208,11 @@ class ArgumentParser {
     add_parsed_option(app, "--staging", "blocking|overlapped", arguments_.staging_mode,
                       parse_staging_mode,
                       "Whether staging runs during COMMAND (default: overlapped)");
+    add_parsed_option(app, "--time-left", "DURATION", arguments_.time_left, parse_duration,
+                      "Time until the scheduler ends the job (default: from Slurm)");
+    add_parsed_option(app, "--silence-timeout", "DURATION", arguments_.owner_timeout,
+                      parse_duration,
+                      "End the job if this host is silent and no node has I/O (default: 300s)");
     app.add_flag("--no-preload", arguments_.disables_preload,
                  "Run COMMAND without the preload library, through FUSE alone");
     app.add_option("--summary", arguments_.summary_paths,

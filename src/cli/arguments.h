@@ -2,6 +2,7 @@
 
 #include "launcher/launch_commands.h"
 #include "staging/client.h"
+#include "staging/job_ending.h"
 
 namespace CLI {
 class App;
@@ -39,6 +40,8 @@ struct Arguments {
   bool computes_sha256 = false;
   CommandLine command;
   bool disables_preload = false;
+  std::optional<Duration> time_left;  ///< From the start of `mayfly run`.
+  Duration owner_timeout = kDefaultOwnerTimeout;
   std::vector<std::string> summary_paths;
   bool prints_json = false;
   bool lists_all_nodes = false;

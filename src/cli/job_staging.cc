@@ -132,8 +132,9 @@ Status JobStaging::prepare_stage_out() {
 }
 
 std::optional<Duration> JobStaging::get_remaining_time() const {
-  if (plan_.end_time_ns == 0) return std::nullopt;
-  return Duration(plan_.end_time_ns) - std::chrono::system_clock::now().time_since_epoch();
+  const int64_t end_time_ns = heartbeat_->get_end_time_ns();
+  if (end_time_ns == 0) return std::nullopt;
+  return Duration(end_time_ns) - std::chrono::system_clock::now().time_since_epoch();
 }
 
 /// The pass may hang in the archive. The final stage-out repeats what the pass has not finished.

@@ -112,6 +112,11 @@ Json make_json(const staging::StageOutOutcome& result) {
           {"fallback_files", result.counts.fallback_count}};
 }
 
+Json make_json(const Result<DiscardedPaths>& discarded) {
+  if (!discarded) return {};
+  return {{"paths", discarded->paths}, {"truncated", discarded->is_truncated}};
+}
+
 template <typename Element>
 Json make_json_array(const std::vector<Element>& elements) {
   Json array = Json::array();
@@ -173,6 +178,9 @@ std::string format_summary_text(const JobSummary& summary) {
                   format_size(summary.sum_memory_limits()), format_size(total.disk_bytes)));
   text += format_event_lines(summary.timeline);
   if (summary.stage_out) text += format_line("stage-out:", describe_stage_out(*summary.stage_out));
+  if (may_discard_data(summary.discarded)) {
+    text += format_line("discarded:", describe_discarded_paths(summary.discarded));
+  }
   return text;
 }
 
@@ -193,6 +201,7 @@ std::string format_summary_json(const JobSummary& summary) {
       {"peak_memory_bytes", total.memory_bytes},
       {"peak_disk_bytes", total.disk_bytes},
       {"stage_out", summary.stage_out ? make_json(*summary.stage_out) : Json()},
+      {"discarded", make_json(summary.discarded)},
       {"fault_count", timeline.get_fault_count()},
       {"events", make_json_array(timeline.get_events())},
       {"omitted_event_count", timeline.get_omitted_event_count()},

@@ -3,6 +3,7 @@
 #include "cli/timeline.h"
 #include "daemon/spawned_process.h"
 #include "daemon/system.h"
+#include "staging/discarded_paths.h"
 #include "staging/final_stage_out.h"
 
 namespace mayfly {
@@ -21,8 +22,9 @@ struct JobSummary {
   NodeTable nodes;  ///< Empty if bring-up failed.
   std::vector<JobPhase> phases;
   Timeline timeline;
-  std::optional<staging::StageOutOutcome> stage_out;  ///< Absent if none ran.
-  std::optional<int> command_exit_code;               ///< Absent if COMMAND did not run.
+  std::optional<staging::StageOutOutcome> stage_out;    ///< Absent if none ran.
+  std::optional<int> command_exit_code;                 ///< Absent if COMMAND did not run.
+  Result<DiscardedPaths> discarded = DiscardedPaths();  ///< By the teardown.
   int exit_code = 0;
   std::string error;  ///< The cause of `exit_code`, if that is not COMMAND's.
 

@@ -1,12 +1,15 @@
 #include "cli/run_job.h"
 
-#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <csignal>
 #include <set>
 
+#include "cli/command_process.h"
+#include "cli/end_time_watch.h"
 #include "cli/exit_codes.h"
+#include "cli/job_ownership.h"
+#include "cli/job_policy.h"
 #include "cli/job_staging.h"
 #include "cli/preload.h"
 #include "cli/store_sampler.h"
@@ -17,12 +20,6 @@
 
 namespace mayfly {
 namespace {
-
-constexpr Duration kCommandPollInterval = 10ms;
-/// How long COMMAND may take to exit after a forwarded signal. The rest is for stage-out.
-constexpr Duration kCommandExitTimeout = 10s;
-
-bool has_terminal() { return FileDescriptor(::open("/dev/tty", O_RDONLY | O_CLOEXEC)).get() >= 0; }
 
 rlimit get_descriptor_limit() {
   rlimit limit{};
@@ -47,7 +44,8 @@ class Job {
         signals_(signals),
         summary_(summary),
         sampler_(store_, summary.timeline, summary.start_time),
-        staging_(arguments, store_, signals, summary) {}
+        staging_(arguments, store_, signals, summary),
+        policy_(make_ending_policy(arguments, monitor)) {}
 
   int run_phases() {
     report_excluded_ranks(store_.nodes);
@@ -65,15 +63,41 @@ class Job {
     if (const Status status = staging_.prepare_stage_out(); !status) {
       return report_failure(summary_, status.get_error(), kExitStoreFailed);
     }
-    int exit_code = run_command();
-    summary_.command_exit_code = exit_code;
+    PlanHeartbeat& heartbeat = staging_.get_heartbeat();
+    if (const Status status = heartbeat.set_ending_policy(policy_); !status) {
+      return report_failure(summary_, status.get_error(), kExitStoreFailed);
+    }
+    return run_command_and_stage_out(heartbeat);
+  }
+
+ private:
+  int run_command_and_stage_out(PlanHeartbeat& heartbeat) {
+    EndTimeWatch end_time_watch(heartbeat, policy_, get_fixed_end_time_ns());
+    JobOwnership ownership(store_, heartbeat, arguments_.owner_timeout);
+    const CommandOutcome outcome = supervise_command(end_time_watch, ownership);
+    summary_.command_exit_code = outcome.exit_code;
     summary_.end_phase("command");
 
     std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress lines may have ended with COMMAND.
-    const Status stage_out_status = staging_.stage_out(describe_unfinished_command(exit_code));
-    monitor_.set_exit_policy({.keeps_store = false});
+    if (has_results() ? !ownership.confirm_ownership(signals_) : ownership.is_lost()) {
+      ownership.wait_for_daemons(signals_);
+      return report_failure(summary_,
+                            {EIO,
+                             "the daemons have ended the job while this process was silent, "
+                             "or the store was torn down; the report says what is staged out"},
+                            kExitStoreFailed);
+    }
+    const Status stage_out_status = staging_.stage_out(describe_unfinished_command(outcome));
+    monitor_.set_exit_policy({OwnerExitPolicy::Action::kTearDown});
+    return conclude_job(outcome.exit_code, stage_out_status);
+  }
+
+  /// Takes the last look at the store, and returns the job's exit code.
+  int conclude_job(int exit_code, const Status& stage_out_status) {
+    StoreStatus store_status;
     const bool is_store_available =
-        wait_until_available([this] { return sampler_.take_final_sample(); });
+        wait_until_available([&] { return store_status = sampler_.take_final_sample(); });
+    summary_.discarded = query_discarded_paths(store_status, store_.secret, policy_);
     if (is_store_available) {
       const Status status = staging_.finish_stage_in();
       if (!status) exit_code = report_failure(summary_, status.get_error(), kExitStageInFailed);
@@ -90,7 +114,13 @@ class Job {
     return exit_code;
   }
 
- private:
+  bool has_results() const { return !staging_.get_plan().transfers.empty(); }
+
+  int64_t get_fixed_end_time_ns() const {
+    if (!arguments_.time_left) return 0;
+    return Duration(summary_.wall_start_time.time_since_epoch() + *arguments_.time_left).count();
+  }
+
   void export_variables() const {
     std::vector<std::string> mounts;
     for (const NodeDescription& node : store_.get_local_nodes()) mounts.push_back(node.mount);
@@ -108,42 +138,30 @@ class Job {
   }
 
   /// Returns an empty text if COMMAND has finished its work. It may exit with 0 after a signal.
-  std::string describe_unfinished_command(int exit_code) const {
-    if (exit_code != 0) return fmt::format("COMMAND exited with code {}", exit_code);
-    return has_signalled_command_ ? "COMMAND was ended by a termination signal" : "";
+  static std::string describe_unfinished_command(const CommandOutcome& outcome) {
+    if (outcome.exit_code != 0)
+      return fmt::format("COMMAND exited with code {}", outcome.exit_code);
+    return outcome.was_terminated ? "COMMAND was ended by a termination signal" : "";
   }
 
-  int run_command() {
-    const bool has_plan = !staging_.get_plan().transfers.empty();
+  CommandOutcome supervise_command(EndTimeWatch& end_time_watch, JobOwnership& ownership) const {
+    using Action = OwnerExitPolicy::Action;
+    const Action exit_action = has_results() ? Action::kStageOut : Action::kTearDown;
     const auto prepare_child = [&](pid_t target) {
       // The child names itself, because this process may be killed just after the fork.
-      monitor_.set_exit_policy({has_plan, target});
+      monitor_.set_exit_policy({exit_action, target});
       ::setrlimit(RLIMIT_NOFILE, &descriptor_limit_);
       raise_own_oom_score();
     };
-    // A process outside the foreground group could not read the terminal.
-    const SpawnOptions options{.has_own_group = !has_terminal(), .before_exec = prepare_child};
-    Result<SpawnedProcess> command = SpawnedProcess::start(arguments_.command, options);
-    if (!command) return report_error(command.get_error(), kExitCommandNotExecutable);
-    const int exit_code = wait_for_command(*command);
-    monitor_.set_exit_policy({has_plan});
-    return exit_code;
-  }
-
-  int wait_for_command(SpawnedProcess& command) {
-    TimePoint kill_time = kNoDeadline;
-    while (!command.has_exited()) {
-      wait_for_input({signals_.get_descriptor()}, get_steady_time() + kCommandPollInterval);
-      const bool is_input_too_large = staging_.is_input_too_large();
-      if (const int number =
-              is_input_too_large && kill_time == kNoDeadline ? SIGTERM : signals_.take_signal()) {
-        command.send_signal(number);
-        has_signalled_command_ = true;
-        kill_time = std::min(kill_time, get_steady_time() + kCommandExitTimeout);
-      }
-      if (get_steady_time() >= kill_time) command.send_signal(SIGKILL);
-    }
-    return command.get_exit_code();
+    const Result<CommandOutcome> outcome = run_command(
+        arguments_.command, signals_,
+        {.grace_period = monitor_.get_grace_period(),
+         .before_exec = prepare_child,
+         .should_terminate = [&] { return staging_.is_input_too_large() || ownership.is_lost(); },
+         .on_termination_signal = [&] { end_time_watch.report_termination_signal(); }});
+    monitor_.set_exit_policy({exit_action});
+    if (!outcome) return {report_error(outcome.get_error(), kExitCommandNotExecutable)};
+    return *outcome;
   }
 
   const Arguments& arguments_;
@@ -154,7 +172,7 @@ class Job {
   const rlimit descriptor_limit_ = get_descriptor_limit();  ///< Before `sampler_` raises it.
   StoreSampler sampler_;
   JobStaging staging_;
-  bool has_signalled_command_ = false;
+  const EndingPolicy policy_;
 };
 
 int run_with_store(const Arguments& arguments, JobSummary& summary) {

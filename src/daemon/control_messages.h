@@ -12,6 +12,8 @@
 #include "base/result.h"
 #include "replication/traffic_counters.h"
 #include "runtime/address.h"
+#include "staging/discarded_paths.h"
+#include "staging/job_ending.h"
 
 namespace mayfly {
 
@@ -80,6 +82,7 @@ struct NodeReport {
   bool has_lease = false;
   bool is_sole_survivor = false;
   bool has_stage_out_plan = false;
+  bool has_job = false;  ///< It holds the plan of a `mayfly run`, with or without transfers.
   Epoch epoch;
   uint64_t eviction_count = 0;
   std::vector<NodeId> evicted_nodes;
@@ -104,7 +107,21 @@ struct GetS3Address {
   using Reply = Address;
 };
 
-using DataProcessRequest = std::variant<GetNodeReport, GetS3Address, CallStaging>;
+struct ReportJobEvent {
+  using Reply = Empty;
+  JobEvent event = JobEvent::kTerminationSignal;
+};
+
+struct ListDiscardedPaths {
+  using Reply = DiscardedPaths;
+  std::vector<std::string> staged_paths;
+};
+
+using DataProcessRequest =
+    std::variant<GetNodeReport, GetS3Address, CallStaging, ReportJobEvent, ListDiscardedPaths>;
+
+/// What a data process sends to its supervisor after bring-up, through their pipe.
+using DataProcessMessage = std::variant<TearDownNode, SupervisorNotice>;
 
 struct RendezvousLocation {
   Address address;

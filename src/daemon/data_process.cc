@@ -75,6 +75,11 @@ Status DataProcess::check_replicated_write(const std::filesystem::path& mount, N
   return status;
 }
 
+Result<DataProcessMessage> DataProcess::receive_message() const {
+  ASSIGN_OR_RETURN(const std::string message, pipe_.receive_message());
+  return decode<DataProcessMessage>(message);
+}
+
 void DataProcess::kill_process() const { ::kill(pid_, SIGKILL); }
 
 }  // namespace mayfly

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/control_messages.h"
 #include "daemon/data_server.h"
 #include "fuse/mount.h"
 
@@ -26,11 +27,11 @@ class DataProcess {
   Status check_replicated_write(const std::filesystem::path& mount, NodeId rank, TimePoint deadline,
                                 int interrupt_descriptor) const;
 
-  /// Becomes readable when the child has died or asks for teardown.
+  /// Becomes readable when the child has died or has sent a message.
   int get_event_descriptor() const { return pipe_.get_descriptor(); }
 
-  /// Blocks for that event, and returns whether it is the request.
-  bool receive_teardown_request() const { return pipe_.receive_message().is_ok(); }
+  /// Blocks for that event. Fails if the child has died.
+  Result<DataProcessMessage> receive_message() const;
 
   void kill_process() const;
 

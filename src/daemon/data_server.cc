@@ -126,11 +126,18 @@ class DataServer {
       write_behind_ =
           create_write_behind_file_system(*executor_, node_->get_file_system(), write_behind_bytes);
     }
+    create_staging(layout);
+  }
+
+  void create_staging(const Layout& layout) {
+    const auto get_application_io_count = [this] {
+      return node_->get_counters().application_io_count;
+    };
     archive_throttle_.emplace(
         *executor_, *endpoint_, *membership_, archive_threads_,
         ArchiveThrottleOptions{options_.settings.archive_limits,
                                get_staging_concurrency(get_budget().staging_bytes),
-                               [this] { return node_->get_counters().application_io_count; }});
+                               get_application_io_count});
     staging_.emplace(StagingEnvironment{
         .executor = *executor_,
         .endpoint = *endpoint_,
@@ -145,7 +152,14 @@ class DataServer {
         .check_mount = std::bind_front(&MountChecker::check_mount, &mount_checker_),
         .layout = layout,
         .memory_bytes = get_budget().staging_bytes,
-        .on_plan_finished = [this] { supervisor_.send_message("tear down"); }});
+        .on_plan_finished = [this] { send_to_supervisor(TearDownNode{}); },
+        .notify_supervisor =
+            [this](SupervisorNotice notice) { send_to_supervisor(std::move(notice)); },
+        .get_application_io_count = get_application_io_count});
+  }
+
+  void send_to_supervisor(const DataProcessMessage& message) const {
+    supervisor_.send_message(encode(message).bytes);
   }
 
   Status create_s3_server() {
@@ -184,6 +198,17 @@ class DataServer {
     co_await RunUnlocked([&] { respond(encode(Result<Address>(s3_address_))); });
   }
 
+  Task<> serve_request(ReportJobEvent report, StagingSlot, ControlServer::Responder respond) {
+    staging_->record_job_event(report.event);
+    co_await RunUnlocked([&] { respond(encode(Status())); });
+  }
+
+  Task<> serve_request(ListDiscardedPaths request, StagingSlot, ControlServer::Responder respond) {
+    const Result<DiscardedPaths> reply =
+        co_await find_discarded_paths(node_->get_file_system(), std::move(request.staged_paths));
+    co_await RunUnlocked([&] { respond(encode(reply)); });
+  }
+
   void count_reprotected_shards() {
     const uint32_t count = membership_->get_view().count_shards(ShardState::kSyncing);
     if (count < syncing_shard_count_) reprotected_shard_count_ += syncing_shard_count_ - count;
@@ -204,6 +229,7 @@ class DataServer {
         .has_lease = membership_->has_lease(),
         .is_sole_survivor = membership_->is_sole_survivor(),
         .has_stage_out_plan = staging_->has_stage_out_plan(),
+        .has_job = staging_->has_job(),
         .epoch = view.get_epoch(),
         .eviction_count = view.get_eviction_count(),
         .syncing_shard_count = view.count_shards(ShardState::kSyncing),

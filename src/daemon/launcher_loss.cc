@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "daemon/spawned_process.h"
+#include "daemon/system.h"
 #include "staging/plan_guard.h"
 
 namespace mayfly {
@@ -30,6 +31,7 @@ namespace {
 }  // namespace
 
 Status detach_from_launcher() {
+  block_user_signals();
   const pid_t task_pid = ::getpid();
   const pid_t pid = ::fork();
   if (pid < 0) return make_system_error(errno, "cannot fork the supervisor");
@@ -40,7 +42,7 @@ Status detach_from_launcher() {
   return ::getppid() == task_pid ? Status() : Error{ESRCH, "the launcher's task has ended"};
 }
 
-PlanProgress get_plan_progress(const std::vector<Result<NodeReport>>& reports) {
+PlanProgress get_plan_progress(const std::vector<Result<NodeReport>>& reports, PlanScope scope) {
   bool has_reply = false;
   bool has_silent_node = false;
   bool has_plan = false;
@@ -49,17 +51,19 @@ PlanProgress get_plan_progress(const std::vector<Result<NodeReport>>& reports) {
       has_silent_node |= !is_process_gone(report.get_error());
       continue;
     }
-    if (report->has_stage_out_plan && (report->has_lease || report->is_sole_survivor)) {
+    const bool holds_plan =
+        scope == PlanScope::kAnyJob ? report->has_job : report->has_stage_out_plan;
+    if (holds_plan && (report->has_lease || report->is_sole_survivor)) {
       return PlanProgress::kPending;
     }
     has_reply = true;
-    has_plan |= report->has_stage_out_plan;
+    has_plan |= holds_plan;
   }
   return has_plan || (has_silent_node && !has_reply) ? PlanProgress::kStalled
                                                      : PlanProgress::kAbsent;
 }
 
-PlanProgress query_plan_progress(const StoreAccess& store, NodeId rank) {
+PlanProgress query_plan_progress(const StoreAccess& store, NodeId rank, PlanScope scope) {
   const Result<NodeReport> own_report =
       call_server(store.nodes[rank.value].get_control_address(), store.secret, GetNodeReport{}, {});
   std::vector<Address> holders;
@@ -68,7 +72,7 @@ PlanProgress query_plan_progress(const StoreAccess& store, NodeId rank) {
     if (own_report && std::ranges::binary_search(own_report->evicted_nodes, node.rank)) continue;
     holders.push_back(node.get_control_address());
   }
-  return get_plan_progress(call_servers(holders, store.secret, GetNodeReport{}, {}));
+  return get_plan_progress(call_servers(holders, store.secret, GetNodeReport{}, {}), scope);
 }
 
 }  // namespace mayfly

@@ -23,10 +23,17 @@ enum class PlanProgress : uint8_t {
   kStalled,  ///< The holders cannot serve, or do not answer.
 };
 
+/// Which plans count.
+enum class PlanScope : uint8_t {
+  kResults,  ///< Those with something to stage out.
+  kAnyJob,   ///< That of any `mayfly run`.
+};
+
 /// Combines the answers of the nodes that may hold the plan.
-PlanProgress get_plan_progress(const std::vector<Result<NodeReport>>& reports);
+PlanProgress get_plan_progress(const std::vector<Result<NodeReport>>& reports,
+                               PlanScope scope = PlanScope::kResults);
 
 /// Asks the nodes that hold the plan in the view of node `rank`. Blocks for a few seconds at most.
-PlanProgress query_plan_progress(const StoreAccess& store, NodeId rank);
+PlanProgress query_plan_progress(const StoreAccess& store, NodeId rank, PlanScope scope);
 
 }  // namespace mayfly

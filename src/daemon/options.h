@@ -44,6 +44,8 @@ struct ClusterSettings {
   std::filesystem::path log_directory;   ///< Empty for logs that teardown removes.
   Duration deadline = 30s;
   Duration io_timeout = 60s;
+  /// How long applications may still use the store after a termination signal.
+  std::optional<Duration> grace_period;
   /// `write` returns once this node's daemon has the data. Small writes to one file become 1.1 to
   /// 1.6 times as fast, and other writes up to 11% slower.
   /// It is off because the death of the writer's node then loses what it has not yet closed or

@@ -45,16 +45,32 @@ Result<SpawnedProcess> SpawnedProcess::start(const CommandLine& command,
   return SpawnedProcess(pid, get_signal_target(pid, options));
 }
 
-bool SpawnedProcess::has_exited() {
+bool SpawnedProcess::has_exited() { return reap_process(WNOHANG); }
+
+bool SpawnedProcess::reap_process(int wait_flags) {
   int status = 0;
-  if (!exit_code_ && ::waitpid(pid_, &status, WNOHANG) == pid_) {
+  if (!exit_code_ && TEMP_FAILURE_RETRY(::waitpid(pid_, &status, wait_flags)) == pid_) {
     exit_code_ = WIFSIGNALED(status) ? get_signal_exit_code(WTERMSIG(status)) : WEXITSTATUS(status);
   }
   return exit_code_.has_value();
 }
 
+int SpawnedProcess::kill_and_wait() {
+  send_signal_to_leader(SIGKILL);
+  MAYFLY_CHECK(reap_process(0));
+  return get_exit_code();
+}
+
+bool SpawnedProcess::has_group_members() const {
+  return signal_target_ < 0 && ::kill(signal_target_, 0) == 0;
+}
+
+void SpawnedProcess::send_signal_to_leader(int number) const {
+  if (!exit_code_) ::kill(pid_, number);
+}
+
 void SpawnedProcess::send_signal(int number) const {
-  if (exit_code_) return;
+  if (exit_code_ && !has_group_members()) return;
   ::kill(signal_target_, number);
   ::kill(signal_target_, SIGCONT);
 }

@@ -38,11 +38,22 @@ class SpawnedProcess {
   /// Returns the exit status, or 128 plus the number of the fatal signal. Needs `has_exited()`.
   int get_exit_code() const { return *exit_code_; }
 
-  /// Also resumes a stopped process. Does nothing after `has_exited()`.
+  /// Sends SIGKILL unless the process has exited, and returns its exit code.
+  int kill_and_wait();
+
+  /// Returns whether the process has a group of its own that is not empty.
+  bool has_group_members() const;
+
+  /// Signals the process, or its own group, and resumes it if it is stopped.
   void send_signal(int number) const;
+
+  /// Signals the process without its group. Does nothing after `has_exited()`.
+  void send_signal_to_leader(int number) const;
 
  private:
   SpawnedProcess(pid_t pid, pid_t signal_target) : pid_(pid), signal_target_(signal_target) {}
+
+  bool reap_process(int wait_flags);
 
   pid_t pid_;
   pid_t signal_target_;

@@ -7,6 +7,7 @@
 
 #include "daemon/bring_up.h"
 #include "daemon/control_server.h"
+#include "daemon/job_notices.h"
 #include "daemon/launcher_loss.h"
 #include "daemon/oom_priority.h"
 #include "membership/exit_notice.h"
@@ -66,7 +67,7 @@ class Supervisor {
   Supervisor(std::unique_ptr<LocalNode> node, const DaemonOptions& options,
              const TerminationSignals& signals)
       : signals_(signals),
-        is_detached_(options.is_detached),
+        options_(options),
         self_(node->store.nodes[options.rank.value]),
         node_(std::move(node)),
         server_(std::move(node_->supervisor_listener.socket), ControlService::kSupervisor,
@@ -79,7 +80,7 @@ class Supervisor {
                 }) {}
 
   void wait_for_teardown() {
-    if (!wait_for_data_process_event() || node_->data_process->receive_teardown_request()) return;
+    if (!wait_for_data_process_death()) return;
 
     has_data_process_ = false;
     node_->data_process = nullptr;
@@ -87,10 +88,14 @@ class Supervisor {
     const Status status = announcement.start_sending(copy_store(), self_);
     spdlog::error("the data process {} of rank {} has died", self_.pid, self_.rank);
     if (!status) spdlog::warn("no exit notice: {}", status.get_error().to_string());
-    while (wait_for_input({signals_.get_descriptor()}, get_steady_time() + kStorePollInterval) <
-           0) {
+    while (true) {
+      wait_for_input({signals_.get_descriptor()}, get_steady_time() + kStorePollInterval);
+      const int signal_number = signals_.take_signal();
+      if (is_teardown_requested_) return;
+      if (signal_number != 0) begin_grace_period();
       // The command of `mayfly run` must get errors from the mount for as long as it runs.
       if (node_->state->is_slot_locked(kOwnerSlot)) continue;
+      if (grace_deadline_ != TimePoint() && get_steady_time() >= grace_deadline_) return;
       if (find_running_store(copy_store(), signals_.get_descriptor()).get_code() == ESRCH) return;
     }
   }
@@ -109,22 +114,42 @@ class Supervisor {
  private:
   using Responder = ControlServer::Responder;
 
-  /// Returns false at a termination signal, or once neither the launcher nor a plan needs the node.
-  bool wait_for_data_process_event() {
+  /// Returns false if the node is to be torn down instead.
+  bool wait_for_data_process_death() {
     const int event_descriptor = node_->data_process->get_event_descriptor();
     TimePoint poll_time = kNoDeadline;
-    for (int stalled_count = 0; stalled_count < kMaxStalledPollCount;) {
+    while (true) {
       const int descriptor =
           wait_for_input({signals_.get_descriptor(), event_descriptor}, poll_time);
-      if (descriptor == event_descriptor) return true;
-      if (descriptor >= 0 && !(is_detached_ && signals_.take_signal() == kLauncherLossSignal))
-        break;
-      const PlanProgress progress = query_plan_progress(copy_store(), self_.rank);
-      if (progress == PlanProgress::kAbsent) break;
-      stalled_count = progress == PlanProgress::kStalled ? stalled_count + 1 : 0;
-      poll_time = get_steady_time() + kPlanPollInterval;
+      if (descriptor == event_descriptor) {
+        const Result<DataProcessMessage> message = node_->data_process->receive_message();
+        if (!message || std::holds_alternative<TearDownNode>(*message)) return !message;
+        handle_notice(std::get<SupervisorNotice>(*message), self_, copy_store().secret);
+        continue;
+      }
+      const int signal_number = signals_.take_signal();
+      if (is_teardown_requested_) return false;
+      const bool is_launcher_loss = options_.is_detached && signal_number == kLauncherLossSignal;
+      if (signal_number != 0 && !is_launcher_loss) begin_grace_period();
+      if (get_steady_time() >= grace_deadline_ && !is_needed_by_job()) return false;
+      const TimePoint now = get_steady_time();
+      poll_time = now < grace_deadline_ ? grace_deadline_ : now + kPlanPollInterval;
     }
-    return false;
+  }
+
+  void begin_grace_period() {
+    report_job_event({self_}, copy_store().secret, JobEvent::kTerminationSignal);
+    // A signal to a daemon that was started by hand may be meant for this node alone.
+    if (options_.launch_monitor) plan_scope_ = PlanScope::kAnyJob;
+    if (grace_deadline_ != TimePoint()) return;
+    grace_deadline_ = get_steady_time() + options_.settings.grace_period.value_or(0s);
+  }
+
+  /// Returns whether `mayfly run`, or the daemons in its place, will end the store.
+  bool is_needed_by_job() {
+    const PlanProgress progress = query_plan_progress(copy_store(), self_.rank, plan_scope_);
+    stalled_poll_count_ = progress == PlanProgress::kStalled ? stalled_poll_count_ + 1 : 0;
+    return progress != PlanProgress::kAbsent && stalled_poll_count_ < kMaxStalledPollCount;
   }
 
   StoreAccess copy_store() {
@@ -145,6 +170,7 @@ class Supervisor {
 
   void serve_request(const TearDownNode&, const Responder& respond) {
     teardown_responders_.push_back(respond);
+    is_teardown_requested_ = true;
     ::kill(::getpid(), SIGTERM);
   }
 
@@ -159,9 +185,13 @@ class Supervisor {
   }
 
   const TerminationSignals& signals_;
-  const bool is_detached_;
+  const DaemonOptions& options_;
   const NodeDescription self_;
   std::atomic<bool> has_data_process_ = true;
+  std::atomic<bool> is_teardown_requested_ = false;
+  TimePoint grace_deadline_;  ///< In the past until the first termination signal.
+  PlanScope plan_scope_ = PlanScope::kResults;
+  int stalled_poll_count_ = 0;
   std::mutex mutex_;  ///< Guards changes of `node_`, its `store`, and `teardown_responders_`.
   std::unique_ptr<LocalNode> node_;
   std::vector<Responder> teardown_responders_;

@@ -23,6 +23,22 @@ namespace {
 
 constexpr size_t kMaxMessageBytes = 64 * kKiB;
 
+sigset_t block_signals(const std::vector<int>& numbers) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int number : numbers) ::sigaddset(&signals, number);
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+std::vector<int> get_termination_signals() {
+  // A blocked signal is queued even if it is ignored, which would defeat nohup.
+  struct sigaction action = {};
+  ::sigaction(SIGHUP, nullptr, &action);
+  if (action.sa_handler == SIG_IGN) return {SIGTERM, SIGINT};
+  return {SIGTERM, SIGINT, SIGHUP};
+}
+
 }  // namespace
 
 std::string get_variable(const char* name) {
@@ -108,25 +124,23 @@ Result<std::string> MessagePipe::receive_message() const {
   return message;
 }
 
-TerminationSignals::TerminationSignals() {
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  for (const int number : {SIGTERM, SIGINT, SIGHUP}) {
-    // A blocked signal is queued even if it is ignored, which would defeat nohup.
-    struct sigaction action = {};
-    ::sigaction(number, nullptr, &action);
-    if (number != SIGHUP || action.sa_handler != SIG_IGN) ::sigaddset(&signals, number);
-  }
-  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+void block_user_signals() { block_signals({SIGUSR1, SIGUSR2}); }
+
+TerminationSignals::TerminationSignals() : BlockedSignals(get_termination_signals()) {
+  block_user_signals();
+}
+
+BlockedSignals::BlockedSignals(const std::vector<int>& numbers) {
+  const sigset_t signals = block_signals(numbers);
   descriptor_.reset(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   MAYFLY_CHECK(descriptor_.get() >= 0);
 }
 
-bool TerminationSignals::is_pending() const {
+bool BlockedSignals::is_pending() const {
   return wait_for_input({descriptor_.get()}, get_steady_time()) >= 0;
 }
 
-int TerminationSignals::take_signal() const {
+int BlockedSignals::take_signal() const {
   signalfd_siginfo information = {};
   if (::read(descriptor_.get(), &information, sizeof(information)) <= 0) return 0;
   return static_cast<int>(information.ssi_signo);

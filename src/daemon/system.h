@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <initializer_list>
 #include <string>
+#include <vector>
 
 #include <absl/functional/function_ref.h>
 
@@ -62,11 +63,15 @@ class MessagePipe {
   FileDescriptor socket_;
 };
 
-/// Blocks SIGTERM, SIGINT and SIGHUP, and delivers them through a descriptor. Create it before any
-/// thread. The signals stay blocked after its destruction, so that none interrupts a teardown.
-class TerminationSignals {
+/// Blocks SIGUSR1 and SIGUSR2, with which a scheduler warns the processes of a job. Forked children
+/// inherit the mask, but programs that `execute_program` starts do not.
+void block_user_signals();
+
+/// Blocks signals, and delivers them through a descriptor. They must be blocked in all threads, and
+/// stay blocked after its destruction, so that none interrupts a teardown.
+class BlockedSignals {
  public:
-  TerminationSignals();
+  explicit BlockedSignals(const std::vector<int>& numbers);
 
   /// Is readable while a signal is pending.
   int get_descriptor() const { return descriptor_.get(); }
@@ -77,6 +82,12 @@ class TerminationSignals {
 
  private:
   FileDescriptor descriptor_;
+};
+
+/// SIGTERM, SIGINT and SIGHUP. Also calls `block_user_signals`. Create it before any thread.
+class TerminationSignals : public BlockedSignals {
+ public:
+  TerminationSignals();
 };
 
 }  // namespace mayfly

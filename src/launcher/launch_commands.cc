@@ -36,6 +36,9 @@ CommandLine make_daemon_command(const ClusterSettings& settings, const std::stri
   add_option("--memory", format_size_option(settings.memory));
   add_option("--deadline", fmt::format("{}ms", settings.deadline / 1ms));
   add_option("--io-timeout", fmt::format("{}ms", settings.io_timeout / 1ms));
+  if (settings.grace_period) {
+    add_option("--grace-period", fmt::format("{}ms", *settings.grace_period / 1ms));
+  }
   if (settings.uses_write_behind) command.emplace_back("--write-behind");
   if (settings.disk) add_option("--disk", format_size_option(*settings.disk));
   if (settings.node_count != 0) add_option("--nodes", fmt::to_string(settings.node_count));

@@ -1,10 +1,15 @@
 #include "launcher/launch_monitor.h"
 
+#include <fcntl.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 
+#include "daemon/job_notices.h"
+#include "daemon/slurm_client.h"
+#include "fuse/mount_watchdog.h"
 #include "launcher/bring_up_tracker.h"
 #include "launcher/teardown.h"
 #include "runtime/socket.h"
@@ -16,6 +21,10 @@ namespace {
 constexpr Duration kBringUpPollInterval = 2ms;
 constexpr Duration kLauncherPollInterval = 250ms;
 constexpr Duration kLauncherExitTimeout = 3s;
+/// A node that joins later, or missed the report, may be the one that runs the plan.
+constexpr Duration kExitReportInterval = 5s;
+/// Searches are counted, so that a suspension of the job does not end the wait.
+constexpr int kMaxUnansweredSearchCount = 10;
 constexpr size_t kMaxQuotedLogBytes = 2000;
 
 class MonitorProcess {
@@ -109,27 +118,57 @@ class MonitorProcess {
   }
 
   void wait_for_teardown() {
-    OwnerExitPolicy policy;
-    while (!have_launchers_exited() || is_store_running()) {
+    while (!has_store_ended()) {
       const int descriptor = wait_for_input({signals_.get_descriptor(), owner_.get_descriptor()},
                                             get_steady_time() + kLauncherPollInterval);
-      if (descriptor < 0) continue;
-      if (descriptor == signals_.get_descriptor()) return;
-      if (const Result<std::string> message = owner_.receive_message()) {
-        policy = *decode<OwnerExitPolicy>(*message);
-        continue;
+      if (descriptor < 0) {
+        if (is_plan_orphaned()) report_owner_exit();
+      } else if (descriptor == signals_.get_descriptor()) {
+        signals_.take_signal();
+        if (!should_outlive_signal()) return;
+      } else if (const Result<std::string> message = owner_.receive_message()) {
+        policy_ = *decode<OwnerExitPolicy>(*message);
+      } else {
+        if (policy_.kill_target != 0) ::kill(policy_.kill_target, SIGKILL);
+        if (policy_.action == OwnerExitPolicy::Action::kTearDown) return;
+        owner_.close();
+        state_->unlock_slot(kOwnerSlot);
       }
-      if (policy.kill_target != 0) ::kill(policy.kill_target, SIGKILL);
-      if (!policy.keeps_store) return;
-      owner_.close();
-      state_->unlock_slot(kOwnerSlot);
     }
   }
 
-  /// Daemons can outlive a killed launcher, and restarted ones never had it.
-  bool is_store_running() const {
+  bool has_owner() const { return owner_.get_descriptor() >= 0; }
+
+  bool is_plan_orphaned() const {
+    return !has_owner() && policy_.action == OwnerExitPolicy::Action::kStageOut;
+  }
+
+  /// A scheduler may signal every process of the job. The owner or the daemons then end the store
+  /// once the results are safe. A teardown removes the store's record before it signals.
+  bool should_outlive_signal() const {
+    return (has_owner() || is_plan_orphaned() || options_.settings.grace_period) &&
+           load_store(options_.settings.state_directory).is_ok();
+  }
+
+  void report_owner_exit() {
+    if (get_steady_time() < next_report_time_) return;
+    if (const Result<StoreAccess> store = load_store(options_.settings.state_directory)) {
+      report_job_event(store->nodes, store->secret, JobEvent::kOwnerExited);
+    }
+    next_report_time_ = get_steady_time() + kExitReportInterval;
+  }
+
+  /// Daemons can outlive a killed launcher, and restarted ones never had it. A launcher can also
+  /// outlive the daemons, while it waits for a node that has lost power.
+  bool has_store_ended() {
+    if (!have_launchers_exited() && !is_plan_orphaned()) return false;
     const Result<StoreAccess> store = load_store(options_.settings.state_directory);
-    return store && find_running_store(*store).get_code() != ESRCH;
+    if (!store) return true;
+    const int code = find_running_store(*store).get_code();
+    // A node without power never answers. The slots prove that no daemon is paused on this host.
+    const bool is_unanswered = code != 0 && !has_owner() && state_->find_slot_holders().empty();
+    unanswered_search_count_ = is_unanswered ? unanswered_search_count_ + 1 : 0;
+    return code == ESRCH || unanswered_search_count_ == kMaxUnansweredSearchCount;
   }
 
   bool have_launchers_exited() {
@@ -147,7 +186,39 @@ class MonitorProcess {
   FileDescriptor log_;
   off_t log_start_offset_ = 0;
   std::vector<SpawnedProcess> launchers_;
+  OwnerExitPolicy policy_;
+  TimePoint next_report_time_;
+  int unanswered_search_count_ = 0;
 };
+
+/// Forks twice. Slurm may signal all descendants of the batch script, and SIGTERM makes srun kill
+/// the daemons.
+Status start_monitor_process(const LaunchOptions& options, MessagePipe owner) {
+  const pid_t pid = ::fork();
+  if (pid < 0) return make_system_error(errno, "cannot fork the launch monitor");
+  if (pid == 0) {
+    detach_process("mayfly-monitor", owner.get_descriptor());
+    // With this duplicate, the owner reads the end of the pipe only once the monitor has exited.
+    ::fcntl(owner.get_descriptor(), F_DUPFD_CLOEXEC, 0);
+    if (::fork() == 0) MonitorProcess(options, std::move(owner)).monitor_store();
+    ::_exit(EXIT_SUCCESS);
+  }
+  TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
+  return {};
+}
+
+/// Without a visible mount, applications would write to a local directory.
+Status check_mount_visibility(const std::filesystem::path& state_directory) {
+  ASSIGN_OR_RETURN(const StoreAccess store, load_store(state_directory));
+  for (const NodeDescription& node : store.get_local_nodes()) {
+    if (is_mount_point(node.mount)) continue;
+    return make_error(ENOENT,
+                      "the mount {} of rank {} is not visible to this process: the launcher has "
+                      "started the daemon in another mount namespace",
+                      node.mount, node.rank);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -159,27 +230,30 @@ Result<Listener> open_monitor_listener(const LaunchOptions& options) {
   return open_listener(host, settings.ports);
 }
 
-Result<LaunchMonitor> LaunchMonitor::launch_store(const LaunchOptions& options,
+Result<LaunchMonitor> LaunchMonitor::launch_store(LaunchOptions options,
                                                   const TerminationSignals& signals) {
+  const Result<Duration> slurm_kill_wait =
+      find_slurm_job().id.empty() ? Duration() : query_kill_wait();
+  const Duration kill_wait = slurm_kill_wait ? *slurm_kill_wait : Duration();
+  std::optional<Duration>& grace_period = options.settings.grace_period;
+  // The last third is for the final stage-out.
+  if (!grace_period && kill_wait > 0s) grace_period = kill_wait * 2 / 3;
   ASSIGN_OR_RETURN(auto ends, MessagePipe::create_pair());
-  const pid_t pid = ::fork();
-  if (pid < 0) return make_system_error(errno, "cannot fork the launch monitor");
-  if (pid == 0) {
-    detach_process("mayfly-monitor", ends.second.get_descriptor());
-    MonitorProcess(options, std::move(ends.second)).monitor_store();
-    ::_exit(EXIT_SUCCESS);
-  }
-  ends.second.close();
+  RETURN_IF_ERROR(start_monitor_process(options, std::move(ends.second)));
   const int descriptor = wait_for_input({ends.first.get_descriptor(), signals.get_descriptor()});
   const Result<std::string> message =
       descriptor == signals.get_descriptor()
           ? encode(Status(Error{EINTR, "interrupted by a signal"})).bytes
           : ends.first.receive_message();
-  const Status verdict =
+  Status verdict =
       message ? *decode<Status>(*message) : Error{ESRCH, "the launch monitor was killed"};
-  if (verdict) return LaunchMonitor(std::move(ends.first));
-  ends.first.close();
-  TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
+  if (verdict) verdict = check_mount_visibility(options.settings.state_directory);
+  if (verdict) {
+    return LaunchMonitor(std::move(ends.first), grace_period.value_or(kDefaultGracePeriod),
+                         kill_wait);
+  }
+  ::shutdown(ends.first.get_descriptor(), SHUT_WR);
+  while (ends.first.receive_message()) continue;
   if (!message) std::ignore = shut_down_store(options.settings.state_directory);
   return make_error(verdict.get_code(), "bring-up failed: {}", verdict.get_error().to_string());
 }

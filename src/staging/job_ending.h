@@ -12,7 +12,7 @@
 namespace mayfly {
 
 inline constexpr Duration kDefaultGracePeriod = 10s;
-inline constexpr Duration kDefaultOwnerTimeout = 15s;
+inline constexpr Duration kDefaultOwnerTimeout = 300s;
 
 /// Identifies the owner to Slurm. Both fields are empty outside a Slurm job.
 struct SlurmJob {

@@ -40,7 +40,7 @@ def mpi_store(store, tmp_path):
 
 def start_job(store, launcher, *options):
     job = store.spawn_cli("run", *store.get_options(NODE_COUNT), "--launcher", launcher, *options,
-                          "--", "sh", "-c", WRITE_RESULTS)
+                          "--silence-timeout", "15s", "--", "sh", "-c", WRITE_RESULTS)
     assert job.stdout.readline() == "started\n"
     return job
 

@@ -28,5 +28,11 @@ TEST(PlanProgressTest, IsAbsentIfTheHoldersHaveNoPlanOrHaveExited) {
   EXPECT_EQ(get_plan_progress({exited, exited}), kAbsent);
 }
 
+TEST(PlanProgressTest, CountsAPlanWithoutTransfersOnlyForAnyJob) {
+  const NodeReport without_transfers{.has_lease = true, .has_job = true};
+  EXPECT_EQ(get_plan_progress({without_transfers}, PlanScope::kResults), kAbsent);
+  EXPECT_EQ(get_plan_progress({without_transfers}, PlanScope::kAnyJob), kPending);
+}
+
 }  // namespace
 }  // namespace mayfly

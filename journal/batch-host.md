@@ -1,0 +1,47 @@
+# The batch host is one more node
+
+## Problem
+
+After 15 s without a heartbeat the daemons staged out and tore the store down. A pause or partition of
+the batch host for 25 s therefore ended the store under workers on other nodes. After a real death the
+opposite happened: [launcher-loss.md](launcher-loss.md) assumed that Slurm then ends the job, but a
+`--no-kill` job stayed `RUNNING` on its other nodes.
+
+## Options
+
+- Stage out after 15 s as before, and only delay the teardown (the first prototype). The report then
+  verifies while the job still writes, and the workers' later results depend on the owner's return.
+- Wait a fixed 300 s. That still ends the store under workers, only later.
+- Chosen: the drain saves results during the silence, and the final stage-out needs a cause.
+
+| Cause | Evidence | Delay |
+|---|---|---|
+| `mayfly run` has exited | The launch monitor reads the end of its pipe | 2 s, in which Slurm's `SIGTERM` may arrive |
+| The scheduler terminates the job | A signal to the supervisor, and 6 s of silence | The grace period, for the handlers |
+| Slurm has removed the node | `squeue --nodelist` omits the job, and plain `squeue` lists it | At most 16 s |
+| Nothing happens | No heartbeat, and no member's I/O counter changes | 300 s |
+
+The lowest member decides from what it observes itself, so only the decision is replicated. Its
+successor starts the 300 s again. A signal expires 60 s after the grace period: otherwise a warning
+signal would turn a short pause hours later into the end of the job.
+
+## The takeover is final
+
+Before, an owner that returned during the daemons' stage-out kept its store, with a report already
+written and its precopy directory removed. Now the decision is a phase of the plan that outranks every
+heartbeat. A returning owner is refused, or finds the supervisors gone; it ends COMMAND and writes no
+report. An owner whose COMMAND ends during a partition waits for the other nodes before its stage-out,
+because a failed stage-out followed by a healed network and a teardown would destroy the results.
+
+## Details that would have gone wrong
+
+- `SLURM_JOB_ID` of one task of a job array is the id of the whole array, so `scancel` gets `ARRAY_TASK`.
+- `SQUEUE_PARTITION` and similar variables filter the output, which would look like a removed node.
+- The daemons' logs vanish with the store, so they append their last message to the job's output file.
+- The monitor waited forever for proof that a node without power had no daemon. It now gives up after
+  10 searches without an answer, once its owner and the daemons of its host have exited.
+
+## Limits
+
+The I/O counter sees calls on open files. Workers that only compute, or read cached pages, for 300 s
+under a silent batch host lose the store; `--silence-timeout` raises that.

@@ -1,0 +1,62 @@
+#include "daemon/job_notices.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <spdlog/spdlog.h>
+
+#include "daemon/slurm_client.h"
+#include "daemon/system.h"
+#include "staging/detached_call.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kOutputTimeout = 3s;
+/// Longer than a restart of slurmctld usually takes.
+constexpr Duration kCancellationTimeout = 60s;
+constexpr Duration kCancellationRetryDelay = 5s;
+
+/// `output_path` is a path on the owner's host, so it may be absent here or name another file.
+Status append_to_output(const EndingNotice& notice) {
+  const FileDescriptor file(::open(notice.output_path.c_str(),
+                                   O_WRONLY | O_APPEND | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  struct stat status = {};
+  if (file && (::fstat(file.get(), &status) != 0 || status.st_uid != ::geteuid())) {
+    return make_error(EACCES, "{} belongs to another user", notice.output_path);
+  }
+  return write_whole_text(file, notice.message, notice.output_path);
+}
+
+void end_job(const EndingNotice& notice) {
+  if (!notice.output_path.empty()) {
+    const Status status = call_with_timeout([notice] { return append_to_output(notice); },
+                                            kOutputTimeout, notice.output_path);
+    if (!status) spdlog::warn("{}", status.get_error().to_string());
+  }
+  if (notice.job_to_cancel.empty()) return;
+  if (!poll_until([&] { return cancel_job(notice.job_to_cancel).is_ok(); }, kCancellationTimeout,
+                  kCancellationRetryDelay)) {
+    spdlog::error("scancel {} failed: the job runs until its time limit", notice.job_to_cancel);
+  }
+}
+
+}  // namespace
+
+void report_job_event(const NodeTable& nodes, const Secret& secret, JobEvent event) {
+  std::vector<Address> addresses;
+  for (const NodeDescription& node : nodes) {
+    if (!node.is_excluded()) addresses.push_back(node.get_control_address());
+  }
+  call_servers(addresses, secret, ReportJobEvent{event}, {});
+}
+
+void handle_notice(const SupervisorNotice& notice, const NodeDescription& node,
+                   const Secret& secret) {
+  if (const auto* ending = std::get_if<EndingNotice>(&notice)) return end_job(*ending);
+  if (is_owner_node_removed(std::get<OwnerNodeQuery>(notice).job)) {
+    report_job_event({node}, secret, JobEvent::kOwnerNodeRemoved);
+  }
+}
+
+}  // namespace mayfly

@@ -1,0 +1,108 @@
+#include "daemon/slurm_client.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "daemon/spawned_process.h"
+#include "daemon/system.h"
+
+namespace mayfly {
+namespace {
+
+/// Bring-up waits for this query, and has a default for its result.
+constexpr Duration kConfigurationTimeout = 3s;
+constexpr Duration kClientTimeout = 15s;
+constexpr size_t kMaxOutputBytes = 256 * kKiB;
+
+/// Variables such as SQUEUE_PARTITION and SCANCEL_STATE would hide the job from the client.
+CommandLine make_client_command(const CommandLine& words) {
+  CommandLine command = {"env"};
+  for (char* const* entry = environ; *entry; ++entry) {
+    const std::string_view variable = *entry;
+    if (!variable.starts_with("SQUEUE_") && !variable.starts_with("SCANCEL_")) continue;
+    command.push_back(fmt::format("--unset={}", variable.substr(0, variable.find('='))));
+  }
+  command.emplace_back("SLURM_TIME_FORMAT=%s");
+  command.insert(command.end(), words.begin(), words.end());
+  return command;
+}
+
+/// Returns the standard output of a client that succeeds.
+Result<std::string> run_client(const CommandLine& words, Duration timeout = kClientTimeout,
+                               const std::stop_token& stop = {}) {
+  const FileDescriptor output(::memfd_create("slurm-output", MFD_CLOEXEC));
+  if (!output) return make_system_error(errno, "cannot run " + words.front());
+  const auto discard_errors = [](pid_t) {
+    ::dup2(::open("/dev/null", O_WRONLY | O_CLOEXEC), STDERR_FILENO);
+  };
+  ASSIGN_OR_RETURN(SpawnedProcess client, SpawnedProcess::start(make_client_command(words),
+                                                                {.output_descriptor = output.get(),
+                                                                 .before_exec = discard_errors}));
+  poll_until([&] { return client.has_exited() || stop.stop_requested(); }, timeout);
+  if (const int exit_code = client.kill_and_wait(); exit_code != 0) {
+    return make_error(EIO, "{} exited with status {}", words.front(), exit_code);
+  }
+  return read_text_at(output, 0, kMaxOutputBytes);
+}
+
+std::vector<std::string> split_words(const std::string& text) {
+  return absl::StrSplit(text, absl::ByAnyChar(" \n"), absl::SkipEmpty());
+}
+
+}  // namespace
+
+SlurmJob find_slurm_job() {
+  SlurmJob job{get_variable("SLURM_JOB_ID")};
+  if (job.id.empty()) return job;
+  job.owner_node = get_variable("SLURMD_NODENAME");
+  // The SLURM_JOB_ID of one task of an array is also the id of the whole array.
+  const std::string array_id = get_variable("SLURM_ARRAY_JOB_ID");
+  const std::string task_id = get_variable("SLURM_ARRAY_TASK_ID");
+  if (!array_id.empty() && !task_id.empty()) job.id = array_id + "_" + task_id;
+  return job;
+}
+
+Result<Duration> query_kill_wait() {
+  ASSIGN_OR_RETURN(const std::string text,
+                   run_client({"scontrol", "show", "config"}, kConfigurationTimeout));
+  const std::vector<std::string> words = split_words(text);  // "KillWait = 30 sec"
+  const auto name = std::ranges::find(words, "KillWait");
+  uint32_t seconds = 0;
+  if (words.end() - name > 2 && absl::SimpleAtoi(name[2], &seconds)) return Duration(seconds * 1s);
+  return Error{EPROTO, "scontrol printed no KillWait"};
+}
+
+Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop_token& stop) {
+  ASSIGN_OR_RETURN(const std::string text,
+                   run_client({"squeue", "--noheader", "--jobs=" + job_id, "--format=%T %e"},
+                              kClientTimeout, stop));
+  const std::vector<std::string> words = split_words(text);
+  if (words.size() < 2) return make_error(ESRCH, "squeue does not list the job {}", job_id);
+  uint32_t seconds = 0;
+  if (!absl::SimpleAtoi(words[1], &seconds)) seconds = 0;  // "NONE", "N/A" or "Unknown".
+  return SlurmJobState{words[0] == "COMPLETING", Duration(seconds * 1s).count()};
+}
+
+bool is_owner_node_removed(const SlurmJob& job) {
+  if (job.id.empty() || job.owner_node.empty()) return false;
+  CommandLine command = {"squeue", "--noheader", "--jobs=" + job.id, "--format=%i",
+                         "--nodelist=" + job.owner_node};
+  const Result<std::string> job_on_node = run_client(command);
+  if (!job_on_node || !job_on_node->empty()) return false;
+  command.pop_back();
+  const Result<std::string> job_on_any_node = run_client(command);
+  return job_on_any_node && !job_on_any_node->empty();
+}
+
+Status cancel_job(const std::string& job_id) {
+  RETURN_IF_ERROR(run_client({"scancel", job_id}));
+  return {};
+}
+
+}  // namespace mayfly

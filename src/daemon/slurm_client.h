@@ -1,0 +1,31 @@
+#pragma once
+
+// Calls of Slurm's command-line clients. Each blocks for a few seconds at most.
+
+#include <optional>
+#include <stop_token>
+
+#include "base/result.h"
+#include "staging/job_ending.h"
+
+namespace mayfly {
+
+/// Returns the job of this process, from the environment.
+SlurmJob find_slurm_job();
+
+/// Returns KillWait: the time from Slurm's SIGTERM to its SIGKILL.
+Result<Duration> query_kill_wait();
+
+struct SlurmJobState {
+  bool is_terminating = false;  ///< Slurm has sent SIGTERM, and will send SIGKILL.
+  int64_t end_time_ns = 0;      ///< The time limit, since the Unix epoch; 0 if there is none.
+};
+
+Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop_token& stop);
+
+/// Returns true only if Slurm knows the job, and `job.owner_node` is no longer one of its nodes.
+bool is_owner_node_removed(const SlurmJob& job);
+
+Status cancel_job(const std::string& job_id);
+
+}  // namespace mayfly
