@@ -49,9 +49,10 @@ Task<Result<DataMap>> search_data(Client& client, FileState& file, ByteRange ran
   // The shards do not know of the data that has yet to arrive.
   if (attributes.is_importing && !is_bug_planted("search_ignores_import")) co_return whole_range;
 
+  ChunkMap map{layout, file.get_id(), file.inode.local_range};
+  if (is_bug_planted("search_ignores_local_range")) map.local_range.reset();
   const std::vector<ShardId> shards =
-      ChunkMap{layout, file.get_id(), file.inode.local_range}.list_shards(
-          range.begin, divide_rounding_up(range.end, layout.chunk_size));
+      map.list_shards(range.begin, divide_rounding_up(range.end, layout.chunk_size));
   const auto max_count = static_cast<uint32_t>(std::clamp<size_t>(
       kIndexCountPerSearch / shards.size(), kMinIndexCountPerShard, FindDataChunks::kMaxCount));
   const FindDataChunks request{{file.get_id(), range.begin, range.end}, max_count};

@@ -8,27 +8,11 @@ namespace {
 const uint64_t kChunkSize = ClusterOptions().chunk_size;
 constexpr uint64_t kFileSize = uint64_t{1} << 50;
 
-/// Writes a byte into each of the chunks `indexes`, and returns the chunks that searches find.
-std::vector<uint64_t> write_and_search(const std::vector<uint64_t>& indexes, ClusterOptions options,
-                                       bool crashes_writer = false) {
-  TestCluster cluster(std::move(options));
-  const TestFile file = cluster.add_file("");
-  cluster.add_file("a file whose data follows in the same shard");
-  const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
-  for (const uint64_t index : indexes) {
-    cluster.client.write_file(handle, index * kChunkSize + index % kChunkSize, "x").get();
-  }
-  if (crashes_writer) {
-    cluster.crash_and_evict(kClient);
-  } else {
-    cluster.client.close_file(handle).get();
-  }
-
+std::vector<uint64_t> find_data_chunks(TestCluster& cluster, FileId file, uint64_t file_size) {
   std::vector<uint64_t> found;
   SimulatedNode& node = cluster.get_node(kObserver);
-  for (uint64_t offset = 0; offset < kFileSize;) {
-    const DataMap map =
-        *node.run_task(node.get_file_system().find_data(file.id, {offset, kFileSize}));
+  for (uint64_t offset = 0; offset < file_size;) {
+    const DataMap map = *node.run_task(node.get_file_system().find_data(file, {offset, file_size}));
     for (const ByteRange range : map.ranges) {
       for (offset = range.begin; offset < range.end; offset += kChunkSize) {
         found.push_back(offset / kChunkSize);
@@ -39,14 +23,37 @@ std::vector<uint64_t> write_and_search(const std::vector<uint64_t>& indexes, Clu
   return found;
 }
 
+/// Creates a file with data in each of the chunks `indexes`, and leaves it open on the client.
+FileId write_chunks(TestCluster& cluster, const std::vector<uint64_t>& indexes) {
+  const EntryName name = cluster.make_name();
+  const FileHandle handle = cluster.client.create_file(name).get();
+  for (const uint64_t index : indexes) {
+    cluster.client.write_file(handle, index * kChunkSize, std::string(kChunkSize, 'x')).get();
+  }
+  cluster.add_file("a file whose data follows in the same shard");
+  return cluster.observer.look_up(name).get().id;
+}
+
 TEST(DataSearchTest, FindsExactlyTheWrittenChunksAlsoAfterFailover) {
   const std::vector<uint64_t> indexes{0, 1, 2, 17, 1000, 1001, kFileSize / kChunkSize - 1};
-  for (const bool places_locally : {false, true}) {
-    ClusterOptions options = make_test_options();
-    options.locality.places_locally = places_locally;
-    EXPECT_EQ(write_and_search(indexes, options), indexes);
-    EXPECT_EQ(write_and_search(indexes, options, true), indexes);
-  }
+  TestCluster cluster;
+  const FileId file = write_chunks(cluster, indexes);
+  EXPECT_EQ(find_data_chunks(cluster, file, kFileSize), indexes);
+  cluster.crash_and_evict(kPrimary);
+  EXPECT_EQ(find_data_chunks(cluster, file, kFileSize), indexes);
+}
+
+TEST(DataSearchTest, FindsChunksThatArePlacedOnTheirWriter) {
+  ClusterOptions options = make_test_options();
+  options.shard_count = options.node_count * kShardsPerNode;
+  options.locality.places_locally = true;
+  const auto is_complete = [&] {
+    const std::vector<uint64_t> indexes{0, 1, 2, 3, 4, 5, 30};
+    TestCluster cluster(options);
+    return find_data_chunks(cluster, write_chunks(cluster, indexes), 31 * kChunkSize) == indexes;
+  };
+  EXPECT_TRUE(is_complete());
+  EXPECT_FALSE(run_with_bug("search_ignores_local_range", is_complete));
 }
 
 TEST(DataSearchTest, ContinuesAfterFullReplyOfOneShard) {
@@ -56,7 +63,8 @@ TEST(DataSearchTest, ContinuesAfterFullReplyOfOneShard) {
   }
   indexes.push_back(indexes.back() + 1);
   const auto is_complete = [&] {
-    return write_and_search(indexes, make_test_options()) == indexes;
+    TestCluster cluster;
+    return find_data_chunks(cluster, write_chunks(cluster, indexes), kFileSize) == indexes;
   };
   EXPECT_TRUE(is_complete());
   EXPECT_FALSE(run_with_bug("search_ignores_full_reply", is_complete));
