@@ -24,6 +24,7 @@ class TreeWalk {
       : node_(cluster.get_node(node)),
         history_(history),
         recorder_(cluster.get_simulation(), node_, history) {
+    execute_operation({.kind = kStat, .file = kRootDirectory});
     read_directory(kRootDirectory);
   }
 
@@ -43,6 +44,7 @@ class TreeWalk {
     for (const Operation& operation : history_.operations) {
       if (operation.attributes) files.insert(operation.file);
     }
+    files.erase(kRootDirectory);
     for (const Operation* lookup : lookups_) files.erase(lookup->file);
     for (const FileId file : files) {
       const auto* stat = node_.run_task(recorder_.execute_operation({.kind = kStat, .file = file}));
@@ -84,7 +86,7 @@ class TreeWalk {
       const Attributes attributes = operation.attributes.value_or(Attributes{});
       return std::tuple(operation.entry, operation.file, std::string_view(operation.data),
                         operation.entries.size(), attributes.size, attributes.mode,
-                        attributes.mtime_ns);
+                        attributes.mtime_ns, attributes.link_count);
     };
     return get_result(*left) == get_result(*right);
   }
@@ -136,8 +138,9 @@ class TreeWalk {
     for (const char name : list_names(directory)) {
       const Operation& lookup = execute_operation({.kind = kLookUp, .entry = {directory, name}});
       if (!lookup.has_succeeded()) continue;
-      if (std::ranges::count(lookups_, lookup.file, &Operation::file) > 0) {
-        return record_failure("second name of an inode", lookup);
+      if (lookup.attributes->type == FileType::kDirectory &&
+          std::ranges::count(lookups_, lookup.file, &Operation::file) > 0) {
+        return record_failure("second name of a directory", lookup);
       }
       lookups_.push_back(&lookup);
       switch (lookup.attributes->type) {

@@ -49,8 +49,12 @@ Task<const Operation*> Recorder::execute_operation(Operation request) {
 }
 
 checker::Instant Recorder::take_instant() {
-  return {history_.next_tick++, simulation_.get_time(), node_.get_view().get_epoch(),
-          history_.latest_epoch, node_.get_membership().is_sole_survivor()};
+  return {history_.next_tick++,
+          simulation_.get_time(),
+          node_.get_view().get_epoch(),
+          history_.latest_epoch,
+          node_.get_membership().is_sole_survivor(),
+          node_.get_executor().get_wall_time_ns()};
 }
 
 Task<Status> Recorder::call_file_system(Operation& operation) {
@@ -75,6 +79,8 @@ Task<Status> Recorder::call_file_system(Operation& operation) {
       co_return store(co_await files.make_directory(directory, name, 0755));
     case kMakeSymlink:
       co_return store(co_await files.make_symlink(directory, name, operation.data));
+    case kMakeLink:
+      co_return store(co_await files.make_link(directory, name, file));
     case kUnlink:
       co_return co_await files.unlink_file(directory, name);
     case kRemoveDirectory:
@@ -92,6 +98,8 @@ Task<Status> Recorder::call_file_system(Operation& operation) {
       co_return store(co_await files.collect_attributes(file));
     case kChmod:
       co_return store(co_await files.set_attributes(file, {.mode = operation.mode}));
+    case kSetMtime:
+      co_return store(co_await files.set_attributes(file, {.mtime_ns = operation.offset}));
     case kTruncate:
       co_return store(co_await files.set_attributes(file, {.size = operation.offset}));
     case kReadSymlink: {

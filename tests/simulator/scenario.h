@@ -31,6 +31,9 @@ enum class Action : uint8_t {
   kRenameDirectory,
   kRemoveDirectory,
   kMakeSymlink,
+  kMakeLink,
+  kStatDirectory,
+  kSetDirectoryMtime,
   kList,
   kCount,
 };

@@ -76,6 +76,7 @@ class SeedRun {
         history_{.chunk_size = scenario_.cluster.chunk_size,
                  .io_timeout = scenario_.cluster.io_timeout,
                  .is_space_limited = scenario_.is_space_limited,
+                 .is_fault_free = scenario_.fault_count == 0,
                  .recovery_deadline = TimePoint(kWorkloadDuration + kRecoveryTimeout)},
         input_(draw_input(simulation_, scenario_, history_)),
         workload_(simulation_, scenario_, history_),

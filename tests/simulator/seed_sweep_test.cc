@@ -95,6 +95,18 @@ INSTANTIATE_TEST_SUITE_P(LockRules, PlantedBugTest,
                          testing::Values("delegated_locks_ignored", "locked_file_delegated"),
                          [](const auto& info) { return info.param; });
 
+INSTANTIATE_TEST_SUITE_P(LinkRules, PlantedBugTest,
+                         testing::Values("link_added_again", "link_dropped_after_reply",
+                                         "link_skips_recall", "rename_merges_links",
+                                         "unlinked_file_linked"),
+                         [](const auto& info) { return info.param; });
+
+INSTANTIATE_TEST_SUITE_P(DirectoryTimeRules, PlantedBugTest,
+                         testing::Values("directory_times_never_expire",
+                                         "evicted_entry_changes_lost",
+                                         "old_entry_changes_published"),
+                         [](const auto& info) { return info.param; });
+
 INSTANTIATE_TEST_SUITE_P(ImportRules, PlantedBugTest,
                          testing::Values("change_skips_import", "import_hole_covers_data",
                                          "import_ignores_truncate", "import_not_fenced",

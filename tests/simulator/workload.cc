@@ -131,8 +131,15 @@ class Workload::Client {
         return {.kind = Kind::kMakeSymlink,
                 .entry = draw_entry(),
                 .data = fmt::format("target/{}", workload_.history_.next_tick)};
+      case Action::kStatDirectory:
+        return {.kind = Kind::kStat, .file = draw_directory()};
+      case Action::kSetDirectoryMtime:
+        return {.kind = Kind::kSetMtime,
+                .file = draw_directory(),
+                .offset = workload_.history_.next_tick};
       case Action::kList:
         return {.kind = Kind::kList, .file = draw_directory()};
+      case Action::kMakeLink:
       case Action::kOpen:
       case Action::kStat:
       case Action::kChmod:
@@ -154,6 +161,9 @@ class Workload::Client {
         return {
             .kind = Kind::kOpen, .is_writable = is_writable, .truncates = truncates, .file = file};
       }
+      case Action::kMakeLink:
+        // Its attributes may be from before the link, so they show no current size or link count.
+        return {.kind = Kind::kMakeLink, .entry = draw_entry(), .ignores_size = true, .file = file};
       case Action::kChmod:
         return {.kind = Kind::kChmod,
                 .file = file,

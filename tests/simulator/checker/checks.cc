@@ -3,7 +3,7 @@
 namespace mayfly::checker {
 
 Status check_history(const History& history) {
-  for (const auto check : {check_errors, check_namespace, check_symlinks}) {
+  for (const auto check : {check_errors, check_namespace, check_symlinks, check_directory_times}) {
     RETURN_IF_ERROR(check(history));
   }
   for (const FileHistory& file : split_by_file(history)) {

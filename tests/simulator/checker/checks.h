@@ -19,8 +19,13 @@ Status check_errors(const History& history);
 bool is_io_error_justified(const History& history, const Operation& operation);
 
 /// Operations on entries are linearizable and take effect once. A listing shows for each name a
-/// state that the name had during the listing. Only a file without a name is reported as gone.
+/// state that the name had during the listing. Only a file without a name is reported as gone,
+/// and a link count is the number of names.
 Status check_namespace(const History& history);
+
+/// A change of an entry advances the times of its directory: at once on its node, and elsewhere
+/// after 1 s without faults. An mtime that was set after the last change stays.
+Status check_directory_times(const History& history);
 
 /// A symlink has the target that it was created with.
 Status check_symlinks(const History& history);

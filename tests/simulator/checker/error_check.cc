@@ -15,8 +15,10 @@ bool needs_space(const Operation& operation) {
     case kCreate:
     case kMakeDirectory:
     case kMakeSymlink:
+    case kMakeLink:
     case kRename:
     case kChmod:
+    case kSetMtime:
     case kTruncate:
     case kWrite:
     case kAppend:

@@ -8,10 +8,10 @@ namespace {
 
 using enum OperationKind;
 
-constexpr std::array kKindNames = {"look_up",  "create",   "mkdir", "symlink", "unlink",  "rmdir",
-                                   "rename",   "list",     "open",  "stat",    "collect", "chmod",
-                                   "truncate", "readlink", "read",  "write",   "append",  "flush",
-                                   "close",    "lock",     "unlock"};
+constexpr std::array kKindNames = {
+    "look_up", "create", "mkdir",  "symlink", "link",  "unlink",    "rmdir",    "rename",
+    "list",    "open",   "stat",   "collect", "chmod", "set_mtime", "truncate", "readlink",
+    "read",    "write",  "append", "flush",   "close", "lock",      "unlock"};
 
 std::string format_entry(EntryKey entry) {
   return fmt::format("{:x}/{}", entry.directory, entry.name);
@@ -22,6 +22,8 @@ std::string format_arguments(const Operation& operation) {
   std::string text =
       operation.is_on_entry() ? format_entry(operation.entry) : fmt::format("{:x}", operation.file);
   if (kind == kRename) text += " " + format_entry(operation.new_entry);
+  if (kind == kMakeLink) text += fmt::format(" {:x}", operation.file);
+  if (kind == kSetMtime) text += fmt::format(" mtime={}", operation.offset);
   if (operation.opener) text += fmt::format(" opened_at={}", operation.opener->start.tick);
   if (operation.is_exclusive) text += " exclusive";
   if (operation.is_writable) text += " writable";
@@ -53,6 +55,11 @@ std::string format_result(const Operation& operation) {
   if (const auto& attributes = operation.attributes) {
     text += fmt::format(" {:x} size={} mode={:o}{}", attributes->id, attributes->size,
                         attributes->mode, attributes->is_linked ? "" : " unlinked");
+  }
+  if (operation.attributes && operation.attributes->type == FileType::kDirectory) {
+    text += fmt::format(" mtime={}", operation.attributes->mtime_ns);
+  } else if (operation.attributes && operation.attributes->link_count > 1) {
+    text += fmt::format(" links={}", operation.attributes->link_count);
   }
   if (operation.kind == kRead) text += fmt::format(" length={}", operation.data.size());
   if (operation.kind == kAppend) text += fmt::format(" offset={}", operation.offset);

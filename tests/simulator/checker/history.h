@@ -26,6 +26,7 @@ enum class OperationKind : uint8_t {
   kCreate,
   kMakeDirectory,
   kMakeSymlink,
+  kMakeLink,  ///< Of `file`.
   kUnlink,
   kRemoveDirectory,
   kRename,
@@ -35,6 +36,7 @@ enum class OperationKind : uint8_t {
   kStat,
   kCollectAttributes,
   kChmod,
+  kSetMtime,  ///< Of a directory, to `offset`.
   kTruncate,
   kReadSymlink,
   // On the handle of `opener`.
@@ -61,6 +63,7 @@ struct Instant {
   Epoch epoch;         ///< Of the view on the operation's node.
   Epoch latest_epoch;  ///< Of the view on any node.
   bool is_sole_survivor = false;
+  int64_t wall_time_ns = 0;
 };
 
 /// One call of `FileSystem` with its arguments and results. Each kind uses some of the fields.
@@ -107,6 +110,7 @@ struct Operation {
   Tick get_effect_limit() const { return is_indeterminate() ? kNever : end.tick; }
 
   bool is_on_entry() const { return kind <= OperationKind::kRename; }
+  bool is_entry_mutation() const { return is_on_entry() && kind != OperationKind::kLookUp; }
   bool transfers_data() const {
     return kind >= OperationKind::kRead && kind <= OperationKind::kAppend;
   }
@@ -127,6 +131,7 @@ struct History {
   uint64_t chunk_size = 0;
   Duration io_timeout{};
   bool is_space_limited = false;
+  bool is_fault_free = false;
   bool may_have_corrupt_blocks = false;  ///< A copy keeps such a block until a read repairs it.
 
   std::set<std::pair<NodeId, Epoch>> lease_ends;  ///< The epochs that ended a node's lease id.

@@ -38,35 +38,39 @@ Status append_lookups(const Operation& listing, const std::set<char>& names,
   return make_error(EINVAL, "namespace: a name is repeated or unknown in {}", listing.to_string());
 }
 
-bool is_entry_mutation(const Operation& operation) {
-  return operation.is_on_entry() && operation.kind != kLookUp;
+bool has_link_operation(const History& history, FileId file) {
+  return std::ranges::any_of(history.operations, [&](const Operation& operation) {
+    return operation.kind == kMakeLink && operation.file == file;
+  });
 }
 
 /// When the last two members lose contact, each serves its own copies, and only one of them may
 /// have received a mutation that is still in flight.
 bool may_see_uncommitted_mutation(const History& history, const Operation& observer) {
-  if (!observer.end.is_sole_survivor || is_entry_mutation(observer)) return false;
+  if (!observer.end.is_sole_survivor || observer.is_entry_mutation()) return false;
   return std::ranges::any_of(history.operations, [&](const Operation& mutation) {
     const bool is_relevant = !observer.is_on_entry() || mutation.entry == observer.entry ||
                              mutation.new_entry == observer.entry;
     // The observer's eviction reverts the mutation, and its retry on the next primary may fail.
     const bool may_be_pending =
         mutation.may_take_effect() || history.was_evicted_during(observer, mutation);
-    return is_entry_mutation(mutation) && is_relevant && may_be_pending &&
+    return mutation.is_entry_mutation() && is_relevant && may_be_pending &&
            !is_ordered_before(mutation, observer) && !is_ordered_before(observer, mutation);
   });
 }
 
-/// Removes the observations that may be of an uncommitted mutation. A lookup of a directory becomes
-/// indeterminate instead: it may be the only source of the id that later operations use.
+/// Removes the observations that may be of an uncommitted mutation. A lookup of a directory or of a
+/// file that gets linked becomes indeterminate instead: it may be the only source of the id that
+/// later operations use.
 std::vector<Operation> relax_survivor_observations(const History& history,
                                                    std::vector<Operation> operations) {
   std::vector<Operation> relaxed;
   for (Operation& operation : operations) {
     if (may_see_uncommitted_mutation(history, operation)) {
-      const bool finds_directory = operation.kind == kLookUp && operation.attributes &&
-                                   operation.attributes->type == FileType::kDirectory;
-      if (!finds_directory) continue;
+      const bool provides_id = operation.kind == kLookUp && operation.attributes &&
+                               (operation.attributes->type == FileType::kDirectory ||
+                                has_link_operation(history, operation.file));
+      if (!provides_id) continue;
       operation.end = {};
     }
     relaxed.push_back(std::move(operation));
@@ -96,6 +100,11 @@ Status check_namespace(const History& history) {
       operations.push_back(operation);
       // This EIO is an observation that must be explained, not an unknown outcome.
       if (operation.error == EIO) operations.back().error = ESTALE;
+    }
+    if (operation.attributes && !operation.ignores_size &&
+        has_link_operation(history, operation.file)) {
+      // A lookup reads the entry and the inode at different moments.
+      operations.emplace_back(operation).kind = kStat;
     }
   }
   return check_linearizability(relax_survivor_observations(history, std::move(operations)));

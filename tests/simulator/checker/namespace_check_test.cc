@@ -21,6 +21,25 @@ class NamespaceCheckTest : public HistoryFixture {
   }
 };
 
+TEST_F(NamespaceCheckTest, LinkCountIsTheNumberOfNames) {
+  const auto make_stat = [](uint32_t link_count) {
+    Operation stat = make_success(kStat, {});
+    stat.attributes->link_count = link_count;
+    return stat;
+  };
+  add_operation(make_success(kCreate, kA));
+  add_operation({.kind = kMakeLink, .entry = kB, .file = kFile});
+  add_operation({.kind = kRename, .entry = kA, .new_entry = kB});
+  EXPECT_EQ(find_violation_with(make_stat(2)), "");
+  EXPECT_THAT(find_violation_with(make_stat(1)), StartsWith("namespace"));
+  add_operation({.kind = kUnlink, .entry = kA});
+  EXPECT_EQ(find_violation_with(make_stat(1)), "");
+  EXPECT_THAT(find_violation_with(make_stat(2)), StartsWith("namespace"));
+  add_operation({.kind = kUnlink, .entry = kB});
+  EXPECT_THAT(find_violation_with({.kind = kMakeLink, .entry = kA, .file = kFile}),
+              StartsWith("namespace"));
+}
+
 TEST_F(NamespaceCheckTest, LookupMayMissACreateOnlyUntilItIsObserved) {
   Operation& create = start_operation(make_success(kCreate, kA));
   add_operation({.kind = kLookUp, .error = ENOENT, .entry = kA});

@@ -12,6 +12,13 @@ using enum OperationKind;
 struct NamespaceModel::Footprint {
   absl::InlinedVector<EntryKey, 2> keys;
   absl::InlinedVector<FileId, 2> named_directories;  ///< Those that `keys` name, or will name.
+  absl::InlinedVector<FileId, 2> counted_files;  ///< Those whose link count it changes or reads.
+
+  bool has_file_of(const Footprint& other) const {
+    return absl::c_any_of(counted_files, [&](FileId file) {
+      return file != FileId{} && absl::c_linear_search(other.counted_files, file);
+    });
+  }
 
   bool has_key_of(const Footprint& other) const {
     return absl::c_any_of(keys, [&](EntryKey key) {
@@ -23,7 +30,9 @@ struct NamespaceModel::Footprint {
 
 NamespaceModel::Effect NamespaceModel::apply_operation(const Operation& operation) {
   if (!operation.is_on_entry()) {
-    return is_removed(operation.file) ? Effect::kNone : Effect::kImpossible;
+    const auto& attributes = operation.attributes;
+    const uint32_t link_count = attributes && attributes->is_linked ? attributes->link_count : 0;
+    return count_names(operation.file) == link_count ? Effect::kNone : Effect::kImpossible;
   }
   const std::vector<int> errors = get_errors(operation);
   if (!operation.is_indeterminate() && operation.error != 0) {
@@ -40,8 +49,13 @@ NamespaceModel::Effect NamespaceModel::apply_operation(const Operation& operatio
       return store_inode(operation, FileType::kDirectory);
     case kMakeSymlink:
       return store_inode(operation, FileType::kSymlink);
+    case kMakeLink:
+      entries_[operation.entry] = *find_inode(*find_name(operation.file));
+      return Effect::kChanged;
     case kRename:
       if (operation.entry == operation.new_entry) return Effect::kNone;
+      // The search applies a `kNone` at once, but this rename could have an effect a little later.
+      if (are_same_file(operation.entry, operation.new_entry)) return Effect::kChanged;
       entries_.insert_or_assign(operation.new_entry, Inode(*find_inode(operation.entry)));
       [[fallthrough]];
     default:
@@ -54,7 +68,7 @@ bool NamespaceModel::are_dependent(const Operation& first, const Operation& seco
   const Footprint left = get_footprint(first);
   const Footprint right = get_footprint(second);
   // Any two moves of directories can together form a cycle.
-  return left.has_key_of(right) || right.has_key_of(left) ||
+  return left.has_key_of(right) || right.has_key_of(left) || left.has_file_of(right) ||
          (!left.named_directories.empty() && !right.named_directories.empty());
 }
 
@@ -70,8 +84,15 @@ std::optional<EntryKey> NamespaceModel::find_name(FileId file) const {
   return std::nullopt;
 }
 
-bool NamespaceModel::is_removed(FileId file) const {
-  return file != kRootDirectory && !find_name(file);
+uint32_t NamespaceModel::count_names(FileId file) const {
+  if (file == kRootDirectory) return 1;
+  return absl::c_count_if(entries_, [&](const auto& entry) { return entry.second.id == file; });
+}
+
+bool NamespaceModel::are_same_file(EntryKey first, EntryKey second) const {
+  const Inode* left = find_inode(first);
+  const Inode* right = find_inode(second);
+  return left && right && left->id != FileId{} && left->id == right->id;
 }
 
 bool NamespaceModel::has_entries(FileId directory) const {
@@ -96,6 +117,12 @@ std::vector<int> NamespaceModel::get_errors(const Operation& operation) const {
   const bool creates = operation.kind == kCreate || operation.kind == kMakeDirectory ||
                        operation.kind == kMakeSymlink;
   const Inode* inode = find_inode(operation.entry);
+  if (operation.kind == kMakeLink) {
+    std::vector<int> errors;
+    if (inode) errors.push_back(EEXIST);
+    if (is_removed(operation.file)) errors.push_back(ESTALE);
+    return errors;
+  }
   if (!inode) return creates ? std::vector<int>{} : std::vector{ENOENT};
 
   std::vector<int> errors;
@@ -137,14 +164,25 @@ NamespaceModel::Footprint NamespaceModel::get_footprint(const Operation& operati
   } else if (const std::optional<EntryKey> name = find_name(operation.file)) {
     footprint.keys.push_back(*name);
   }
+  // The first operation that yields a file gives its inode the id by which its names are counted.
+  if (!operation.is_on_entry() || operation.kind == kMakeLink ||
+      !used_ids_.contains(operation.file)) {
+    footprint.counted_files.push_back(operation.file);
+  }
   if (operation.kind == kRename) footprint.keys.push_back(operation.new_entry);
   if (operation.kind == kMakeDirectory || identifies_directory(operation)) {
     footprint.named_directories.push_back(operation.file);
   }
-  if (operation.kind != kRename && operation.kind != kRemoveDirectory) return footprint;
+  if (operation.kind != kRename && operation.kind != kRemoveDirectory &&
+      operation.kind != kUnlink) {
+    return footprint;
+  }
   for (const EntryKey key : footprint.keys) {
     const Inode* inode = find_inode(key);
-    if (inode && inode->is_directory()) footprint.named_directories.push_back(inode->id);
+    if (inode && !inode->is_directory()) footprint.counted_files.push_back(inode->id);
+    if (inode && inode->is_directory() && operation.kind != kUnlink) {
+      footprint.named_directories.push_back(inode->id);
+    }
   }
   return footprint;
 }

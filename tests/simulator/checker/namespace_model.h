@@ -12,7 +12,7 @@ namespace mayfly::checker {
 /// The sequential specification of the directory tree.
 ///
 /// It accepts the operations on an entry. Any other operation stands for the observation that its
-/// `file` has no name.
+/// `file` has as many names as its attributes say, or none if it has failed.
 class NamespaceModel {
  public:
   enum class Effect : uint8_t { kImpossible, kNone, kChanged };
@@ -21,8 +21,8 @@ class NamespaceModel {
   /// operation is executed if it would succeed.
   Effect apply_operation(const Operation& operation);
 
-  /// Returns whether the two operations touch a common entry or directory in this state. Groups of
-  /// operations that are not connected by this relation commute.
+  /// Returns whether the two operations touch a common entry, directory or link count in this
+  /// state. Groups of operations that are not connected by this relation commute.
   bool are_dependent(const Operation& first, const Operation& second) const;
 
   friend bool operator<(const NamespaceModel& left, const NamespaceModel& right) {
@@ -42,7 +42,9 @@ class NamespaceModel {
 
   const Inode* find_inode(EntryKey key) const;
   std::optional<EntryKey> find_name(FileId file) const;
-  bool is_removed(FileId file) const;
+  uint32_t count_names(FileId file) const;
+  bool is_removed(FileId file) const { return count_names(file) == 0; }
+  bool are_same_file(EntryKey first, EntryKey second) const;
   bool has_entries(FileId directory) const;
   bool is_in_subtree(FileId directory, FileId subtree_root) const;
   /// Returns whether `operation` would be the first to observe the id of a directory.
