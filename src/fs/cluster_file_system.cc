@@ -79,10 +79,11 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> collect_attributes(FileId id) override {
     CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
-    Result<Attributes> attributes =
-        co_await run_operation(get_published_attributes, std::ref(*file));
-    if (!attributes || (!attributes->has_writer && attributes->type != FileType::kDirectory)) {
-      co_return attributes;
+    const auto is_directory = [&] { return file->inode.attributes.type == FileType::kDirectory; };
+    if (!is_directory()) {  // The type is unknown before the first request.
+      Result<Attributes> attributes =
+          co_await run_operation(get_published_attributes, std::ref(*file));
+      if (!attributes || (!attributes->has_writer && !is_directory())) co_return attributes;
     }
     CO_RETURN_IF_ERROR(co_await run_operation(fetch_inode, std::ref(*file), SizeSource::kWriters));
     co_return file->get_attributes();

@@ -140,8 +140,9 @@ Task<Status> NamespaceOperations::rename_entry(Caller caller, FileId directory, 
 }
 
 Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileId directory) {
+  // tar fails if the ctime moves while it reads a directory, so earlier changes must show now.
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await resolver_.get_opening_attributes(caller, directory));
+                      co_await file_system_.collect_attributes(directory));
   CO_RETURN_IF_ERROR(check_permission(caller, attributes, R_OK));
   resolver_.get_retained_attributes().add_open_directory(attributes);
   const uint64_t handle = next_stream_handle_++;

@@ -26,10 +26,6 @@ Task<Result<Attributes>> PathResolver::get_attributes(Caller caller, FileId file
   co_return attributes;
 }
 
-Task<Result<Attributes>> PathResolver::get_opening_attributes(Caller caller, FileId file) {
-  return use_pin_if_freed(caller, file, file_system_.get_attributes_for_opening(file));
-}
-
 Task<Result<Attributes>> PathResolver::use_pin_if_freed(Caller caller, FileId file,
                                                         Task<Result<Attributes>> query) {
   Result<Attributes> attributes = co_await query;
@@ -56,7 +52,9 @@ bool PathResolver::is_reopening(Caller caller, FileId file) const {
 }
 
 Task<Status> PathResolver::check_access(Caller caller, FileId file, int access) {
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_opening_attributes(caller, file));
+  CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await use_pin_if_freed(caller, file, file_system_.get_attributes_for_opening(file)));
   co_return check_permission(caller, attributes, access);
 }
 

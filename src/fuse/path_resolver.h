@@ -28,7 +28,6 @@ class PathResolver {
   /// The size may be old, since the kernel asks again for `stat`, and `PageCache` corrects an open.
   Task<Result<Attributes>> look_up(Caller caller, FileId directory, std::string name);
   Task<Result<Attributes>> get_attributes(Caller caller, FileId file);
-  Task<Result<Attributes>> get_opening_attributes(Caller caller, FileId file);
   Task<Result<std::string>> read_symlink(Caller caller, FileId file);
 
   /// Looks up a reopen name (see client_interface.h).

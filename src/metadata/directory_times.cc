@@ -9,6 +9,12 @@
 namespace mayfly {
 namespace {
 
+constexpr size_t kCallConcurrency = 64;
+
+/// Limits the flushes of a directory to 5,000 a second while many nodes change and list it.
+constexpr Duration kFlushPace = 200us;
+constexpr size_t kMaxUnpacedWriterCount = 8;
+
 /// Gives `directory` times that no node has shown yet, unless all that they add are `changes`,
 /// whose sender has shown them since it made them.
 void apply_entry_changes(Inode& directory, const EntryChanges& changes) {
@@ -16,6 +22,19 @@ void apply_entry_changes(Inode& directory, const EntryChanges& changes) {
       directory.ctime_ns == changes.base_ctime_ns || is_bug_planted("earlier_clock_hides_change")
           ? std::max(changes.time_ns, directory.ctime_ns)
           : std::max(changes.time_ns, directory.ctime_ns) + kDirectoryTimeStepNs;
+}
+
+Task<Status> flush_entry_writers(MetadataShard& shard, FileId directory, size_t writer_count) {
+  if (writer_count > kMaxUnpacedWriterCount) co_await sleep_for(writer_count * kFlushPace);
+  const NodeContext& context = shard.get_context();
+  CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(directory));
+  const auto flush_writer = [&](size_t index) -> Task<Status> {
+    const LeasedNode writer = inode.entry_writers[index].node;
+    if (!context.is_lease_current(writer.node, writer.lease)) co_return {};
+    const Status status = co_await context.endpoint.call(writer.node, FlushEntryChanges{directory});
+    co_return status ? status : Error{kConflict, status.get_error().to_string()};
+  };
+  co_return co_await run_concurrently(inode.entry_writers.size(), kCallConcurrency, flush_writer);
 }
 
 }  // namespace
@@ -41,16 +60,11 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation,
 }
 
 Task<Status> collect_entry_changes(MetadataShard& shard, FileId directory) {
-  constexpr size_t kCallConcurrency = 64;
-  const NodeContext& context = shard.get_context();
   CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(directory));
-  const auto flush_writer = [&](size_t index) -> Task<Status> {
-    const LeasedNode writer = inode.entry_writers[index].node;
-    if (!context.is_lease_current(writer.node, writer.lease)) co_return {};
-    const Status status = co_await context.endpoint.call(writer.node, FlushEntryChanges{directory});
-    co_return status ? status : Error{kConflict, status.get_error().to_string()};
-  };
-  co_return co_await run_concurrently(inode.entry_writers.size(), kCallConcurrency, flush_writer);
+  if (inode.entry_writers.empty()) co_return {};
+  co_return co_await shard.get_coalescer().share_request(
+      RequestCoalescer::make_key<FlushEntryChanges>(directory), {},
+      [&] { return flush_entry_writers(shard, directory, inode.entry_writers.size()); });
 }
 
 void add_entry_writer(Inode& directory, const RequestId& request) {

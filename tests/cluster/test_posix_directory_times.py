@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from support.posix import run_in_parallel
+from support.posix import open_descriptor, run_in_parallel
 from support.system import wait_until
 
 pytest_plugins = ["posix_fixtures"]
@@ -35,6 +35,16 @@ def test_every_change_of_an_entry_advances_the_times(directories):
         assert mtime_ns > earlier_times[0] and ctime_ns > earlier_times[1], function
         assert os.stat(f"{directory}/.").st_mtime_ns >= mtime_ns
         wait_until(lambda: get_times(directories[1])[0] >= mtime_ns)
+
+
+def test_opening_a_directory_shows_its_final_times(directories):
+    """tar fails if the ctime moves while it reads the directory."""
+    for index in range(5):
+        get_times(directories[1])
+        (directories[0] / str(index)).touch()
+        with open_descriptor(directories[1], os.O_RDONLY) as descriptor:
+            status = os.fstat(descriptor)
+        assert (status.st_mtime_ns, status.st_ctime_ns) == get_times(directories[0])
 
 
 def test_mtime_that_is_set_after_all_nodes_changes_stays(directories):

@@ -77,6 +77,27 @@ TEST(DirectoryTimesTest, CollectingCoversUnpublishedChanges) {
             get_mtime(cluster.client, directory));
 }
 
+TEST(DirectoryTimesCostTest, ConcurrentCollectionsShareTheirFlushes) {
+  constexpr uint32_t kNodeCount = 24;
+  TestCluster cluster({.node_count = kNodeCount, .shard_count = kNodeCount});
+  std::vector<Future<Attributes>> creates;
+  std::vector<Future<Attributes>> collections;
+  for (const NodeId node : cluster.get_live_nodes()) {
+    creates.push_back(
+        cluster.get_client(node).make_directory({kRootDirectory, std::to_string(node.value)}));
+  }
+  for (const auto& create : creates) create.get();
+  cluster.take_requests();
+  for (const NodeId node : cluster.get_live_nodes()) {
+    collections.push_back(
+        cluster.get_client(node).call(&FileSystem::collect_attributes, kRootDirectory));
+  }
+  for (const auto& collection : collections) {
+    EXPECT_EQ(collection.get().ctime_ns, collections.front().get().ctime_ns);
+  }
+  EXPECT_LE(count_requests<FlushEntryChanges>(cluster.take_requests()), 2 * kNodeCount);
+}
+
 TEST(DirectoryTimesRuleTest, MtimeThatIsSetAfterTheLastChangeStays) {
   const auto scenario = [] {
     TestCluster cluster;
