@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cli/command_process.h"
+#include "cli/damaged_files.h"
 #include "cli/end_time_watch.h"
 #include "cli/exit_codes.h"
 #include "cli/job_ownership.h"
@@ -111,7 +112,8 @@ class Job {
       return report_failure(summary_, {EIO, "the store has lost data or is unavailable"},
                             kExitStoreFailed);
     }
-    return exit_code;
+    const Status damage = check_damaged_files(store_, store_status);
+    return damage ? exit_code : report_failure(summary_, damage.get_error(), kExitStoreFailed);
   }
 
   bool has_results() const { return !staging_.get_plan().transfers.empty(); }

@@ -78,7 +78,12 @@ Task<Result<bool>> PageCache::try_update(CachedFile& cached, Attributes attribut
     if (!is_shrunk) co_return false;
     cached.skip_known_truncates(attributes);
   }
-  const FileRange range = {attributes.id, 0, is_outdated ? kMaxFileSize : 0};
+  FileRange range = {attributes.id, 0, is_outdated ? kMaxFileSize : 0};
+  if (attributes.is_damaged && cached.has_pages) {
+    // Nothing can be read to patch them, and an access to a mapping must fail too.
+    range.end = 0;
+    CO_RETURN_IF_ERROR(co_await pages_.invalidate_pages({attributes.id, 0, kMaxFileSize}, 0));
+  }
   CO_RETURN_IF_ERROR(co_await update_pages(cached, range, attributes.size));
   if (cached.outdated_serial != outdated_serial) co_return true;
   if (is_outdated) cached.has_unrecorded_pages = false;
@@ -123,9 +128,7 @@ Task<Result<bool>> PageCache::try_shrink(CachedFile& cached, uint64_t size) {
 
 Task<Result<ReadResult>> PageCache::read_last_page(FileId file, uint64_t offset) {
   while (is_file_open(file)) {
-    // Only a writable handle sees the writes that other nodes have not published.
-    const KernelFile reader =
-        std::ranges::max(files_.at(file)->handles, {}, &KernelFile::is_writable);
+    const KernelFile reader = files_.at(file)->handles.back();
     Result<ReadResult> data = co_await read_pages(reader, offset, get_page_size());
     if (data.get_code() != EBADF) co_return data;
     co_await sleep_for(1ms);  // The handle is being released.

@@ -50,6 +50,19 @@ def test_read_and_stat_see_each_unflushed_write(clients):
             assert client.call(os.read, reader, 8 * MIB) == data
 
 
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR], ids=["read_only", "read_write"])
+def test_read_sees_unflushed_overwrites_of_a_preallocated_file(clients, flags):
+    writer = clients[0].call(os.open, "file", os.O_WRONLY | os.O_CREAT)
+    clients[0].call(os.posix_fallocate, writer, 0, 20 * MIB)
+    readers = [(client, client.call(os.open, "file", flags)) for client in clients[1:]]
+    for value in range(4):
+        for offset in (5, 300 * KIB, 13 * MIB):
+            if value > 0:
+                clients[0].call(os.pwrite, writer, bytes([value]) * 300 * KIB, offset)
+            for client, reader in readers:
+                assert client.call(os.pread, reader, 100, offset + 7) == bytes([value]) * 100
+
+
 def read_growing_file(path, size):
     data = bytearray()
     deadline = time.monotonic() + TIMEOUT_SECONDS

@@ -1,0 +1,78 @@
+"""A file whose writeback failed gives EIO on every path, and fails the job."""
+
+import errno
+import os
+import sys
+
+import botocore.exceptions
+import pytest
+
+from support.client import read_file, write_file
+from support.posix import MIB, expect_errno, map_file
+from support.s3 import create_client
+
+pytest_plugins = ["application_fixtures"]
+
+# Stores into a mapping while the store is full, and ignores the error.
+DAMAGE_FILE = """
+import contextlib, mmap, os, sys
+with open(sys.argv[1], "r+b") as file:
+    mapping = mmap.mmap(file.fileno(), 0)
+with contextlib.suppress(OSError), open(sys.argv[1] + ".filler", "wb", buffering=0) as filler:
+    while True:
+        filler.write(bytes(1 << 20))
+mapping[:] = b"x" * len(mapping)
+with contextlib.suppress(OSError):
+    mapping.flush()
+mapping.close()
+os.unlink(sys.argv[1] + ".filler")
+"""
+SIZE = 48 * MIB
+
+mappings = []
+
+
+def map_first_page(path):
+    mappings.append(map_file(path))
+    assert mappings[-1][:4] == b"head"
+
+
+@pytest.fixture
+def store_options():
+    return ["--disk", "0"]
+
+
+@pytest.mark.parametrize("client_layout", ["mixed"])
+def test_every_read_fails_until_the_file_is_emptied(application_store, clients):
+    path = "bucket/file"
+    clients[0].call(os.mkdir, "bucket")
+    clients[0].call(write_file, path, b"head")
+    clients[0].call(os.truncate, path, SIZE)
+    readers = [(client, client.call(os.open, path, os.O_RDONLY)) for client in clients]
+    readers.append((clients[2], clients[2].call(os.open, path, os.O_RDWR)))
+    clients[2].call(map_first_page, path)
+    for client, reader in readers * 3:  # The repetitions fill the caches.
+        assert client.call(os.pread, reader, 4, 0) == b"head"
+    clients[1].run_shell('"$1" -c "$2" "$3"', sys.executable, DAMAGE_FILE, path)
+
+    for client, reader in readers:
+        with expect_errno(errno.EIO):
+            client.call(os.pread, reader, 4, 0)
+        for flags in (os.O_RDONLY, os.O_RDWR):
+            with expect_errno(errno.EIO):
+                client.call(os.open, path, flags)
+        assert client.call(os.path.getsize, path) == SIZE
+    with pytest.raises(botocore.exceptions.ClientError, match="InternalError|ServiceUnavailable"):
+        create_client(application_store, 2).get_object(Bucket="bucket", Key="file")
+
+    clients[2].call(write_file, path, b"new")
+    for client, reader in readers:
+        assert client.call(os.pread, reader, 4, 0) == client.call(read_file, path) == b"new"
+
+
+@pytest.mark.parametrize("repair, expected_code", [("true", 125), (": >", 0), ("rm", 0)])
+def test_damaged_file_fails_the_job(store, repair, expected_code):
+    script = f'cd "$MAYFLY_ROOT"; truncate -s {SIZE} scratch; "$0" -c "$1" scratch; {repair} scratch'
+    command = ["sh", "-ec", script, sys.executable, DAMAGE_FILE]
+    result = store.run_job(3, "--disk", "0", "--", *command, expected_code=expected_code)
+    assert ('"/scratch"' in result.stderr) == (expected_code != 0)
