@@ -7,17 +7,17 @@
 namespace mayfly {
 namespace {
 
-const uint64_t kChunkSize = ClusterOptions().chunk_size;
-const Transfer kSparseInput{Direction::kStageIn, "/sparse", "/data"};
+Transfer make_transfer() { return {Direction::kStageIn, "/sparse", "/data"}; }
 
 /// Adds a file whose data and holes have random lengths around multiples of the chunk size.
 Tree add_sparse_file(StagingCluster& cluster) {
+  const uint64_t chunk_size = ClusterOptions().chunk_size;
   Simulation& random = cluster.get_simulation();
   TreeEntry file = cluster.make_random_file(0);
   for (int index = 0; index < 12; ++index) {
-    const uint64_t end_index = file.contents.size() / kChunkSize + random.draw_element({2, 3, 20});
-    file.contents.resize(end_index * kChunkSize + random.draw_element({-1, 0, 1, 5000}));
-    const auto length = random.draw_element<uint64_t>({0, 1, 2, kChunkSize, 2 * kChunkSize + 1});
+    const uint64_t end_index = file.contents.size() / chunk_size + random.draw_element({2, 3, 20});
+    file.contents.resize(end_index * chunk_size + random.draw_element({-1, 0, 1, 5000}));
+    const auto length = random.draw_element<uint64_t>({0, 1, 2, chunk_size, 2 * chunk_size + 1});
     file.contents.append(length, 'x');
   }
   const Tree tree{{"file", file}};
@@ -32,7 +32,7 @@ class SparseStagingTest : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(SparseStagingTest, RoundTripKeepsContentsAndChecksum) {
-  ASSERT_TRUE(check_success(cluster.run_transfer(kSparseInput)));
+  ASSERT_TRUE(check_success(cluster.run_transfer(make_transfer())));
   EXPECT_TRUE(cluster.compare_report(tree));
   ASSERT_TRUE(check_success(cluster.stage_out()));
   EXPECT_TRUE(cluster.compare_report(tree));
@@ -40,7 +40,7 @@ TEST_P(SparseStagingTest, RoundTripKeepsContentsAndChecksum) {
 }
 
 TEST_P(SparseStagingTest, OverlappedStageInKeepsContents) {
-  OverlappedStageIn stage_in(cluster.make_connector(), {kSparseInput},
+  OverlappedStageIn stage_in(cluster.make_connector(), {make_transfer()},
                              cluster.make_client_options());
   ASSERT_TRUE(check_success(stage_in.begin_imports()));
   ASSERT_TRUE(check_success(stage_in.wait_for_imports()));
@@ -52,9 +52,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SparseStagingTest, testing::Range<uint64_t>(0, 6
 TEST(SparseStagingRuleTest, StageOutDoesNotTakeUnimportedDataForHole) {
   const auto is_copied = [] {
     StagingCluster cluster(4, 1, {.bytes_per_second = kMiB});
-    const Tree tree{{"file", cluster.make_random_file(20 * kChunkSize)}};
+    const Tree tree{{"file", cluster.make_random_file(20 * ClusterOptions().chunk_size)}};
     cluster.get_archive().add_tree("/sparse", tree);
-    OverlappedStageIn stage_in(cluster.make_connector(), {kSparseInput},
+    OverlappedStageIn stage_in(cluster.make_connector(), {make_transfer()},
                                cluster.make_client_options());
     return stage_in.begin_imports() && cluster.stage_out() && cluster.get_output() == tree;
   };
