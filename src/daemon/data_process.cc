@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
-#include <sys/wait.h>
 
 #include <csignal>
 #include <thread>
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
+#include "daemon/killed_child.h"
 
 namespace mayfly {
 namespace {
@@ -55,7 +57,8 @@ Result<std::unique_ptr<DataProcess>> DataProcess::start(
 
 DataProcess::~DataProcess() {
   kill_process();
-  TEMP_FAILURE_RETRY(::waitpid(pid_, nullptr, 0));
+  if (reap_killed_child(pid_)) return;
+  spdlog::warn("the killed data process {} is blocked in the kernel; not waiting for it", pid_);
 }
 
 Status DataProcess::wait_until_started(TimePoint deadline, int interrupt_descriptor) const {

@@ -12,7 +12,7 @@ namespace mayfly::staging {
 namespace {
 
 /// A merge holds the hashes of this many paths at a time, and reads the records once for each set.
-constexpr uint64_t kMaxMergedPathCount = 512 * 1024;
+constexpr uint64_t kMaxMergedPathCount = uint64_t{1} << 19;
 constexpr size_t kMaxSelectionBytes = 8 * kMiB;
 constexpr size_t kSelectionBytesPerPath = 80;
 

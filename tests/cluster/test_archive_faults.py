@@ -20,7 +20,7 @@ from support.staging import (
     write_files,
 )
 from support.store import wait_for_exit
-from support.system import wait_until
+from support.system import find_mounts, wait_until
 
 RESULT_SIZES = {"volume": 5 * MIB, **{f"slices/{index}": 1000 + index for index in range(80)}}
 
@@ -153,6 +153,65 @@ def test_mount_that_stays_missing_leads_to_the_fallback(store, tmp_path, archive
         assert os.listdir(archive) == []
     assert_fallback_has_results(tmp_path / "fallback", expected)
     store.run_cli("verify", archive / "report", expected_code=1)
+
+
+@contextlib.contextmanager
+def open_fuse_archive(start_store, tmp_path):
+    """Yields the mount of another store, and a context manager that stops its FUSE server."""
+    archive_store = start_store(2)
+    server_pid = archive_store.get_node(0)["pid"]
+
+    @contextlib.contextmanager
+    def stop_server():
+        archive_store.pause_node(0)
+        try:
+            yield
+        finally:
+            os.kill(server_pid, signal.SIGCONT)
+
+    yield archive_store.mounts[0], stop_server
+
+
+@contextlib.contextmanager
+def open_loop_archive(start_store, tmp_path):
+    """Yields an ext4 mount, and a context manager under which even SIGKILL ends no write to it."""
+    image, path = tmp_path / "image", tmp_path / "loop"
+    path.mkdir()
+    run_tool("mkfs.ext4", "-q", image, "64M")
+    if subprocess.run(["mount", "-o", "loop", image, path]).returncode != 0:
+        pytest.skip("mounting an image requires root and a loop device")
+
+    @contextlib.contextmanager
+    def freeze():
+        run_tool("fsfreeze", "--freeze", path)
+        try:
+            yield
+        finally:
+            run_tool("fsfreeze", "--unfreeze", path)
+
+    try:
+        yield path, freeze
+    finally:
+        run_tool("umount", "--lazy", path)
+
+
+@pytest.mark.parametrize("staging_mode", ["blocking"])
+@pytest.mark.parametrize("open_archive", [open_fuse_archive, open_loop_archive])
+def test_hung_archive_blocks_neither_fallback_nor_exit(
+    store, start_store, tmp_path, open_archive, staging_mode
+):
+    with open_archive(start_store, tmp_path) as (archive, hang_archive):
+        job = Job(store, tmp_path, archive, "--staging", staging_mode,
+                  "--report", archive / "report", "--summary", archive / "summary.json",
+                  "--archive-timeout", "1s", "--fallback-dir", tmp_path / "fallback")
+        with hang_archive():
+            expected = job.write_results()
+            job.end_command()
+            job.wait_for_exit(123)
+            assert not find_mounts(store.directory)
+        assert "does not respond" in job.log.read_text()
+        assert_fallback_has_results(tmp_path / "fallback", expected)
+        store.assert_nothing_left()
 
 
 @pytest.mark.parametrize("is_writer_node_killed", [False, True])
