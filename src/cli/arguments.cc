@@ -245,6 +245,9 @@ class ArgumentParser {
     add_transfer_options(
         add_subcommand("stage-out", Subcommand::kStage, "Copy a directory out and verify it"),
         Direction::kStageOut, arguments_);
+    add_recover_options(add_subcommand("recover", Subcommand::kRecover,
+                                       "Publish what a killed job had saved in the archive"),
+                        arguments_);
     add_subcommand("verify", Subcommand::kVerify, "Check the archive against a report")
         .add_option("REPORT", arguments_.staging.report_paths.report, "Written by --report")
         ->required();

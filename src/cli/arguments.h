@@ -3,6 +3,7 @@
 #include "launcher/launch_commands.h"
 #include "staging/client.h"
 #include "staging/job_ending.h"
+#include "staging/recovery_options.h"
 
 namespace CLI {
 class App;
@@ -20,6 +21,7 @@ enum class Subcommand : uint8_t {
   kDoctor,
   kS3Environment,
   kStage,
+  kRecover,
   kVerify,
   kDown,
   kDaemon
@@ -37,6 +39,8 @@ struct Arguments {
   StagingMode staging_mode = StagingMode::kOverlapped;
   StagingClientOptions staging;
   StageOutPolicy stage_out_policy;
+  std::string recovered_directory;
+  RecoveryOptions recovery;
   bool computes_sha256 = false;
   CommandLine command;
   bool disables_preload = false;

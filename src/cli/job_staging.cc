@@ -6,16 +6,18 @@
 
 #include "cli/exit_codes.h"
 #include "cli/staging_commands.h"
+#include "staging/drain_plan.h"
 #include "staging/job_report.h"
 #include "staging/owner_stage_out.h"
 #include "staging/paths.h"
+#include "staging/posix_archive.h"
+#include "staging/recovery.h"
 
 namespace mayfly {
 namespace {
 
 /// Longer than a failover takes.
 constexpr Duration kRecoveryTimeout = 5s;
-constexpr Duration kMinPassWait = 5s;
 
 std::vector<Transfer> select_transfers(std::vector<Transfer> transfers, Direction direction) {
   std::erase_if(transfers,
@@ -35,6 +37,7 @@ Status begin_job_staging(const Arguments& arguments) {
   RETURN_IF_ERROR(set_earlier_report_aside(paths));
   std::vector<Transfer> transfers = arguments.transfers;
   RETURN_IF_ERROR(normalize_transfers(transfers));
+  RETURN_IF_ERROR(check_checkpoint_paths(transfers));
   RETURN_IF_ERROR(check_report_paths(paths));
   transfers = select_transfers(std::move(transfers), Direction::kStageOut);
   if (!transfers.empty()) write_unfinished_report(paths, transfers.front().archive_directory);
@@ -55,7 +58,9 @@ JobStaging::JobStaging(const Arguments& arguments, const StoreAccess& store,
       plan_{.transfers = select_transfers(arguments.transfers, Direction::kStageOut),
             .report_paths = arguments.staging.report_paths,
             .policy = arguments.stage_out_policy,
-            .unfinished_cause = "`mayfly run` was lost before COMMAND had ended"} {
+            .unfinished_cause = "`mayfly run` was lost before COMMAND had ended"},
+      drain_(make_daemon_connector(store),
+             {.is_interrupted = [this] { return signals_.is_pending(); }}) {
   plan_.policy.job_label = make_job_label(summary);
 }
 
@@ -93,15 +98,39 @@ Result<std::optional<ArchiveMount>> JobStaging::inspect_destination(const std::s
 
 Status JobStaging::stage_in() {
   std::vector<Transfer> transfers = select_transfers(arguments_.transfers, Direction::kStageIn);
+  ASSIGN_OR_RETURN(const std::vector<Transfer> restores, prepare_restores());
+  transfers.insert(transfers.end(), restores.begin(), restores.end());
   if (transfers.empty()) return {};
   Status status = run_stage_in(std::move(transfers));
   summary_.end_phase("stage-in");
   return status;
 }
 
+Result<std::vector<Transfer>> JobStaging::prepare_restores() const {
+  // Slurm starts a requeued job only after its earlier processes have ended, or their node has.
+  const RecoveryOptions options{.ignores_locks = std::getenv("SLURM_RESTART_COUNT") != nullptr};
+  std::vector<Transfer> restores;
+  for (const Transfer& transfer : plan_.transfers) {
+    if (!transfer.is_checkpoint) continue;
+    if (store_.get_local_nodes().empty() &&
+        !get_posix_archive().get_attributes(get_parent_path(transfer.archive_directory))) {
+      return make_error(ENOENT, "--checkpoint needs the parent of {:?} on this host",
+                        transfer.archive_directory);
+    }
+    const Result<bool> has_files =
+        prepare_checkpoint_restore(get_posix_archive(), transfer.archive_directory, options);
+    if (!has_files) {
+      return make_error(has_files.get_code(), "cannot restore {:?}: {}", transfer.archive_directory,
+                        has_files.get_error().to_string());
+    }
+    if (*has_files) restores.push_back(make_restore_transfer(transfer));
+  }
+  return restores;
+}
+
 Status JobStaging::run_stage_in(std::vector<Transfer> transfers) {
   const StagingClientOptions options{.is_interrupted = [this] { return signals_.is_pending(); }};
-  if (!can_overlap_stage_in()) {
+  if (!can_overlap_stage_in(transfers)) {
     return run_transfers(make_daemon_connector(store_), transfers, options);
   }
   RETURN_IF_ERROR(normalize_transfers(transfers));
@@ -109,9 +138,10 @@ Status JobStaging::run_stage_in(std::vector<Transfer> transfers) {
   return stage_in_monitor_->begin_stage_in();
 }
 
-bool JobStaging::can_overlap_stage_in() const {
+bool JobStaging::can_overlap_stage_in(std::vector<Transfer> inputs) const {
   if (arguments_.staging_mode == StagingMode::kBlocking) return false;
-  const Status support = check_overlap_support(arguments_.transfers);
+  inputs.insert(inputs.end(), plan_.transfers.begin(), plan_.transfers.end());
+  const Status support = check_overlap_support(std::move(inputs));
   if (!support) {
     report_error({ENOTSUP, support.get_error().to_string() + "; COMMAND waits for the stage-in"},
                  0);
@@ -120,14 +150,15 @@ bool JobStaging::can_overlap_stage_in() const {
 }
 
 Status JobStaging::prepare_stage_out() {
-  if (arguments_.staging_mode == StagingMode::kOverlapped && !plan_.transfers.empty()) {
-    background_stage_out_.emplace(make_daemon_connector(store_), plan_.transfers);
-    plan_.transfers = background_stage_out_->get_transfers();
-  }
+  // A checkpoint is committed together with the results, whatever the staging mode.
+  const bool has_checkpoints = std::ranges::any_of(plan_.transfers, &Transfer::is_checkpoint);
+  const bool has_drain = has_checkpoints || (arguments_.staging_mode == StagingMode::kOverlapped &&
+                                             !plan_.transfers.empty());
+  if (has_drain) enable_drain(plan_, make_system_client_runtime());
   ASSIGN_OR_RETURN(heartbeat_, start_plan_heartbeat(make_daemon_connector(store_), plan_));
-  const Status status = background_stage_out_ ? background_stage_out_->start_passes() : Status();
-  if (!status)
-    report_error({EIO, status.get_error().to_string() + "; stage-out waits for COMMAND"}, 0);
+  if (!has_drain) return {};
+  RETURN_IF_ERROR(drain_.start_drain(has_checkpoints));
+  drain_monitor_.emplace(drain_);
   return {};
 }
 
@@ -135,18 +166,6 @@ std::optional<Duration> JobStaging::get_remaining_time() const {
   const int64_t end_time_ns = heartbeat_->get_end_time_ns();
   if (end_time_ns == 0) return std::nullopt;
   return Duration(end_time_ns) - std::chrono::system_clock::now().time_since_epoch();
-}
-
-/// The pass may hang in the archive. The final stage-out repeats what the pass has not finished.
-void JobStaging::wait_for_background_pass(const std::function<bool()>& is_interrupted) {
-  if (!background_stage_out_) return;
-  const TimePoint start_time = get_steady_time();
-  std::ignore = background_stage_out_->finish_passes([&] {
-    const Duration available_time = std::min(Duration(plan_.policy.archive_timeout_ns),
-                                             get_remaining_time().value_or(Duration::max()));
-    return is_interrupted() ||
-           get_steady_time() - start_time > std::max(kMinPassWait, available_time / 4);
-  });
 }
 
 Status JobStaging::stage_out(std::string unfinished_cause) {
@@ -161,8 +180,8 @@ Status JobStaging::stage_out(std::string unfinished_cause) {
     is_interrupted = is_interrupted || signals_.take_signal() == SIGINT;
     return is_interrupted;
   }};
-  wait_for_background_pass(options.is_interrupted);
-  summary_.stage_out = run_stage_out_as_owner(make_daemon_connector(store), plan_, options,
+  drain_monitor_.reset();
+  summary_.stage_out = run_stage_out_as_owner(make_daemon_connector(store), drain_, plan_, options,
                                               [this] { return get_remaining_time(); });
   summary_.end_phase("stage-out");
   return summary_.stage_out->status;

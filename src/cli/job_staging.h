@@ -1,11 +1,11 @@
 #pragma once
 
 #include "cli/arguments.h"
+#include "cli/drain_monitor.h"
 #include "cli/job_summary.h"
 #include "cli/stage_in_monitor.h"
 #include "cli/store_status.h"
 #include "daemon/store_access.h"
-#include "staging/background_stage_out.h"
 #include "staging/plan_heartbeat.h"
 
 namespace mayfly {
@@ -28,10 +28,10 @@ class JobStaging {
   /// the file system of each destination.
   Status check_paths();
 
-  /// Returns once COMMAND may start.
+  /// Also restores the checkpoints. Returns once COMMAND may start.
   Status stage_in();
 
-  /// Gives the plan to the daemons before anything exists in the archive that it has to remove.
+  /// Gives the plan to the daemons, and starts their drain.
   Status prepare_stage_out();
 
   /// Requires a successful `prepare_stage_out`.
@@ -53,11 +53,11 @@ class JobStaging {
 
  private:
   Status run_stage_in(std::vector<Transfer> transfers);
-  bool can_overlap_stage_in() const;
+  Result<std::vector<Transfer>> prepare_restores() const;
+  bool can_overlap_stage_in(std::vector<Transfer> inputs) const;
   Result<std::optional<ArchiveMount>> inspect_destination(const std::string& path) const;
   std::optional<ArchiveMount> find_report_mount() const;
   std::optional<Duration> get_remaining_time() const;
-  void wait_for_background_pass(const std::function<bool()>& is_interrupted);
 
   const Arguments& arguments_;
   const StoreAccess& store_;
@@ -65,8 +65,9 @@ class JobStaging {
   JobSummary& summary_;
   StageOutPlan plan_;
   std::optional<StageInMonitor> stage_in_monitor_;
-  std::optional<BackgroundStageOut> background_stage_out_;
   std::unique_ptr<PlanHeartbeat> heartbeat_;
+  DrainClient drain_;
+  std::optional<DrainMonitor> drain_monitor_;
 };
 
 }  // namespace mayfly

@@ -16,6 +16,10 @@
 #include "daemon/supervisor.h"
 #include "launcher/launch_monitor.h"
 #include "launcher/teardown.h"
+#include "staging/paths.h"
+#include "staging/posix_archive.h"
+#include "staging/recovery.h"
+#include "staging/report_writer.h"
 #include "staging/verify.h"
 
 namespace mayfly {
@@ -51,6 +55,12 @@ Status stage_directory(const Arguments& arguments) {
   return run_transfers(make_daemon_connector(store), {transfer}, options);
 }
 
+Status recover_directory(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const std::string path, make_absolute_path(arguments.recovered_directory));
+  RETURN_IF_ERROR(check_report_paths({arguments.recovery.report_path}));
+  return recover_archive_directory(get_posix_archive(), path, arguments.recovery);
+}
+
 int run_subcommand(const Arguments& arguments) {
   Status status;
   switch (arguments.subcommand) {
@@ -78,6 +88,9 @@ int run_subcommand(const Arguments& arguments) {
       break;
     case Subcommand::kStage:
       status = stage_directory(arguments);
+      break;
+    case Subcommand::kRecover:
+      status = recover_directory(arguments);
       break;
     case Subcommand::kVerify:
       status = verify_report(arguments.staging.report_paths.report);

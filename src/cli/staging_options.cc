@@ -106,7 +106,17 @@ void add_run_staging_options(CLI::App& app, Arguments& arguments) {
                                     "Copy a directory out; repeatable")
       ->type_name("STORE_PATH ARCHIVE_DIR")
       ->trigger_on_parse();
-  add_filter_options(app, arguments, "; for the preceding --stage-in or --stage-out");
+  const auto add_checkpoint = [&transfers](const PathPair& paths) {
+    reject_option_as_path("--checkpoint", paths);
+    transfers.push_back({Direction::kStageOut, paths.second, paths.first});
+    transfers.back().is_checkpoint = true;
+  };
+  app.add_option_function<PathPair>(
+         "--checkpoint", add_checkpoint,
+         "Restore a directory, and save it while COMMAND runs; repeatable")
+      ->type_name("STORE_PATH ARCHIVE_DIR")
+      ->trigger_on_parse();
+  add_filter_options(app, arguments, "; for the preceding --stage-in, --stage-out or --checkpoint");
   add_report_options(app, Direction::kStageOut, arguments);
   add_archive_fault_options(app, arguments.stage_out_policy);
 }
@@ -143,10 +153,26 @@ void add_transfer_options(CLI::App& app, Direction direction, Arguments& argumen
   app.add_flag("-n,--dry-run", options.is_dry_run, "Print what would be copied, and write nothing");
 }
 
+void add_recover_options(CLI::App& app, Arguments& arguments) {
+  RecoveryOptions& options = arguments.recovery;
+  app.add_option("ARCHIVE_DIR", arguments.recovered_directory,
+                 "The destination of a --stage-out or a --checkpoint")
+      ->required();
+  app.add_flag_callback(
+      "--replace,--overwrite", [&options] { options.replace_policy = ReplacePolicy::kAll; },
+      "Replace existing files that differ");
+  app.add_option("--report", options.report_path,
+                 "Write the report here (default: the job's --report, or a file in ARCHIVE_DIR)")
+      ->type_name("FILE");
+  app.add_flag("--ignore-locks", options.ignores_locks,
+               "Take the job for ended although a dead NFS client still has its lock");
+}
+
 Status complete_staging_options(Arguments& arguments) {
   if (!arguments.computes_sha256) return {};
   for (Transfer& transfer : arguments.transfers) {
-    transfer.computes_sha256 = transfer.direction == Direction::kStageOut;
+    transfer.computes_sha256 =
+        transfer.direction == Direction::kStageOut && !transfer.is_checkpoint;
   }
   ReportPaths& paths = arguments.staging.report_paths;
   if (paths.checksum_list.empty()) {

@@ -18,4 +18,6 @@ void add_transfer_options(CLI::App& app, Direction direction, Arguments& argumen
 /// Applies the defaults that depend on other options, after parsing.
 Status complete_staging_options(Arguments& arguments);
 
+void add_recover_options(CLI::App& app, Arguments& arguments);
+
 }  // namespace mayfly

@@ -144,6 +144,8 @@ class DataServer {
         .membership = *membership_,
         .file_system = node_->get_file_system(),
         .create_fenced_file_system = std::bind_front(&Node::create_fenced_file_system, &*node_),
+        .peek_inode = std::bind_front(&Node::peek_inode, &*node_),
+        .charge_memory = std::bind_front(&Node::charge_memory, &*node_),
         .imports = node_->get_import_control(),
         .archive = get_posix_archive(),
         .runner = staging_threads_,

@@ -8,6 +8,7 @@
 #include "fs/import_control.h"
 #include "metadata/damaged_files.h"
 #include "metadata/metadata_service.h"
+#include "metadata/records.h"
 #include "replication/backup_reads.h"
 #include "replication/rebalancer.h"
 
@@ -66,6 +67,25 @@ std::vector<FileId> Node::list_damaged_files(size_t max_count) {
   }
   files.resize(std::min(files.size(), max_count));
   return files;
+}
+
+InodeHint Node::peek_inode(FileId file) {
+  const ShardId shard = get_inode_shard(file);
+  const NodeContext& context = components_->context;
+  if (shard.value >= context.layout.shard_count) return {};
+  const ShardStore* store = find_copy(shard, context.get_view().get_assignment(shard).primary);
+  if (store == nullptr) return {};
+  const std::optional<Inode> inode = load_record(*store, make_inode_key(file));
+  if (!inode || inode->count_links() == 0) return {.is_deleted = true};
+  return inode->writers.empty() ? InodeHint{inode->version} : InodeHint();
+}
+
+bool Node::charge_memory(int64_t delta_bytes) {
+  const auto increase = static_cast<uint64_t>(std::max<int64_t>(delta_bytes, 0));
+  if (increase != 0 && !components_->ledger.has_application_space({increase, increase}))
+    return false;
+  components_->context.store.charge_metadata(delta_bytes);
+  return true;
 }
 
 std::unique_ptr<FileSystem> Node::create_fenced_file_system(LeaseId lease) {

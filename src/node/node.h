@@ -5,6 +5,7 @@
 #include "fs/file_system.h"
 #include "fs/locality_options.h"
 #include "membership/membership.h"
+#include "metadata/inode_hint.h"
 #include "placement/layout.h"
 #include "replication/traffic_counters.h"
 #include "rpc/endpoint.h"
@@ -45,6 +46,12 @@ class Node {
   /// Returns up to `max_count` damaged files: of the shard copies on this node, and those that it
   /// has yet to report to their inode.
   std::vector<FileId> list_damaged_files(size_t max_count);
+
+  InodeHint peek_inode(FileId file);
+
+  /// Counts `delta_bytes` of another component's memory as metadata. Returns false, and changes
+  /// nothing, if applications could not add that much.
+  bool charge_memory(int64_t delta_bytes);
 
   /// Returns a file system whose operations fail with EIO, and whose mutations have no effect, once
   /// `lease` has ended. Close its handles before destroying it.

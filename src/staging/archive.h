@@ -46,6 +46,8 @@ struct ArchiveAttributes {
   }
 };
 
+enum class ArchiveLock : uint8_t { kShared, kExclusive };
+
 /// An open regular file of an `Archive`. Its destructor closes it, and may block.
 class ArchiveFile {
  public:
@@ -66,6 +68,10 @@ class ArchiveFile {
   /// Makes the file's attributes, and the data written through this object, durable.
   virtual Status sync_data() = 0;
 
+  /// Locks the file until it is closed. Fails with EWOULDBLOCK if another object has a lock that
+  /// conflicts, and with another error if the archive has no locks.
+  virtual Status try_lock(ArchiveLock kind) = 0;
+
   /// Makes the next read of each byte of `range` reach the storage, not this node's page cache.
   /// No write may follow.
   virtual Status bypass_cache(ByteRange range) = 0;
@@ -76,10 +82,13 @@ class ArchiveListing {
  public:
   virtual ~ArchiveListing() = default;
 
-  /// Returns up to `max_count` entries, without ".", ".." and the precopy directories of
-  /// stage-outs. An empty result is the end.
+  /// Returns up to `max_count` entries, without "." and "..". An empty result is the end.
   virtual Result<std::vector<ListedEntry>> read_entries(size_t max_count) = 0;
 };
+
+/// Whether a listing has the entries that stage-outs keep for precopies, checkpoints and partial
+/// files.
+enum class HiddenEntries : uint8_t { kOmitted, kIncluded };
 
 enum class OpenMode : uint8_t { kRead, kUpdate };
 
@@ -116,7 +125,11 @@ class Archive {
   /// Treats `mode` as `create_file` does. Without one, the directory gets that of `mkdir`(1).
   virtual Status make_directory(const std::string& path, std::optional<uint32_t> mode) = 0;
   virtual Status remove_directory(const std::string& path) = 0;
-  virtual Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) = 0;
+  virtual Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path,
+                                                                 HiddenEntries hidden) = 0;
+  Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) {
+    return open_directory(path, HiddenEntries::kOmitted);
+  }
 
   /// Applies `update`, and makes it and the directory's entries durable.
   virtual Status sync_directory(const std::string& path, DirectoryUpdate update) = 0;

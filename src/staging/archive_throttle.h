@@ -47,6 +47,14 @@ class ArchiveThrottle {
     co_return std::move(*result);
   }
 
+  /// Gives precopies and checkpoints the priority of a staging command for the next `duration`.
+  void promote_drain(Duration duration) { drain_promoted_until_ = executor_.get_time() + duration; }
+
+  ArchivePriority get_drain_priority() const {
+    return executor_.get_time() < drain_promoted_until_ ? ArchivePriority::kForeground
+                                                        : ArchivePriority::kBackground;
+  }
+
  private:
   using PermitId = Id<struct PermitTag, uint64_t>;
   struct RequestPermit;
@@ -78,6 +86,7 @@ class ArchiveThrottle {
   uint64_t application_io_count_ = 0;
   TimePoint application_active_until_ = TimePoint::min();
   TimePoint demand_active_until_ = TimePoint::min();
+  TimePoint drain_promoted_until_ = TimePoint::min();
 };
 
 }  // namespace mayfly

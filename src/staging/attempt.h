@@ -14,6 +14,9 @@ bool is_node_available(const Membership& membership);
 /// Returns the nodes that take part in jobs, in rank order: the members, or the sole survivor.
 std::vector<NodeId> get_participants(const StagingEnvironment& environment);
 
+/// The plan of a job is kept on this many members, those with the lowest ranks.
+inline constexpr size_t kPlanHolderCount = 5;
+
 /// An attempt that runs on this node, bound to the lease id that the node had when it started.
 class Attempt : public ListHook {
  public:
@@ -57,9 +60,10 @@ class Attempt : public ListHook {
     };
     if (job_.transfer.is_fallback)
       return environment_.fallback_runner.run_function(std::move(call));
-    const bool is_background = job_.mode == JobMode::kPrecopy;
-    return environment_.throttle.run_function(
-        {is_background ? ArchivePriority::kBackground : ArchivePriority::kForeground, byte_count},
+    ArchiveThrottle& throttle = environment_.throttle;
+    const bool is_drain = job_.mode == JobMode::kPrecopy || job_.mode == JobMode::kCheckpoint;
+    return throttle.run_function(
+        {is_drain ? throttle.get_drain_priority() : ArchivePriority::kForeground, byte_count},
         std::move(call));
   }
 

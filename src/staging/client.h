@@ -15,6 +15,9 @@ struct ClientRuntime {
   std::function<TimePoint()> get_time;
   std::function<void(Duration)> sleep_for;
   std::function<uint64_t()> get_random;
+  std::function<int64_t()> get_wall_time_ns = [] {
+    return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+  };
 };
 
 ClientRuntime make_system_client_runtime();

@@ -1,7 +1,9 @@
 #include "staging/coordinator.h"
 
+#include <sys/stat.h>
+
 #include "base/task_group.h"
-#include "staging/precopy.h"
+#include "staging/precopy_cleanup.h"
 
 namespace mayfly::staging {
 namespace {
@@ -18,15 +20,20 @@ constexpr size_t kMaxPassCount = 2;
 }  // namespace
 
 CoordinatedJob::CoordinatedJob(const StagingEnvironment& environment, Worker& worker,
-                               const OpenJob& request)
+                               const OpenJob& request, JobBody body)
     : environment_(environment),
       worker_(worker),
       root_(environment,
             {request.job, request.transfer, environment.endpoint.get_self(),
-             environment.membership.get_lease_id(), request.mode},
+             environment.membership.get_lease_id(), request.mode, request.pass},
             {request.root_attempt}),
       earlier_root_attempts_(request.earlier_root_attempts),
-      selected_paths_(request.selected_paths) {}
+      selected_paths_(request.selected_paths),
+      body_(std::move(body)) {}
+
+Task<> CoordinatedJob::wait_until_ended() {
+  while (!has_ended_) co_await finished_.wait();
+}
 
 Task<Result<JobUpdate>> CoordinatedJob::poll_update() {
   unpolled_tick_count_ = 0;
@@ -49,7 +56,7 @@ Task<> CoordinatedJob::supervise_job() {
   TaskGroup tasks(environment_.executor);
   scheduler.register_attempt(root_);
   tasks.spawn(run_job());
-  const bool shows_progress = root_.get_job().mode != JobMode::kPrecopy;
+  const bool shows_progress = root_.get_job().has_report();
   size_t tick_count = 0;
   while (!outcome_ && root_.check_active() && !is_cancellation_requested_ &&
          ++unpolled_tick_count_ < kMaxUnpolledTickCount) {
@@ -66,6 +73,8 @@ Task<> CoordinatedJob::supervise_job() {
   }
   polled_.notify_all();
   std::ignore = co_await tasks.join();
+  has_ended_ = true;
+  finished_.notify_all();
 }
 
 Task<Status> CoordinatedJob::run_job() {
@@ -83,24 +92,54 @@ Task<Result<Totals>> CoordinatedJob::run_phases() {
     CO_RETURN_IF_ERROR(co_await worker_.get_scheduler().revoke_attempt(root_, attempt));
   }
   const Job& job = root_.get_job();
+  if (body_) co_return co_await body_(root_);
+  if (job.mode == JobMode::kPrecopy) co_return co_await run_pass();
   if (job.transfer.direction == Direction::kStageIn || job.mode != JobMode::kCopy) {
-    CO_ASSIGN_OR_RETURN(const Totals totals,
-                        co_await worker_.walk_root_directory(root_, selected_paths_));
-    if (job.mode == JobMode::kPrecopy) worker_.get_precopies().sweep_all_nodes(job);
-    co_return totals;
+    co_return co_await worker_.walk_root_directory(root_, selected_paths_);
   }
+  co_return co_await (job.transfer.precopy_directory.empty() ? stage_out_tree()
+                                                             : stage_out_with_precopies());
+}
+
+Task<Result<Totals>> CoordinatedJob::run_pass() {
+  CO_ASSIGN_OR_RETURN(const Totals totals,
+                      co_await worker_.walk_root_directory(root_, selected_paths_));
+  if (totals.unlisted_directory_count == 0) {
+    worker_.get_context().precopies.sweep_all_nodes({root_.get_job(), totals.failure_count == 0});
+  }
+  co_return totals;
+}
+
+/// Precopies that a failure has left unpublished stay in the archive, for a retry or a recovery.
+Task<Result<Totals>> CoordinatedJob::stage_out_with_precopies() {
+  const std::string& directory = root_.get_job().transfer.precopy_directory;
+  std::ignore = co_await root_.call_archive([&](Archive& archive) {
+    return archive.create_file(join_path(directory, kPublishingFileName), S_IRUSR).is_ok();
+  });
   CO_ASSIGN_OR_RETURN(Totals totals, co_await stage_out_tree());
-  const Status status =
-      co_await remove_precopy_directory(root_, get_staging_concurrency(environment_.memory_bytes));
-  if (!status) {
+  const bool is_whole_tree = selected_paths_.size() == 1 && selected_paths_.front().empty();
+  if (!is_whole_tree || totals.kept_precopy_count != 0) co_return totals;
+  if (const Status status = co_await remove_precopies(); !status) {
     CO_RETURN_IF_ERROR(root_.check_active());
-    events_.emplace_back(
-        FileRecord{.type = EntryType::kDirectory,
-                   .error = fmt::format("cannot remove {:?}: {}", job.transfer.precopy_directory,
-                                        status.get_error().to_string())});
+    events_.emplace_back(make_failed_record("", EntryType::kDirectory,
+                                            make_error(status.get_code(), "cannot remove {:?}: {}",
+                                                       directory, status.get_error().to_string())));
     ++totals.failure_count;
   }
   co_return totals;
+}
+
+Task<Status> CoordinatedJob::remove_precopies() {
+  const std::string& directory = root_.get_job().transfer.precopy_directory;
+  WorkerContext& context = worker_.get_context();
+  const Result<ArchiveStep> step = co_await root_.call_archive(
+      [&](Archive& archive) { return plan_precopy_removal(archive, directory); });
+  if (step.get_code() == ENOENT) co_return {};
+  CO_RETURN_IF_ERROR(step);
+  CO_RETURN_IF_ERROR(co_await context.run_archive_step(root_, *step));
+  co_await context.locks.release_on_all_holders(directory);
+  co_return co_await root_.call_archive(
+      [&](Archive& archive) { return remove_precopy_directory(archive, directory); });
 }
 
 Task<Result<Totals>> CoordinatedJob::stage_out_tree() {
@@ -117,6 +156,7 @@ Task<Result<Totals>> CoordinatedJob::stage_out_tree() {
       events_.emplace_back(
           make_unlisted_record("", "files were created, renamed or removed during the stage-out"));
       ++totals.failure_count;
+      ++totals.kept_precopy_count;
       co_return totals;
     }
     events_.emplace_back(Retraction{});
@@ -168,9 +208,10 @@ Coordinator::Coordinator(const StagingEnvironment& environment, Worker& worker)
   });
 }
 
-Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_job(const OpenJob& request) {
+Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_job(const OpenJob& request,
+                                                              JobBody body) {
   if (!is_node_available(environment_.membership)) return Error{EAGAIN, "the node has no lease"};
-  auto job = std::make_shared<CoordinatedJob>(environment_, worker_, request);
+  auto job = std::make_shared<CoordinatedJob>(environment_, worker_, request, std::move(body));
   if (!jobs_.emplace(request.root_attempt, job).second) return Error{EEXIST};
   environment_.executor.spawn(run_and_remove_job(request.root_attempt));
   return job;

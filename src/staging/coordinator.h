@@ -8,10 +8,14 @@
 
 namespace mayfly::staging {
 
+/// The work of a job that is no walk of a tree, given its root attempt.
+using JobBody = std::function<Task<Result<Totals>>(Attempt&)>;
+
 /// The root attempt of a job, and the bounded queue of report events that await its client.
 class CoordinatedJob {
  public:
-  CoordinatedJob(const StagingEnvironment& environment, Worker& worker, const OpenJob& request);
+  CoordinatedJob(const StagingEnvironment& environment, Worker& worker, const OpenJob& request,
+                 JobBody body);
 
   /// Starts the job if necessary, and returns within 200 ms. Fails once the job was cancelled.
   Task<Result<JobUpdate>> poll_update();
@@ -19,12 +23,18 @@ class CoordinatedJob {
   /// Cancels the job soon. So does a minute without `poll_update`.
   void request_cancellation() { is_cancellation_requested_ = true; }
 
+  /// Waits until the job's work has ended on every node that has a lease.
+  Task<> wait_until_ended();
+
  private:
   friend class Coordinator;
 
   Task<> supervise_job();
   Task<Status> run_job();
   Task<Result<Totals>> run_phases();
+  Task<Result<Totals>> run_pass();
+  Task<Result<Totals>> stage_out_with_precopies();
+  Task<Status> remove_precopies();
   Task<Result<Totals>> stage_out_tree();
   Task<Result<Totals>> measure_tree(AttemptId measuring_attempt);
   Task<Status> count_files(AttemptId measuring_attempt);
@@ -35,6 +45,8 @@ class CoordinatedJob {
   Attempt root_;
   const std::vector<AttemptId> earlier_root_attempts_;
   const std::vector<std::string> selected_paths_;
+  const JobBody body_;
+  bool has_ended_ = false;
   bool is_polled_ = false;
   bool is_cancellation_requested_ = false;
   size_t unpolled_tick_count_ = 0;
@@ -54,7 +66,7 @@ class Coordinator {
   Coordinator(const StagingEnvironment& environment, Worker& worker);
 
   /// Fails with EAGAIN if the node is not available.
-  Result<std::shared_ptr<CoordinatedJob>> open_job(const OpenJob& request);
+  Result<std::shared_ptr<CoordinatedJob>> open_job(const OpenJob& request, JobBody body = nullptr);
 
  private:
   Task<> run_and_remove_job(AttemptId root_attempt);

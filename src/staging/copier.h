@@ -18,6 +18,9 @@ class DirectoryCopier {
 
   virtual FileId get_store_directory() const = 0;
 
+  /// Returns where a pass puts the precopies of the directory, after `create_destination`.
+  virtual PrecopyLocation get_precopy_location() const { return {}; }
+
   /// Returns the next entries of the source. An empty result is the end.
   virtual Task<Result<std::vector<ListedEntry>>> read_entries() = 0;
 
@@ -26,6 +29,10 @@ class DirectoryCopier {
 
   /// Ensures that the lost `attempt` to copy `entries` cannot take effect any more.
   virtual Task<> discard_attempt(AttemptId attempt, const std::vector<ListedEntry>& entries) = 0;
+
+  /// Deals with the precopies that the walk has not published. They are removed if `is_complete`,
+  /// and otherwise counted.
+  virtual Task<Result<uint64_t>> finish_precopies(bool /*is_complete*/) { co_return uint64_t{0}; }
 
   /// Copies the mode and the mtime, after all entries have been copied.
   virtual Task<Status> finish_destination() = 0;
@@ -39,6 +46,11 @@ class Copier {
   /// `work` must outlive the result.
   virtual std::unique_ptr<DirectoryCopier> create_directory_copier(const DirectoryWork& work) = 0;
 
+  /// Returns false if `entry` is known, without a message, to need neither a copy nor a record.
+  virtual bool may_need_copy(const BatchWork& /*batch*/, const ListedEntry& /*entry*/) {
+    return true;
+  }
+
   /// Tries once to copy `entry` of `batch`, and returns its record without the path. Fails with
   /// kConflict if a later try may succeed, and with kOutcomeUnknown if another node was lost.
   /// A dry run only returns the type and the size.
@@ -46,6 +58,9 @@ class Copier {
 
   /// Makes the copied files of `batch` durable.
   virtual Task<Status> finish_batch(const BatchWork& batch) = 0;
+
+  /// Undoes what `finish_batch` has failed to make durable, or was not called for.
+  virtual Task<> abandon_batch(const BatchWork& /*batch*/) { co_return; }
 
   virtual Task<Result<FileChecksum>> copy_chunks(const ChunkWork& work) = 0;
 };

@@ -46,7 +46,8 @@ class DirectoryWalk {
     std::ignore = co_await batches_.join();
     std::ignore = co_await subdirectories_.join();
     CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
-    if (has_destination_) destination_status_ = co_await directory_->finish_destination();
+    if (has_destination_) destination_status_ = co_await finish_destination(listing_status.is_ok());
+    if (!has_report() && !listing_status && is_missing(listing_status)) co_return totals_;
     FileRecord record{.path = path_, .type = EntryType::kDirectory};
     if (!listing_status) {
       ++totals_.unlisted_directory_count;
@@ -55,18 +56,35 @@ class DirectoryWalk {
       record = make_failed_record(path_, EntryType::kDirectory, destination_status_.get_error());
     }
     if (record.error) {
+      // A directory that is still in the store may have some.
+      if (listing_status.get_code() != ENOENT) ++totals_.kept_precopy_count;
       CO_RETURN_IF_ERROR(co_await publish_records(std::vector(1, record)));
     }
     co_return totals_;
   }
 
  private:
-  bool has_report() const { return mode_ == JobMode::kCopy || mode_ == JobMode::kDryRun; }
+  bool has_report() const { return attempt_.get_job().has_report(); }
+
+  /// COMMAND may not have created a directory yet, or may have just removed it.
+  bool is_missing(const Status& listing_status) const {
+    const int code = listing_status.get_code();
+    return mode_ != JobMode::kMeasure && (code == ENOENT || code == ESTALE || code == ENOTDIR);
+  }
+
+  Task<Status> finish_destination(bool is_listed) {
+    const Result<uint64_t> kept_count = co_await directory_->finish_precopies(
+        is_listed && totals_.failure_count == 0 && is_everything(selected_paths_));
+    CO_RETURN_IF_ERROR(co_await directory_->finish_destination());
+    CO_RETURN_IF_ERROR(kept_count);
+    totals_.kept_precopy_count += *kept_count;
+    co_return {};
+  }
 
   Task<Status> distribute_entries() {
     if (path_.size() >= PATH_MAX) co_return Error{ENAMETOOLONG};
     CO_RETURN_IF_ERROR(co_await directory_->open_source());
-    if (mode_ == JobMode::kCopy && destination_status_) {
+    if ((mode_ == JobMode::kCopy || mode_ == JobMode::kPrecopy) && destination_status_) {
       CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
       destination_status_ = co_await directory_->create_destination();
       has_destination_ = destination_status_.is_ok();
@@ -124,7 +142,8 @@ class DirectoryWalk {
     totals_.tree_digest += hash_name(path, entry.inode);
     ++(is_directory ? totals_.found_directory_count : totals_.found_file_count);
     if (is_directory)
-      co_return co_await start_subdirectory(std::move(path), std::move(selected_paths));
+      co_return co_await start_subdirectory(std::move(path), {entry.inode},
+                                            std::move(selected_paths));
     if (mode_ != JobMode::kMeasure) pending_files_.push_back(std::move(entry));
     if (pending_files_.size() >= context_.page_size) co_await send_pending_files();
   }
@@ -154,10 +173,12 @@ class DirectoryWalk {
       co_await directory_->discard_attempt(lost_attempt, group.items);
       co_return {};
     };
-    BatchWork work{path_, directory_->get_store_directory(), group.items};
+    BatchWork work{path_, directory_->get_store_directory(), group.items,
+                   directory_->get_precopy_location().path};
     CO_ASSIGN_OR_RETURN(WorkResult result,
                         co_await context_.scheduler.run_work(attempt_, group.shard, std::move(work),
                                                              discard_attempt));
+    totals_.add_totals(result.totals);
     co_return co_await publish_records(std::move(result.records));
   }
 
@@ -183,18 +204,20 @@ class DirectoryWalk {
 
   // Each directory may have one subdirectory in progress whatever the node's count is, because the
   // others that are counted may be its ancestors.
-  Task<> start_subdirectory(std::string path, PathList selected_paths) {
+  Task<> start_subdirectory(std::string path, FileId directory, PathList selected_paths) {
     while (subdirectory_count_ > 0 && context_.sent_directory_count >= context_.window_size) {
       co_await subdirectories_.wait_for_capacity(subdirectory_count_);
     }
-    subdirectories_.spawn(add_subdirectory({std::move(path), directory_->get_store_directory(),
-                                            destination_status_, std::move(selected_paths)}));
+    subdirectories_.spawn(
+        add_subdirectory({std::move(path), directory_->get_store_directory(), destination_status_,
+                          std::move(selected_paths), directory_->get_precopy_location()},
+                         directory));
   }
 
-  Task<Status> add_subdirectory(DirectoryWork work) {
+  Task<Status> add_subdirectory(DirectoryWork work, FileId directory) {
     ++subdirectory_count_;
     ++context_.sent_directory_count;
-    const Result<Totals> totals = co_await copy_subdirectory(work);
+    const Result<Totals> totals = co_await copy_subdirectory(work, directory);
     --context_.sent_directory_count;
     --subdirectory_count_;
     CO_RETURN_IF_ERROR(totals);
@@ -202,15 +225,18 @@ class DirectoryWalk {
     co_return {};
   }
 
-  Task<Result<Totals>> copy_subdirectory(const DirectoryWork& work) {
+  Task<Result<Totals>> copy_subdirectory(const DirectoryWork& work, FileId directory) {
     const auto retract_records = [&](AttemptId) -> Task<Status> {
       if (!has_report()) co_return {};
       co_return co_await context_.publisher.publish_events(
           attempt_, std::vector<ReportEvent>(1, Retraction{work.path}));
     };
     const StagingEnvironment& environment = context_.environment;
-    const ShardId shard{
-        static_cast<uint32_t>(environment.executor.get_random() % environment.layout.shard_count)};
+    // The directory's primary remembers its precopy location from pass to pass.
+    const ShardId shard = attempt_.get_job().transfer.direction == Direction::kStageOut
+                              ? get_inode_shard(directory)
+                              : ShardId{static_cast<uint32_t>(environment.executor.get_random() %
+                                                              environment.layout.shard_count)};
     const auto result =
         co_await context_.scheduler.run_work(attempt_, shard, work, retract_records);
     if (result) co_return result->totals;

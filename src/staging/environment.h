@@ -6,6 +6,7 @@
 
 #include "fs/file_system.h"
 #include "membership/membership.h"
+#include "metadata/inode_hint.h"
 #include "rpc/endpoint.h"
 #include "staging/archive.h"
 #include "staging/archive_mount.h"
@@ -25,6 +26,9 @@ struct StagingEnvironment {
   FileSystem& file_system;
   /// Returns a file system whose mutations take effect only under the given lease id.
   std::function<std::unique_ptr<FileSystem>(LeaseId)> create_fenced_file_system;
+  /// As the methods of `Node`.
+  std::function<InodeHint(FileId)> peek_inode;
+  std::function<bool(int64_t)> charge_memory;
   ImportControl& imports;
   Archive& archive;
   BlockingRunner& runner;     ///< For blocking work that does not touch the archive.

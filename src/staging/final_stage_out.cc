@@ -10,6 +10,7 @@
 #include "staging/archive_wait.h"
 #include "staging/child_call.h"
 #include "staging/detached_call.h"
+#include "staging/drain_ending.h"
 #include "staging/job_report.h"
 #include "staging/paths.h"
 
@@ -61,13 +62,10 @@ Status create_private_directory(const std::string& path, const std::optional<Arc
 class FinalStageOut {
  public:
   FinalStageOut(StageOutPlan plan, StageOutDriver& driver)
-      : plan_(std::move(plan)), driver_(driver), wait_(plan_.policy, driver) {
-    for (const Transfer& transfer : plan_.transfers) {
-      states_.push_back({transfer, TransferLedger(transfer.archive_directory)});
-    }
-  }
+      : plan_(std::move(plan)), driver_(driver), wait_(plan_.policy, driver) {}
 
   Task<StageOutOutcome> run_phases() {
+    add_states(co_await end_drain(plan_, driver_, wait_));
     co_await copy_to_archive();
     for (TransferState& state : states_) {
       if (state.needs_listing) co_await list_missing_files(state);
@@ -82,12 +80,34 @@ class FinalStageOut {
 
  private:
   struct TransferState {
-    const Transfer& transfer;
+    Transfer transfer;
     TransferLedger ledger;
+    PathSelection selection;         ///< For a partial transfer: what it saves.
     bool needs_listing = false;      ///< No pass has covered the whole tree.
     bool has_retried_paths = false;  ///< The last pass to the archive covered only some paths.
     bool is_saved = false;           ///< For a partial transfer: a pass has saved all of it.
   };
+
+  void add_states(const std::vector<UncommittedFiles>& uncommitted_files) {
+    std::vector<Transfer> checkpoints;
+    for (const Transfer& transfer : plan_.transfers) {
+      if (transfer.is_checkpoint) {
+        checkpoints.push_back(transfer);
+      } else {
+        states_.push_back(
+            {transfer, TransferLedger(transfer.archive_directory), select_everything()});
+      }
+    }
+    for (const UncommittedFiles& files : uncommitted_files) {
+      const Transfer& checkpoint = checkpoints.at(files.checkpoint_index);
+      TransferState& state =
+          states_.emplace_back(redirect_transfer(checkpoint, checkpoint.archive_directory),
+                               TransferLedger(checkpoint.archive_directory));
+      state.transfer.is_partial = true;
+      for (const std::string& path : files.paths)
+        MAYFLY_CHECK(state.selection.add_path(path).is_ok());
+    }
+  }
 
   bool has_fallback() const { return !plan_.policy.fallback_directory.empty(); }
   bool can_run_jobs() { return job_failure_count_ < kMaxJobFailureCount && !wait_.is_abandoned(); }
@@ -153,7 +173,7 @@ class FinalStageOut {
   Task<RecordCounts> save_whole_transfer(TransferState& state, Transfer partial) {
     if (state.is_saved) co_return RecordCounts();
     const RecordCounts counts =
-        co_await run_pass(state, PassKind::kPartial, std::move(partial), select_everything());
+        co_await run_pass(state, PassKind::kPartial, std::move(partial), state.selection);
     state.is_saved = counts.failure_count == counts.partial_count;
     co_return counts;
   }

@@ -35,6 +35,9 @@ class StageOutDriver : public BlockingRunner {
   /// Runs the job of `request`, whose ids it chooses.
   virtual Task<Result<Totals>> run_job(OpenJob request, const JobWatcher& watcher) = 0;
 
+  /// Makes one try to pass `phase` to the drain's leader, and shows its new messages.
+  virtual Task<Result<DrainState>> advance_drain(DrainPhase phase) = 0;
+
   /// May also be called from a function that `run_callback` runs.
   virtual void show_message(std::string_view message) = 0;
 };
@@ -44,12 +47,13 @@ struct StageOutOutcome {
   RecordCounts counts;
 };
 
-/// Runs the transfers of `plan` before the store ends, and writes the report.
+/// Ends the drain, runs the transfers of `plan` before the store ends, and writes the report.
 ///
 /// The store may hold the only copy of each file. So archive faults are retried until the plan's
 /// timeout or the job's end, what the archive still lacks then goes to the fallback directory, and
 /// files that were not closed go to a partial directory. No wait is unbounded, even if calls to the
-/// archive never return. A transfer with `is_partial` goes to the partial directory as a whole.
+/// archive never return. What the last commit of a checkpoint lacks goes to a partial directory
+/// too.
 Task<StageOutOutcome> run_final_stage_out(StageOutPlan plan, StageOutDriver& driver);
 
 /// Returns the directory below `archive_directory` for the job's files that must not get their

@@ -8,10 +8,12 @@
 #include <vector>
 
 #include "rpc/transport.h"
+#include "staging/checkpoint_manifest.h"
 #include "staging/checksum.h"
 #include "staging/progress.h"
 #include "staging/report_writer.h"
 #include "staging/transfer.h"
+#include "staging/verified_copy.h"
 
 namespace mayfly::staging {
 
@@ -26,9 +28,16 @@ using Lineage = std::vector<AttemptId>;
 
 enum class JobMode : uint8_t {
   kCopy,
-  kDryRun,   ///< Reports what `kCopy` would copy, and changes nothing.
-  kPrecopy,  ///< A background pass of stage-out (see staging/precopy.h). It reports nothing.
-  kMeasure,  ///< Lists and counts the source, but copies and reports nothing.
+  kDryRun,      ///< Reports what `kCopy` would copy, and changes nothing.
+  kPrecopy,     ///< A background pass of stage-out (see staging/precopy.h). It reports nothing.
+  kBacklog,     ///< Counts what a `kPrecopy` pass would copy.
+  kCheckpoint,  ///< Commits generations of a checkpoint (see staging/checkpoint_writer.h).
+  kMeasure,     ///< Lists and counts the source, but copies and reports nothing.
+};
+
+struct PassOptions {
+  uint64_t number = 0;               ///< Increases from pass to pass.
+  bool must_copy_all_files = false;  ///< Also those that have been copied a moment ago.
 };
 
 struct Job {
@@ -37,8 +46,17 @@ struct Job {
   NodeId coordinator;
   LeaseId coordinator_lease;
   JobMode mode = JobMode::kCopy;
+  PassOptions pass;
 
+  bool has_report() const { return mode == JobMode::kCopy || mode == JobMode::kDryRun; }
+  bool is_pass() const { return mode == JobMode::kPrecopy || mode == JobMode::kBacklog; }
   bool is_valid() const { return mode <= JobMode::kMeasure; }
+};
+
+/// The archive directory that holds the precopies of a directory of the store.
+struct PrecopyLocation {
+  std::string path;
+  bool is_hidden = false;
 };
 
 /// Copies a directory and what is selected below it.
@@ -48,6 +66,7 @@ struct DirectoryWork {
   Status destination_status;  ///< The failure to create an ancestor, which fails every file.
   /// What to copy, relative to this directory, which is "". No path lies within another.
   std::vector<std::string> selected_paths = {""};
+  PrecopyLocation parent_location;
 };
 
 /// Copies some entries of one directory, none of which is a directory.
@@ -55,6 +74,7 @@ struct BatchWork {
   std::string directory_path;
   FileId store_directory;
   std::vector<ListedEntry> entries;
+  std::string precopy_location;
 };
 
 /// Copies some chunks between two existing files.
@@ -65,6 +85,8 @@ struct ChunkWork {
   std::vector<ByteRange> chunks;
   uint64_t store_version = 0;    ///< The version of `store_file` that a stage-out copies.
   int64_t archive_ctime_ns = 0;  ///< That of the version of `archive_path` that a stage-in copies.
+  std::optional<FileId>
+      clone;  ///< If set, this file of the store takes the place of the archive's.
 
   bool is_valid() const {
     return std::ranges::all_of(chunks, [this](ByteRange chunk) {
@@ -73,7 +95,17 @@ struct ChunkWork {
   }
 };
 
-using Work = std::variant<DirectoryWork, BatchWork, ChunkWork>;
+/// Copies one file of a checkpoint's snapshot: from `clone`, if it is set, or from the original to
+/// `archive_path`. If that is empty, from the original to `clone`.
+struct SnapshotWork {
+  SnapshotEntry entry;
+  std::optional<FileId> clone;
+  std::string archive_path;
+
+  bool is_valid() const { return clone || !archive_path.empty(); }
+};
+
+using Work = std::variant<DirectoryWork, BatchWork, ChunkWork, SnapshotWork>;
 
 /// The exact outcome of a directory tree.
 struct Totals {
@@ -84,12 +116,17 @@ struct Totals {
   uint64_t copied_file_count = 0;
   uint64_t copied_bytes = 0;
   uint64_t failure_count = 0;
+  uint64_t open_file_count = 0;             ///< The failures with `kFileNotClosed`.
+  std::optional<FileRecord> first_failure;  ///< One of the others.
   uint64_t unlisted_directory_count = 0;
-  uint64_t tree_digest = 0;  ///< The sum of the hashes of all listed paths and their inodes.
+  uint64_t kept_precopy_count = 0;  ///< Not 0 if a stage-out may have left precopies unpublished.
+  uint64_t tree_digest = 0;         ///< The sum of the hashes of all listed paths and their inodes.
 
   void add_record(const FileRecord& record) {
     if (record.error) {
       ++failure_count;
+      open_file_count += record.error_code == kFileNotClosed ? 1 : 0;
+      if (!first_failure && record.error_code != kFileNotClosed) first_failure = record;
     } else if (record.method == CopyMethod::kCopied) {
       ++copied_file_count;
       copied_bytes += record.size;
@@ -106,15 +143,19 @@ struct Totals {
     copied_file_count += other.copied_file_count;
     copied_bytes += other.copied_bytes;
     failure_count += other.failure_count;
+    open_file_count += other.open_file_count;
+    if (!first_failure) first_failure = other.first_failure;
+    kept_precopy_count += other.kept_precopy_count;
     unlisted_directory_count += other.unlisted_directory_count;
     tree_digest += other.tree_digest;
   }
 };
 
 struct WorkResult {
-  Totals totals;                    ///< Of a `DirectoryWork`.
+  Totals totals;                    ///< Of a `DirectoryWork`, or a `BatchWork` without a report.
   std::vector<FileRecord> records;  ///< Of a `BatchWork`.
   Result<FileChecksum> checksum;    ///< Of a `ChunkWork`.
+  Result<VerifiedCopy> copy;        ///< Of a `SnapshotWork`.
 };
 
 /// Runs the attempt `lineage.back()`. Fails with EBUSY if the node walks too many directories, and

@@ -61,8 +61,9 @@ Status check_overlap_support(std::vector<Transfer> transfers) {
         return make_error(ENOTSUP, "the destinations {:?} and {:?} overlap", input.store_path,
                           other.store_path);
       }
-      // The stage-out could replace the only copy of a file that has not arrived.
-      if (other.direction == Direction::kStageOut &&
+      // The stage-out could replace the only copy of a file that has not arrived. A commit
+      // of a checkpoint waits for such files.
+      if (other.direction == Direction::kStageOut && !input.is_checkpoint &&
           are_paths_nested(resolve_symlinks(input.archive_directory),
                            resolve_symlinks(other.archive_directory))) {
         return make_error(ENOTSUP, "the stage-out to {:?} overlaps the input {:?}",
@@ -75,42 +76,25 @@ Status check_overlap_support(std::vector<Transfer> transfers) {
 
 OverlappedStageIn::OverlappedStageIn(DaemonConnector connector, std::vector<Transfer> transfers,
                                      StagingClientOptions options)
-    : connector_(std::move(connector)),
+    : channel_(std::move(connector)),
       transfers_(std::move(transfers)),
       options_(std::move(options)),
-      start_time_(options_.runtime.get_time()),
-      node_(connector_.local_node) {}
+      start_time_(options_.runtime.get_time()) {}
 
 template <typename Request>
 Result<typename Request::Reply> OverlappedStageIn::call_daemon(const Request& request) {
   const TimePoint deadline = options_.runtime.get_time() + kUnavailableTimeout;
   const std::string bytes = encode(staging::SessionRequest(request)).bytes;
-  for (uint32_t refusal_count = 0;;) {
-    const Result<std::string> encoded = send_request(bytes);
+  while (true) {
+    const Result<std::string> encoded = channel_.send_request(bytes, kReplyTimeout);
     auto reply = staging::decode_session_reply<Request>(encoded);
     const bool is_transient =
         !encoded || reply.get_code() == ETIMEDOUT || reply.get_code() >= kOutcomeUnknown;
-    refusal_count = encoded.get_code() == ECONNREFUSED ? refusal_count + 1 : 0;
-    if (!is_transient || refusal_count == connector_.node_count) return reply;
+    if (!is_transient || channel_.has_no_daemon()) return reply;
     // kConflict comes from a daemon that is working on the request.
     if (reply.get_code() != kConflict && options_.runtime.get_time() > deadline) return reply;
     RETURN_IF_ERROR(sleep_unless_interrupted(kSleepInterval));
   }
-}
-
-Result<std::string> OverlappedStageIn::send_request(const std::string& request) {
-  const auto call_channel = [&]() -> Result<std::string> {
-    if (!channel_) {
-      ASSIGN_OR_RETURN(channel_, connector_.open_channel(node_, kReplyTimeout));
-    }
-    return channel_(request, kReplyTimeout);
-  };
-  Result<std::string> reply = call_channel();
-  if (!reply) {
-    channel_ = nullptr;
-    node_ = {(node_.value + 1) % connector_.node_count};
-  }
-  return reply;
 }
 
 Status OverlappedStageIn::sleep_unless_interrupted(Duration duration) const {

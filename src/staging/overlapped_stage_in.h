@@ -3,6 +3,7 @@
 #include "staging/client.h"
 #include "staging/import_session.h"
 #include "staging/report_format.h"
+#include "staging/rotating_channel.h"
 
 namespace mayfly {
 
@@ -33,19 +34,15 @@ class OverlappedStageIn {
   template <typename Request>
   Result<typename Request::Reply> call_daemon(const Request& request);
 
-  /// After a failure, the next request goes to the next rank.
-  Result<std::string> send_request(const std::string& request);
   Status sleep_unless_interrupted(Duration duration) const;
   Status begin_import(const Transfer& transfer);
   void show_summary(const ImportState& state) const;
   ReportLine make_report_line(const ImportFailure& failure) const;
 
-  const DaemonConnector connector_;
+  staging::RotatingChannel channel_;
   const std::vector<Transfer> transfers_;
   const StagingClientOptions options_;
   const TimePoint start_time_;
-  NodeId node_;
-  DaemonChannel channel_;
 };
 
 }  // namespace mayfly

@@ -9,9 +9,10 @@ namespace {
 /// Its tasks block the thread and never suspend, so they need no executor.
 class BlockingDriver final : public staging::StageOutDriver {
  public:
-  BlockingDriver(DaemonConnector connector, const StagingClientOptions& options,
+  BlockingDriver(DaemonConnector connector, DrainClient& drain, const StagingClientOptions& options,
                  std::function<std::optional<Duration>()> get_remaining_time)
       : connector_(std::move(connector)),
+        drain_(drain),
         options_(options),
         get_remaining_time_(std::move(get_remaining_time)) {}
 
@@ -29,6 +30,10 @@ class BlockingDriver final : public staging::StageOutDriver {
   Task<> sleep_for(Duration duration) override {
     options_.runtime.sleep_for(duration);
     co_return;
+  }
+
+  Task<Result<staging::DrainState>> advance_drain(staging::DrainPhase phase) override {
+    co_return drain_.advance_drain(phase);
   }
 
   Task<Result<staging::Totals>> run_job(staging::OpenJob request,
@@ -68,6 +73,7 @@ class BlockingDriver final : public staging::StageOutDriver {
 
  private:
   DaemonConnector connector_;
+  DrainClient& drain_;
   const StagingClientOptions& options_;
   const std::function<std::optional<Duration>()> get_remaining_time_;
 };
@@ -89,9 +95,10 @@ ImmediateCall store_outcome(Task<staging::StageOutOutcome> task,
 }  // namespace
 
 staging::StageOutOutcome run_stage_out_as_owner(
-    const DaemonConnector& connector, StageOutPlan plan, const StagingClientOptions& options,
+    const DaemonConnector& connector, DrainClient& drain, StageOutPlan plan,
+    const StagingClientOptions& options,
     std::function<std::optional<Duration>()> get_remaining_time) {
-  BlockingDriver driver(connector, options, std::move(get_remaining_time));
+  BlockingDriver driver(connector, drain, options, std::move(get_remaining_time));
   std::optional<staging::StageOutOutcome> outcome;
   store_outcome(staging::run_final_stage_out(std::move(plan), driver), &outcome);
   MAYFLY_CHECK(outcome.has_value());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "staging/client.h"
+#include "staging/drain_client.h"
 #include "staging/final_stage_out.h"
 
 namespace mayfly {
@@ -9,7 +9,8 @@ namespace mayfly {
 /// ends. Uses only `output`, `is_interrupted` and `runtime` of `options`. `get_remaining_time` is
 /// as in `StageOutDriver`.
 staging::StageOutOutcome run_stage_out_as_owner(
-    const DaemonConnector& connector, StageOutPlan plan, const StagingClientOptions& options,
+    const DaemonConnector& connector, DrainClient& drain, StageOutPlan plan,
+    const StagingClientOptions& options,
     std::function<std::optional<Duration>()> get_remaining_time);
 
 }  // namespace mayfly

@@ -13,11 +13,6 @@ namespace {
 
 constexpr size_t kMaxPartBytes = 512 * kKiB;
 
-std::string_view get_parent_path(std::string_view path) {
-  const size_t slash_index = path.rfind('/');
-  return path.substr(0, slash_index == std::string_view::npos ? 0 : slash_index);
-}
-
 }  // namespace
 
 Status PathSelection::add_path(std::string_view path) {
@@ -34,8 +29,7 @@ Status PathSelection::add_path(std::string_view path) {
 }
 
 bool PathSelection::contains_path(std::string_view path) const {
-  while (!path.empty() && !paths_.contains(path)) path = get_parent_path(path);
-  return paths_.contains(path);
+  return paths_.contains(path) || (!path.empty() && contains_path(get_parent_path(path)));
 }
 
 std::vector<std::vector<std::string>> PathSelection::split_into_parts() const {

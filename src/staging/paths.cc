@@ -22,6 +22,17 @@ std::string get_last_component(std::string_view path) {
   return std::string(path.substr(path.rfind('/') + 1));
 }
 
+std::string get_parent_path(std::string_view path) {
+  const size_t slash_index = path.rfind('/');
+  if (slash_index == std::string_view::npos) return "";
+  return std::string(path.substr(0, std::max<size_t>(slash_index, 1)));
+}
+
+std::string strip_directory(std::string_view path, std::string_view directory) {
+  path.remove_prefix(directory.size());
+  return std::string(path.substr(path.starts_with('/') ? 1 : 0));
+}
+
 std::vector<std::string> split_path(std::string_view path) {
   std::vector<std::string> components;
   for (const auto& component : std::filesystem::path(path).relative_path()) {

@@ -15,6 +15,12 @@ std::string join_path(std::string_view directory, std::string_view name);
 
 std::string get_last_component(std::string_view path);
 
+/// Returns `path` without its last component, which is "" for a single name and "/" at the root.
+std::string get_parent_path(std::string_view path);
+
+/// Returns what `path`, which lies within `directory`, is relative to that.
+std::string strip_directory(std::string_view path, std::string_view directory);
+
 /// Returns the components of `path`, without empty ones and ".".
 std::vector<std::string> split_path(std::string_view path);
 

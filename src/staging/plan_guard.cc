@@ -33,8 +33,11 @@ struct AnnounceFinishedPlan {
 
 }  // namespace
 
-PlanGuard::PlanGuard(const StagingEnvironment& environment, Coordinator& coordinator)
-    : environment_(environment), coordinator_(coordinator) {
+PlanGuard::PlanGuard(const StagingEnvironment& environment, Worker& worker,
+                     Coordinator& coordinator)
+    : environment_(environment),
+      coordinator_(coordinator),
+      drain_(environment, worker, coordinator, state_.plan) {
   environment.endpoint.handle_calls<ExchangePlan>(
       [this](CallContext&, ExchangePlan request) -> Task<Result<PlanState>> {
         merge_state(std::move(request.state));
@@ -69,15 +72,9 @@ void PlanGuard::record_event(JobEvent event) {
 
 void PlanGuard::merge_state(PlanState state) {
   if (state.version <= state_.version) return;
-  const bool has_plan_changed = encode(state.plan).bytes != encode(state_.plan).bytes;
   state_ = std::move(state);
   detector_.record_heartbeat();
   if (!std::exchange(is_monitoring_, true)) environment_.executor.spawn(monitor_owner());
-  if (has_plan_changed) notify_plan_change();
-}
-
-void PlanGuard::notify_plan_change() const {
-  for (const auto& callback : plan_callbacks_) callback();
 }
 
 /// Merges states with the holders in both directions. Returns how many other nodes answered.
@@ -170,12 +167,11 @@ void PlanGuard::shorten_end_time() {
       executor.get_wall_time_ns() + (*signal_time + kill_wait - executor.get_time()).count();
   if (std::chrono::abs(Duration(end_time_ns - state_.plan->end_time_ns)) < 1s) return;
   state_.plan->end_time_ns = end_time_ns;
-  notify_plan_change();
 }
 
 Task<> PlanGuard::run_plan_once() {
   const auto get_end_time_ns = [this] { return state_.plan->end_time_ns; };
-  if (co_await run_plan(environment_, coordinator_, *state_.plan, get_end_time_ns)) {
+  if (co_await run_plan(environment_, coordinator_, drain_, *state_.plan, get_end_time_ns)) {
     co_await send_ending_notice();
     state_.version.phase = PlanPhase::kFinished;
     detector_.record_heartbeat();

@@ -1,12 +1,9 @@
 #pragma once
 
 #include "staging/client_io_probe.h"
-#include "staging/coordinator.h"
+#include "staging/drain.h"
 
 namespace mayfly::staging {
-
-/// The plan is kept on this many members, those with the lowest ranks.
-inline constexpr size_t kPlanHolderCount = 5;
 
 enum class PlanPhase : uint8_t {
   kOwned,
@@ -35,7 +32,9 @@ struct PlanState {
 /// must also work while the store is read-only or full.
 class PlanGuard {
  public:
-  PlanGuard(const StagingEnvironment& environment, Coordinator& coordinator);
+  PlanGuard(const StagingEnvironment& environment, Worker& worker, Coordinator& coordinator);
+
+  Drain& get_drain() { return drain_; }
 
   /// Records a heartbeat. Fails with EAGAIN unless another node or a sole survivor holds it, and
   /// with `kPlanTakenOver` after a takeover.
@@ -50,27 +49,18 @@ class PlanGuard {
   /// withdrawn it, and on most nodes that are not holders. Copy it before a suspension point.
   const std::optional<StageOutPlan>& get_plan() const { return state_.plan; }
 
-  /// Calls `callback` on the executor after each change of the value of `get_plan`.
-  void add_plan_callback(std::function<void()> callback) {
-    plan_callbacks_.push_back(std::move(callback));
-  }
-
-  /// Returns whether this node is running the final stage-out in place of the owner, or the daemons
-  /// have finished it.
-  bool has_begun_final_stage_out() const { return state_.version.phase != PlanPhase::kOwned; }
-
   /// While the result exists, this node renews the plan itself. An open connection from the same
   /// host proves that the owner is alive, even if it is stopped.
   std::shared_ptr<void> attach_local_owner() const { return local_owner_token_; }
 
  private:
+  bool has_begun_final_stage_out() const { return state_.version.phase != PlanPhase::kOwned; }
   void merge_state(PlanState state);
   Task<size_t> exchange_state();
   Task<> monitor_owner();
   Task<> inspect_silent_owner();
   void shorten_end_time();
   bool is_first_participant() const;
-  void notify_plan_change() const;
   Task<> run_plan_once();
   Task<> send_ending_notice();
   Task<> announce_finished_plan();
@@ -80,7 +70,7 @@ class PlanGuard {
   Coordinator& coordinator_;
   const std::shared_ptr<void> local_owner_token_ = std::make_shared<Empty>();
   PlanState state_;
-  std::vector<std::function<void()>> plan_callbacks_;
+  Drain drain_;
   OwnerFailureDetector detector_;
   ClientIoProbe client_io_probe_{environment_};
   bool is_monitoring_ = false;

@@ -9,10 +9,11 @@ namespace {
 
 class DaemonDriver final : public StageOutDriver {
  public:
-  DaemonDriver(const StagingEnvironment& environment, Coordinator& coordinator,
+  DaemonDriver(const StagingEnvironment& environment, Coordinator& coordinator, Drain& drain,
                std::function<int64_t()> get_end_time_ns)
       : environment_(environment),
         coordinator_(coordinator),
+        drain_(drain),
         get_end_time_ns_(std::move(get_end_time_ns)),
         lease_(environment.membership.get_lease_id()) {}
 
@@ -34,6 +35,11 @@ class DaemonDriver final : public StageOutDriver {
 
   bool is_responsible() override {
     return !has_lost_job_ && environment_.membership.get_lease_id() == lease_;
+  }
+
+  // The leader has logged the messages.
+  Task<Result<DrainState>> advance_drain(DrainPhase phase) override {
+    return drain_.advance_drain({phase, INT64_MAX});
   }
 
   Task<Result<Totals>> run_job(OpenJob request, const JobWatcher& watcher) override {
@@ -63,6 +69,7 @@ class DaemonDriver final : public StageOutDriver {
 
   const StagingEnvironment& environment_;
   Coordinator& coordinator_;
+  Drain& drain_;
   const std::function<int64_t()> get_end_time_ns_;
   const LeaseId lease_;
   bool has_lost_job_ = false;
@@ -70,10 +77,10 @@ class DaemonDriver final : public StageOutDriver {
 
 }  // namespace
 
-Task<Status> run_plan(const StagingEnvironment& environment, Coordinator& coordinator,
+Task<Status> run_plan(const StagingEnvironment& environment, Coordinator& coordinator, Drain& drain,
                       StageOutPlan plan, std::function<int64_t()> get_end_time_ns) {
   if (!get_end_time_ns) get_end_time_ns = [end_time_ns = plan.end_time_ns] { return end_time_ns; };
-  DaemonDriver driver(environment, coordinator, std::move(get_end_time_ns));
+  DaemonDriver driver(environment, coordinator, drain, std::move(get_end_time_ns));
   const StageOutOutcome outcome = co_await run_final_stage_out(std::move(plan), driver);
   if (!driver.is_responsible()) co_return Error{kLeaseEnded};
   if (!outcome.status) spdlog::error("stage-out: {}", outcome.status.get_error().to_string());

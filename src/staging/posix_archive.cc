@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,8 +12,8 @@
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
+#include "staging/hidden_names.h"
 #include "staging/path_revalidator.h"
-#include "staging/temporary_name.h"
 #include "staging/transfer.h"
 
 namespace mayfly {
@@ -174,6 +175,11 @@ class PosixFile final : public ArchiveFile {
 
   Status sync_data() override { return check_call(::fsync(file_.get()), "fsync"); }
 
+  Status try_lock(ArchiveLock kind) override {
+    const int operation = kind == ArchiveLock::kShared ? LOCK_SH : LOCK_EX;
+    return check_call(::flock(file_.get(), operation | LOCK_NB), "flock");
+  }
+
   // A file system may ignore the advice or refuse O_DIRECT, so this uses both.
   Status bypass_cache(ByteRange range) override {
     is_direct_ = ::fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
@@ -189,7 +195,8 @@ class PosixFile final : public ArchiveFile {
 
 class PosixListing final : public ArchiveListing {
  public:
-  explicit PosixListing(DIR* directory) : directory_(directory, ::closedir) {}
+  PosixListing(DIR* directory, HiddenEntries hidden)
+      : directory_(directory, ::closedir), hidden_(hidden) {}
 
   Result<std::vector<ListedEntry>> read_entries(size_t max_count) override {
     std::vector<ListedEntry> entries;
@@ -201,8 +208,8 @@ class PosixListing final : public ArchiveListing {
         break;
       }
       const std::string_view name = entry->d_name;
-      if (name == kPartialDirectoryName) continue;
-      if (name == "." || name == ".." || staging::is_precopy_directory_name(name)) continue;
+      if (name == "." || name == "..") continue;
+      if (hidden_ == HiddenEntries::kOmitted && staging::is_hidden_name(name)) continue;
       entries.push_back({std::string(name), get_type(*entry), entry->d_ino});
     }
     if (entries.empty()) RETURN_IF_ERROR(status_);
@@ -220,6 +227,7 @@ class PosixListing final : public ArchiveListing {
   }
 
   std::unique_ptr<DIR, int (*)(DIR*)> directory_;
+  const HiddenEntries hidden_;
   Status status_;
 };
 
@@ -295,14 +303,15 @@ class PosixArchive final : public Archive {
     return call_on_paths("rmdir", [&] { return ::rmdir(path.c_str()); }, path);
   }
 
-  Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) override {
+  Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path,
+                                                         HiddenEntries hidden) override {
     DIR* directory = nullptr;
     const auto open = [&] {
       directory = ::opendir(path.c_str());
       return directory == nullptr ? -1 : 0;
     };
     RETURN_IF_ERROR(call_on_paths("opendir", open, path));
-    auto listing = std::make_unique<PosixListing>(directory);
+    auto listing = std::make_unique<PosixListing>(directory, hidden);
     // With the mount option `nocto`, opening does not discard outdated entries.
     RETURN_IF_ERROR(fetch_attributes(::dirfd(directory), ""));
     return listing;

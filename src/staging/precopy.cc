@@ -2,164 +2,244 @@
 
 #include <sys/stat.h>
 
-#include <filesystem>
-
 #include "base/planted_bug.h"
-#include "base/task_group.h"
+#include "staging/archive_directories.h"
+#include "staging/archive_files.h"
 #include "staging/archive_writer.h"
-#include "staging/stage_out_directory.h"
+#include "staging/hidden_names.h"
+#include "staging/store_directory.h"
 
 namespace mayfly::staging {
 namespace {
 
-constexpr uint32_t kMaxBackoffExponent = 5;
-constexpr size_t kRemovalPageSize = 64;
-/// Each failed try needs another late create by a node that has resumed.
-constexpr size_t kMaxRemovalTryCount = 16;
+/// Returns how long a file is not copied again after its precopy number `copy_count`. It grows, so
+/// that a file that is rewritten in place is not copied in every pass.
+Duration get_copy_delay(uint32_t copy_count) { return 1s * (1 << (2 * std::min(copy_count, 2U))); }
 
-/// Returns how long a file must have been unchanged for another precopy. It grows, so that a log or
-/// a checkpoint that is rewritten in place is not copied in every pass.
-Duration get_min_file_age(uint32_t copy_count) {
-  return copy_count == 0 ? 0s : 1s * (1 << (2 * std::min(copy_count - 1, kMaxBackoffExponent)));
-}
+class PrecopyDirectory final : public StoreDirectory {
+ public:
+  PrecopyDirectory(PrecopyTable& table, FileSystem& file_system, const Attempt& attempt,
+                   const DirectoryWork& work)
+      : StoreDirectory(file_system, attempt, work), table_(table) {}
 
-Status ignore_error(const Status& status, int code) {
-  return status.get_code() == code ? Status() : status;
-}
+  PrecopyLocation get_precopy_location() const override { return location_; }
+
+  Task<Status> create_destination() override {
+    const Job& job = get_attempt().get_job();
+    const bool is_root = get_work().path.empty();
+    const std::string parent =
+        is_root ? get_parent_path(job.transfer.precopy_directory) : get_work().parent_location.path;
+    const std::string name = is_root ? strip_directory(job.transfer.archive_directory, parent)
+                                     : get_last_component(get_work().path);
+    location_ = {join_path(parent, name), get_work().parent_location.is_hidden};
+    if (!location_.is_hidden) {
+      // Only ARCHIVE_DIR itself may be a symlink.
+      CO_ASSIGN_OR_RETURN(const bool is_usable,
+                          co_await is_writable_directory(location_.path + (is_root ? "/." : "")));
+      location_.is_hidden = !is_usable;
+    }
+    if (location_.is_hidden) location_.path = join_path(parent, get_hidden_name());
+    const DirectoryRecord record{location_.path, location_.is_hidden ? name : "",
+                                 get_attributes().mode, job.pass.number};
+    if (table_.mark_directory_found(get_store_directory(), record.location, record.name)) {
+      co_return {};
+    }
+    if (location_.is_hidden) CO_RETURN_IF_ERROR(co_await create_hidden_directory(parent));
+    co_return co_await table_.add_directory(get_attempt(), get_store_directory(), record);
+  }
+
+ private:
+  Task<Result<bool>> is_writable_directory(std::string path) {
+    CO_ASSIGN_OR_RETURN(const std::optional<ArchiveAttributes> entry,
+                        co_await get_attempt().call_archive(
+                            [&](Archive& archive) { return find_entry(archive, path); }));
+    co_return entry && entry->type == EntryType::kDirectory &&
+        (entry->preserved.mode & S_IWUSR) != 0;
+  }
+
+  Task<Status> create_hidden_directory(const std::string& parent) {
+    const uint32_t mode = get_attributes().mode | (get_work().path.empty() ? S_IRWXU : 0);
+    CO_RETURN_IF_ERROR(co_await get_attempt().confirm_lease());
+    CO_RETURN_IF_ERROR(co_await get_attempt().call_archive([&](Archive& archive) -> Status {
+      RETURN_IF_ERROR(ignore_error(create_directory(archive, location_.path, mode), EEXIST));
+      return archive.sync_directory(parent, {});
+    }));
+    if (co_await get_attempt().confirm_lease()) co_return {};
+    // The node may have been paused until after the final stage-out, which removed the job's file.
+    co_return co_await get_attempt().call_archive([&](Archive& archive) -> Status {
+      const std::string& directory = get_attempt().get_job().transfer.precopy_directory;
+      ASSIGN_OR_RETURN(const auto job_file,
+                       find_entry(archive, join_path(directory, kJobFileName)));
+      if (!job_file) RETURN_IF_ERROR(archive.remove_directory(location_.path));
+      return Error{ECANCELED};
+    });
+  }
+
+  PrecopyTable& table_;
+  PrecopyLocation location_;
+};
 
 class Precopier final : public Copier {
  public:
   Precopier(WorkerContext& context, Attempt& attempt, FileSystem& file_system)
-      : context_(context),
-        table_(context.precopies),
+      : environment_(context.environment),
+        published_copies_(context.published_copies),
         attempt_(attempt),
         job_(attempt.get_job()),
+        table_(context.precopies.get_table(job_)),
         file_system_(file_system),
         writer_(context, attempt, file_system) {}
 
   std::unique_ptr<DirectoryCopier> create_directory_copier(const DirectoryWork& work) override {
-    return create_stage_out_directory(file_system_, attempt_, work);
+    return std::make_unique<PrecopyDirectory>(table_, file_system_, attempt_, work);
+  }
+
+  bool may_need_copy(const BatchWork& batch, const ListedEntry& entry) override {
+    const FileId file{entry.inode};
+    if (entry.type == EntryType::kOther) return false;
+    if (job_.mode == JobMode::kBacklog) {
+      const std::optional<uint64_t> version = environment_.peek_inode(file).version;
+      return !version || table_.find_current({.id = file, .version = *version}, entry.name).empty();
+    }
+    const PrecopyTable::Entry* state = table_.mark_found(file, batch.precopy_location, entry.name);
+    if (state == nullptr) return true;
+    const bool may_wait =
+        !job_.pass.must_copy_all_files || is_bug_planted("checkpoint_skips_results");
+    if (may_wait && environment_.executor.get_time() < state->next_copy_time) return false;
+    return environment_.peek_inode(file).version != state->precopy.store_version;
   }
 
   Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) override {
-    const FileId file{entry.inode};
     const FileRecord skipped{.method = CopyMethod::kSkipped};
-    if (entry.type != EntryType::kRegular || table_.mark_found(job_, file) == nullptr)
-      co_return skipped;
-    CO_ASSIGN_OR_RETURN(const Attributes source, co_await writer_.get_stable_attributes(file));
+    const FileId file{entry.inode};
+    const Result<Attributes> source = co_await writer_.get_stable_attributes(file);
+    if (source.get_code() == ENOENT) co_return skipped;
+    if (source.get_code() == kFileNotClosed) {
+      // Only a file that has been closed or synced before holds a result that is not saved.
+      const Result<Attributes> attributes = co_await file_system_.get_attributes(file);
+      if (attributes && attributes->sync_count == 0) co_return skipped;
+    }
+    CO_RETURN_IF_ERROR(source);
     const std::string path = attempt_.get_archive_path(join_path(batch.directory_path, entry.name));
-    if (context_.published_copies.find_copy(source, path, job_.transfer)) co_return skipped;
-    PrecopyTable::Entry* state = table_.mark_found(job_, file);
-    if (state == nullptr || !needs_precopy(*state, source)) co_return skipped;
-    ++state->copy_count;
-    if (const auto outdated = table_.take_precopy(job_, file))
-      co_await unlink_precopy(outdated->name);
-    const uint64_t name = context_.environment.executor.get_random();
-    Result<FileRecord> record = co_await write_precopy(source, name);
-    if (!record) co_await unlink_precopy(name);
-    co_return record;
+    if (published_copies_.find_copy(*source, path, job_.transfer)) co_return skipped;
+    if (job_.mode == JobMode::kBacklog) co_return FileRecord{.size = source->size};
+    const std::string& location = batch.precopy_location;
+    const PrecopyTable::Entry* found = table_.mark_found(file, location, entry.name);
+    if (found != nullptr && found->precopy.store_version == source->version) co_return skipped;
+    co_return co_await update_precopy(
+        *source, location, entry.name,
+        found != nullptr ? *found : table_.find_renamed(file, location));
   }
 
-  // The final stage-out syncs the directory into which it renames the files.
-  Task<Status> finish_batch(const BatchWork&) override { co_return {}; }
+  /// An outdated precopy stays until the journal has its successor.
+  Task<Status> finish_batch(const BatchWork& batch) override {
+    if (updates_.empty()) co_return {};
+    const std::string& location = batch.precopy_location;
+    std::vector<PrecopyRecord> records;
+    for (const Update& update : updates_) {
+      records.push_back({location, update.entry.precopy.id, update.name, job_.pass.number,
+                         update.copy.attributes, update.copy.checksum, update.copy.sha256});
+    }
+    CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
+        [&](Archive& archive) { return archive.sync_directory(location, {}); }));
+    CO_RETURN_IF_ERROR(co_await table_.add_records(attempt_, std::move(records)));
+    for (Update& update : std::exchange(updates_, {})) {
+      const uint64_t old_id = update.old_id;
+      const bool is_new_copy = update.entry.precopy.id != old_id;
+      table_.put_entry(update.file, location, update.name, std::move(update.entry), old_id);
+      if (is_new_copy && old_id != 0) co_await unlink_precopy(location, old_id);
+    }
+    co_return {};
+  }
+
+  Task<> abandon_batch(const BatchWork& batch) override {
+    for (const Update& update : updates_) {
+      const uint64_t id = update.entry.precopy.id;
+      if (id != update.old_id) co_await unlink_precopy(batch.precopy_location, id);
+    }
+  }
 
   Task<Result<FileChecksum>> copy_chunks(const ChunkWork& work) override {
     return writer_.copy_chunks(work);
   }
 
  private:
-  std::string get_path(uint64_t name) const {
-    return table_.get_path(job_.transfer.precopy_directory, name);
+  /// A new precopy, or a new name for one, that the journal lacks.
+  struct Update {
+    FileId file;
+    std::string name;
+    VerifiedCopy copy;
+    PrecopyTable::Entry entry;
+    uint64_t old_id = 0;
+  };
+
+  std::string get_path(const std::string& location, uint64_t id) const {
+    return join_path(location, make_hidden_name(job_.transfer.precopy_directory, id));
   }
 
-  bool needs_precopy(const PrecopyTable::Entry& state, const Attributes& source) const {
-    if (state.precopy && state.precopy->copy.is_current(source, job_.transfer)) return false;
-    const Duration age(context_.environment.executor.get_wall_time_ns() - source.ctime_ns);
-    return std::chrono::abs(age) >= get_min_file_age(state.copy_count);
+  Task<Result<FileRecord>> update_precopy(const Attributes& source, const std::string& location,
+                                          const std::string& name,
+                                          std::optional<PrecopyTable::Entry> old) {
+    const uint64_t old_id = old ? old->precopy.id : 0;
+    if (old && old->precopy.store_version == source.version) {
+      CO_ASSIGN_OR_RETURN(const std::optional<VerifiedCopy> copy,
+                          co_await attempt_.call_archive([&](Archive& archive) {
+                            return old->precopy.load_copy(archive, get_path(location, old_id));
+                          }));
+      // Two new names of one file must not share a precopy.
+      if (copy && std::ranges::count(updates_, old_id, &Update::old_id) == 0) {
+        updates_.push_back({source.id, name, *copy, *old, old_id});
+        co_return copy->make_record(CopyMethod::kSkipped);
+      }
+      if (copy) co_return co_await update_precopy(source, location, name, std::nullopt);
+    }
+    if (!old) CO_RETURN_IF_ERROR(table_.reserve_entries());
+    const uint64_t id = environment_.executor.get_random();
+    const Result<VerifiedCopy> copy = co_await write_precopy(source, get_path(location, id));
+    if (!copy) co_await unlink_precopy(location, id);
+    if (copy.get_code() == ENOENT || copy.get_code() == ESTALE) {
+      // The file was deleted, unless the error concerns the location.
+      if ((co_await writer_.get_stable_attributes(source.id)).get_code() == ENOENT) {
+        co_return FileRecord{.method = CopyMethod::kSkipped};
+      }
+    }
+    CO_RETURN_IF_ERROR(copy);
+    const uint32_t copy_count = old ? old->copy_count : 0;
+    const PrecopyTable::Entry entry{
+        {id, *copy}, environment_.executor.get_time() + get_copy_delay(copy_count), copy_count + 1};
+    updates_.push_back({source.id, name, *copy, entry, old_id});
+    co_return copy->make_record(CopyMethod::kCopied);
   }
 
-  Task<Status> ensure_node_directory() {
-    const Credit lock = co_await directory_mutex_.acquire(1);
-    if (std::exchange(has_node_directory_, true)) co_return {};
-    const std::string path = table_.get_node_directory(job_.transfer.precopy_directory);
-    co_return co_await attempt_.call_archive([&](Archive& archive) {
-      return ignore_error(archive.make_directory(path, S_IRWXU), EEXIST);
-    });
-  }
-
-  Task<Result<FileRecord>> write_precopy(const Attributes& source, uint64_t name) {
-    CO_RETURN_IF_ERROR(co_await ensure_node_directory());
-    CO_ASSIGN_OR_RETURN(VerifiedCopy copy, co_await writer_.write_copy(source, get_path(name)));
+  Task<Result<VerifiedCopy>> write_precopy(const Attributes& source, std::string path) {
+    CO_ASSIGN_OR_RETURN(VerifiedCopy copy, co_await writer_.write_copy(source, path));
     CO_RETURN_IF_ERROR(co_await writer_.check_unchanged(source));
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
-        [&](Archive& archive) { return copy.update_ctime(archive, get_path(name)); }));
-    PrecopyTable::Entry* state = table_.mark_found(job_, source.id);
-    if (state == nullptr) co_return Error{ENOMEM, "the table of precopies is full"};
-    state->precopy = {name, copy};
-    co_return copy.make_record(CopyMethod::kCopied);
+        [&](Archive& archive) { return copy.update_ctime(archive, path); }));
+    co_return copy;
   }
 
-  Task<> unlink_precopy(uint64_t name) {
-    std::ignore = co_await attempt_.call_archive(
-        [path = get_path(name)](Archive& archive) { return archive.unlink_file(path); });
+  Task<> unlink_precopy(const std::string& location, uint64_t id) {
+    const std::string path = get_path(location, id);
+    std::ignore =
+        co_await attempt_.call_archive([&](Archive& archive) { return archive.unlink_file(path); });
   }
 
-  WorkerContext& context_;
-  PrecopyTable& table_;
+  const StagingEnvironment& environment_;
+  const PublishedCopies& published_copies_;
   Attempt& attempt_;
   const Job& job_;
+  PrecopyTable& table_;
   FileSystem& file_system_;
   ArchiveWriter writer_;
-  CreditPool directory_mutex_{1};
-  bool has_node_directory_ = false;
+  std::vector<Update> updates_;
 };
-
-Result<std::vector<ListedEntry>> list_first_entries(Archive& archive, const std::string& path) {
-  ASSIGN_OR_RETURN(const auto listing, archive.open_directory(path));
-  return listing->read_entries(kRemovalPageSize);
-}
-
-/// Removes `path`, and everything below it if it is a directory. Succeeds if it does not exist.
-Task<Status> remove_tree(const Attempt& attempt, std::string path, EntryType type,
-                         size_t concurrency) {
-  const auto remove_entry = [&](Archive& archive) {
-    return type == EntryType::kDirectory ? archive.remove_directory(path)
-                                         : archive.unlink_file(path);
-  };
-  for (size_t try_count = 0;;) {
-    CO_RETURN_IF_ERROR(attempt.check_active());
-    const Status status = co_await attempt.call_archive(remove_entry);
-    if (status.get_code() != ENOTEMPTY || try_count == kMaxRemovalTryCount) {
-      co_return ignore_error(status, ENOENT);
-    }
-    const auto entries = co_await attempt.call_archive(
-        [&](Archive& archive) { return list_first_entries(archive, path); });
-    if (!entries) co_return ignore_error(entries.get_error(), ENOENT);
-    if (entries->size() < kRemovalPageSize) ++try_count;
-    CO_RETURN_IF_ERROR(co_await run_concurrently(entries->size(), concurrency, [&](size_t index) {
-      const ListedEntry& entry = (*entries)[index];
-      return remove_tree(attempt, join_path(path, entry.name), entry.type, concurrency);
-    }));
-  }
-}
 
 }  // namespace
 
 std::unique_ptr<Copier> create_precopier(WorkerContext& context, Attempt& attempt,
                                          FileSystem& file_system) {
   return std::make_unique<Precopier>(context, attempt, file_system);
-}
-
-Task<Status> remove_precopy_directory(const Attempt& attempt, size_t concurrency) {
-  const std::filesystem::path path = attempt.get_job().transfer.precopy_directory;
-  if (path.empty() || is_bug_planted("staging_keeps_precopies")) co_return {};
-  // If it could not be created, its parent may refuse the calls below as well.
-  const auto attributes =
-      co_await attempt.call_archive([&](Archive& archive) { return archive.get_attributes(path); });
-  if (attributes.get_code() == ENOENT) co_return {};
-  CO_RETURN_IF_ERROR(co_await remove_tree(attempt, path, EntryType::kDirectory, concurrency));
-  co_return co_await attempt.call_archive(
-      [&](Archive& archive) { return archive.sync_directory(path.parent_path(), {}); });
 }
 
 }  // namespace mayfly::staging

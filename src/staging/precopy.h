@@ -5,14 +5,13 @@
 
 namespace mayfly::staging {
 
-/// Returns the copier of a background pass of stage-out. It writes each closed regular file that
-/// has no current precopy into `Transfer::precopy_directory`, and touches nothing else.
+/// Returns the copier of a background pass of stage-out. It gives each closed file that has no
+/// current precopy one, and records it in a journal, so that it can be published without a store.
 ///
-/// No daemon creates that directory. Once it is removed, a node that resumes can create nothing.
+/// A precopy has a hidden name in the file's destination directory. If that does not exist, a
+/// directory with a hidden name stands in for it, in the same way. So each gets the group, ACL and
+/// layout of a direct write, and is published by a rename within one directory.
 std::unique_ptr<Copier> create_precopier(WorkerContext& context, Attempt& attempt,
                                          FileSystem& file_system);
-
-/// Durably removes the precopy directory of the job of `attempt`, if it has one, with its contents.
-Task<Status> remove_precopy_directory(const Attempt& attempt, size_t concurrency);
 
 }  // namespace mayfly::staging

@@ -1,69 +1,205 @@
 #include "staging/precopy_table.h"
 
+#include "base/planted_bug.h"
+#include "staging/archive_files.h"
+#include "staging/hidden_names.h"
 #include "staging/temporary_name.h"
 
 namespace mayfly::staging {
+namespace {
 
-/// A delayed one discards precopies that a later pass has found, which only costs time.
-struct PrecopyTable::SweepPrecopies {
-  static constexpr std::string_view kName = "staging.SweepPrecopies";
-  static constexpr Channel kChannel = Channel::kMetadata;
+/// A listing is no snapshot, so one pass can miss a file whose directory is being renamed.
+constexpr uint32_t kMaxMissedPassCount = 3;
+/// More names than this of one file are simply copied again.
+constexpr size_t kMaxCandidateCount = 4;
+constexpr uint64_t kEntryBytes = 128;
+constexpr uint64_t kSha256Bytes = 144;
+/// The entries that running batches may add.
+constexpr uint64_t kReservedEntryCount = 32;
 
-  std::string precopy_directory;
-  JobId pass;
-};
+uint64_t hash_attributes(const ArchiveAttributes& attributes) {
+  ArchiveAttributes stable = attributes;
+  stable.allocated_bytes = 0;
+  return hash_name(encode(stable).bytes);
+}
 
-PrecopyTable::PrecopyTable(const StagingEnvironment& environment) : environment_(environment) {
-  environment.endpoint.handle_messages<SweepPrecopies>([this](NodeId, SweepPrecopies request) {
-    environment_.executor.spawn(sweep_entries(std::move(request)));
+std::string make_relative_location(const Attempt& attempt, const std::string& location) {
+  return strip_directory(location, get_parent_path(attempt.get_job().transfer.precopy_directory));
+}
+
+}  // namespace
+
+Precopy::Precopy(uint64_t id, const VerifiedCopy& copy)
+    : id(id),
+      store_version(copy.store_version),
+      checksum(copy.checksum),
+      attribute_hash(hash_attributes(copy.attributes)),
+      sha256(copy.sha256.empty() ? nullptr : std::make_shared<std::string>(copy.sha256)) {}
+
+Result<std::optional<VerifiedCopy>> Precopy::load_copy(Archive& archive,
+                                                       const std::string& path) const {
+  ASSIGN_OR_RETURN(const std::optional<ArchiveAttributes> attributes, find_entry(archive, path));
+  if (!attributes || (hash_attributes(*attributes) != attribute_hash &&
+                      !is_bug_planted("staging_ignores_archive_changes"))) {
+    return std::nullopt;
+  }
+  return VerifiedCopy{store_version, *attributes, checksum, sha256 ? *sha256 : ""};
+}
+
+const std::string* PrecopyTable::intern_location(const std::string& location) {
+  max_location_length_ = std::max(max_location_length_, location.size());
+  return &locations_.insert_or_assign(location, sweep_count_).first->first;
+}
+
+auto PrecopyTable::mark_found(FileId file, const std::string& location, std::string_view name)
+    -> Entry* {
+  for (auto [found, end] = entries_.equal_range({file, hash_name(name)}); found != end; ++found) {
+    Entry& entry = found->second;
+    if (*entry.location != location) continue;
+    entry.sweep_count = sweep_count_;
+    intern_location(location);
+    return &entry;
+  }
+  return nullptr;
+}
+
+auto PrecopyTable::find_renamed(FileId file, const std::string& location) const
+    -> std::optional<Entry> {
+  for (auto found = entries_.lower_bound({file, 0});
+       found != entries_.end() && found->first.first == file; ++found) {
+    const Entry& entry = found->second;
+    if (entry.sweep_count != sweep_count_ && *entry.location == location) return entry;
+  }
+  return std::nullopt;
+}
+
+std::vector<Precopy> PrecopyTable::find_current(const Attributes& source,
+                                                std::string_view name) const {
+  std::vector<Precopy> precopies;
+  for (const uint64_t first_hash : {hash_name(name), uint64_t{0}}) {
+    for (auto found = entries_.lower_bound({source.id, first_hash});
+         found != entries_.end() && found->first.first == source.id &&
+         precopies.size() < kMaxCandidateCount;
+         ++found) {
+      const Precopy& precopy = found->second.precopy;
+      if (precopy.store_version == source.version || is_bug_planted("staging_ignores_version")) {
+        precopies.push_back(precopy);
+      }
+    }
+    if (!precopies.empty()) break;
+  }
+  return precopies;
+}
+
+Status PrecopyTable::reserve_entries() {
+  const bool has_sha256 = !entries_.empty() && entries_.begin()->second.precopy.sha256;
+  return charge_.set_bytes(
+      (entries_.size() + kReservedEntryCount) * (kEntryBytes + (has_sha256 ? kSha256Bytes : 0)) +
+      (locations_.size() + directories_.size()) * (kEntryBytes + max_location_length_));
+}
+
+void PrecopyTable::put_entry(FileId file, const std::string& location, std::string_view name,
+                             Entry entry, uint64_t replaced_id) {
+  for (auto found = entries_.lower_bound({file, 0});
+       found != entries_.end() && found->first.first == file; ++found) {
+    if (found->second.precopy.id != replaced_id) continue;
+    entries_.erase(found);
+    break;
+  }
+  entry.sweep_count = sweep_count_;
+  entry.location = intern_location(location);
+  entries_.emplace(std::pair(file, hash_name(name)), std::move(entry));
+}
+
+Task<Status> PrecopyTable::add_records(const Attempt& attempt, std::vector<PrecopyRecord> records) {
+  std::string lines;
+  co_await RunUnlocked([&] {
+    for (PrecopyRecord& record : records) {
+      record.location = make_relative_location(attempt, record.location);
+      lines += format_record(record);
+    }
   });
+  co_return co_await file_journal_.append_lines(attempt, environment_.executor, std::move(lines));
 }
 
-std::string PrecopyTable::get_node_directory(const std::string& precopy_directory) const {
-  return fmt::format("{}/{}", precopy_directory, environment_.endpoint.get_self());
+bool PrecopyTable::mark_directory_found(FileId directory, std::string_view location_suffix,
+                                        std::string_view name) {
+  const auto found = directories_.find(directory);
+  if (found == directories_.end()) return false;
+  found->second.sweep_count = sweep_count_;
+  return found->second.location.ends_with(location_suffix) && found->second.name == name;
 }
 
-std::string PrecopyTable::get_path(const std::string& precopy_directory, uint64_t name) const {
-  return fmt::format("{}/{:016x}", get_node_directory(precopy_directory), name);
+Task<Status> PrecopyTable::add_directory(const Attempt& attempt, FileId directory,
+                                         DirectoryRecord record) {
+  DirectoryEntry entry{record.location, record.name};
+  record.location = make_relative_location(attempt, record.location);
+  CO_RETURN_IF_ERROR(co_await directory_journal_.append_lines(attempt, environment_.executor,
+                                                              format_record(record)));
+  entry.sweep_count = sweep_count_;
+  if (reserve_entries()) directories_[directory] = std::move(entry);
+  co_return {};
 }
 
-PrecopyTable::Entry* PrecopyTable::mark_found(const Job& job, FileId file) {
-  const std::pair key(hash_name(job.transfer.precopy_directory), file);
-  if (entries_.size() >= get_copy_table_capacity(environment_.memory_bytes) &&
-      !entries_.contains(key)) {
-    return nullptr;
-  }
-  Entry& entry = entries_[key];
-  entry.last_pass = job.id;
-  return &entry;
-}
-
-std::optional<Precopy> PrecopyTable::take_precopy(const Job& job, FileId file) {
-  const auto found = entries_.find({hash_name(job.transfer.precopy_directory), file});
-  if (found == entries_.end()) return std::nullopt;
-  return std::exchange(found->second.precopy, std::nullopt);
-}
-
-void PrecopyTable::sweep_all_nodes(const Job& job) {
-  for (const NodeId node : get_participants(environment_)) {
-    environment_.endpoint.send(node, SweepPrecopies{job.transfer.precopy_directory, job.id});
-  }
+bool PrecopyTable::is_obsolete(FileId file, uint32_t sweep_count,
+                               const SweepPrecopies& request) const {
+  const uint32_t missed_pass_count = sweep_count_ - sweep_count;
+  if (missed_pass_count == 0) return false;
+  if (missed_pass_count >= kMaxMissedPassCount) return true;
+  // The file that has replaced this one may have no precopy yet.
+  return request.has_copied_all_files && environment_.peek_inode(file).is_deleted;
 }
 
 Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
-  const uint64_t directory_hash = hash_name(request.precopy_directory);
-  std::vector<uint64_t> names;
+  if (request.job.pass.number <= last_swept_pass_) co_return;
+  last_swept_pass_ = request.job.pass.number;
+  const std::string& control_directory = request.job.transfer.precopy_directory;
+  std::vector<std::string> file_paths;
+  std::vector<std::string> directory_paths;
   absl::erase_if(entries_, [&](const auto& item) {
     const auto& [key, entry] = item;
-    if (key.first != directory_hash || entry.last_pass == request.pass) return false;
-    if (entry.precopy) names.push_back(entry.precopy->name);
+    if (!is_obsolete(key.first, entry.sweep_count, request)) return false;
+    file_paths.push_back(
+        join_path(*entry.location, make_hidden_name(control_directory, entry.precopy.id)));
     return true;
   });
-  for (const uint64_t name : names) {
-    const std::string path = get_path(request.precopy_directory, name);
-    std::ignore = co_await environment_.throttle.run_function(
-        {ArchivePriority::kBackground}, [&] { return environment_.archive.unlink_file(path); });
+  absl::erase_if(directories_, [&](const auto& item) {
+    const auto& [directory, entry] = item;
+    // Other nodes unlink its files in the sweeps before this one.
+    if (sweep_count_ - entry.sweep_count <= kMaxMissedPassCount) return false;
+    if (!entry.name.empty() && environment_.peek_inode(directory).is_deleted) {
+      directory_paths.push_back(entry.location);
+    }
+    return true;
+  });
+  std::erase_if(locations_, [this](const auto& item) {
+    return sweep_count_ - item.second > kMaxMissedPassCount;
+  });
+  ++sweep_count_;
+  std::ignore = reserve_entries();
+  // What a failure leaves is removed by the final stage-out.
+  const Attempt attempt(environment_, request.job, Lineage(1));
+  for (const std::string& path : file_paths) {
+    std::ignore =
+        co_await attempt.call_archive([&](Archive& archive) { return archive.unlink_file(path); });
   }
+  std::ranges::sort(directory_paths, std::greater());
+  for (const std::string& path : directory_paths) {
+    std::ignore = co_await attempt.call_archive(
+        [&](Archive& archive) { return archive.remove_directory(path); });
+  }
+}
+
+PrecopyTables::PrecopyTables(const StagingEnvironment& environment) : environment_(environment) {
+  environment.endpoint.handle_messages<SweepPrecopies>([this](NodeId, SweepPrecopies request) {
+    PrecopyTable& table = get_table(request.job);
+    environment_.executor.spawn(table.sweep_entries(std::move(request)));
+  });
+}
+
+void PrecopyTables::sweep_all_nodes(const SweepPrecopies& request) {
+  for (const NodeId node : get_participants(environment_))
+    environment_.endpoint.send(node, request);
 }
 
 }  // namespace mayfly::staging

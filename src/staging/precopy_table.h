@@ -1,50 +1,123 @@
 #pragma once
 
-#include "staging/attempt.h"
+#include <map>
+
+#include "staging/memory_charge.h"
+#include "staging/precopy_journal.h"
+#include "staging/precopy_records.h"
 #include "staging/verified_copy.h"
 
 namespace mayfly::staging {
 
-/// A verified copy that waits in `Transfer::precopy_directory` for the final stage-out.
+/// What a node remembers of a `VerifiedCopy` that waits under a hidden name.
 struct Precopy {
-  uint64_t name = 0;  ///< Random, so that no two attempts ever write to one path.
-  VerifiedCopy copy;
+  Precopy(uint64_t id, const VerifiedCopy& copy);
+
+  /// Returns the copy if the file at `path` is still the one that was verified. It blocks.
+  Result<std::optional<VerifiedCopy>> load_copy(Archive& archive, const std::string& path) const;
+
+  uint64_t id = 0;  ///< Random, so that no two attempts ever write to one path.
+  uint64_t store_version = 0;
+  uint64_t checksum = 0;
+  uint64_t attribute_hash = 0;
+  std::shared_ptr<const std::string> sha256;
 };
 
-/// The precopies that this node has made. If the node dies, its files are copied again.
+/// Makes the nodes remove the precopies that the finished pass did not find.
+struct SweepPrecopies {
+  static constexpr std::string_view kName = "staging.SweepPrecopies";
+  static constexpr Channel kChannel = Channel::kMetadata;
+
+  Job job;
+  bool has_copied_all_files = false;
+};
+
+/// The precopies of one stage-out that this node has made. If the node dies, its files are copied
+/// again, but its journals still describe its precopies.
+///
+/// A *location* is the archive directory that holds the precopies of a store directory.
 class PrecopyTable {
  public:
   struct Entry {
-    std::optional<Precopy> precopy;
-    JobId last_pass;          ///< The last pass that found the file.
-    uint32_t copy_count = 0;  ///< How many precopies of the file were started.
+    Precopy precopy;
+    TimePoint next_copy_time;
+    uint32_t copy_count = 0;
+    uint32_t sweep_count = 0;  ///< The table's, when a pass last found the file.
+    const std::string* location = nullptr;
   };
 
-  explicit PrecopyTable(const StagingEnvironment& environment);
+  explicit PrecopyTable(const StagingEnvironment& environment) : environment_(environment) {}
 
-  /// Returns this node's subdirectory of `precopy_directory`, and the path of a precopy in it.
-  std::string get_node_directory(const std::string& precopy_directory) const;
-  std::string get_path(const std::string& precopy_directory, uint64_t name) const;
+  /// Returns the entry for `name` of `file` in `location`, and notes that the pass has found it.
+  /// It is valid until the caller suspends.
+  Entry* mark_found(FileId file, const std::string& location, std::string_view name);
 
-  /// Notes that the pass `job` has found `file`. Returns its entry, which is valid until the caller
-  /// suspends, or null if the table is full.
-  Entry* mark_found(const Job& job, FileId file);
+  /// Returns an entry of `file` in `location` that this pass has not found under its old name.
+  std::optional<Entry> find_renamed(FileId file, const std::string& location) const;
 
-  /// Removes the precopy of `file` from the table. The caller then owns its archive file.
-  std::optional<Precopy> take_precopy(const Job& job, FileId file);
+  /// Returns some precopies of `source` that are current, those made under `name` first.
+  std::vector<Precopy> find_current(const Attributes& source, std::string_view name) const;
 
-  /// Makes all nodes unlink, soon and unreliably, the precopies of files that the finished pass
-  /// `job` did not find.
-  void sweep_all_nodes(const Job& job);
+  /// Fails with ENOMEM unless the table can take more entries.
+  Status reserve_entries();
 
- private:
-  struct SweepPrecopies;
+  /// Replaces the entry of `file` that has the precopy `replaced_id`, if there is one.
+  void put_entry(FileId file, const std::string& location, std::string_view name, Entry entry,
+                 uint64_t replaced_id);
 
+  /// Makes `records`, whose locations are absolute, durable.
+  Task<Status> add_records(const Attempt& attempt, std::vector<PrecopyRecord> records);
+
+  /// Returns whether `add_directory` has succeeded for `directory` with this `name`, and with a
+  /// location that ends with `location_suffix`. Notes that the pass has found the directory.
+  bool mark_directory_found(FileId directory, std::string_view location_suffix,
+                            std::string_view name);
+
+  /// Makes `record`, whose location is absolute, durable.
+  Task<Status> add_directory(const Attempt& attempt, FileId directory, DirectoryRecord record);
+
+  /// Unlinks the precopies of deleted files, and of those that several passes have not found.
   Task<> sweep_entries(SweepPrecopies request);
 
+ private:
+  struct DirectoryEntry {
+    std::string location;
+    std::string name;
+    uint32_t sweep_count = 0;
+  };
+  using EntryMap = absl::btree_multimap<std::pair<FileId, uint64_t>, Entry>;
+
+  /// Returns whether the entry of `file`, which has `sweep_count`, is no longer needed.
+  bool is_obsolete(FileId file, uint32_t sweep_count, const SweepPrecopies& request) const;
+  const std::string* intern_location(const std::string& location);
+
   const StagingEnvironment& environment_;
-  /// By hash of the precopy directory, and file.
-  absl::btree_map<std::pair<uint64_t, FileId>, Entry> entries_;
+  MemoryCharge charge_{environment_};
+  EntryMap entries_;                           ///< By file and hash of its name.
+  std::map<std::string, uint32_t> locations_;  ///< The values are as `Entry::sweep_count`.
+  absl::btree_map<FileId, DirectoryEntry> directories_;
+  size_t max_location_length_ = 0;
+  uint32_t sweep_count_ = 0;
+  uint64_t last_swept_pass_ = 0;
+  PrecopyJournal file_journal_{kFileJournalPrefix};
+  PrecopyJournal directory_journal_{kDirectoryJournalPrefix};
+};
+
+/// This node's table for each precopy directory.
+class PrecopyTables {
+ public:
+  explicit PrecopyTables(const StagingEnvironment& environment);
+
+  PrecopyTable& get_table(const Job& job) {
+    return tables_.try_emplace(job.transfer.precopy_directory, environment_).first->second;
+  }
+
+  /// Sends `request` to all nodes, unreliably.
+  void sweep_all_nodes(const SweepPrecopies& request);
+
+ private:
+  const StagingEnvironment& environment_;
+  std::map<std::string, PrecopyTable> tables_;
 };
 
 }  // namespace mayfly::staging

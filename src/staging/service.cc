@@ -27,6 +27,9 @@ class Session final : public StagingSession {
     if (auto* import = std::get_if<ImportRequest>(&*decoded)) {
       co_return co_await serve_import_request(environment_, std::move(*import));
     }
+    if (const auto* advance = std::get_if<AdvanceDrain>(&*decoded)) {
+      co_return encode(co_await plan_guard_.get_drain().advance_drain(*advance)).bytes;
+    }
     if (!job_) co_return encode(Status(Error{EINVAL, "the session has no job"})).bytes;
     co_return encode(co_await job_->poll_update()).bytes;
   }
@@ -52,7 +55,7 @@ struct StagingService::Components {
   const StagingEnvironment environment;
   staging::Worker worker{environment};
   staging::Coordinator coordinator{environment, worker};
-  staging::PlanGuard plan_guard{environment, coordinator};
+  staging::PlanGuard plan_guard{environment, worker, coordinator};
   std::unique_ptr<ImportSource> import_source = staging::create_archive_source(environment);
 };
 

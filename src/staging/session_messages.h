@@ -3,6 +3,7 @@
 // The messages between a client process and its `StagingSession`. Each reply is a `Result`.
 
 #include "staging/daemon_channel.h"
+#include "staging/drain_messages.h"
 #include "staging/import_session.h"
 #include "staging/job_ending.h"
 #include "staging/messages.h"
@@ -20,6 +21,7 @@ struct OpenJob {
   std::vector<AttemptId> earlier_root_attempts;
   JobMode mode = JobMode::kCopy;
   std::vector<std::string> selected_paths = {""};  ///< As in `DirectoryWork`.
+  PassOptions pass;
 
   bool is_valid() const { return mode <= JobMode::kMeasure; }
 };
@@ -48,7 +50,7 @@ struct RenewPlan {
   EndingPolicy ending_policy;
 };
 
-using SessionRequest = std::variant<OpenJob, PollJob, RenewPlan, ImportRequest>;
+using SessionRequest = std::variant<OpenJob, PollJob, RenewPlan, ImportRequest, AdvanceDrain>;
 
 template <typename Request>
 Result<typename Request::Reply> decode_session_reply(const Result<std::string>& bytes) {

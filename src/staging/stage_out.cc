@@ -2,6 +2,7 @@
 
 #include "base/planted_bug.h"
 #include "staging/archive_writer.h"
+#include "staging/hidden_names.h"
 #include "staging/stage_out_directory.h"
 #include "staging/temporary_name.h"
 
@@ -24,7 +25,7 @@ class StageOutCopier final : public Copier {
         writer_(context, attempt, file_system) {}
 
   std::unique_ptr<DirectoryCopier> create_directory_copier(const DirectoryWork& work) override {
-    return create_stage_out_directory(file_system_, attempt_, work);
+    return create_stage_out_directory(context_.precopies, file_system_, attempt_, work);
   }
 
   Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) override {
@@ -41,10 +42,16 @@ class StageOutCopier final : public Copier {
       co_return FileRecord{.type = entry.type, .size = source.size};
     const TemporaryName name{job_.id, attempt_.get_id(), hash_name(entry.name)};
     const std::string temporary_path = join_path(directory, name.to_string());
-    Result<FileRecord> record = co_await write_and_publish(source, temporary_path, path);
+    CO_ASSIGN_OR_RETURN(const std::optional<AdoptedPrecopy> precopy,
+                        co_await adopt_precopy(source, entry.name, temporary_path));
+    Result<FileRecord> record = co_await write_and_publish(source, precopy, temporary_path, path);
     if (!record) {
-      std::ignore = co_await attempt_.call_archive(
-          [&](Archive& archive) { return archive.unlink_file(temporary_path); });
+      // A precopy stays recoverable, unless a successor may have removed the other precopies.
+      const bool keeps_precopy = precopy && co_await attempt_.confirm_lease();
+      std::ignore = co_await attempt_.call_archive([&](Archive& archive) {
+        return keeps_precopy ? archive.rename_file(temporary_path, precopy->path)
+                             : archive.unlink_file(temporary_path);
+      });
     }
     co_return record;
   }
@@ -71,10 +78,16 @@ class StageOutCopier final : public Copier {
     VerifiedCopy copy;
   };
 
+  struct AdoptedPrecopy {
+    std::string path;
+    VerifiedCopy copy;
+  };
+
   Task<Result<FileRecord>> write_and_publish(const Attributes& source,
+                                             const std::optional<AdoptedPrecopy>& precopy,
                                              const std::string& temporary_path,
                                              const std::string& path) {
-    std::optional<VerifiedCopy> copy = co_await adopt_precopy(source, temporary_path);
+    std::optional<VerifiedCopy> copy = precopy ? std::optional(precopy->copy) : std::nullopt;
     const CopyMethod method = copy ? CopyMethod::kPrecopied : CopyMethod::kCopied;
     if (!copy) {
       CO_ASSIGN_OR_RETURN(copy, co_await writer_.write_copy(source, temporary_path));
@@ -91,23 +104,26 @@ class StageOutCopier final : public Copier {
     co_return copy->make_record(method);
   }
 
-  /// Moves a current precopy of `source` to `temporary_path`, where a successor would find and
-  /// unlink it. Unlinks a precopy that is outdated, modified, or on another file system.
-  Task<std::optional<VerifiedCopy>> adopt_precopy(const Attributes& source,
-                                                  const std::string& temporary_path) {
-    const std::optional<Precopy> precopy = context_.precopies.take_precopy(job_, source.id);
-    if (!precopy) co_return std::nullopt;
-    const bool is_current = precopy->copy.is_current(source, job_.transfer);
-    const std::string path =
-        context_.precopies.get_path(job_.transfer.precopy_directory, precopy->name);
-    co_return co_await attempt_.call_archive([&](Archive& archive) -> std::optional<VerifiedCopy> {
-      if (is_current && is_intact(archive, path, precopy->copy) &&
-          archive.rename_file(path, temporary_path)) {
-        return precopy->copy;
+  /// Renames a current and unmodified precopy of `source` to `temporary_path`, where a successor
+  /// would find and unlink it.
+  Task<Result<std::optional<AdoptedPrecopy>>> adopt_precopy(const Attributes& source,
+                                                            const std::string& name,
+                                                            const std::string& temporary_path) {
+    const std::string& control_directory = job_.transfer.precopy_directory;
+    if (control_directory.empty()) co_return std::nullopt;
+    const std::vector<Precopy> precopies =
+        context_.precopies.get_table(job_).find_current(source, name);
+    if (precopies.empty()) co_return std::nullopt;
+    const auto adopt_first = [&](Archive& archive) -> Result<std::optional<AdoptedPrecopy>> {
+      for (const Precopy& precopy : precopies) {
+        const std::string path = join_path(get_parent_path(temporary_path),
+                                           make_hidden_name(control_directory, precopy.id));
+        ASSIGN_OR_RETURN(const std::optional<VerifiedCopy> copy, precopy.load_copy(archive, path));
+        if (copy && archive.rename_file(path, temporary_path)) return AdoptedPrecopy{path, *copy};
       }
-      std::ignore = archive.unlink_file(path);
       return std::nullopt;
-    });
+    };
+    co_return co_await attempt_.call_archive(adopt_first);
   }
 
   WorkerContext& context_;

@@ -6,12 +6,14 @@
 
 #include "base/planted_bug.h"
 #include "staging/archive_directories.h"
+#include "staging/hidden_names.h"
+#include "staging/precopy_cleanup.h"
+#include "staging/store_directory.h"
 #include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
 
-constexpr size_t kScanPageSize = 256;
 constexpr size_t kMaxForeignTemporaryCount = 1024;
 
 /// Creates the directory `path` unless it exists. Returns the mode of an existing one.
@@ -25,61 +27,45 @@ Result<std::optional<uint32_t>> ensure_subdirectory(Archive& archive, const std:
   return make_system_error(ENOTDIR, "mkdir in the archive");
 }
 
-EntryType convert_type(FileType type) {
-  if (type == FileType::kDirectory) return EntryType::kDirectory;
-  return type == FileType::kSymlink ? EntryType::kSymlink : EntryType::kRegular;
-}
-
-class StageOutDirectory final : public DirectoryCopier {
+class StageOutDirectory final : public StoreDirectory {
  public:
-  StageOutDirectory(FileSystem& file_system, const Attempt& attempt, const DirectoryWork& work)
-      : file_system_(file_system),
+  StageOutDirectory(PrecopyTables& precopies, FileSystem& file_system, const Attempt& attempt,
+                    const DirectoryWork& work)
+      : StoreDirectory(file_system, attempt, work),
+        precopies_(precopies),
         attempt_(attempt),
-        work_(work),
+        control_directory_(attempt.get_job().transfer.precopy_directory),
+        is_root_(work.path.empty()),
         archive_path_(attempt.get_archive_path(work.path)) {}
 
-  Task<Status> open_source() override {
-    // The record names only the archive path, which does not reveal a mistyped store path.
-    const std::string operation =
-        work_.path.empty() ? "lookup of " + attempt_.get_job().transfer.store_path : "lookup";
-    CO_ASSIGN_OR_RETURN(Attributes source, co_await call_store(operation, look_up_source()));
-    if (attempt_.get_job().mode == JobMode::kCopy) {
-      // The mtime may lack the latest changes of other nodes.
-      CO_ASSIGN_OR_RETURN(source,
-                          co_await call_store("stat", file_system_.collect_attributes(source.id)));
-    }
-    cursor_.directory = source.id;
-    attributes_ = {source.mode, source.mtime_ns};
-    co_return {};
-  }
-
   Task<Status> create_destination() override {
-    CO_RETURN_IF_ERROR(co_await (work_.path.empty() ? create_root() : create_subdirectory()));
+    if (!control_directory_.empty()) CO_RETURN_IF_ERROR(co_await publish_hidden_directory());
+    CO_RETURN_IF_ERROR(co_await (is_root_ ? create_root() : create_subdirectory()));
     co_return co_await attempt_.call_archive(
         [this](Archive& archive) { return scan_temporary_files(archive); });
   }
 
-  FileId get_store_directory() const override { return cursor_.directory; }
-
   Task<Result<std::vector<ListedEntry>>> read_entries() override {
-    CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> page,
-                        co_await call_store("readdir", read_source_page()));
-    std::vector<ListedEntry> entries;
-    entries.reserve(page.size());
-    for (DirectoryEntry& entry : page) {
+    CO_ASSIGN_OR_RETURN(std::vector<ListedEntry> entries, co_await StoreDirectory::read_entries());
+    for (const ListedEntry& entry : entries) {
       if (!foreign_temporaries_.empty()) co_await unlink_foreign_temporary_files(entry.name);
-      entries.push_back({std::move(entry.name), convert_type(entry.type), entry.id.value});
     }
     co_return entries;
   }
 
   Task<Result<ListedEntry>> look_up_entry(const std::string& name) override {
-    if (source_file_ && source_file_->name != name) co_return Error{ENOENT};
-    CO_ASSIGN_OR_RETURN(
-        const Attributes entry,
-        co_await call_store("lookup", file_system_.look_up(cursor_.directory, name)));
+    CO_ASSIGN_OR_RETURN(ListedEntry entry, co_await StoreDirectory::look_up_entry(name));
     co_await unlink_foreign_temporary_files(name);
-    co_return ListedEntry{name, convert_type(entry.type), entry.id.value};
+    co_return entry;
+  }
+
+  Task<Result<uint64_t>> finish_precopies(bool is_complete) override {
+    if (!has_hidden_entries_ || is_bug_planted("staging_keeps_precopies")) co_return uint64_t{0};
+    co_return co_await attempt_.call_archive([&](Archive& archive) -> Result<uint64_t> {
+      if (!is_complete) return count_hidden_entries(archive, control_directory_, archive_path_);
+      RETURN_IF_ERROR(remove_hidden_entries(archive, control_directory_, archive_path_));
+      return uint64_t{0};
+    });
   }
 
   Task<> discard_attempt(AttemptId attempt, const std::vector<ListedEntry>& entries) override {
@@ -93,40 +79,49 @@ class StageOutDirectory final : public DirectoryCopier {
 
   Task<Status> finish_destination() override {
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
-      if (work_.path.empty()) return archive.sync_directory(archive_path_, {});
-      if (!original_mode_) return finish_directory(archive, archive_path_, attributes_);
-      return archive.sync_directory(archive_path_, {original_mode_, attributes_.mtime_ns});
+      if (is_root_) return archive.sync_directory(archive_path_, {});
+      if (!original_mode_) return finish_directory(archive, archive_path_, get_attributes());
+      return archive.sync_directory(archive_path_, {original_mode_, get_attributes().mtime_ns});
     }));
     co_return unlink_status_;
   }
 
  private:
-  /// Returns the parent directory if the transfer's store path names a regular file.
-  Task<Result<Attributes>> look_up_source() {
-    const std::vector<std::string> names = get_store_components(attempt_.get_job(), work_);
-    if (names.empty()) co_return co_await file_system_.get_attributes(kRootDirectory);
-    Attributes source{.id = work_.store_parent};
-    for (const std::string& name : names) {
-      const FileId parent = source.id;
-      CO_ASSIGN_OR_RETURN(source, co_await file_system_.look_up(parent, name));
-      if (source.type == FileType::kRegular && work_.path.empty() && &name == &names.back()) {
-        source_file_ = {name, source.id, source.type};
-        co_return co_await file_system_.get_attributes(parent);
-      }
-      if (source.type != FileType::kDirectory) co_return Error{ENOTDIR};
+  /// Gives the directory that has stood in for this one its name, unless that name exists.
+  Task<Status> publish_hidden_directory() {
+    const std::string parent = get_parent_path(is_root_ ? control_directory_ : archive_path_);
+    const std::string hidden_name = get_hidden_name();
+    const std::string hidden_path = join_path(parent, hidden_name);
+    const auto needs_rename = [&](Archive& archive) -> Result<bool> {
+      ASSIGN_OR_RETURN(const auto hidden, find_entry(archive, hidden_path));
+      if (!hidden) return false;
+      ASSIGN_OR_RETURN(const auto existing, find_entry(archive, archive_path_));
+      return !existing;
+    };
+    CO_ASSIGN_OR_RETURN(const bool is_hidden, co_await attempt_.call_archive(needs_rename));
+    if (!is_hidden) co_return {};
+    // The directory may have been renamed since the last pass, and a recovery has to find it.
+    PrecopyTable& table = precopies_.get_table(attempt_.get_job());
+    const DirectoryRecord record{hidden_path, strip_directory(archive_path_, parent),
+                                 get_attributes().mode, UINT64_MAX};
+    if (!is_root_ && !table.mark_directory_found(get_store_directory(), hidden_name, record.name) &&
+        !is_bug_planted("staging_forgets_directory_name")) {
+      // A full archive has no space for the record, but needs none for the renames.
+      std::ignore = co_await table.add_directory(attempt_, get_store_directory(), record);
     }
-    co_return source;
-  }
-
-  Task<Result<std::vector<DirectoryEntry>>> read_source_page() {
-    if (!source_file_) co_return co_await file_system_.read_directory(cursor_);
-    if (std::exchange(is_source_file_listed_, true)) co_return std::vector<DirectoryEntry>();
-    co_return std::vector(1, *source_file_);
+    CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
+    co_return co_await attempt_.call_archive([&](Archive& archive) -> Status {
+      if (is_root_) RETURN_IF_ERROR(create_ancestors(archive, archive_path_));
+      // After a failure that waiting does not fix, such as EXDEV, the files are copied again.
+      const Status status = archive.rename_file(hidden_path, archive_path_);
+      if (!status) return is_archive_fault(status.get_code()) ? status : Status();
+      return is_root_ ? archive.sync_directory(get_parent_path(archive_path_), {}) : Status();
+    });
   }
 
   Task<Status> create_root() {
     return attempt_.call_archive([this](Archive& archive) {
-      return create_root_directory(archive, archive_path_, attributes_.mode);
+      return create_root_directory(archive, archive_path_, get_attributes().mode);
     });
   }
 
@@ -134,13 +129,13 @@ class StageOutDirectory final : public DirectoryCopier {
   Task<Status> create_subdirectory() {
     CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> mode,
                         co_await attempt_.call_archive([&](Archive& archive) {
-                          return ensure_subdirectory(archive, archive_path_, attributes_.mode);
+                          return ensure_subdirectory(archive, archive_path_, get_attributes().mode);
                         }));
     if (!mode || (*mode & S_IRWXU) == S_IRWXU) co_return {};
     // After a pause, `mode` may be the final mode that a successor has set.
     CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
     const Status status = co_await attempt_.call_archive([&](Archive& archive) {
-      return archive.set_mode(archive_path_, get_writable_mode(*mode, attributes_.mode));
+      return archive.set_mode(archive_path_, get_writable_mode(*mode, get_attributes().mode));
     });
     if (status) original_mode_ = mode;
     co_return status.get_code() == EPERM ? Status() : status;
@@ -149,22 +144,18 @@ class StageOutDirectory final : public DirectoryCopier {
   /// Unlinks what this job's earlier attempts left. Another job may still be running, so its files
   /// are unlinked only when this job reaches the same name.
   Status scan_temporary_files(Archive& archive) {
-    ASSIGN_OR_RETURN(const auto listing, archive.open_directory(archive_path_));
-    while (true) {
-      ASSIGN_OR_RETURN(const std::vector<ListedEntry> entries,
-                       listing->read_entries(kScanPageSize));
-      if (entries.empty()) return {};
-      for (const ListedEntry& entry : entries) {
-        const std::optional<TemporaryName> name = parse_temporary_name(entry.name);
-        if (!name) continue;
-        if (name->job == attempt_.get_job().id ||
-            foreign_temporaries_.size() == kMaxForeignTemporaryCount) {
-          RETURN_IF_ERROR(unlink_temporary_file(archive, *name));
-        } else {
-          foreign_temporaries_.emplace(name->name_hash, *name);
-        }
+    const std::string hidden_prefix = get_hidden_name_prefix(control_directory_);
+    return visit_entries(archive, archive_path_, [&](const ListedEntry& entry) -> Status {
+      has_hidden_entries_ |= !control_directory_.empty() && entry.name.starts_with(hidden_prefix);
+      const std::optional<TemporaryName> name = parse_temporary_name(entry.name);
+      if (!name) return {};
+      if (name->job == attempt_.get_job().id ||
+          foreign_temporaries_.size() == kMaxForeignTemporaryCount) {
+        return unlink_temporary_file(archive, *name);
       }
-    }
+      foreign_temporaries_.emplace(name->name_hash, *name);
+      return {};
+    });
   }
 
   Status unlink_temporary_file(Archive& archive, const TemporaryName& name) const {
@@ -191,15 +182,12 @@ class StageOutDirectory final : public DirectoryCopier {
     }
   }
 
-  FileSystem& file_system_;
+  PrecopyTables& precopies_;
   const Attempt& attempt_;
-  const DirectoryWork& work_;
+  const std::string& control_directory_;
+  const bool is_root_;
   const std::string archive_path_;
-  /// Each file is copied by its primary, so a listing node by node would leave most nodes idle.
-  DirectoryCursor cursor_{.interleaves_nodes = attempt_.get_job().mode != JobMode::kMeasure};
-  std::optional<DirectoryEntry> source_file_;  ///< If set, it counts as the only entry.
-  bool is_source_file_listed_ = false;
-  PreservedAttributes attributes_;
+  bool has_hidden_entries_ = false;
   std::optional<uint32_t> original_mode_;  ///< Set while the directory is made writable.
   std::multimap<uint64_t, TemporaryName> foreign_temporaries_;  ///< By name hash.
   Status unlink_status_;  ///< A temporary file that remains could still be renamed.
@@ -207,10 +195,11 @@ class StageOutDirectory final : public DirectoryCopier {
 
 }  // namespace
 
-std::unique_ptr<DirectoryCopier> create_stage_out_directory(FileSystem& file_system,
+std::unique_ptr<DirectoryCopier> create_stage_out_directory(PrecopyTables& precopies,
+                                                            FileSystem& file_system,
                                                             const Attempt& attempt,
                                                             const DirectoryWork& work) {
-  return std::make_unique<StageOutDirectory>(file_system, attempt, work);
+  return std::make_unique<StageOutDirectory>(precopies, file_system, attempt, work);
 }
 
 }  // namespace mayfly::staging

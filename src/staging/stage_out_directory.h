@@ -1,11 +1,13 @@
 #pragma once
 
 #include "staging/copier.h"
+#include "staging/precopy_table.h"
 
 namespace mayfly::staging {
 
 /// Returns the directory steps of stage-out. The arguments must outlive the result.
-std::unique_ptr<DirectoryCopier> create_stage_out_directory(FileSystem& file_system,
+std::unique_ptr<DirectoryCopier> create_stage_out_directory(PrecopyTables& precopies,
+                                                            FileSystem& file_system,
                                                             const Attempt& attempt,
                                                             const DirectoryWork& work);
 

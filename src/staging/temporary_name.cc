@@ -24,12 +24,4 @@ std::optional<TemporaryName> parse_temporary_name(const std::string& name) {
   return parsed;
 }
 
-std::string make_precopy_directory_name(uint64_t id) {
-  return fmt::format(".mayfly-{:016x}.precopy", id);
-}
-
-bool is_precopy_directory_name(std::string_view name) {
-  return name.starts_with(".mayfly-") && name.ends_with(".precopy");
-}
-
 }  // namespace mayfly::staging

@@ -22,7 +22,4 @@ uint64_t hash_name(std::string_view name, uint64_t seed = 0);
 /// Returns nothing unless `name` is exactly the result of `TemporaryName::to_string`.
 std::optional<TemporaryName> parse_temporary_name(const std::string& name);
 
-std::string make_precopy_directory_name(uint64_t id);
-bool is_precopy_directory_name(std::string_view name);
-
 }  // namespace mayfly::staging

@@ -19,15 +19,17 @@ struct Transfer {
   std::string store_path;  ///< Relative to the store's root, with or without a leading slash.
   PathFilter filter;
   bool computes_sha256 = false;  ///< For stage-out only.
-  /// The archive directory with the background copies of a stage-out, which removes it; or empty.
+  /// The control directory (see staging/hidden_names.h) of a stage-out that has precopies, or of a
+  /// checkpoint; or empty.
   std::string precopy_directory;
   /// If set, a node calls the archive only while it has this file system.
   std::optional<ArchiveMount> mount;
-  /// Also copies files that are open or changing. In a `StageOutPlan`, the files go to the partial
-  /// directory of `archive_directory`, and the report has them as partial.
+  /// Also copies files that are open or changing.
   bool is_partial = false;
   /// Uses threads and buffers that a hung archive cannot occupy, and no `ArchiveLimits`.
   bool is_fallback = false;
+  /// A stage-out with this flag is committed by the drain, and a stage-in restores it.
+  bool is_checkpoint = false;
 
   bool is_valid() const { return direction <= Direction::kStageOut; }
 };
@@ -55,6 +57,7 @@ struct StageOutPolicy {
 struct StageOutPlan {
   std::vector<Transfer> transfers;
   ReportPaths report_paths;
+  uint64_t drain_id = 0;  ///< Random, or 0 without a drain. Checkpoint manifests have it.
   StageOutPolicy policy;
   std::string unfinished_cause;  ///< Why the report must not verify; empty once COMMAND succeeded.
   int64_t end_time_ns =

@@ -3,6 +3,7 @@
 #include "base/task_group.h"
 #include "staging/directory_walk.h"
 #include "staging/precopy.h"
+#include "staging/snapshot_copier.h"
 #include "staging/stage_in.h"
 #include "staging/stage_out.h"
 
@@ -59,8 +60,8 @@ std::unique_ptr<Copier> Worker::create_copier(Attempt& attempt, FileSystem& file
   if (job.transfer.direction == Direction::kStageIn) {
     return create_stage_in_copier(context_, attempt, file_system);
   }
-  return job.mode == JobMode::kPrecopy ? create_precopier(context_, attempt, file_system)
-                                       : create_stage_out_copier(context_, attempt, file_system);
+  return job.is_pass() ? create_precopier(context_, attempt, file_system)
+                       : create_stage_out_copier(context_, attempt, file_system);
 }
 
 Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
@@ -73,10 +74,19 @@ Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
                         co_await walk_directory(context_, attempt, *copier, *directory));
   } else if (const auto* batch = std::get_if<BatchWork>(&work)) {
     result.records = co_await copy_batch(attempt, *copier, *batch);
+    if (!attempt.get_job().has_report()) {
+      for (const FileRecord& record : std::exchange(result.records, {}))
+        result.totals.add_record(record);
+    }
+  } else if (const auto* snapshot = std::get_if<SnapshotWork>(&work)) {
+    const Credit slot = co_await context_.get_pools(attempt).running_files.acquire(1);
+    result.copy = co_await copy_snapshot_file(context_, attempt, *file_system, *snapshot);
   } else {
+    const auto& chunks = std::get<ChunkWork>(work);
     const Credit slot = co_await context_.get_pools(attempt).running_chunk_work.acquire(1);
     CO_RETURN_IF_ERROR(attempt.check_active());
-    result.checksum = co_await copier->copy_chunks(std::get<ChunkWork>(work));
+    result.checksum = co_await (chunks.clone ? clone_chunks(context_, attempt, *file_system, chunks)
+                                             : copier->copy_chunks(chunks));
   }
   co_return result;
 }
@@ -94,10 +104,12 @@ Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier&
   };
   TaskGroup copies(context_.environment.executor);
   for (const ListedEntry& entry : batch.entries) {
+    if (!copier.may_need_copy(batch, entry)) continue;
     copies.spawn(record_copy(entry, co_await context_.get_pools(attempt).running_files.acquire(1)));
   }
   Status status = co_await copies.join();
   if (status) status = co_await copier.finish_batch(batch);
+  if (!status) co_await copier.abandon_batch(batch);
   for (FileRecord& record : records) {
     if (status || record.error) continue;
     record = make_failed_record(record.path, record.type, status.get_error());
@@ -112,7 +124,7 @@ Task<Result<FileRecord>> Worker::copy_with_retries(const Attempt& attempt, Copie
   while (true) {
     CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
     Result<FileRecord> result = co_await copier.copy_file(batch, entry);
-    if (result || attempt.get_job().mode == JobMode::kPrecopy) co_return result;
+    if (result || attempt.get_job().is_pass()) co_return result;
     const std::optional<Duration> delay = policy.get_next_delay(result.get_code());
     if (!delay) co_return result;
     file_slot = {};

@@ -11,7 +11,8 @@ class Worker {
   explicit Worker(const StagingEnvironment& environment);
 
   Scheduler& get_scheduler() { return context_.scheduler; }
-  PrecopyTable& get_precopies() { return context_.precopies; }
+  WorkerContext& get_context() { return context_; }
+  JobLocks& get_locks() { return context_.locks; }
 
   /// Walks the staged directory of a job. Fails only if `attempt` is cancelled.
   Task<Result<Totals>> walk_root_directory(Attempt& attempt,

@@ -80,6 +80,7 @@ WorkerContext::WorkerContext(const StagingEnvironment& environment,
       scheduler(environment, publisher, std::move(work_handler)),
       published_copies(get_copy_table_capacity(environment.memory_bytes)),
       precopies(environment),
+      locks(environment),
       concurrency(get_staging_concurrency(environment.memory_bytes)),
       window_size(scale_limit(environment, 8, 64 * kKiB, 16)),
       page_size(scale_limit(environment, 16, 16 * kKiB, 256)),
@@ -93,6 +94,16 @@ Task<BudgetedBuffer> WorkerContext::acquire_buffer(const Attempt& attempt, uint6
   const uint64_t size = std::min(length, piece_size);
   Credit credit = co_await buffer_bytes.acquire(size);
   co_return BudgetedBuffer{std::move(credit), CopyBuffer(size)};
+}
+
+Task<Status> WorkerContext::run_archive_step(const Attempt& attempt, ArchiveStep step) {
+  co_return co_await run_concurrently(
+      step.operation_count, concurrency, [&](size_t index) -> Task<Status> {
+        CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
+        publisher.add_progress(attempt, {.finished_file_count = 1});
+        co_return co_await attempt.call_archive(
+            [&](Archive& archive) { return step.run_operation(archive, index); });
+      });
 }
 
 Task<Result<FileChecksum>> WorkerContext::distribute_chunks(Attempt& attempt, ChunkWork work,

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "base/data_map.h"
+#include "staging/archive_files.h"
+#include "staging/job_lock.h"
 #include "staging/precopy_table.h"
 #include "staging/range_reader.h"
 #include "staging/scheduler.h"
@@ -51,11 +53,15 @@ struct WorkerContext {
                                                DataFinder find_data,
                                                Scheduler::LossHandler on_loss);
 
+  /// Starts no further operation of `step` after an error, or once the lease may have ended.
+  Task<Status> run_archive_step(const Attempt& attempt, ArchiveStep step);
+
   const StagingEnvironment& environment;
   Publisher publisher;
   Scheduler scheduler;
   PublishedCopies published_copies;
-  PrecopyTable precopies;
+  PrecopyTables precopies;
+  JobLocks locks;
   const size_t concurrency;
   const size_t window_size;  ///< The limit on this node's outstanding calls of each kind of work.
   const size_t page_size;    ///< The number of directory entries that are distributed together.

@@ -54,7 +54,7 @@ def create_project_archive(directory):
 
 
 @requires_root
-@pytest.mark.parametrize("staging", ["blocking"])
+@pytest.mark.parametrize("staging", ["blocking", "overlapped"])
 def test_new_entries_equal_those_of_direct_write(store, tmp_path, staging):
     archive = create_project_archive(tmp_path / "archive")
     reference = create_project_archive(tmp_path / "reference")

@@ -38,7 +38,7 @@ def job(store, archive, tmp_path):
 
 
 def list_precopies(archive):
-    return set(archive.glob(".mayfly-*.precopy/*/*"))
+    return {path for path in archive.rglob(".mayfly-*-*.precopy") if path.is_file()}
 
 
 def assert_only_results_remain(archive, expected):

@@ -78,9 +78,12 @@ class FinalStageOutTest : public testing::TestWithParam<Driver>, public StagingC
 
   void run_stage_out() {
     if (GetParam() == Driver::kOwner) {
-      outcome_ = run_stage_out_as_owner(make_connector(), plan_, make_client_options(), [this] {
-        return end_time_ ? std::optional(*end_time_ - get_simulation().get_time()) : std::nullopt;
-      });
+      DrainClient drain(make_connector(), make_client_options());
+      outcome_ =
+          run_stage_out_as_owner(make_connector(), drain, plan_, make_client_options(), [this] {
+            return end_time_ ? std::optional(*end_time_ - get_simulation().get_time())
+                             : std::nullopt;
+          });
       return;
     }
     {
@@ -353,8 +356,8 @@ TEST_P(FinalStageOutTest, OpenFileReachesTheFallbackAsPartial) {
   EXPECT_FALSE(get_archive().get_tree(get_fallback_path("files/data")).contains("unclosed"));
 }
 
-TEST_P(FinalStageOutTest, PartialTransferGetsNoFinalName) {
-  get_plan().transfers.front().is_partial = true;
+TEST_P(FinalStageOutTest, UncommittedCheckpointGetsNoFinalName) {
+  get_plan().transfers.front().is_checkpoint = true;
   set_fault([this](const Operation&) { return get_elapsed_time() < 1min ? Error{EIO} : Status(); });
   run_stage_out();
   EXPECT_EQ(expect_every_file_is_reachable(), select_files(get_input()).size());
@@ -372,8 +375,9 @@ TEST_P(FinalStageOutTest, ReportOfUnfinishedJobStartsWithItsCause) {
 TEST_P(FinalStageOutTest, OwnerThatReachesNoDaemonKeepsTheReport) {
   run_stage_out();
   for (const NodeId node : get_nodes().get_live_nodes()) get_nodes().crash_node(node);
+  DrainClient drain(make_connector(), make_client_options());
   const Status status =
-      run_stage_out_as_owner(make_connector(), get_plan(), make_client_options(), [] {
+      run_stage_out_as_owner(make_connector(), drain, get_plan(), make_client_options(), [] {
         return std::nullopt;
       }).status;
   ASSERT_FALSE(status);

@@ -5,9 +5,9 @@
 #include <gmock/gmock.h>
 
 #include "base/planted_bug.h"
+#include "staging/drain_cluster.h"
 #include "staging/job_client.h"
 #include "staging/paths.h"
-#include "staging/seeded_fault.h"
 
 namespace mayfly {
 namespace {
@@ -15,7 +15,7 @@ namespace {
 using Operation = SimulatedArchive::Operation;
 using testing::IsEmpty;
 
-constexpr const char* kPrecopyDirectory = "/precopies";
+constexpr const char* kPrecopyDirectory = "/.mayfly-0000000000000001.precopy";
 
 class PrecopyCluster : public StagingCluster {
  public:
@@ -26,9 +26,10 @@ class PrecopyCluster : public StagingCluster {
   }
 
   Result<staging::Totals> run_pass() {
-    return staging::run_job(make_connector(),
-                            {.transfer = transfer_, .mode = staging::JobMode::kPrecopy},
-                            make_client_options());
+    return staging::run_job(
+        make_connector(),
+        {.transfer = transfer_, .mode = staging::JobMode::kPrecopy, .pass = {++pass_count_}},
+        make_client_options());
   }
 
   /// Runs the final stage-out, and checks P3 against the store as `node` reads it.
@@ -36,16 +37,18 @@ class PrecopyCluster : public StagingCluster {
     if (!run_transfer(transfer_)) return testing::AssertionFailure() << get_files().read_log();
     const Tree expected = read_store(node);
     if (auto result = compare_trees(get_output(), expected); !result) return result;
-    if (get_archive().get_attributes(kPrecopyDirectory))
-      return testing::AssertionFailure() << "the precopy directory remains";
+    if (const auto paths = get_hidden_paths(get_archive(), ""); !paths.empty())
+      return testing::AssertionFailure() << paths.front() << " remains";
     if (const auto paths = get_archive().get_unsynced_paths(); !paths.empty())
       return testing::AssertionFailure() << paths.front() << " is not durable";
     return compare_report(expected);
   }
 
   Tree get_precopies() {
-    Tree files = get_archive().get_tree(kPrecopyDirectory);
-    std::erase_if(files, [](const auto& item) { return item.second.type != EntryType::kRegular; });
+    Tree files = get_archive().get_tree("");
+    std::erase_if(files, [](const auto& item) {
+      return item.second.type == EntryType::kDirectory || !item.first.ends_with(".precopy");
+    });
     return files;
   }
 
@@ -54,6 +57,7 @@ class PrecopyCluster : public StagingCluster {
   }
 
  private:
+  uint64_t pass_count_ = 0;
   const Transfer transfer_{.direction = Direction::kStageOut,
                            .archive_directory = "/output",
                            .store_path = "/data",
@@ -67,7 +71,11 @@ TEST_F(PrecopyTest, PassPublishesNothingAndFinalStageOutTransfersNoData) {
   EXPECT_EQ(copied_file_count, get_precopies().size());
   EXPECT_EQ(get_archive().get_attributes("/output").get_code(), ENOENT);
   get_archive().set_faults({.before_operation = [](const Operation& operation) {
+    if (operation.path.starts_with(kPrecopyDirectory)) return Status();
     EXPECT_THAT(operation.name, testing::Not(testing::AnyOf("read", "write", "creat")));
+    if (operation.name == "rename") {
+      EXPECT_EQ(get_parent_path(operation.path), get_parent_path(operation.new_path));
+    }
     return Status();
   }});
   EXPECT_EQ(run_pass()->copied_file_count, 0U);
@@ -76,6 +84,7 @@ TEST_F(PrecopyTest, PassPublishesNothingAndFinalStageOutTransfersNoData) {
 
 TEST_F(PrecopyTest, PassFreesThePrecopyOfADeletedFile) {
   ASSERT_TRUE(run_pass());
+  get_simulation().run_for(1s);
   const size_t precopy_count = get_precopies().size();
   const FileId directory = *run_task(resolve_store_path(get_file_system(), "/data"));
   ASSERT_TRUE(run_task(get_file_system().unlink_file(directory, "large")));
@@ -93,7 +102,7 @@ TEST_F(PrecopyTest, PassLeavesAFileThatIsOpenForWriting) {
   EXPECT_EQ(run_pass()->copied_file_count, 1U);
 }
 
-TEST_F(PrecopyTest, FileThatIsRewrittenEveryTwoSecondsIsCopiedTwice) {
+TEST_F(PrecopyTest, FileThatIsRewrittenEveryTwoSecondsIsCopiedAtGrowingIntervals) {
   ASSERT_TRUE(run_pass());
   uint64_t copy_count = 0;
   for (int index = 0; index < 10; ++index) {
@@ -101,24 +110,46 @@ TEST_F(PrecopyTest, FileThatIsRewrittenEveryTwoSecondsIsCopiedTwice) {
     get_simulation().run_for(2s);
     copy_count += run_pass()->copied_file_count;
   }
-  EXPECT_EQ(copy_count, 2U);
+  EXPECT_EQ(copy_count, 3U);
   EXPECT_TRUE(finish_stage_out());
+}
+
+TEST_F(PrecopyTest, RenamedFilesAndDirectoriesAreNotCopiedAgain) {
+  ASSERT_TRUE(run_task(get_file_system().make_directory(
+      *run_task(resolve_store_path(get_file_system(), "/data")), "scan.tmp", 0755)));
+  write_file("scan.tmp/slice.tmp", "slice");
+  ASSERT_TRUE(run_pass());
+  get_simulation().run_for(1s);
+  ASSERT_TRUE(run_task(
+      rename_store_file(get_file_system(), "/data/scan.tmp/slice.tmp", "/data/scan.tmp/slice")));
+  ASSERT_TRUE(run_task(rename_store_file(get_file_system(), "/data/scan.tmp", "/data/scan")));
+  EXPECT_EQ(run_pass()->copied_file_count, 0U);
+  EXPECT_TRUE(finish_stage_out());
+  EXPECT_THAT(get_files().read_log(), testing::Not(testing::HasSubstr("copied 1 file")));
+}
+
+TEST_F(PrecopyTest, TableOutgrowsTheStagingBudget) {
+  for (int index = 0; index < 1000; ++index) write_file(std::to_string(index), "");
+  const staging::Totals totals = *run_pass();
+  EXPECT_EQ(totals.copied_file_count, totals.found_file_count);
+  EXPECT_EQ(run_pass()->copied_file_count, 0U);
 }
 
 TEST_F(PrecopyTest, PrecopyThatCannotBeRenamedIsCopiedAgain) {
   ASSERT_TRUE(run_pass());
   get_archive().set_faults({.before_operation = [](const Operation& operation) {
-    return operation.name == "rename" && operation.path.starts_with(kPrecopyDirectory)
-               ? Error{EXDEV}
-               : Status();
+    return operation.name == "rename" && operation.path.ends_with(".precopy") ? Error{EXDEV}
+                                                                              : Status();
   }});
   EXPECT_TRUE(finish_stage_out());
 }
 
 TEST_F(PrecopyTest, PrecopyThatReadsBackWrongIsDiscarded) {
   get_archive().set_faults({.corrupts_read = [](uint64_t) { return true; }});
-  EXPECT_EQ(run_pass()->copied_bytes, 0U);
-  for (const auto& [path, file] : get_precopies()) EXPECT_THAT(file.contents, IsEmpty());
+  EXPECT_EQ(run_pass()->copied_bytes, get_input().at("symlink").contents.size());
+  for (const auto& [path, file] : get_precopies()) {
+    if (file.type == EntryType::kRegular) EXPECT_THAT(file.contents, IsEmpty());
+  }
 }
 
 TEST_F(PrecopyTest, PrecopyDirectoryThatCannotBeRemovedIsReported) {
@@ -136,7 +167,7 @@ TEST(PrecopyRuleTest, ModifiedPrecopyIsNotPublished) {
     EXPECT_TRUE(cluster.run_pass());
     Tree precopies = cluster.get_precopies();
     for (auto& [path, file] : precopies) std::ranges::reverse(file.contents);
-    cluster.get_archive().add_tree(kPrecopyDirectory, precopies);
+    cluster.get_archive().add_tree("/", precopies);
     return cluster.finish_stage_out();
   });
 }
@@ -228,7 +259,7 @@ testing::AssertionResult run_overlapped_stage_out(uint64_t seed) {
   if (auto result = cluster.finish_stage_out(SeededFault::kSurvivor); !result) return result;
   const Tree archive = clear_directory_mtimes(cluster.get_output());
   fault.end_fault();
-  EXPECT_EQ(cluster.get_archive().get_attributes(kPrecopyDirectory).get_code(), ENOENT);
+  EXPECT_THAT(get_hidden_paths(cluster.get_archive(), ""), IsEmpty());
   return compare_trees(clear_directory_mtimes(cluster.get_output()), archive);
 }
 

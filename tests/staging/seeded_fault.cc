@@ -12,10 +12,12 @@ SeededFault::SeededFault(StagingCluster& cluster, uint64_t seed)
       kind_(static_cast<Kind>(seed % kKindCount)),
       victim_{static_cast<uint32_t>(seed % 2)} {}
 
-void SeededFault::schedule_fault() {
+void SeededFault::schedule_fault(std::function<void(const SimulatedArchive::Operation&)> observer,
+                                 bool is_enabled) {
   const uint64_t operation_index = cluster_.get_simulation().get_random_below(200);
-  cluster_.get_archive().set_faults({.before_operation = [=, this](const auto&) {
-    if (operation_count_++ == operation_index) {
+  cluster_.get_archive().set_faults({.before_operation = [=, this](const auto& operation) {
+    if (observer) observer(operation);
+    if (is_enabled && operation_count_++ == operation_index) {
       cluster_.get_simulation().schedule_event(0s, [this] { inject_fault(); });
     }
     return Status();

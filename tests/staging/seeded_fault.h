@@ -13,8 +13,10 @@ class SeededFault {
 
   SeededFault(StagingCluster& cluster, uint64_t seed);
 
-  /// Makes one of the archive's next 200 operations start the fault.
-  void schedule_fault();
+  /// Makes one of the archive's next 200 operations start the fault, if `is_enabled`. `observer`
+  /// gets each operation.
+  void schedule_fault(std::function<void(const SimulatedArchive::Operation&)> observer = nullptr,
+                      bool is_enabled = true);
 
   /// Restarts or resumes the node, and heals the network.
   void heal_fault();

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "staging/checksum.h"
+#include "staging/hidden_names.h"
 #include "staging/paths.h"
 
 namespace mayfly {
@@ -46,6 +47,7 @@ struct SimulatedArchive::Inode : TreeEntry {
   int64_t ctime_ns = 0;
   bool is_synced = true;
   bool is_entry_synced = true;
+  std::map<const void*, ArchiveLock> locks;  ///< By `File`.
 
   ArchiveAttributes get_attributes() const {
     return {type, attributes, contents.size(), ctime_ns, allocated_pages.size() * kPageSize};
@@ -64,6 +66,17 @@ class SimulatedArchive::File final : public ArchiveFile {
  public:
   File(const SimulatedArchive& archive, std::string path, std::shared_ptr<Inode> inode)
       : archive_(archive), path_(std::move(path)), inode_(std::move(inode)) {}
+
+  ~File() override { inode_->locks.erase(this); }
+
+  Status try_lock(ArchiveLock kind) override {
+    for (const auto& [file, held_kind] : inode_->locks) {
+      const bool is_shared = kind == ArchiveLock::kShared && held_kind == ArchiveLock::kShared;
+      if (file != this && !is_shared) return Error{EWOULDBLOCK};
+    }
+    inode_->locks[this] = kind;
+    return {};
+  }
 
   Result<ArchiveAttributes> get_attributes() override { return inode_->get_attributes(); }
 
@@ -160,6 +173,15 @@ Tree SimulatedArchive::get_tree(const std::string& directory) const {
   return tree;
 }
 
+SimulatedArchive SimulatedArchive::make_copy() const {
+  SimulatedArchive copy;
+  for (const auto& [path, inode] : inodes_) {
+    copy.inodes_[path] = std::make_shared<Inode>(*inode);
+    copy.inodes_[path]->locks.clear();
+  }
+  return copy;
+}
+
 std::vector<std::string> SimulatedArchive::get_unsynced_paths() const {
   std::vector<std::string> paths;
   for (const auto& [path, inode] : inodes_) {
@@ -180,9 +202,20 @@ Status SimulatedArchive::inject_fault(const Operation& operation, bool is_mutati
 auto SimulatedArchive::find_inode(const Operation& operation, bool is_mutation) const
     -> Result<std::shared_ptr<Inode>> {
   RETURN_IF_ERROR(inject_fault(operation, is_mutation));
-  const auto found = inodes_.find(operation.path);
+  ASSIGN_OR_RETURN(const std::string path, resolve_path(operation.path));
+  const auto found = inodes_.find(path);
   if (found == inodes_.end()) return Error{ENOENT};
   return found->second;
+}
+
+Result<std::string> SimulatedArchive::resolve_path(const std::string& path) const {
+  if (path.find("/..") == std::string::npos && !path.ends_with("/.")) return path;
+  std::string resolved = "/";
+  for (const std::string& name : split_path(path)) {
+    if (name == ".." && !inodes_.contains(resolved)) return Error{ENOENT};
+    resolved = name == ".." ? get_parent_path(resolved) : join_path(resolved, name);
+  }
+  return resolved;
 }
 
 Status SimulatedArchive::modify_parent(const std::string& path) {
@@ -258,20 +291,29 @@ Status SimulatedArchive::make_symlink(const std::string& path, const std::string
 Status SimulatedArchive::rename_file(const std::string& path, const std::string& new_path) {
   ASSIGN_OR_RETURN(const auto inode, find_inode({"rename", path, new_path}, true));
   const auto replaced = inodes_.find(new_path);
-  if (replaced != inodes_.end() && replaced->second->type == EntryType::kDirectory) {
-    return Error{EISDIR};
+  const bool is_directory = inode->type == EntryType::kDirectory;
+  if (replaced != inodes_.end()) {
+    if (is_directory != (replaced->second->type == EntryType::kDirectory)) {
+      return Error{is_directory ? ENOTDIR : EISDIR};
+    }
+    if (!list_directory(new_path).empty()) return Error{ENOTEMPTY};
   }
   RETURN_IF_ERROR(modify_parent(new_path));
   inodes_.erase(path);
   inode->is_entry_synced = false;
   inodes_[new_path] = inode;
+  for (auto found = inodes_.lower_bound(path + "/");
+       found != inodes_.end() && found->first.starts_with(path + "/");) {
+    inodes_[new_path + found->first.substr(path.size())] = found->second;
+    found = inodes_.erase(found);
+  }
   return {};
 }
 
 Status SimulatedArchive::unlink_file(const std::string& path) {
   RETURN_IF_ERROR(find_inode({"unlink", path}, true));
-  RETURN_IF_ERROR(modify_parent(path));
-  inodes_.erase(path);
+  RETURN_IF_ERROR(modify_parent(*resolve_path(path)));
+  inodes_.erase(*resolve_path(path));
   return {};
 }
 
@@ -282,16 +324,22 @@ Status SimulatedArchive::make_directory(const std::string& path, std::optional<u
 
 Status SimulatedArchive::remove_directory(const std::string& path) {
   RETURN_IF_ERROR(find_inode({"rmdir", path}, true));
-  if (!list_directory(path).empty()) return Error{ENOTEMPTY};
-  RETURN_IF_ERROR(modify_parent(path));
-  inodes_.erase(path);
+  const std::string resolved = *resolve_path(path);
+  if (!list_directory(resolved).empty()) return Error{ENOTEMPTY};
+  RETURN_IF_ERROR(modify_parent(resolved));
+  inodes_.erase(resolved);
   return {};
 }
 
-Result<std::unique_ptr<ArchiveListing>> SimulatedArchive::open_directory(const std::string& path) {
+Result<std::unique_ptr<ArchiveListing>> SimulatedArchive::open_directory(const std::string& path,
+                                                                         HiddenEntries hidden) {
   ASSIGN_OR_RETURN(const auto inode, find_inode({"opendir", path}));
   if (inode->type != EntryType::kDirectory) return Error{ENOTDIR};
-  return std::make_unique<Listing>(list_directory(path));
+  std::vector<ListedEntry> entries = list_directory(*resolve_path(path));
+  std::erase_if(entries, [&](const ListedEntry& entry) {
+    return hidden == HiddenEntries::kOmitted && staging::is_hidden_name(entry.name);
+  });
+  return std::make_unique<Listing>(std::move(entries));
 }
 
 Status SimulatedArchive::sync_directory(const std::string& path, DirectoryUpdate update) {
@@ -301,8 +349,9 @@ Status SimulatedArchive::sync_directory(const std::string& path, DirectoryUpdate
                            update.mtime_ns.value_or(inode->attributes.mtime_ns)});
   }
   inode->is_synced = true;
-  for (const ListedEntry& entry : list_directory(path)) {
-    inodes_.at(join_path(path, entry.name))->is_entry_synced = true;
+  const std::string resolved = *resolve_path(path);
+  for (const ListedEntry& entry : list_directory(resolved)) {
+    inodes_.at(join_path(resolved, entry.name))->is_entry_synced = true;
   }
   return {};
 }

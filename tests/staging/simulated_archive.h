@@ -46,6 +46,9 @@ class SimulatedArchive final : public Archive {
   void add_tree(const std::string& directory, const Tree& tree);
   Tree get_tree(const std::string& directory) const;
 
+  /// Returns an archive with what is in this one now, as after a kill of all its users.
+  SimulatedArchive make_copy() const;
+
   /// Returns the paths whose entry, data or attributes a power failure could lose.
   std::vector<std::string> get_unsynced_paths() const;
   uint64_t get_allocated_bytes(const std::string& path) const;
@@ -61,7 +64,8 @@ class SimulatedArchive final : public Archive {
   Status unlink_file(const std::string& path) override;
   Status make_directory(const std::string& path, std::optional<uint32_t> mode) override;
   Status remove_directory(const std::string& path) override;
-  Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path) override;
+  Result<std::unique_ptr<ArchiveListing>> open_directory(const std::string& path,
+                                                         HiddenEntries hidden) override;
   Status sync_directory(const std::string& path, DirectoryUpdate update) override;
 
  private:
@@ -71,6 +75,8 @@ class SimulatedArchive final : public Archive {
   Status inject_fault(const Operation& operation, bool is_mutation = false) const;
   Result<std::shared_ptr<Inode>> find_inode(const Operation& operation,
                                             bool is_mutation = false) const;
+  /// Removes "." and "..". Fails if a directory before ".." does not exist.
+  Result<std::string> resolve_path(const std::string& path) const;
   Status modify_parent(const std::string& path);
   Result<std::shared_ptr<Inode>> create_inode(const Operation& operation, TreeEntry entry);
   std::vector<ListedEntry> list_directory(const std::string& path) const;

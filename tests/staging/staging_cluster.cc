@@ -72,6 +72,8 @@ std::shared_ptr<void> StagingCluster::attach_services(SimulatedNode& node) {
       .file_system = node.get_file_system(),
       .create_fenced_file_system =
           [&node](LeaseId lease) { return node.get_stack().create_fenced_file_system(lease); },
+      .peek_inode = [&node](FileId file) { return node.get_stack().peek_inode(file); },
+      .charge_memory = [&node](int64_t bytes) { return node.get_stack().charge_memory(bytes); },
       .imports = node.get_stack().get_import_control(),
       .archive = archive_,
       .runner = services->runner,
@@ -164,7 +166,12 @@ StagingClientOptions StagingCluster::make_client_options(std::function<bool()> i
       .is_interrupted = [=, this] { return is_interrupted() || simulation_.get_time() > deadline; },
       .runtime = {[this] { return simulation_.get_time(); },
                   [this](Duration duration) { simulation_.run_for(duration); },
-                  [this] { return simulation_.get_random(); }}};
+                  [this] { return simulation_.get_random(); },
+                  [this] {
+                    return nodes_.get_node(nodes_.get_live_nodes().front())
+                        .get_executor()
+                        .get_wall_time_ns();
+                  }}};
 }
 
 Status StagingCluster::run_transfer(const Transfer& transfer,

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <list>
+
+#include "staging/checkpoint_policy.h"
+#include "staging/checkpoint_writer.h"
+#include "staging/memory_charge.h"
+#include "staging/result_drain.h"
+
+namespace mayfly::staging {
+
+/// Scans one checkpoint directory all the time, and commits its latest acceptable state whenever
+/// the archive has taken the previous one.
+class CheckpointDrain {
+ public:
+  /// The arguments must outlive the object.
+  CheckpointDrain(DrainContext& context, const Transfer& checkpoint,
+                  std::list<ResultDrain>& results)
+      : context_(context), checkpoint_(checkpoint), results_(results) {}
+
+  /// Returns after the commit that follows COMMAND's end, or when the context is no longer active.
+  Task<Status> run_generations();
+
+  /// Returns whether the manifest describes the restored files, so that COMMAND may change them.
+  bool is_ready() const { return policy_.has_value(); }
+
+  /// Returns whether the drain has ended or will not start, for the reason `get_error`.
+  bool has_failed() const { return has_failed_; }
+
+  /// Returns why the last try has failed, or "".
+  const std::string& get_error() const { return error_; }
+
+  /// Returns how long the last generation took to copy and commit.
+  Duration get_commit_duration() const { return commit_duration_; }
+
+  /// Returns the paths that the last commit lacks. "" stands for the whole directory.
+  const std::vector<std::string>& get_uncommitted_paths() const { return uncommitted_paths_; }
+
+ private:
+  Task<Status> scan_repeatedly();
+  Task<Status> scan_once();
+  Duration get_scan_delay(Duration scan_duration) const;
+  Task<Status> commit_repeatedly(Attempt& attempt);
+  Task<Status> begin_manifest(CheckpointWriter& writer, const std::optional<Manifest>& previous);
+  Status compare_with_restored(const Manifest& previous, const CheckpointScan& scan,
+                               Manifest& next);
+  Snapshot make_snapshot(const CheckpointWriter& writer) const;
+  Task<Status> commit_current_state(CheckpointWriter& writer);
+  Task<Status> save_results();
+  Task<Status> commit_final_state(CheckpointWriter& writer);
+  bool has_final_scan() const;
+  std::optional<std::string> get_final_obstacle() const;
+  void warn(std::string_view topic, std::string_view text);
+
+  DrainContext& context_;
+  const Transfer& checkpoint_;
+  std::list<ResultDrain>& results_;
+  MemoryCharge charge_{context_.environment};
+  std::optional<CheckpointPolicy> policy_;
+  Condition scanned_;
+  Status scan_status_;
+  uint64_t state_count_ = 0;        ///< Changes with the scanned state and its obstacle.
+  size_t final_scan_count_ = 0;     ///< The scans that began after COMMAND's end.
+  TimePoint last_change_time_;      ///< Of `state_count_`.
+  TimePoint last_acceptance_time_;  ///< When the last state without an obstacle was scanned.
+  Duration commit_duration_{};
+  bool clones_files_ = false;
+  bool is_finished_ = false;
+  bool has_failed_ = false;
+  std::string error_;
+  std::vector<std::string> uncommitted_paths_ = {""};
+};
+
+}  // namespace mayfly::staging

@@ -1,0 +1,75 @@
+#pragma once
+
+// The manifest of a checkpoint directory. docs/archive-formats.md defines it; every version must
+// stay readable. Paths are relative to the checkpoint directory.
+
+#include <map>
+
+#include "base/ids.h"
+#include "staging/archive.h"
+
+namespace mayfly::staging {
+
+/// Identifies the contents of a store file that has no unsynced writes.
+struct ContentVersion {
+  FileId file;
+  uint32_t sync_count = 0;
+  uint32_t truncate_count = 0;
+  uint64_t size = 0;
+
+  friend bool operator==(const ContentVersion&, const ContentVersion&) = default;
+};
+
+/// An entry of a checkpoint directory in the store. Of a directory, only the type is compared.
+struct SnapshotEntry {
+  EntryType type = EntryType::kRegular;
+  ContentVersion contents;
+  PreservedAttributes attributes;
+  int64_t ctime_ns = 0;  ///< Orders the files. A manifest does not store it.
+
+  bool is_valid() const { return type <= EntryType::kSymlink; }
+  bool operator==(const SnapshotEntry& other) const {
+    return type == other.type && (type == EntryType::kDirectory ||
+                                  (contents == other.contents && attributes == other.attributes));
+  }
+};
+
+using Snapshot = std::map<std::string, SnapshotEntry>;
+
+/// What identifies the archive's copy of an entry.
+struct ArchivedCopy {
+  uint64_t size = 0;
+  int64_t mtime_ns = 0;  ///< As the archive has rounded it.
+  std::optional<uint64_t> checksum;
+};
+
+/// One step from the previous generation to this one. It has no effect if it is repeated.
+struct CommitOperation {
+  uint32_t stage =
+      0;  ///< Operations of one stage are independent, and follow those of the earlier.
+  std::string path;
+  EntryType type = EntryType::kRegular;
+  /// The hidden name beside `path` that becomes `path`. If it is empty, `path` is removed, provided
+  /// that it is an empty directory, or still is `removed_copy`.
+  std::string hidden_name;
+  ArchivedCopy removed_copy;
+};
+
+struct Manifest {
+  uint64_t owner = 0;  ///< The `StageOutPlan::drain_id` of the job whose store `entries` refer to.
+  uint64_t generation = 0;
+  bool is_directory_new = false;  ///< The job has created it, and has yet to give it its mode.
+  std::string marker_pattern;     ///< See `CheckpointPolicy`.
+  /// Those of the job's stage-outs, whose closed files are a part of each generation. Absolute.
+  std::vector<std::string> precopy_directories;
+  Snapshot entries;
+  std::map<std::string, ArchivedCopy> copies;  ///< For each entry but the directories.
+  std::vector<CommitOperation> operations;     ///< In the order of their stages.
+};
+
+std::string format_manifest(const Manifest& manifest);
+
+/// Fails with EINVAL if the file is malformed or incomplete. It blocks.
+Result<Manifest> read_manifest(Archive& archive, const std::string& path);
+
+}  // namespace mayfly::staging

@@ -1,0 +1,121 @@
+#include "staging/checkpoint_scan.h"
+
+#include "base/task_group.h"
+#include "staging/store_directory.h"
+
+namespace mayfly::staging {
+namespace {
+
+constexpr size_t kDirectoryConcurrency = 8;
+constexpr size_t kFileConcurrency = 16;
+
+ContentVersion get_content_version(const Attributes& attributes) {
+  return {attributes.id, attributes.sync_count, attributes.truncate_count, attributes.size};
+}
+
+bool is_synced(const Attributes& attributes) {
+  return !attributes.has_unsynced_writes && !attributes.has_lost_writer;
+}
+
+/// Collecting interrupts the writers, and cannot be answered from the cache.
+Task<Result<Attributes>> get_exact_attributes(FileSystem& file_system, FileId file) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system.get_attributes(file));
+  if (!attributes.has_writer) co_return attributes;
+  co_return co_await file_system.collect_attributes(file);
+}
+
+class Scanner {
+ public:
+  Scanner(FileSystem& file_system, const Transfer& checkpoint)
+      : file_system_(file_system), checkpoint_(checkpoint) {}
+
+  Task<Result<CheckpointScan>> scan_tree() {
+    const Result<Attributes> root = co_await look_up_root();
+    if (root.get_code() == ENOENT) co_return CheckpointScan();
+    CO_RETURN_IF_ERROR(classify_error(root, ""));
+    scan_.directory_mode = root->mode;
+    next_level_.emplace_back("", root->id);
+    while (!next_level_.empty()) {
+      const auto level = std::exchange(next_level_, {});
+      CO_RETURN_IF_ERROR(co_await run_concurrently(
+          level.size(), kDirectoryConcurrency,
+          [&](size_t index) { return scan_directory(level[index].first, level[index].second); }));
+    }
+    co_return std::move(scan_);
+  }
+
+ private:
+  template <typename T>
+  Status classify_error(const Result<T>& result, std::string_view path) const {
+    if (result) return {};
+    if (result.get_code() == ENOENT || result.get_code() == ESTALE) return Error{kConflict};
+    return make_error(result.get_code(), "{:?} in the store: {}",
+                      join_path(checkpoint_.store_path, path), result.get_error().to_string());
+  }
+
+  Task<Result<Attributes>> look_up_root() {
+    CO_ASSIGN_OR_RETURN(Attributes root, co_await file_system_.get_attributes(kRootDirectory));
+    for (const std::string& name : split_path(checkpoint_.store_path)) {
+      CO_ASSIGN_OR_RETURN(root, co_await file_system_.look_up(root.id, name));
+      if (root.type != FileType::kDirectory) co_return Error{ENOTDIR};
+    }
+    co_return root;
+  }
+
+  Task<Status> scan_directory(const std::string& path, FileId directory) {
+    DirectoryCursor cursor{.directory = directory};
+    while (true) {
+      const auto page = co_await file_system_.read_directory(cursor);
+      CO_RETURN_IF_ERROR(classify_error(page, path));
+      if (page->empty()) co_return {};
+      CO_RETURN_IF_ERROR(
+          co_await run_concurrently(page->size(), kFileConcurrency, [&](size_t index) {
+            return add_entry(join_path(path, (*page)[index].name), (*page)[index]);
+          }));
+    }
+  }
+
+  Task<Status> add_entry(std::string path, const DirectoryEntry& listed) {
+    const EntryType type = get_entry_type(listed.type);
+    if (type == EntryType::kOther ||
+        checkpoint_.filter.is_excluded(path, type == EntryType::kDirectory)) {
+      co_return {};
+    }
+    if (path.size() >= PATH_MAX) co_return classify_error(Status(Error{ENAMETOOLONG}), path);
+    const Result<Attributes> attributes = co_await get_exact_attributes(file_system_, listed.id);
+    CO_RETURN_IF_ERROR(classify_error(attributes, path));
+    if (!attributes->is_linked) co_return Error{kConflict};
+    if (attributes->is_damaged) {
+      co_return classify_error(Status(Error{EIO, "a writeback of the file failed"}), path);
+    }
+    if (type == EntryType::kDirectory) next_level_.emplace_back(path, listed.id);
+    (is_synced(*attributes) ? scan_.synced : scan_.unsynced)[std::move(path)] = {
+        type,
+        get_content_version(*attributes),
+        {attributes->mode, attributes->mtime_ns},
+        attributes->ctime_ns};
+    co_return {};
+  }
+
+  FileSystem& file_system_;
+  const Transfer& checkpoint_;
+  CheckpointScan scan_;
+  std::vector<std::pair<std::string, FileId>> next_level_;
+};
+
+}  // namespace
+
+Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint) {
+  Scanner scanner(file_system, checkpoint);
+  co_return co_await scanner.scan_tree();
+}
+
+Task<Status> check_contents(FileSystem& file_system, ContentVersion expected) {
+  const Result<Attributes> current =
+      co_await call_store("stat", get_exact_attributes(file_system, expected.file));
+  if (current.get_code() != ESTALE) CO_RETURN_IF_ERROR(current);
+  if (current && is_synced(*current) && get_content_version(*current) == expected) co_return {};
+  co_return Error{kFileNotClosed, "the file changed during the copy"};
+}
+
+}  // namespace mayfly::staging

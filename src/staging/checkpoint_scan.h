@@ -1,0 +1,25 @@
+#pragma once
+
+#include "fs/file_system.h"
+#include "staging/checkpoint_manifest.h"
+#include "staging/transfer.h"
+
+namespace mayfly::staging {
+
+/// One reading of a checkpoint directory in the store. It is no snapshot by itself, but if two
+/// consecutive scans have equal `synced` entries, the directory had them all at one instant.
+struct CheckpointScan {
+  Snapshot synced;    ///< Directories, symlinks, and the files that are closed or synced.
+  Snapshot unsynced;  ///< The other files.
+  std::optional<uint32_t> directory_mode;  ///< Absent if the directory does not exist.
+};
+
+/// Fails with kConflict if an entry vanished during the scan. An entry that cannot be examined
+/// fails the scan, so that it is never taken for a deleted one.
+Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint);
+
+/// Fails with kFileNotClosed unless the file still has the contents `expected`. It need not have
+/// its name any more.
+Task<Status> check_contents(FileSystem& file_system, ContentVersion expected);
+
+}  // namespace mayfly::staging

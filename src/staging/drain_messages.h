@@ -1,0 +1,53 @@
+#pragma once
+
+// The *drain* saves results and checkpoints while COMMAND runs. One holder of the plan leads it, so
+// it goes on while `mayfly run` is silent.
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace mayfly::staging {
+
+/// The phases of a job only advance.
+enum class DrainPhase : uint8_t {
+  kIdle,
+  kRestored,  ///< The checkpoint directories have what the archive has. COMMAND has not started.
+  kRunning,
+  kCommandFailed,
+  kCommandSucceeded,
+  kAbandoned,  ///< The final stage-out no longer waits for the drain.
+};
+
+struct DrainMessage {
+  int64_t time_ns = 0;  ///< Increases with each message.
+  std::string text;
+};
+
+/// What the last commit of a checkpoint directory lacks.
+struct UncommittedFiles {
+  uint32_t checkpoint_index = 0;   ///< Among the checkpoints of the plan.
+  std::vector<std::string> paths;  ///< "" stands for the whole directory.
+};
+
+struct DrainState {
+  /// The work of `kRestored`, or that after COMMAND's end, is over.
+  bool is_complete = false;
+  std::string error;  ///< Why the drain is not complete, or has failed to start; or empty.
+  uint64_t progress_count = 0;
+  std::vector<DrainMessage> messages;
+  std::vector<UncommittedFiles> uncommitted_files;
+};
+
+/// Advances the drain to `phase`. Any daemon accepts it, and answers within about a second.
+struct AdvanceDrain {
+  using Reply = DrainState;
+
+  DrainPhase phase = DrainPhase::kIdle;
+  int64_t last_message_time_ns = 0;  ///< The reply has only later messages.
+
+  bool is_valid() const { return phase <= DrainPhase::kAbandoned; }
+};
+
+}  // namespace mayfly::staging

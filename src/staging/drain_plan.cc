@@ -1,0 +1,62 @@
+#include "staging/drain_plan.h"
+
+#include "staging/hidden_names.h"
+#include "staging/paths.h"
+
+namespace mayfly {
+namespace {
+
+bool is_within(const std::string& path, const std::string& directory) {
+  return directory == "/" || is_path_within(path, directory);
+}
+
+/// Returns whether `other` has a file of `checkpoint` among its sources or destinations.
+bool is_conflicting(const Transfer& checkpoint, const Transfer& other) {
+  const bool has_checkpoint = is_within(checkpoint.store_path, other.store_path);
+  const bool is_in_checkpoint = is_within(other.store_path, checkpoint.store_path);
+  if (other.direction == Direction::kStageIn) return is_in_checkpoint;
+  if (is_within(other.archive_directory, checkpoint.archive_directory)) return true;
+  if (other.is_checkpoint) return is_in_checkpoint;
+  return has_checkpoint &&
+         join_path(other.archive_directory,
+                   strip_directory(checkpoint.store_path, other.store_path)) ==
+             checkpoint.archive_directory &&
+         !other.filter.is_excluded(strip_directory(checkpoint.store_path, other.store_path), true);
+}
+
+}  // namespace
+
+Status check_checkpoint_paths(const std::vector<Transfer>& transfers) {
+  for (const Transfer& checkpoint : transfers) {
+    if (!checkpoint.is_checkpoint) continue;
+    for (const Transfer& other : transfers) {
+      if (&other == &checkpoint || !is_conflicting(checkpoint, other)) continue;
+      return make_error(EINVAL, "--checkpoint {:?} {:?} overlaps the staging between {:?} and {:?}",
+                        checkpoint.store_path, checkpoint.archive_directory, other.store_path,
+                        other.archive_directory);
+    }
+  }
+  return {};
+}
+
+void enable_drain(StageOutPlan& plan, const ClientRuntime& runtime) {
+  plan.drain_id = runtime.get_random() | 1;
+  for (Transfer& transfer : plan.transfers) {
+    // Only the final stage-out decides whether and how ARCHIVE_DIR is created.
+    transfer.precopy_directory =
+        transfer.is_checkpoint
+            ? join_path(transfer.archive_directory, staging::kCheckpointControlName)
+            : join_path(find_existing_ancestor(transfer.archive_directory).native(),
+                        staging::make_precopy_directory_name(runtime.get_random()));
+  }
+}
+
+Transfer make_restore_transfer(const Transfer& checkpoint) {
+  return {.direction = Direction::kStageIn,
+          .archive_directory = checkpoint.archive_directory,
+          .store_path = checkpoint.store_path,
+          .filter = checkpoint.filter,
+          .is_checkpoint = true};
+}
+
+}  // namespace mayfly

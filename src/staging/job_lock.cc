@@ -1,0 +1,145 @@
+#include "staging/job_lock.h"
+
+#include <sys/stat.h>
+
+#include "base/task_group.h"
+#include "staging/archive_files.h"
+
+namespace mayfly::staging {
+namespace {
+
+constexpr std::string_view kLockFileName = "lock";
+constexpr Duration kHeartbeatInterval = 1s;
+/// How soon a node notices that the directory has been created.
+constexpr Duration kOpenRetryDelay = 100ms;
+constexpr Duration kReleaseTimeout = 1s;
+/// Covers the skew between the clocks of the nodes.
+constexpr Duration kMaxHeartbeatAge = 2min;
+constexpr Duration kObservationTime = 3 * kHeartbeatInterval;
+/// Without locks, the heartbeat alone decides, and a busy archive may delay it.
+constexpr Duration kObservationTimeWithoutLocks = 20s;
+
+struct ReleaseJobLock {
+  static constexpr std::string_view kName = "staging.ReleaseJobLock";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  std::string control_directory;
+};
+
+/// Opening the file bypasses the attribute cache of NFS.
+Result<int64_t> read_heartbeat(Archive& archive, const std::string& path) {
+  ASSIGN_OR_RETURN(const auto file, archive.open_file(path, OpenMode::kRead));
+  ASSIGN_OR_RETURN(const ArchiveAttributes attributes, file->get_attributes());
+  return attributes.preserved.mtime_ns;
+}
+
+}  // namespace
+
+JobLocks::JobLocks(const StagingEnvironment& environment) : environment_(environment) {
+  environment.endpoint.handle_calls<ReleaseJobLock>([this](CallContext&, ReleaseJobLock request) {
+    return release_lock(std::move(request.control_directory));
+  });
+}
+
+void JobLocks::keep_locked(const Transfer& transfer) {
+  if (transfer.precopy_directory.empty() || is_released(transfer.precopy_directory)) return;
+  if (!locked_directories_.insert(transfer.precopy_directory).second) return;
+  environment_.executor.spawn(hold_lock(transfer));
+}
+
+// The calls bypass the throttle, in whose queue a heartbeat could wait for minutes.
+Task<> JobLocks::hold_lock(Transfer transfer) {
+  const std::string& directory = transfer.precopy_directory;
+  const std::string path = join_path(directory, kLockFileName);
+  Executor& executor = environment_.executor;
+  std::unique_ptr<ArchiveFile> file;
+  const auto renew_lock = [&]() -> Status {
+    if (transfer.mount) RETURN_IF_ERROR(environment_.check_mount(*transfer.mount));
+    if (!file) {
+      ASSIGN_OR_RETURN(file, environment_.archive.open_file(path, OpenMode::kUpdate));
+    }
+    // A failure means that the archive has no locks, or that another process is testing this one.
+    std::ignore = file->try_lock(ArchiveLock::kShared);
+    return file->set_mtime(executor.get_wall_time_ns());
+  };
+  Duration retry_delay = kOpenRetryDelay;
+  while (!is_released(directory)) {
+    Credit thread = co_await thread_.acquire(1);
+    const bool is_renewed = co_await environment_.runner.run_function([&] {
+      if (!renew_lock()) file.reset();
+      return file != nullptr;
+    });
+    thread = {};
+    if (is_released(directory)) break;
+    co_await changed_.wait(executor.get_time() + (is_renewed ? kHeartbeatInterval : retry_delay));
+    retry_delay = std::min(2 * retry_delay, kHeartbeatInterval);
+  }
+  if (file) co_await environment_.runner.run_callback([&] { file.reset(); });
+  locked_directories_.erase(directory);
+  changed_.notify_all();
+}
+
+Task<Status> JobLocks::release_lock(std::string control_directory) {
+  released_directories_.insert(control_directory);
+  changed_.notify_all();
+  while (locked_directories_.contains(control_directory)) co_await changed_.wait();
+  co_return {};
+}
+
+Task<> JobLocks::release_on_all_holders(std::string control_directory) {
+  // A node that has rejoined may have displaced a holder, which still has its lock.
+  std::vector<NodeId> nodes = get_participants(environment_);
+  nodes.resize(std::min(nodes.size(), 4 * kPlanHolderCount));
+  const CallOptions options{.deadline = environment_.executor.get_time() + kReleaseTimeout};
+  std::ignore =
+      co_await run_concurrently(nodes.size(), nodes.size(), [&](size_t index) -> Task<Status> {
+        std::ignore = co_await environment_.endpoint.call(
+            nodes[index], ReleaseJobLock{control_directory}, options);
+        co_return {};
+      });
+}
+
+Status create_lock_file(Archive& archive, const std::string& control_directory) {
+  const auto file =
+      archive.create_file(join_path(control_directory, kLockFileName), S_IRUSR | S_IWUSR);
+  if (file.get_code() == EEXIST) return {};
+  RETURN_IF_ERROR(file);
+  return (*file)->sync_data();
+}
+
+Status remove_lock_file(Archive& archive, const std::string& control_directory) {
+  return ignore_error(archive.unlink_file(join_path(control_directory, kLockFileName)), ENOENT);
+}
+
+Result<std::unique_ptr<ArchiveFile>> lock_abandoned_directory(Archive& archive,
+                                                              const std::string& control_directory,
+                                                              const ClientRuntime& runtime,
+                                                              bool ignores_locks) {
+  const std::string path = join_path(control_directory, kLockFileName);
+  Result<std::unique_ptr<ArchiveFile>> file = archive.open_file(path, OpenMode::kUpdate);
+  if (file.get_code() == ENOENT) return std::unique_ptr<ArchiveFile>();
+  RETURN_IF_ERROR(file);
+  const Error busy = make_error(EBUSY, "{:?} belongs to a job that is running", control_directory);
+  ASSIGN_OR_RETURN(const int64_t heartbeat_ns, read_heartbeat(archive, path));
+  const bool is_recent = Duration(runtime.get_wall_time_ns() - heartbeat_ns) < kMaxHeartbeatAge;
+  const TimePoint start_time = runtime.get_time();
+  // The processes of a job that has just been killed may still be releasing their locks.
+  for (Status lock = (*file)->try_lock(ArchiveLock::kExclusive);;) {
+    const bool has_locks = lock || lock.get_code() == EWOULDBLOCK;
+    if (!is_recent || runtime.get_time() - start_time >=
+                          (has_locks ? kObservationTime : kObservationTimeWithoutLocks)) {
+      if (lock.get_code() != EWOULDBLOCK || ignores_locks) return file;
+      return make_error(EBUSY,
+                        "{:?} is locked by a job that is suspended, or whose host has died; if the "
+                        "job has ended, run `mayfly recover --ignore-locks`",
+                        control_directory);
+    }
+    runtime.sleep_for(kHeartbeatInterval / 4);
+    ASSIGN_OR_RETURN(const int64_t current_ns, read_heartbeat(archive, path));
+    if (current_ns != heartbeat_ns) return busy;
+    if (!lock) lock = (*file)->try_lock(ArchiveLock::kExclusive);
+  }
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,66 @@
+#include "staging/precopy_cleanup.h"
+
+#include <set>
+
+#include "staging/hidden_names.h"
+#include "staging/paths.h"
+#include "staging/precopy_records.h"
+
+namespace mayfly::staging {
+namespace {
+
+Status visit_hidden_entries(Archive& archive, const std::string& control_directory,
+                            const std::string& directory,
+                            absl::FunctionRef<Status(const ListedEntry&)> on_entry) {
+  const std::string prefix = get_hidden_name_prefix(control_directory);
+  const Status status = visit_entries(archive, directory, [&](const ListedEntry& entry) {
+    return entry.name.starts_with(prefix) ? on_entry(entry) : Status();
+  });
+  return ignore_error(ignore_error(status, ENOENT), ENOTDIR);
+}
+
+}  // namespace
+
+Status remove_hidden_entries(Archive& archive, const std::string& control_directory,
+                             const std::string& directory) {
+  bool has_removed_entry = false;
+  RETURN_IF_ERROR(
+      visit_hidden_entries(archive, control_directory, directory, [&](const ListedEntry& entry) {
+        has_removed_entry = true;
+        return remove_tree(archive, join_path(directory, entry.name), entry.type);
+      }));
+  return has_removed_entry ? archive.sync_directory(directory, {}) : Status();
+}
+
+Result<uint64_t> count_hidden_entries(Archive& archive, const std::string& control_directory,
+                                      const std::string& directory) {
+  uint64_t entry_count = 0;
+  RETURN_IF_ERROR(
+      visit_hidden_entries(archive, control_directory, directory, [&](const ListedEntry&) {
+        ++entry_count;
+        return Status();
+      }));
+  return entry_count;
+}
+
+Result<ArchiveStep> plan_precopy_removal(Archive& archive, const std::string& precopy_directory) {
+  ASSIGN_OR_RETURN(const std::vector<DirectoryRecord> records,
+                   read_directory_records(archive, precopy_directory));
+  std::set<std::string> locations = {""};
+  for (const DirectoryRecord& record : records) {
+    if (record.name.empty()) locations.insert(record.location);
+  }
+  return ArchiveStep{
+      locations.size(), [precopy_directory, list = std::vector(locations.begin(), locations.end())](
+                            Archive& archive, size_t index) {
+        return remove_hidden_entries(archive, precopy_directory,
+                                     join_path(get_parent_path(precopy_directory), list[index]));
+      }};
+}
+
+Status remove_precopy_directory(Archive& archive, const std::string& precopy_directory) {
+  RETURN_IF_ERROR(remove_tree(archive, precopy_directory, EntryType::kDirectory));
+  return archive.sync_directory(get_parent_path(precopy_directory), {});
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,121 @@
+#include "staging/precopy_records.h"
+
+#include <charconv>
+
+#include "staging/archive_files.h"
+#include "staging/json_fields.h"
+#include "staging/paths.h"
+
+namespace mayfly::staging {
+namespace {
+
+constexpr uint64_t kFormatVersion = 1;
+
+std::string finish_line(Json& object) {
+  object["version"] = kFormatVersion;
+  return dump_json(object) + '\n';
+}
+
+Status parse_record(const Json& object, JobRecord& record) {
+  ASSIGN_OR_RETURN(record.archive_directory, get_path(object, "archive"));
+  if (record.archive_directory == ".") record.archive_directory.clear();
+  if (object.contains("report")) {
+    ASSIGN_OR_RETURN(record.report_path, get_path(object, "report"));
+  }
+  return read_integer(object, "start_time_ns", record.start_time_ns);
+}
+
+Status parse_record(const Json& object, DirectoryRecord& record) {
+  ASSIGN_OR_RETURN(record.location, get_relative_path(object, "location"));
+  ASSIGN_OR_RETURN(record.name, get_relative_path(object, "name"));
+  RETURN_IF_ERROR(read_integer(object, "mode", record.mode));
+  return read_integer(object, "pass", record.pass);
+}
+
+Status parse_record(const Json& object, PrecopyRecord& record) {
+  ASSIGN_OR_RETURN(record.location, get_relative_path(object, "location"));
+  ASSIGN_OR_RETURN(const std::string id, get_string(object, "id"));
+  if (std::from_chars(id.data(), id.data() + id.size(), record.id, 16).ec != std::errc()) {
+    return make_field_error(object, "id", "16 hexadecimal digits");
+  }
+  ASSIGN_OR_RETURN(record.name, get_relative_path(object, "name"));
+  RETURN_IF_ERROR(read_integer(object, "pass", record.pass));
+  ASSIGN_OR_RETURN(record.attributes.type, get_type(object));
+  RETURN_IF_ERROR(read_integer(object, "size", record.attributes.size));
+  RETURN_IF_ERROR(read_integer(object, "mtime_ns", record.attributes.preserved.mtime_ns));
+  RETURN_IF_ERROR(read_integer(object, "ctime_ns", record.attributes.ctime_ns));
+  ASSIGN_OR_RETURN(record.checksum, get_checksum(object, "checksum"));
+  ASSIGN_OR_RETURN(record.sha256, get_sha256(object));
+  return {};
+}
+
+/// Returns the records of all files in `directory` whose names start with `prefix`.
+template <typename Record>
+Result<std::vector<Record>> read_records(Archive& archive, const std::string& directory,
+                                         std::string_view prefix) {
+  std::vector<Record> records;
+  const auto add_record = [&](std::string_view line) -> Status {
+    // After a power failure, an append that was not synced can have zeros in place of some pages.
+    if (line.find('\0') != std::string_view::npos) return {};
+    ASSIGN_OR_RETURN(const Json object, parse_object(line, kFormatVersion));
+    return parse_record(object, records.emplace_back());
+  };
+  RETURN_IF_ERROR(visit_entries(archive, directory, [&](const ListedEntry& entry) {
+    if (!entry.name.starts_with(prefix)) return Status();
+    return read_lines(archive, join_path(directory, entry.name), add_record);
+  }));
+  return records;
+}
+
+}  // namespace
+
+std::string format_record(const JobRecord& record) {
+  Json object;
+  set_relative_path(object, "archive", record.archive_directory);
+  if (!record.report_path.empty()) set_path(object, "report", record.report_path);
+  object["start_time_ns"] = record.start_time_ns;
+  return finish_line(object);
+}
+
+std::string format_record(const DirectoryRecord& record) {
+  Json object;
+  set_relative_path(object, "location", record.location);
+  set_relative_path(object, "name", record.name);
+  object["mode"] = record.mode;
+  object["pass"] = record.pass;
+  return finish_line(object);
+}
+
+std::string format_record(const PrecopyRecord& record) {
+  Json object;
+  set_relative_path(object, "location", record.location);
+  object["id"] = fmt::format("{:016x}", record.id);
+  set_relative_path(object, "name", record.name);
+  object["pass"] = record.pass;
+  set_type(object, record.attributes.type);
+  object["size"] = record.attributes.size;
+  object["mtime_ns"] = record.attributes.preserved.mtime_ns;
+  object["ctime_ns"] = record.attributes.ctime_ns;
+  object["checksum"] = format_checksum(record.checksum);
+  if (!record.sha256.empty()) object["sha256"] = record.sha256;
+  return finish_line(object);
+}
+
+Result<JobRecord> read_job_record(Archive& archive, const std::string& precopy_directory) {
+  ASSIGN_OR_RETURN(const auto records,
+                   read_records<JobRecord>(archive, precopy_directory, kJobFileName));
+  if (records.empty()) return make_error(ENOENT, "{:?} has no {}", precopy_directory, kJobFileName);
+  return records.front();
+}
+
+Result<std::vector<DirectoryRecord>> read_directory_records(Archive& archive,
+                                                            const std::string& precopy_directory) {
+  return read_records<DirectoryRecord>(archive, precopy_directory, kDirectoryJournalPrefix);
+}
+
+Result<std::vector<PrecopyRecord>> read_precopy_records(Archive& archive,
+                                                        const std::string& precopy_directory) {
+  return read_records<PrecopyRecord>(archive, precopy_directory, kFileJournalPrefix);
+}
+
+}  // namespace mayfly::staging

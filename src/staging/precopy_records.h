@@ -1,0 +1,54 @@
+#pragma once
+
+// The contents of a precopy directory, which say what the precopies are. docs/archive-formats.md
+// defines them; every version must stay readable. Paths are relative to that directory's parent.
+
+#include "staging/archive.h"
+
+namespace mayfly::staging {
+
+inline constexpr std::string_view kJobFileName = "job.jsonl";
+/// Is created when the final stage-out begins.
+inline constexpr std::string_view kPublishingFileName = "publishing";
+inline constexpr std::string_view kDirectoryJournalPrefix = "directories-";
+inline constexpr std::string_view kFileJournalPrefix = "files-";
+
+struct JobRecord {
+  std::string archive_directory;
+  std::string report_path;  ///< Absolute, or empty.
+  int64_t start_time_ns = 0;
+};
+
+/// A directory that may hold precopies. Of two records, that with the higher `pass` counts.
+struct DirectoryRecord {
+  std::string location;
+  /// If the last component of `location` is hidden: what replaces it. Otherwise empty.
+  std::string name;
+  uint32_t mode = 0;
+  uint64_t pass = 0;
+};
+
+/// A precopy that has been verified. It counts only while its file exists.
+struct PrecopyRecord {
+  std::string location;
+  uint64_t id = 0;
+  std::string name;
+  uint64_t pass = 0;
+  ArchiveAttributes attributes;  ///< Only the type, size, mtime and ctime are stored.
+  uint64_t checksum = 0;
+  std::string sha256;
+};
+
+/// Each returns one line with its newline.
+std::string format_record(const JobRecord& record);
+std::string format_record(const DirectoryRecord& record);
+std::string format_record(const PrecopyRecord& record);
+
+// These block.
+Result<JobRecord> read_job_record(Archive& archive, const std::string& precopy_directory);
+Result<std::vector<DirectoryRecord>> read_directory_records(Archive& archive,
+                                                            const std::string& precopy_directory);
+Result<std::vector<PrecopyRecord>> read_precopy_records(Archive& archive,
+                                                        const std::string& precopy_directory);
+
+}  // namespace mayfly::staging

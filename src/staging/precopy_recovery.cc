@@ -1,0 +1,294 @@
+#include "staging/precopy_recovery.h"
+
+#include <sys/stat.h>
+
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "staging/archive_directories.h"
+#include "staging/hidden_names.h"
+#include "staging/paths.h"
+#include "staging/precopy_cleanup.h"
+#include "staging/precopy_records.h"
+#include "staging/progress.h"
+#include "staging/temporary_name.h"
+
+namespace mayfly::staging {
+namespace {
+
+/// A directory with precopies. The paths are absolute.
+struct Location {
+  std::string current_path;
+  std::string final_path;
+  std::optional<uint32_t> provisional_mode;  ///< Set if it was created for a read-only directory.
+  Status status;                             ///< Why its files cannot be published.
+  /// The final stage-out renames a precopy to a temporary name first. By hash of the final name.
+  std::multimap<uint64_t, std::string> temporary_names;
+};
+
+struct Candidate {
+  const Location* location;
+  const PrecopyRecord* record;
+
+  auto get_key() const { return std::tie(location->final_path, record->name); }
+};
+
+class PrecopyRecovery {
+ public:
+  PrecopyRecovery(Archive& archive, const std::string& directory, const RecoveryOptions& options)
+      : archive_(archive), directory_(directory), options_(options) {}
+
+  Result<std::vector<FileRecord>> publish_files() {
+    const std::string base = get_parent_path(directory_);
+    ASSIGN_OR_RETURN(const JobRecord job, read_job_record(archive_, directory_));
+    archive_directory_ = join_path(base, job.archive_directory);
+    ASSIGN_OR_RETURN(publishing_, find_entry(archive_, join_path(directory_, kPublishingFileName)));
+    locations_[""] = {base, base};
+    RETURN_IF_ERROR(publish_directories());
+    ASSIGN_OR_RETURN(std::vector<PrecopyRecord> records,
+                     read_precopy_records(archive_, directory_));
+    const std::vector<Candidate> candidates = sort_candidates(records);
+    std::vector<std::span<const Candidate>> groups;
+    for (auto begin = candidates.begin(), end = begin; begin != candidates.end(); begin = end) {
+      end = std::ranges::upper_bound(begin, candidates.end(), begin->get_key(), {},
+                                     &Candidate::get_key);
+      groups.emplace_back(begin, end);
+    }
+    std::vector<FileRecord> results(groups.size());
+    const auto publish_group = [&](Archive&, size_t index) {
+      results[index] = publish_newest(groups[index]);
+      return Status();
+    };
+    RETURN_IF_ERROR(run_archive_step(archive_, {groups.size(), publish_group}, options_));
+    std::erase_if(results, [](const FileRecord& record) { return record.path.empty(); });
+    RETURN_IF_ERROR(for_each_location([this](const Location& location) {
+      return location.status ? archive_.sync_directory(location.final_path, {}) : Status();
+    }));
+    return results;
+  }
+
+  Status remove_hidden_files() {
+    RETURN_IF_ERROR(for_each_location([this](const Location& location) -> Status {
+      for (const auto& [hash, name] : location.temporary_names) {
+        RETURN_IF_ERROR(remove_tree(archive_, join_path(location.current_path, name), {}));
+      }
+      return remove_hidden_entries(archive_, directory_, location.current_path);
+    }));
+    for (const auto& [path, location] : locations_ | std::views::reverse) {
+      if (!location.provisional_mode || !location.status) continue;
+      ASSIGN_OR_RETURN(const auto attributes, archive_.get_attributes(location.final_path));
+      RETURN_IF_ERROR(
+          finish_directory(archive_, location.final_path,
+                           {*location.provisional_mode, attributes.preserved.mtime_ns}));
+    }
+    return {};
+  }
+
+ private:
+  Status for_each_location(const std::function<Status(const Location&)>& function) {
+    std::vector<const Location*> list;
+    for (const auto& [path, location] : locations_) {
+      if (!location.current_path.empty()) list.push_back(&location);
+    }
+    const auto run_operation = [&](Archive&, size_t index) {
+      // A hidden directory that was merged into an existing one goes with its parent's entries.
+      return ignore_error(function(*list[index]), ENOENT);
+    };
+    return run_archive_step(archive_, {list.size(), run_operation}, options_);
+  }
+
+  Status publish_directories() {
+    ASSIGN_OR_RETURN(std::vector<DirectoryRecord> records,
+                     read_directory_records(archive_, directory_));
+    // Parents come first, and then the newest of several directories with one name.
+    std::ranges::sort(records, {}, [](const DirectoryRecord& record) {
+      return std::pair(split_path(record.location).size(), ~record.pass);
+    });
+    std::map<std::string, const DirectoryRecord*> latest_records;  // By hidden name.
+    for (const DirectoryRecord& record : records) {
+      if (record.name.empty()) continue;
+      const DirectoryRecord*& latest = latest_records[get_last_component(record.location)];
+      if (latest == nullptr || latest->pass < record.pass) latest = &record;
+    }
+    for (const DirectoryRecord& record : records) {
+      if (locations_.contains(record.location) && !record.location.empty()) continue;
+      Location& location = locations_[record.location];
+      const auto parent = locations_.find(get_parent_path(record.location));
+      if (record.name.empty()) {
+        location.current_path = join_path(get_parent_path(directory_), record.location);
+        location.final_path = location.current_path;
+      } else if (parent != locations_.end()) {
+        const std::string hidden_name = get_last_component(record.location);
+        RETURN_IF_ERROR(publish_directory(parent->second, hidden_name,
+                                          *latest_records.at(hidden_name), location));
+      }
+      if (publishing_ && !location.current_path.empty()) {
+        RETURN_IF_ERROR(ignore_error(list_temporary_files(location), ENOENT));
+      }
+    }
+    return {};
+  }
+
+  /// Leaves `location.current_path` empty if the directory no longer exists.
+  Status publish_directory(const Location& parent, const std::string& hidden_name,
+                           const DirectoryRecord& record, Location& location) {
+    if (parent.current_path.empty()) return {};
+    const std::string hidden_path = join_path(parent.current_path, hidden_name);
+    location.final_path = join_path(parent.final_path, record.name);
+    location.status = parent.status;
+    ASSIGN_OR_RETURN(const auto hidden, find_entry(archive_, hidden_path));
+    const bool is_root = location.final_path == archive_directory_;
+    ASSIGN_OR_RETURN(const auto existing,
+                     find_entry(archive_, location.final_path + (is_root ? "/." : "")));
+    if (existing && existing->type != EntryType::kDirectory && location.status) {
+      location.status = make_error(ENOTDIR, "{:?} is not a directory", location.final_path);
+    }
+    if (!is_root && (record.mode & S_IRWXU) != S_IRWXU) location.provisional_mode = record.mode;
+    if (!hidden) {
+      if (existing && location.status) location.current_path = location.final_path;
+      return {};
+    }
+    location.current_path = hidden_path;
+    if (existing || !location.status) return {};
+    location.status = is_root ? create_ancestors(archive_, location.final_path) : Status();
+    if (location.status) location.status = archive_.rename_file(hidden_path, location.final_path);
+    if (!location.status) return {};
+    location.current_path = location.final_path;
+    return archive_.sync_directory(get_parent_path(location.final_path), {});
+  }
+
+  Status list_temporary_files(Location& location) {
+    return visit_entries(archive_, location.current_path, [&](const ListedEntry& entry) {
+      if (const std::optional<TemporaryName> name = parse_temporary_name(entry.name)) {
+        location.temporary_names.emplace(name->name_hash, entry.name);
+      }
+      return Status();
+    });
+  }
+
+  /// Returns each precopy under its latest name, by final path and then newest first.
+  std::vector<Candidate> sort_candidates(std::vector<PrecopyRecord>& records) const {
+    std::ranges::sort(records, std::greater(), [](const PrecopyRecord& record) {
+      return std::pair(record.id, record.pass);
+    });
+    const auto superseded = std::ranges::unique(records, {}, &PrecopyRecord::id);
+    records.erase(superseded.begin(), superseded.end());
+    std::vector<Candidate> candidates;
+    for (const PrecopyRecord& record : records) {
+      const auto found = locations_.find(record.location);
+      if (found == locations_.end() || found->second.current_path.empty()) continue;
+      candidates.push_back({&found->second, &record});
+    }
+    std::ranges::sort(candidates, [](const Candidate& left, const Candidate& right) {
+      return std::pair(left.get_key(), right.record->pass) <
+             std::pair(right.get_key(), left.record->pass);
+    });
+    return candidates;
+  }
+
+  /// Returns whether `path`, which has `attributes`, has the contents of `record`.
+  Result<bool> has_contents(const std::string& path, const ArchiveAttributes& attributes,
+                            const PrecopyRecord& record) const {
+    const ArchiveAttributes& expected = record.attributes;
+    if (attributes.type != expected.type || attributes.size != expected.size) return false;
+    if (attributes.ctime_ns == expected.ctime_ns && is_hidden_name(get_last_component(path))) {
+      return true;
+    }
+    ASSIGN_OR_RETURN(const uint64_t checksum, read_checksum(archive_, path, attributes));
+    return checksum == record.checksum;
+  }
+
+  /// Returns the path of the intact precopy, or "" if it has been published or removed.
+  Result<std::string> find_precopy(const Candidate& candidate) const {
+    const auto& [location, record] = candidate;
+    const std::string hidden_path =
+        join_path(location->current_path, make_hidden_name(directory_, record->id));
+    std::vector<std::string> paths = {hidden_path};
+    for (auto [found, end] = location->temporary_names.equal_range(hash_name(record->name));
+         found != end; ++found) {
+      paths.push_back(join_path(location->current_path, found->second));
+    }
+    for (const std::string& path : paths) {
+      ASSIGN_OR_RETURN(const auto attributes, find_entry(archive_, path));
+      if (!attributes) continue;
+      ASSIGN_OR_RETURN(const bool is_intact, has_contents(path, *attributes, *record));
+      if (is_intact) return path;
+      if (path == hidden_path) return make_error(EIO, "the precopy {:?} has been modified", path);
+    }
+    return "";
+  }
+
+  /// Returns whether `path` has the contents of `candidate` afterwards.
+  Result<bool> publish_candidate(const Candidate& candidate, const std::string& path) const {
+    const PrecopyRecord& record = *candidate.record;
+    ASSIGN_OR_RETURN(const std::string precopy_path, find_precopy(candidate));
+    if (!precopy_path.empty()) RETURN_IF_ERROR(candidate.location->status);
+    ASSIGN_OR_RETURN(const auto existing, find_entry(archive_, path));
+    if (existing && (!precopy_path.empty() ||
+                     existing->preserved.mtime_ns == record.attributes.preserved.mtime_ns)) {
+      ASSIGN_OR_RETURN(const bool is_equal, has_contents(path, *existing, record));
+      if (is_equal) return true;
+    }
+    if (precopy_path.empty()) return false;
+    if (existing) {
+      const bool is_newer = existing->ctime_ns > record.attributes.ctime_ns;
+      // The job's final stage-out may have published a later version.
+      const bool may_be_own = publishing_ && existing->ctime_ns >= publishing_->ctime_ns &&
+                              existing->preserved.mtime_ns > record.attributes.preserved.mtime_ns &&
+                              existing->preserved.mtime_ns <= publishing_->ctime_ns;
+      if (may_be_own || (is_newer && options_.replace_policy == ReplacePolicy::kOlder))
+        return false;
+      if (options_.replace_policy == ReplacePolicy::kNone) {
+        return Error{EEXIST, "another file has this name; --replace replaces it with the precopy"};
+      }
+    }
+    RETURN_IF_ERROR(archive_.rename_file(precopy_path, path));
+    return true;
+  }
+
+  /// Returns a record with an empty path if the file had been deleted or superseded.
+  FileRecord publish_newest(std::span<const Candidate> candidates) const {
+    const std::string path =
+        join_path(candidates[0].location->final_path, candidates[0].record->name);
+    for (const Candidate& candidate : candidates) {
+      const PrecopyRecord& record = *candidate.record;
+      const Result<bool> is_published = publish_candidate(candidate, path);
+      if (is_published && !*is_published) continue;
+      std::string relative_path = strip_directory(path, archive_directory_);
+      if (!is_published) {
+        return make_failed_record(relative_path, record.attributes.type, is_published.get_error());
+      }
+      return {.path = std::move(relative_path),
+              .type = record.attributes.type,
+              .size = record.attributes.size,
+              .checksum = record.checksum,
+              .sha256 = record.sha256};
+    }
+    return {};
+  }
+
+  Archive& archive_;
+  const std::string& directory_;
+  const RecoveryOptions& options_;
+  std::string archive_directory_;
+  std::optional<ArchiveAttributes> publishing_;  ///< Set if the final stage-out had begun.
+  std::map<std::string, Location> locations_;    ///< By the journals' path.
+};
+
+}  // namespace
+
+Status recover_precopies(Archive& archive, const std::string& precopy_directory,
+                         const RecoveryOptions& options,
+                         absl::FunctionRef<Status(const std::vector<FileRecord>&)> write_report) {
+  PrecopyRecovery recovery(archive, precopy_directory, options);
+  ASSIGN_OR_RETURN(const std::vector<FileRecord> records, recovery.publish_files());
+  RETURN_IF_ERROR(write_report(records));
+  const size_t failure_count = std::ranges::count_if(
+      records, [](const FileRecord& record) { return record.error.has_value(); });
+  if (failure_count == 0) return recovery.remove_hidden_files();
+  return make_error(EEXIST, "recovery failed for {}; their precopies stay in the archive",
+                    format_count(failure_count, "file"));
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,222 @@
+#include "staging/recovery.h"
+
+#include "staging/checkpoint_commit.h"
+#include "staging/hidden_names.h"
+#include "staging/job_lock.h"
+#include "staging/job_report.h"
+#include "staging/precopy_cleanup.h"
+#include "staging/precopy_records.h"
+#include "staging/precopy_recovery.h"
+#include "staging/progress.h"
+#include "staging/report_reader.h"
+
+namespace mayfly {
+namespace {
+
+using namespace staging;
+
+/// The precopy directory of one stage-out.
+struct AbandonedStageOut {
+  std::string directory;
+  JobRecord job;
+
+  std::string get_archive_directory() const {
+    return join_path(get_parent_path(directory), job.archive_directory);
+  }
+};
+
+/// Returns whether the report at `path` is missing, or only says that its job did not finish.
+bool is_placeholder_report(Archive& archive, const std::string& path) {
+  const auto entry = find_entry(archive, path);
+  if (!entry || !*entry) return entry && archive.get_attributes(get_parent_path(path) + "/.");
+  if ((*entry)->type != EntryType::kRegular) return false;
+  ReportReader reader(path);
+  const auto first = reader.read_line();
+  const auto second = reader.read_line();
+  return first && *first && (*first)->record.marks_unfinished_job && second && !*second;
+}
+
+class Recovery {
+ public:
+  Recovery(Archive& archive, const RecoveryOptions& options)
+      : archive_(archive), options_(options) {}
+
+  /// Returns whether `path` is a checkpoint directory.
+  Result<bool> recover_checkpoint(const std::string& path) {
+    const CheckpointDirectory directory(path, options_.runtime.get_random());
+    ASSIGN_OR_RETURN(const auto control, find_entry(archive_, directory.get_control_directory()));
+    if (!control) return false;
+    ASSIGN_OR_RETURN(auto lock, lock_directory(directory.get_control_directory()));
+    RETURN_IF_ERROR(directory.create_fence(archive_));
+    RETURN_IF_ERROR(directory.remove_other_fences(archive_));
+    ASSIGN_OR_RETURN(const std::optional<Manifest> manifest, directory.load_manifest(archive_));
+    if (manifest && !manifest->operations.empty()) {
+      for (const ArchiveStep& step : directory.plan_application(*manifest)) {
+        RETURN_IF_ERROR(run_archive_step(archive_, step, options_));
+      }
+      print_line(fmt::format("completed the last commit of {:?}", path));
+    }
+    RETURN_IF_ERROR(directory.remove_uncommitted_entries(archive_));
+    lock.reset();
+    RETURN_IF_ERROR(remove_lock_file(archive_, directory.get_control_directory()));
+    RETURN_IF_ERROR(directory.remove_fence(archive_));
+    if (!manifest) return true;
+    print_line(fmt::format("{:?} has a committed checkpoint of {}", path,
+                           format_count(manifest->copies.size(), "file")));
+    for (const std::string& precopy_directory : manifest->precopy_directories) {
+      RETURN_IF_ERROR(add_stage_out(precopy_directory));
+    }
+    return true;
+  }
+
+  /// A precopy directory lies in its ARCHIVE_DIR, or in the nearest ancestor that existed.
+  Status find_stage_outs(const std::string& archive_directory) {
+    for (std::string parent = archive_directory;; parent = get_parent_path(parent)) {
+      const Status status =
+          visit_entries(archive_, parent, [&](const ListedEntry& entry) -> Status {
+            if (!is_precopy_directory_name(entry.name)) return Status();
+            const size_t known_count = stage_outs_.size();
+            // Those of other users are private.
+            RETURN_IF_ERROR(ignore_error(add_stage_out(join_path(parent, entry.name)), EACCES));
+            if (stage_outs_.size() > known_count && parent != archive_directory &&
+                !is_path_within(stage_outs_.back().get_archive_directory(), archive_directory)) {
+              stage_outs_.pop_back();
+            }
+            return Status();
+          });
+      if (parent == archive_directory) RETURN_IF_ERROR(ignore_error(status, ENOENT));
+      if (parent == "/") return {};
+    }
+  }
+
+  bool has_stage_outs() const { return !stage_outs_.empty(); }
+
+  /// A failure of one does not keep the others from being published.
+  Status recover_stage_outs() {
+    // In either order, the newest job's file ends up under a contested name.
+    const int sign = options_.replace_policy == ReplacePolicy::kAll ? 1 : -1;
+    std::ranges::sort(stage_outs_, {},
+                      [&](const AbandonedStageOut& item) { return sign * item.job.start_time_ns; });
+    Status first_error;
+    for (const AbandonedStageOut& stage_out : stage_outs_) {
+      const Status status = recover_stage_out(stage_out);
+      if (!status && !first_error) print_line(status.get_error().to_string());
+      if (first_error) first_error = status;
+    }
+    return first_error;
+  }
+
+ private:
+  void print_line(std::string_view text) const {
+    std::fputs(fmt::format("recover: {}\n", text).c_str(), options_.output);
+  }
+
+  Result<std::unique_ptr<ArchiveFile>> lock_directory(const std::string& control_directory) const {
+    return lock_abandoned_directory(archive_, control_directory, options_.runtime,
+                                    options_.ignores_locks);
+  }
+
+  Status add_stage_out(const std::string& directory) {
+    if (directory.empty() ||
+        std::ranges::count(stage_outs_, directory, &AbandonedStageOut::directory) != 0) {
+      return {};
+    }
+    const Result<JobRecord> job = read_job_record(archive_, directory);
+    if (job.get_code() == ENOENT) return {};
+    RETURN_IF_ERROR(job);
+    stage_outs_.push_back({directory, *job});
+    return {};
+  }
+
+  Status recover_stage_out(const AbandonedStageOut& stage_out) {
+    ASSIGN_OR_RETURN(auto lock, lock_directory(stage_out.directory));
+    RETURN_IF_ERROR(recover_precopies(
+        archive_, stage_out.directory, options_,
+        [&](const std::vector<FileRecord>& records) { return write_report(stage_out, records); }));
+    lock.reset();
+    return remove_precopy_directory(archive_, stage_out.directory);
+  }
+
+  std::string choose_report_path(const AbandonedStageOut& stage_out) const {
+    if (!options_.report_path.empty()) return options_.report_path;
+    const std::string& path = stage_out.job.report_path;
+    if (!path.empty() && !options_.precedes_restart &&
+        (reports_.contains(path) || is_placeholder_report(archive_, path))) {
+      return path;
+    }
+    const std::string name = get_hidden_name_prefix(stage_out.directory).substr(1) + "recovered";
+    return (path.empty() ? join_path(stage_out.get_archive_directory(), name) : path + "." + name) +
+           ".jsonl";
+  }
+
+  /// Stage-outs that share a report path get one report.
+  Status write_report(const AbandonedStageOut& stage_out, const std::vector<FileRecord>& records) {
+    const std::string archive_directory = stage_out.get_archive_directory();
+    if (records.empty() && options_.report_path.empty()) {
+      print_line(fmt::format("the job had saved no file for {:?}", archive_directory));
+      return {};
+    }
+    const bool has_report = !options_.precedes_restart || !stage_out.job.report_path.empty();
+    const std::string path = has_report ? choose_report_path(stage_out) : "";
+    const auto [found, is_new] = reports_.try_emplace(path, ReportPaths{path});
+    ReportWriter& writer = found->second;
+    if (is_new) RETURN_IF_ERROR(set_earlier_report_aside({path}));
+    writer.begin_transfer(archive_directory);
+    writer.add_event(make_unfinished_job_line("", "its precopies were recovered").record);
+    uint64_t file_count = 0;
+    uint64_t byte_count = 0;
+    for (const FileRecord& record : records) {
+      writer.add_event(record);
+      if (record.error) print_line(describe_failure({archive_directory, record}));
+      file_count += record.error ? 0 : 1;
+      byte_count += record.size;
+    }
+    RETURN_IF_ERROR(writer.write_report([](const ReportLine&) {}));
+    print_line(fmt::format("{:?} has {}, {}, of an unfinished job{}", archive_directory,
+                           format_count(file_count, "file"),
+                           format_bytes(static_cast<double>(byte_count)),
+                           has_report ? fmt::format("; the report is {:?}", path) : ""));
+    return {};
+  }
+
+  Archive& archive_;
+  const RecoveryOptions& options_;
+  std::vector<AbandonedStageOut> stage_outs_;
+  std::map<std::string, ReportWriter> reports_;  ///< By path.
+};
+
+}  // namespace
+
+Status recover_archive_directory(Archive& archive, const std::string& archive_directory,
+                                 const RecoveryOptions& options) {
+  Recovery recovery(archive, options);
+  ASSIGN_OR_RETURN(const bool is_checkpoint, recovery.recover_checkpoint(archive_directory));
+  RETURN_IF_ERROR(recovery.find_stage_outs(archive_directory));
+  if (is_checkpoint || recovery.has_stage_outs()) return recovery.recover_stage_outs();
+  if (const auto entry = archive.get_attributes(archive_directory + "/."); !entry) {
+    return make_error(entry.get_code(), "nothing to recover for {:?}: {}", archive_directory,
+                      entry.get_error().to_string());
+  }
+  std::fputs(fmt::format("recover: {:?} has no precopies\n", archive_directory).c_str(),
+             options.output);
+  return {};
+}
+
+Result<bool> prepare_checkpoint_restore(Archive& archive, const std::string& checkpoint_directory,
+                                        RecoveryOptions options) {
+  // The killed job would have replaced what was there before it, but not a later job's files.
+  options.replace_policy = ReplacePolicy::kOlder;
+  options.precedes_restart = true;
+  Recovery recovery(archive, options);
+  RETURN_IF_ERROR(recovery.recover_checkpoint(checkpoint_directory));
+  RETURN_IF_ERROR(recovery.recover_stage_outs());
+  bool has_entry = false;
+  const Status status = visit_entries(archive, checkpoint_directory, [&](const ListedEntry& entry) {
+    has_entry = has_entry || !is_hidden_name(entry.name);
+    return Status();
+  });
+  RETURN_IF_ERROR(ignore_error(status, ENOENT));
+  return has_entry;
+}
+
+}  // namespace mayfly

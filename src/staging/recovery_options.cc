@@ -1,0 +1,32 @@
+#include "staging/recovery_options.h"
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+namespace mayfly::staging {
+
+Status run_archive_step(Archive& archive, const ArchiveStep& step, const RecoveryOptions& options) {
+  std::atomic<size_t> next_index = 0;
+  std::mutex mutex;
+  Status first_error;
+  const auto run_operations = [&] {
+    for (size_t index = next_index++; index < step.operation_count; index = next_index++) {
+      Status status = step.run_operation(archive, index);
+      if (status) continue;
+      next_index = step.operation_count;
+      const std::lock_guard lock(mutex);
+      if (first_error) first_error = std::move(status);
+    }
+  };
+  {
+    std::vector<std::jthread> threads;
+    while (threads.size() + 1 < std::min(options.thread_count, step.operation_count)) {
+      threads.emplace_back(run_operations);
+    }
+    run_operations();
+  }
+  return first_error;
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "staging/archive_files.h"
+#include "staging/client.h"
+
+namespace mayfly {
+
+/// Which files a precopy may replace.
+enum class ReplacePolicy : uint8_t {
+  kNone,
+  kOlder,  ///< Those that have not changed since it was written.
+  kAll,
+};
+
+struct RecoveryOptions {
+  ReplacePolicy replace_policy = ReplacePolicy::kNone;
+  bool ignores_locks = false;  ///< Takes a job without a heartbeat for ended.
+  std::string report_path;     ///< If empty, a report goes to its job's path or to ARCHIVE_DIR.
+  /// The job's report path is the restarted job's now, and a job without a report needs none.
+  bool precedes_restart = false;
+  size_t thread_count = 32;  ///< They mostly wait for the archive.
+  std::FILE* output = stderr;
+  ClientRuntime runtime = make_system_client_runtime();
+};
+
+namespace staging {
+
+/// Runs `step` on the threads of `options`. Starts no further operation after an error.
+Status run_archive_step(Archive& archive, const ArchiveStep& step, const RecoveryOptions& options);
+
+}  // namespace staging
+}  // namespace mayfly

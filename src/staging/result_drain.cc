@@ -1,0 +1,165 @@
+#include "staging/result_drain.h"
+
+#include <sys/stat.h>
+
+#include "staging/archive_files.h"
+#include "staging/job_lock.h"
+
+namespace mayfly::staging {
+namespace {
+
+// A pass lists the whole tree. These delays keep that to a small part of the store's work.
+constexpr Duration kMinPassDelay = 100ms;
+constexpr Duration kPassDelayPerNode = 20ms;
+constexpr Duration kPassDelayPerFile = 100us;
+constexpr Duration kPassDelayPerDirectory = 2ms;
+/// A closed file waits for the rest of one pass, this delay and another pass: at most 60 s.
+constexpr Duration kMaxPassDelay = 15s;
+/// After a failed COMMAND the job may have little time, which is better spent on publishing.
+constexpr Duration kFinalPassTimeout = 2s;
+/// A listing is no snapshot, so one pass can miss a file that is being renamed.
+constexpr size_t kMinSavingPassCount = 2;
+constexpr size_t kMaxSavingPassCount = 4;
+constexpr Duration kOpenFileDelay = 50ms;
+/// A shorter pass has no backlog that is worth another walk.
+constexpr Duration kMinEstimatedPassTime = 2s;
+
+Status write_job_files(Archive& archive, const std::string& directory, const JobRecord& record) {
+  RETURN_IF_ERROR(ignore_error(archive.make_directory(directory, S_IRWXU), EEXIST));
+  RETURN_IF_ERROR(create_lock_file(archive, directory));
+  if (!read_job_record(archive, directory)) {
+    const std::string path = join_path(directory, kJobFileName);
+    RETURN_IF_ERROR(ignore_error(archive.unlink_file(path), ENOENT));
+    RETURN_IF_ERROR(write_text(archive, path, 0, format_record(record)));
+  }
+  RETURN_IF_ERROR(archive.sync_directory(directory, {}));
+  return archive.sync_directory(get_parent_path(directory), {});
+}
+
+Error make_pass_error(const Transfer& transfer, const Totals& totals) {
+  const FileRecord& record = *totals.first_failure;
+  return make_error(record.error_code == 0 ? EIO : record.error_code,
+                    "{} cannot be saved, such as {:?}: {}",
+                    format_count(totals.failure_count - totals.open_file_count, "path"),
+                    join_path(transfer.store_path, record.path), *record.error);
+}
+
+}  // namespace
+
+Task<Status> ResultDrain::run_passes() {
+  Duration delay = get_pass_delay({});
+  for (size_t failure_count = 0;;) {
+    co_await context_.sleep_within_phase(delay);
+    if (!context_.is_active()) co_return {};
+    if (context_.has_command_ended()) {
+      // The last results do not wait for the last checkpoint, which may take the remaining time.
+      if (has_checkpoints()) std::ignore = co_await run_pass(true);
+      co_return {};
+    }
+    if (context_.get_phase() != DrainPhase::kRunning) continue;
+    Result<Totals> totals = co_await run_pass(false);
+    delay = totals ? get_pass_delay(*totals) : delay;
+    if (totals && totals->first_failure) totals = make_pass_error(transfer_, *totals);
+    if (totals || totals.get_code() == ECANCELED || totals.get_code() == EAGAIN) {
+      failure_count = 0;
+      continue;
+    }
+    delay = std::min(kMaxPassDelay, delay + kMinPassDelay * (1 << std::min(failure_count, 8UL)));
+    // The loss of a node fails single files, which the next pass copies.
+    if (++failure_count < 2) continue;
+    context_.add_message(transfer_.precopy_directory, kWarningInterval,
+                         fmt::format("background stage-out to {:?}: {}; retrying",
+                                     transfer_.archive_directory, totals.get_error().to_string()));
+  }
+}
+
+Task<Status> ResultDrain::save_closed_files() {
+  for (size_t pass_count = 1;; ++pass_count) {
+    CO_ASSIGN_OR_RETURN(const Totals totals, co_await run_pass(true));
+    if (totals.first_failure) co_return make_pass_error(transfer_, totals);
+    if (pass_count < kMinSavingPassCount) continue;
+    if (totals.open_file_count == 0) co_return {};
+    if (pass_count == kMaxSavingPassCount) {
+      context_.add_message(
+          "open " + transfer_.precopy_directory, kWarningInterval,
+          fmt::format("a checkpoint lacks the latest contents of {} below {:?}: open for writing",
+                      format_count(totals.open_file_count, "file"), transfer_.store_path));
+      co_return {};
+    }
+    co_await sleep_for(kOpenFileDelay);
+  }
+}
+
+Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
+  const Credit lock = co_await pass_mutex_.acquire(1);
+  if (!context_.is_active()) co_return Error{ECANCELED};
+  if (!has_precopy_directory_) CO_RETURN_IF_ERROR(co_await create_precopy_directory());
+  has_precopy_directory_ = true;
+  pass_start_time_ = context_.environment.executor.get_time();
+  pass_progress_ = {};
+  const OpenJob request{
+      .transfer = transfer_,
+      .mode = JobMode::kPrecopy,
+      .pass = {static_cast<uint64_t>(context_.get_next_time_ns()), must_copy_all_files}};
+  Result<Totals> totals =
+      co_await context_.run_job(request, nullptr, [&](const Progress& progress) {
+        pass_progress_ = progress;
+        return must_copy_all_files || may_continue_pass();
+      });
+  pass_start_time_.reset();
+  co_return totals;
+}
+
+Task<Status> ResultDrain::create_precopy_directory() {
+  const std::string& directory = transfer_.precopy_directory;
+  const JobRecord record{strip_directory(transfer_.archive_directory, get_parent_path(directory)),
+                         context_.plan.report_paths.report, context_.get_next_time_ns()};
+  const JobBody body = [&](Attempt& attempt) -> Task<Result<Totals>> {
+    CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
+    CO_RETURN_IF_ERROR(co_await attempt.call_archive(
+        [&](Archive& archive) { return write_job_files(archive, directory, record); }));
+    co_return Totals();
+  };
+  CO_RETURN_IF_ERROR(co_await context_.run_job({.transfer = transfer_, .mode = JobMode::kPrecopy},
+                                               body, [](const Progress&) { return true; }));
+  context_.worker.get_locks().keep_locked(transfer_);
+  co_return {};
+}
+
+/// The final stage-out would repeat the copies that a cancellation discards.
+bool ResultDrain::may_continue_pass() {
+  if (context_.get_phase() != DrainPhase::kCommandFailed) return true;
+  const TimePoint now = context_.environment.executor.get_time();
+  if (!cancellation_time_) cancellation_time_ = now + kFinalPassTimeout;
+  return now < *cancellation_time_ || has_checkpoints();
+}
+
+Duration ResultDrain::get_pass_delay(const Totals& totals) const {
+  const uint32_t node_count = context_.environment.membership.get_view().get_node_count();
+  return std::min<Duration>(kMaxPassDelay,
+                            kMinPassDelay + kPassDelayPerNode * node_count +
+                                kPassDelayPerFile * totals.found_file_count +
+                                kPassDelayPerDirectory * totals.found_directory_count);
+}
+
+Task<Duration> ResultDrain::estimate_remaining_time() {
+  Executor& executor = context_.environment.executor;
+  if (!pass_start_time_ || executor.get_time() - *pass_start_time_ < kMinEstimatedPassTime) {
+    co_return Duration::zero();
+  }
+  const std::chrono::duration<double> elapsed = executor.get_time() - *pass_start_time_;
+  const auto copied_bytes = static_cast<double>(pass_progress_.copied_bytes + 1);
+  const auto copied_file_count = static_cast<double>(pass_progress_.opened_file_count + 1);
+  OpenJob request{.transfer = transfer_, .mode = JobMode::kBacklog};
+  request.transfer.is_fallback = true;  // The pass occupies the other pools.
+  const Result<Totals> backlog = co_await context_.run_job(
+      request, nullptr, [this](const Progress&) { return !context_.has_command_ended(); });
+  if (!backlog) co_return Duration::zero();
+  const double ratio =
+      std::max(static_cast<double>(backlog->copied_bytes) / copied_bytes,
+               static_cast<double>(backlog->copied_file_count) / copied_file_count);
+  co_return std::chrono::duration_cast<Duration>(
+      std::min<std::chrono::duration<double>>(elapsed * ratio, 1000h));
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "staging/drain_context.h"
+
+namespace mayfly::staging {
+
+/// Precopies the closed files of one stage-out, pass after pass, so that they survive the store and
+/// the final stage-out only has to rename them.
+class ResultDrain {
+ public:
+  /// The arguments must outlive the object.
+  ResultDrain(DrainContext& context, const Transfer& transfer)
+      : context_(context), transfer_(transfer) {}
+
+  /// Returns after COMMAND has ended, or when the context is no longer active.
+  Task<Status> run_passes();
+
+  /// Succeeds once every file that is closed now can be recovered from the archive.
+  Task<Status> save_closed_files();
+
+  /// Returns how long the running pass would still take at its rate so far.
+  Task<Duration> estimate_remaining_time();
+
+ private:
+  Task<Result<Totals>> run_pass(bool must_copy_all_files);
+  Task<Status> create_precopy_directory();
+  bool may_continue_pass();
+  bool has_checkpoints() const {
+    return std::ranges::any_of(context_.plan.transfers, &Transfer::is_checkpoint);
+  }
+  Duration get_pass_delay(const Totals& totals) const;
+
+  DrainContext& context_;
+  const Transfer& transfer_;
+  CreditPool pass_mutex_{1};
+  bool has_precopy_directory_ = false;
+  std::optional<TimePoint> pass_start_time_;
+  Progress pass_progress_;
+  std::optional<TimePoint> cancellation_time_;
+};
+
+}  // namespace mayfly::staging
