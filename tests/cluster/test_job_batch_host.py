@@ -1,0 +1,92 @@
+"""A pause, partition or power loss of the host of `mayfly run`, under real Slurm."""
+
+import pytest
+
+from support.system import wait_until
+
+# The worker on node2 closes files until `stop` exists. Then COMMAND waits for `proceed`.
+WORKER = """
+cd $MAYFLY_ROOT && mkdir results && echo note > notes || exit
+for ((index = 0; ; ++index)); do
+  echo $index > results/$index || exit
+  echo >> ~/progress
+  [ -e ~/stop ] && exit; sleep 0.2
+done
+"""
+SCRIPT = """
+exec mayfly run --interface eth0 --memory 128M --disk 256M --disk-dir /media {} \
+  --stage-out /results results -- bash -ec '
+    srun --overlap --nodes 1 --ntasks 1 --nodelist node2 bash worker
+    until [ -e proceed ]; do sleep 0.1; done'
+"""
+
+
+def count_closed_files(slurm):
+    path = slurm.shared_directory / "progress"
+    return len(path.read_text()) if path.exists() else 0
+
+
+def start_job(slurm, options="", *sbatch_options):
+    (slurm.shared_directory / "worker").write_text(WORKER)
+    job = slurm.submit_job("--nodes=4", "--no-kill", *sbatch_options,
+                           script=SCRIPT.format(options))
+    wait_until(lambda: count_closed_files(slurm), 60)
+    return job
+
+
+def assert_closed_files_archived(slurm):
+    for index in range(count_closed_files(slurm)):
+        assert (slurm.shared_directory / f"results/{index}").read_text() == f"{index}\n"
+
+
+@pytest.mark.parametrize("fault", ["pause_node", "isolate_node"])
+def test_workers_outlast_a_silence_longer_than_the_timeout(start_slurm, fault):
+    slurm = start_slurm(4)
+    job = start_job(slurm, "--silence-timeout 10s")
+    getattr(slurm, fault)("node0")
+    expected_count = count_closed_files(slurm) + 100  # Takes at least 20 s.
+    wait_until(lambda: count_closed_files(slurm) > expected_count, 90)
+    slurm.resume_node("node0")
+    slurm.heal_partitions()
+    for name in ["stop", "proceed"]:
+        (slurm.shared_directory / name).touch()
+    assert job.wait_for_end(120) == "COMPLETED"
+    assert_closed_files_archived(slurm)
+
+
+def test_idle_job_ends_after_the_timeout(start_slurm):
+    slurm = start_slurm(4)
+    job = start_job(slurm, "--silence-timeout 8s")
+    slurm.power_off_node("node0")
+    (slurm.shared_directory / "stop").touch()
+    wait_until(lambda: job.get_field("JobState") != "RUNNING", 90, poll_seconds=0.2)
+    assert_closed_files_archived(slurm)
+    assert "no node had client I/O for 8 s" in job.read_output()
+    assert 'discarded: "/notes"' in job.read_output()
+    wait_until(lambda: not slurm.find_leftovers())
+
+
+def test_job_ends_once_slurm_has_removed_the_batch_host(start_slurm):
+    slurm = start_slurm(4)
+    (slurm.shared_directory / "stop").touch()
+    job = start_job(slurm)
+    slurm.power_off_node("node0")
+    slurm.remove_node("node0")
+    wait_until(lambda: job.get_field("JobState") != "RUNNING", 90, poll_seconds=0.2)
+    assert "Slurm removed node0" in job.read_output()
+    assert_closed_files_archived(slurm)
+    wait_until(lambda: not slurm.find_leftovers())
+
+
+def test_killed_run_leaves_nothing_although_a_node_never_answers(start_slurm):
+    slurm = start_slurm(4)
+    (slurm.shared_directory / "stop").touch()
+    (slurm.shared_directory / "worker").write_text(WORKER)
+    job = slurm.submit_job("--nodes=4", "--no-kill", script=f"""({SCRIPT.format("")}) &
+        until [ -e kill ]; do sleep 0.1; done; kill -KILL $!; sleep 600""")
+    wait_until(lambda: count_closed_files(slurm), 60)
+    slurm.power_off_node("node3")
+    (slurm.shared_directory / "kill").touch()
+    wait_until(lambda: not slurm.find_leftovers(), 120, poll_seconds=0.5)
+    assert_closed_files_archived(slurm)
+    assert job.get_field("JobState") == "RUNNING"

@@ -1,0 +1,163 @@
+"""Signals to a job reach COMMAND as they would without Mayfly, and lose no result."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+
+from support.store import wait_for_exit
+from support.system import find_processes, signal_processes, wait_until
+
+# A parent and its child print each signal. SIGHUP makes them exit.
+PRINT_SIGNALS = """
+import os, signal
+numbers = {signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM, signal.SIGHUP}
+signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
+role = "parent" if os.fork() else "child"
+os.write(1, b"started\\n")
+while (number := signal.sigwait(numbers)) != signal.SIGHUP:
+    os.write(1, f"{role} {number.name}\\n".encode())
+"""
+
+# Closes a result, and writes a checkpoint one second after SIGTERM or SIGUSR1.
+WORKER = """
+results=$MAYFLY_ROOT/results
+trap 'sleep 1; echo state > $results/checkpoint$SLURM_PROCID; exit' TERM USR1
+mkdir -p $results && echo data > $results/result$SLURM_PROCID && echo started
+while :; do sleep 0.1; done
+"""
+
+SLURM_OPTIONS = "--interface eth0 --memory 128M --disk 256M --disk-dir /media"
+RUN_IN_SLURM = f"mayfly run {SLURM_OPTIONS} --stage-out /results results"
+
+
+def find_descendants(pid):
+    children = [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children")
+                for child in path.read_text().split()]
+    return [*children, *(descendant for child in children for descendant in find_descendants(child))]
+
+
+def signal_tree(pid, number):
+    signal_processes([pid, *find_descendants(pid)], number)
+
+
+def assert_results(archive, suffixes):
+    assert {path.name: path.read_text() for path in archive.iterdir()} == {
+        f"{name}{suffix}": text for suffix in suffixes
+        for name, text in [("result", "data\n"), ("checkpoint", "state\n")]}
+
+
+@pytest.mark.parametrize("send_signal, number, expected_roles", [
+    (os.kill, signal.SIGUSR1, ["parent"]),
+    (os.kill, signal.SIGUSR2, ["parent"]),
+    (os.killpg, signal.SIGUSR1, ["child", "parent"]),
+    (signal_tree, signal.SIGUSR2, ["child", "parent"]),
+    (signal_tree, signal.SIGTERM, ["child", "parent"]),
+])
+def test_signal_reaches_its_receivers_once(store, send_signal, number, expected_roles):
+    job = store.spawn_cli("run", *store.get_options(2), "--grace-period", "60s", "--",
+                          sys.executable, "-c", PRINT_SIGNALS)
+    assert [job.stdout.readline() for _ in range(2)] == ["started\n"] * 2
+    send_signal(job.pid, number)
+    lines = sorted(job.stdout.readline() for _ in expected_roles)
+    assert lines == [f"{role} {number.name}\n" for role in expected_roles]
+    job.send_signal(signal.SIGHUP)
+    assert job.stdout.read() == ""
+    wait_for_exit(job)
+
+
+@pytest.mark.parametrize("launcher", ["local", "mpi"])
+def test_user_signals_end_no_process_of_a_store(start_store, launcher):
+    store = start_store(3, "--launcher", launcher)
+    processes = find_processes(store.directory)
+    for number in (signal.SIGUSR1, signal.SIGUSR2):
+        signal_processes(processes, number)
+    (store.mounts[0] / "file").write_text("data")
+    assert (store.mounts[2] / "file").read_text() == "data"
+    store.wait_until_protected(3)
+    assert find_processes(store.directory) == processes
+
+
+def start_worker(store, tmp_path, *options):
+    """COMMAND is a shell that dies at SIGTERM, before the worker's handler has run."""
+    job = store.spawn_cli("run", *store.get_options(3), *options, "--stage-out", "/results",
+                          tmp_path / "archive", "--", "sh", "-c", 'bash -c "$0"; true', WORKER)
+    assert job.stdout.readline() == "started\n"
+    return job
+
+
+def test_sigterm_to_every_process_leaves_the_store_to_the_handlers(store, tmp_path):
+    job = start_worker(store, tmp_path, "--grace-period", "60s")
+    signal_processes(find_processes(store.directory), signal.SIGTERM)
+    assert "faults:    none" in wait_for_exit(job, 128 + signal.SIGTERM).stderr
+    assert_results(tmp_path / "archive", [""])
+
+
+def test_sigterm_to_the_daemons_alone_does_not_end_the_job(store, tmp_path):
+    job = start_worker(store, tmp_path)
+    signal_processes([node["supervisor_pid"] for node in store.get_status()["nodes"]],
+                     signal.SIGTERM)
+    store.wait_until_protected(3)
+    job.terminate()
+    assert "faults:    none" in wait_for_exit(job, 128 + signal.SIGTERM).stderr
+    assert_results(tmp_path / "archive", [""])
+
+
+def test_grace_period_limits_the_handlers(store):
+    script = "trap 'sleep 5; echo finished; exit' TERM; echo started; while :; do sleep 0.1; done"
+    job = store.spawn_cli("run", *store.get_options(2), "--grace-period", "100ms", "--",
+                          "sh", "-c", script)
+    job.stdout.readline()
+    job.terminate()
+    assert wait_for_exit(job, 128 + signal.SIGKILL).stdout == ""
+
+
+def submit_workers(slurm, script):
+    (slurm.shared_directory / "worker").write_text(WORKER)
+    job = slurm.submit_job("--nodes=3", "--ntasks-per-node=1", "--no-kill", script=script)
+    job.wait_for_output("started", count=3)
+    return job
+
+
+@pytest.mark.parametrize("scancel_options", [
+    [], ["--signal=USR1"], ["--batch", "--signal=USR1"], ["--signal=TERM"]], ids=" ".join)
+def test_checkpoints_are_published_after_scancel(start_slurm, scancel_options):
+    slurm = start_slurm(3, KillWait=30)
+    job = submit_workers(slurm, f"exec {RUN_IN_SLURM} -- srun --overlap bash worker")
+    job.cancel(*scancel_options)
+    assert job.wait_for_end() == ("COMPLETED" if scancel_options else "CANCELLED")
+    assert_results(slurm.shared_directory / "results", range(3))
+    wait_until(lambda: not slurm.find_leftovers())
+
+
+def test_checkpoints_are_published_after_a_requeue_of_a_script(start_slurm):
+    slurm = start_slurm(3, KillWait=30)
+    job = submit_workers(slurm, f"{RUN_IN_SLURM} -- sh -c 'srun --overlap bash worker; true'; true")
+    job.requeue()
+    wait_until(lambda: job.get_field("JobState") == "PENDING", 60)
+    assert_results(slurm.shared_directory / "results", range(3))
+
+
+def test_daemons_publish_checkpoints_of_a_job_cancelled_without_its_batch_host(start_slurm):
+    slurm = start_slurm(3, KillWait=60)
+    job = submit_workers(
+        slurm, f"exec {RUN_IN_SLURM} --grace-period 8s -- srun --overlap bash worker")
+    slurm.pause_node("node0")
+    job.cancel()
+    wait_until(lambda: "after a termination signal" in job.read_output(), 60)
+    for name in ["result0", "result1", "result2", "checkpoint1", "checkpoint2"]:
+        assert (slurm.shared_directory / "results" / name).exists()
+
+
+def test_store_of_up_serves_the_batch_scripts_handler(start_slurm):
+    slurm = start_slurm(3, KillWait=30)
+    job = slurm.submit_job("--nodes=3", "--no-kill", script=f"""
+        mayfly up {SLURM_OPTIONS} --mount /tmp/store && echo data > /tmp/store/file
+        trap 'sleep 1; mayfly stage-out / results; mayfly down; exit' TERM
+        echo started; while :; do sleep 0.1; done""")
+    job.wait_for_output("started")
+    job.cancel()
+    job.wait_for_end()
+    assert (slurm.shared_directory / "results/file").read_text() == "data\n"
