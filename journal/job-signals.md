@@ -44,5 +44,9 @@ COMMAND's exit missed their checkpoints, so after a termination signal `mayfly r
 process group. The default grace period is two thirds of `KillWait`; that split is a choice, not a
 measurement.
 
+With `proctrack/cgroup`, only the batch script and the tasks get `SIGTERM`. If the script has a trap,
+`mayfly run` lives on without a signal, and workers that exit with 0 would leave a report that verifies.
+So `mayfly run` reads a supervisor's signal count every second, and asks Slurm when it rises.
+
 The plan's end time moves to the signal plus `KillWait` only if `squeue` shows `COMPLETING`. Moving it at
 every `SIGTERM` would make a job that was warned 30 minutes ahead give up on its archive after 30 s.
