@@ -79,7 +79,6 @@ class CommandSupervisor {
     while (const int number = termination_signals_.take_signal()) {
       command_->send_signal(number == delivered_signal ? SIGCONT : number);
       start_grace_period();
-      options_.on_termination_signal();
     }
   }
 

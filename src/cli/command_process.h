@@ -29,7 +29,6 @@ struct CommandOptions {
   Duration grace_period{};  ///< From the first termination signal to SIGKILL.
   std::function<void(pid_t signal_target)> before_exec;  ///< As in `SpawnOptions`.
   std::function<bool()> should_terminate;  ///< Is polled; true has the effect of SIGTERM.
-  std::function<void()> on_termination_signal;
 };
 
 struct CommandOutcome {

@@ -7,12 +7,12 @@
 
 #include "cli/command_process.h"
 #include "cli/damaged_files.h"
-#include "cli/end_time_watch.h"
 #include "cli/exit_codes.h"
 #include "cli/job_ownership.h"
 #include "cli/job_policy.h"
 #include "cli/job_staging.h"
 #include "cli/preload.h"
+#include "cli/scheduler_watch.h"
 #include "cli/store_sampler.h"
 #include "cli/summary_file.h"
 #include "daemon/oom_priority.h"
@@ -73,9 +73,9 @@ class Job {
 
  private:
   int run_command_and_stage_out(PlanHeartbeat& heartbeat) {
-    EndTimeWatch end_time_watch(heartbeat, policy_, get_fixed_end_time_ns());
+    const SchedulerWatch scheduler(store_, heartbeat, policy_, get_fixed_end_time_ns());
     JobOwnership ownership(store_, heartbeat, arguments_.owner_timeout);
-    const CommandOutcome outcome = supervise_command(end_time_watch, ownership);
+    const CommandOutcome outcome = supervise_command(scheduler, ownership);
     summary_.command_exit_code = outcome.exit_code;
     summary_.end_phase("command");
 
@@ -88,7 +88,8 @@ class Job {
                              "or the store was torn down; the report says what is staged out"},
                             kExitStoreFailed);
     }
-    const Status stage_out_status = staging_.stage_out(describe_unfinished_command(outcome));
+    const Status stage_out_status =
+        staging_.stage_out(describe_unfinished_command(outcome, scheduler));
     monitor_.set_exit_policy({OwnerExitPolicy::Action::kTearDown});
     return conclude_job(outcome.exit_code, stage_out_status);
   }
@@ -140,13 +141,16 @@ class Job {
   }
 
   /// Returns an empty text if COMMAND has finished its work. It may exit with 0 after a signal.
-  static std::string describe_unfinished_command(const CommandOutcome& outcome) {
+  static std::string describe_unfinished_command(const CommandOutcome& outcome,
+                                                 const SchedulerWatch& scheduler) {
     if (outcome.exit_code != 0)
       return fmt::format("COMMAND exited with code {}", outcome.exit_code);
-    return outcome.was_terminated ? "COMMAND was ended by a termination signal" : "";
+    if (outcome.was_terminated) return "COMMAND was ended by a termination signal";
+    return scheduler.query_signal_count() > 0 ? "the job's steps received a termination signal"
+                                              : "";
   }
 
-  CommandOutcome supervise_command(EndTimeWatch& end_time_watch, JobOwnership& ownership) const {
+  CommandOutcome supervise_command(const SchedulerWatch& scheduler, JobOwnership& ownership) const {
     using Action = OwnerExitPolicy::Action;
     const Action exit_action = has_results() ? Action::kStageOut : Action::kTearDown;
     const auto prepare_child = [&](pid_t target) {
@@ -155,12 +159,14 @@ class Job {
       ::setrlimit(RLIMIT_NOFILE, &descriptor_limit_);
       raise_own_oom_score();
     };
-    const Result<CommandOutcome> outcome = run_command(
-        arguments_.command, signals_,
-        {.grace_period = monitor_.get_grace_period(),
-         .before_exec = prepare_child,
-         .should_terminate = [&] { return staging_.is_input_too_large() || ownership.is_lost(); },
-         .on_termination_signal = [&] { end_time_watch.report_termination_signal(); }});
+    const Result<CommandOutcome> outcome = run_command(arguments_.command, signals_,
+                                                       {.grace_period = monitor_.get_grace_period(),
+                                                        .before_exec = prepare_child,
+                                                        .should_terminate = [&] {
+                                                          return staging_.is_input_too_large() ||
+                                                                 scheduler.is_job_terminating() ||
+                                                                 ownership.is_lost();
+                                                        }});
     monitor_.set_exit_policy({exit_action});
     if (!outcome) return {report_error(outcome.get_error(), kExitCommandNotExecutable)};
     return *outcome;

@@ -70,7 +70,13 @@ struct ReplaceNode {
   NodeId rank;
 };
 
-using SupervisorRequest = std::variant<DescribeStore, AnnounceNode, TearDownNode, ReplaceNode>;
+/// Asks for the number of termination signals that the supervisor has received.
+struct GetSignalCount {
+  using Reply = uint32_t;
+};
+
+using SupervisorRequest =
+    std::variant<DescribeStore, AnnounceNode, TearDownNode, ReplaceNode, GetSignalCount>;
 
 /// One data process's usage, and its view of the store.
 struct NodeReport {

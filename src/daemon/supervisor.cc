@@ -95,7 +95,7 @@ class Supervisor {
       if (signal_number != 0) begin_grace_period();
       // The command of `mayfly run` must get errors from the mount for as long as it runs.
       if (node_->state->is_slot_locked(kOwnerSlot)) continue;
-      if (grace_deadline_ != TimePoint() && get_steady_time() >= grace_deadline_) return;
+      if (signal_count_ > 0 && get_steady_time() >= grace_deadline_) return;
       if (find_running_store(copy_store(), signals_.get_descriptor()).get_code() == ESRCH) return;
     }
   }
@@ -138,11 +138,12 @@ class Supervisor {
   }
 
   void begin_grace_period() {
+    if (++signal_count_ == 1) {
+      grace_deadline_ = get_steady_time() + options_.settings.grace_period.value_or(0s);
+    }
     report_job_event({self_}, copy_store().secret, JobEvent::kTerminationSignal);
     // A signal to a daemon that was started by hand may be meant for this node alone.
     if (options_.launch_monitor) plan_scope_ = PlanScope::kAnyJob;
-    if (grace_deadline_ != TimePoint()) return;
-    grace_deadline_ = get_steady_time() + options_.settings.grace_period.value_or(0s);
   }
 
   /// Returns whether `mayfly run`, or the daemons in its place, will end the store.
@@ -161,6 +162,10 @@ class Supervisor {
     if (!node_) return respond(encode(Status(Error{ECONNREFUSED})));
     respond(
         encode(Result<StoreDescription>(StoreDescription{node_->store.nodes, has_data_process_})));
+  }
+
+  void serve_request(const GetSignalCount&, const Responder& respond) {
+    respond(encode(Result<uint32_t>(signal_count_.load())));
   }
 
   void serve_request(const AnnounceNode& request, const Responder& respond) {
@@ -189,6 +194,7 @@ class Supervisor {
   const NodeDescription self_;
   std::atomic<bool> has_data_process_ = true;
   std::atomic<bool> is_teardown_requested_ = false;
+  std::atomic<uint32_t> signal_count_ = 0;
   TimePoint grace_deadline_;  ///< In the past until the first termination signal.
   PlanScope plan_scope_ = PlanScope::kResults;
   int stalled_poll_count_ = 0;

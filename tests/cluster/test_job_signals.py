@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from support.staging import read_unfinished_cause
 from support.store import wait_for_exit
 from support.system import find_processes, signal_processes, wait_until
 
@@ -30,7 +31,7 @@ while :; do sleep 0.1; done
 """
 
 SLURM_OPTIONS = "--interface eth0 --memory 128M --disk 256M --disk-dir /media"
-RUN_IN_SLURM = f"mayfly run {SLURM_OPTIONS} --stage-out /results results"
+RUN_IN_SLURM = f"mayfly run {SLURM_OPTIONS} --stage-out /results results --report report"
 
 
 def find_descendants(pid):
@@ -129,7 +130,21 @@ def test_checkpoints_are_published_after_scancel(start_slurm, scancel_options):
     job.cancel(*scancel_options)
     assert job.wait_for_end() == ("COMPLETED" if scancel_options else "CANCELLED")
     assert_results(slurm.shared_directory / "results", range(3))
+    is_warning = "--signal=USR1" in scancel_options
+    assert (read_unfinished_cause(slurm.shared_directory / "report") is None) == is_warning
     wait_until(lambda: not slurm.find_leftovers())
+
+
+def test_run_that_gets_no_signal_learns_of_the_cancellation(start_slurm):
+    """With proctrack/cgroup no child of the script gets SIGTERM. Here only an orphan gets none."""
+    slurm = start_slurm(2, KillWait=60)
+    (slurm.shared_directory / "worker").write_text(WORKER)
+    job = slurm.submit_job("--nodes=2", "--no-kill",
+                           script=f"({RUN_IN_SLURM} -- bash worker &); sleep 600")
+    job.wait_for_output("started")
+    job.cancel()
+    wait_until(lambda: "mayfly: exit code" in job.read_output(), 30)
+    assert_results(slurm.shared_directory / "results", [0])
 
 
 def test_checkpoints_are_published_after_a_requeue_of_a_script(start_slurm):
