@@ -30,8 +30,8 @@ Task<Result<FileChecksum>> clone_ranges(Attempt& attempt, FileSystem& file_syste
 Task<Status> clone_file(WorkerContext& context, Attempt& attempt, FileSystem& file_system,
                         const ContentVersion& source, FileId clone) {
   ChunkWork work{.store_file = source.file, .file_size = source.size, .clone = clone};
-  const auto find_data = [&](ByteRange range) -> Task<Result<DataMap>> {
-    co_return DataMap{{range}, range.end};
+  const auto find_data = [&](ByteRange range) {
+    return call_store("search for data", file_system.find_data(source.file, range));
   };
   CO_RETURN_IF_ERROR(co_await context.distribute_chunks(attempt, work, find_data, nullptr));
   work.chunks = {context.get_first_chunk(source.size)};

@@ -95,3 +95,18 @@ def test_overlapped_staging_skips_holes(store, call_log, tmp_path):
                   tmp_path / "output", "--", "sh", "-c", script)
     assert_has_pieces(tmp_path / "output/sparse")
     assert len(PIECES) <= call_log.stat().st_size <= MAX_CALL_COUNT
+
+
+def test_checkpoint_skips_holes(store, call_log, tmp_path):
+    options = ["--checkpoint", "/data", tmp_path / "saved", "--", "sh", "-ec"]
+    script = "".join(
+        f'printf {data.decode()} | dd of="$MAYFLY_ROOT/data/sparse" bs=1 seek={offset};'
+        for offset, data in PIECES.items()
+    )
+    store.run_job(3, *options, f'mkdir -p "$MAYFLY_ROOT/data"; {script}'
+                  f'truncate --size {FILE_SIZE} "$MAYFLY_ROOT/data/sparse"')
+    assert_has_pieces(tmp_path / "saved/sparse")
+
+    script = f'dd if="$MAYFLY_ROOT/data/sparse" bs=1 skip={max(PIECES)} count=4'
+    assert store.run_job(3, *options, script).stdout == "late"
+    assert len(PIECES) <= call_log.stat().st_size <= MAX_CALL_COUNT
