@@ -129,7 +129,8 @@ Task<Status> share_publish(Client& client, FileState& file, PublishMode mode, Re
       [&] { return send_publish(client, file, mode, scope); });
 }
 
-void record_unpublished_write(FileActivity& activity, WriteProgress progress) {
+void record_unpublished_write(Client& client, FileActivity& activity, WriteProgress progress) {
+  progress.serial = ++client.modification_count;
   if (const std::optional<WriteProgress>& earlier = activity.unpublished) {
     if (earlier->generation > progress.generation) return;
     if (earlier->generation == progress.generation)
@@ -176,7 +177,7 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
     co_return reply.get_error();
   }
   if (!*reply || file.get_activity().unpublished)
-    record_unpublished_write(file.get_activity(), progress);
+    record_unpublished_write(client, file.get_activity(), progress);
   if (*reply) file.update_inode(**std::move(reply));
   co_return {};
 }
@@ -213,7 +214,7 @@ Task<Status> send_extension(Client& client, FileState& file, WriteProgress progr
     file.hold = std::min(file.hold, Hold::kHeld);  // The inode may have changed all the same.
     co_return state.get_error();
   }
-  if (file.activity->unpublished) record_unpublished_write(*file.activity, progress);
+  if (file.activity->unpublished) record_unpublished_write(client, *file.activity, progress);
   file.update_inode(*std::move(state));
   co_return {};
 }
@@ -350,7 +351,7 @@ Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scop
   const auto send_request = [&]() -> Task<Status> {
     if (has_shared_registration(client, file) && file.inode.chunk_limit == 0 &&
         !file.is_damaged()) {
-      record_unpublished_write(file.get_activity(),
+      record_unpublished_write(client, file.get_activity(),
                                {.generation = file.inode.generation,
                                 .mtime_ns = client.node.executor.get_wall_time_ns()});
       co_return {};

@@ -4,15 +4,19 @@
 
 #include "base/planted_bug.h"
 #include "metadata/inodes.h"
+#include "metadata/writer_syncs.h"
 #include "metadata/writers.h"
 
 namespace mayfly {
 namespace {
 
-/// Returns whether `inode` has changed. A writer repeats its `progress` until it flushes.
-bool apply_polled_progress(Inode& inode, const WriteProgress& progress) {
-  const bool is_newer = !progress.is_deferred && progress.mtime_ns > inode.ctime_ns;
-  if (progress.generation != inode.generation || (progress.end <= inode.size && !is_newer)) {
+/// Returns whether `inode` has changed. A writer repeats its `progress` until it flushes. A mere
+/// overwrite changes the version too, by which readers validate their cached pages.
+bool apply_polled_progress(Inode& inode, LeasedNode writer, const WriteProgress& progress) {
+  // `collect_flushes` applies a deferred flush.
+  if (progress.generation != inode.generation || progress.is_deferred ||
+      !record_progress(inode, writer, progress.serial) ||
+      (progress.end <= inode.size && is_bug_planted("overwrite_keeps_version"))) {
     return false;
   }
   inode.size = std::max(inode.size, progress.end);
@@ -29,7 +33,7 @@ Task<Status> poll_progress(MetadataShard& shard, FileId file) {
   bool has_changed = false;
   for (size_t index = 0; index < writers.size(); ++index) {
     if (replies[index] && std::ranges::count(inode.writers, writers[index]) > 0) {
-      has_changed |= apply_polled_progress(inode, *replies[index]);
+      has_changed |= apply_polled_progress(inode, writers[index], *replies[index]);
     }
   }
   if (!has_changed) co_return {};

@@ -186,6 +186,7 @@ struct WriteProgress {
   uint64_t end = 0;
   int64_t mtime_ns = 0;
   bool is_deferred = false;  ///< It was flushed without a message, and may have been collected.
+  uint64_t serial = 0;  ///< Increases with each unpublished write of a node. See `record_progress`.
 
   friend bool operator==(const WriteProgress&, const WriteProgress&) = default;
 };

@@ -97,11 +97,12 @@ struct EntryShards {
   std::vector<ShardId> to_list(uint32_t shard_count) const;
 };
 
-/// The highest serial numbers in the `SyncReport`s of a registered writer.
+/// The highest serial numbers in the `SyncReport`s and `WriteProgress` of a registered writer.
 struct WriterSync {
   LeasedNode writer;
   uint64_t synced_serial = 0;
   uint64_t announced_serial = 0;
+  uint64_t progress_serial = 0;
 };
 
 struct Inode {

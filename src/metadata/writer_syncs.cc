@@ -18,6 +18,11 @@ void erase_writer_sync(Inode& inode, LeasedNode writer) {
   std::erase_if(inode.writer_syncs, [&](const WriterSync& sync) { return sync.writer == writer; });
 }
 
+void put_writer_sync(Inode& inode, const WriterSync& sync) {
+  erase_writer_sync(inode, sync.writer);
+  inode.writer_syncs.push_back(sync);
+}
+
 }  // namespace
 
 bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report) {
@@ -30,8 +35,15 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
   }
   sync.synced_serial = std::max(sync.synced_serial, report.synced_serial);
   sync.announced_serial = std::max(sync.announced_serial, report.announced_serial);
-  erase_writer_sync(inode, writer);
-  inode.writer_syncs.push_back(sync);
+  put_writer_sync(inode, sync);
+  return true;
+}
+
+bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial) {
+  WriterSync sync = get_writer_sync(inode, writer);
+  if (serial <= sync.progress_serial) return false;
+  sync.progress_serial = serial;
+  put_writer_sync(inode, sync);
   return true;
 }
 

@@ -14,6 +14,10 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
 /// As above for a node whose registration has ended.
 bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& report);
 
+/// Returns whether `serial` belongs to a write of `writer` that the inode did not know of. Times
+/// cannot tell, because the clocks of nodes differ.
+bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial);
+
 enum class WriterExit : uint8_t {
   kClosed,
   kEvicted,

@@ -36,6 +36,7 @@ bool apply_progress_of(LeasedNode writer, Inode& inode, const WriteProgress& pro
   if (progress.generation != inode.generation && !is_bug_planted("old_generation_published")) {
     return false;
   }
+  record_progress(inode, writer, progress.serial);
   // It has been collected, and the mtime may have been set since.
   if (progress.is_deferred && !contains_node(inode.deferring_writers, writer)) return true;
   inode.size = std::max(inode.size, progress.end);

@@ -38,6 +38,20 @@ TEST(FollowingTest, StatSeesUnflushedWritesAndChangesNothing) {
   }
 }
 
+TEST(FollowingTest, OverwriteChangesTheVersionAlthoughItsTimeIsOlderThanTheInode) {
+  FollowedFile followed;
+  TestCluster& cluster = followed.cluster;
+  cluster.client.write_file(followed.writer, followed.remote_offset, "x").get();
+  cluster.filter_requests<WriteData>(kClient, FrameAction::kHold);
+  const auto write = cluster.client.write_file(followed.writer, followed.remote_offset, "y");
+  cluster.run_briefly();
+  cluster.observer.set_attributes(followed.file.id, {.mode = 0600}).get();
+  const uint64_t version = cluster.observer.look_up(followed.file.name).get().version;
+  cluster.release_frames();
+  write.get();
+  EXPECT_GT(cluster.observer.look_up(followed.file.name).get().version, version);
+}
+
 TEST(FollowingTest, WriterSendsNothingForAReader) {
   FollowedFile followed;
   followed.cluster.client.write_file(followed.writer, followed.remote_offset, "x").get();

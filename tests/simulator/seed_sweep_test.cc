@@ -87,7 +87,8 @@ INSTANTIATE_TEST_SUITE_P(
 
 INSTANTIATE_TEST_SUITE_P(GrowthRules, PlantedBugTest,
                          testing::Values("allocation_shrinks_file", "announced_sync_not_reported",
-                                         "progress_not_collected", "unsynced_writes_not_polled",
+                                         "overwrite_keeps_version", "progress_not_collected",
+                                         "unsynced_writes_not_polled",
                                          "write_in_flight_reads_as_hole"),
                          [](const auto& info) { return info.param; });
 

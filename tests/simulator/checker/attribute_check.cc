@@ -147,6 +147,28 @@ Status check_sizes(const FileHistory& file) {
   return {};
 }
 
+Status check_versions(const FileHistory& file) {
+  std::vector<const Operation*> observers;
+  for (const Operation* second : file.operations) {
+    if (!second->attributes || second->ignores_size || !is_following(file, *second) ||
+        file.history->two_member_epochs.contains(second->end.epoch)) {
+      continue;
+    }
+    for (const Operation* first : observers) {
+      if (first->attributes->version != second->attributes->version) continue;
+      for (const Operation* write : file.writes) {
+        if (write->has_succeeded() && !write->data.empty() && write->node != second->node &&
+            first->end.tick < write->start.tick && write->end.tick < second->start.tick) {
+          return make_error(EINVAL, "version: {} has not changed it for {}", write->to_string(),
+                            second->to_string());
+        }
+      }
+    }
+    observers.push_back(second);
+  }
+  return {};
+}
+
 Status check_appends(const FileHistory& file) {
   for (const Operation* first : file.writes) {
     for (const Operation* second : file.writes) {

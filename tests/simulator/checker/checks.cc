@@ -8,7 +8,7 @@ Status check_history(const History& history) {
   }
   for (const FileHistory& file : split_by_file(history)) {
     for (const auto check : {check_locks, check_appends, check_sizes, check_contents, check_holes,
-                             check_syncs, check_modes}) {
+                             check_syncs, check_versions, check_modes}) {
       RETURN_IF_ERROR(check(file));
     }
   }

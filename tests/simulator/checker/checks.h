@@ -46,6 +46,9 @@ Status check_syncs(const FileHistory& file);
 /// to its observer, and is explained by a write or a truncate.
 Status check_sizes(const FileHistory& file);
 
+/// Another node's write changes the version for an observer that must see unflushed writes.
+Status check_versions(const FileHistory& file);
+
 /// Acknowledged appends overlap only if a truncate may lie between them.
 Status check_appends(const FileHistory& file);
 

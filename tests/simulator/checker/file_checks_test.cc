@@ -141,13 +141,15 @@ TEST_F(FileChecksTest, AppendInFlightIsNoHoleUnlessItsNodeIsEvicted) {
   }
 }
 
-TEST_F(FileChecksTest, OverwriteShowsInTheSyncState) {
+TEST_F(FileChecksTest, OverwriteShowsInTheSyncStateAndTheVersion) {
   add_operation(make_write(0, "a"));
   Operation collection = make_stat(1, kCollectAttributes);
   add_operation(collection);
   add_operation(make_write(0, "b"));
   EXPECT_THAT(find_violation_with(collection), StartsWith("sync"));
   collection.attributes->sync_count = 1;
+  EXPECT_THAT(find_violation_with(collection), StartsWith("version"));
+  collection.attributes->version = 1;
   collection.attributes->has_lost_writer = true;
   EXPECT_EQ(find_violation_with(collection), "");
   add_operation({.kind = kClose, .opener = writer});
