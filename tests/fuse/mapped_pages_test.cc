@@ -96,11 +96,13 @@ TEST_F(MappedPagesTest, LaterWritesMustWaitForTheMerge) {
 TEST_F(MappedPagesTest, UnknownBaseFailsWithoutWritingAndMarksTheFile) {
   write_remote_byte(98);
   write_remote_byte(100);
-  const Page stored = expected;
+  const auto count_written_bytes = [&] { return local.get_stack().get_counters().written_bytes; };
+  const uint64_t written_bytes = count_written_bytes();
   store_byte(99);
   EXPECT_EQ(local.run_task(cache.write_back(file, 0, page)).get_code(), EIO);
-  EXPECT_EQ(read_stored_page(), stored);
+  EXPECT_EQ(count_written_bytes(), written_bytes);
   EXPECT_TRUE(is_damaged());
+  EXPECT_EQ(remote.run_task(remote_files.read_file(remote_handle, 0, 1)).get_code(), EIO);
 }
 
 TEST_F(MappedPagesTest, RecordsAreEvictedOnlyAfterAnInvalidation) {
