@@ -195,7 +195,7 @@ def open_loop_archive(start_store, tmp_path):
         run_tool("umount", "--lazy", path)
 
 
-@pytest.mark.parametrize("staging_mode", ["blocking"])
+@both_staging_modes
 @pytest.mark.parametrize("open_archive", [open_fuse_archive, open_loop_archive])
 def test_hung_archive_blocks_neither_fallback_nor_exit(
     store, start_store, tmp_path, open_archive, staging_mode
@@ -234,7 +234,10 @@ def test_unclosed_file_is_saved_as_partial(store, tmp_path, is_writer_node_kille
     assert (line["status"], line["partial"]) == ("failed", True)
     assert line["saved_checksum"] == compute_checksum(contents)
     assert Path(line["saved_path"]).read_bytes() == contents
-    assert os.listdir(tmp_path / "results/scan") == ["closed"]
+    # Precopies outlive a stage-out with failures, but none may be of the unclosed file.
+    archived = {path.name: path.stat().st_size for path in (tmp_path / "results/scan").iterdir()}
+    assert [name for name in archived if not name.endswith(".precopy")] == ["closed"]
+    assert set(archived.values()) == {5}
     assert (summary["stage_out"]["verified_files"], summary["stage_out"]["partial_files"]) == (1, 1)
     store.run_job(2, "--stage-in", tmp_path / "results", "/in", "--",
                   "sh", "-c", 'test "$(ls -A "$MAYFLY_ROOT/in")" = scan')
