@@ -10,7 +10,8 @@ the mount does, but costs a FUSE request for each path component, the open and t
 
 1. **Real descriptors.** The kernel opens the file. At the first read or write an ioctl fetches the
    daemon's handle, and I/O goes through shared memory with it. The offset stays in the kernel.
-2. **Placeholders.** `open` duplicates an `O_PATH` descriptor of a closed socket. A call that needs
+2. **Placeholders.** `open` duplicates an `O_PATH` descriptor of a closed socket (later of an inode
+   of the mount, see `preload-compatibility.md`). A call that needs
    the kernel first turns it into option 1.
 3. Made-up descriptor numbers (only reasoned about): they break `select` and the lowest-number rule,
    and cannot become real under the same number.
