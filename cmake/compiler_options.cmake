@@ -20,6 +20,8 @@ if(MAYFLY_CHECK_ODR)
   # GCC compares the types of all object files during link-time optimization.
   set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ON)
   add_link_options(-Werror=odr -Werror=lto-type-mismatch)
+  # Unoptimized code has no size estimates, so the default is one partition on one core.
+  add_link_options(-flto-partition=1to1)
 endif()
 
 find_program(MAYFLY_CCACHE ccache)

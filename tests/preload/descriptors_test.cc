@@ -203,6 +203,13 @@ TEST_F(StoreTest, IsVisibleInProc) {
   EXPECT_EQ(load_file("/dev/fd/" + std::to_string(reopened.get())), "data");
 }
 
+TEST_F(StoreTest, LinksFileByItsDescriptor) {
+  const FileDescriptor file = create_file("file", "data");
+  const std::string path = "/proc/self/fd/" + std::to_string(file.get());
+  EXPECT_EQ(::linkat(AT_FDCWD, path.c_str(), AT_FDCWD, "link", AT_SYMLINK_FOLLOW), 0);
+  EXPECT_EQ(load_on_peer("link"), "data");
+}
+
 TEST_F(StoreTest, PassesDescriptorThroughSocket) {
   std::array<int, 2> ends = {};
   ASSERT_EQ(::socketpair(AF_UNIX, SOCK_DGRAM, 0, ends.data()), 0);
