@@ -32,6 +32,11 @@ revalidates before each open. A node that reads chunks compares the size and cti
 A server whose change attribute is a coarse timestamp can hide a change within one tick until the
 directory changes again. I found no call that bypasses a negative entry without creating something.
 
+Precopies, `mayfly recover` and checkpoints needed nothing further: `guest_nfs_drain.py` passed at its
+first run. One rule is weaker on NFS, by reasoning and not by a test. A checkpoint's removals go through
+`fence/../..`, which the client resolves from its cache, so they stop up to 0.5 s after the fence is gone.
+The commit renames a file out of the fence, which the server refuses at once.
+
 ## Leases and migrated files
 
 `O_NONBLOCK` kept a FIFO from blocking the open, but makes a leased file fail with `EAGAIN`, and lets a

@@ -1,6 +1,5 @@
 """Staging with an NFS archive whose clients have cached an earlier state of it."""
 
-import os
 import shutil
 
 import pytest
@@ -10,7 +9,7 @@ from support.posix import MIB
 from support.staging import read_tree, write_files
 from support.store import Store
 
-SIZES = {f"scan{index % 3}/deep/{index}": index for index in range(12)} | {"volume": 17 * MIB}
+SIZES = {f"scan{index % 3}/deep/{index}": index for index in range(12)} | {"volume": 9 * MIB}
 
 
 @pytest.fixture(scope="module")
@@ -25,18 +24,11 @@ def running_store(nfs, tmp_path_factory):
         yield store
 
 
-def cache_lookups(nfs, directory, names):
-    """Makes every client cache the attributes or the absence of each name and its ancestors."""
-    for client in nfs.clients:
-        for name in names:
-            os.path.exists(client / directory / name)
-
-
 def create_outdated_input(nfs, name):
     """Returns the tree of a new directory, of which the clients have cached earlier versions."""
     directory = nfs.server / name
     write_files(directory, {"grown": 1, "replaced": 2, "swapped/file": 3})
-    cache_lookups(nfs, name, ["grown", "replaced", "swapped/file", *SIZES])
+    nfs.cache_lookups(name, ["grown", "replaced", "swapped/file", *SIZES])
     # The clients' handles of these two stay valid.
     (directory / "replaced").rename(nfs.server / f"{name}-old-file")
     (directory / "swapped").rename(nfs.server / f"{name}-old-directory")
@@ -46,7 +38,7 @@ def create_outdated_input(nfs, name):
 
 def test_stage_out_after_cached_negative_lookups(nfs, running_store):
     expected = read_tree(write_files(running_store.mounts[0] / "results", SIZES))
-    cache_lookups(nfs, "out/results", SIZES)
+    nfs.cache_lookups("out/results", SIZES)
     running_store.run_cli("stage-out", "/results", nfs.archive / "out/results")
     assert read_tree(nfs.server / "out/results") == expected
 
@@ -59,7 +51,7 @@ def test_stage_out_after_cached_negative_lookups(nfs, running_store):
 def test_verify_sees_the_server_and_not_the_cache(nfs, running_store, tmp_path):
     report = tmp_path / "report"
     write_files(nfs.server / "verified", {"old": 1})
-    cache_lookups(nfs, "verified", ["old", "new/file"])
+    nfs.cache_lookups("verified", ["old", "new/file"])
     write_files(running_store.mounts[0] / "verified", {"old": 100, "new/file": 200})
     # No daemon uses the client of `verify`.
     running_store.run_cli("stage-out", "/verified", nfs.server / "verified", "--report", report)
@@ -78,7 +70,7 @@ def test_blocking_stage_in_after_cached_attributes(nfs, running_store):
 
 def test_overlapped_staging_after_cached_lookups(nfs, store):
     expected = create_outdated_input(nfs, "input")
-    cache_lookups(nfs, "output", expected)
+    nfs.cache_lookups("output", expected)
     store.run_job(3, *nfs.attach_store(store), "--stage-in", nfs.archive / "input", "/raw",
                   "--stage-out", "/results", nfs.archive / "output", "--", "sh", "-ec",
                   'cd "$MAYFLY_ROOT"; mkdir -p results; cp -a raw/. results; sleep 3')

@@ -79,6 +79,12 @@ class NfsCluster:
         srun.write_text(SRUN_SCRIPT.format(archive=self.archive, directory=directory))
         srun.chmod(0o755)
 
+    def cache_lookups(self, directory, names):
+        """Makes every client cache the attributes or the absence of each name and its ancestors."""
+        for client in self.clients:
+            for name in names:
+                os.path.exists(client / directory / name)
+
     def attach_store(self, store):
         """Returns the options that make `store` start its nodes with their own clients."""
         store.environment["PATH"] = f"{self.directory}/bin:{os.environ['PATH']}"
