@@ -19,9 +19,12 @@ Every test ran on an optimized Clang build, which hid three faults:
 | An unoptimized run | Finds only a clash whose code the test reaches |
 | GCC's `-flto -Werror=odr` | Compares the layout of all types in a link. With the old name restored, it fails the link and names both classes |
 
-The `gcc` stage has the last two. Link-time optimization at `-O0` generates all code in each link: on a
-busy machine a test program took up to 138 s. So the stage builds the installed programs and
-`preload_test` only. All test programs were linked once in this way, and had no clash.
+The `gcc` stage has the last two. Link-time optimization generates all code again in each link, so the
+stage builds only the installed programs and `preload_test`: 25 CPU minutes on a busy machine. All test
+programs were linked once in this way, and had no clash.
+
+The link of `mayfly` at first took 185 to 250 s. The busy machine was not the cause: at `-O0` GCC put
+all code into one partition. With `-flto-partition=1to1` it took 63 s.
 
 ## The client without libstdc++
 

@@ -35,7 +35,9 @@ run_step() {
   esac
 }
 
-if run_step >"$log_file" 2>&1; then
+if [[ $preset == gcc && ! -e build/conda/gcc13/complete ]]; then
+  echo "SKIPPED: GCC 13 is not installed; see scripts/create-conda-environments.sh" | tee "$log_file"
+elif run_step >"$log_file" 2>&1; then
   echo "passed in $SECONDS s"
   sed --quiet --regexp-extended '/^SKIPPED|^[0-9]+% tests passed|^=.* passed/p' "$log_file"
 else

@@ -13,11 +13,7 @@ from support.client import Client, write_file
 from support.preload import PRELOAD_LIBRARY, opens_placeholder, run_test_program
 from support.system import PRELOAD_PREFIX, REPOSITORY_DIRECTORY
 
-# From scripts/create-conda-environments.sh.
-CONDA_DIRECTORY = REPOSITORY_DIRECTORY / "build/conda"
-GCC = CONDA_DIRECTORY / "gcc13/bin/x86_64-conda-linux-gnu-g++"
 GLIBC_VERSIONS = ["2.28", "2.34", "2.39"]
-
 GOOGLETEST_DIRECTORY = Path("/usr/src/googletest/googletest")
 CLONE_NEWUSER = 0x10000000
 
@@ -38,13 +34,24 @@ int main(int, char** arguments) {
 """
 
 
+def get_conda_environment(name):
+    directory = REPOSITORY_DIRECTORY / "build/conda" / name
+    if not (directory / "complete").exists():
+        pytest.skip(f"needs `scripts/create-conda-environments.sh {name}`")
+    return directory
+
+
+def get_gcc():
+    return get_conda_environment("gcc13") / "bin/x86_64-conda-linux-gnu-g++"
+
+
 def get_sysroot(version):
-    return CONDA_DIRECTORY / f"glibc-{version}/x86_64-conda-linux-gnu/sysroot"
+    return get_conda_environment(f"glibc-{version}") / "x86_64-conda-linux-gnu/sysroot"
 
 
 def build_preload_test(sysroot, output_directory):
     """Returns the path of tests/preload, compiled for and linked to the glibc of `sysroot`."""
-    compiler = [GCC, f"--sysroot={sysroot}", "-std=c++20", "-pthread", "-fPIE", "-pie"]
+    compiler = [get_gcc(), f"--sysroot={sysroot}", "-std=c++20", "-pthread", "-fPIE", "-pie"]
     include_directories = [REPOSITORY_DIRECTORY / "src", REPOSITORY_DIRECTORY / "tests",
                            GOOGLETEST_DIRECTORY, GOOGLETEST_DIRECTORY / "include"]
     sources = [*REPOSITORY_DIRECTORY.glob("tests/preload/*_test.cc"),
@@ -108,8 +115,8 @@ def test_only_known_replaced_functions_differ_between_symbol_versions(version):
 def test_address_sanitizer_finds_overflow(start_store, tmp_path, compiler_options, command_prefix):
     program = tmp_path / "program"
     subprocess.run(
-        [GCC, "-fsanitize=address", f"-Wl,-rpath={CONDA_DIRECTORY}/gcc13/lib", *compiler_options,
-         "-x", "c++", "-o", program, "-"],
+        [get_gcc(), "-fsanitize=address", f"-Wl,-rpath={get_conda_environment('gcc13')}/lib",
+         *compiler_options, "-x", "c++", "-o", program, "-"],
         input=SANITIZED_PROGRAM, text=True, check=True,
     )
     store = start_store(2)
