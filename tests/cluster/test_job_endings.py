@@ -2,7 +2,9 @@
 
 import json
 import os
+import re
 import signal
+import subprocess
 
 import pytest
 
@@ -85,3 +87,26 @@ def test_run_that_returns_after_the_timeout_keeps_the_daemons_report(store, tmp_
     assert "the daemons have ended the job" in wait_for_exit(job, 125).stderr
     assert (tmp_path / "report").read_text() == report and '"file"' in report
     assert (tmp_path / "archive/file").read_text() == "data\n"
+
+
+def test_stage_out_runs_although_the_end_time_has_passed(store, tmp_path):
+    run_script(store, tmp_path, "sleep 1; head -c 100M /dev/urandom > file", "--time-left", "1ms",
+               "--staging", "blocking", "--stage-out", "/", tmp_path / "archive")
+    assert (tmp_path / "archive/file").stat().st_size == 100 << 20
+
+
+@pytest.mark.parametrize("options, expected_seconds", [("", 600), ("--time-left 5min", 300)])
+def test_end_time_limits_the_wait_for_a_full_archive(start_slurm, options, expected_seconds):
+    """The default --archive-timeout is 15 minutes."""
+    slurm = start_slurm(2)
+    archive = slurm.shared_directory / "archive"
+    archive.mkdir()
+    for name in slurm.hosts:
+        subprocess.run([*slurm.hosts[name].get_command_prefix(archive), "mount", "-t", "tmpfs",
+                        "-o", "size=4k,mode=777", "none", archive], check=True)
+    job = slurm.submit_job("--nodes=2", "--time=10", script=f"""
+        exec mayfly run --interface eth0 --memory 128M --disk 0 --stage-out / archive {options} \\
+          -- sh -c 'sleep 2; head -c 1M /dev/urandom > $MAYFLY_ROOT/file'""")
+    job.wait_for_output("retrying for up to")
+    seconds = int(re.search(r"retrying for up to (\d+) s", job.read_output())[1])
+    assert expected_seconds - 120 < seconds < expected_seconds

@@ -37,7 +37,7 @@ RUN_IN_SLURM = f"mayfly run {SLURM_OPTIONS} --stage-out /results results --repor
 def find_descendants(pid):
     children = [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children")
                 for child in path.read_text().split()]
-    return [*children, *(descendant for child in children for descendant in find_descendants(child))]
+    return children + [descendant for child in children for descendant in find_descendants(child)]
 
 
 def signal_tree(pid, number):
@@ -145,6 +145,14 @@ def test_run_that_gets_no_signal_learns_of_the_cancellation(start_slurm):
     job.cancel()
     wait_until(lambda: "mayfly: exit code" in job.read_output(), 30)
     assert_results(slurm.shared_directory / "results", [0])
+
+
+def test_checkpoints_are_published_at_the_time_limit(start_slurm):
+    slurm = start_slurm(3, KillWait=30)
+    job = submit_workers(slurm, f"exec {RUN_IN_SLURM} -- srun --overlap bash worker")
+    slurm.run_client("scontrol", "update", f"JobId={job.id}", "EndTime=now+2")
+    assert job.wait_for_end(120) == "TIMEOUT"
+    assert_results(slurm.shared_directory / "results", range(3))
 
 
 def test_checkpoints_are_published_after_a_requeue_of_a_script(start_slurm):
