@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import shutil
 import socket
 import stat
 import subprocess
@@ -116,7 +117,8 @@ def test_multiprocessing_runs_with_tmpdir_in_the_store(shared_mounts):
               "    print(manager.list([1, 2]))\n")
     with open_descriptor(shared_mounts[0], os.O_PATH) as directory:
         environment = os.environ | {"TMPDIR": f"/proc/{os.getpid()}/fd/{directory}"}  # It is short.
-        output = subprocess.check_output([sys.executable, "-c", script], env=environment, timeout=60)
+        command = [sys.executable, "-c", script]
+        output = subprocess.check_output(command, env=environment, timeout=60)
     assert output == b"[1, 2]\n"
 
 
@@ -135,3 +137,12 @@ def test_fstat_works_after_the_removal(paths, create, flags, remove, removing_no
         assert (status.st_ino, status.st_mode) == (expected.st_ino, expected.st_mode)
         assert status.st_nlink == 0
         assert not paths[0].exists()
+
+
+def test_concurrent_rmtree_calls_that_ignore_errors_raise_nothing(paths):
+    for _ in range(10):
+        for index in range(12):
+            (paths[0] / f"{index % 3}/{index}").mkdir(parents=True)
+        run_in_parallel(lambda path: shutil.rmtree(path, ignore_errors=True), paths * 2)
+        shutil.rmtree(paths[0], ignore_errors=True)
+        assert not paths[1].exists()
