@@ -139,6 +139,11 @@ class DirectoryWalk {
         attempt_.get_job().transfer.filter.is_excluded(path, is_directory)) {
       co_return;
     }
+    // It holds no data, so the results are complete without it.
+    if (entry.type == EntryType::kOther &&
+        attempt_.get_job().transfer.direction == Direction::kStageOut) {
+      co_return totals_.add_special_files(1, {&path, 1});
+    }
     totals_.tree_digest += hash_name(path, entry.inode);
     ++(is_directory ? totals_.found_directory_count : totals_.found_file_count);
     if (is_directory)

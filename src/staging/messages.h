@@ -121,6 +121,16 @@ struct Totals {
   uint64_t unlisted_directory_count = 0;
   uint64_t kept_precopy_count = 0;  ///< Not 0 if a stage-out may have left precopies unpublished.
   uint64_t tree_digest = 0;         ///< The sum of the hashes of all listed paths and their inodes.
+  uint64_t special_file_count = 0;  ///< The FIFOs and sockets that a stage-out has left out.
+  std::vector<std::string> special_file_paths;  ///< Of some of them.
+
+  void add_special_files(uint64_t count, std::span<const std::string> paths) {
+    constexpr size_t kMaxPathCount = 8;
+    special_file_count += count;
+    paths = paths.first(
+        std::min(paths.size(), kMaxPathCount - std::min(kMaxPathCount, special_file_paths.size())));
+    special_file_paths.insert(special_file_paths.end(), paths.begin(), paths.end());
+  }
 
   void add_record(const FileRecord& record) {
     if (record.error) {
@@ -148,6 +158,7 @@ struct Totals {
     kept_precopy_count += other.kept_precopy_count;
     unlisted_directory_count += other.unlisted_directory_count;
     tree_digest += other.tree_digest;
+    add_special_files(other.special_file_count, other.special_file_paths);
   }
 };
 

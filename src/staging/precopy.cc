@@ -96,7 +96,6 @@ class Precopier final : public Copier {
 
   bool may_need_copy(const BatchWork& batch, const ListedEntry& entry) override {
     const FileId file{entry.inode};
-    if (entry.type == EntryType::kOther) return false;
     if (job_.mode == JobMode::kBacklog) {
       const std::optional<uint64_t> version = environment_.peek_inode(file).version;
       return !version || table_.find_current({.id = file, .version = *version}, entry.name).empty();

@@ -17,6 +17,12 @@ void show_totals(ProgressRenderer& renderer, const Totals& totals, bool is_dry_r
     renderer.show_message(fmt::format("published {}, copied in the background",
                                       format_count(totals.precopied_file_count, "file")));
   }
+  for (const std::string& path : totals.special_file_paths) {
+    renderer.show_message(fmt::format("left out {:?}, which is a FIFO or a socket", path));
+  }
+  if (const uint64_t count = totals.special_file_count - totals.special_file_paths.size()) {
+    renderer.show_message(fmt::format("left out {} more FIFOs or sockets", count));
+  }
   if (is_dry_run) {
     renderer.show_message(fmt::format("would copy {}, {} bytes",
                                       format_count(totals.copied_file_count, "file"),

@@ -68,6 +68,54 @@ def test_changes_after_the_precopy_leave_nothing_stale(store, job, archive):
     assert_only_results_remain(archive, expected)
 
 
+@pytest.mark.sanitizer
+def test_each_name_of_a_file_gets_its_own_current_copy(store, job, archive):
+    directory = write_files(store.mounts[1] / "out", {"kept": 5_000_000, "old/rewritten": 1000})
+    links = {"second": "kept", "old/kept": "kept", "deleted": "kept", "replaced": "kept",
+             "rewritten": "old/rewritten"}
+    for name, source in links.items():
+        os.link(directory / source, directory / name)
+    wait_until(lambda: len(list_precopies(archive)) == 7)
+    (directory / "deleted").unlink()
+    write_files(directory, {"other": 2000})
+    (directory / "other").rename(directory / "replaced")
+    (directory / "second").rename(directory / "third")
+    (directory / "old/rewritten").write_text("through the other name")
+    os.link(directory / "kept", directory / "late")
+    expected = read_tree(directory)
+    job.terminate()
+    wait_for_exit(job, 128 + signal.SIGTERM)
+    assert_only_results_remain(archive, expected)
+    assert (archive / "results/kept").stat().st_nlink == 1
+
+
+def test_names_of_an_unchanged_file_are_all_published_from_precopies(store, job, archive):
+    directory = write_files(store.mounts[1] / "out", {"first": 5_000_000, "a/x": 1, "b/x": 1})
+    for name in ("second", "a/first", "b/first"):
+        os.link(directory / "first", directory / name)
+    wait_until(lambda: len(list_precopies(archive)) == 6)
+    expected = read_tree(directory)
+    job.terminate()
+    assert "published 6 files" in wait_for_exit(job, 128 + signal.SIGTERM).stderr
+    assert_only_results_remain(archive, expected)
+
+
+@pytest.mark.parametrize("staging", ["overlapped", "blocking"])
+def test_sockets_and_fifos_are_named_and_do_not_fail_the_job(store, archive, tmp_path, staging):
+    script = ("import os, socket\n"
+              "os.chdir(os.environ['MAYFLY_ROOT']); os.makedirs('out/tmp'); os.chdir('out')\n"
+              "open('result', 'w').close()\n"
+              "socket.socket(socket.AF_UNIX).bind('tmp/listener')\n"
+              "os.mkfifo('fifo')\n")
+    result = store.run_job(3, "--staging", staging, "--stage-out", "/out", archive / "results",
+                           "--report", tmp_path / "report", "--", sys.executable, "-c", script)
+    for path in ("tmp/listener", "fifo"):
+        assert f'left out "{path}", which is a FIFO or a socket' in result.stderr
+    tree = read_tree(archive / "results")
+    assert sorted(tree) == ["result", "tmp"]
+    assert_report_matches(tmp_path / "report", tree)
+
+
 def test_daemons_remove_the_precopies_after_run_and_its_node_die(store, job, archive):
     directory = write_files(store.mounts[1] / "out", {str(index): 1000 for index in range(40)})
     wait_until(lambda: len(list_precopies(archive)) == 40)

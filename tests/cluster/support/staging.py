@@ -24,7 +24,8 @@ def write_files(directory, sizes):
 def read_tree(directory, has_directory_mtimes=True):
     """Returns {relative path: (mode, mtime, size, CRC-64/XZ)}."""
     tree = {}
-    for path in directory.rglob("*"):
+    # Opening a directory of the store makes its times current, so all are listed first.
+    for path in list(directory.rglob("*")):
         status = path.lstat()
         if stat.S_ISDIR(status.st_mode):
             details = (status.st_mtime_ns if has_directory_mtimes else None, None, None)
