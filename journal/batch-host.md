@@ -36,6 +36,8 @@ because a failed stage-out followed by a healed network and a teardown would des
 ## Details that would have gone wrong
 
 - `SLURM_JOB_ID` of one task of a job array is the id of the whole array, so `scancel` gets `ARRAY_TASK`.
+- With `scancel` alone, the example ended as CANCELLED although it could have resumed. Slurm requeues a job
+  after a node failure only without `--no-kill`, so the daemons now requeue one that has `--checkpoint`.
 - `SQUEUE_PARTITION` and similar variables filter the output, which would look like a removed node.
 - The daemons' logs vanish with the store, so they append their last message to the job's output file.
 - The monitor waited forever for proof that a node without power had no daemon. It now gives up after

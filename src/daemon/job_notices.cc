@@ -28,16 +28,31 @@ Status append_to_output(const EndingNotice& notice) {
   return write_whole_text(file, notice.message, notice.output_path);
 }
 
+/// The state is queried before each request: a requeue would revive a job that the user has
+/// cancelled, and a requeue whose reply was lost must not be followed by a cancellation.
+bool try_ending_job(const EndingNotice& notice) {
+  if (notice.is_resumable) {
+    Result<SlurmJobState> state = query_job_state(notice.job_to_end, {});
+    if (state && state->is_running) {
+      if (requeue_job(notice.job_to_end)) return true;
+      state = query_job_state(notice.job_to_end, {});
+    }
+    if (!state) return state.get_code() == ESRCH;
+    if (!state->is_running) return true;
+  }
+  return cancel_job(notice.job_to_end).is_ok();
+}
+
 void end_job(const EndingNotice& notice) {
   if (!notice.output_path.empty()) {
     const Status status = call_with_timeout([notice] { return append_to_output(notice); },
                                             kOutputTimeout, notice.output_path);
     if (!status) spdlog::warn("{}", status.get_error().to_string());
   }
-  if (notice.job_to_cancel.empty()) return;
-  if (!poll_until([&] { return cancel_job(notice.job_to_cancel).is_ok(); }, kCancellationTimeout,
+  if (notice.job_to_end.empty()) return;
+  if (!poll_until([&] { return try_ending_job(notice); }, kCancellationTimeout,
                   kCancellationRetryDelay)) {
-    spdlog::error("scancel {} failed: the job runs until its time limit", notice.job_to_cancel);
+    spdlog::error("scancel {} failed: the job runs until its time limit", notice.job_to_end);
   }
 }
 

@@ -86,7 +86,8 @@ Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop
   if (words.size() < 2) return make_error(ESRCH, "squeue does not list the job {}", job_id);
   uint32_t seconds = 0;
   if (!absl::SimpleAtoi(words[1], &seconds)) seconds = 0;  // "NONE", "N/A" or "Unknown".
-  return SlurmJobState{words[0] == "COMPLETING", Duration(seconds * 1s).count()};
+  return SlurmJobState{words[0] == "COMPLETING", Duration(seconds * 1s).count(),
+                       words[0] == "RUNNING"};
 }
 
 bool is_owner_node_removed(const SlurmJob& job) {
@@ -102,6 +103,11 @@ bool is_owner_node_removed(const SlurmJob& job) {
 
 Status cancel_job(const std::string& job_id) {
   RETURN_IF_ERROR(run_client({"scancel", job_id}));
+  return {};
+}
+
+Status requeue_job(const std::string& job_id) {
+  RETURN_IF_ERROR(run_client({"scontrol", "requeue", job_id}));
   return {};
 }
 

@@ -19,6 +19,7 @@ Result<Duration> query_kill_wait();
 struct SlurmJobState {
   bool is_terminating = false;  ///< Slurm has sent SIGTERM, and will send SIGKILL.
   int64_t end_time_ns = 0;      ///< The time limit, since the Unix epoch; 0 if there is none.
+  bool is_running = false;
 };
 
 Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop_token& stop);
@@ -27,5 +28,8 @@ Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop
 bool is_owner_node_removed(const SlurmJob& job);
 
 Status cancel_job(const std::string& job_id);
+
+/// Fails for a job with --no-requeue, and for one that is no batch job.
+Status requeue_job(const std::string& job_id);
 
 }  // namespace mayfly

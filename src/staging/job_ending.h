@@ -48,7 +48,8 @@ struct OwnerNodeQuery {
 struct EndingNotice {
   std::string message;  ///< Lines for the job's output.
   std::string output_path;
-  std::string job_to_cancel;  ///< A `SlurmJob::id`, or empty.
+  std::string job_to_end;     ///< A `SlurmJob::id`, or empty.
+  bool is_resumable = false;  ///< The job has a checkpoint directory.
 };
 
 using SupervisorNotice = std::variant<OwnerNodeQuery, EndingNotice>;

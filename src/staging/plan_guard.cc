@@ -194,10 +194,12 @@ Task<> PlanGuard::send_ending_notice() {
   }
   spdlog::warn("{}", message);
   // After the other causes, the batch script continues or the scheduler already ends the job.
-  const bool cancels_job =
+  const bool ends_job =
       cause == EndingCause::kOwnerTimeout || cause == EndingCause::kOwnerNodeRemoved;
-  environment_.notify_supervisor(
-      EndingNotice{message + "\n", policy.output_path, cancels_job ? policy.slurm_job.id : ""});
+  const bool is_resumable =
+      state_.plan && std::ranges::any_of(state_.plan->transfers, &Transfer::is_checkpoint);
+  environment_.notify_supervisor(EndingNotice{message + "\n", policy.output_path,
+                                              ends_job ? policy.slurm_job.id : "", is_resumable});
 }
 
 Task<> PlanGuard::announce_finished_plan() {

@@ -78,6 +78,22 @@ def test_job_ends_once_slurm_has_removed_the_batch_host(start_slurm):
     wait_until(lambda: not slurm.find_leftovers())
 
 
+@pytest.mark.parametrize("options, sbatch_option, expected_state", [
+    ("--checkpoint /checkpoint checkpoint", "--requeue", "PENDING"),
+    ("--checkpoint /checkpoint checkpoint", "--no-requeue", "CANCELLED"),
+    ("", "--requeue", "CANCELLED"),
+])
+def test_only_a_resumable_job_is_requeued(start_slurm, options, sbatch_option, expected_state):
+    slurm = start_slurm(4)
+    (slurm.shared_directory / "stop").touch()
+    job = start_job(slurm, options, sbatch_option)
+    slurm.power_off_node("node0")
+    slurm.remove_node("node0")
+    wait_until(lambda: job.get_field("JobState") not in ("RUNNING", "COMPLETING"), 120, 0.2)
+    assert job.get_field("JobState") == expected_state
+    assert_closed_files_archived(slurm)
+
+
 def test_killed_run_leaves_nothing_although_a_node_never_answers(start_slurm):
     slurm = start_slurm(4)
     (slurm.shared_directory / "stop").touch()
