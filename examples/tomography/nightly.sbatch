@@ -31,6 +31,7 @@ exec mayfly run \
   --interface "${STORE_INTERFACE:-ib0}" \
   --stage-in "$archive/raw" /raw \
   --stage-out /results "$archive/results" \
+  --checkpoint /checkpoints "$archive/checkpoints" \
   --report "$archive/stage-out-$SLURM_JOB_ID.jsonl" \
   -- bash -c 'exec "$@" --slurm "$MAYFLY_ROOT"' bash \
   "${PYTHON:-python3}" "$pipeline" --workers-per-node "$SLURM_NTASKS_PER_NODE" \

@@ -135,6 +135,22 @@ class TestNightlyJob:
         night.assert_completes_like_plain_run(tmp_path)
         assert "Stage reconstruct, attempt 2: 3 nodes" in night.job.read_output()
 
+    def test_job_resumes_after_the_power_loss_of_the_batch_host(self, start_slurm, tmp_path):
+        night = NightlyJob(start_slurm(5))
+        night.wait_for_file(self.LAST_CHECKPOINT)
+        night.signal_processes("node3", "python3", signal.SIGSTOP)
+        # The other workers finish. A commit of the checkpoints includes their results.
+        night.run_in_store("""
+            until [ $(find results -type f | wc -l) = 4 ]; do sleep 0.1; done
+            touch checkpoints/marker""")
+        wait_until((night.archive / "checkpoints/marker").exists, TIMEOUT_SECONDS)
+        night.slurm.power_off_node("node0")
+        night.slurm.remove_node("node0")
+        night.assert_completes_like_plain_run(tmp_path)
+        assert night.job.get_field("Restarts") == "1"
+        assert "Stage reconstruct, attempt 1: 4 nodes run 1 tasks" in night.job.read_output()
+        assert "Resuming at row" in night.job.read_output()
+
     def test_signal_before_the_time_limit_stages_out(self, start_slurm):
         night = NightlyJob(start_slurm(4))
         night.job.wait_for_output("Stage normalize")
