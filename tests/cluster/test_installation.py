@@ -94,7 +94,8 @@ def test_moved_tarball_runs_main_job(work_directory, monkeypatch):
     libraries = re.findall(r"(\S+) => (\S+)", run_command("ldd", *binaries))
     external = {name for name, path in libraries if not Path(path).is_relative_to(prefix)}
     assert external == SYSTEM_LIBRARIES
-    versions = re.findall(r"GLIBC_(\d+)\.(\d+)", run_command("objdump", "-p", *binaries))
+    # The versions that the binaries require, not those that the preload library defines.
+    versions = re.findall(r" \d+ GLIBC_(\d+)\.(\d+)", run_command("objdump", "-p", *binaries))
     assert max((int(major), int(minor)) for major, minor in versions) == GLIBC_FLOOR
     for name in ["LICENSE", "NOTICE", "third-party/libfuse3", "third-party/LGPL-2.1"]:
         assert (prefix / "share/doc/mayfly" / name).read_text()
