@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <climits>
 #include <set>
 
 #include "daemon/state_directory.h"
@@ -16,6 +17,14 @@ std::filesystem::path resolve_path(const std::filesystem::path& path) {
   const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
   const std::filesystem::path resolved = std::filesystem::weakly_canonical(absolute_path, error);
   return error ? absolute_path.lexically_normal() : resolved;
+}
+
+/// Returns an empty string unless `path` is a symbolic link. `std::filesystem::read_symlink` calls
+/// lstat first, which blocks on the mount of a paused node.
+std::string read_link_target(const std::filesystem::path& path) {
+  std::string target(PATH_MAX, '\0');
+  target.resize(std::max<ssize_t>(::readlink(path.c_str(), target.data(), target.size()), 0));
+  return target;
 }
 
 /// Fails if `path`, taken as a path on this host, names another directory of the store.
@@ -37,9 +46,8 @@ Status check_store_path(const std::string& path, const std::set<std::filesystem:
 Status check_outside_mount(const Transfer& transfer, const std::filesystem::path& mount) {
   const std::string directory = resolve_path(transfer.archive_directory);
   // Resolving the mount itself would block on a paused node. After a restart it can be a symlink.
-  std::error_code error;
-  const std::filesystem::path target = std::filesystem::read_symlink(mount, error);
-  const std::filesystem::path mount_path = error ? mount : mount.parent_path() / target;
+  const std::string target = read_link_target(mount);
+  const std::filesystem::path mount_path = target.empty() ? mount : mount.parent_path() / target;
   const std::string resolved_mount = resolve_path(mount_path.parent_path()) / mount_path.filename();
   if (is_path_within(directory, resolved_mount)) {
     return make_error(EINVAL, "the archive directory {} is inside the store's mount {}",

@@ -88,13 +88,15 @@ std::string render_figure(std::string_view label, std::string_view value, bool i
 std::string render_figures(const JobSummary& summary) {
   const uint64_t fault_count = summary.timeline.get_fault_count();
   const auto& stage_out = summary.stage_out;
-  return fmt::format("<dl>{}{}{}{}</dl>\n",
-                     render_figure("Duration", format_duration(summary.get_duration())),
-                     render_figure("Peak memory, of " + format_size(summary.sum_memory_limits()),
-                                   format_size(summary.timeline.merge_all_samples().memory_bytes)),
-                     render_figure("Faults", fmt::to_string(fault_count), fault_count > 0),
-                     render_figure("Stage-out", stage_out ? describe_stage_out(*stage_out) : "none",
-                                   stage_out && !stage_out->status));
+  return fmt::format(
+      "<dl>{}{}{}{}{}</dl>\n", render_figure("Duration", format_duration(summary.get_duration())),
+      render_figure("Peak memory, of " + format_size(summary.sum_memory_limits()),
+                    format_size(summary.timeline.merge_all_samples().memory_bytes)),
+      render_figure("Faults", fmt::to_string(fault_count), fault_count > 0),
+      render_figure("Stage-out", stage_out ? describe_stage_out(*stage_out) : "none",
+                    stage_out && !stage_out->status),
+      render_figure("Discarded", escape_html(describe_discarded_paths(summary.discarded)),
+                    may_discard_data(summary.discarded)));
 }
 
 TimeChart make_throughput_chart(const std::vector<TimelineSample>& samples) {

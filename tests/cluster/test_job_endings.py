@@ -110,3 +110,8 @@ def test_end_time_limits_the_wait_for_a_full_archive(start_slurm, options, expec
     job.wait_for_output("retrying for up to")
     seconds = int(re.search(r"retrying for up to (\d+) s", job.read_output())[1])
     assert expected_seconds - 120 < seconds < expected_seconds
+
+
+def test_summary_page_shows_discarded_names_as_text(store, tmp_path):
+    run_script(store, tmp_path, "touch '<b>'", "--summary", tmp_path / "page.html")
+    assert "/&lt;b&gt;" in (tmp_path / "page.html").read_text()
