@@ -43,6 +43,17 @@ because a failed stage-out followed by a healed network and a teardown would des
 - The monitor waited forever for proof that a node without power had no daemon. It now gives up after
   10 searches without an answer, once its owner and the daemons of its host have exited.
 
+## Results
+
+One run each, on a busy machine, with four nodes in network namespaces.
+
+| Fault | Result |
+|---|---|
+| Pause of the batch host for 25 s under a writer | No error; all 874 closed files and every synced byte archived; exit code 0 |
+| Partition for 25 s | The same, with 886 files |
+| Power loss of the batch host, `SlurmdTimeout=10` | Staged out, and the job ended 37 s later |
+| `mayfly run` killed while another node is without power | Nothing left after 26 s |
+
 ## Limits
 
 The I/O counter sees calls on open files. Workers that only compute, or read cached pages, for 300 s
