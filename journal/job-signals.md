@@ -40,7 +40,7 @@ and reading the code gives an exact answer.
 ## When the stage-out starts
 
 COMMAND is usually a shell, which dies at once while `srun` and the handlers go on. A stage-out at
-COMMAND's exit missed their checkpoints, so after a termination signal `mayfly run` waits for the whole
+COMMAND's exit would miss their checkpoints, so after a termination signal `mayfly run` waits for the whole
 process group. The default grace period is two thirds of `KillWait`; that split is a choice, not a
 measurement.
 
