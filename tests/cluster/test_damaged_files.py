@@ -37,6 +37,11 @@ def map_first_page(path):
     assert mappings[-1][:4] == b"head"
 
 
+def copy_mapped_byte():
+    """Makes the kernel read the mapping, which gives EFAULT where a process would get SIGBUS."""
+    os.write(os.pipe()[1], memoryview(mappings[-1])[:1])
+
+
 @pytest.fixture
 def store_options():
     return ["--disk", "0"]
@@ -62,6 +67,8 @@ def test_every_read_fails_until_the_file_is_emptied(application_store, clients):
             with expect_errno(errno.EIO):
                 client.call(os.open, path, flags)
         assert client.call(os.path.getsize, path) == SIZE
+    with expect_errno(errno.EFAULT):
+        clients[2].call(copy_mapped_byte)
     with pytest.raises(botocore.exceptions.ClientError, match="InternalError|ServiceUnavailable"):
         create_client(application_store, 2).get_object(Bucket="bucket", Key="file")
 
@@ -72,7 +79,7 @@ def test_every_read_fails_until_the_file_is_emptied(application_store, clients):
 
 @pytest.mark.parametrize("repair, expected_code", [("true", 125), (": >", 0), ("rm", 0)])
 def test_damaged_file_fails_the_job(store, repair, expected_code):
-    script = f'cd "$MAYFLY_ROOT"; truncate -s {SIZE} scratch; "$0" -c "$1" scratch; {repair} scratch'
+    script = f'cd "$MAYFLY_ROOT"; truncate -s {SIZE} data; "$0" -c "$1" data; {repair} data'
     command = ["sh", "-ec", script, sys.executable, DAMAGE_FILE]
     result = store.run_job(3, "--disk", "0", "--", *command, expected_code=expected_code)
-    assert ('"/scratch"' in result.stderr) == (expected_code != 0)
+    assert ('damaged files including "/data"' in result.stderr) == (expected_code != 0)

@@ -175,7 +175,8 @@ def test_fallocate_modes(clients):
     expected = bytearray(random.Random(2).randbytes(9 * MIB))
     descriptor = clients[0].call(os.open, "file", os.O_RDWR | os.O_CREAT)
     clients[0].call(os.write, descriptor, expected)
-    readers = [(clients[0], descriptor), (clients[2], clients[2].call(os.open, "file", os.O_RDONLY))]
+    remote_descriptor = clients[2].call(os.open, "file", os.O_RDONLY)
+    readers = [(clients[0], descriptor), (clients[2], remote_descriptor)]
     for mode, offset, length in [
         (KEEP_SIZE, 0, 10 * MIB),
         (KEEP_SIZE | PUNCH_HOLE, 1001, 5 * MIB),
