@@ -9,13 +9,14 @@ from typing import Any
 from tools.fault_cluster.cluster import EXECUTABLE
 
 
-def run_job(node_count: int, memory: str, command: list[str]) -> None:
+def run_job(node_count: int, memory: str, command: list[str], *options: str,
+            checks_exit_code: bool = True) -> None:
     """Runs `command` with the preload library in a new store that has no disk tier."""
-    with tempfile.TemporaryDirectory() as scratch:
-        subprocess.check_call(
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
+        subprocess.run(
             [EXECUTABLE, "run", "--launcher=local", "--interface=lo", f"--nodes={node_count}",
-             f"--memory={memory}", "--disk=0", f"--state-dir={scratch}/state", "--", *command],
-            cwd=Path(__file__).parents[1])
+             f"--memory={memory}", "--disk=0", f"--state-dir={scratch}/state", *options, "--",
+             *command], cwd=Path(__file__).parents[1], check=checks_exit_code)
 
 
 def get_status() -> Any:
