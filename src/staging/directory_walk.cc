@@ -8,8 +8,8 @@
 namespace mayfly::staging {
 namespace {
 
-/// The files of one batch share a call and, in stage-out, an fsync of their directory.
-constexpr size_t kMaxBatchSize = 32;
+/// A pass only looks at most of its files, so the cost of a call would dominate.
+constexpr size_t kMaxPassBatchSize = 8 * kMaxBatchSize;
 
 using PathList = std::vector<std::string>;
 
@@ -150,7 +150,9 @@ class DirectoryWalk {
       co_return co_await start_subdirectory(std::move(path), {entry.inode},
                                             std::move(selected_paths));
     if (mode_ != JobMode::kMeasure) pending_files_.push_back(std::move(entry));
-    if (pending_files_.size() >= context_.page_size) co_await send_pending_files();
+    if (pending_files_.size() >=
+        (attempt_.get_job().is_pass() ? context_.pass_page_size : context_.page_size))
+      co_await send_pending_files();
   }
 
   Task<> send_pending_files() {
@@ -164,10 +166,11 @@ class DirectoryWalk {
                  : environment.layout.get_entry_shard(directory_->get_store_directory(),
                                                       entry.name);
     };
-    for (auto& group :
-         group_by_primary(environment.membership.get_view(), std::exchange(pending_files_, {}),
-                          kMaxBatchSize, get_shard)) {
-      Credit window_slot = co_await context_.get_pools(attempt_).sent_batches.acquire(1);
+    for (auto& group : group_by_primary(
+             environment.membership.get_view(), std::exchange(pending_files_, {}),
+             attempt_.get_job().is_pass() ? kMaxPassBatchSize : kMaxBatchSize, get_shard)) {
+      Credit window_slot = co_await context_.get_pools(attempt_).sent_batches.acquire(
+          (group.items.size() + 4 * kMaxBatchSize - 1) / (4 * kMaxBatchSize));
       batches_.spawn(copy_batch(std::move(group), std::move(window_slot)));
     }
   }

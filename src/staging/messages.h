@@ -163,7 +163,7 @@ struct Totals {
 };
 
 struct WorkResult {
-  Totals totals;                    ///< Of a `DirectoryWork`, or a `BatchWork` without a report.
+  Totals totals;                    ///< Of a `DirectoryWork`, or a `BatchWork` of a pass.
   std::vector<FileRecord> records;  ///< Of a `BatchWork`.
   Result<FileChecksum> checksum;    ///< Of a `ChunkWork`.
   Result<VerifiedCopy> copy;        ///< Of a `SnapshotWork`.

@@ -185,12 +185,10 @@ class Precopier final : public Copier {
                           co_await attempt_.call_archive([&](Archive& archive) {
                             return old->precopy.load_copy(archive, get_path(location, old_id));
                           }));
-      // Two new names of one file must not share a precopy.
-      if (copy && std::ranges::count(updates_, old_id, &Update::old_id) == 0) {
+      if (copy) {
         updates_.push_back({source.id, name, *copy, *old, old_id});
         co_return copy->make_record(CopyMethod::kSkipped);
       }
-      if (copy) co_return co_await update_precopy(source, location, name, std::nullopt);
     }
     if (!old) CO_RETURN_IF_ERROR(table_.reserve_entries());
     const uint64_t id = environment_.executor.get_random();

@@ -73,10 +73,10 @@ Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
     CO_ASSIGN_OR_RETURN(result.totals,
                         co_await walk_directory(context_, attempt, *copier, *directory));
   } else if (const auto* batch = std::get_if<BatchWork>(&work)) {
-    result.records = co_await copy_batch(attempt, *copier, *batch);
-    if (!attempt.get_job().has_report()) {
-      for (const FileRecord& record : std::exchange(result.records, {}))
-        result.totals.add_record(record);
+    if (attempt.get_job().is_pass()) {
+      result.totals = co_await precopy_batch(attempt, *file_system, *copier, *batch);
+    } else {
+      result.records = co_await copy_batch(attempt, *copier, *batch);
     }
   } else if (const auto* snapshot = std::get_if<SnapshotWork>(&work)) {
     const Credit slot = co_await context_.get_pools(attempt).running_files.acquire(1);
@@ -89,6 +89,28 @@ Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
                                              : copier->copy_chunks(chunks));
   }
   co_return result;
+}
+
+/// Most files of a pass need no copy. The others become recoverable in batches of the usual size.
+Task<Totals> Worker::precopy_batch(Attempt& attempt, FileSystem& file_system, Copier& copier,
+                                   const BatchWork& batch) {
+  std::vector<BatchWork> parts;
+  for (const ListedEntry& entry : batch.entries) {
+    if (!copier.may_need_copy(batch, entry)) continue;
+    if (parts.empty() || parts.back().entries.size() == kMaxBatchSize) {
+      parts.push_back({batch.directory_path, batch.store_directory, {}, batch.precopy_location});
+    }
+    parts.back().entries.push_back(entry);
+  }
+  Totals totals;
+  std::ignore = co_await run_concurrently(parts.size(), 2, [&](size_t index) -> Task<Status> {
+    const std::unique_ptr<Copier> part_copier = create_copier(attempt, file_system);
+    const std::vector<FileRecord> records =
+        co_await copy_batch(attempt, *part_copier, parts[index]);
+    for (const FileRecord& record : records) totals.add_record(record);
+    co_return attempt.check_active();
+  });
+  co_return totals;
 }
 
 Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier& copier,
@@ -104,7 +126,6 @@ Task<std::vector<FileRecord>> Worker::copy_batch(const Attempt& attempt, Copier&
   };
   TaskGroup copies(context_.environment.executor);
   for (const ListedEntry& entry : batch.entries) {
-    if (!copier.may_need_copy(batch, entry)) continue;
     copies.spawn(record_copy(entry, co_await context_.get_pools(attempt).running_files.acquire(1)));
   }
   Status status = co_await copies.join();

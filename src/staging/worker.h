@@ -22,6 +22,8 @@ class Worker {
   std::shared_ptr<FileSystem> get_fenced_file_system(LeaseId lease);
   std::unique_ptr<Copier> create_copier(Attempt& attempt, FileSystem& file_system);
   Task<Result<WorkResult>> run_work(Attempt& attempt, const Work& work);
+  Task<Totals> precopy_batch(Attempt& attempt, FileSystem& file_system, Copier& copier,
+                             const BatchWork& batch);
   Task<std::vector<FileRecord>> copy_batch(const Attempt& attempt, Copier& copier,
                                            const BatchWork& batch);
   Task<Result<FileRecord>> copy_with_retries(const Attempt& attempt, Copier& copier,

@@ -27,6 +27,9 @@ struct WorkPools {
   CreditPool buffer_bytes;
 };
 
+/// The files of one batch share a call and, in stage-out, an fsync of their directory.
+inline constexpr size_t kMaxBatchSize = 32;
+
 /// What all attempts on a node share. Half of the memory budget is for copy buffers and a quarter
 /// for the tables of copies; the other limits keep the state of waiting work within the rest.
 struct WorkerContext {
@@ -65,6 +68,7 @@ struct WorkerContext {
   const size_t concurrency;
   const size_t window_size;  ///< The limit on this node's outstanding calls of each kind of work.
   const size_t page_size;    ///< The number of directory entries that are distributed together.
+  const size_t pass_page_size;  ///< The same in a background pass.
   size_t sent_directory_count = 0;
   WorkPools archive_pools;
   WorkPools fallback_pools;  ///< Calls that hang in the archive never return their credit.
