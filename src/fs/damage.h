@@ -10,8 +10,8 @@ namespace mayfly {
 /// Returns EIO if `file` is damaged.
 Status check_damage(const FileState& file);
 
-/// Marks `file` as damaged. That holds on this node at once. The request to the inode is repeated
-/// beyond `deadline`, and the node remains a writer until it has succeeded.
-Task<Status> mark_damaged(Client& client, FileId file, Deadline deadline);
+/// Marks file `id` as damaged. That holds on this node at once. The request to the inode is
+/// repeated beyond `deadline`, and the node remains a writer until it has succeeded.
+Task<Status> mark_damaged(Client& client, FileId id, Deadline deadline);
 
 }  // namespace mayfly

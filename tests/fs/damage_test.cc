@@ -4,7 +4,6 @@
 namespace mayfly {
 namespace {
 
-const AttributeChange kDamage{.marks_damaged = true};
 constexpr OpenOptions kTruncating{.is_writable = true, .truncates = true};
 
 using DamageTest = FileSystemTest;
@@ -15,7 +14,7 @@ TEST(DamageRulesTest, OpenHandleWithCachedDataFails) {
     const TestFile file = cluster.add_file("data");
     const FileHandle reader = cluster.observer.open_file(file.id).get();
     for (int count = 0; count < 3; ++count) cluster.observer.read_file(reader, 0, 4).get();
-    cluster.client.set_attributes(file.id, kDamage).get();
+    cluster.client.set_attributes(file.id, {.marks_damaged = true}).get();
     return cluster.observer.read_file(reader, 0, 4).get_code();
   };
   EXPECT_EQ(scenario(), EIO);
@@ -24,7 +23,7 @@ TEST(DamageRulesTest, OpenHandleWithCachedDataFails) {
 
 TEST_F(DamageTest, OnlyATruncatingOpenSucceeds) {
   const FileHandle reader = observer.open_file(file.id).get();
-  client.set_attributes(file.id, kDamage).get();
+  client.set_attributes(file.id, {.marks_damaged = true}).get();
   EXPECT_EQ(observer.open_file(file.id).get_code(), EIO);
   EXPECT_EQ(client.create_file(file.name).get_code(), EIO);
   EXPECT_EQ(observer.read_file(reader, 100).get_code(), EIO);
@@ -35,7 +34,7 @@ TEST_F(DamageTest, OnlyATruncatingOpenSucceeds) {
 TEST_F(DamageTest, TruncatingAnEmptySharedFileClearsTheMark) {
   observer.open_file(file.id, kTruncating).get();
   for (int count = 0; count < 2; ++count) client.open_file(file.id, kTruncating).get();
-  client.set_attributes(file.id, kDamage).get();
+  client.set_attributes(file.id, {.marks_damaged = true}).get();
   client.open_file(file.id, kTruncating).get();
   EXPECT_FALSE(observer.look_up(file.name).get().is_damaged);
 }
@@ -43,7 +42,7 @@ TEST_F(DamageTest, TruncatingAnEmptySharedFileClearsTheMark) {
 TEST_F(DamageTest, MarkOutlastsTheTimeoutAndTheClose) {
   const FileHandle handle = client.open_file(file.id, kWritable).get();
   cluster.filter_requests<SetAttributes>(kClient, FrameAction::kDrop);
-  EXPECT_EQ(client.set_attributes(file.id, kDamage).get_code(), EIO);
+  EXPECT_EQ(client.set_attributes(file.id, {.marks_damaged = true}).get_code(), EIO);
   EXPECT_EQ(client.read_file(handle).get_code(), EIO);
   client.close_file(handle).get();
   const Attributes attributes = observer.call(&FileSystem::collect_attributes, file.id).get();
