@@ -63,3 +63,11 @@ to 2,048 most recently used FIFOs and sockets.
 A stage-out leaves them out and names them, but does not fail: a socket that a program left in `TMPDIR` holds
 no data, and a failed stage-out would keep the job's nodes. They get no line in the report, whose format is
 released and whose lines `mayfly verify` compares with the archive.
+
+## pjdfstest
+
+With links, FIFOs, sockets and directory times, 3,661 of its 8,792 checks pass, up from 3,002. As in
+`application-compatibility.md`, each failure got the class of the first rule that reproduced it on ext4, here
+through a wrapper of the test program. I read the 19 that no rule explained: `atime` (12), the link count of a
+directory (4) and `chown` to another user (3). Under the preload library 7 more failed, which pass an invalid
+pointer as a path and expect `EFAULT`.

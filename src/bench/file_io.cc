@@ -168,8 +168,7 @@ Status FileTree::ensure_directory(std::string_view path) const {
   const std::string parent = directory.substr(0, directory.rfind('/'));
   struct stat attributes = {};
   RETURN_IF_ERROR(check_system_call(::stat(parent.c_str(), &attributes), "stat", parent));
-  const Status status =
-      check_system_call(::mkdir(directory.c_str(), ACCESSPERMS), "mkdir", directory);
+  Status status = check_system_call(::mkdir(directory.c_str(), ACCESSPERMS), "mkdir", directory);
   if (status.get_code() != EEXIST) return status;
   return check_system_call(::stat(directory.c_str(), &attributes), "stat", directory);
 }

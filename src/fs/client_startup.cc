@@ -1,6 +1,7 @@
 #include "fs/client_startup.h"
 
 #include "base/planted_bug.h"
+#include "fs/directory_changes.h"
 #include "fs/following.h"
 #include "fs/locks.h"
 
@@ -34,6 +35,7 @@ Task<> restore_holds_after_sole_survival(Client& client) {
 }  // namespace
 
 void start_client(Client& client) {
+  handle_entry_change_flushes(client);
   client.node.endpoint.handle_calls<AwaitUnlock>(
       [&client](CallContext&, AwaitUnlock request) { return serve_await_unlock(client, request); });
   client.node.endpoint.handle_calls<ReportProgress>(

@@ -4,7 +4,6 @@
 #include "fs/cache_lending.h"
 #include "fs/client_startup.h"
 #include "fs/cluster_file_system.h"
-#include "fs/directory_changes.h"
 #include "fs/import_control.h"
 #include "metadata/damaged_files.h"
 #include "metadata/metadata_service.h"
@@ -40,7 +39,6 @@ Node::Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store
   components_->client.locality = options.locality;
   serve_backup_reads(components_->context, components_->replicas);
   start_client(components_->client);
-  handle_entry_change_flushes(components_->client);
   executor.spawn(lend_cache_memory(components_->client));
   if (options.rebalances) executor.spawn(components_->rebalancer.run_rounds());
 }
