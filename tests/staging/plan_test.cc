@@ -154,7 +154,7 @@ TEST_F(PlanTest, WaitsForWorkersOfSilentOwnerAndThenCancelsJob) {
   run_worker({6}, 4 * kOwnerTimeout);
   expect_plan_has_not_run();
   expect_plan_runs();
-  EXPECT_EQ(get_ending_notice().job_to_cancel, "17");
+  EXPECT_EQ(get_ending_notice().job_to_end, "17");
   EXPECT_THAT(get_ending_notice().message, testing::EndsWith("discarded: \"/scratch\"\n"));
 }
 
@@ -187,7 +187,7 @@ TEST_F(PlanTest, RunsAtOnceAfterOwnersExitAndLeavesJobToBatchScript) {
   report_job_event(JobEvent::kOwnerExited);
   expect_plan_starts_within(5s);
   EXPECT_THAT(get_ending_notice().message, testing::HasSubstr("was killed"));
-  EXPECT_EQ(get_ending_notice().job_to_cancel, "");
+  EXPECT_EQ(get_ending_notice().job_to_end, "");
 }
 
 TEST_F(PlanTest, RunsOnceSchedulerHasRemovedOwnersNode) {
@@ -196,7 +196,7 @@ TEST_F(PlanTest, RunsOnceSchedulerHasRemovedOwnersNode) {
   EXPECT_EQ(std::get<OwnerNodeQuery>(get_notices().front()).job.owner_node, "host0");
   report_job_event(JobEvent::kOwnerNodeRemoved);
   expect_plan_starts_within(5s);
-  EXPECT_EQ(get_ending_notice().job_to_cancel, "17");
+  EXPECT_EQ(get_ending_notice().job_to_end, "17");
 }
 
 TEST_F(PlanTest, LeavesGracePeriodToWorkersIfSignalKillsOwner) {
