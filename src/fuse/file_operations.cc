@@ -65,13 +65,17 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t of
                                                 FuseChannel::Payload payload) {
   const KernelFile file = files_.at(info.fh);
   const size_t size = payload.bytes.size();
+  const FileRange range = {file.id, offset, offset + size};
+  // This may wait for writebacks, which need `resident_overflow_`.
+  if (file.is_direct && !file.is_append && !info.writepage) {
+    CO_RETURN_IF_ERROR(co_await page_cache_.write_back_range(range));
+  }
   if (payload.is_in_file) payload.credit = co_await resident_overflow_.acquire(1);
   if (info.writepage) {
     CO_RETURN_IF_ERROR(
         co_await page_cache_.get_mapped_pages().write_back(file, offset, payload.bytes));
     co_return size;
   }
-  const FileRange range = {file.id, offset, offset + size};
   {
     CO_ASSIGN_OR_RETURN(const MappedPages::Transfer transfer,
                         co_await page_cache_.begin_write(file, offset, payload.bytes));

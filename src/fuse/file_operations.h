@@ -57,7 +57,7 @@ class FileOperations final : public KernelFiles {
   bool may_be_mapped(FileId file) const override { return page_cache_.may_be_mapped(file); }
   bool has_handle(FileId file, FileHandle handle) const override;
   Task<Status> write_back_pages(FileRange range) override {
-    return page_cache_.get_mapped_pages().write_back_range(range);
+    return page_cache_.write_back_range(range);
   }
   Task<Status> revalidate_pages(FileId file) override;
   Task<Status> report_write(FileRange range) override {

@@ -31,8 +31,9 @@ class KernelPages {
   /// Overwrites bytes in place, and raises the kernel's size to their end.
   virtual Task<Status> patch_pages(FileId file, std::vector<PagePatch> patches) = 0;
 
-  /// Returns the page at `offset` up to the kernel's size, or no bytes if the kernel lacks it or is
-  /// still reading it. Waits for no READ and no writeback.
+  /// Returns the page at `offset` up to the kernel's size, or no bytes if the kernel lacks it.
+  /// Waits for no READ and no writeback. Older kernels return arbitrary bytes for a page that they
+  /// have allocated and not yet read, so check the result.
   virtual Task<Result<Page>> retrieve_page(FileId file, uint64_t offset) = 0;
 };
 
@@ -51,13 +52,16 @@ class KernelDescriptors {
   /// lock, so neither a WRITE nor a GETATTR or SETATTR may wait for it.
   virtual Task<Status> write_back_pages(FileId file) = 0;
 
+  /// Returns the page at `offset` up to the kernel's size, or no bytes if the kernel lacks it.
+  virtual Task<Result<Page>> read_page(FileId file, uint64_t offset) = 0;
+
   /// Returns the kernel's size. Waits for no READ and no writeback.
   virtual Task<Result<uint64_t>> get_size(FileId file) = 0;
 
-  /// If the kernel lacks the page at `offset`, makes it read the page from `read_page`. A short
+  /// If the kernel lacks the page at `offset`, makes it read the page from `read_data`. A short
   /// result lowers its size, unless the inode's attributes change meanwhile or a truncate is
   /// pending. One call at a time for each file.
-  virtual Task<Status> load_page(FileId file, uint64_t offset, ReadFunction read_page) = 0;
+  virtual Task<Status> load_page(FileId file, uint64_t offset, ReadFunction read_data) = 0;
 
   /// Starts closing the descriptor that earlier calls may have opened.
   virtual void close_file(FileId file) = 0;

@@ -21,6 +21,13 @@ bool do_ranges_overlap(const FileRange& left, const FileRange& right) {
   return left.file == right.file && left.begin < right.end && right.begin < left.end;
 }
 
+/// Brings `page` from `old_base` to `new_base`, apart from the bytes that it has changed itself.
+void apply_remote_changes(PageView old_base, PageView new_base, std::span<std::byte> page) {
+  for (size_t index = 0; index < page.size(); ++index) {
+    if (page[index] == old_base[index]) page[index] = new_base[index];
+  }
+}
+
 }  // namespace
 
 Page copy_page(const ReadResult& data, uint64_t offset) {
@@ -97,27 +104,39 @@ Task<Status> MappedPages::write_back(KernelFile file, uint64_t offset, std::span
   last_writeback_time_ = executor_.get_time();
   const std::shared_ptr<MappedFile> mapped = files_.at(file.id);
   const Credit credit = co_await mapped->transfers.acquire(1);
-  Status status = co_await update_payload(*mapped, file.id, offset, bytes);
+  Status status;
+  for (size_t index = 0; status && index < bytes.size(); index += get_page_size()) {
+    if (!mapped->rebases.contains(offset + index)) continue;
+    const size_t size = std::min(get_page_size(), bytes.size() - index);
+    status = co_await update_payload(*mapped, file, offset + index, bytes.subspan(index, size));
+  }
   if (status) status = co_await write_changes(*mapped, file, offset, bytes);
   co_return co_await report_failed_writeback(file.id, offset, std::move(status));
 }
 
 Task<Status> MappedPages::write_back_range(FileRange range) {
   const std::shared_ptr<MappedFile> mapped = find_file(range.file);
-  if (!mapped || served_pages_.list_resident_ranges(range).empty()) co_return {};
-  const Credit lock = co_await mapped->lock_exclusively();
-  if (mapped->handles.empty()) co_return {};
-  const KernelFile writer = mapped->handles.front();
   for (const auto [file, begin, end] : served_pages_.list_resident_ranges(range)) {
     for (uint64_t offset = begin; offset < end; offset += get_page_size()) {
-      CO_ASSIGN_OR_RETURN(Page page, co_await pages_.retrieve_page(file, offset));
-      const std::optional<uint64_t> checksum = served_pages_.find_checksum(file, offset);
-      if (page.empty() || !checksum || hash_page(page) == *checksum) continue;
-      served_pages_.mark_rebased(file, offset);
-      CO_RETURN_IF_ERROR(co_await update_payload(*mapped, file, offset, page));
-      Status status = co_await write_changes(*mapped, writer, offset, page);
-      CO_RETURN_IF_ERROR(co_await report_failed_writeback(file, offset, std::move(status)));
+      CO_RETURN_IF_ERROR(co_await write_back_page(mapped, file, offset));
     }
+  }
+  co_return {};
+}
+
+Task<Status> MappedPages::write_back_page(std::shared_ptr<MappedFile> mapped, FileId file,
+                                          uint64_t offset) {
+  while (const std::optional<uint64_t> checksum = served_pages_.find_checksum(file, offset)) {
+    CO_ASSIGN_OR_RETURN(const Page page, co_await descriptors_.read_page(file, offset));
+    const Credit lock = co_await mapped->lock_exclusively();
+    if (mapped->handles.empty()) break;
+    // Otherwise `page` may be older than its base.
+    if (served_pages_.find_checksum(file, offset) != checksum) continue;
+    if (page.empty() || hash_page(page) == *checksum) break;
+    mapped->rebases.emplace(offset, MappedFile::Rebase());
+    Status status = co_await write_changes(*mapped, mapped->handles.front(), offset, page);
+    executor_.spawn(flush_rebases(mapped, file));
+    co_return co_await report_failed_writeback(file, offset, std::move(status));
   }
   co_return {};
 }
@@ -160,45 +179,99 @@ Task<> MappedPages::evict_segment() {
   eviction_finished_.notify_all();
 }
 
+Task<Result<std::optional<Page>>> MappedPages::find_base(KernelFile file, uint64_t offset,
+                                                         uint64_t checksum, Page modified) {
+  if (std::optional<Page> copy = served_pages_.find_contents(checksum)) co_return copy;
+  if (modified.empty()) {
+    CO_ASSIGN_OR_RETURN(modified, co_await pages_.retrieve_page(file.id, offset));
+  }
+  modified.resize(get_page_size());
+  CO_ASSIGN_OR_RETURN(const ReadResult data,
+                      co_await file_system_.read_file(file.handle, offset, get_page_size()));
+  std::optional<Page> base;
+  co_await RunUnlocked(
+      [&] { base = reconstruct_base(checksum, modified, copy_page(data, offset)); });
+  co_return base;
+}
+
 Task<Status> MappedPages::record_partial_write(KernelFile file, uint64_t offset,
                                                std::span<const std::byte> bytes) {
   const uint64_t page_offset = get_page_offset(offset);
-  const std::optional<uint64_t> checksum = served_pages_.find_checksum(file.id, page_offset);
-  if (!checksum) co_return {};  // The kernel reads an incomplete page before it maps it.
-  std::optional<Page> base = served_pages_.find_contents(*checksum);
-  if (!base) {
-    CO_ASSIGN_OR_RETURN(const ReadResult data,
-                        co_await file_system_.read_file(file.handle, page_offset, get_page_size()));
-    base = copy_page(data, page_offset);
-  }
-  if (hash_page(*base) == *checksum) {
-    std::ranges::copy(bytes, &(*base)[offset - page_offset]);
-    served_pages_.update_page(file.id, page_offset, *base);
-  } else {
-    served_pages_.remove_page(file.id, page_offset);
+  // Without a record the page is incomplete, and the kernel reads it before it maps it.
+  while (const std::optional<uint64_t> checksum =
+             served_pages_.find_checksum(file.id, page_offset)) {
+    CO_ASSIGN_OR_RETURN(std::optional<Page> base,
+                        co_await find_base(file, page_offset, *checksum, {}));
+    // A writeback may have changed the base meanwhile.
+    if (served_pages_.find_checksum(file.id, page_offset) != checksum) continue;
+    if (base) {
+      std::ranges::copy(bytes, &(*base)[offset - page_offset]);
+      served_pages_.update_page(file.id, page_offset, *base);
+    } else {
+      served_pages_.remove_page(file.id, page_offset);
+    }
+    break;
   }
   co_return {};
 }
 
-/// The kernel may have copied a page for its writeback before the server changed the page's base,
+/// The kernel may have copied `page` for its writeback before the server changed the page's base,
 /// and the bytes that the copy lacks would look like stores. So the page's present contents count.
-Task<Status> MappedPages::update_payload(MappedFile& mapped, FileId file, uint64_t offset,
-                                         std::span<std::byte> bytes) {
-  for (; !bytes.empty(); offset += get_page_size()) {
-    const std::span<std::byte> page = bytes.first(std::min(get_page_size(), bytes.size()));
-    bytes = bytes.subspan(page.size());
-    if (!served_pages_.is_rebased(file, offset)) continue;
-    CO_ASSIGN_OR_RETURN(const Page present, co_await pages_.retrieve_page(file, offset));
-    std::copy_n(present.begin(), std::min(present.size(), page.size()), page.begin());
-    const auto patched = mapped.patched_pages.find(offset);
-    if (patched == mapped.patched_pages.end()) continue;
-    for (size_t index = 0; index < page.size(); ++index) {
-      if (page[index] == patched->second.old_base[index]) {
-        page[index] = patched->second.new_base[index];
-      }
+Task<Status> MappedPages::update_payload(MappedFile& mapped, KernelFile file, uint64_t offset,
+                                         std::span<std::byte> page) {
+  CO_ASSIGN_OR_RETURN(Page present, co_await pages_.retrieve_page(file.id, offset));
+  if (const auto patched = mapped.patched_pages.find(offset);
+      patched != mapped.patched_pages.end()) {
+    apply_remote_changes(patched->second.old_base, patched->second.new_base, present);
+  }
+  const std::optional<uint64_t> checksum = served_pages_.find_checksum(file.id, offset);
+  if (present.empty() || !checksum) co_return replay_patches(mapped, offset, page);
+  CO_ASSIGN_OR_RETURN(const std::optional<Page> base,
+                      co_await find_base(file, offset, *checksum, present));
+  present.resize(std::min(present.size(), page.size()));
+  // A store waits for the writeback, so any other byte belongs to a page that has not been read.
+  for (size_t index = 0; index < present.size(); ++index) {
+    if (present[index] != page[index] && (!base || present[index] != (*base)[index])) {
+      co_return replay_patches(mapped, offset, page);
     }
   }
+  std::ranges::copy(present, page.begin());
   co_return {};
+}
+
+/// Before Linux 6.16, the kernel can drop a page whose copy is still waiting for its writeback.
+Status MappedPages::replay_patches(const MappedFile& mapped, uint64_t offset,
+                                   std::span<std::byte> page) {
+  const auto [begin, end] = mapped.rebases.equal_range(offset);
+  for (auto rebase = begin; rebase != end; ++rebase) {
+    const auto& checksums = rebase->second.checksums;
+    if (!checksums) continue;
+    const std::optional<Page> old_base = served_pages_.find_contents(checksums->first);
+    const std::optional<Page> new_base = served_pages_.find_contents(checksums->second);
+    if (!old_base || !new_base) {
+      return make_error(EIO, "the page at offset {} has no record of its patches", offset);
+    }
+    apply_remote_changes(*old_base, *new_base, page);
+  }
+  return {};
+}
+
+/// No request may wait for this task, because it takes the kernel's inode lock.
+Task<> MappedPages::flush_rebases(std::shared_ptr<MappedFile> mapped, FileId file) {
+  using State = MappedFile::Rebase::State;
+  if (std::exchange(mapped->is_flushing_rebases, true)) co_return;
+  const auto is_applied = [](const auto& row) { return row.second.state == State::kApplied; };
+  while (!mapped->handles.empty() && std::ranges::any_of(mapped->rebases, is_applied)) {
+    for (auto& row : mapped->rebases) {
+      if (is_applied(row)) row.second.state = State::kFlushing;
+    }
+    // A writeback that fails marks the file.
+    std::ignore = co_await descriptors_.write_back_pages(file);
+    absl::erase_if(mapped->rebases,
+                   [](const auto& row) { return row.second.state == State::kFlushing; });
+  }
+  if (mapped->handles.empty()) descriptors_.close_file(file);
+  mapped->is_flushing_rebases = false;
 }
 
 Task<Status> MappedPages::write_changes(MappedFile& mapped, KernelFile file, uint64_t offset,

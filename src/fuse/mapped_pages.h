@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -69,10 +70,10 @@ class MappedPages {
   /// which is EIO if the modified bytes cannot be told, it marks the file as damaged.
   Task<Status> write_back(KernelFile file, uint64_t offset, std::span<std::byte> bytes);
 
-  /// Stores the modified bytes of the pages that overlap `range`. Waits for no page lock.
-  Task<Status> write_back_range(FileRange range);
-
   // The following methods may wait for page locks. Call one at a time for each file.
+
+  /// Stores the modified bytes of the pages that overlap `range`.
+  Task<Status> write_back_range(FileRange range);
 
   /// Drops the pages that overlap `range` and are not in use, and returns the others.
   Task<Result<std::vector<FileRange>>> drop_unused_pages(FileRange range);
@@ -84,14 +85,26 @@ class MappedPages {
   struct ChangedPage;
   struct RefreshPlan;
 
+  /// The result of `KernelDescriptors::read_page`, and the page's checksum before that call.
+  struct VerifiedPage {
+    std::optional<uint64_t> checksum;
+    Page contents;
+  };
+  using VerifiedPages = std::map<uint64_t, VerifiedPage>;  ///< By offset.
+
   std::shared_ptr<MappedFile> find_file(FileId file) const;
   Task<Transfer> begin_transfer(FileRange range);
   Task<> wait_for_capacity(FileRange range);
   Task<> evict_segment();
+  Task<Result<std::optional<Page>>> find_base(KernelFile file, uint64_t offset, uint64_t checksum,
+                                              Page modified);
+  Task<Status> write_back_page(std::shared_ptr<MappedFile> mapped, FileId file, uint64_t offset);
   Task<Status> record_partial_write(KernelFile file, uint64_t offset,
                                     std::span<const std::byte> bytes);
-  Task<Status> update_payload(MappedFile& mapped, FileId file, uint64_t offset,
-                              std::span<std::byte> bytes);
+  Task<Status> update_payload(MappedFile& mapped, KernelFile file, uint64_t offset,
+                              std::span<std::byte> page);
+  Status replay_patches(const MappedFile& mapped, uint64_t offset, std::span<std::byte> page);
+  Task<> flush_rebases(std::shared_ptr<MappedFile> mapped, FileId file);
   Task<Status> write_changes(MappedFile& mapped, KernelFile file, uint64_t offset,
                              std::span<const std::byte> bytes);
   Task<Result<ChangedRanges>> find_changes(KernelFile file, uint64_t offset,
@@ -99,9 +112,12 @@ class MappedPages {
   Task<Status> report_failed_writeback(FileId file, uint64_t offset, Status status);
 
   // In page_refresh.cc.
-  Task<Result<uint64_t>> refresh_batch(MappedFile& mapped, FileRange range);
+  Task<Result<uint64_t>> refresh_batch(std::shared_ptr<MappedFile> mapped, FileRange range);
+  Task<Status> apply_plan(std::shared_ptr<MappedFile> mapped, FileId file, RefreshPlan plan);
+  Task<Result<RefreshPlan>> plan_refresh(MappedFile& mapped, FileRange range,
+                                         const VerifiedPages& verified);
   Task<Result<std::vector<ChangedPage>>> find_changed_pages(KernelFile file, FileRange range);
-  Task<Result<RefreshPlan>> plan_refresh(MappedFile& mapped, FileRange range);
+  Task<Status> compare_page(FileId file, ChangedPage& page, const VerifiedPages& verified);
 
   Executor& executor_;
   FileSystem& file_system_;
@@ -124,12 +140,24 @@ struct MappedPages::MappedFile {
     bool was_read_again = false;  ///< The patches may overwrite newer bytes.
   };
 
+  /// A change of a page's base by the server. The kernel may have copied the page for a writeback
+  /// before, so the record stays until a `write_back_pages` that began afterwards has ended.
+  struct Rebase {
+    enum class State : uint8_t { kPatching, kApplied, kFlushing };
+
+    State state = State::kApplied;
+    /// Those of the old and the new base. None if the server has only written the page back.
+    std::optional<std::pair<uint64_t, uint64_t>> checksums;
+  };
+
   /// A transfer takes one credit, and a comparison with the store takes all.
   Task<Credit> lock_exclusively() { return transfers.acquire(transfers.get_capacity()); }
 
   std::vector<KernelFile> handles;  ///< Empty once the file is closed.
   CreditPool transfers{UINT32_MAX};
-  std::map<uint64_t, PatchedPage> patched_pages;  ///< By offset.
+  std::map<uint64_t, PatchedPage> patched_pages;   ///< By offset.
+  absl::btree_multimap<uint64_t, Rebase> rebases;  ///< By offset, oldest first.
+  bool is_flushing_rebases = false;
   bool is_modified = false;
 };
 

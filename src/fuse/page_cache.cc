@@ -140,13 +140,9 @@ Task<Result<MappedPages::Transfer>> PageCache::begin_write(KernelFile file, uint
                                                            std::span<const std::byte> bytes) {
   CachedFile& cached = *files_.at(file.id);
   cached.size.begin_write(offset + bytes.size());
-  if (!file.is_direct) {
-    cached.has_pages = true;
-    co_return co_await mapped_pages_.record_write(file, offset, bytes);
-  }
-  CO_RETURN_IF_ERROR(
-      co_await mapped_pages_.write_back_range({file.id, offset, offset + bytes.size()}));
-  co_return MappedPages::Transfer();
+  if (file.is_direct) co_return MappedPages::Transfer();
+  cached.has_pages = true;
+  co_return co_await mapped_pages_.record_write(file, offset, bytes);
 }
 
 Task<Status> PageCache::finish_write(KernelFile file, FileRange range, uint64_t stored_offset) {
@@ -176,6 +172,13 @@ Task<Status> PageCache::apply_external_write(FileRange range) {
   const Credit lock = co_await cached->lock_updates();
   if (is_current() || find_file(range.file) != cached) co_return {};
   co_return co_await update_pages(*cached, range, range.end);
+}
+
+Task<Status> PageCache::write_back_range(FileRange range) {
+  if (!may_be_mapped(range.file)) co_return {};
+  const FilePointer cached = files_.at(range.file);
+  const Credit lock = co_await cached->lock_updates();
+  co_return co_await mapped_pages_.write_back_range(range);
 }
 
 Task<Status> PageCache::write_back_file(FileId file) {

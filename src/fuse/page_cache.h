@@ -58,6 +58,10 @@ class PageCache {
   /// Brings the kernel's size and pages up to date after a write that has bypassed the kernel.
   Task<Status> apply_external_write(FileRange range);
 
+  /// Stores the changes that mappings have made in `range`. Call it before a write that bypasses
+  /// the kernel's pages.
+  Task<Status> write_back_range(FileRange range);
+
   /// Returns once the stores into mappings of `file` are in the store. See
   /// `KernelDescriptors::write_back_pages`.
   Task<Status> write_back_file(FileId file);

@@ -13,6 +13,9 @@ constexpr uint64_t kBatchSize = 256 * kKiB;
 
 constexpr size_t kRetrievalConcurrency = 16;
 
+/// A page that is still in conflict after this many comparisons is dropped.
+constexpr size_t kMaxPassCount = 3;
+
 /// The smallest transfer of O_DIRECT.
 constexpr uint64_t kSectorSize = 512;
 
@@ -23,7 +26,8 @@ struct MappedPages::ChangedPage {
   Page stored;
   size_t stored_size = 0;  ///< The rest of the page lies beyond the end of the file.
   std::optional<Page> base;
-  bool is_modified = false;  ///< By this node, since the last writeback.
+  bool is_modified = false;         ///< By this node, since the last writeback.
+  bool needs_verification = false;  ///< The retrieved contents matter, and may be arbitrary.
   std::vector<ChangedRanges::Range> remote_changes;
 
   /// Returns whether the remote changes leave no room for a transfer of this node.
@@ -39,6 +43,7 @@ struct MappedPages::ChangedPage {
 struct MappedPages::RefreshPlan {
   std::vector<PagePatch> patches;
   std::vector<FileRange> dropped_ranges;
+  std::vector<uint64_t> unverified_offsets;
 
   void drop_page(FileId file, uint64_t offset) {
     if (dropped_ranges.empty() || dropped_ranges.back().end != offset) {
@@ -69,87 +74,127 @@ Task<Result<uint64_t>> MappedPages::refresh_pages(FileRange range) {
   for (const auto& [file, begin, end] : used) {
     for (uint64_t offset = begin; offset < end; offset += kBatchSize) {
       const FileRange batch = {file, offset, std::min(offset + kBatchSize, end)};
-      CO_ASSIGN_OR_RETURN(const uint64_t batch_end, co_await refresh_batch(*mapped, batch));
+      CO_ASSIGN_OR_RETURN(const uint64_t batch_end, co_await refresh_batch(mapped, batch));
       patched_end = std::max(patched_end, batch_end);
     }
   }
   co_return patched_end;
 }
 
-Task<Result<uint64_t>> MappedPages::refresh_batch(MappedFile& mapped, FileRange range) {
+Task<Result<uint64_t>> MappedPages::refresh_batch(std::shared_ptr<MappedFile> mapped,
+                                                  FileRange range) {
   const Credit slot = co_await refresh_slots_.acquire(1);
-  CO_ASSIGN_OR_RETURN(RefreshPlan plan, co_await plan_refresh(mapped, range));
   uint64_t patched_end = 0;
-  Status status;
-  if (!plan.patches.empty()) {
-    patched_end = plan.patches.back().offset + plan.patches.back().bytes.size();
-    status = co_await pages_.patch_pages(range.file, std::move(plan.patches));
-  }
-  if (!mapped.patched_pages.empty()) {
-    // A writeback in progress may have retrieved its page before the patches.
-    const Credit lock = co_await mapped.lock_exclusively();
-    for (const auto& [offset, page] : std::exchange(mapped.patched_pages, {})) {
-      if (page.was_read_again) plan.drop_page(range.file, offset);
+  VerifiedPages verified;
+  for (size_t pass = 1;; ++pass) {
+    CO_ASSIGN_OR_RETURN(RefreshPlan plan, co_await plan_refresh(*mapped, range, verified));
+    std::vector<uint64_t> unverified_offsets = std::move(plan.unverified_offsets);
+    if (pass == kMaxPassCount) {
+      for (const uint64_t offset : std::exchange(unverified_offsets, {}))
+        plan.drop_page(range.file, offset);
     }
+    for (const auto& [offset, bytes] : plan.patches) {
+      patched_end = std::max(patched_end, offset + bytes.size());
+    }
+    CO_RETURN_IF_ERROR(co_await apply_plan(mapped, range.file, std::move(plan)));
+    if (unverified_offsets.empty()) co_return patched_end;
+    verified.clear();
+    for (const uint64_t offset : unverified_offsets) {
+      VerifiedPage& page = verified[offset];
+      page.checksum = served_pages_.find_checksum(range.file, offset);
+      CO_ASSIGN_OR_RETURN(page.contents, co_await descriptors_.read_page(range.file, offset));
+    }
+  }
+}
+
+Task<Status> MappedPages::apply_plan(std::shared_ptr<MappedFile> mapped, FileId file,
+                                     RefreshPlan plan) {
+  Status status;
+  if (!plan.patches.empty()) status = co_await pages_.patch_pages(file, std::move(plan.patches));
+  if (!mapped->patched_pages.empty()) {
+    // A writeback in progress may have retrieved its page before the patches.
+    const Credit lock = co_await mapped->lock_exclusively();
+    for (const auto& [offset, page] : std::exchange(mapped->patched_pages, {})) {
+      if (page.was_read_again) plan.drop_page(file, offset);
+      const auto [begin, end] = mapped->rebases.equal_range(offset);
+      for (auto row = begin; row != end; ++row)
+        row->second.state = MappedFile::Rebase::State::kApplied;
+    }
+    executor_.spawn(flush_rebases(mapped, file));
   }
   CO_RETURN_IF_ERROR(status);
   for (const FileRange& dropped : plan.dropped_ranges) {
     CO_RETURN_IF_ERROR(co_await pages_.invalidate_pages(dropped, 0));
   }
-  co_return patched_end;
+  co_return {};
 }
 
 Task<Result<std::vector<MappedPages::ChangedPage>>> MappedPages::find_changed_pages(
     KernelFile file, FileRange range) {
   const size_t page_size = get_page_size();
+  CO_ASSIGN_OR_RETURN(
+      const ReadResult data,
+      co_await file_system_.read_file(file.handle, range.begin, range.end - range.begin));
+  const uint64_t end = range.begin + data.length;
   std::vector<ChangedPage> changed;
-  {
-    CO_ASSIGN_OR_RETURN(
-        const ReadResult data,
-        co_await file_system_.read_file(file.handle, range.begin, range.end - range.begin));
-    const uint64_t end = range.begin + data.length;
-    for (uint64_t offset = range.begin; offset < end; offset += page_size) {
-      Page stored = copy_page(data, offset);
-      if (served_pages_.find_checksum(file.id, offset) == hash_page(stored)) continue;
-      changed.push_back({offset, std::move(stored), std::min(page_size, end - offset)});
-    }
+  for (uint64_t offset = range.begin; offset < end; offset += page_size) {
+    Page stored = copy_page(data, offset);
+    if (served_pages_.find_checksum(file.id, offset) == hash_page(stored)) continue;
+    changed.push_back({offset, std::move(stored), std::min(page_size, end - offset)});
   }
-  const auto compare_page = [&](size_t index) -> Task<Status> {
-    ChangedPage& page = changed[index];
-    CO_ASSIGN_OR_RETURN(Page modified, co_await pages_.retrieve_page(file.id, page.offset));
-    const std::optional<uint64_t> checksum = served_pages_.find_checksum(file.id, page.offset);
-    if (!checksum) co_return {};
-    page.base = served_pages_.find_contents(*checksum);
-    const size_t retrieved_size = modified.size();
-    modified.resize(page_size);
-    co_await RunUnlocked([&] {
-      if (!page.base) page.base = reconstruct_base(*checksum, modified, page.stored);
-      if (!page.base) return;
-      std::ranges::copy(PageView(*page.base).subspan(retrieved_size),
-                        std::span(modified).subspan(retrieved_size).begin());
-      page.is_modified = modified != *page.base;
-      page.remote_changes =
-          find_remote_changes(*page.base, modified, PageView(page.stored).first(page.stored_size));
-    });
-    co_return {};
-  };
-  CO_RETURN_IF_ERROR(
-      co_await run_concurrently(changed.size(), kRetrievalConcurrency, compare_page));
   co_return changed;
 }
 
+/// Sets the members of `page` that depend on the kernel's contents.
+Task<Status> MappedPages::compare_page(FileId file, ChangedPage& page,
+                                       const VerifiedPages& verified) {
+  const std::optional<uint64_t> checksum = served_pages_.find_checksum(file, page.offset);
+  if (!checksum) co_return {};
+  page.base = served_pages_.find_contents(*checksum);
+  const auto found = verified.find(page.offset);
+  const bool is_verified = found != verified.end() && found->second.checksum == checksum;
+  Page modified = is_verified ? found->second.contents : Page();
+  if (!is_verified) {
+    CO_ASSIGN_OR_RETURN(modified, co_await pages_.retrieve_page(file, page.offset));
+  }
+  const size_t retrieved_size = modified.size();
+  modified.resize(get_page_size());
+  co_await RunUnlocked([&] {
+    if (!page.base) page.base = reconstruct_base(*checksum, modified, page.stored);
+    page.needs_verification = !is_verified;
+    if (!page.base) return;
+    std::ranges::copy(PageView(*page.base).subspan(retrieved_size),
+                      std::span(modified).subspan(retrieved_size).begin());
+    const PageView stored = PageView(page.stored).first(page.stored_size);
+    page.is_modified = modified != *page.base;
+    page.remote_changes = find_remote_changes(*page.base, modified, stored);
+    page.needs_verification &=
+        page.is_modified &&
+        page.remote_changes != find_remote_changes(*page.base, *page.base, stored);
+  });
+  co_return {};
+}
+
 Task<Result<MappedPages::RefreshPlan>> MappedPages::plan_refresh(MappedFile& mapped,
-                                                                 FileRange range) {
+                                                                 FileRange range,
+                                                                 const VerifiedPages& verified) {
   const Credit lock = co_await mapped.lock_exclusively();
   RefreshPlan plan;
   if (mapped.handles.empty()) co_return plan;
   CO_ASSIGN_OR_RETURN(std::vector<ChangedPage> changed,
                       co_await find_changed_pages(mapped.handles.front(), range));
+  CO_RETURN_IF_ERROR(co_await run_concurrently(
+      changed.size(), kRetrievalConcurrency,
+      [&](size_t index) { return compare_page(range.file, changed[index], verified); }));
   absl::btree_set<uint64_t> rewritten_offsets;
   for (const ChangedPage& page : changed) {
     if (page.is_rewritten()) rewritten_offsets.insert(page.offset);
   }
   for (ChangedPage& page : changed) {
+    if (page.needs_verification) {
+      plan.unverified_offsets.push_back(page.offset);
+      continue;
+    }
     // A patch must skip the unchanged bytes, into which a process may be storing, so a page can
     // need 2,048 system calls. The inside of a rewritten range is cheaper to read again.
     const bool is_inside_rewritten_range =
@@ -167,8 +212,12 @@ Task<Result<MappedPages::RefreshPlan>> MappedPages::plan_refresh(MappedFile& map
     }
     Page new_base = *page.base;
     std::copy_n(page.stored.begin(), page.stored_size, new_base.begin());
+    // The first call keeps a copy of the old base for `replay_patches`.
+    served_pages_.update_page(range.file, page.offset, *page.base);
     served_pages_.update_page(range.file, page.offset, new_base);
-    served_pages_.mark_rebased(range.file, page.offset);
+    mapped.rebases.emplace(page.offset,
+                           MappedFile::Rebase{MappedFile::Rebase::State::kPatching,
+                                              {{hash_page(*page.base), hash_page(new_base)}}});
     mapped.patched_pages[page.offset] = {*std::move(page.base), std::move(new_base)};
   }
   co_return plan;

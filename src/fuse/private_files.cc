@@ -129,6 +129,18 @@ Task<Status> PrivateFiles::write_back_pages(FileId file) {
       file, [](int descriptor) { return get_error_code(::syscall(SYS_fdatasync, descriptor)); });
 }
 
+Task<Result<Page>> PrivateFiles::read_page(FileId file, uint64_t offset) {
+  const auto page = std::make_shared<Page>(get_page_size());
+  CO_RETURN_IF_ERROR(co_await run_with_descriptor(file, [page, offset](int descriptor) {
+    const long size = ::syscall(SYS_pread64, descriptor, page->data(), page->size(), offset);
+    // EIO is the answer to the READ of a missing page.
+    const int code = size < 0 && errno != EIO ? errno : 0;
+    page->resize(std::max<long>(size, 0));
+    return code;
+  }));
+  co_return std::move(*page);
+}
+
 Task<Result<uint64_t>> PrivateFiles::get_size(FileId file) {
   const auto size = std::make_shared<uint64_t>();
   CO_RETURN_IF_ERROR(co_await run_with_descriptor(
@@ -136,8 +148,8 @@ Task<Result<uint64_t>> PrivateFiles::get_size(FileId file) {
   co_return *size;
 }
 
-Task<Status> PrivateFiles::load_page(FileId file, uint64_t offset, ReadFunction read_page) {
-  page_loads_[file] = {offset, std::move(read_page)};
+Task<Status> PrivateFiles::load_page(FileId file, uint64_t offset, ReadFunction read_data) {
+  page_loads_[file] = {offset, std::move(read_data)};
   const absl::Cleanup end_load = [&] { page_loads_.erase(file); };
   co_return co_await run_with_descriptor(file, [offset](int descriptor) {
     std::byte byte{};
@@ -219,8 +231,8 @@ Task<> PrivateFiles::answer_read(uint64_t request_id, FileRange range) {
   const auto load = page_loads_.find(range.file);
   if (load != page_loads_.end() && load->second.offset == range.begin &&
       range.end - range.begin <= get_page_size()) {
-    const ReadFunction read_page = load->second.read_page;
-    data = co_await read_page();
+    const ReadFunction read_data = load->second.read_data;
+    data = co_await read_data();
   } else if (const auto probe = refused_reads_.find(range.file); probe != refused_reads_.end()) {
     probe->second.push_back(range);
   }

@@ -29,14 +29,15 @@ class PrivateFiles final : public KernelDescriptors {
 
   Task<Result<std::vector<FileRange>>> drop_unused_pages(std::vector<FileRange> ranges) override;
   Task<Status> write_back_pages(FileId file) override;
+  Task<Result<Page>> read_page(FileId file, uint64_t offset) override;
   Task<Result<uint64_t>> get_size(FileId file) override;
-  Task<Status> load_page(FileId file, uint64_t offset, ReadFunction read_page) override;
+  Task<Status> load_page(FileId file, uint64_t offset, ReadFunction read_data) override;
   void close_file(FileId file) override;
 
  private:
   struct PageLoad {
     uint64_t offset = 0;
-    ReadFunction read_page;
+    ReadFunction read_data;
   };
 
   Task<Status> run_with_descriptor(FileId file, std::function<int(int descriptor)> operation);

@@ -28,7 +28,6 @@ void ServedPages::add_page(FileId file, uint64_t offset, PageView contents) {
   if (segment.resident_pages.none()) resident_segments_.insert(key);
   segment.resident_pages.set(get_page_index(offset));
   segment.probed_pages.reset(get_page_index(offset));
-  segment.rebased_pages.reset(get_page_index(offset));
   segment.unlink();
   segment_order_.push_back(segment);
   update_page(file, offset, contents);
@@ -38,9 +37,12 @@ void ServedPages::update_page(FileId file, uint64_t offset, PageView contents) {
   Segment* segment = find_segment(file, offset);
   if (!segment) return;
   const uint64_t checksum = segment->checksums[get_page_index(offset)] = hash_page(contents);
-  if (checksum != zero_checksum_ &&
-      copies_.try_emplace(checksum, contents.begin(), contents.end()).second) {
-    copy_order_.push_back(checksum);
+  if (checksum != zero_checksum_) {
+    Copy& copy = copies_[checksum];
+    copy.checksum = checksum;
+    if (copy.contents.empty()) copy.contents.assign(contents.begin(), contents.end());
+    copy.unlink();
+    copy_order_.push_back(copy);
   }
   remove_excess_copies();
 }
@@ -67,18 +69,7 @@ std::optional<Page> ServedPages::find_contents(uint64_t checksum) const {
   if (checksum == zero_checksum_) return Page(get_page_size());
   const auto copy = copies_.find(checksum);
   if (copy == copies_.end()) return std::nullopt;
-  return copy->second;
-}
-
-void ServedPages::mark_rebased(FileId file, uint64_t offset) {
-  if (Segment* segment = find_segment(file, offset)) {
-    segment->rebased_pages.set(get_page_index(offset));
-  }
-}
-
-bool ServedPages::is_rebased(FileId file, uint64_t offset) {
-  const Segment* segment = find_segment(file, offset);
-  return segment != nullptr && segment->rebased_pages[get_page_index(offset)];
+  return copy->second.contents;
 }
 
 std::vector<FileRange> ServedPages::list_resident_ranges(FileRange range) const {
@@ -148,8 +139,7 @@ void ServedPages::remove_excess_copies() {
   const uint64_t checksum_bytes = segments_.size() * (sizeof(Segment) + kEntryOverhead);
   while (!copies_.empty() &&
          checksum_bytes + copies_.size() * (get_page_size() + kEntryOverhead) > memory_bytes_) {
-    copies_.erase(copy_order_.front());
-    copy_order_.pop_front();
+    copies_.erase(uint64_t{copy_order_.front().checksum});
   }
 }
 

@@ -2,12 +2,11 @@
 
 #include <array>
 #include <bitset>
-#include <deque>
 #include <map>
 #include <optional>
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "base/executor.h"
 #include "fuse/page_merge.h"
@@ -39,10 +38,6 @@ class ServedPages {
   std::optional<uint64_t> find_checksum(FileId file, uint64_t offset);
   std::optional<Page> find_contents(uint64_t checksum) const;
 
-  /// Records that a writeback of the page may be older than its base, until the next `add_page`.
-  void mark_rebased(FileId file, uint64_t offset);
-  bool is_rebased(FileId file, uint64_t offset);
-
   /// Returns the page-aligned ranges, ascending, of the pages that overlap `range` and that the
   /// kernel may still have.
   std::vector<FileRange> list_resident_ranges(FileRange range) const;
@@ -71,7 +66,11 @@ class ServedPages {
     std::array<uint64_t, kSegmentPageCount> checksums = {};  ///< 0 for a page without a record.
     PageSet resident_pages;
     PageSet probed_pages;
-    PageSet rebased_pages;
+  };
+
+  struct Copy : ListHook {
+    uint64_t checksum = 0;
+    Page contents;
   };
 
   static SegmentKey get_segment_key(FileId file, uint64_t offset);
@@ -87,8 +86,8 @@ class ServedPages {
   IntrusiveList<Segment> segment_order_;
   std::map<SegmentKey, Segment> segments_;
   absl::btree_set<SegmentKey> resident_segments_;
-  absl::flat_hash_map<uint64_t, Page> copies_;  ///< By checksum.
-  std::deque<uint64_t> copy_order_;
+  IntrusiveList<Copy> copy_order_;
+  absl::node_hash_map<uint64_t, Copy> copies_;  ///< By checksum.
 };
 
 }  // namespace mayfly

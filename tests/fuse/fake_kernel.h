@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/condition.h"
 #include "fuse/kernel_cache.h"
 
 namespace mayfly {
@@ -9,6 +10,8 @@ namespace mayfly {
 /// The kernel's cache of one file, all of whose pages are clean.
 class FakeKernel final : public KernelPages, public KernelDescriptors {
  public:
+  static constexpr Duration kWritebackDuration = 100ms;
+
   Task<Status> invalidate_pages(FileRange range, uint64_t minimum_size) override {
     ++call_count;
     std::erase_if(pages, [&](const auto& row) {
@@ -26,7 +29,12 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
     co_return {};
   }
 
-  Task<Result<Page>> retrieve_page(FileId /*file*/, uint64_t offset) override {
+  Task<Result<Page>> retrieve_page(FileId file, uint64_t offset) override {
+    if (unread_page) co_return *unread_page;
+    co_return co_await read_page(file, offset);
+  }
+
+  Task<Result<Page>> read_page(FileId /*file*/, uint64_t offset) override {
     co_return pages.contains(offset) ? pages.at(offset) : Page();
   }
 
@@ -36,15 +44,18 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
     co_return ranges;
   }
 
-  Task<Status> write_back_pages(FileId /*file*/) override { co_return {}; }
+  Task<Status> write_back_pages(FileId /*file*/) override {
+    co_await sleep_for(kWritebackDuration);
+    co_return {};
+  }
 
   Task<Result<uint64_t>> get_size(FileId /*file*/) override {
     ++call_count;
     co_return size;
   }
 
-  Task<Status> load_page(FileId /*file*/, uint64_t offset, ReadFunction read_page) override {
-    CO_ASSIGN_OR_RETURN(const ReadResult data, co_await read_page());
+  Task<Status> load_page(FileId /*file*/, uint64_t offset, ReadFunction read_data) override {
+    CO_ASSIGN_OR_RETURN(const ReadResult data, co_await read_data());
     if (ignored_short_read_count > 0) {
       --ignored_short_read_count;
     } else if (data.length < get_page_size()) {
@@ -55,7 +66,8 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
 
   void close_file(FileId /*file*/) override {}
 
-  std::map<uint64_t, Page> pages;  ///< By offset.
+  std::map<uint64_t, Page> pages;   ///< By offset.
+  std::optional<Page> unread_page;  ///< If set, the result of every retrieval.
   uint64_t size = 0;
   bool is_mapped = true;
   size_t call_count = 0;  ///< Of invalidations and size queries.

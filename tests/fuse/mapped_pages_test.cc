@@ -20,6 +20,8 @@ class MappedPagesTest : public SimulatedStoreTest {
     EXPECT_TRUE(local.run_task(cache.read_pages(file, 0, get_page_size())));
   }
 
+  ~MappedPagesTest() override { local.run_task(sleep_for(1s)); }
+
   void refresh_page() { EXPECT_TRUE(local.run_task(cache.refresh_pages({file.id, 0, kMiB}))); }
 
   void store_byte(size_t offset) { expected[offset] = page[offset] = std::byte{'l'}; }
@@ -160,6 +162,48 @@ TEST_F(MappedPagesTest, WritebackOutlastsAnUnmappedPage) {
   refresh_page();
   EXPECT_FALSE(kernel.pages.contains(0));
   EXPECT_TRUE(local.run_task(cache.write_back(file, 0, payload)));
+  EXPECT_EQ(read_stored_page(), expected);
+}
+
+TEST_F(MappedPagesTest, WritebackOutlastsAPageThatIsPatchedAndThenDropped) {
+  MappedPages copying_cache(local.get_executor(), local_files, kernel, kernel, kMiB);
+  copying_cache.add_file(file);
+  EXPECT_TRUE(local.run_task(copying_cache.read_pages(file, 0, get_page_size())));
+  store_byte(99);
+  Page payload;
+  for (const size_t offset : {100, 101, 102}) {
+    if (offset == 101) payload = page;
+    write_remote_byte(offset);
+    EXPECT_TRUE(local.run_task(copying_cache.refresh_pages({file.id, 0, kMiB})));
+  }
+  kernel.pages.clear();
+  kernel.unread_page = Page(get_page_size());
+  EXPECT_TRUE(local.run_task(copying_cache.write_back(file, 0, payload)));
+  EXPECT_EQ(read_stored_page(), expected);
+  local.run_task(sleep_for(1s));
+}
+
+TEST_F(MappedPagesTest, RetrievalOfAnUnreadPageCountsAsNoStore) {
+  kernel.unread_page = Page(get_page_size());
+  EXPECT_TRUE(local.run_task(cache.write_back_range({file.id, 0, 1})));
+  write_remote_byte(100);
+  refresh_page();
+  EXPECT_EQ(kernel.pages.at(0), expected);
+  EXPECT_EQ(read_stored_page(), expected);
+}
+
+TEST_F(MappedPagesTest, WriteKeepsTheBaseOfAPageThatAnotherNodeShares) {
+  // A write evicts nothing, but there is still no room for a copy.
+  MappedPages small_cache(local.get_executor(), local_files, kernel, kernel, 6 * kKiB);
+  small_cache.add_file(file);
+  EXPECT_TRUE(local.run_task(small_cache.read_pages(file, 0, get_page_size())));
+  write_remote_byte(100);
+  store_byte(50);
+  const PageView written = PageView(page).subspan(50, 1);
+  EXPECT_TRUE(local.run_task(small_cache.record_write(file, 50, written)));
+  EXPECT_TRUE(local.run_task(local_files.write_file(file.handle, 50, written)));
+  store_byte(99);
+  EXPECT_TRUE(local.run_task(small_cache.write_back(file, 0, page)));
   EXPECT_EQ(read_stored_page(), expected);
 }
 
