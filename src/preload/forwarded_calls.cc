@@ -5,6 +5,7 @@
 #include <dirent.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/select.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
@@ -13,6 +14,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "preload/append_mapping.h"
 #include "preload/interpose.h"
 #include "preload/placeholders.h"
 
@@ -63,7 +65,9 @@ void materialize_selected_descriptors(int limit, std::initializer_list<const fd_
 MAYFLY_INTERPOSE(void*, mmap, void* address, size_t length, int protection, int flags,
                  int descriptor, off_t offset) {
   materialize_with_size(descriptor);
-  return next_mmap(address, length, protection, flags, descriptor, offset);
+  void* const result = next_mmap(address, length, protection, flags, descriptor, offset);
+  if (result != MAP_FAILED || errno != ENODEV) return result;
+  return map_append_descriptor({address, length, protection, flags, descriptor, offset});
 }
 MAYFLY_ALIAS(mmap64, mmap);
 
