@@ -2,6 +2,7 @@
 
 Five faults were documented as limits of FUSE. The explanations below come from the source of Linux
 6.12, and the trials ran on Linux 7.3 on a busy machine. No older kernel was available.
+`page-refresh.md` and `kernel-size.md` have later fixes for what remained.
 
 ## Reads into a shared mapping lost pages
 

@@ -65,6 +65,7 @@ test_packages=(
   python3-h5py
   python3-h5py-mpi
   python3-h5py-serial
+  python3-lmdb
   python3-mpi4py
   python3-prometheus-client
   python3-pytest

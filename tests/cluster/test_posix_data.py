@@ -9,7 +9,8 @@ import subprocess
 
 import pytest
 
-from support.posix import KIB, MIB, open_descriptor, repeat_in_background, run_in_parallel
+from support.posix import (KIB, MIB, open_descriptor, repeat_in_background, run_in_parallel,
+                           send_contents)
 from support.system import wait_until
 
 pytest_plugins = ["posix_fixtures"]
@@ -37,18 +38,13 @@ def test_open_descriptor_sees_overwrite_and_growth_after_close(paths):
             assert os.lseek(reader, 0, os.SEEK_END) == len(contents)
 
 
-def test_sendfile_follows_another_node_without_other_calls(paths, tmp_path):
-    def send_contents():
-        with open(tmp_path / "sent", "wb") as output:
-            os.sendfile(output.fileno(), reader, 0, MIB)
-        return (tmp_path / "sent").read_bytes()
-
+def test_sendfile_follows_another_node_without_other_calls(paths):
     paths[0].write_bytes(b"a" * 5000)
     with open_descriptor(paths[1], os.O_RDONLY) as reader:
-        assert send_contents() == b"a" * 5000
+        assert send_contents(reader) == b"a" * 5000
         for contents in [b"b" * 5000, b"c" * 9000, b"d" * 100]:
             paths[0].write_bytes(contents)
-            wait_until(lambda: send_contents() == contents)
+            wait_until(lambda: send_contents(reader) == contents)
 
 
 def test_local_writers_do_not_hide_another_nodes_growth(paths):

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import mmap
 import os
 import signal
 import struct
@@ -108,6 +109,31 @@ def test_locked_read_modify_write_loses_no_update(paths, set_lock, workers_per_n
 
     run_in_parallel(extend_file, paths * workers_per_node)
     assert int(paths[0].read_bytes()) == 50 * len(paths) * workers_per_node
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("lock_length", [None, 0, 1], ids=["flock", "whole_file", "one_byte"])
+def test_locked_counter_in_a_mapping_loses_no_update(paths, descriptors, lock_length):
+    """No process calls `msync`, and readers take shared locks."""
+    def set_lock(descriptor, operation):
+        if lock_length is None:
+            fcntl.flock(descriptor, operation)
+        else:
+            fcntl.lockf(descriptor, operation, lock_length)
+
+    def increment_counter(descriptor):
+        with mmap.mmap(descriptor, 0) as mapping:
+            for _ in range(40):
+                set_lock(descriptor, fcntl.LOCK_EX)
+                mapping[0] = count = mapping[0] + 1
+                set_lock(descriptor, fcntl.LOCK_UN)
+                set_lock(descriptor, fcntl.LOCK_SH)
+                assert mapping[0] >= count
+                set_lock(descriptor, fcntl.LOCK_UN)
+
+    os.ftruncate(descriptors[0], 1)
+    run_in_parallel(increment_counter, descriptors)
+    assert paths[0].read_bytes() == bytes([40 * len(paths)])
 
 
 def test_taking_a_lock_refreshes_a_mapping(paths, descriptors):

@@ -7,11 +7,14 @@ import itertools
 import mmap
 import os
 import random
+import subprocess
+import sys
 
 import pytest
 
 from support.posix import (KIB, MIB, expect_errno, map_file, open_descriptor, repeat_in_background,
                            run_in_parallel)
+from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]
 
@@ -220,3 +223,25 @@ def test_append_descriptor_refuses_only_a_mapping_as_its_buffer(directories, pat
             with expect_errno(errno.EINVAL):
                 open(source, "rb", buffering=0, closefd=False).readinto(mapping)
             assert os.read(source, 10) == b"source"
+
+
+@pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
+def test_preloaded_append_descriptor_can_be_mapped_and_keeps_its_lock(paths):
+    script = """if True:
+        import fcntl, mmap, sys
+        with open(sys.argv[1], "a+b", buffering=0) as file:
+            file.write(b"old ")
+            mapping = mmap.mmap(file.fileno(), 0)
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            second_mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+            mapping[:3] = b"new"
+            file.write(b"tail")
+            print(second_mapping[:].decode(), flush=True)
+            sys.stdin.read()
+    """
+    with subprocess.Popen([*PRELOAD_PREFIX, sys.executable, "-c", script, paths[0]],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"new \n"
+        with open_descriptor(paths[1], os.O_RDWR) as descriptor, expect_errno(errno.EAGAIN):
+            fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    assert paths[1].read_bytes() == b"new tail"

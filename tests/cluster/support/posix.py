@@ -27,6 +27,14 @@ def map_file(path, access=mmap.ACCESS_WRITE):
         return mmap.mmap(descriptor, 0, access=access)
 
 
+def send_contents(descriptor):
+    """Returns the first MiB of a file as `sendfile` delivers it, which makes no size query."""
+    with open(os.memfd_create("sent"), "rb") as output:
+        os.sendfile(output.fileno(), descriptor, 0, MIB)
+        output.seek(0)
+        return output.read()
+
+
 def expect_errno(code):
     return pytest.raises(OSError, match=rf"^\[Errno {code}\]")
 

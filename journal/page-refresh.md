@@ -1,0 +1,74 @@
+# Refreshing mapped pages in place
+
+Trials ran on Linux 7.3 on a busy machine, and under emulation on Debian's 6.1 and 5.10.
+
+## Problem
+
+An invalidation drops a page even while an `O_DIRECT` read or `process_vm_writev` has it pinned, and
+the bytes are lost. `mount-wrong-answers.md` calls this unfixable, because FUSE reports neither mappings
+nor pins. That was the wrong guess: the daemon can ask the kernel through its own mount.
+
+## Decision
+
+For a file that is open with `O_RDWR`, a refresh drops only what nothing references
+(`POSIX_FADV_DONTNEED`), finds the pages that remain, compares them with the store, and writes the
+bytes that only other nodes changed into them (`FUSE_NOTIFY_STORE`).
+
+Transfers of 8 MiB lost no byte in 25 runs with each of eight kinds of concurrent activity; before,
+up to 10 of 10 did. With 128 MiB mapped and one remote write, three runs each:
+
+| | `stat` | Touching every page afterwards |
+|---|---|---|
+| Invalidation | 0.06 to 0.07 s | 0.35 to 0.41 s |
+| In place | 0.14 s | 0.002 s |
+
+The price: each refresh reads all mapped pages again, where a second invalidation had nothing left to
+do. Dropping pages that have been idle would bound that, but a transfer can pin one at any time.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Which pages remain | `cachestat`. Before Linux 6.5, a readahead whose READs the daemon refuses: they name exactly the missing pages | Counting all as present is quadratic for MPI-IO. `mincore` needs a mapping, whose `munmap` waits for writebacks with the daemon's memory map locked. RETRIEVE reports a page that is being read as missing |
+| What a page holds | `FUSE_NOTIFY_RETRIEVE`, which takes no lock | `pread` alone: it sends a READ for a dropped page, which waits for the writeback that asked |
+| Patches | One for each run of changed bytes, since a process may be storing between them. The inside of a wholly rewritten range is invalidated instead | Patching it all takes 524,288 system calls for each MiB of small `uint16` values (computed) |
+
+## Writebacks that are older than a patch
+
+Such a writeback has the old remote bytes, which look like stores and would erase the other node's.
+Before Linux 6.16 the kernel copies the page and calls it clean, so `sync_file_range` waits for nothing.
+`fsync` does wait, but takes the inode lock, which the request that wants the refresh may hold. A write
+fault waits too, but with the daemon's memory map locked.
+
+So the writeback of a patched page uses the page's present contents instead of its payload. The page
+can also be dropped while its copy is queued, as when a truncate holds writebacks back and then drops
+pages. The server then replays its patches on the payload, until an `fsync` in the background has
+ended. For the same reason the record of a dropped page stays.
+
+`test_posix_mixed_access.py` failed in about one of eight runs on 5.10 and 6.1, and never on 7.3. My
+first guess was the dropped page, and the replay did not cure it. A log of the operations showed that a
+whole page had become zeros, on both nodes' sides. My explanation: RETRIEVE returned a page that was
+allocated and not yet read. The sources that I had read skip such a page, but I had not read those of
+the guests' kernels. No retrieved page is trusted now. A writeback accepts one only if each byte equals
+the payload's or the base's, and a refresh confirms a conflict with `pread`, outside its lock.
+
+## A truncate on the mapping's node
+
+The kernel always adopts the size in the reply to SETATTR, and drops all pages if it differs. A larger
+size can be set before the reply. A smaller one cannot, since the kernel ignores short READs during a
+truncate. So the reply carries the *old* size, provided that the kernel has no page at or beyond the new
+end. The next request lowers the size, and so does the READ of any access there.
+
+- Doing so only if mapped pages existed lost 2 of 10 transfers: one can begin while the kernel is still
+  dropping pages. It now applies to every file that is open with `O_RDWR`, and such an open waits for a
+  truncate of the last second.
+- Lowering the size in the background would void the short READ of a `sendfile` (reasoned only).
+
+## What still drops a pinned page
+
+The kernel does it without asking for a direct write to the page, an `mmap` of a direct descriptor, and
+a truncate that cuts off a mapped page. The server does it for the last page of a shortened file, inside
+a rewritten range, and when its records are full. An NFS client drops all pages at any remote change.
+
+## Memory
+
+The copies had a quarter of the mount's buffers, at most 32 MiB. Records now have 1/256 of `--memory`,
+and copies take all of it that the checksums leave: 767 MiB of 192 GiB.
