@@ -1,6 +1,5 @@
 """Readers follow files that other nodes are still writing, and writers preallocate them."""
 
-import ctypes
 import errno
 import os
 import random
@@ -12,12 +11,14 @@ import numpy as np
 import pytest
 
 from support.client import call_concurrently, read_file, write_file
-from support.posix import KIB, MIB, expect_errno, open_descriptor
+from support.posix import (
+    COLLAPSE_RANGE, KEEP_SIZE, KIB, MIB, PUNCH_HOLE, ZERO_RANGE, allocate_range, expect_errno,
+    open_descriptor,
+)
 
 pytest_plugins = ["application_fixtures"]
 
 TIMEOUT_SECONDS = 60
-KEEP_SIZE, PUNCH_HOLE, COLLAPSE_RANGE, ZERO_RANGE = 0x01, 0x02, 0x08, 0x10
 FRAME_SHAPE = (600, 700)
 
 open_hdf5_files = []
@@ -26,12 +27,6 @@ open_hdf5_files = []
 @pytest.fixture
 def store_options():
     return ["--disk", "0"]
-
-
-def allocate_range(descriptor, mode, offset, length):
-    libc = ctypes.CDLL(None, use_errno=True)
-    if libc.fallocate(descriptor, mode, ctypes.c_long(offset), ctypes.c_long(length)) != 0:
-        raise OSError(ctypes.get_errno(), "fallocate failed")
 
 
 @pytest.mark.sanitizer

@@ -1,6 +1,7 @@
 """Helpers for tests that make system calls on mounts."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 import threading
@@ -11,6 +12,9 @@ import pytest
 KIB = 1024
 MIB = 1024 * KIB
 
+# The modes of `fallocate`.
+KEEP_SIZE, PUNCH_HOLE, COLLAPSE_RANGE, ZERO_RANGE = 0x01, 0x02, 0x08, 0x10
+
 
 @contextlib.contextmanager
 def open_descriptor(path, flags, mode=0o644):
@@ -19,6 +23,12 @@ def open_descriptor(path, flags, mode=0o644):
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+def allocate_range(descriptor, mode, offset, length):
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.fallocate(descriptor, mode, ctypes.c_long(offset), ctypes.c_long(length)) != 0:
+        raise OSError(ctypes.get_errno(), "fallocate failed")
 
 
 def map_file(path, access=mmap.ACCESS_WRITE):
