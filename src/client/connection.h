@@ -59,6 +59,9 @@ class Connection {
   /// Returns the same ids in this process's user namespace, as `stat` reports them.
   FileOwner get_visible_owner() const { return visible_owner_; }
 
+  /// Lets the daemon count the end of the session as a close of its files.
+  void announce_exit() { header_.is_exiting = true; }
+
   const MirrorReader& get_mirror() const { return mirror_; }
   const BlockTable& get_blocks() const { return blocks_; }
   size_t get_buffer_size() const { return buffer_.size(); }

@@ -24,6 +24,10 @@ class File {
   void attach(const ConnectedMount& mount, FileId id, int flags);
   int fetch_handle(int descriptor);
 
+  /// After a `close` and an `attach` to `descriptor`: passes on that the process has unsynced
+  /// modifications, if it has.
+  void transfer_modifications(int descriptor);
+
   /// Publishes the writes, and releases the pin or the session's handle.
   int close();
 
@@ -96,6 +100,7 @@ class File {
   /// Set if the handle may have locks: the node's lease id, from before they were taken.
   std::optional<LeaseId> lock_lease_;
   std::atomic<bool> has_unpublished_writes_ = false;
+  std::atomic<bool> has_unsynced_modifications_ = false;
 };
 
 }  // namespace mayfly::client

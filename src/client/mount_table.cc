@@ -155,6 +155,13 @@ bool is_any_mount_watched() {
   });
 }
 
+[[gnu::destructor]] void announce_exit() {
+  for (const LazyConnection& lazy : get_lazy_connections()) {
+    Connection* const connection = lazy.find_connection();
+    if (connection != nullptr && !CallScope::is_foreign_process()) connection->announce_exit();
+  }
+}
+
 void send_to_connected_daemons(const ipc::Request& request) {
   for (const LazyConnection& lazy : get_lazy_connections()) {
     if (Connection* const connection = lazy.find_connection()) connection->send_request(request);

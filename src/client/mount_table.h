@@ -44,6 +44,10 @@ Connection* connect_to_device(dev_t device);
 /// Returns whether a connected daemon has inotify watches. Needs no `CallScope`.
 bool is_any_mount_watched();
 
+/// Calls `Connection::announce_exit` unless this is a child of `vfork`. It runs at `exit`, and
+/// needs no `CallScope`.
+void announce_exit();
+
 /// Sends `request` through each connection that the process has made, and waits for the replies.
 void send_to_connected_daemons(const ipc::Request& request);
 

@@ -4,6 +4,7 @@
 #include "fs/data_search.h"
 #include "fs/directory_changes.h"
 #include "fs/import_waits.h"
+#include "fs/killed_writers.h"
 #include "fs/listing.h"
 #include "fs/names.h"
 #include "fs/open_file.h"
@@ -94,6 +95,11 @@ class ClusterFileSystem final : public FileSystem {
     // A later publication would move the ctime again. Setting the mtime voids it.
     if (file->has_unpublished_entry_changes() && !change.mtime_ns) {
       CO_RETURN_IF_ERROR(co_await run_operation(publish_entry_changes, std::ref(*file)));
+    }
+    if (change.marks_killed_writer) {
+      CO_RETURN_IF_ERROR(
+          co_await translate_errors(mark_killed_writer(client_, id, make_limits().deadline)));
+      co_return file->get_attributes();
     }
     if (std::exchange(change.marks_damaged, false)) {
       CO_RETURN_IF_ERROR(
@@ -433,8 +439,8 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<OpenedFile>> open_created(FileRef file, OpenOptions options) {
     const Attributes attributes = file->get_attributes();
-    record_modification(client_, *file);
     const FileHandle writer = add_handle(std::move(file), true);
+    handles_.at(writer)->record_emptying();
     if (options.is_writable) co_return OpenedFile{writer, attributes};
     const Result<OpenedFile> reader = co_await open_file(attributes.id, {});
     std::ignore = co_await close_file(writer);

@@ -300,9 +300,9 @@ Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
     if (FileActivity* activity = file->activity.get()) {
       while (recall.drains && activity->mutation_count > 0) co_await activity->changed.wait();
       reply.may_be_writing = reply.may_be_writing || activity->writable_handle_count > 0 ||
-                             activity->damage_report_count > 0;
+                             activity->has_pending_marks();
       reply.sync = activity->syncs.make_report();
-      reply.sync.has_unsynced_writes |= activity->damage_report_count > 0;
+      reply.sync.has_unsynced_writes |= activity->has_pending_marks();
     }
     if (file->reference_count > 1 && file->get_shard() == recall.shard) {
       reply.files_in_use.push_back(id);

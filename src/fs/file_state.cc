@@ -17,6 +17,8 @@ void FileState::update_inode(InodeState state) {
 
 Attributes FileState::get_attributes() const {
   Attributes attributes = inode.attributes;
+  if (activity && activity->kill_report_count > 0)
+    attributes.interruption = WriteInterruption::kKilled;
   attributes.is_damaged = is_damaged();
   if (activity && activity->unpublished && activity->unpublished->generation == inode.generation) {
     attributes.size = std::max(attributes.size, activity->unpublished->end);

@@ -27,6 +27,7 @@ struct FileActivity {
   uint32_t writable_handle_count = 0;
   uint32_t mutation_count = 0;  ///< Writes to the file, or creates in the directory, in flight.
   uint32_t damage_report_count = 0;  ///< See `mark_damaged`.
+  uint32_t kill_report_count = 0;    ///< See `mark_killed_writer`.
   bool is_writer = false;            ///< The node is registered and has not been drained since.
   bool is_changing_registration = false;
   bool may_defer_flushes = false;  ///< See `PublishWrites::Reply`.
@@ -40,6 +41,9 @@ struct FileActivity {
   std::vector<LockHolder> lock_holders;
   DirectoryActivity directory;
   Condition changed;
+
+  /// Returns whether the inode has yet to learn that the file is damaged or incomplete.
+  bool has_pending_marks() const { return damage_report_count > 0 || kill_report_count > 0; }
 
   void end_deferral() {
     may_defer_flushes = false;

@@ -2,6 +2,7 @@
 
 #include "fs/allocation.h"
 #include "fs/damage.h"
+#include "fs/killed_writers.h"
 #include "fs/locks.h"
 #include "fs/names.h"
 #include "fs/reads.h"
@@ -51,14 +52,28 @@ auto OpenFile::retry_with_locks(RetryLimits limits, Attempt attempt) {
   });
 }
 
+template <typename T>
+Task<T> OpenFile::run_write(Task<T> write) {
+  has_unsynced_modifications_ = true;
+  T result = co_await track_write(client_, *file_, std::move(write));
+  has_unsynced_modifications_ = true;
+  co_return result;
+}
+
+void OpenFile::record_emptying() {
+  record_modification(client_, *file_);
+  has_unsynced_modifications_ = true;
+}
+
 Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits) {
   bool has_truncated = false;
   is_opening_ = true;
+  if (is_writable_) CO_RETURN_IF_ERROR(co_await wait_for_kill_reports(*file_, limits.deadline));
   const auto attempt = [&](RequestScope scope) -> Task<Result<Attributes>> {
     if (options.truncates && !has_truncated) {
       CO_RETURN_IF_ERROR(co_await truncate_to_zero(client_, *file_, scope));
       has_truncated = true;
-      if (is_writable_) record_modification(client_, *file_);
+      if (is_writable_) record_emptying();
     }
     // EROFS would tell the caller that the file still has its data.
     if (has_truncated) scope.is_refusable = false;
@@ -71,7 +86,11 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
         options.ignores_size ? get_opening_attributes : get_current_attributes;
     co_return co_await get_attributes(client_, *file_, scope);
   };
-  co_return co_await retry_operation(client_.node, limits, attempt);
+  Result<Attributes> attributes = co_await retry_operation(client_.node, limits, attempt);
+  if (attributes && attributes->interruption == WriteInterruption::kKilled) {
+    kill_count_ = file_->inode.kill_count;
+  }
+  co_return attributes;
 }
 
 Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryLimits limits) {
@@ -94,7 +113,7 @@ Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
   const auto attempt = [&](RequestScope scope) {
     return write_data(client_, *file_, offset, bytes, mask, scope);
   };
-  co_return co_await track_write(client_, *file_, retry_with_locks(limits, attempt));
+  co_return co_await run_write(retry_with_locks(limits, attempt));
 }
 
 Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryLimits limits) {
@@ -104,7 +123,7 @@ Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryL
   const auto attempt = [&](RequestScope scope) {
     return append_data(client_, *file_, bytes, reservation, scope);
   };
-  co_return co_await track_write(client_, *file_, retry_with_locks(limits, attempt));
+  co_return co_await run_write(retry_with_locks(limits, attempt));
 }
 
 Task<Status> OpenFile::allocate(Allocation allocation, FileSystemUsage usage, RetryLimits limits) {
@@ -116,7 +135,7 @@ Task<Status> OpenFile::allocate(Allocation allocation, FileSystemUsage usage, Re
   const auto attempt = [&](RequestScope scope) {
     return apply_allocation(client_, *file_, allocation, scope);
   };
-  co_return co_await track_write(client_, *file_, retry_with_locks(limits, attempt));
+  co_return co_await run_write(retry_with_locks(limits, attempt));
 }
 
 Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
@@ -134,7 +153,20 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
 
 Task<Status> OpenFile::flush(RetryLimits limits) {
   record_flush(client_, *file_, handle_, LockKind::kFlock);
-  if (is_writable_) file_->get_activity().syncs.record_sync();
+  if (!is_writable_ || !std::exchange(has_unsynced_modifications_, false))
+    return publish_sync(limits);
+  file_->get_activity().syncs.record_sync();
+  const std::optional<uint32_t> kill_count = std::exchange(kill_count_, std::nullopt);
+  return kill_count ? clear_mark_and_flush(*kill_count, limits) : publish_sync(limits);
+}
+
+Task<Status> OpenFile::clear_mark_and_flush(uint32_t kill_count, RetryLimits limits) {
+  CO_RETURN_IF_ERROR(co_await publish_sync(limits));
+  co_await clear_killed_writer(client_, *file_, kill_count, limits);
+  co_return {};
+}
+
+Task<Status> OpenFile::publish_sync(RetryLimits limits) {
   return retry_operation(client_.node, limits, [this](RequestScope scope) {
     return flush_writes(client_, *file_, scope);
   });
@@ -178,11 +210,15 @@ Task<Result<std::optional<FileLock>>> OpenFile::test_lock(FileLock lock, RetryLi
 }
 
 Task<Status> OpenFile::close(RetryLimits limits) {
+  if (kill_count_ && has_unsynced_modifications_) {
+    co_await clear_killed_writer(client_, *file_, *kill_count_, limits);
+  }
   if (!is_writable_) --file_->read_only_handle_count;
   const bool has_locks = !get_lock_owners(*file_, handle_).empty();
   if (!is_writable_ && !has_locks) co_return {};
   FileActivity& activity = file_->get_activity();
-  if (is_writable_ && (--activity.writable_handle_count == 0 || !is_opening_)) {
+  if (is_writable_ &&
+      (--activity.writable_handle_count == 0 || (has_unsynced_modifications_ && !is_opening_))) {
     activity.syncs.record_sync();
   }
   record_close(client_, *file_, handle_);

@@ -14,6 +14,9 @@ class OpenFile {
   /// Registers the handle with the inode's primary, and returns the current attributes.
   Task<Result<Attributes>> open(OpenOptions options, RetryLimits limits);
 
+  /// Records that the handle's open has created or truncated the file.
+  void record_emptying();
+
   // See the methods of `FileSystem`.
   Task<Result<ReadResult>> read(uint64_t offset, uint64_t length, RetryLimits limits);
   Task<Status> write(uint64_t offset, std::span<const std::byte> bytes, const ByteMask* mask,
@@ -30,11 +33,22 @@ class OpenFile {
   template <typename Attempt>
   auto retry_with_locks(RetryLimits limits, Attempt attempt);
 
+  /// As `track_write`, and also records the write for this handle.
+  template <typename T>
+  Task<T> run_write(Task<T> write);
+
+  Task<Status> clear_mark_and_flush(uint32_t kill_count, RetryLimits limits);
+  Task<Status> publish_sync(RetryLimits limits);
+
   Client& client_;
   const FileHandle handle_;
   FileRef file_;
   bool is_writable_;
   bool is_opening_ = false;  ///< Stays set if `open` fails, so that `close` does not wait.
+  /// Only the flush of such a handle counts as a sync: another one may be in the middle of writing.
+  bool has_unsynced_modifications_ = false;
+  /// The inode's `kill_count` if it had a killed writer at the open, until the mark is cleared.
+  std::optional<uint32_t> kill_count_;
 };
 
 }  // namespace mayfly

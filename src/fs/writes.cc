@@ -93,7 +93,7 @@ Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, Req
     if (!activity.was_created_here && client.cache.has_pending_create(file.get_shard())) {
       co_return Error{kConflict};
     }
-    if (activity.damage_report_count > 0) co_return Error{kConflict};
+    if (activity.has_pending_marks()) co_return Error{kConflict};
     request.removes_writer = true;
     activity.suspend_writing();
     client.cache.take_back(file.get_id(), file.get_shard(), false);
@@ -350,7 +350,7 @@ Task<Status> unregister_writer(Client& client, FileState& file, RequestScope sco
 Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scope) {
   const auto send_request = [&]() -> Task<Status> {
     if (has_shared_registration(client, file) && file.inode.chunk_limit == 0 &&
-        !file.is_damaged()) {
+        !file.is_damaged() && file.inode.attributes.interruption == WriteInterruption::kNone) {
       record_unpublished_write(client, file.get_activity(),
                                {.generation = file.inode.generation,
                                 .mtime_ns = client.node.executor.get_wall_time_ns()});

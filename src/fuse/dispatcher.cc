@@ -233,15 +233,16 @@ void add_file_callbacks(fuse_lowlevel_ops& callbacks) {
                        fuse_file_info* info) {
     // `data` points into the channel's buffer, which is not constant.
     const auto bytes = std::as_writable_bytes(std::span(const_cast<char*>(data), size));
-    post_request(request, &FileOperations::write_file, *info, offset,
+    post_request(request, &FileOperations::write_file, *info, ::fuse_req_ctx(request)->pid, offset,
                  get_dispatcher(request).channel.retain_payload(bytes));
   };
   callbacks.fallocate = [](fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
                            fuse_file_info* info) {
-    post_request(request, &FileOperations::allocate_range, *info, mode, offset, length);
+    post_request(request, &FileOperations::allocate_range, *info, ::fuse_req_ctx(request)->pid,
+                 mode, offset, length);
   };
   callbacks.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-    post_request(request, &FileOperations::flush_file, *info);
+    post_request(request, &FileOperations::flush_file, *info, ::fuse_req_ctx(request)->pid);
   };
   callbacks.fsync = [](fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
     post_request(request, &FileOperations::sync_file, *info);

@@ -38,7 +38,8 @@ Task<Result<CreateReply>> FileOperations::create_file(Caller caller, FileId dire
   CO_RETURN_IF_ERROR(opened);
   Attributes attributes = opened->attributes;
   co_await page_cache_.prepare_forced_reply(attributes, /*is_truncate=*/false);
-  CO_ASSIGN_OR_RETURN(const OpenReply reply, co_await register_file(*opened, flags));
+  CO_ASSIGN_OR_RETURN(const OpenReply reply,
+                      co_await register_file(caller, *opened, flags, attributes.size == 0));
   co_return CreateReply{{attributes}, reply};
 }
 
@@ -51,7 +52,7 @@ Task<Result<OpenReply>> FileOperations::open_file(Caller caller, FileId file, in
   options.ignores_size =
       (flags & (O_ACCMODE | O_APPEND)) == O_WRONLY && !page_cache_.has_readers(file);
   CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await file_system_.open_file(file, options));
-  co_return co_await register_file(opened, flags);
+  co_return co_await register_file(caller, opened, flags, options.truncates);
 }
 
 Task<Result<ReadReply>> FileOperations::read_pages(fuse_file_info info, uint64_t offset,
@@ -61,7 +62,7 @@ Task<Result<ReadReply>> FileOperations::read_pages(fuse_file_info info, uint64_t
   co_return ReadReply{offset, std::move(data)};
 }
 
-Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t offset,
+Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, pid_t thread, uint64_t offset,
                                                 FuseChannel::Payload payload) {
   const KernelFile file = files_.at(info.fh);
   const size_t size = payload.bytes.size();
@@ -72,6 +73,7 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t of
   }
   if (payload.is_in_file) payload.credit = co_await resident_overflow_.acquire(1);
   if (info.writepage) {
+    writers_.record_write_of_opener(file.handle);
     CO_RETURN_IF_ERROR(
         co_await page_cache_.get_mapped_pages().write_back(file, offset, payload.bytes));
     co_return size;
@@ -86,18 +88,20 @@ Task<Result<size_t>> FileOperations::write_file(fuse_file_info info, uint64_t of
     }
   }
   payload = {};
+  co_await writers_.record_write(file.handle, thread);
   CO_RETURN_IF_ERROR(co_await page_cache_.finish_write(file, range, offset));
   // The kernel sends no FSYNC after a direct write with O_SYNC or O_DSYNC.
   if ((info.flags & O_DSYNC) != 0) CO_RETURN_IF_ERROR(co_await sync_file(info));
   co_return size;
 }
 
-Task<Status> FileOperations::allocate_range(fuse_file_info info, int mode, uint64_t offset,
-                                            uint64_t length) {
+Task<Status> FileOperations::allocate_range(fuse_file_info info, pid_t thread, int mode,
+                                            uint64_t offset, uint64_t length) {
   const KernelFile file = files_.at(info.fh);
   CO_ASSIGN_OR_RETURN(const Allocation allocation, decode_allocation(mode, offset, length));
   CO_RETURN_IF_ERROR(co_await file_system_.allocate_range(file.handle, allocation));
   if (allocation.keeps_size && !allocation.erases_data) co_return {};
+  co_await writers_.record_write(file.handle, thread);
   uint64_t end = offset + length;
   if (allocation.keeps_size) {
     CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file.id));
@@ -109,11 +113,22 @@ Task<Status> FileOperations::allocate_range(fuse_file_info info, int mode, uint6
 }
 
 Task<Status> FileOperations::sync_file(fuse_file_info info) {
+  writers_.record_sync({info.fh});
   co_return co_await file_system_.flush_file({info.fh});
 }
 
-Task<Status> FileOperations::flush_file(fuse_file_info info) {
-  const Status synced = co_await sync_file(info);
+// The mark outlasts a timeout, and any other failure means that the file is gone.
+Task<> FileOperations::mark_killed_writer(FileId file) {
+  std::ignore = co_await file_system_.set_attributes(file, {.marks_killed_writer = true});
+}
+
+Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
+  using enum WriterProcesses::FlushCause;
+  const auto cause = co_await writers_.classify_flush({info.fh}, thread);
+  if (cause == kKilledWriter) co_await mark_killed_writer(get_file(info).id);
+  Status synced;
+  // The process that shares the descriptor may be in the middle of writing.
+  if (cause != kKilledHolder) synced = co_await file_system_.flush_file({info.fh});
   CO_RETURN_IF_ERROR(co_await locks_.release_process_locks(get_file(info), info.lock_owner));
   co_return synced;
 }
@@ -121,6 +136,7 @@ Task<Status> FileOperations::flush_file(fuse_file_info info) {
 Task<Status> FileOperations::release_file(fuse_file_info info) {
   const KernelFile file = files_.extract(info.fh).mapped();
   co_await page_cache_.remove_file(file);
+  if (writers_.remove_handle(file.handle)) co_await mark_killed_writer(file.id);
   const Status closed = co_await file_system_.close_file(file.handle);
   co_await locks_.remove_handle(file);
   co_await page_cache_.drop_closed_file(file.id);
@@ -143,7 +159,8 @@ bool FileOperations::has_handle(FileId file, FileHandle handle) const {
   return found != files_.end() && found->second.id == file;
 }
 
-Task<Result<OpenReply>> FileOperations::register_file(OpenedFile opened, int flags) {
+Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile opened, int flags,
+                                                      bool has_emptied_file) {
   const int access_mode = flags & O_ACCMODE;
   const bool is_append = access_mode != O_RDONLY && (flags & O_APPEND) != 0;
   // The page cache would split an append at page boundaries. But the kernel drops the pages that a
@@ -160,6 +177,8 @@ Task<Result<OpenReply>> FileOperations::register_file(OpenedFile opened, int fla
   files_.emplace(file.handle.value, file);
   const Status added =
       co_await page_cache_.add_file(file, opened.attributes, (flags & O_TRUNC) != 0);
+  if (added && file.is_writable)
+    co_await writers_.add_handle(file.handle, caller.thread, has_emptied_file);
   if (added) co_return OpenReply{file.handle.value, file.is_direct};
   std::ignore = co_await release_file({.fh = file.handle.value});  // It has no writes to lose.
   co_return added.get_error();

@@ -11,6 +11,7 @@
 #include "fuse/page_cache.h"
 #include "fuse/path_resolver.h"
 #include "fuse/reply.h"
+#include "fuse/writer_processes.h"
 
 namespace mayfly {
 
@@ -37,13 +38,14 @@ class FileOperations final : public KernelFiles {
                                         mode_t mode, int flags);
   Task<Result<OpenReply>> open_file(Caller caller, FileId file, int flags);
   Task<Result<ReadReply>> read_pages(fuse_file_info info, uint64_t offset, uint64_t length);
-  Task<Result<size_t>> write_file(fuse_file_info info, uint64_t offset,
+  Task<Result<size_t>> write_file(fuse_file_info info, pid_t thread, uint64_t offset,
                                   FuseChannel::Payload payload);
-  Task<Status> allocate_range(fuse_file_info info, int mode, uint64_t offset, uint64_t length);
+  Task<Status> allocate_range(fuse_file_info info, pid_t thread, int mode, uint64_t offset,
+                              uint64_t length);
   Task<Status> sync_file(fuse_file_info info);
 
   /// Handles the close of one descriptor: publishes writes and drops the process's POSIX locks.
-  Task<Status> flush_file(fuse_file_info info);
+  Task<Status> flush_file(fuse_file_info info, pid_t thread);
 
   /// Handles the end of the last descriptor or mapping, which also drops an flock lock.
   Task<Status> release_file(fuse_file_info info);
@@ -56,6 +58,8 @@ class FileOperations final : public KernelFiles {
   bool has_readers(FileId file) const override { return page_cache_.has_readers(file); }
   bool may_be_mapped(FileId file) const override { return page_cache_.may_be_mapped(file); }
   bool has_handle(FileId file, FileHandle handle) const override;
+  void record_handle_write(FileHandle handle) override { writers_.record_write_of_opener(handle); }
+  void record_handle_sync(FileHandle handle) override { writers_.record_sync(handle); }
   Task<Status> write_back_pages(FileRange range) override {
     return page_cache_.write_back_range(range);
   }
@@ -65,12 +69,15 @@ class FileOperations final : public KernelFiles {
   }
 
  private:
-  Task<Result<OpenReply>> register_file(OpenedFile opened, int flags);
+  Task<Result<OpenReply>> register_file(Caller caller, OpenedFile opened, int flags,
+                                        bool has_emptied_file);
+  Task<> mark_killed_writer(FileId file);
 
   FileSystem& file_system_;
   PathResolver& resolver_;
   PageCache& page_cache_;
   FileLocks locks_;
+  WriterProcesses writers_;
   std::atomic<bool> uses_direct_reads_ = false;
   CreditPool resident_overflow_{1};  ///< Using a payload in a file makes it resident.
   absl::flat_hash_map<uint64_t, KernelFile> files_;  ///< By handle.

@@ -22,6 +22,10 @@ class KernelFiles {
   /// Returns whether `handle` belongs to a descriptor of `file`.
   virtual bool has_handle(FileId file, FileHandle handle) const = 0;
 
+  /// Records that the process that opened `handle` has written through it, or has synced it.
+  virtual void record_handle_write(FileHandle handle) = 0;
+  virtual void record_handle_sync(FileHandle handle) = 0;
+
   /// Stores the changes that mappings have made in `range`. Call it before writing it.
   virtual Task<Status> write_back_pages(FileRange range) = 0;
 

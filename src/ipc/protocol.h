@@ -22,7 +22,7 @@
 namespace mayfly::ipc {
 
 /// Increase it with every change of a shared layout. A client of another version uses the mount.
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 
 /// The error code of a request that had no effect, and that the client must repeat on the mount.
 inline constexpr int kUseMount = EREMOTE;
@@ -35,12 +35,17 @@ inline sockaddr_un make_socket_address(std::string_view name) {
   return address;
 }
 
-/// Returns the ids of the other end, as the caller's user namespace maps them.
-inline std::optional<FileOwner> get_peer_ids(int socket) {
+/// Returns the ids of the other end, as the caller's namespaces map them.
+inline std::optional<ucred> get_peer_credentials(int socket) {
   ucred peer = {};
   socklen_t size = sizeof(peer);
   if (::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
-  return FileOwner{peer.uid, peer.gid};
+  return peer;
+}
+
+inline std::optional<FileOwner> get_peer_ids(int socket) {
+  const std::optional<ucred> peer = get_peer_credentials(socket);
+  return peer ? std::optional(FileOwner{peer->uid, peer->gid}) : std::nullopt;
 }
 
 /// Any user can bind or connect to an abstract socket, so both ends check.
@@ -162,6 +167,7 @@ struct alignas(4 * kKiB) SessionHeader {
   /// The client that makes it non-zero sends a doorbell byte, unless it then finds `is_polled` set.
   std::atomic<SlotMask> submitted_slots;
   std::atomic<bool> is_polled;
+  std::atomic<bool> is_exiting;  ///< The client has called `exit` or `_exit`.
   std::array<Slot, kSlotCount> slots;
   PinTable pins;
 };

@@ -6,12 +6,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/task_group.h"
 #include "fs/file_cache.h"
 
 namespace mayfly::ipc {
 namespace {
 
 constexpr Duration kLeasePollInterval = 10ms;
+constexpr size_t kMarkConcurrency = 64;
 
 /// Returns EIO unless `lease` has lasted until now. A node without a lease may be evicted although
 /// its view still has that lease id, so this waits for a renewal.
@@ -60,11 +62,41 @@ Task<Reply> RequestHandler::handle_request(Request request, std::span<std::byte>
   co_return Reply{code == ESTALE ? EIO : code};
 }
 
+void RequestHandler::record_write(FileHandle handle) {
+  const auto own = files_.find(handle);
+  if (own == files_.end()) return context_.kernel_files.record_handle_write(handle);
+  own->second.is_unsynced = !own->second.is_synchronous;
+}
+
+void RequestHandler::record_sync(FileHandle handle) {
+  const auto own = files_.find(handle);
+  if (own == files_.end()) return context_.kernel_files.record_handle_sync(handle);
+  own->second.is_unsynced = false;
+}
+
+bool RequestHandler::has_unsynced_files() const {
+  return std::ranges::any_of(files_, [](const auto& item) { return item.second.is_unsynced; });
+}
+
+Task<> RequestHandler::mark_unsynced_files() {
+  std::vector<FileId> ids;
+  for (const auto& [handle, file] : files_) {
+    if (file.is_unsynced) ids.push_back(file.id);
+  }
+  std::ignore =
+      co_await run_concurrently(ids.size(), kMarkConcurrency, [&](size_t index) -> Task<Status> {
+        // The mark outlasts a timeout, and any other failure means that the file is gone.
+        std::ignore =
+            co_await context_.file_system.set_attributes(ids[index], {.marks_killed_writer = true});
+        co_return {};
+      });
+}
+
 Task<> RequestHandler::release_resources() {
   watches_.remove_all_watches();
   for (const auto& [handle, file] : std::exchange(files_, {})) {
     if (const Status status = co_await context_.file_system.close_file(handle); !status) {
-      spdlog::warn("closing inode {} for a client that has exited failed: {}", file,
+      spdlog::warn("closing inode {} for a client that has exited failed: {}", file.id,
                    status.get_error().to_string());
     }
   }
@@ -138,6 +170,7 @@ Task<Result<Reply>> RequestHandler::open_path(const Request& request, PathWalk& 
   Result<OpenedFile> opened =
       co_await (may_create ? create_new_file(request, walk) : open_existing_file(request, walk));
   const int code = opened.get_code();
+  const bool has_emptied_file = (may_create && opened) || has_flag(request, O_TRUNC);
   if (may_create && (code == ENOSPC || code == EROFS)) co_return Error{kUseMount};  // It may exist.
   if (may_create && code == EEXIST && !has_flag(request, O_EXCL)) {
     opened = co_await open_existing_file(request, walk);
@@ -145,7 +178,10 @@ Task<Result<Reply>> RequestHandler::open_path(const Request& request, PathWalk& 
     if (opened.get_code() == ENOENT) co_return Error{kUseMount};
   }
   CO_RETURN_IF_ERROR(opened);
-  if (opened->handle != FileHandle()) files_.emplace(opened->handle, opened->attributes.id);
+  if (opened->handle != FileHandle()) {
+    files_[opened->handle] = {opened->attributes.id, has_flag(request, O_DSYNC),
+                              has_emptied_file && has_flag(request, O_ACCMODE)};
+  }
   co_return Reply{.value = opened->handle.value,
                   .attributes = opened->attributes,
                   .directory = walk.get_directory()};
@@ -210,7 +246,7 @@ Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
     co_return co_await read_pinned_file(request, buffer.first(request.length));
   }
   const auto own = files_.find(handle);
-  const bool is_own = own != files_.end() && own->second == request.file;
+  const bool is_own = own != files_.end() && own->second.id == request.file;
   if (!is_own && !kernel_files.has_handle(request.file, handle)) co_return Error{EBADF};
 
   switch (request.operation) {
@@ -228,6 +264,7 @@ Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
       if (has_flag(request, O_SYNC) && kernel_files.may_be_mapped(request.file)) {
         co_return Error{kUseMount};
       }
+      if (has_flag(request, O_SYNC)) record_sync(handle);
       co_return make_reply(co_await file_system.flush_file(handle));
     case Operation::kSetSharedLock: {
       const LockType type = request.flags == LOCK_SH ? LockType::kShared : LockType::kUnlocked;
@@ -275,6 +312,8 @@ Task<Result<Reply>> RequestHandler::read_file(const Request& request, FileHandle
 
 Task<Result<Reply>> RequestHandler::write_file(const Request& request,
                                                std::span<const std::byte> bytes) {
+  record_write({request.handle});
+  if (bytes.empty() && request.operation == Operation::kWrite) co_return Reply();
   uint64_t offset = request.offset;
   if (request.operation == Operation::kAppend) {
     CO_ASSIGN_OR_RETURN(offset, co_await context_.file_system.append_file({request.handle}, bytes));

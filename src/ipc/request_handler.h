@@ -22,10 +22,25 @@ class RequestHandler {
   /// client's buffer, whose contents may change at any time.
   Task<Reply> handle_request(Request request, std::span<std::byte> buffer);
 
+  /// Returns whether a handle has modifications that no fsync has followed.
+  bool has_unsynced_files() const;
+
+  /// Records for the files of those handles that the client has died from a signal.
+  Task<> mark_unsynced_files();
+
   /// Closes all handles and removes all watches. No request may be in progress.
   Task<> release_resources();
 
  private:
+  struct OwnFile {
+    FileId id;
+    bool is_synchronous = false;  ///< O_DSYNC.
+    bool is_unsynced = false;
+  };
+
+  void record_write(FileHandle handle);
+  void record_sync(FileHandle handle);
+
   Task<Result<Reply>> handle_path_request(const Request& request, std::span<std::byte> buffer);
   Task<Result<Reply>> handle_file_request(const Request& request, std::span<std::byte> buffer);
   Reply handle_watch_request(const Request& request);
@@ -43,7 +58,7 @@ class RequestHandler {
   Task<Result<Reply>> write_file(const Request& request, std::span<const std::byte> bytes);
 
   const Context& context_;
-  absl::btree_map<FileHandle, FileId> files_;
+  absl::btree_map<FileHandle, OwnFile> files_;
   SessionWatches watches_;
 };
 

@@ -1,5 +1,6 @@
 #include "ipc/session.h"
 
+#include "fuse/process_probe.h"
 #include "ipc/futex.h"
 
 namespace mayfly::ipc {
@@ -91,9 +92,24 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
   }
 }
 
+// /proc recognizes an `execve`, and an exit that has bypassed the library unless the process has
+// been reaped already.
+bool Session::was_client_killed() const {
+  if (header_.is_exiting) return false;
+  const ThreadState state =
+      read_thread_state(get_peer_credentials(socket_->get()).value_or(ucred()).pid);
+  return state == ThreadState::kKilled || state == ThreadState::kUnknown;
+}
+
 Task<> Session::end_session(std::shared_ptr<Session> self) {
+  start_requests(
+      header_.submitted_slots.exchange(0));  // A close may not have waited for its reply.
   mirror_.remove_pin_table(header_.pins);
   while (busy_slots_ != 0) co_await slot_finished_.wait();
+  bool was_killed = false;
+  if (handler_.has_unsynced_files())
+    co_await RunUnlocked([&] { was_killed = was_client_killed(); });
+  if (was_killed) co_await handler_.mark_unsynced_files();
   co_await handler_.release_resources();
   executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
 }

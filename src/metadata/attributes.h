@@ -23,6 +23,18 @@ inline constexpr uint64_t kMaxIoSize = kMiB;
 
 enum class FileType : uint8_t { kRegular, kDirectory, kSymlink, kFifo, kSocket };
 
+/// Whether a file's last modifications ended with a close, an fsync or a normal exit.
+enum class WriteInterruption : uint8_t {
+  kNone,
+  /// A writer's node was evicted, and may have had unsynced writes that it had not announced. It is
+  /// cleared like `Attributes::has_lost_writer`.
+  kUnknown,
+  /// A process with unsynced modifications died from a signal. A truncate to 0 clears it, and so
+  /// does a write and a close or fsync through a handle that was opened afterwards. Until then
+  /// `Attributes::sync_count` does not change.
+  kKilled,
+};
+
 struct Attributes {
   FileId id;
   FileType type = FileType::kRegular;
@@ -51,6 +63,7 @@ struct Attributes {
   /// A node was evicted while it was known to have unsynced writes. Its own later sync, another
   /// writer's close after a write, or a truncate to 0 clears it.
   bool has_lost_writer = false;
+  WriteInterruption interruption = WriteInterruption::kNone;
   bool is_damaged = false;  ///< A writeback of mapped pages failed; truncating to 0 clears it.
   /// Some data or entries are still only in the archive. It is cleared without a recall or a new
   /// version, and is never set again.
@@ -79,6 +92,8 @@ struct AttributeChange {
   std::optional<int64_t> mtime_ns;
   bool marks_damaged = false;
   std::optional<std::string> annotation;  ///< For directories only.
+  bool marks_killed_writer = false;  ///< See fs/killed_writers.h. It excludes the other fields.
+  std::optional<uint32_t> cleared_kill_count;
 };
 
 struct DirectoryEntry {

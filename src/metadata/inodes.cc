@@ -52,7 +52,7 @@ bool only_empties_file(const AttributeChange& change) {
 bool can_share_truncate(const AttributeChange& change, const Inode& on_arrival,
                         const Inode& inode) {
   return only_empties_file(change) && inode.generation > on_arrival.generation && inode.size == 0 &&
-         !inode.is_damaged;
+         !inode.is_damaged && !inode.has_killed_writer;
 }
 
 /// Returns whether `change` has no data to erase and no write to wait for, like the `O_TRUNC` opens
@@ -101,13 +101,14 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .has_several_writers = inode.writers.size() > 1,
                               .has_unsynced_writes = !inode.writers.empty() && !inode.is_synced,
                               .has_lost_writer = !inode.lost_writers.empty(),
+                              .interruption = get_interruption(inode),
                               .is_damaged = inode.is_damaged,
                               .is_importing = inode.is_importing};
   // A limit of 0 makes a registered node ask again before its first write.
   const uint64_t chunk_limit = inode.is_unwritten ? 0 : inode.chunk_limit;
-  return {attributes,           inode.generation,  inode.emptied_generation,
-          chunk_limit,          inode.local_range, inode.is_placement_final,
-          inode.symlink_target, inode.annotation,  inode.birth_time_ns};
+  return {attributes,          inode.generation,         inode.emptied_generation, chunk_limit,
+          inode.local_range,   inode.is_placement_final, inode.symlink_target,     inode.annotation,
+          inode.birth_time_ns, inode.kill_count};
 }
 
 Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file) {
@@ -196,7 +197,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   inode.ctime_ns = is_directory ? get_next_directory_time(inode.ctime_ns, now_ns) : now_ns;
   if (is_directory && change.mtime_ns) begin_times_generation(inode);
   if (change.size) inode.mtime_ns = inode.ctime_ns;
-  if (change.size == 0) inode.lost_writers.clear();
+  apply_writer_change(inode, change);
   if (truncates) {
     begin_truncate(mutation, file, inode, *change.size);
     truncate_import(shard, mutation, file, inode);

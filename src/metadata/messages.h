@@ -32,6 +32,7 @@ struct InodeState {
   std::string symlink_target;
   std::string annotation;
   int64_t birth_time_ns = 0;
+  uint32_t kill_count = 0;
 };
 
 enum class Hold : uint8_t {

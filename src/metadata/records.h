@@ -139,6 +139,9 @@ struct Inode {
   bool is_synced = false;
   std::vector<WriterSync> writer_syncs;
   std::vector<NodeId> lost_writers;
+  std::vector<NodeId> unconfirmed_writers;  ///< See `WriteInterruption::kUnknown`.
+  bool has_killed_writer = false;
+  uint32_t kill_count = 0;  ///< How often `has_killed_writer` has been set.
 
   // Directories.
   FileId parent;

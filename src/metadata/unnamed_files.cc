@@ -73,6 +73,7 @@ Task<Status> serve_request(MetadataOperation operation, const LinkFile& request)
   inode.writers.clear();
   inode.writer_syncs.clear();
   inode.lost_writers.clear();
+  inode.unconfirmed_writers.clear();
   ++inode.sync_count;
   inode.has_original_link = true;
   inode.annotation = request.annotation;

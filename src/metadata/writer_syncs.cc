@@ -7,7 +7,19 @@
 namespace mayfly {
 namespace {
 
-void count_sync(Inode& inode) { inode.sync_count = std::max(inode.sync_count + 1, 1U); }
+void count_sync(Inode& inode) {
+  if (!inode.has_killed_writer) inode.sync_count = std::max(inode.sync_count + 1, 1U);
+}
+
+/// Returns whether the eviction of `node` was recorded.
+bool erase_eviction(Inode& inode, NodeId node) {
+  return std::erase(inode.lost_writers, node) + std::erase(inode.unconfirmed_writers, node) > 0;
+}
+
+void clear_evictions(Inode& inode) {
+  inode.lost_writers.clear();
+  inode.unconfirmed_writers.clear();
+}
 
 WriterSync get_writer_sync(const Inode& inode, LeasedNode writer) {
   const auto found = std::ranges::find(inode.writer_syncs, writer, &WriterSync::writer);
@@ -31,7 +43,7 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
   if (!has_new_sync && report.announced_serial <= sync.announced_serial) return false;
   if (has_new_sync) {
     count_sync(inode);
-    if (report.announced_serial == 0) std::erase(inode.lost_writers, writer.node);
+    if (report.announced_serial == 0) erase_eviction(inode, writer.node);
   }
   sync.synced_serial = std::max(sync.synced_serial, report.synced_serial);
   sync.announced_serial = std::max(sync.announced_serial, report.announced_serial);
@@ -50,9 +62,29 @@ bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial) {
 bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& report) {
   if (report.synced_serial == 0 || report.announced_serial > 0) return false;
   // Any other removal of the registration has counted as a sync.
-  if (std::erase(inode.lost_writers, node) == 0) return false;
+  if (!erase_eviction(inode, node)) return false;
   count_sync(inode);
   return true;
+}
+
+WriteInterruption get_interruption(const Inode& inode) {
+  if (inode.has_killed_writer) return WriteInterruption::kKilled;
+  return inode.unconfirmed_writers.empty() ? WriteInterruption::kNone : WriteInterruption::kUnknown;
+}
+
+void apply_writer_change(Inode& inode, const AttributeChange& change) {
+  if (change.size == 0) {
+    clear_evictions(inode);
+    inode.has_killed_writer = false;
+  }
+  if (change.cleared_kill_count == inode.kill_count &&
+      std::exchange(inode.has_killed_writer, false)) {
+    count_sync(inode);
+  }
+  if (change.marks_killed_writer && !is_bug_planted("killed_writer_counts_as_closed")) {
+    inode.has_killed_writer = true;
+    ++inode.kill_count;
+  }
 }
 
 void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
@@ -62,7 +94,7 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
   std::erase(inode.writers, writer);
   erase_writer_sync(inode, writer);
   if (exit == WriterExit::kClosed) {
-    if (sync.synced_serial > 0) inode.lost_writers.clear();
+    if (sync.synced_serial > 0) clear_evictions(inode);
     if (inode.sync_count == 0 && inode.lost_writers.empty()) count_sync(inode);
     return;
   }
@@ -71,9 +103,9 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
                                    exit == WriterExit::kEvictedWithUnpublishedWrites);
   // The node may have overwritten data, and closed the file, without a report.
   if (!is_lost || inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
-  if (is_lost && std::ranges::count(inode.lost_writers, writer.node) == 0) {
-    inode.lost_writers.push_back(writer.node);
-  }
+  if (!is_lost && (inode.is_synced || is_bug_planted("unannounced_writes_count_as_closed"))) return;
+  std::vector<NodeId>& nodes = is_lost ? inode.lost_writers : inode.unconfirmed_writers;
+  if (std::ranges::count(nodes, writer.node) == 0) nodes.push_back(writer.node);
 }
 
 }  // namespace mayfly

@@ -18,6 +18,11 @@ bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& rep
 /// cannot tell, because the clocks of nodes differ.
 bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial);
 
+WriteInterruption get_interruption(const Inode& inode);
+
+/// Applies the effect of `change` on the records of lost and killed writers.
+void apply_writer_change(Inode& inode, const AttributeChange& change);
+
 enum class WriterExit : uint8_t {
   kClosed,
   kEvicted,

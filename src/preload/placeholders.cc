@@ -191,6 +191,7 @@ void materialize_description(Description& description) {
   client::File& file = description.file;
   file.close();  // If it cannot publish, closing the real descriptor tries again.
   make_real(description, file.get_mount(), file.get_id(), file.get_flags());
+  file.transfer_modifications(real.get());
 }
 
 void materialize_descriptor(int descriptor) {

@@ -36,6 +36,7 @@ int execute_list(char* first, va_list rest, auto execute) {
 
 MAYFLY_INTERPOSE(void, _exit, int status) {
   prepare_exit();
+  client::announce_exit();
   next__exit(status);
 }
 MAYFLY_ALIAS(_Exit, _exit);

@@ -80,6 +80,12 @@ Task<Result<Attributes>> ArchiveWriter::get_stable_attributes(FileId file) {
   if (result->has_lost_writer && !is_partial && !is_bug_planted("staging_ignores_lost_writer")) {
     co_return Error{kFileNotClosed, "the node that wrote the file failed before closing it"};
   }
+  if (result->interruption > attempt_.get_job().transfer.max_interruption && !is_partial) {
+    co_return Error{kFileNotClosed,
+                    result->interruption == WriteInterruption::kKilled
+                        ? "the process that wrote the file was killed before closing it"
+                        : "the node that wrote the file failed, and may not have closed it"};
+  }
   if (result->is_damaged) co_return Error{EIO, "a writeback of mapped pages of the file failed"};
   co_return result;
 }

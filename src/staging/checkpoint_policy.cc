@@ -137,6 +137,12 @@ std::optional<std::string> CheckpointPolicy::find_unsynced_obstacle(
     const auto accepted = accepted_.find(path);
     const bool is_new = accepted == accepted_.end();
     if (is_new && file.contents.sync_count == 0) continue;
+    // A log grows. The committed version of any other file belongs to an earlier generation.
+    if (!is_new && scan_.abandoned_paths.contains(path) &&
+        scan_.unsynced.at(path).contents.size <= accepted->second.contents.size &&
+        !is_bug_planted("checkpoint_passes_over_dead_writer")) {
+      return fmt::format("the writer of {:?} died before closing or syncing it", path);
+    }
     const bool has_old_contents =
         is_new || (accepted->second.contents.file == file.contents.file &&
                    accepted->second.contents.truncate_count == file.contents.truncate_count);
@@ -146,6 +152,22 @@ std::optional<std::string> CheckpointPolicy::find_unsynced_obstacle(
     if (!has_old_contents || !is_passed_over) {
       return fmt::format("{:?} has writes that are neither closed nor synced", path);
     }
+  }
+  return std::nullopt;
+}
+
+// The eviction of a writer sets the file's ctime.
+std::optional<std::string> CheckpointPolicy::find_unconfirmed_obstacle() const {
+  if (scan_.unconfirmed_paths.empty()) return std::nullopt;
+  const std::string newest_path = find_newest_path(scan_.synced);
+  for (const std::string& path : scan_.unconfirmed_paths) {
+    const SnapshotEntry& entry = scan_.synced.at(path);
+    const auto accepted = accepted_.find(path);
+    const bool has_program_gone_on =
+        (ends_with_marker() && path != newest_path) ||
+        Duration(scan_.synced.at(newest_path).ctime_ns - entry.ctime_ns) >= kUnsyncedTimeout;
+    if (has_program_gone_on || (accepted != accepted_.end() && accepted->second == entry)) continue;
+    return fmt::format("the node that wrote {:?} failed, and may not have closed it", path);
   }
   return std::nullopt;
 }
@@ -169,6 +191,7 @@ std::optional<std::string> CheckpointPolicy::find_obstacle(TimePoint now) const 
   if (!is_stable_ && !is_bug_planted("checkpoint_scans_once")) return "it keeps changing";
   if (auto obstacle = find_unsynced_obstacle(now)) return obstacle;
   if (is_accepted_) return std::nullopt;
+  if (auto obstacle = find_unconfirmed_obstacle()) return obstacle;
   if (find_newest_path(scan_.synced).empty() && !find_newest_path(accepted_).empty()) {
     return "all its files have been removed";
   }
@@ -185,6 +208,7 @@ std::optional<std::string> CheckpointPolicy::get_final_obstacle(bool has_program
   if (!is_stable_) return obstacle_;
   if (auto obstacle = find_unsynced_obstacle(std::nullopt)) return obstacle;
   if (has_program_succeeded || is_accepted_) return std::nullopt;
+  if (auto obstacle = find_unconfirmed_obstacle()) return obstacle;
   if (find_newest_path(scan_.synced).empty() && !find_newest_path(accepted_).empty()) {
     return "all its files have been removed";
   }

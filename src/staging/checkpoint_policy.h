@@ -13,6 +13,8 @@ namespace mayfly::staging {
 ///
 /// - No file that has been synced before has unsynced writes, unless the program goes on without
 ///   syncing it, as with a log.
+/// - No file was being overwritten by a process or a node that has died. If a node's failure leaves
+///   that unknown, the program must have gone on since.
 /// - The state has lasted for a while. That time halves until one of the program's pauses is long
 ///   enough, so it finds the longest.
 /// - A *marker* is a small file, unlike the others in name, after which the program pauses. A state
@@ -60,6 +62,7 @@ class CheckpointPolicy {
     return !newest_pattern_.empty() && newest_pattern_ == marker_pattern_;
   }
   std::optional<std::string> find_unsynced_obstacle(std::optional<TimePoint> now) const;
+  std::optional<std::string> find_unconfirmed_obstacle() const;
   std::optional<std::string> find_marker_obstacle() const;
   std::optional<std::string> find_obstacle(TimePoint now) const;
   void accept_state();

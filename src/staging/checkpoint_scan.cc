@@ -13,8 +13,12 @@ ContentVersion get_content_version(const Attributes& attributes) {
   return {attributes.id, attributes.sync_count, attributes.truncate_count, attributes.size};
 }
 
+bool is_abandoned(const Attributes& attributes) {
+  return attributes.has_lost_writer || attributes.interruption == WriteInterruption::kKilled;
+}
+
 bool is_synced(const Attributes& attributes) {
-  return !attributes.has_unsynced_writes && !attributes.has_lost_writer;
+  return !attributes.has_unsynced_writes && !is_abandoned(attributes);
 }
 
 /// Collecting interrupts the writers, and cannot be answered from the cache.
@@ -89,6 +93,10 @@ class Scanner {
       co_return classify_error(Status(Error{EIO, "a writeback of the file failed"}), path);
     }
     if (type == EntryType::kDirectory) next_level_.emplace_back(path, listed.id);
+    if (is_abandoned(*attributes)) scan_.abandoned_paths.insert(path);
+    if (is_synced(*attributes) && attributes->interruption == WriteInterruption::kUnknown) {
+      scan_.unconfirmed_paths.insert(path);
+    }
     (is_synced(*attributes) ? scan_.synced : scan_.unsynced)[std::move(path)] = {
         type,
         get_content_version(*attributes),

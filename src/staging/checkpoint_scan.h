@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "fs/file_system.h"
 #include "staging/checkpoint_manifest.h"
 #include "staging/transfer.h"
@@ -11,7 +13,9 @@ namespace mayfly::staging {
 struct CheckpointScan {
   Snapshot synced;    ///< Directories, symlinks, and the files that are closed or synced.
   Snapshot unsynced;  ///< The other files.
-  std::optional<uint32_t> directory_mode;  ///< Absent if the directory does not exist.
+  std::optional<uint32_t> directory_mode;   ///< Absent if the directory does not exist.
+  std::set<std::string> abandoned_paths;    ///< The unsynced files whose writer has died.
+  std::set<std::string> unconfirmed_paths;  ///< The synced ones with `WriteInterruption::kUnknown`.
 };
 
 /// Fails with kConflict if an entry vanished during the scan. An entry that cannot be examined

@@ -46,7 +46,8 @@ Transfer redirect_transfer(const Transfer& transfer, std::string destination) {
           .archive_directory = std::move(destination),
           .store_path = transfer.store_path,
           .filter = transfer.filter,
-          .mount = transfer.mount};
+          .mount = transfer.mount,
+          .max_interruption = transfer.max_interruption};
 }
 
 /// Other users may have access to the parent, but not to the archive.
@@ -438,6 +439,10 @@ class FinalStageOut {
 
 Task<StageOutOutcome> run_final_stage_out(StageOutPlan plan, StageOutDriver& driver) {
   if (plan.transfers.empty()) co_return StageOutOutcome();
+  // A COMMAND that has succeeded vouches for its files, also for those of processes that it killed.
+  if (!plan.unfinished_cause.empty()) {
+    for (Transfer& transfer : plan.transfers) transfer.max_interruption = WriteInterruption::kNone;
+  }
   FinalStageOut stage_out(std::move(plan), driver);
   co_return co_await stage_out.run_phases();
 }

@@ -73,9 +73,10 @@ Task<Status> ResultDrain::run_passes() {
   }
 }
 
+// A program that has written a checkpoint since a node's failure relies on that node's results.
 Task<Status> ResultDrain::save_closed_files() {
   for (size_t pass_count = 1;; ++pass_count) {
-    CO_ASSIGN_OR_RETURN(const Totals totals, co_await run_pass(true));
+    CO_ASSIGN_OR_RETURN(const Totals totals, co_await run_pass(true, WriteInterruption::kUnknown));
     if (totals.first_failure) co_return make_pass_error(transfer_, totals);
     if (pass_count < kMinSavingPassCount) continue;
     if (totals.open_file_count == 0) co_return {};
@@ -90,17 +91,19 @@ Task<Status> ResultDrain::save_closed_files() {
   }
 }
 
-Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
+Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files,
+                                           WriteInterruption max_interruption) {
   const Credit lock = co_await pass_mutex_.acquire(1);
   if (!context_.is_active()) co_return Error{ECANCELED};
   if (!has_precopy_directory_) CO_RETURN_IF_ERROR(co_await create_precopy_directory());
   has_precopy_directory_ = true;
   pass_start_time_ = context_.environment.executor.get_time();
   pass_progress_ = {};
-  const OpenJob request{
+  OpenJob request{
       .transfer = transfer_,
       .mode = JobMode::kPrecopy,
       .pass = {static_cast<uint64_t>(context_.get_next_time_ns()), must_copy_all_files}};
+  request.transfer.max_interruption = max_interruption;
   Result<Totals> totals =
       co_await context_.run_job(request, nullptr, [&](const Progress& progress) {
         pass_progress_ = progress;
@@ -151,6 +154,7 @@ Task<Duration> ResultDrain::estimate_remaining_time() {
   const auto copied_bytes = static_cast<double>(pass_progress_.copied_bytes + 1);
   const auto copied_file_count = static_cast<double>(pass_progress_.opened_file_count + 1);
   OpenJob request{.transfer = transfer_, .mode = JobMode::kBacklog};
+  request.transfer.max_interruption = WriteInterruption::kNone;
   request.transfer.is_fallback = true;  // The pass occupies the other pools.
   const Result<Totals> backlog = co_await context_.run_job(
       request, nullptr, [this](const Progress&) { return !context_.has_command_ended(); });

@@ -22,7 +22,8 @@ class ResultDrain {
   Task<Duration> estimate_remaining_time();
 
  private:
-  Task<Result<Totals>> run_pass(bool must_copy_all_files);
+  Task<Result<Totals>> run_pass(bool must_copy_all_files,
+                                WriteInterruption max_interruption = WriteInterruption::kNone);
   Task<Status> create_precopy_directory();
   bool may_continue_pass();
   bool has_checkpoints() const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "metadata/attributes.h"
 #include "staging/archive_mount.h"
 #include "staging/path_filter.h"
 
@@ -30,6 +31,8 @@ struct Transfer {
   bool is_fallback = false;
   /// A stage-out with this flag is committed by the drain, and a stage-in restores it.
   bool is_checkpoint = false;
+  /// A stage-out treats a file with a greater `Attributes::interruption` like an open one.
+  WriteInterruption max_interruption = WriteInterruption::kKilled;
 
   bool is_valid() const { return direction <= Direction::kStageOut; }
 };

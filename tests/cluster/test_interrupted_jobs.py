@@ -147,14 +147,13 @@ class Night:
     def is_report_verified(self):
         return self.store.run_cli("verify", self.report, expected_code=None).returncode == 0
 
-    def check_results(self, required_names, may_be_truncated=()):
+    def check_results(self, required_names):
         """Every visible result is right, and every `ok` line of the report describes one."""
         contents = {str(path.relative_to(self.results)): path.read_bytes()
                     for path in self.results.glob("scan*/[!.]*")}
         assert set(required_names) <= contents.keys() <= set(get_result_names(GENERATION_COUNT))
         for name, actual in contents.items():
-            expected = make_result(name)[:len(actual) if name in may_be_truncated else None]
-            assert compute_checksum(actual) == compute_checksum(expected), name
+            assert compute_checksum(actual) == compute_checksum(make_result(name)), name
         for name, line in read_report(self.report).items():
             if line["status"] == "ok" and line["archive"] == str(self.results):
                 assert line["checksum"] == compute_checksum(contents[name]), name
@@ -169,13 +168,9 @@ class Night:
 
 
 def check_interrupted_job(night, log, fault, exit_code):
-    """Returns the results that the death of COMMAND may have truncated: the kernel closes them."""
     closed_names = log.read_values("result")
     is_graceful = fault.is_graceful(night.settings)
-    is_sudden = fault == FAULTS["kill_all"]
-    next_names = get_result_names(GENERATION_COUNT)[len(closed_names):][:1]
-    truncated_names = [] if is_graceful or is_sudden else next_names
-    night.check_results([] if fault.kills_daemons() else closed_names, truncated_names)
+    night.check_results([] if fault.kills_daemons() else closed_names)
     if signal.SIGUSR1 in fault.signals:
         assert exit_code == 0
         # The signal is forwarded asynchronously, so the last generation may end before it arrives.
@@ -193,10 +188,9 @@ def check_interrupted_job(night, log, fault, exit_code):
         assert night.layout.load_generation() >= night.observed_generation
     if is_graceful:
         assert night.layout.load_generation() == max(log.read_values("checkpoint"))
-    return truncated_names
 
 
-def check_recovery(night, log, truncated_names):
+def check_recovery(night, log):
     """Returns the recovered generation."""
     was_verified = night.is_report_verified()
     directories = [night.results, night.checkpoint]
@@ -207,7 +201,7 @@ def check_recovery(night, log, truncated_names):
     generation = night.layout.load_generation()
     # The job logs a checkpoint after it has written it.
     assert night.observed_generation <= generation <= len(log.read_values("checkpoint")) + 1
-    night.check_results(get_result_names(generation), truncated_names)
+    night.check_results(get_result_names(generation))
     assert night.is_report_verified() == was_verified
     assert not night.find_temporary_files()
     return generation
@@ -239,8 +233,6 @@ def find_known_defect(night, log, fault):
     was_saving = log.read_values("result") == get_result_names(next_generation)
     if is_graceful or fault == FAULTS["kill_all"] or not was_saving:
         return None
-    if night.settings.layout == "SyncedSharedFile":
-        return "the close of a killed process counts as a sync"
     if night.settings.layout == "RewrittenWithMarker" and not night.had_commit_at_fault:
         return "the marker is known only once a scan has seen it as the newest file"
     return None
@@ -255,9 +247,9 @@ def test_interrupted_job_loses_nothing_committed(store, tmp_path, seed, fault_na
     fault = FAULTS[fault_name]
     exit_code = night.run_interrupted_job(log, fault)
     try:
-        truncated_names = check_interrupted_job(night, log, fault, exit_code)
+        check_interrupted_job(night, log, fault, exit_code)
         runs_recover = night.generator.random() < 0.6
-        recovered_generation = check_recovery(night, log, truncated_names) if runs_recover else None
+        recovered_generation = check_recovery(night, log) if runs_recover else None
         check_restart(night, recovered_generation)
     except TornCheckpointError:
         if defect := find_known_defect(night, log, fault):

@@ -12,12 +12,14 @@ bool is_modification(const Operation& operation) {
          operation.truncates;
 }
 
-/// Returns whether a flush or close followed `modification` before its node was evicted.
+/// Returns whether a flush or close of its handle followed `modification` before its node was
+/// evicted.
 bool is_synced(const FileHistory& file, const Operation& modification) {
   return modification.has_succeeded() &&
          std::ranges::any_of(file.operations, [&](const Operation* sync) {
            return (sync->kind == kFlush || sync->kind == kClose) && sync->has_succeeded() &&
-                  sync->opener->is_writable && sync->is_on_same_daemon(modification) &&
+                  sync->opener->is_writable &&
+                  (sync->opener == modification.opener || sync->opener == &modification) &&
                   is_ordered_before(modification, *sync) &&
                   !file.history->two_member_epochs.contains(sync->end.epoch) &&
                   !file.history->was_evicted_during(modification, *sync);

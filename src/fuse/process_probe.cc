@@ -1,0 +1,117 @@
+#include "fuse/process_probe.h"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <vector>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "base/executor.h"
+
+namespace mayfly {
+namespace {
+
+/// The kernel reuses a thread id only after it has cycled through all others.
+constexpr Duration kCacheLifetime = 2s;
+constexpr size_t kMaxThreadCount = 256;
+/// Of `exit_code` in the stat file, counted from the field after the command name.
+constexpr size_t kExitCodeIndex = 49;
+
+using TextBuffer = std::array<char, 2 * kKiB>;
+
+FileDescriptor open_thread_file(pid_t thread, std::string_view name) {
+  const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread, name);
+  return FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+/// Returns "" on failure.
+std::string_view read_text(const FileDescriptor& file, TextBuffer& buffer) {
+  const ssize_t length = file ? ::pread(file.get(), buffer.data(), buffer.size(), 0) : 0;
+  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))};
+}
+
+pid_t read_process_id(pid_t thread) {
+  constexpr std::string_view kLabel = "\nTgid:";
+  TextBuffer buffer;
+  std::string_view text = read_text(open_thread_file(thread, "status"), buffer);
+  const size_t start = text.find(kLabel);
+  if (start == std::string_view::npos) return 0;
+  text.remove_prefix(start + kLabel.size());
+  pid_t process = 0;
+  return absl::SimpleAtoi(std::string(text.substr(0, text.find('\n'))), &process) ? process : 0;
+}
+
+// Reading the stat file takes a lock that `execve` holds while it closes descriptors, so it would
+// deadlock with that FLUSH. An exiting thread releases its memory before its descriptors, and statm
+// shows that without the lock. PF_SIGNALED would also be set in the siblings of a thread that calls
+// `exit`.
+ThreadState read_state(pid_t thread, const FileDescriptor& memory_statistics) {
+  TextBuffer buffer;
+  const std::string_view page_counts = read_text(memory_statistics, buffer);
+  if (page_counts.empty()) return ThreadState::kUnknown;
+  if (!page_counts.starts_with("0 ")) return ThreadState::kRunning;
+  const std::string_view text = read_text(open_thread_file(thread, "stat"), buffer);
+  const std::vector<std::string> fields =
+      absl::StrSplit(std::string(text.substr(text.rfind(')') + 1)), ' ', absl::SkipEmpty());
+  int exit_code = 0;
+  if (fields.size() <= kExitCodeIndex || !absl::SimpleAtoi(fields[kExitCodeIndex], &exit_code)) {
+    return ThreadState::kUnknown;
+  }
+  return WIFSIGNALED(exit_code) ? ThreadState::kKilled : ThreadState::kExited;
+}
+
+/// `co_await GetTime()` returns the time of the coroutine's executor.
+struct GetTime : std::suspend_always {
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> handle) {
+    time = handle.promise().executor->get_time();
+    return false;
+  }
+  TimePoint await_resume() const { return time; }
+
+  TimePoint time;
+};
+
+}  // namespace
+
+ThreadState read_thread_state(pid_t thread) {
+  return read_state(thread, open_thread_file(thread, "statm"));
+}
+
+Task<std::shared_ptr<const ProcessProbe::Thread>> ProcessProbe::load_thread(pid_t thread) {
+  const TimePoint now = co_await GetTime();
+  if (now >= expiry_time_ || threads_.size() > kMaxThreadCount) {
+    expiry_time_ = now + kCacheLifetime;
+    auto expired = std::exchange(threads_, {});
+    if (!expired.empty()) co_await RunUnlocked([&] { expired.clear(); });
+  }
+  if (const auto found = threads_.find(thread); found != threads_.end()) co_return found->second;
+  const auto loaded = std::make_shared<Thread>();
+  co_await RunUnlocked(
+      [&] { *loaded = {read_process_id(thread), open_thread_file(thread, "statm")}; });
+  threads_[thread] = loaded;
+  co_return loaded;
+}
+
+Task<pid_t> ProcessProbe::get_process_id(pid_t thread) {
+  if (thread == 0) co_return 0;
+  co_return (co_await load_thread(thread))->process;
+}
+
+Task<ThreadState> ProcessProbe::get_state(pid_t thread) {
+  ThreadState state = ThreadState::kUnknown;
+  if (thread == 0) co_return state;
+  const std::shared_ptr<const Thread> loaded = co_await load_thread(thread);
+  co_await RunUnlocked([&] { state = read_state(thread, loaded->memory_statistics); });
+  // After an `execve` in another thread, the descriptor may refer to the id's former owner.
+  if (state == ThreadState::kUnknown) {
+    co_await RunUnlocked([&] { state = read_thread_state(thread); });
+  }
+  co_return state;
+}
+
+}  // namespace mayfly

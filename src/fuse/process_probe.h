@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/file_descriptor.h"
+#include "base/task.h"
+#include "base/units.h"
+
+namespace mayfly {
+
+enum class ThreadState : uint8_t {
+  kUnknown,  ///< /proc does not have the thread.
+  kRunning,
+  kExited,  ///< It is exiting or has exited, not because of a signal.
+  kKilled,  ///< The same, because of a signal.
+};
+
+/// Reads the state of `thread` from /proc. Call it outside the executor.
+ThreadState read_thread_state(pid_t thread);
+
+/// Answers questions about the callers of FUSE requests from /proc. For a thread that it has seen
+/// recently, `get_process_id` makes no system call and `get_state` makes one. Methods run on the
+/// executor.
+class ProcessProbe {
+ public:
+  /// Returns 0 if `thread` is unknown, as it is in a PID namespace that the daemon cannot see.
+  Task<pid_t> get_process_id(pid_t thread);
+  Task<ThreadState> get_state(pid_t thread);
+
+ private:
+  struct Thread {
+    pid_t process = 0;
+    FileDescriptor memory_statistics;
+  };
+
+  Task<std::shared_ptr<const Thread>> load_thread(pid_t thread);
+
+  absl::flat_hash_map<pid_t, std::shared_ptr<const Thread>> threads_;
+  TimePoint expiry_time_;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,52 @@
+#include "fuse/writer_processes.h"
+
+namespace mayfly {
+
+WriterProcesses::Handle* WriterProcesses::find_handle(FileHandle handle) {
+  const auto found = handles_.find(handle);
+  return found == handles_.end() ? nullptr : &found->second;
+}
+
+Task<> WriterProcesses::add_handle(FileHandle handle, pid_t thread, bool has_emptied_file) {
+  const pid_t opener = co_await probe_.get_process_id(thread);
+  Handle& added = handles_[handle] = {.opener = opener, .is_unwritten = has_emptied_file};
+  if (has_emptied_file) added.writers.insert(opener);
+}
+
+bool WriterProcesses::remove_handle(FileHandle handle) {
+  const auto removed = handles_.extract(handle);
+  return removed && removed.mapped().is_unwritten && removed.mapped().has_killed_holder;
+}
+
+void WriterProcesses::add_writer(FileHandle handle, pid_t process) {
+  if (Handle* const found = find_handle(handle)) {
+    found->writers.insert(process == 0 ? found->opener : process);
+    found->is_unwritten = false;
+  }
+}
+
+Task<> WriterProcesses::record_write(FileHandle handle, pid_t thread) {
+  add_writer(handle, co_await probe_.get_process_id(thread));
+}
+
+void WriterProcesses::record_write_of_opener(FileHandle handle) { add_writer(handle, 0); }
+
+void WriterProcesses::record_sync(FileHandle handle) {
+  if (Handle* const found = find_handle(handle)) *found = {.opener = found->opener};
+}
+
+auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<FlushCause> {
+  Handle* found = find_handle(handle);
+  if (found == nullptr || found->writers.empty()) co_return FlushCause::kClose;
+  const ThreadState state = co_await probe_.get_state(thread);
+  if (state != ThreadState::kExited && state != ThreadState::kKilled) co_return FlushCause::kClose;
+  const pid_t process = co_await probe_.get_process_id(thread);
+  found = find_handle(handle);  // The kernel releases a handle only after its flushes.
+  const bool is_writer = found->writers.erase(process) > 0;
+  if (state == ThreadState::kExited) co_return FlushCause::kClose;
+  if (is_writer) co_return FlushCause::kKilledWriter;
+  found->has_killed_holder = true;
+  co_return FlushCause::kKilledHolder;
+}
+
+}  // namespace mayfly
