@@ -1,5 +1,7 @@
 #include "rpc/endpoint.h"
 
+#include <bit>
+
 namespace mayfly {
 namespace {
 
@@ -10,6 +12,13 @@ constexpr uint32_t kProbeIntervalTicks = 2;
 constexpr uint32_t kPingAfterTicks = 2;
 constexpr uint32_t kUnreachableAfterTicks = 10;
 constexpr uint32_t kUnreachableRetentionTicks = 2 * kUnreachableAfterTicks;
+constexpr uint32_t kMaxObserverIntervalTicks = 16;
+
+uint64_t count_bytes(const Encoded& body) {
+  uint64_t byte_count = body.bytes.size();
+  for (const Buffer& buffer : body.payload) byte_count += buffer.size();
+  return byte_count;
+}
 
 Error decode_error(std::string_view bytes) {
   Decoder decoder(bytes);
@@ -35,8 +44,13 @@ Endpoint::Endpoint(Executor& executor, Transport& transport, NodeId self, int ti
       tick_interval_(timeout_factor * kTickInterval),
       // A random start keeps a restarted node from matching replies to its predecessor's calls.
       next_call_id_(executor.get_random() / 2 + 1) {
-  transport_.set_receiver(
-      [this](Origin origin, Frame frame) { receive_frame(origin, std::move(frame)); });
+  transport_.set_receiver([this](Origin origin, Frame frame) {
+    traffic_.received_bytes += count_bytes(frame.body);
+    if (static_cast<FrameKind>(frame.header.kind) == FrameKind::kRequest) {
+      ++traffic_.served_call_count;
+    }
+    receive_frame(origin, std::move(frame));
+  });
 }
 
 Frame Endpoint::make_frame(FrameKind kind, uint64_t call_id, Encoded body, uint32_t message_type) {
@@ -89,6 +103,7 @@ std::vector<NodeId> Endpoint::get_unreachable_peers() const {
 
 void Endpoint::send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) {
   if (peer == self_) return deliver_locally(std::move(frame));
+  traffic_.sent_bytes += count_bytes(frame.body);
   transport_.send_frame(peer, channel, flow, std::move(frame));
   silent_ticks_.try_emplace(peer, 0);
   if (!std::exchange(is_monitoring_, true)) executor_.spawn(monitor_peers());
@@ -96,6 +111,7 @@ void Endpoint::send_frame(NodeId peer, Channel channel, uint32_t flow, Frame fra
 
 void Endpoint::send_reply(Origin origin, Frame frame) {
   if (origin.node == self_) return deliver_locally(std::move(frame));
+  traffic_.sent_bytes += count_bytes(frame.body);
   transport_.send_reply(origin, std::move(frame));
 }
 
@@ -163,8 +179,11 @@ Task<> Endpoint::monitor_peers() {
 
 void Endpoint::probe_slow_calls() {
   for (PendingCall& call : calls_in_order_) {
-    if (call.peer != self_ && ++call.age_ticks % kProbeIntervalTicks == 0) {
-      send_frame(call.peer, call.channel, call.flow, make_frame(FrameKind::kProbe, call.call_id));
+    if (call.peer == self_ || ++call.age_ticks % kProbeIntervalTicks != 0) continue;
+    send_frame(call.peer, call.channel, call.flow, make_frame(FrameKind::kProbe, call.call_id));
+    if (call.channel == Channel::kControl || call.channel == Channel::kEcho) continue;
+    if (std::has_single_bit(call.age_ticks) || call.age_ticks % kMaxObserverIntervalTicks == 0) {
+      slow_call_observer_(call.peer);
     }
   }
 }

@@ -45,6 +45,13 @@ struct CallContext {
   Credit reply_credit;  ///< Set by the handler; held until the reply has left the node.
 };
 
+/// Totals of the requests and replies exchanged with other nodes.
+struct EndpointTraffic {
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  uint64_t served_call_count = 0;
+};
+
 /// Typed calls and one-way messages over a `Transport`. A node may address itself.
 ///
 /// A call may wait in its handler for any length of time, so loss is not detected by a timeout.
@@ -117,6 +124,14 @@ class Endpoint {
   /// Returns the peers that were recently disconnected for silence and have not answered since.
   std::vector<NodeId> get_unreachable_peers() const;
 
+  /// Calls `observer` with the peer of each slow call, at growing intervals, except for calls on
+  /// the control and echo channels. `observer` must not use the endpoint.
+  void set_slow_call_observer(std::function<void(NodeId)> observer) {
+    slow_call_observer_ = std::move(observer);
+  }
+
+  const EndpointTraffic& get_traffic() const { return traffic_; }
+
  private:
   enum class FrameKind : uint8_t;
 
@@ -160,6 +175,8 @@ class Endpoint {
   absl::flat_hash_set<std::pair<NodeId, uint64_t>> served_calls_;
   absl::btree_map<NodeId, uint32_t> silent_ticks_;  ///< Peers that owe an answer.
   absl::btree_map<NodeId, TimePoint> unreachable_until_;
+  std::function<void(NodeId)> slow_call_observer_ = [](NodeId) {};
+  EndpointTraffic traffic_;
 };
 
 }  // namespace mayfly

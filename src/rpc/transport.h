@@ -17,8 +17,9 @@ enum class Channel : uint8_t {
   kMetadata,     ///< Small requests. No payload.
   kData,         ///< Reads and writes of file data.
   kReplication,  ///< From a primary to its backup.
+  kEcho,         ///< Measurements of the data path, which a bad link may block. No payload.
 };
-inline constexpr size_t kChannelCount = 4;
+inline constexpr size_t kChannelCount = 5;
 
 /// Transfers of at least this size set `kBulkFlow` in their flow. A transport keeps them off the
 /// connections and threads that serve small requests.

@@ -24,7 +24,7 @@ struct TcpTransportOptions {
 
   /// Returns the number of sockets when all connections to and from all peers are open.
   uint64_t count_sockets() const {
-    return 2 * addresses.size() * (2 + 2 * (data_connection_count + replication_connection_count));
+    return 2 * addresses.size() * (3 + 2 * (data_connection_count + replication_connection_count));
   }
 };
 

@@ -104,6 +104,26 @@ TEST_F(EndpointTest, CallToSelfUsesNoNetwork) {
   EXPECT_EQ(network.get_frame_count(), 0);
 }
 
+TEST_F(EndpointTest, CountsOnlyTheTrafficWithOtherNodes) {
+  const std::string text(1000, 'x');
+  ASSERT_TRUE(client.executor.run_task(client.endpoint.call(kClient, Echo{text})));
+  ASSERT_TRUE(run_call(Echo{text}));
+  const uint64_t request_bytes = encode(Echo{text}).bytes.size();
+  const uint64_t reply_bytes = encode(text).bytes.size();
+  EXPECT_THAT(client.endpoint.get_traffic(), testing::FieldsAre(request_bytes, reply_bytes, 0));
+  EXPECT_THAT(server->endpoint.get_traffic(), testing::FieldsAre(reply_bytes, request_bytes, 1));
+}
+
+TEST_F(EndpointTest, ReportsASlowCallAtGrowingIntervals) {
+  std::vector<NodeId> peers;
+  client.endpoint.set_slow_call_observer([&](NodeId peer) { peers.push_back(peer); });
+  ASSERT_TRUE(run_call(Echo{"fast", 200}));
+  ASSERT_TRUE(run_call(Echo{"control", 2000}, {.channel = Channel::kControl}));
+  EXPECT_THAT(peers, IsEmpty());
+  ASSERT_TRUE(run_call(Echo{"reported after 0.5, 1, 2, 4, 8 and 12 s", 13'000}));
+  EXPECT_EQ(peers, std::vector(6, kServer));
+}
+
 TEST_F(EndpointTest, RefusesUnknownAndMalformedRequests) {
   EXPECT_EQ(run_call(Notice{}).get_code(), ENOSYS);
   EXPECT_EQ(run_call(MalformedEcho{}).get_code(), EBADMSG);
