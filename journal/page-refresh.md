@@ -50,6 +50,10 @@ allocated and not yet read. The sources that I had read skip such a page, but I 
 the guests' kernels. No retrieved page is trusted now. A writeback accepts one only if each byte equals
 the payload's or the base's, and a refresh confirms a conflict with `pread`, outside its lock.
 
+Evicting records had the same hole. On 5.10 and 6.1, a mapping of 4 GiB on a small daemon ended in
+`SIGBUS`: the kernel's flusher and the eviction both take the oldest pages, and a writeback found no
+record. Evicted records now stay until a background `fsync`, one for each quarter of the table.
+
 ## A truncate on the mapping's node
 
 The kernel always adopts the size in the reply to SETATTR, and drops all pages if it differs. A larger

@@ -158,6 +158,10 @@ Task<MappedPages::Transfer> MappedPages::begin_transfer(FileRange range) {
 Task<> MappedPages::wait_for_capacity(FileRange range) {
   const TimePoint deadline = executor_.get_time() + kEvictionTimeout;
   while (served_pages_.is_full() && files_.contains(range.file)) {
+    if (served_pages_.has_too_many_retired()) {
+      if (!co_await eviction_finished_.wait(deadline)) co_return;
+      continue;
+    }
     if (!evicted_range_) {
       executor_.spawn(evict_segment());
       continue;
@@ -177,6 +181,22 @@ Task<> MappedPages::evict_segment() {
   served_pages_.finish_eviction(range);
   evicted_range_.reset();
   eviction_finished_.notify_all();
+  co_await remove_retired_segments();
+}
+
+/// Before Linux 6.16, an invalidation does not wait for the writebacks that began earlier.
+Task<> MappedPages::remove_retired_segments() {
+  if (std::exchange(is_removing_segments_, true)) co_return;
+  while (served_pages_.should_remove_retired()) {
+    for (const FileId file : served_pages_.begin_removal()) {
+      // A writeback that fails marks the file.
+      if (files_.contains(file)) std::ignore = co_await descriptors_.write_back_pages(file);
+      if (!files_.contains(file)) descriptors_.close_file(file);
+    }
+    served_pages_.finish_removal();
+    eviction_finished_.notify_all();
+  }
+  is_removing_segments_ = false;
 }
 
 Task<Result<std::optional<Page>>> MappedPages::find_base(KernelFile file, uint64_t offset,

@@ -96,6 +96,7 @@ class MappedPages {
   Task<Transfer> begin_transfer(FileRange range);
   Task<> wait_for_capacity(FileRange range);
   Task<> evict_segment();
+  Task<> remove_retired_segments();
   Task<Result<std::optional<Page>>> find_base(KernelFile file, uint64_t offset, uint64_t checksum,
                                               Page modified);
   Task<Status> write_back_page(std::shared_ptr<MappedFile> mapped, FileId file, uint64_t offset);
@@ -128,6 +129,7 @@ class MappedPages {
   TimePoint last_writeback_time_;
   ServedPages served_pages_;
   std::optional<FileRange> evicted_range_;  ///< Set while an eviction is in progress.
+  bool is_removing_segments_ = false;
   Condition eviction_finished_;
   CreditPool refresh_slots_{2};  ///< Each holds the pages of one batch.
 };

@@ -24,7 +24,8 @@ void ServedPages::add_page(FileId file, uint64_t offset, PageView contents) {
   const SegmentKey key = get_segment_key(file, offset);
   Segment& segment = segments_[key];
   segment.key = key;
-  segment.is_being_evicted = false;
+  if (segment.is_retired()) --retired_count_;
+  segment.state = Segment::State::kActive;
   if (segment.resident_pages.none()) resident_segments_.insert(key);
   segment.resident_pages.set(get_page_index(offset));
   segment.probed_pages.reset(get_page_index(offset));
@@ -54,7 +55,11 @@ void ServedPages::remove_page(FileId file, uint64_t offset) {
 void ServedPages::remove_file(FileId file) {
   const SegmentKey first = {file, 0};
   const SegmentKey last = {file, UINT64_MAX};
-  segments_.erase(segments_.lower_bound(first), segments_.upper_bound(last));
+  const auto begin = segments_.lower_bound(first);
+  const auto end = segments_.upper_bound(last);
+  retired_count_ -=
+      std::count_if(begin, end, [](const auto& row) { return row.second.is_retired(); });
+  segments_.erase(begin, end);
   resident_segments_.erase(resident_segments_.lower_bound(first),
                            resident_segments_.upper_bound(last));
 }
@@ -115,15 +120,33 @@ void ServedPages::end_probe(std::span<const FileRange> uncached) {
 
 FileRange ServedPages::begin_eviction() {
   Segment& segment = segment_order_.front();
-  segment.is_being_evicted = true;
+  segment.state = Segment::State::kEvicting;
   return {segment.key.first, segment.key.second, segment.key.second + get_segment_size()};
 }
 
 void ServedPages::finish_eviction(const FileRange& range) {
-  const auto segment = segments_.find({range.file, range.begin});
-  if (segment == segments_.end() || !segment->second.is_being_evicted) return;
-  resident_segments_.erase(segment->first);
-  segments_.erase(segment);
+  Segment* segment = find_segment(range.file, range.begin);
+  if (segment == nullptr || segment->state != Segment::State::kEvicting) return;
+  segment->state = Segment::State::kRetired;
+  segment->resident_pages.reset();
+  segment->unlink();
+  resident_segments_.erase(segment->key);
+  ++retired_count_;
+}
+
+absl::btree_set<FileId> ServedPages::begin_removal() {
+  absl::btree_set<FileId> files;
+  for (auto& [key, segment] : segments_) {
+    if (!segment.is_retired()) continue;
+    segment.state = Segment::State::kRemoving;
+    files.insert(key.first);
+  }
+  return files;
+}
+
+void ServedPages::finish_removal() {
+  retired_count_ -= std::erase_if(
+      segments_, [](const auto& row) { return row.second.state == Segment::State::kRemoving; });
 }
 
 ServedPages::SegmentKey ServedPages::get_segment_key(FileId file, uint64_t offset) {

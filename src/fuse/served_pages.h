@@ -22,7 +22,8 @@ class ServedPages {
   /// Checksums are kept and evicted in segments of this many consecutive pages.
   static constexpr size_t kSegmentPageCount = 256;
 
-  /// Checksums take up to half of `memory_bytes`, and copies all that the checksums leave.
+  /// Checksums take up to three quarters of `memory_bytes`, and copies all that the checksums
+  /// leave.
   explicit ServedPages(uint64_t memory_bytes);
 
   /// Records that the kernel receives `contents` as the page at `offset`.
@@ -48,12 +49,21 @@ class ServedPages {
   void end_probe(std::span<const FileRange> uncached);
 
   /// Returns whether the caller should evict a segment before it adds pages.
-  bool is_full() const { return segments_.size() >= max_segment_count_; }
+  bool is_full() const { return segments_.size() - retired_count_ >= max_segment_count_; }
 
   /// Returns the range of the least recently served segment. Once the kernel has dropped its pages,
-  /// `finish_eviction` removes it, unless a page has been added to it in between.
+  /// `finish_eviction` retires it, unless a page has been added to it in between.
   FileRange begin_eviction();
   void finish_eviction(const FileRange& range);
+
+  /// A retired segment keeps its checksums for the writebacks that outlast their pages.
+  bool should_remove_retired() const { return retired_count_ > max_segment_count_ / 4; }
+  bool has_too_many_retired() const { return retired_count_ > max_segment_count_ / 2 + 1; }
+
+  /// Returns the files of the retired segments. Once their writebacks have ended, `finish_removal`
+  /// removes those segments, unless a page has been added to them in between.
+  absl::btree_set<FileId> begin_removal();
+  void finish_removal();
 
  private:
   using SegmentKey = std::pair<FileId, uint64_t>;  ///< A file and the segment's offset in it.
@@ -61,8 +71,12 @@ class ServedPages {
   using PageSet = std::bitset<kSegmentPageCount>;
 
   struct Segment : ListHook {
+    enum class State : uint8_t { kActive, kEvicting, kRetired, kRemoving };
+
+    bool is_retired() const { return state >= State::kRetired; }
+
     SegmentKey key;
-    bool is_being_evicted = false;
+    State state = State::kActive;
     std::array<uint64_t, kSegmentPageCount> checksums = {};  ///< 0 for a page without a record.
     PageSet resident_pages;
     PageSet probed_pages;
@@ -83,7 +97,8 @@ class ServedPages {
   const uint64_t memory_bytes_;
   const size_t max_segment_count_;
   const uint64_t zero_checksum_ = hash_page(Page(get_page_size()));
-  IntrusiveList<Segment> segment_order_;
+  IntrusiveList<Segment> segment_order_;  ///< Without the retired ones.
+  size_t retired_count_ = 0;
   std::map<SegmentKey, Segment> segments_;
   absl::btree_set<SegmentKey> resident_segments_;
   IntrusiveList<Copy> copy_order_;

@@ -107,10 +107,12 @@ TEST_F(MappedPagesTest, UnknownBaseFailsWithoutWritingAndMarksTheFile) {
   EXPECT_EQ(remote.run_task(remote_files.read_file(remote_handle, 0, 1)).get_code(), EIO);
 }
 
-TEST_F(MappedPagesTest, RecordsAreEvictedOnlyAfterAnInvalidation) {
+TEST_F(MappedPagesTest, RecordsAreEvictedOnlyAfterAnInvalidationAndItsWritebacks) {
   Page payload = page;
   EXPECT_TRUE(local.run_task(cache.read_pages(file, kGiB, payload.size())));
   EXPECT_FALSE(kernel.pages.contains(0));
+  EXPECT_TRUE(local.run_task(cache.write_back(file, 0, payload)));
+  local.run_task(sleep_for(2 * FakeKernel::kWritebackDuration));
   EXPECT_EQ(local.run_task(cache.write_back(file, 0, payload)).get_code(), EIO);
 }
 

@@ -35,6 +35,10 @@ TEST_F(ServedPagesTest, EvictsTheLeastRecentlyServedSegmentDespiteItsWriteback) 
   EXPECT_EQ(range.begin, segment_size);
   pages.update_page(kFile, range.begin, make_page(2));
   pages.finish_eviction(range);
+  EXPECT_FALSE(pages.is_full());
+  EXPECT_TRUE(pages.begin_removal().contains(kFile));
+  EXPECT_EQ(pages.find_checksum(kFile, range.begin), hash_page(make_page(2)));
+  pages.finish_removal();
   EXPECT_EQ(pages.find_checksum(kFile, range.begin), std::nullopt);
   EXPECT_FALSE(pages.is_full());
 }
