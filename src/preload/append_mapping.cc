@@ -37,6 +37,7 @@ int map_reopened_file(void* argument) {
   const long descriptor = libc_syscall(SYS_openat, AT_FDCWD, call.path.data(), O_RDWR);
   if (descriptor < 0) return 0;
   const MappingRequest& request = call.request;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): `syscall` returns the address as an integer.
   call.result = reinterpret_cast<void*>(libc_syscall(SYS_mmap, request.address, request.length,
                                                      long{request.protection}, long{request.flags},
                                                      descriptor, request.offset));

@@ -14,6 +14,7 @@ SELECTED_TESTS = {
     "test_posix_mmap.py": ["preloaded_append_descriptor", "refresh_an_existing_mapping"],
     "test_posix_pinned_pages.py": ["read_directly and (shrink_file or write_same_page)"],
     "test_posix_sizes.py": ["locked_append and flock", "another_nodes_truncate"],
+    "test_lifecycle_mappings.py": ["killed_daemon"],
     "test_application_databases.py": ["lmdb and fuse"],
 }
 

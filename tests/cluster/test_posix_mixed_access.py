@@ -15,7 +15,7 @@ pytest_plugins = ["posix_fixtures"]
 WORKER_COUNT = 6
 RANGE_SIZE = 10 * KIB + 1  # Neighbours, which are on different nodes, share a page.
 MAPPED_SIZE = WORKER_COUNT * RANGE_SIZE
-OPERATION_COUNT = int(os.environ.get("MAYFLY_OPERATION_COUNT", 200))
+OPERATION_COUNT = 200
 
 
 def run_operations(path, worker_index, seed):

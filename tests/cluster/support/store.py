@@ -93,7 +93,12 @@ class Store:
         pid = self.get_node(rank)["pid"]
         os.kill(pid, signal.SIGSTOP)
         threads = Path(f"/proc/{pid}/task")
-        wait_until(lambda: all(") T " in path.read_text() for path in threads.glob("*/stat")))
+
+        def is_stopped(stat_path):
+            # A thread that waits for the daemon's own mount stops only when that call returns.
+            return any(state in stat_path.read_text() for state in [") T ", ") D "])
+
+        wait_until(lambda: all(map(is_stopped, threads.glob("*/stat"))))
 
     def resume_node(self, rank):
         os.kill(self.get_node(rank)["pid"], signal.SIGCONT)
