@@ -78,8 +78,10 @@ int File::open(Location location, int flags, mode_t mode) {
     id_ = reply.attributes.id;
     directory_ = reply.directory;
     handle_ = reply.value;
-    has_unsynced_modifications_ = (flags & O_ACCMODE) != O_RDONLY &&
-                                  (flags & (O_CREAT | O_TRUNC)) != 0 && reply.attributes.size == 0;
+    if ((flags & O_ACCMODE) != O_RDONLY && (flags & (O_CREAT | O_TRUNC)) != 0 &&
+        reply.attributes.size == 0) {
+      modification_ = Modification::kEmptied;
+    }
     if (handle_ != 0 || try_pin(reply.attributes)) return 0;
   }
 }
@@ -102,8 +104,10 @@ int File::fetch_handle(int descriptor) {
 }
 
 void File::transfer_modifications(int descriptor) {
-  if (!has_unsynced_modifications_ || fetch_handle(descriptor) != 0) return;
-  get_connection().send_request(make_request(Operation::kWrite));
+  if (modification_ == Modification::kNone || fetch_handle(descriptor) != 0) return;
+  ipc::Request request = make_request(Operation::kAdoptChanges);
+  request.flags = modification_ == Modification::kEmptied ? O_TRUNC : 0;
+  get_connection().send_request(request);
 }
 
 int File::close() {
@@ -227,7 +231,7 @@ bool File::has_visible_close() const {
 int File::send_flush(int flags) {
   if (handle_ == 0) return find_mirrored_attributes() ? 0 : kUseMount;
   has_unpublished_writes_ = false;
-  if (flags != 0) has_unsynced_modifications_ = false;
+  if (flags != 0) modification_ = Modification::kNone;
   ipc::Request request = make_request(Operation::kFlush);
   request.flags = flags;
   const int error = get_connection().send_request(request).error;
@@ -269,7 +273,7 @@ bool File::try_pin(const Attributes& file) {
 
 int64_t File::finish_write(const TransferResult& result) {
   const bool is_synchronous = (flags_ & O_DSYNC) != 0;
-  has_unsynced_modifications_ = !is_synchronous;
+  modification_ = is_synchronous ? Modification::kNone : Modification::kWritten;
   if (result.has_unpublished_writes) {
     has_unpublished_writes_ = true;
     if (const int error = is_synchronous ? flush() : 0) return error;

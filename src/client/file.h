@@ -78,6 +78,9 @@ class File {
   bool has_visible_close() const;
 
  private:
+  /// What the process has done to the file since its last `sync`.
+  enum class Modification : uint8_t { kNone, kEmptied, kWritten };
+
   Connection& get_connection() const { return *mount_.connection; }
   ipc::Request make_request(ipc::Operation operation, uint64_t offset = 0,
                             uint64_t length = 0) const;
@@ -100,7 +103,7 @@ class File {
   /// Set if the handle may have locks: the node's lease id, from before they were taken.
   std::optional<LeaseId> lock_lease_;
   std::atomic<bool> has_unpublished_writes_ = false;
-  std::atomic<bool> has_unsynced_modifications_ = false;
+  std::atomic<Modification> modification_ = Modification::kNone;
 };
 
 }  // namespace mayfly::client

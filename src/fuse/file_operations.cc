@@ -177,8 +177,8 @@ Task<Result<OpenReply>> FileOperations::register_file(Caller caller, OpenedFile 
   files_.emplace(file.handle.value, file);
   const Status added =
       co_await page_cache_.add_file(file, opened.attributes, (flags & O_TRUNC) != 0);
-  if (added && file.is_writable)
-    co_await writers_.add_handle(file.handle, caller.thread, has_emptied_file);
+  if (added && file.is_writable) co_await writers_.add_handle(file.handle, caller.thread);
+  if (has_emptied_file) writers_.record_emptying(file.handle);
   if (added) co_return OpenReply{file.handle.value, file.is_direct};
   std::ignore = co_await release_file({.fh = file.handle.value});  // It has no writes to lose.
   co_return added.get_error();

@@ -58,6 +58,7 @@ class FileOperations final : public KernelFiles {
   bool has_readers(FileId file) const override { return page_cache_.has_readers(file); }
   bool may_be_mapped(FileId file) const override { return page_cache_.may_be_mapped(file); }
   bool has_handle(FileId file, FileHandle handle) const override;
+  void record_handle_emptying(FileHandle handle) override { writers_.record_emptying(handle); }
   void record_handle_write(FileHandle handle) override { writers_.record_write_of_opener(handle); }
   void record_handle_sync(FileHandle handle) override { writers_.record_sync(handle); }
   Task<Status> write_back_pages(FileRange range) override {

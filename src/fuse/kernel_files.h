@@ -22,7 +22,9 @@ class KernelFiles {
   /// Returns whether `handle` belongs to a descriptor of `file`.
   virtual bool has_handle(FileId file, FileHandle handle) const = 0;
 
-  /// Records that the process that opened `handle` has written through it, or has synced it.
+  /// Records that the process that opened `handle` has emptied its file, has written through it,
+  /// or has synced it.
+  virtual void record_handle_emptying(FileHandle handle) = 0;
   virtual void record_handle_write(FileHandle handle) = 0;
   virtual void record_handle_sync(FileHandle handle) = 0;
 

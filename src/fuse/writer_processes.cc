@@ -7,10 +7,14 @@ WriterProcesses::Handle* WriterProcesses::find_handle(FileHandle handle) {
   return found == handles_.end() ? nullptr : &found->second;
 }
 
-Task<> WriterProcesses::add_handle(FileHandle handle, pid_t thread, bool has_emptied_file) {
+Task<> WriterProcesses::add_handle(FileHandle handle, pid_t thread) {
   const pid_t opener = co_await probe_.get_process_id(thread);
-  Handle& added = handles_[handle] = {.opener = opener, .is_unwritten = has_emptied_file};
-  if (has_emptied_file) added.writers.insert(opener);
+  handles_[handle] = {.opener = opener};
+}
+
+void WriterProcesses::record_emptying(FileHandle handle) {
+  record_write_of_opener(handle);
+  if (Handle* const found = find_handle(handle)) found->is_unwritten = true;
 }
 
 bool WriterProcesses::remove_handle(FileHandle handle) {

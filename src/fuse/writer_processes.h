@@ -20,8 +20,10 @@ class WriterProcesses {
     kKilledHolder,  ///< A process that had only inherited the descriptor.
   };
 
-  /// `has_emptied_file`: `thread` has created or truncated the file, which is a modification.
-  Task<> add_handle(FileHandle handle, pid_t thread, bool has_emptied_file);
+  Task<> add_handle(FileHandle handle, pid_t thread);
+
+  /// Records that the process that opened `handle` has created or truncated the file.
+  void record_emptying(FileHandle handle);
 
   /// Returns whether the file was emptied for a process that was killed before its first write.
   bool remove_handle(FileHandle handle);

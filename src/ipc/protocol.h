@@ -94,6 +94,7 @@ enum class Operation : uint8_t {
   kTruncate,         ///< file, handle, length
   kFlush,            ///< file, handle, flags (O_SYNC for `fsync`)
   kSetSharedLock,    ///< file, handle, flags (LOCK_SH or LOCK_UN); does not wait
+  kAdoptChanges,     ///< file, handle (of the mount), flags (O_TRUNC if the file was only emptied)
   kClose,            ///< file, handle
   kAddWatch,         ///< file, handle (a key of the client's choice); see watch_table.h
   kRemoveWatch,      ///< handle (the key)

@@ -273,6 +273,10 @@ Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
       if (type == LockType::kUnlocked || !kernel_files.has_readers(request.file)) co_return Reply();
       co_return make_reply(co_await kernel_files.revalidate_pages(request.file));
     }
+    case Operation::kAdoptChanges:
+      record_write(handle);
+      if (has_flag(request, O_TRUNC)) kernel_files.record_handle_emptying(handle);
+      co_return Reply();
     case Operation::kClose:
       if (!is_own) co_return Error{EBADF};
       files_.erase(own);
@@ -313,7 +317,6 @@ Task<Result<Reply>> RequestHandler::read_file(const Request& request, FileHandle
 Task<Result<Reply>> RequestHandler::write_file(const Request& request,
                                                std::span<const std::byte> bytes) {
   record_write({request.handle});
-  if (bytes.empty() && request.operation == Operation::kWrite) co_return Reply();
   uint64_t offset = request.offset;
   if (request.operation == Operation::kAppend) {
     CO_ASSIGN_OR_RETURN(offset, co_await context_.file_system.append_file({request.handle}, bytes));

@@ -13,6 +13,7 @@ class NoKernelFiles final : public KernelFiles {
   bool has_readers(FileId) const override { return false; }
   bool may_be_mapped(FileId) const override { return false; }
   bool has_handle(FileId, FileHandle) const override { return false; }
+  void record_handle_emptying(FileHandle) override {}
   void record_handle_write(FileHandle) override {}
   void record_handle_sync(FileHandle) override {}
   Task<Status> write_back_pages(FileRange) override { co_return {}; }

@@ -186,5 +186,63 @@ TEST(LostWriterTest, OverwriteBeforeAnEvictionChangesTheSyncCount) {
   EXPECT_NE(file.collect_attributes().sync_count, count);
 }
 
+TEST(UnsyncedWritesTest, CloseOfAnotherHandleDoesNotSyncThem) {
+  NewFile file;
+  const TestClient& client = file.cluster.client;
+  const FileHandle other = client.open_file(file.id, kWritable).get();
+  file.write_at(0);
+  client.call(&FileSystem::flush_file, other).get();
+  client.close_file(other).get();
+  EXPECT_TRUE(file.collect_attributes().has_unsynced_writes);
+}
+
+TEST(InterruptionTest, IsUnknownAfterAnEvictionUnlessThePrimaryKnewOfTheSync) {
+  for (const bool is_polled : {false, true}) {
+    NewFile file;
+    file.write_at(0);
+    file.flush_file();
+    if (is_polled) file.collect_attributes();
+    file.cluster.crash_and_evict(kClient);
+    EXPECT_EQ(file.collect_attributes().interruption,
+              is_polled ? WriteInterruption::kNone : WriteInterruption::kUnknown);
+  }
+}
+
+TEST(InterruptionTest, ResumedNodeConfirmsItsClose) {
+  NewFile file;
+  file.write_at(0);
+  file.cluster.pause_and_evict(kClient);
+  file.cluster.rejoin_node(kClient);
+  file.cluster.client.close_file(file.handle).get();
+  file.cluster.run_briefly();
+  EXPECT_EQ(file.collect_attributes().interruption, WriteInterruption::kNone);
+}
+
+TEST(InterruptionTest, OnlyAWriterThatOpensAfterTheLastKillClearsIt) {
+  NewFile file;
+  const TestClient peer = file.cluster.get_client(kSpare);
+  const auto mark_file = [&] {
+    file.cluster.client.set_attributes(file.id, {.marks_killed_writer = true}).get();
+  };
+  const auto write_and_close = [&](FileHandle handle) {
+    peer.write_file(handle, 0, "y").get();
+    peer.close_file(handle).get();
+    return file.collect_attributes();
+  };
+  const FileHandle before_first_kill = peer.open_file(file.id, kWritable).get();
+  mark_file();
+  const FileHandle before_second_kill = peer.open_file(file.id, kWritable).get();
+  mark_file();
+  file.cluster.client.close_file(file.handle).get();
+  for (const FileHandle handle : {before_first_kill, before_second_kill}) {
+    const Attributes attributes = write_and_close(handle);
+    EXPECT_EQ(attributes.interruption, WriteInterruption::kKilled);
+    EXPECT_EQ(attributes.sync_count, 0);
+  }
+  const Attributes attributes = write_and_close(peer.open_file(file.id, kWritable).get());
+  EXPECT_EQ(attributes.interruption, WriteInterruption::kNone);
+  EXPECT_NE(attributes.sync_count, 0);
+}
+
 }  // namespace
 }  // namespace mayfly

@@ -1,0 +1,171 @@
+// Files whose writer died, with its process or with its node, before a close or an fsync.
+
+#include <gmock/gmock.h>
+
+#include "base/planted_bug.h"
+#include "staging/drain_cluster.h"
+#include "staging/drain_plan.h"
+
+namespace mayfly {
+namespace {
+
+using Contents = std::map<std::string, std::string>;
+using testing::HasSubstr;
+
+const Transfer kCheckpoint{.direction = Direction::kStageOut,
+                           .archive_directory = "/saved",
+                           .store_path = "/state",
+                           .is_checkpoint = true};
+const Transfer kResults{Direction::kStageOut, "/output", "/results"};
+const Contents kOldGeneration = {{"rank0", "old0"}, {"rank1", "old1"}};
+
+enum class Death : uint8_t { kProcess, kNode };
+
+/// A job that has restored `kOldGeneration`, and has closed the result "whole".
+class InterruptedJob : public DrainCluster {
+ public:
+  InterruptedJob() {
+    for (const auto& [name, contents] : kOldGeneration) {
+      get_archive().add_tree("/saved", {{name, {.attributes = {0644, 1}, .contents = contents}}});
+    }
+    MAYFLY_CHECK(run_transfer(make_restore_transfer(kCheckpoint)).is_ok());
+    MAYFLY_CHECK(start_job({kResults, kCheckpoint}).is_ok());
+    MAYFLY_CHECK(
+        run_on_survivor(get_survivor().make_directory(kRootDirectory, "results", 0755)).is_ok());
+    MAYFLY_CHECK(write_file("/results/whole", "whole").is_ok());
+  }
+
+  /// Creates the result "half", and its writer dies.
+  void interrupt_result(Death death) {
+    end_writer(death, "/results/half",
+               *run_task(open_and_write_file(get_writer(), "/results/half", "ha"), kWriter));
+  }
+
+  /// Writes "ne" at `offset` of an existing file, and its writer dies.
+  void interrupt_overwrite(Death death, const std::string& path, uint64_t offset = 0) {
+    const FileHandle handle =
+        run_task(get_writer().open_file(resolve_path(path), {.is_writable = true}), kWriter)
+            ->handle;
+    const auto bytes = std::as_bytes(std::span(std::string_view("ne")));
+    EXPECT_TRUE(run_task(get_writer().write_file(handle, offset, bytes), kWriter));
+    end_writer(death, path, handle);
+  }
+
+  Contents read_archive(const std::string& directory) {
+    return get_contents(get_archive().get_tree(directory));
+  }
+
+ private:
+  static constexpr NodeId kWriter{3};
+  static_assert(kWriter != SeededFault::kSurvivor);
+
+  FileSystem& get_writer() { return get_file_system(kWriter); }
+  FileId resolve_path(const std::string& path) {
+    return *run_task(resolve_store_path(get_writer(), path), kWriter);
+  }
+
+  void end_writer(Death death, const std::string& path, FileHandle handle) {
+    if (death == Death::kNode) {
+      get_nodes().crash_node(kWriter);
+    } else {
+      EXPECT_TRUE(run_task(
+          get_writer().set_attributes(resolve_path(path), {.marks_killed_writer = true}), kWriter));
+      EXPECT_TRUE(run_task(get_writer().close_file(handle), kWriter));
+    }
+    get_simulation().run_for(20s);
+  }
+};
+
+class InterruptedWritesTest : public testing::TestWithParam<Death> {
+ protected:
+  void TearDown() override { planted_bug = {}; }
+
+  /// Expects `scenario` to return true only with the rule for the parameter.
+  static void expect_rule_is_needed(const std::function<bool()>& scenario) {
+    EXPECT_TRUE(scenario());
+    planted_bug = GetParam() == Death::kProcess ? "killed_writer_counts_as_closed"
+                                                : "unannounced_writes_count_as_closed";
+    EXPECT_FALSE(scenario());
+  }
+};
+
+TEST_P(InterruptedWritesTest, ResultIsNotPrecopied) {
+  expect_rule_is_needed([] {
+    InterruptedJob job;
+    job.interrupt_result(GetParam());
+    return get_contents(job.recover_copy("/output").get_tree("/output")) ==
+           Contents{{"whole", "whole"}};
+  });
+}
+
+TEST_P(InterruptedWritesTest, ResultOfAFailedJobIsPartial) {
+  expect_rule_is_needed([] {
+    InterruptedJob job;
+    job.interrupt_result(GetParam());
+    return !job.finish_job(false) && job.read_archive("/output") == Contents{{"whole", "whole"}} &&
+           job.read_archive("/output/.mayfly-partial/job") == Contents{{"half", "ha"}};
+  });
+}
+
+TEST_P(InterruptedWritesTest, ResultOfASuccessfulJobGetsItsName) {
+  InterruptedJob job;
+  job.interrupt_result(GetParam());
+  EXPECT_TRUE(check_success(job.finish_job()));
+  EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));
+}
+
+TEST_P(InterruptedWritesTest, TornCheckpointIsNotCommitted) {
+  expect_rule_is_needed([] {
+    InterruptedJob job;
+    job.interrupt_overwrite(GetParam(), "/state/rank1");
+    return !job.finish_job(false) && job.read_archive("/saved") == kOldGeneration &&
+           job.read_archive("/saved/.mayfly-partial/job").at("rank1") == "ned1";
+  });
+}
+
+TEST_P(InterruptedWritesTest, RewrittenFileIsCommitted) {
+  InterruptedJob job;
+  job.interrupt_overwrite(GetParam(), "/state/rank1");
+  ASSERT_TRUE(job.write_file("/state/rank1", "new1"));
+  job.get_simulation().run_for(20s);
+  EXPECT_EQ(job.read_archive("/saved").at("rank1"), "new1");
+}
+
+INSTANTIATE_TEST_SUITE_P(Deaths, InterruptedWritesTest,
+                         testing::Values(Death::kProcess, Death::kNode));
+
+TEST(KilledCheckpointWriterTest, OtherRanksFilesAreNotMixedWithItsOldOne) {
+  const auto scenario = [] {
+    InterruptedJob job;
+    job.interrupt_overwrite(Death::kProcess, "/state/rank1");
+    EXPECT_TRUE(job.write_file("/state/rank0", "new0"));
+    job.get_simulation().run_for(70s);
+    return std::pair(job.read_archive("/saved"), job.read_output());
+  };
+  const auto [files, output] = scenario();
+  EXPECT_EQ(files, kOldGeneration);
+  EXPECT_THAT(output, HasSubstr("the writer of \"rank1\" died"));
+  planted_bug = "checkpoint_passes_over_dead_writer";
+  EXPECT_NE(scenario().first, kOldGeneration);
+  planted_bug = {};
+}
+
+TEST(KilledCheckpointWriterTest, LogDoesNotBlockCommits) {
+  InterruptedJob job;
+  job.interrupt_overwrite(Death::kProcess, "/state/rank1", 4);
+  ASSERT_TRUE(job.write_file("/state/rank0", "new0"));
+  job.get_simulation().run_for(40s);
+  EXPECT_EQ(job.read_archive("/saved"), (Contents{{"rank0", "new0"}, {"rank1", "old1"}}));
+}
+
+TEST(UnconfirmedCloseTest, FileIsCommittedOnceTheProgramHasGoneOn) {
+  InterruptedJob job;
+  job.interrupt_overwrite(Death::kNode, "/state/rank1");
+  job.get_simulation().run_for(30s);
+  ASSERT_TRUE(job.write_file("/state/rank0", "new0"));
+  job.get_simulation().run_for(20s);
+  EXPECT_EQ(job.read_archive("/saved"), (Contents{{"rank0", "new0"}, {"rank1", "ned1"}}));
+}
+
+}  // namespace
+}  // namespace mayfly
