@@ -9,9 +9,25 @@ namespace mayfly {
 
 class Executor;
 
-/// The part of every coroutine's promise through which awaiters find the executor.
+/// The application process on whose behalf a task runs. The default value is the daemon itself.
+struct CallingProcess {
+  int id = 0;  ///< Of the process or one of its threads.
+  /// `getsid`, or a test's substitute. It is a system call, so only slow paths use it.
+  int (*get_session_id)(int id) = nullptr;
+
+  bool is_application() const { return id != 0; }
+
+  /// Returns nothing for the daemon, and for a process that has exited.
+  std::optional<int> find_session() const {
+    const int session = is_application() ? get_session_id(id) : -1;
+    return session < 0 ? std::nullopt : std::optional(session);
+  }
+};
+
+/// The part of every coroutine's promise that a task inherits from its awaiter.
 struct PromiseBase {
   Executor* executor = nullptr;
+  CallingProcess process;
   std::coroutine_handle<> continuation;
 
   std::suspend_always initial_suspend() noexcept { return {}; }
@@ -63,11 +79,19 @@ class [[nodiscard]] Task {
     if (handle_) handle_.destroy();
   }
 
+  /// Makes this task and the tasks that it awaits, but not those that it spawns, run for `process`.
+  Task bind_process(CallingProcess process) && {
+    handle_.promise().process = process;
+    return std::move(*this);
+  }
+
   bool await_ready() const noexcept { return false; }
 
   template <typename Promise>
   std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> awaiter) noexcept {
     handle_.promise().executor = awaiter.promise().executor;
+    CallingProcess& process = handle_.promise().process;
+    if (!process.is_application()) process = awaiter.promise().process;
     handle_.promise().continuation = awaiter;
     return handle_;
   }
@@ -92,6 +116,20 @@ class CurrentExecutor : public std::suspend_always {
 
  private:
   Executor* executor_ = nullptr;
+};
+
+/// `co_await CurrentProcess()` yields the `CallingProcess` of the task without suspending it.
+class CurrentProcess : public std::suspend_always {
+ public:
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> handle) noexcept {
+    process_ = handle.promise().process;
+    return false;
+  }
+  CallingProcess await_resume() const noexcept { return process_; }
+
+ private:
+  CallingProcess process_;
 };
 
 }  // namespace mayfly
