@@ -38,6 +38,8 @@ std::vector<Measurement> list_measurements(const NodeStatus& node) {
           {"memory_limit_bytes", kGauge, node.description.memory_limit_bytes,
            "Limit of the resident memory."},
           {"disk_used_bytes", kGauge, report.disk_used_bytes, "Data on the local disk."},
+          {"disk_failed", kGauge, report.has_failed_disk ? 1U : 0U,
+           "1 if the local disk has failed or is stalled."},
           {"capacity_bytes", kGauge, report.capacity_bytes,
            "Share of the store's capacity, counting one copy."},
           {"used_bytes", kGauge, report.used_bytes, "Used part of that share."},
@@ -51,7 +53,11 @@ std::vector<Measurement> list_measurements(const NodeStatus& node) {
           {"reprotection_sent_bytes", kCounter, counters.reprotection_sent_bytes,
            "Bytes sent to new copies."},
           {"reprotection_received_bytes", kCounter, counters.reprotection_received_bytes,
-           "Bytes received for new copies."}};
+           "Bytes received for new copies."},
+          {"scrubbed_bytes", kCounter, counters.scrubbed_bytes,
+           "Bytes that the scrubber has verified."},
+          {"scrub_repaired_blocks", kCounter, counters.scrub_repaired_blocks,
+           "Damaged blocks that the scrubber has replaced."}};
 }
 
 void add_fields(Json& object, const std::vector<Measurement>& measurements) {
@@ -113,7 +119,7 @@ std::string format_node_metrics(const std::vector<NodeStatus>& nodes) {
   }
   for (const NodeStatus& node : nodes) {
     const std::string labels = format_node_labels(node.description);
-    readiness.add_sample(labels, node.state == NodeState::kReady ? 1 : 0);
+    readiness.add_sample(labels, node.has_lease() ? 1 : 0);
     if (!node.has_replied()) continue;  // Prometheus would take a 0 for a reset of the counter.
     auto family = families.begin();
     for (const Measurement& measurement : list_measurements(node)) {

@@ -60,6 +60,12 @@ std::string format_protection(const StoreStatus& status) {
   if (status.state == StoreState::kReadOnly) return "one copy, on the last node";
   if (status.state == StoreState::kUnavailable) return "no node is serving";
   if (status.under_replicated_shard_count == 0) return "waiting for a node's recovery or eviction";
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.is_member || node.report.failed_copy_count == 0) continue;
+    return fmt::format("{} with one copy: the disk of rank {} has failed",
+                       format_count(status.under_replicated_shard_count, "shard"),
+                       node.description.rank);
+  }
   const uint64_t done_count = status.reprotected_shard_count;
   const uint64_t total_count = done_count + status.under_replicated_shard_count;
   return fmt::format("re-protecting [{:.<{}}] {}%, {} of {} shards",

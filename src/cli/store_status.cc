@@ -12,7 +12,8 @@ NodeState classify_node(const Result<NodeReport>& report, bool is_evicted) {
   if (!report)
     return is_process_gone(report.get_error()) ? NodeState::kDead : NodeState::kUnreachable;
   if (is_evicted) return NodeState::kJoining;
-  return report->has_lease ? NodeState::kReady : NodeState::kNoLease;
+  if (!report->has_lease) return NodeState::kNoLease;
+  return report->is_retired ? NodeState::kRetired : NodeState::kReady;
 }
 
 }  // namespace
@@ -23,7 +24,8 @@ std::string_view get_state_name(StoreState state) {
 }
 
 std::string_view get_state_name(NodeState state) {
-  constexpr std::array kNames = {"ready", "joining", "no_lease", "unreachable", "dead", "excluded"};
+  constexpr std::array kNames = {"ready",       "retired", "joining", "no_lease",
+                                 "unreachable", "dead",    "excluded"};
   return kNames.at(static_cast<size_t>(state));
 }
 
@@ -60,18 +62,21 @@ StoreStatus summarize_reports(const NodeTable& nodes,
          !is_evicted});
     if (!report) continue;
     status.nodes.back().report = *report;
+    if (!is_evicted) status.under_replicated_shard_count += report->failed_copy_count;
     has_sole_survivor = has_sole_survivor || report->is_sole_survivor;
   }
 
-  const size_t ready_count =
-      std::ranges::count(status.nodes, NodeState::kReady, &NodeStatus::state);
+  // Both holders of a shard may have counted it.
+  status.under_replicated_shard_count =
+      std::min<uint32_t>(status.under_replicated_shard_count, kShardsPerNode * nodes.size());
+  const size_t ready_count = std::ranges::count_if(status.nodes, &NodeStatus::has_lease);
   if (latest.unavailable_shard_count > 0 || (ready_count == 0 && !has_sole_survivor)) {
     status.state = StoreState::kUnavailable;
   } else if (ready_count == 0) {
     status.state = StoreState::kReadOnly;
     // The view cannot drop the second last member.
     status.under_replicated_shard_count = kShardsPerNode * nodes.size();
-  } else if (latest.syncing_shard_count > 0 ||
+  } else if (status.under_replicated_shard_count > 0 ||
              ready_count + latest.evicted_nodes.size() < nodes.size()) {
     status.state = StoreState::kDegraded;
   } else {

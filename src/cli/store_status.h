@@ -8,7 +8,15 @@ namespace mayfly {
 
 /// See docs/operation.md for the meaning of the states.
 enum class StoreState : uint8_t { kReady, kDegraded, kReadOnly, kUnavailable };
-enum class NodeState : uint8_t { kReady, kJoining, kNoLease, kUnreachable, kDead, kExcluded };
+enum class NodeState : uint8_t {
+  kReady,
+  kRetired,
+  kJoining,
+  kNoLease,
+  kUnreachable,
+  kDead,
+  kExcluded
+};
 
 std::string_view get_state_name(StoreState state);
 std::string_view get_state_name(NodeState state);
@@ -19,6 +27,7 @@ struct NodeStatus {
   bool is_member = true;  ///< In the latest view that any node has.
   NodeReport report;      ///< All zero unless `has_replied()`.
 
+  bool has_lease() const { return state <= NodeState::kRetired; }
   bool has_replied() const { return state < NodeState::kUnreachable; }
 };
 

@@ -63,7 +63,7 @@ void Timeline::add_node_events(Duration time, const StoreStatus& status) {
         fault && !history.has_failed) {
       history.has_failed = true;
       add_event({time, *fault, description.rank, description.host_name});
-    } else if (history.has_failed && history.is_member && node.state == NodeState::kReady) {
+    } else if (history.has_failed && history.is_member && node.has_lease()) {
       history.has_failed = false;
       add_event({time, EventKind::kNodeJoined, description.rank, description.host_name});
     }

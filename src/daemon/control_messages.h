@@ -86,6 +86,8 @@ struct NodeReport {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   bool has_lease = false;
+  bool is_retired = false;
+  bool has_failed_disk = false;  ///< It returns errors, is stalled, or has yet to recover.
   bool is_sole_survivor = false;
   bool has_stage_out_plan = false;
   bool has_job = false;  ///< It holds the plan of a `mayfly run`, with or without transfers.
@@ -95,6 +97,8 @@ struct NodeReport {
   uint32_t syncing_shard_count = 0;
   uint32_t reprotected_shard_count = 0;  ///< Since `syncing_shard_count` was last 0.
   uint32_t unavailable_shard_count = 0;
+  /// The shards that the view calls protected, although this node's failed disk holds a copy.
+  uint32_t failed_copy_count = 0;
   TrafficCounters counters;
   std::vector<FileId> damaged_files;  ///< A few of them. Two nodes report each.
 };

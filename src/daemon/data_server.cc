@@ -22,8 +22,17 @@ namespace {
 
 /// Each arena keeps freed memory of its own, which a small daemon cannot afford.
 constexpr uint64_t kMemoryPerMallocArena = kGiB;
-/// A node whose disk is silent for this long gives up its lease.
+/// A node whose disk is silent for this long, and that could not be retired, gives up its lease.
 constexpr Duration kDiskTimeout = 30s;
+
+uint32_t count_protected_copies(const View& view, NodeId node) {
+  uint32_t count = 0;
+  for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+    const auto& [primary, backup, primary_since, state] = view.get_assignment(shard);
+    if (state == ShardState::kProtected && (primary.node == node || backup.node == node)) ++count;
+  }
+  return count;
+}
 
 class DataServer {
  public:
@@ -105,15 +114,17 @@ class DataServer {
                       get_timeout_factor(options_.settings.node_count));
     store_ = create_store(*executor_, disk_.get(),
                           {get_budget().store_bytes, options_.resources.disk_bytes});
-    membership_ =
-        create_membership(*executor_, *endpoint_,
-                          {.host_indexes = options_.roster.host_indexes,
-                           .shard_count = layout.shard_count,
-                           .incarnation = options_.incarnation,
-                           .address = options_.transport_listener.address.to_string(),
-                           .exited_predecessor = options_.exited_predecessor,
-                           .startup_grace = options_.settings.deadline,
-                           .is_healthy = [this] { return !store_->is_disk_hung(kDiskTimeout); }});
+    membership_ = create_membership(*executor_, *endpoint_,
+                                    {.host_indexes = options_.roster.host_indexes,
+                                     .shard_count = layout.shard_count,
+                                     .incarnation = options_.incarnation,
+                                     .address = options_.transport_listener.address.to_string(),
+                                     .exited_predecessor = options_.exited_predecessor,
+                                     .startup_grace = options_.settings.deadline,
+                                     .is_healthy = [this] {
+                                       return !store_->is_disk_hung(kDiskTimeout) ||
+                                              membership_->get_view().is_retired(options_.rank);
+                                     }});
     membership_->add_observer([this](const auto&...) { count_reprotected_shards(); });
     MemoryBudget budget = get_budget();
     const uint64_t write_behind_bytes =
@@ -223,12 +234,16 @@ class DataServer {
     CO_ASSIGN_OR_RETURN(const FileSystemUsage space, co_await node_->get_file_system().get_usage());
     const View& view = membership_->get_view();
     const StoreUsage usage = store_->get_usage();
+    const bool is_retired = view.is_retired(options_.rank);
+    const uint64_t share_count = std::max(view.get_storage_member_count(), 1U);
     NodeReport report{
         .memory_used_bytes = usage.memory_used_bytes,
         .disk_used_bytes = usage.disk_used_bytes,
-        .capacity_bytes = space.capacity_bytes / view.get_member_count(),
-        .used_bytes = (space.capacity_bytes - space.available_bytes) / view.get_member_count(),
+        .capacity_bytes = is_retired ? 0 : space.capacity_bytes / share_count,
+        .used_bytes = is_retired ? 0 : (space.capacity_bytes - space.available_bytes) / share_count,
         .has_lease = membership_->has_lease(),
+        .is_retired = is_retired,
+        .has_failed_disk = store_->get_disk_health().state >= DiskState::kStalled,
         .is_sole_survivor = membership_->is_sole_survivor(),
         .has_stage_out_plan = staging_->has_stage_out_plan(),
         .has_job = staging_->has_job(),
@@ -242,6 +257,9 @@ class DataServer {
         .damaged_files = node_->list_damaged_files(kMaxDamagedFileCount)};
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {
       if (!view.is_member(node)) report.evicted_nodes.push_back(node);
+    }
+    if (report.has_failed_disk && usage.disk_used_bytes > 0) {
+      report.failed_copy_count = count_protected_copies(view, options_.rank);
     }
     co_return report;
   }

@@ -305,11 +305,9 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<FileSystemUsage>> get_usage() override {
-    const Space limit = client_.ledger.get_application_limit();
-    const Space available = limit - client_.node.store.get_usage().used;
-    const uint64_t member_count = client_.node.get_view().get_member_count();
-    co_return FileSystemUsage{limit.total_bytes * member_count / 2,
-                              available.total_bytes * member_count / 2};
+    const auto [limit_bytes, unused_bytes] = co_await client_.ledger.sample_application_space();
+    const uint64_t node_count = client_.node.get_view().get_storage_member_count();
+    co_return FileSystemUsage{limit_bytes * node_count / 2, unused_bytes * node_count / 2};
   }
 
  private:

@@ -12,7 +12,8 @@ namespace mayfly {
 ChangePlanner::Term::Term(const MembershipContext& context)
     : leases(context.view.get_node_count(), context.options.lease_duration,
              context.executor.get_time()),
-      links(context.view, leases) {}
+      links(context.view, leases),
+      disks(context.view) {}
 
 ChangePlanner::ChangePlanner(MembershipContext& context)
     : context_(context),
@@ -66,6 +67,7 @@ ViewChange ChangePlanner::plan_change(const RenewalRequests& requests,
     std::ranges::copy_if(request.migration_steps, std::back_inserter(change.migration_steps),
                          [&](MigrationStep step) { return view.can_apply_step(step); });
   }
+  plan_retirements(change, requests);
   change.evicted = select_evictions(view.get_member_count() - kMinMemberCount);
   if (!is_bug_planted("quorum_needs_joined_nodes")) limit_joins(change, responsive_voters);
   return change;
@@ -89,6 +91,7 @@ void ChangePlanner::record_change(const ViewChange& change) {
   for (const JoinedNode& joined : change.joined) {
     term_->leases.reset_lease(joined.node);
     term_->links.record_report(joined.node, {});
+    term_->disks.record_health(joined.node, {});
   }
   // The last members cannot be evicted, so a revocation would never end.
   if (context_.view.get_member_count() == kMinMemberCount) {
@@ -105,6 +108,18 @@ void ChangePlanner::revoke_leases(const RenewalRequests& requests) {
     spdlog::warn("revoking the lease of node {}, which has the most failed links", *node);
     term_->leases.revoke_lease(*node);
   }
+}
+
+void ChangePlanner::plan_retirements(ViewChange& change, const RenewalRequests& requests) {
+  const View& view = context_.view;
+  for (const auto& [node, request] : requests) {
+    if (!view.is_member(node) || request.lease_id != view.get_lease_id(node)) continue;
+    term_->disks.record_health(node, request.disk_health);
+    if (view.is_retired(node) && has_caught_up(node, request) &&
+        request.disk_health.state == DiskState::kHealthy)
+      change.reinstated.push_back(node);
+  }
+  if (const auto node = term_->disks.select_node_to_retire()) change.retired.push_back(*node);
 }
 
 std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {

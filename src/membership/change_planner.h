@@ -1,6 +1,7 @@
 #pragma once
 
 #include "membership/context.h"
+#include "membership/disk_table.h"
 #include "membership/link_monitor.h"
 #include "membership/messages.h"
 #include "membership/rejoin_backoff.h"
@@ -40,11 +41,13 @@ class ChangePlanner {
 
     LeaseTable leases;
     LinkMonitor links;
+    DiskTable disks;
   };
 
   void record_change(const ViewChange& change);
   void revoke_leases(const RenewalRequests& requests);
   std::vector<NodeId> select_evictions(size_t max_count) const;
+  void plan_retirements(ViewChange& change, const RenewalRequests& requests);
   void limit_joins(ViewChange& change, absl::btree_set<NodeId> responsive_voters) const;
   bool has_caught_up(NodeId node, const RenewalRequest& request) const;
   bool can_join(NodeId node, const RenewalRequest& request) const;

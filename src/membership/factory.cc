@@ -48,6 +48,7 @@ class MembershipService final : public Membership {
     holder_.replace_backup(replacement);
   }
   void propose_migration_step(MigrationStep step) override { holder_.propose_migration_step(step); }
+  void report_disk_health(DiskHealth health) override { holder_.report_disk_health(health); }
 
  private:
   Task<Result<ExitNotice::Reply>> forward_exit_notice(ForwardedExitNotice notice) {

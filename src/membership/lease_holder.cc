@@ -54,6 +54,10 @@ void LeaseHolder::propose_migration_step(MigrationStep step) {
   schedule_request(kReportDelay);
 }
 
+void LeaseHolder::report_disk_health(DiskHealth health) {
+  if (std::exchange(disk_health_, health).state < health.state) schedule_request(0ms);
+}
+
 void LeaseHolder::add_report(PendingReports& reports, ShardReport report) {
   Epoch& epoch = reports[report.shard];
   epoch = std::max(epoch, report.epoch);
@@ -130,7 +134,8 @@ void LeaseHolder::send_requests() {
                                .synced = prune_reports(synced_),
                                .merged = prune_reports(merged_),
                                .replaced = replaced_,
-                               .migration_steps = migration_steps_};
+                               .migration_steps = migration_steps_,
+                               .disk_health = disk_health_};
   const NodeId leader = context_.leader_tracker.get_leader();
   context_.executor.spawn(request_lease(leader, request));
   if (attempt_count_ <= 1) return;

@@ -21,6 +21,7 @@ class LeaseHolder {
   void report_merged(ShardReport report) { add_report(merged_, report); }
   void replace_backup(BackupReplacement replacement);
   void propose_migration_step(MigrationStep step);
+  void report_disk_health(DiskHealth health);
 
  private:
   using PendingReports = absl::btree_map<ShardId, Epoch>;
@@ -51,6 +52,7 @@ class LeaseHolder {
   PendingReports merged_;
   std::vector<BackupReplacement> replaced_;     ///< At most one for each shard.
   std::vector<MigrationStep> migration_steps_;  ///< At most one for each shard.
+  DiskHealth disk_health_;
   Condition schedule_changed_;
 };
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/condition.h"
+#include "base/disk_health.h"
 #include "placement/view.h"
 
 namespace mayfly {
@@ -58,6 +59,9 @@ class Membership {
 
   /// Proposes `step` for as long as it is applicable, in place of an earlier step for its shard.
   virtual void propose_migration_step(MigrationStep step) = 0;
+
+  /// Sends `health` with each renewal. The leader retires and reinstates the node accordingly.
+  virtual void report_disk_health(DiskHealth health) = 0;
 };
 
 }  // namespace mayfly

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/disk_health.h"
 #include "placement/view.h"
 #include "rpc/transport.h"
 
@@ -87,6 +88,7 @@ struct RenewalRequest {
   std::vector<ShardReport> merged;
   std::vector<BackupReplacement> replaced;
   std::vector<MigrationStep> migration_steps;
+  DiskHealth disk_health;
 
   bool is_valid() const { return address.size() <= kMaxAddressSize; }
 };

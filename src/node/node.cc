@@ -9,7 +9,9 @@
 #include "metadata/metadata_service.h"
 #include "metadata/records.h"
 #include "replication/backup_reads.h"
+#include "replication/disk_reporting.h"
 #include "replication/rebalancer.h"
+#include "replication/scrubber.h"
 
 namespace mayfly {
 
@@ -22,6 +24,7 @@ struct Node::Components {
   SpaceLedger ledger{context};
   ReplicaSet replicas{context, ledger};
   Rebalancer rebalancer{context, ledger, replicas};
+  Scrubber scrubber{context, ledger, replicas};
   ShardServer shard_server{context, replicas, ledger};
   MetadataService metadata{context, replicas, shard_server, shard_client};
   BlockCache blocks{block_cache_region, context.budget.readahead_bytes};
@@ -40,7 +43,10 @@ Node::Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store
   serve_backup_reads(components_->context, components_->replicas);
   start_client(components_->client);
   executor.spawn(lend_cache_memory(components_->client));
-  if (options.rebalances) executor.spawn(components_->rebalancer.run_rounds());
+  if (!options.rebalances) return;
+  executor.spawn(components_->rebalancer.run_rounds());
+  executor.spawn(components_->scrubber.run_passes());
+  executor.spawn(report_disk_health(components_->context));
 }
 
 Node::~Node() = default;

@@ -23,7 +23,9 @@ struct NodeOptions {
   Duration io_timeout = 60s;
   /// Zeroed memory for cached file data (see fs/block_table.h). It must outlive the node.
   std::span<std::byte> block_cache_region;
-  bool rebalances = true;  ///< Directed tests clear it to keep each copy on a known node.
+  /// Enables migrations, scrubbing and retirement. Directed tests clear it to keep each copy as it
+  /// is.
+  bool rebalances = true;
   LocalityOptions locality;
 };
 

@@ -51,6 +51,7 @@ std::vector<NodeId> BackupSelector::rank_nodes(NodeId primary,
 BackupSelector::Conflict BackupSelector::find_conflict(
     NodeId node, NodeId primary, std::span<const CopyId> fallback_copies) const {
   if (node == primary) return Conflict::kSameNode;
+  if (view_.is_retired(node)) return Conflict::kRetired;
   if (std::ranges::count(fallback_copies, node, &CopyId::node) > 0) return Conflict::kFallbackCopy;
   const bool is_same_host = view_.get_host_index(node) == view_.get_host_index(primary);
   return has_several_hosts_ && is_same_host ? Conflict::kSameHost : Conflict::kNone;

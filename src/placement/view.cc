@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted_bug.h"
 #include "placement/backup_selector.h"
 #include "placement/initial_pairing.h"
 
@@ -14,7 +15,7 @@ View::View(std::vector<uint32_t> host_indexes, uint32_t shard_count) {
     if (host_index == kExcludedHostIndex) nodes_.back().lease_id = {};
   }
   const std::vector<NodeId> members = get_members();
-  member_count_ = members.size();
+  member_count_ = storage_member_count_ = members.size();
   MAYFLY_CHECK(member_count_ >= kMinMemberCount);
   std::erase(host_indexes, kExcludedHostIndex);
   const InitialPairing pairing(host_indexes);  // Its ranks are indexes into `members`.
@@ -68,13 +69,14 @@ std::vector<ShardId> View::apply_change(const ViewChange& change) {
   for (const ShardReport& report : change.synced) {
     if (can_apply_synced(report)) set_state(report.shard, ShardState::kProtected, transition);
   }
-  if (change.changes_members()) {
+  if (change.changes_storage_members()) {
     while (!migration_targets_.empty()) {
       const auto [shard, target] = *migration_targets_.begin();
       apply_step({MigrationAction::kAbort, shard, target}, transition);
     }
     evict_nodes(change, transition);
     join_nodes(change.joined, transition);
+    update_retired_nodes(change);
   } else {
     for (const MigrationStep& step : change.migration_steps) {
       if (can_apply_step(step)) apply_step(step, transition);
@@ -88,7 +90,9 @@ std::vector<ShardId> View::apply_change(const ViewChange& change) {
     set_state(replacement.report.shard, ShardState::kSyncing, transition);
     assign_backup(replacement.report.shard, replacement.node);
   }
+  withdraw_retired_copies(transition);
   assign_backups(transition.needing_backup);
+  for (const ShardId shard : transition.changed) check_invariants(shard);
   return {transition.changed.begin(), transition.changed.end()};
 }
 
@@ -125,7 +129,7 @@ bool View::can_apply_merged(ShardReport report) const {
 
 bool View::can_apply_replaced(BackupReplacement replacement) const {
   const auto [report, node] = replacement;
-  if (!is_current(report) || !is_member(node)) return false;
+  if (!is_current(report) || !is_storage_member(node)) return false;
   const ShardAssignment& assignment = get_assignment(report.shard);
   return assignment.state == ShardState::kSyncing && node != assignment.primary.node &&
          node != assignment.backup.node;
@@ -133,12 +137,14 @@ bool View::can_apply_replaced(BackupReplacement replacement) const {
 
 bool View::can_apply_step(MigrationStep step) const {
   const std::optional<CopyId> target = find_migration_target(step.shard);
-  if (step.action != MigrationAction::kBegin) return target == step.target;
+  const bool is_handover = step.action == MigrationAction::kHandOver;
+  if (step.action != MigrationAction::kBegin && !is_handover) return target == step.target;
   const NodeId node = step.target.node;
-  if (target || step.shard.value >= get_shard_count() || !is_member(node)) return false;
+  if (target || step.shard.value >= get_shard_count() || !is_storage_member(node)) return false;
   const auto& [primary, backup, primary_since, state] = get_assignment(step.shard);
-  if (!is_open_to_migrations() || state != ShardState::kProtected) return false;
-  if (node == primary.node || node == backup.node) return false;
+  if (state != ShardState::kProtected || node == primary.node || node == backup.node) return false;
+  if (is_handover) return step.target.created == backup.created && is_storage_member(backup.node);
+  if (!is_open_to_migrations()) return false;
   const uint32_t primary_host = get_host_index(primary.node);
   if (get_host_index(node) == primary_host && get_host_index(backup.node) != primary_host) {
     return false;
@@ -182,22 +188,80 @@ void View::fail_over_shard(ShardId shard, Transition& transition) {
   if (!assignment.is_served()) return;
   if (is_member(assignment.primary.node) && is_member(assignment.backup.node)) return;
   if (assignment.state == ShardState::kProtected) {
-    if (is_member(assignment.backup.node)) {
-      std::swap(assignment.primary, assignment.backup);
-      assignment.primary_since = epoch_;
-    }
-    // If both holders are evicted, this list lets the backup take over without the primary.
-    unprotected_[shard].fallback_copies = {assignment.backup};
+    // If both holders are evicted, the backup can take over as the fallback copy.
+    withdraw_copy(shard, /*is_primary_withdrawn=*/is_member(assignment.backup.node));
   }
   const bool is_served = is_member(assignment.primary.node);
   set_state(shard, is_served ? ShardState::kSyncing : ShardState::kWaiting, transition);
   if (is_served) transition.needing_backup.insert(shard);
 }
 
+void View::withdraw_copy(ShardId shard, bool is_primary_withdrawn) {
+  ShardAssignment& assignment = assignments_[shard.value];
+  MAYFLY_CHECK(assignment.state == ShardState::kProtected || is_bug_planted("last_copy_withdrawn"));
+  if (is_primary_withdrawn) {
+    std::swap(assignment.primary, assignment.backup);
+    assignment.primary_since = epoch_;
+  }
+  unprotected_[shard].fallback_copies = {assignment.backup};
+}
+
+void View::update_retired_nodes(const ViewChange& change) {
+  for (const NodeId node : change.reinstated) {
+    if (is_retired(node)) nodes_[node.value].is_retired = false;
+  }
+  storage_member_count_ =
+      std::ranges::count_if(get_members(), [this](NodeId node) { return is_storage_member(node); });
+  for (const NodeId node : change.retired) {
+    if (!can_retire(node)) continue;
+    nodes_[node.value].is_retired = true;
+    --storage_member_count_;
+  }
+}
+
+void View::withdraw_retired_copies(Transition& transition) {
+  const auto has_retired_copies = [](const NodeRecord& node) {
+    return node.is_retired && node.copy_count > 0;
+  };
+  if (storage_member_count_ < kMinMemberCount || std::ranges::none_of(nodes_, has_retired_copies)) {
+    return;
+  }
+  for (ShardId shard; shard.value < get_shard_count(); ++shard.value) {
+    const ShardAssignment& assignment = get_assignment(shard);
+    if (!assignment.is_served()) continue;
+    const bool is_backup_retired = is_retired(assignment.backup.node);
+    const bool has_two_copies =
+        assignment.state == ShardState::kProtected || is_bug_planted("last_copy_withdrawn");
+    if (has_two_copies && (is_backup_retired || is_retired(assignment.primary.node))) {
+      withdraw_copy(shard, /*is_primary_withdrawn=*/!is_backup_retired);
+    } else if (!is_backup_retired) {
+      continue;
+    }
+    set_state(shard, ShardState::kSyncing, transition);
+    transition.needing_backup.insert(shard);
+  }
+}
+
+void View::check_invariants(ShardId shard) const {
+  const ShardAssignment& assignment = get_assignment(shard);
+  const bool is_protected = assignment.state == ShardState::kProtected;
+  MAYFLY_CHECK(is_protected != unprotected_.contains(shard));
+  MAYFLY_CHECK(is_protected || !migration_targets_.contains(shard));
+  if (!assignment.is_served()) return;
+  MAYFLY_CHECK(assignment.primary.node != assignment.backup.node);
+  MAYFLY_CHECK(is_member(assignment.primary.node) && is_member(assignment.backup.node));
+  if (storage_member_count_ < kMinMemberCount) return;
+  MAYFLY_CHECK(!is_retired(assignment.backup.node));
+  MAYFLY_CHECK(!is_protected || !is_retired(assignment.primary.node));
+}
+
 void View::join_nodes(std::span<const JoinedNode> joined, Transition& transition) {
   for (const JoinedNode& join : joined) {
     NodeRecord& node = nodes_[join.node.value];
-    if (join.incarnation != node.incarnation) node.first_epoch = epoch_;
+    if (join.incarnation != node.incarnation) {
+      node.first_epoch = epoch_;
+      node.is_retired = false;
+    }
     node.incarnation = join.incarnation;
     node.lease_id = {epoch_.value};
     ++member_count_;
@@ -252,6 +316,11 @@ void View::assign_backup(ShardId shard, NodeId node) {
 }
 
 void View::apply_step(MigrationStep step, Transition& transition) {
+  if (step.action == MigrationAction::kHandOver) {
+    withdraw_copy(step.shard, /*is_primary_withdrawn=*/true);
+    set_state(step.shard, ShardState::kSyncing, transition);
+    return assign_backup(step.shard, step.target.node);
+  }
   CopyId& backup = assignments_[step.shard.value].backup;
   const int32_t delta = step.action == MigrationAction::kBegin ? 1 : -1;
   nodes_[step.target.node.value].migration_balance += delta;

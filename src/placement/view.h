@@ -49,6 +49,12 @@ struct ShardAssignment {
   friend bool operator==(const ShardAssignment&, const ShardAssignment&) = default;
 };
 
+/// The time during which one copy is a shard's primary.
+struct ShardTerm {
+  ShardId shard;
+  Epoch primary_since;
+};
+
 /// A statement about `shard` that holds for the assignment that it had in `epoch`.
 struct ShardReport {
   ShardId shard;
@@ -65,12 +71,15 @@ enum class MigrationAction : uint8_t {
   kBegin,   ///< Creates a third copy of a protected shard, the target, which the backup fills.
   kCommit,  ///< The target is in sync and replaces the backup.
   kAbort,   ///< Removes the target.
+  /// Withdraws the primary copy of a protected shard: the backup becomes the primary, and the
+  /// target's node gets a syncing backup.
+  kHandOver,
 };
 
 struct MigrationStep {
   MigrationAction action = MigrationAction::kAbort;
   ShardId shard;
-  CopyId target;  ///< kBegin uses only the node.
+  CopyId target;  ///< kBegin uses only the node. kHandOver has the backup's `created`.
 };
 
 struct JoinedNode {
@@ -87,10 +96,15 @@ struct ViewChange {
   std::vector<ShardReport> merged;  ///< The first fallback copy is complete and becomes primary.
   std::vector<BackupReplacement> replaced;
   std::vector<MigrationStep> migration_steps;
+  std::vector<NodeId> retired;     ///< Their disks are unusable, so they give up their copies.
+  std::vector<NodeId> reinstated;  ///< Retired nodes that may hold copies again.
 
   bool changes_members() const { return !evicted.empty() || !joined.empty(); }
+  bool changes_storage_members() const {
+    return changes_members() || !retired.empty() || !reinstated.empty();
+  }
   bool is_empty() const {
-    return !changes_members() && synced.empty() && merged.empty() && replaced.empty() &&
+    return !changes_storage_members() && synced.empty() && merged.empty() && replaced.empty() &&
            migration_steps.empty();
   }
 };
@@ -100,6 +114,10 @@ struct ViewChange {
 /// Invariant: the primary copy of a shard holds every acknowledged mutation. Only a copy that does
 /// too replaces it, so a shard waits for its last in-sync copy. A protected shard's
 /// backup is replaced only by a migration, which keeps two in-sync copies at all times.
+///
+/// A *retired* member keeps its lease, and the others are the *storage members*. While there are
+/// two of those, a retired node's copy is withdrawn as soon as its shard has another in-sync copy.
+/// It then remains a fallback copy, like that of an evicted node.
 class View {
  public:
   /// Builds the view of epoch 1. Nodes with equal `host_indexes[rank]` share a host.
@@ -111,8 +129,8 @@ class View {
 
   /// Advances to the next epoch, and returns the shards whose assignment, state or fallback copies
   /// changed, in ascending order. `change` must be valid. Applies `synced`, `evicted`, `joined`,
-  /// `merged` and `replaced` in this order, and ignores a report whose shard has changed since.
-  /// A change of members aborts all migrations and ignores `migration_steps`.
+  /// `retired`, `merged` and `replaced` in this order, and ignores a report whose shard has changed
+  /// since. A change of storage members aborts all migrations and ignores `migration_steps`.
   std::vector<ShardId> apply_change(const ViewChange& change);
 
   Epoch get_epoch() const { return epoch_; }
@@ -122,6 +140,12 @@ class View {
   uint32_t get_shard_count() const { return assignments_.size(); }
   std::vector<NodeId> get_members() const;
   bool is_member(NodeId node) const { return get_lease_id(node) != LeaseId{}; }
+  /// Retirement outlasts an eviction, but not a restart.
+  bool is_retired(NodeId node) const {
+    return node.value < nodes_.size() && nodes_[node.value].is_retired;
+  }
+  bool is_storage_member(NodeId node) const { return is_member(node) && !is_retired(node); }
+  uint32_t get_storage_member_count() const { return storage_member_count_; }
   Incarnation get_incarnation(NodeId node) const { return get_node(node).incarnation; }
   uint32_t get_host_index(NodeId node) const { return get_node(node).host_index; }
 
@@ -152,6 +176,9 @@ class View {
   bool can_apply_merged(ShardReport report) const;
   bool can_apply_replaced(BackupReplacement replacement) const;
   bool can_apply_step(MigrationStep step) const;
+  bool can_retire(NodeId node) const {
+    return is_storage_member(node) && storage_member_count_ > kMinMemberCount;
+  }
 
   /// Returns whether migrations may begin. They would take space and time from re-protection.
   bool is_open_to_migrations() const {
@@ -183,6 +210,7 @@ class View {
     LeaseId lease_id{1};
     Epoch first_epoch{1};  ///< The epoch in which `incarnation` first joined.
     Incarnation incarnation;
+    bool is_retired = false;
   };
 
   struct UnprotectedShard {
@@ -203,6 +231,11 @@ class View {
 
   void evict_nodes(const ViewChange& change, Transition& transition);
   void fail_over_shard(ShardId shard, Transition& transition);
+  /// Makes one copy of a protected shard its fallback copy, and the other its primary.
+  void withdraw_copy(ShardId shard, bool is_primary_withdrawn);
+  void update_retired_nodes(const ViewChange& change);
+  void withdraw_retired_copies(Transition& transition);
+  void check_invariants(ShardId shard) const;
   void join_nodes(std::span<const JoinedNode> joined, Transition& transition);
   void update_shard_after_joins(ShardId shard, Transition& transition);
   void promote_fallback_copy(ShardId shard, Transition& transition);
@@ -214,6 +247,7 @@ class View {
 
   Epoch epoch_{1};
   uint32_t member_count_ = 0;
+  uint32_t storage_member_count_ = 0;
   uint64_t eviction_count_ = 0;
   std::vector<NodeRecord> nodes_;
   std::vector<ShardAssignment> assignments_;

@@ -147,6 +147,40 @@ struct ReadBackup {
   bool is_valid() const { return range.end - range.begin <= kMaxFramePayloadBytes / 2; }
 };
 
+/// Reads from the primary what the scrubber of either copy cannot read intact. `copy` is the
+/// backup.
+struct ReadPrimary {
+  static constexpr std::string_view kName = "replication.read_primary";
+  static constexpr Channel kChannel = Channel::kData;
+  using Reply = BlockList;
+
+  CopyAddress copy;
+  FileRange range;
+
+  bool is_valid() const { return range.end - range.begin <= kBlockSize; }
+};
+
+/// From a new primary to its predecessor, if that still has a lease. The reply proves that the
+/// predecessor has adopted the view of `epoch`, and serves `shard` no more.
+struct FencePrimary {
+  static constexpr std::string_view kName = "replication.fence_primary";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  ShardId shard;
+  Epoch epoch;
+};
+
+/// Asks a storage member for its part of the store's space.
+struct GetApplicationSpace {
+  static constexpr std::string_view kName = "replication.get_application_space";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  struct Reply {
+    uint64_t limit_bytes = 0;
+    uint64_t unused_bytes = 0;
+  };
+};
+
 /// Reads a fallback copy of a syncing shard. The reply has the parts of `range` that the copy
 /// contributes: all if it was in sync, otherwise those in its overlay.
 struct ReadFallback {

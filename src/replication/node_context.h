@@ -28,6 +28,12 @@ struct NodeContext {
     return lease != LeaseId{} && get_view().get_lease_id(node) == lease;
   }
 
+  /// Returns whether `term` is absent, or is its shard's term in the view.
+  bool is_term_current(const std::optional<ShardTerm>& term) const {
+    return !term || (term->shard.value < layout.shard_count &&
+                     get_view().get_assignment(term->shard).primary_since == term->primary_since);
+  }
+
   /// Prepares for a message about `shard` that `sender` sent in `epoch`: adopts the views up to
   /// that epoch. Returns kNotServing if that takes too long, and EINVAL for an unknown shard.
   Task<Status> catch_up(NodeId sender, Epoch epoch, ShardId shard) const;

@@ -24,6 +24,7 @@ PrimaryShard::PrimaryShard(const NodeContext& context, SpaceLedger& ledger, Shar
 Task<> PrimaryShard::activate(CreditPool& memory) {
   const auto self = shared_from_this();
   get_store().set_primary(true);
+  if (!is_bug_planted("predecessor_not_fenced")) co_await fence_predecessor();
   const size_t range_count = replica_->get_uncertain_changes().to_footprint().ranges.size();
   const Credit credit = co_await memory.acquire(range_count * kMaxPageBytes);
   std::vector<FileRange> skipped_ranges;
@@ -41,6 +42,18 @@ Task<> PrimaryShard::activate(CreditPool& memory) {
   replica_->clear_uncertain_changes();
   is_open_ = true;
   progressed_.notify_all();
+}
+
+Task<> PrimaryShard::fence_predecessor() {
+  const std::vector<CopyId> copies = context_.get_view().get_fallback_copies(id_);
+  if (copies.empty()) co_return;
+  const NodeId node = copies.front().node;
+  const LeaseId lease = context_.get_view().get_lease_id(node);
+  const FencePrimary request{id_, context_.get_epoch()};
+  for (Backoff backoff(context_); !is_deposed_ && context_.is_lease_current(node, lease);
+       co_await backoff.wait()) {
+    if (co_await context_.endpoint.call(node, request)) break;
+  }
 }
 
 Task<std::vector<Mutation>> PrimaryShard::export_uncertain_changes(
@@ -86,9 +99,11 @@ void PrimaryShard::depose() {
 }
 
 void PrimaryShard::set_backup(CopyId backup) {
-  if (std::exchange(backup_, backup) == backup) return;
-  // Only the target of a migration exists before the epoch that makes it the backup.
-  if (backup.created < context_.get_epoch()) migration_epoch_ = context_.get_epoch();
+  const CopyId previous = std::exchange(backup_, backup);
+  if (previous == backup) return;
+  if (previous != CopyId{} && context_.get_view().is_member(previous.node)) {
+    migration_epoch_ = context_.get_epoch();
+  }
   // The new backup takes these mutations out of its re-protection reserve.
   for (PendingMutation& pending : pending_) pending.message.spent = {};
   prefix_end_ = get_last_sequence();
@@ -106,6 +121,7 @@ Task<Status> PrimaryShard::wait_until_open() {
 
 Status PrimaryShard::submit_mutation(Mutation mutation, Reservation reservation) {
   if (is_deposed_) return Error{kNotServing};
+  replica_->record_mutation(mutation);
   PendingMutation& pending = pending_.emplace_back();
   pending.previous_records.reserve(mutation.records.size());
   for (const RecordUpdate& update : mutation.records) {
@@ -147,9 +163,8 @@ void PrimaryShard::expose_pending_data() {
 }
 
 bool PrimaryShard::has_skipped(FileRange range) const {
-  return std::ranges::any_of(replica_->get_skipped_ranges(), [&](const FileRange& skipped) {
-    return skipped.file == range.file && skipped.begin < range.end && range.begin < skipped.end;
-  });
+  return std::ranges::any_of(replica_->get_skipped_ranges(),
+                             [&](const FileRange& skipped) { return skipped.overlaps(range); });
 }
 
 void PrimaryShard::repair_data(const DataUpdate& update) {
@@ -201,6 +216,7 @@ Task<> PrimaryShard::send_mutation(uint64_t sequence) {
 }
 
 void PrimaryShard::commit_through(uint64_t sequence) {
+  MAYFLY_CHECK(!is_deposed_ && has_prefix_);
   for (; committed_ < sequence && !pending_.empty(); ++committed_) {
     PendingMutation& pending = pending_.front();
     if (!pending.is_data_applied) {

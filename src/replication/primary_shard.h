@@ -33,7 +33,7 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
 
   ShardId get_id() const { return id_; }
   CopyId get_backup() const { return backup_; }
-  /// Returns the last epoch of this term in which a migration replaced the backup, or 0.
+  /// Returns the last epoch of this term that replaced a backup that still had a lease, or 0.
   Epoch get_migration_epoch() const { return migration_epoch_; }
   CopyAddress get_backup_address() const { return {id_, backup_.created, context_.get_epoch()}; }
   ShardStore& get_store() { return replica_->get_store(); }
@@ -73,6 +73,8 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
     bool is_data_only = false;
   };
 
+  /// Waits until the previous primary has adopted this term's view or lost its lease.
+  Task<> fence_predecessor();
   /// Leaves out the ranges that the disk keeps failing to read, and adds them to `skipped_ranges`.
   Task<std::vector<Mutation>> export_uncertain_changes(std::vector<FileRange>& skipped_ranges);
   Task<Status> wait_for_sequence(uint64_t sequence);

@@ -47,19 +47,21 @@ Task<Result<BlockList>> read_block(const NodeContext& context, PrimaryShard& sha
   Result<BlockList> local = co_await shard.get_store().read_blocks(range);
   if (local && verify_blocks(*local)) co_return local;
   if (shard.is_deposed()) co_return Error{kNotServing};
-  if (context.membership.is_sole_survivor()) co_return Error{EIO};
+  // A stalled disk may still deliver the block.
+  const Error local_error{local.get_code() == kNotServing ? kNotServing : EIO};
+  if (context.membership.is_sole_survivor()) co_return local_error;
 
   const bool was_idle = !shard.has_pending_mutations();
   const uint64_t sequence = shard.get_last_sequence();
   const ShardState state = context.get_view().get_assignment(shard.get_id()).state;
-  CO_ASSIGN_OR_RETURN(BlockList blocks,
-                      co_await (state == ShardState::kProtected
-                                    ? read_backup(context, shard, range)
-                                    : read_fallback_copies(context, shard.get_id(), range)));
-  if (!verify_blocks(blocks)) co_return Error{EIO};
+  Result<BlockList> blocks = co_await (state == ShardState::kProtected
+                                           ? read_backup(context, shard, range)
+                                           : read_fallback_copies(context, shard.get_id(), range));
+  if (!blocks && blocks.get_code() != EIO) co_return blocks;
+  if (!blocks || !verify_blocks(*blocks)) co_return local_error;
   // The backup may have applied mutations that are not committed yet.
   CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());
-  if (was_idle && sequence == shard.get_last_sequence()) shard.repair_data({range, blocks});
+  if (was_idle && sequence == shard.get_last_sequence()) shard.repair_data({range, *blocks});
   co_return blocks;
 }
 

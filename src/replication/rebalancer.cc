@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/planted_bug.h"
 #include "replication/space.h"
 
 namespace mayfly {
@@ -69,7 +70,7 @@ Task<> Rebalancer::run_rounds() {
       continue;
     }
     if (is_short_of_space()) schedule.record_free_space(get_free_bytes());
-    ledger_.set_space_pending(view.get_member_count() > kMinMemberCount &&
+    ledger_.set_space_pending(view.get_storage_member_count() > kMinMemberCount &&
                               schedule.expects_success());
     if (has_surplus() && view.get_migration_balance(self) == 0 &&
         schedule.is_due(context_.executor.get_time())) {
@@ -83,28 +84,36 @@ Task<> Rebalancer::run_rounds() {
 }
 
 Task<bool> Rebalancer::propose_migrations() {
-  std::vector<ShardId> shards = list_backups();
-  shuffle_elements(context_.executor, shards);
+  const bool hands_over = is_short_of_space() &&
+                          context_.store.get_usage().is_disk_capacity_reduced &&
+                          list_shards(&ShardAssignment::backup).size() <
+                              list_shards(&ShardAssignment::primary).size() &&
+                          !is_bug_planted("full_disk_keeps_primaries");
+  const auto copy = hands_over ? &ShardAssignment::primary : &ShardAssignment::backup;
+  std::vector<ShardId> shards = list_shards(copy);
   shards.resize(std::min<size_t>(shards.size(), kMaxMigrationsPerNode));
   std::vector<NodeId> targets;
   uint64_t leaving_bytes = 0;
   for (const ShardId shard : shards) {
-    const auto replica =
-        replicas_.find_replica(shard, context_.get_view().get_assignment(shard).backup.created);
+    const ShardAssignment& assignment = context_.get_view().get_assignment(shard);
+    const auto replica = replicas_.find_replica(shard, (assignment.*copy).created);
     if (!replica) continue;
+    MigrationStep step{hands_over ? MigrationAction::kHandOver : MigrationAction::kBegin, shard,
+                       assignment.backup};
     OfferBackup offer{replica->get_store().estimate_copy_space()};
     // The margin of an eighth keeps nodes from trading copies while both have much space.
     if (is_short_of_space()) offer.min_free_bytes = (get_free_bytes() + leaving_bytes) / 8 * 9;
-    const std::optional<NodeId> target = co_await find_target(shard, offer, targets);
+    const std::optional<NodeId> target = co_await find_target(step, offer, targets);
     if (!target) continue;
     targets.push_back(*target);
     leaving_bytes += offer.space.total_bytes;
-    context_.membership.propose_migration_step({MigrationAction::kBegin, shard, {*target}});
+    step.target.node = *target;
+    context_.membership.propose_migration_step(step);
   }
   co_return !targets.empty();
 }
 
-Task<std::optional<NodeId>> Rebalancer::find_target(ShardId shard, OfferBackup offer,
+Task<std::optional<NodeId>> Rebalancer::find_target(MigrationStep step, OfferBackup offer,
                                                     std::span<const NodeId> earlier_targets) {
   const View& view = context_.get_view();
   const auto evens_copy_counts = [&](NodeId node) {
@@ -116,8 +125,8 @@ Task<std::optional<NodeId>> Rebalancer::find_target(ShardId shard, OfferBackup o
   };
   std::vector<NodeId> nodes = view.get_members();
   std::erase_if(nodes, [&](NodeId node) {
-    return !view.can_apply_step({MigrationAction::kBegin, shard, {node}}) ||
-           (!offer.min_free_bytes && !evens_copy_counts(node));
+    step.target.node = node;
+    return !view.can_apply_step(step) || (!offer.min_free_bytes && !evens_copy_counts(node));
   });
   if (nodes.empty()) co_return std::nullopt;
   shuffle_elements(context_.executor, nodes);
@@ -140,6 +149,9 @@ Status Rebalancer::accept_offer(const OfferBackup& offer) {
       context_.get_view().get_migration_balance(context_.get_self()) <= 0) {
     accepted_space_ = {};
   }
+  if (context_.store.get_usage().is_disk_capacity_reduced && !offer.min_free_bytes) {
+    return Error{ENOSPC};
+  }
   const Space required = accepted_space_ + offer.space;
   if (!ledger_.has_application_space(required)) return Error{ENOSPC};
   const uint64_t free_bytes = get_free_bytes() - required.total_bytes;
@@ -151,19 +163,20 @@ Status Rebalancer::accept_offer(const OfferBackup& offer) {
   return {};
 }
 
-std::vector<ShardId> Rebalancer::list_backups() const {
+std::vector<ShardId> Rebalancer::list_shards(CopyId ShardAssignment::* copy) const {
   std::vector<ShardId> shards;
   for (ShardId shard; shard.value < context_.layout.shard_count; ++shard.value) {
-    if (context_.get_view().get_assignment(shard).backup.node == context_.get_self()) {
+    if ((context_.get_view().get_assignment(shard).*copy).node == context_.get_self()) {
       shards.push_back(shard);
     }
   }
+  shuffle_elements(context_.executor, shards);
   return shards;
 }
 
 double Rebalancer::get_copy_surplus(NodeId node) const {
   const View& view = context_.get_view();
-  const double mean = 2.0 * view.get_shard_count() / view.get_member_count();
+  const double mean = 2.0 * view.get_shard_count() / std::max(view.get_storage_member_count(), 1U);
   return view.count_copies(node) - mean + view.get_migration_balance(node);
 }
 

@@ -10,6 +10,9 @@ namespace mayfly {
 /// rejoined its share back, as long as the target is less than half full. Or it evens out the free
 /// space once this node is well over half full, because the store is full when its fullest node is.
 /// The two ranges do not overlap, so neither rule undoes the other.
+///
+/// Backups are at most half of a node's data. A node whose disk has filled early therefore also
+/// hands over its primaries.
 class Rebalancer {
  public:
   Rebalancer(const NodeContext& context, SpaceLedger& ledger, const ReplicaSet& replicas);
@@ -20,12 +23,13 @@ class Rebalancer {
  private:
   /// Proposes a batch of migrations, and returns whether there was any.
   Task<bool> propose_migrations();
-  /// Returns a node that has accepted `offer` for `shard`.
-  Task<std::optional<NodeId>> find_target(ShardId shard, OfferBackup offer,
+  /// Returns a node that has accepted `offer`, as the target of `step`.
+  Task<std::optional<NodeId>> find_target(MigrationStep step, OfferBackup offer,
                                           std::span<const NodeId> earlier_targets);
   Status accept_offer(const OfferBackup& offer);
 
-  std::vector<ShardId> list_backups() const;
+  /// Returns the shards whose `copy`, the primary or the backup, is on this node, in random order.
+  std::vector<ShardId> list_shards(CopyId ShardAssignment::* copy) const;
   /// Returns the copies that `node` will hold after the migrations in the view, minus the mean.
   double get_copy_surplus(NodeId node) const;
   uint64_t get_free_bytes() const;

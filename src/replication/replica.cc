@@ -28,8 +28,16 @@ bool Replica::apply_in_order(const StreamPosition& position, Mutation mutation) 
     overlay_->add_footprint(uncertain_.back().footprint);
     overlay_charge_.set_bytes(overlay_->estimate_memory_bytes());
   }
+  record_mutation(mutation);
   apply_mutation(*store_, std::move(mutation));
   return true;
+}
+
+void Replica::record_mutation(const Mutation& mutation) {
+  const auto overlaps = [&](const DataUpdate& update) {
+    return update.range.overlaps(*watched_range_);
+  };
+  if (watched_range_ && std::ranges::any_of(mutation.data, overlaps)) watched_range_.reset();
 }
 
 void Replica::apply_backfill(Mutation page) {

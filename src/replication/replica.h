@@ -67,6 +67,11 @@ class Replica {
     return !invalidated_.intersect_range(range).empty();
   }
 
+  /// Begins to watch `range`, in place of the previous one, for mutations that reach this copy.
+  void watch_range(FileRange range) { watched_range_ = range; }
+  bool is_watched_range_unchanged() const { return watched_range_.has_value(); }
+  void record_mutation(const Mutation& mutation);
+
  private:
   struct SequencedFootprint {
     uint64_t sequence = 0;
@@ -80,6 +85,7 @@ class Replica {
   std::vector<SequencedFootprint> uncertain_;
   std::vector<FileRange> skipped_ranges_;
   ChangeSet invalidated_;
+  std::optional<FileRange> watched_range_;
   std::optional<ChangeSet> overlay_;
   MetadataCharge overlay_charge_;
 };

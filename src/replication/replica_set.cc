@@ -20,6 +20,9 @@ ReplicaSet::ReplicaSet(const NodeContext& context, SpaceLedger& ledger)
   context.endpoint.handle_calls<ExportChanges>(handler);
   context.endpoint.handle_calls<ReadBackup>(handler);
   context.endpoint.handle_calls<ReadFallback>(handler);
+  context.endpoint.handle_calls<FencePrimary>([this](CallContext& call, FencePrimary request) {
+    return context_.catch_up(call.sender, request.epoch, request.shard);
+  });
 }
 
 void ReplicaSet::start(PromotionObserver observer) {
@@ -107,6 +110,7 @@ void ReplicaSet::update_primary(ShardId id, LocalShard& shard) {
   if (assignment.primary.node != context_.get_self() || !replica) {
     if (shard.primary) std::exchange(shard.primary, nullptr)->depose();
   } else if (assignment.primary_since < context_.get_epoch()) {
+    MAYFLY_CHECK(shard.primary && !shard.primary->is_deposed());
     shard.primary->set_backup(assignment.backup);
   } else {
     if (shard.primary) shard.primary->depose();

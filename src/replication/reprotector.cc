@@ -7,6 +7,9 @@
 namespace mayfly {
 namespace {
 
+/// An evicted primary that returns within this time is preferred to a copy on a failed disk.
+constexpr Duration kRetiredMergeDelay = 10s;
+
 // While applications are active, a node sends one page at a time and then idles for a multiple of
 // the time that the page took. That adapts to any network and disk, and guarantees progress.
 constexpr int kIdleFactor = 4;
@@ -71,7 +74,12 @@ Task<> Reprotector::backfill_shard(std::shared_ptr<PrimaryShard> shard, std::sto
 Task<> Reprotector::merge_overlays(ShardId shard, std::shared_ptr<Replica> replica,
                                    std::stop_token stop) {
   const ShardReport report{shard, context_.get_epoch()};
-  const std::vector<CopyId> copies = context_.get_view().get_fallback_copies(shard);
+  const View& view = context_.get_view();
+  const std::vector<CopyId> copies = view.get_fallback_copies(shard);
+  if (view.is_retired(context_.get_self()) &&
+      !view.is_destroyed(view.get_assignment(shard).primary)) {
+    co_await sleep_for(kRetiredMergeDelay);
+  }
   for (size_t index = 1; index < copies.size() && !is_bug_planted("merge_skips_overlays");
        ++index) {
     const auto transfer_page = [&](ExportCursor cursor) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "placement/view.h"
 #include "replication/mutation.h"
 #include "rpc/endpoint.h"
 
@@ -53,6 +54,8 @@ struct RequestHeader {
   /// In a mutating request: the sender's oldest one, to any shard, that it may still repeat.
   LeaseId oldest_lease;
   uint64_t oldest_serial = 0;
+  /// In a mutation that a primary sends for its shard: it takes effect only during that term.
+  std::optional<ShardTerm> sender_term;
 };
 
 /// Carries read requests of one type for several shards of one node.

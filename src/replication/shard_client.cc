@@ -58,6 +58,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
     co_return Error{kLeaseEnded};
   }
   RequestHeader header = make_header(shard, scope.lease);
+  header.sender_term = scope.sender_term;
   while (is_mutation && !used_slots_.emplace(shard, header.id.slot).second) {
     if (++header.id.slot == 0) co_return Error{kConflict};
   }
@@ -72,6 +73,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
     if (context_.get_view().get_assignment(shard).state == ShardState::kLost) {
       co_return make_error(ENODATA, "both copies of shard {} are lost", shard);
     }
+    if (!context_.is_term_current(scope.sender_term)) co_return Error{kNotServing};
     if (const std::optional<NodeId> server = find_server(shard, traits.access)) {
       header.epoch = context_.get_epoch();
       if (is_mutation) {

@@ -18,6 +18,7 @@ struct RequestScope {
   /// A mutation fails with EROFS while the store is read-only. Otherwise it waits, as the later
   /// steps of an operation must.
   bool is_refusable = false;
+  std::optional<ShardTerm> sender_term;  ///< See `RequestHeader`. The call fails once it has ended.
 };
 
 /// Sends requests to the primaries of shards, and repeats them across lost messages and failovers.

@@ -46,6 +46,9 @@ Status ShardOperation::submit_mutation(Mutation mutation) {
   if (!context_.is_lease_current(id.node, id.lease) && !is_bug_planted("ended_lease_accepted")) {
     return Error{kLeaseEnded};
   }
+  if (!context_.is_term_current(header_.sender_term) && !is_bug_planted("ended_term_accepted")) {
+    return Error{kLeaseEnded};
+  }
   has_written_blocks_ = mutation.has_blocks();
   return shard_->submit_mutation(std::move(mutation), std::exchange(reservation_, {}));
 }

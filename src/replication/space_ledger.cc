@@ -15,6 +15,7 @@ constexpr double kRepairFraction = 0.995;
 constexpr double kGrantFraction = 0.125;
 constexpr Space kMaxGrant = {64 * kMiB, kMiB};
 constexpr Duration kRecallInterval = 1s;
+constexpr Duration kSampleTimeout = 500ms;
 constexpr uint64_t kMaxOverwriteExcessBytes = 2 * kMiB;
 
 /// The margin, in standard deviations, for shards that are larger than the mean.
@@ -23,7 +24,7 @@ constexpr double kShardSizeDeviations = 3;
 /// Returns the fraction of `capacity_bytes` that a node needs for its part of a failed node's
 /// copies when all nodes are full.
 double get_reprotection_fraction(const View& view, uint64_t capacity_bytes, uint64_t chunk_size) {
-  const uint32_t member_count = view.get_member_count();
+  const uint32_t member_count = view.get_storage_member_count();
   if (member_count <= 2 || is_bug_planted("no_reprotection_reserve")) return 0;
   const double held_copies = 2.0 * view.get_shard_count() / member_count;
   // The number of chunks in a set of copies has a Poisson distribution.
@@ -65,6 +66,11 @@ SpaceLedger::SpaceLedger(const NodeContext& context) : context_(context) {
   context.endpoint.handle_calls<GrantSpace>(
       [this](CallContext& call, GrantSpace request) -> Task<Result<GrantSpace::Reply>> {
         co_return grant_space(call.sender, request);
+      });
+  context.endpoint.handle_calls<GetApplicationSpace>(
+      [this](CallContext&, GetApplicationSpace) -> Task<Result<GetApplicationSpace::Reply>> {
+        co_return GetApplicationSpace::Reply{get_application_limit().total_bytes,
+                                             get_unused_space().total_bytes};
       });
   context.endpoint.handle_calls<RecallGrant>(
       [this](CallContext& call, RecallGrant request) -> Task<Result<Space>> {
@@ -145,6 +151,12 @@ void SpaceLedger::recall_grants() {
 bool SpaceLedger::reclaim_space(bool is_overwrite) {
   recall_grants();
   if (is_space_pending_ || running_recall_count_ > 0) return true;
+  // Other nodes are about to take over the copies that the disk can no longer hold.
+  if (context_.store.get_usage().is_disk_capacity_reduced &&
+      context_.get_view().get_member_count() > kMinMemberCount &&
+      !is_bug_planted("failed_disk_refuses_writes")) {
+    return true;
+  }
   // An overwrite frees nothing in a syncing copy that lacks the old blocks, so such overwrites can
   // exhaust the excess. It returns when the copies that do not fit have gone to other nodes.
   const bool is_reprotecting = context_.get_view().count_shards(ShardState::kSyncing) > 0 &&
@@ -188,6 +200,21 @@ bool SpaceLedger::has_repair_space(Space amount) const {
 
 Space SpaceLedger::get_unused_space() const {
   return get_application_limit() - context_.store.get_usage().used;
+}
+
+Task<GetApplicationSpace::Reply> SpaceLedger::sample_application_space() const {
+  const View& view = context_.get_view();
+  if (view.is_retired(context_.get_self())) {
+    const ShardId shard{
+        static_cast<uint32_t>(context_.executor.get_random() % view.get_shard_count())};
+    const CallOptions options{context_.executor.get_time() + kSampleTimeout};
+    const NodeId node = view.get_assignment(shard).primary.node;
+    if (const auto reply = co_await context_.endpoint.call(node, GetApplicationSpace{}, options)) {
+      co_return *reply;
+    }
+  }
+  co_return GetApplicationSpace::Reply{get_application_limit().total_bytes,
+                                       get_unused_space().total_bytes};
 }
 
 Space SpaceLedger::get_free_space() const { return get_unused_space() - promised_; }

@@ -65,6 +65,9 @@ class SpaceLedger {
   /// Returns the part of that limit that holds nothing yet. Some of it may be promised.
   Space get_unused_space() const;
 
+  /// Returns the limit and the unused space of this node or, if it is retired, of a storage member.
+  Task<GetApplicationSpace::Reply> sample_application_space() const;
+
   /// Return whether applications, and re-protection, may add `amount` to this node's store.
   bool has_application_space(Space amount) const;
   bool has_repair_space(Space amount) const;

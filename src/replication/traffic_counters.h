@@ -19,6 +19,9 @@ struct TrafficCounters {
   /// File data that staging has put into the store or read from it. A repeated copy counts again.
   uint64_t staged_in_bytes = 0;
   uint64_t staged_out_bytes = 0;
+  /// File data that the scrubber has verified, and the damaged blocks that it has replaced.
+  uint64_t scrubbed_bytes = 0;
+  uint64_t scrub_repaired_blocks = 0;
 };
 
 }  // namespace mayfly

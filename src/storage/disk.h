@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -11,6 +12,9 @@ namespace mayfly {
 
 /// The alignment that direct I/O requires of offsets, lengths and addresses.
 inline constexpr uint64_t kDiskAlignment = 4096;
+
+/// Returns whether a write that failed with `code` only lacked space.
+inline bool is_space_error(int code) { return code == ENOSPC || code == EDQUOT || code == EFBIG; }
 
 /// The file of the SSD tier. Methods run on the executor, and many calls may be in flight.
 class Disk {

@@ -1,9 +1,9 @@
 #include "storage/disk_allocator.h"
 
 #include <algorithm>
-#include <cerrno>
 
 #include "base/check.h"
+#include "storage/disk.h"
 
 namespace mayfly {
 namespace {
@@ -32,6 +32,13 @@ std::optional<DiskPage> DiskAllocator::allocate_page() {
   }
 }
 
+std::optional<DiskPage> DiskAllocator::allocate_probe_page() {
+  const bool was_suspended = std::exchange(is_suspended_, false);
+  const std::optional<DiskPage> page = allocate_page();
+  is_suspended_ = was_suspended;
+  return page;
+}
+
 void DiskAllocator::finish_write(std::span<const DiskPage> pages) {
   pending_count_ -= pages.size();
   used_count_ += pages.size();
@@ -51,8 +58,8 @@ void DiskAllocator::release_slot(const DiskSlot& slot) {
 void DiskAllocator::quarantine_pages(std::span<const DiskPage> pages, int error_code) {
   pending_count_ -= pages.size();
   quarantined_pages_.insert(quarantined_pages_.end(), pages.begin(), pages.end());
-  const bool is_out_of_space = error_code == ENOSPC || error_code == EDQUOT || error_code == EFBIG;
-  const bool can_overwrite = is_out_of_space && quarantined_pages_.size() <= kMaxQuarantinedPages;
+  const bool can_overwrite =
+      is_space_error(error_code) && quarantined_pages_.size() <= kMaxQuarantinedPages;
   health_ = std::max(health_, can_overwrite ? Health::kCannotGrow : Health::kCannotWrite);
 }
 
@@ -67,8 +74,8 @@ uint64_t DiskAllocator::get_file_page_count() const {
 }
 
 uint64_t DiskAllocator::get_usable_page_count() const {
+  if (is_suspended_ || health_ == Health::kCannotWrite) return used_count_;
   if (health_ == Health::kHealthy) return page_count_;
-  if (health_ == Health::kCannotWrite) return used_count_;
   return get_file_page_count() - quarantined_pages_.size();
 }
 

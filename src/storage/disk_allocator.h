@@ -44,6 +44,11 @@ class DiskAllocator {
   std::optional<DiskPage> allocate_page();
   bool has_free_page() const { return used_count_ + pending_count_ < get_usable_page_count(); }
 
+  /// A suspended allocator has no free page, except for `allocate_probe_page`.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  bool is_suspended() const { return is_suspended_; }
+  std::optional<DiskPage> allocate_probe_page();
+
   /// Frees those of the pending `pages` that no slot has retained.
   void finish_write(std::span<const DiskPage> pages);
 
@@ -88,6 +93,7 @@ class DiskAllocator {
   uint64_t cursor_ = 0;
   uint64_t cursor_end_ = 0;
   Health health_ = Health::kHealthy;
+  bool is_suspended_ = false;
   std::vector<DiskPage> quarantined_pages_;
 };
 

@@ -157,6 +157,20 @@ Snapshot ExtentIndex::take_snapshot(FileRange range) {
   return snapshot;
 }
 
+Snapshot ExtentIndex::take_disk_snapshot(FileRange range) const {
+  Snapshot snapshot(tiers_.get_disk_allocator());
+  auto position = segments_.lower_bound(SegmentKey::from_offset(range.file, range.begin));
+  for (; is_segment_in_range(position, range); ++position) {
+    for (const Extent& extent : (*position)->find_extents(range.begin, range.end)) {
+      if (!extent.has_slot()) continue;
+      Block block = (*position)->make_block(extent, range.begin, range.end);
+      block.buffer = {};
+      snapshot.append_block(std::move(block), extent.slot);
+    }
+  }
+  return snapshot;
+}
+
 uint64_t ExtentIndex::find_data_end(FileId file, uint64_t limit) const {
   auto position = std::make_reverse_iterator(segments_.lower_bound(SegmentKey{file, limit}));
   for (; position != segments_.rend() && (*position)->get_key().file == file; ++position) {

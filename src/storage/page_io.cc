@@ -29,6 +29,20 @@ Duration PageIo::get_oldest_operation_age() const {
 }
 
 Task<Status> PageIo::transfer_run(Direction direction, std::span<const PageTransfer> run) {
+  const bool is_read = direction == Direction::kRead;
+  const auto is_abandoned = [&] { return is_read && monitor_.is_stalled(); };
+  const auto operation = std::make_shared<Operation>();
+  operation->run.assign(run.begin(), run.end());
+  if (!is_abandoned()) {
+    executor_.spawn(execute_operation(direction, operation));
+    while (!operation->status && !is_abandoned()) co_await operation->status_changed.wait();
+  }
+  if (!operation->status) co_return make_error(kNotServing, "the disk is stalled");
+  co_return *std::move(operation->status);
+}
+
+Task<> PageIo::execute_operation(Direction direction, std::shared_ptr<Operation> operation) {
+  const std::span<const PageTransfer> run = operation->run;
   Disk::Segments segments;
   segments.reserve(run.size());
   for (const PageTransfer& transfer : run) segments.push_back(transfer.buffer.get_bytes());
@@ -38,12 +52,29 @@ Task<Status> PageIo::transfer_run(Direction direction, std::span<const PageTrans
   segments.front() = segments.front().subspan(begin);
   const uint64_t offset = run.front().page * kBlockSize + begin;
 
-  Operation operation;
-  operation.start_time = executor_.get_time();
-  operations_.push_back(operation);
-  if (direction == Direction::kWrite) co_return co_await disk_->write(offset, std::move(segments));
-  last_read_time_ = operation.start_time;
-  co_return co_await disk_->read(offset, std::move(segments));
+  operation->start_time = executor_.get_time();
+  operations_.push_back(*operation);
+  monitor_.record_start(operation->start_time);
+  if (!std::exchange(has_tick_task_, true)) executor_.spawn(run_monitor_ticks());
+  if (direction == Direction::kWrite) {
+    operation->status = co_await disk_->write(offset, std::move(segments));
+  } else {
+    last_read_time_ = operation->start_time;
+    operation->status = co_await disk_->read(offset, std::move(segments));
+  }
+  monitor_.record_completion(executor_.get_time(), run.size() * kBlockSize, *operation->status);
+  operation->unlink();
+  operation->status_changed.notify_all();
+}
+
+Task<> PageIo::run_monitor_ticks() {
+  do {
+    co_await sleep_for(DiskMonitor::kTickInterval);
+    monitor_.advance_tick(executor_.get_time());
+    if (!monitor_.is_stalled()) continue;
+    for (Operation& operation : operations_) operation.status_changed.notify_all();
+  } while (monitor_.needs_ticks());
+  has_tick_task_ = false;
 }
 
 }  // namespace mayfly

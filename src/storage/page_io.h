@@ -1,10 +1,14 @@
 #pragma once
 
+#include <memory>
+#include <optional>
 #include <vector>
 
+#include "base/condition.h"
 #include "base/executor.h"
 #include "storage/disk.h"
 #include "storage/disk_allocator.h"
+#include "storage/disk_monitor.h"
 
 namespace mayfly {
 
@@ -23,24 +27,33 @@ class PageIo {
 
   PageIo(Executor& executor, Disk* disk) : executor_(executor), disk_(disk) {}
 
-  /// May transfer more of each page than was asked for. Returns the disk's first error.
+  /// May transfer more of each page than was asked for. Returns the disk's first error. Reads
+  /// fail with kNotServing while the disk is stalled, and their buffers must then be discarded.
   Task<Status> transfer_pages(Direction direction, std::span<const PageTransfer> pages);
 
   /// Returns the age of the oldest outstanding operation, or 0 if there is none.
   Duration get_oldest_operation_age() const;
 
+  DiskMonitor& get_monitor() { return monitor_; }
   TimePoint get_last_read_time() const { return last_read_time_; }
 
  private:
   struct Operation : ListHook {
     TimePoint start_time;
+    std::vector<PageTransfer> run;  ///< Keeps the buffers of an abandoned read allocated.
+    std::optional<Status> status;
+    Condition status_changed;
   };
 
   Task<Status> transfer_run(Direction direction, std::span<const PageTransfer> run);
+  Task<> execute_operation(Direction direction, std::shared_ptr<Operation> operation);
+  Task<> run_monitor_ticks();
 
   Executor& executor_;
   Disk* disk_;
   IntrusiveList<Operation> operations_;
+  DiskMonitor monitor_;
+  bool has_tick_task_ = false;
   TimePoint last_read_time_ = TimePoint::min();
 };
 

@@ -88,6 +88,7 @@ Task<Status> SnapshotLoader::load_blocks(Snapshot& snapshot) {
 
     const Credit credit = co_await packed_page_pool_.acquire(plan.get_packed_page_count());
     if (const Status status = co_await plan.read_pages(page_io_); !status) {
+      if (status.get_code() == kNotServing) co_return status;
       co_return make_error(EIO, "cannot read the disk file: {}", status.get_error().to_string());
     }
     const auto extract_buffers = [&] {

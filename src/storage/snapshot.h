@@ -47,7 +47,7 @@ class SnapshotLoader {
   SnapshotLoader(PageIo& page_io, size_t max_packed_pages)
       : page_io_(page_io), packed_page_pool_(max_packed_pages) {}
 
-  /// Gives every block of `snapshot` its buffer, or returns EIO.
+  /// Gives every block of `snapshot` its buffer, or returns EIO or kNotServing.
   Task<Status> load_blocks(Snapshot& snapshot);
 
  private:

@@ -71,11 +71,17 @@ Task<> Spiller::wait_for_memory() {
   start_batches();
   // Later writes do not raise the target, so writers proceed in order and none starves.
   const uint64_t target_bytes = freed_bytes_ + get_overflow_bytes();
-  while (freed_bytes_ < target_bytes && get_overflow_bytes() > 0 && running_batch_count_ > 0) {
+  while (freed_bytes_ < target_bytes && get_overflow_bytes() > 0 && running_batch_count_ > 0 &&
+         !tiers_.get_disk_allocator().is_suspended()) {
     ++waiting_writer_count_;
     co_await batch_finished_.wait();
     --waiting_writer_count_;
   }
+}
+
+void Spiller::restart_waits() {
+  start_batches();
+  batch_finished_.notify_all();
 }
 
 bool Spiller::is_write_ahead_due() const {
@@ -131,6 +137,7 @@ void Spiller::handle_write_failure(const SpillBatch& batch, const Error& error) 
   DiskAllocator& allocator = tiers_.get_disk_allocator();
   const bool is_probing = !allocator.get_quarantined_pages().empty();
   allocator.quarantine_pages(batch.get_pages(), error.code);
+  if (!is_space_error(error.code)) page_io_.get_monitor().record_failure();
   if (is_probing) return;
   spdlog::warn("cannot write the disk file, reducing the capacity: {}", error.to_string());
   executor_.spawn(probe_until_writable());
@@ -150,6 +157,7 @@ Task<> Spiller::probe_until_writable() {
     if (co_await page_io_.transfer_pages(PageIo::Direction::kWrite, transfers)) break;
   }
   allocator.end_quarantine();
+  page_io_.get_monitor().clear_failure();
   spdlog::info("the disk file is writable again, restoring the capacity");
   start_batches();
 }

@@ -21,6 +21,9 @@ class Spiller {
   /// See `Store::wait_for_memory`.
   Task<> wait_for_memory();
 
+  /// Call it after the allocator was suspended or resumed.
+  void restart_waits();
+
  private:
   bool is_eviction_due() const;
   bool is_write_ahead_due() const;

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "storage/copy_reclaimer.h"
+#include "storage/disk_retirement.h"
 #include "storage/extent_index.h"
 #include "storage/extent_merger.h"
 #include "storage/record_set.h"
@@ -21,7 +22,8 @@ struct StoreComponents {
         spiller(executor, tiers, spill_queue, page_io),
         loader(page_io, tiers.get_limits().max_packed_pages_in_reads),
         merger(executor, tiers, loader, spiller),
-        reclaimer(executor) {}
+        reclaimer(executor),
+        retirement(executor, tiers.get_disk_allocator(), page_io, spiller) {}
 
   Tiers tiers;
   PageIo page_io;
@@ -30,6 +32,7 @@ struct StoreComponents {
   SnapshotLoader loader;
   ExtentMerger merger;
   CopyReclaimer reclaimer;
+  DiskRetirement retirement;
 };
 
 Task<Result<BlockList>> read_snapshot(SnapshotLoader& loader, Snapshot snapshot) {
@@ -77,6 +80,10 @@ class TieredShardStore final : public ShardStore {
 
   Task<Result<BlockList>> read_blocks(FileRange range) override {
     return read_snapshot(components_.loader, index_->take_snapshot(range));
+  }
+
+  Task<Result<BlockList>> read_disk_blocks(FileRange range) override {
+    return read_snapshot(components_.loader, index_->take_disk_snapshot(range));
   }
 
   std::optional<FileRange> find_next_range(FileId file, uint64_t offset,
@@ -141,6 +148,9 @@ class TieredStore final : public Store {
   bool is_disk_hung(Duration timeout) const override {
     return components_.page_io.get_oldest_operation_age() > timeout;
   }
+
+  DiskHealth get_disk_health() const override { return components_.retirement.get_health(); }
+  void set_retired(bool is_retired) override { components_.retirement.set_retired(is_retired); }
 
  private:
   StoreComponents components_;

@@ -9,6 +9,7 @@
 
 #include "base/block.h"
 #include "base/credit_pool.h"
+#include "base/disk_health.h"
 #include "base/executor.h"
 #include "base/ids.h"
 #include "base/result.h"
@@ -23,6 +24,9 @@ struct FileRange {
   uint64_t end = 0;
 
   bool is_valid() const { return begin <= end; }
+  bool overlaps(const FileRange& other) const {
+    return file == other.file && begin < other.end && other.begin < end;
+  }
 };
 
 /// An amount of storage. Metadata cannot move to the disk, so it has a limit of its own.
@@ -56,8 +60,12 @@ class ShardStore {
 
   /// Returns the blocks in `range`, narrowed to it, as they are when this method is called. Later
   /// mutations, and the destruction of this object, do not affect the task. Returns EIO if the
-  /// disk fails. The caller verifies the checksums.
+  /// disk fails, and kNotServing while it is stalled. The caller verifies the checksums.
   virtual Task<Result<BlockList>> read_blocks(FileRange range) = 0;
+
+  /// As above, but returns only the blocks that the disk has, and reads them from the disk even if
+  /// RAM has them too. It does not count as a use of the blocks.
+  virtual Task<Result<BlockList>> read_disk_blocks(FileRange range) = 0;
 
   /// Returns a range of at most `max_length` bytes that starts at the first stored byte at or
   /// after (`file`, `offset`), in that order, and ends with a stored byte. It may contain holes.
@@ -87,10 +95,12 @@ Space estimate_block_space(std::span<const Block> blocks);
 struct StoreUsage {
   Space used;
   Space capacity;  ///< Shrinks if the disk fails or fills early.
+  bool is_disk_capacity_reduced = false;
   uint64_t memory_used_bytes = 0;
   uint64_t disk_used_bytes = 0;
-  uint64_t primary_data_bytes = 0;  ///< File data in the copies that are primary.
-  uint64_t backup_data_bytes = 0;   ///< File data in the other copies.
+  uint64_t disk_allocated_bytes = 0;  ///< Includes the blocks that are in RAM too.
+  uint64_t primary_data_bytes = 0;    ///< File data in the copies that are primary.
+  uint64_t backup_data_bytes = 0;     ///< File data in the other copies.
 };
 
 /// Each has its own limit, since readahead without replies would stall.
@@ -123,6 +133,12 @@ class Store {
 
   /// Returns whether a disk operation has been outstanding for longer than `timeout`.
   virtual bool is_disk_hung(Duration timeout) const = 0;
+
+  /// The state of a retired store is kFailed until its disk has passed a series of probes.
+  virtual DiskHealth get_disk_health() const = 0;
+
+  /// A retired store moves no more data to the disk, and `wait_for_memory` does not wait for it.
+  virtual void set_retired(bool is_retired) = 0;
 };
 
 struct StoreOptions {

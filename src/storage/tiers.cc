@@ -93,8 +93,11 @@ StoreUsage Tiers::get_usage() const {
   return {.used = {get_memory_used_bytes() + disk_used_bytes, metadata_bytes_},
           .capacity = {memory_capacity + disk_allocator_.get_capacity_bytes(),
                        memory_capacity - transit_bytes},
+          .is_disk_capacity_reduced =
+              disk_allocator_.get_capacity_bytes() + kBlockSize <= limits_.disk_bytes,
           .memory_used_bytes = get_memory_used_bytes(),
           .disk_used_bytes = disk_used_bytes,
+          .disk_allocated_bytes = disk_allocator_.get_used_bytes(),
           .primary_data_bytes = primary_data_bytes_,
           .backup_data_bytes = backup_data_bytes_};
 }

@@ -23,6 +23,16 @@ TEST_F(StoreStatusTest, IsDegradedFromACrashUntilTheEndOfReprotection) {
   EXPECT_EQ(get_status().nodes[0].state, NodeState::kDead);
 }
 
+TEST_F(StoreStatusTest, IsDegradedWhileAFailedDiskHoldsCopies) {
+  reports[1]->failed_copy_count = 7;
+  EXPECT_EQ(get_status().state, StoreState::kDegraded);
+  EXPECT_EQ(get_status().under_replicated_shard_count, 7);
+  reports[1]->failed_copy_count = 0;
+  reports[1]->is_retired = true;
+  EXPECT_EQ(get_status().state, StoreState::kReady);
+  EXPECT_EQ(get_status().nodes[1].state, NodeState::kRetired);
+}
+
 TEST_F(StoreStatusTest, IsUnavailableWithAnUnservedShard) {
   reports[0]->unavailable_shard_count = 1;
   EXPECT_EQ(get_status().state, StoreState::kUnavailable);

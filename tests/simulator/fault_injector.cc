@@ -55,10 +55,12 @@ void FaultInjector::schedule_faults(Duration period) {
 
 void FaultInjector::handle_new_view() {
   record_excess_faults();
+  const View& view = cluster_.get_latest_view();
+  // Only a lack of other members gives copies to a retired node, which has no disk space.
+  if (view.get_storage_member_count() < kMinMemberCount) history_.is_space_limited = true;
   if (remaining_view_faults_ == 0 || simulation_.draw_bool(0.6)) return;
   --remaining_view_faults_;
   // The primary of a syncing shard holds its only complete copy.
-  const View& view = cluster_.get_latest_view();
   std::vector<NodeId> victims;
   for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
     const ShardAssignment& assignment = view.get_assignment(shard);
@@ -107,6 +109,8 @@ void FaultInjector::inject_fault(Fault fault, std::optional<NodeId> victim) {
       return;
     case Fault::kCrash:
       return crash_node(nodes[0]);
+    case Fault::kRetirement:
+      return retire_node(nodes[0]);
     default:
       return damage_disk();
   }
@@ -180,12 +184,20 @@ void FaultInjector::damage_disk() {
   const NodeId node = faulty_disk_node_;
   if (scenario_.cluster.disk_bytes == 0 || !cluster_.is_alive(node)) return;
   const auto draw_probability = [this] { return simulation_.draw_element({0.0, 0.1, 1.0}); };
-  const DiskFaults faults{.max_latency = simulation_.draw_element<Duration>({2ms, 200ms}),
-                          .read_error_probability = draw_probability(),
-                          .write_error_probability = draw_probability(),
-                          .read_bit_flip_probability = draw_probability()};
-  // A store stops using a disk that fails writes, and only its small memory remains.
-  if (faults.write_error_probability > 0) history_.is_space_limited = true;
+  const DiskFaults faults = simulation_.draw_element<DiskFaults>(
+      {{.max_latency = simulation_.draw_element<Duration>({2ms, 200ms}),
+        .read_error_probability = draw_probability(),
+        .write_error_probability = draw_probability(),
+        .read_bit_flip_probability = draw_probability()},
+       {.read_error_probability = 1, .write_error_probability = 1},
+       {.read_bit_flip_probability = draw_probability()},
+       {.write_error_probability = 1},
+       {.min_latency = 200ms, .max_latency = 2s},
+       {.available_bytes = 0},
+       {.is_hung = true}});
+  // A store stops using such a disk, and only its small memory remains.
+  if (faults.write_error_probability > 0 || faults.available_bytes == 0)
+    history_.is_space_limited = true;
   cluster_.get_node(node).get_disk().set_faults(faults);
   if (simulation_.draw_bool(0.3)) {
     cluster_.get_node(node).get_disk().flip_stored_bit();
@@ -199,11 +211,23 @@ void FaultInjector::damage_disk() {
   });
 }
 
+void FaultInjector::retire_node(NodeId id) {
+  if (!cluster_.is_alive(id)) return;
+  spdlog::info("fault: node {} reports a failed disk", id);
+  SimulatedNode& node = cluster_.get_node(id);
+  node.get_executor().post(
+      [&node] { node.get_membership().report_disk_health({DiskState::kFailed}); });
+}
+
 void FaultInjector::start_migration() {
   const std::vector<NodeId> nodes = cluster_.get_live_nodes();
   const ShardId shard{
       static_cast<uint32_t>(simulation_.get_random_below(scenario_.cluster.shard_count))};
-  const MigrationStep step{MigrationAction::kBegin, shard, {simulation_.draw_element(nodes)}};
+  const MigrationStep step{
+      simulation_.draw_bool(0.3) ? MigrationAction::kHandOver : MigrationAction::kBegin,
+      shard,
+      {simulation_.draw_element(nodes),
+       cluster_.get_latest_view().get_assignment(shard).backup.created}};
   SimulatedNode& node = cluster_.get_node(simulation_.draw_element(nodes));
   node.get_executor().post([&node, step] { node.get_membership().propose_migration_step(step); });
 }

@@ -37,6 +37,8 @@ class FaultInjector {
   void pause_node(NodeId node);
   void crash_node(NodeId node);
   void damage_disk();
+  /// Most stores never use their disk, so this skips the detection.
+  void retire_node(NodeId id);
   /// The rebalancer alone would rarely start a migration while clients are active.
   void start_migration();
 

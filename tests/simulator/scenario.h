@@ -46,7 +46,8 @@ enum class Fault : uint8_t {
   kPartition,
   kPause,
   kCrash,
-  kDiskFault,
+  kDiskFault,   ///< Errors, wrong bytes, slowness, a lack of space or a hang.
+  kRetirement,  ///< A node reports a failed disk, although its copies stay readable.
   kCount,
 };
 

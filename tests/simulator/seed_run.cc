@@ -162,7 +162,8 @@ class SeedRun {
                                ->estimate_copy_space();
     return std::ranges::any_of(cluster_.get_live_nodes(), [&](NodeId node) {
       const StoreUsage usage = cluster_.get_node(node).get_store().get_usage();
-      return node != primary.node && fits_in(required, (usage.capacity - usage.used) * 0.5);
+      return node != primary.node && cluster_.get_latest_view().is_storage_member(node) &&
+             fits_in(required, (usage.capacity - usage.used) * 0.5);
     });
   }
 

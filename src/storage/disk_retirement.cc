@@ -1,0 +1,62 @@
+#include "storage/disk_retirement.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+#include <spdlog/spdlog.h>
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kProbeInterval = 1s;
+constexpr int kMaxProbeCount = 3600;
+/// A disk that was retired for its slowness must become this many times faster.
+constexpr uint32_t kRequiredSpeedup = 4;
+
+}  // namespace
+
+void DiskRetirement::set_retired(bool is_retired) {
+  if (is_retired == allocator_.is_suspended()) return;
+  allocator_.set_suspended(is_retired);
+  spiller_.restart_waits();
+  if (!is_retired || std::exchange(is_probing_, true)) return;
+  const DiskHealth health = page_io_.get_monitor().get_health();
+  executor_.spawn(probe_until_recovered(health.state == DiskState::kSaturated
+                                            ? health.service_time_us / kRequiredSpeedup
+                                            : std::numeric_limits<uint32_t>::max()));
+}
+
+DiskHealth DiskRetirement::get_health() const {
+  DiskHealth health = page_io_.get_monitor().get_health();
+  if (is_probing_) health.state = DiskState::kFailed;
+  return health;
+}
+
+Task<> DiskRetirement::probe_until_recovered(uint32_t max_service_time_us) {
+  DiskMonitor& monitor = page_io_.get_monitor();
+  for (int success_count = 0; success_count < required_probe_count_;) {
+    co_await sleep_for(kProbeInterval);
+    const bool has_succeeded =
+        co_await probe_disk() && monitor.get_health().service_time_us <= max_service_time_us;
+    success_count = has_succeeded ? success_count + 1 : 0;
+  }
+  spdlog::info("the disk has passed {} consecutive probes", required_probe_count_);
+  required_probe_count_ = std::min(2 * required_probe_count_, kMaxProbeCount);
+  monitor.clear_failure();
+  is_probing_ = false;
+}
+
+Task<bool> DiskRetirement::probe_disk() {
+  const std::optional<DiskPage> page = allocator_.allocate_probe_page();
+  if (!page) co_return false;
+  const std::array written = {PageTransfer{*page, Buffer::allocate(kBlockSize)}};
+  const std::array read = {PageTransfer{*page, Buffer::allocate(kBlockSize)}};
+  std::ranges::fill(written[0].buffer.get_bytes(), static_cast<std::byte>(executor_.get_random()));
+  Status status = co_await page_io_.transfer_pages(PageIo::Direction::kWrite, written);
+  if (status) status = co_await page_io_.transfer_pages(PageIo::Direction::kRead, read);
+  allocator_.finish_write({&*page, 1});
+  co_return status&& std::ranges::equal(written[0].buffer.get_bytes(), read[0].buffer.get_bytes());
+}
+
+}  // namespace mayfly

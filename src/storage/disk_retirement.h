@@ -1,0 +1,31 @@
+#pragma once
+
+#include "storage/spiller.h"
+
+namespace mayfly {
+
+/// Keeps the store from using its disk while the node is retired, and probes the disk until it has
+/// worked for long enough to be used again. That time doubles with each retirement.
+class DiskRetirement {
+ public:
+  DiskRetirement(Executor& executor, DiskAllocator& allocator, PageIo& page_io, Spiller& spiller)
+      : executor_(executor), allocator_(allocator), page_io_(page_io), spiller_(spiller) {}
+
+  /// See `Store`.
+  void set_retired(bool is_retired);
+  DiskHealth get_health() const;
+
+ private:
+  Task<> probe_until_recovered(uint32_t max_service_time_us);
+  /// Writes a page and reads it back.
+  Task<bool> probe_disk();
+
+  Executor& executor_;
+  DiskAllocator& allocator_;
+  PageIo& page_io_;
+  Spiller& spiller_;
+  bool is_probing_ = false;
+  int required_probe_count_ = 30;
+};
+
+}  // namespace mayfly

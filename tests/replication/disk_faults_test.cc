@@ -1,0 +1,208 @@
+// Detection of disk faults, and what applications see of them.
+
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+#include "replication/messages.h"
+
+namespace mayfly {
+namespace {
+
+constexpr size_t kFileSize = 256 * kKiB;
+constexpr NodeId kFaultyNode = kPrimary;
+constexpr DiskFaults kFastDisk{.min_latency = 200us, .max_latency = 400us};
+
+ClusterOptions make_spilling_options() {
+  ClusterOptions options = make_test_options();
+  options.shard_count = 60;
+  options.budget.store_bytes = 2 * kMiB;
+  options.disk_bytes = 40 * kMiB;
+  options.rebalances = true;
+  return options;
+}
+
+/// A store that is 15% full, with most of its data on the disks.
+struct SpilledStore {
+  SpilledStore() {
+    for (const NodeId node : cluster.get_live_nodes()) set_faults(node, kFastDisk);
+    EXPECT_EQ(add_files(48), 0);
+  }
+
+  const View& get_view() const { return cluster.get_latest_view(); }
+  void set_faults(NodeId node, const DiskFaults& faults) const {
+    cluster.get_node(node).get_disk().set_faults(faults);
+  }
+
+  /// Writes on all nodes in turn. Returns the first error code.
+  int add_files(size_t count) {
+    for (; count > 0; --count) {
+      const EntryName name{kRootDirectory, fmt::format("file{}", names.size())};
+      const TimePoint start_time = cluster.get_simulation().get_time();
+      const int code = cluster.get_client({static_cast<uint32_t>(names.size() % 5)})
+                           .store_file(name, make_contents(kFileSize, names.size()))
+                           .get_code();
+      if (code != 0) return code;
+      max_latency = std::max(max_latency, cluster.get_simulation().get_time() - start_time);
+      names.push_back(name);
+    }
+    return 0;
+  }
+
+  size_t count_unreadable_files(NodeId reader) {
+    size_t count = 0;
+    for (size_t index = 0; index < names.size(); ++index) {
+      const Future<std::string> contents = cluster.get_client(reader).load_file(names[index]);
+      if (contents.get_code() != 0) {
+        ++count;
+      } else {
+        EXPECT_TRUE(contents.get() == make_contents(kFileSize, index)) << names[index].name;
+      }
+    }
+    return count;
+  }
+
+  bool wait_for_retirement(bool is_retired, Duration timeout) {
+    return cluster.get_simulation().run_until(
+        [&] { return get_view().is_retired(kFaultyNode) == is_retired; }, timeout);
+  }
+
+  TestCluster cluster{make_spilling_options()};
+  std::vector<EntryName> names;
+  Duration max_latency{};
+};
+
+struct FaultCase {
+  std::string name;
+  DiskFaults faults;
+};
+
+class DiskFaultTest : public testing::TestWithParam<FaultCase> {};
+
+TEST_P(DiskFaultTest, WritersGoOnAndALaterCrashLosesNothing) {
+  SpilledStore store;
+  store.set_faults(kFaultyNode, GetParam().faults);
+  ASSERT_EQ(store.add_files(150), 0);
+  EXPECT_LT(store.max_latency, 10s);
+  store.cluster.restore_protection();
+  EXPECT_EQ(store.get_view().get_eviction_count(), 0);
+  const bool is_full = GetParam().faults.available_bytes == 0;
+  EXPECT_EQ(store.get_view().is_retired(kFaultyNode), !is_full);
+  EXPECT_EQ(store.get_view().get_storage_member_count(), is_full ? 5 : 4);
+  store.cluster.crash_and_evict(kBackup);
+  EXPECT_EQ(store.count_unreadable_files(kFaultyNode), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Faults, DiskFaultTest,
+    testing::Values(FaultCase{"Failed",
+                              {.read_error_probability = 1, .write_error_probability = 1}},
+                    FaultCase{"ReadOnly", {.write_error_probability = 1}},
+                    FaultCase{"Hung", {.is_hung = true}}, FaultCase{"Full", {.available_bytes = 0}},
+                    FaultCase{"Slow", {.min_latency = 100ms, .max_latency = 200ms}}),
+    [](const auto& info) { return info.param.name; });
+
+TEST(DiskFaultRuleTest, FullDiskCausesNoErrorWhileOtherNodesHaveSpace) {
+  for (const std::string_view bug : {"full_disk_keeps_primaries", "failed_disk_refuses_writes"}) {
+    const int code = run_with_bug(bug, [] {
+      SpilledStore store;
+      store.set_faults(kFaultyNode, {.available_bytes = 0});
+      return store.add_files(150);
+    });
+    EXPECT_EQ(code, ENOSPC) << bug;
+  }
+}
+
+TEST(DiskFaultRuleTest, IdleFailedDiskIsFoundAndIsUsedAgainAfterItsRecovery) {
+  SpilledStore store;
+  store.set_faults(kFaultyNode, {.read_error_probability = 1});
+  ASSERT_TRUE(store.wait_for_retirement(true, 5s));
+  ASSERT_FALSE(store.wait_for_retirement(false, 100s));
+  EXPECT_EQ(store.get_view().count_copies(kFaultyNode), 0);
+  store.set_faults(kFaultyNode, kFastDisk);
+  ASSERT_TRUE(store.wait_for_retirement(false, 40s));
+  store.cluster.run_for(30s);
+  EXPECT_GE(store.get_view().count_copies(kFaultyNode), 20);
+  EXPECT_EQ(store.count_unreadable_files(kClient), 0);
+}
+
+TEST(DiskFaultRuleTest, ReadersOfAHungDiskWaitOnce) {
+  SpilledStore store;
+  store.set_faults(kFaultyNode, {.is_hung = true});
+  const TimePoint start_time = store.cluster.get_simulation().get_time();
+  EXPECT_EQ(store.count_unreadable_files(kClient), 0);
+  EXPECT_LT(store.cluster.get_simulation().get_time() - start_time, 10s);
+}
+
+TEST(DiskFaultRuleTest, LoadOnAllDisksRetiresNobody) {
+  for (const DiskFaults& faults :
+       {DiskFaults{.min_latency = 300ms, .max_latency = 900ms}, DiskFaults{.is_hung = true}}) {
+    const auto scenario = [&] {
+      SpilledStore store;
+      std::vector<Future<FileId>> writes;
+      for (const NodeId node : store.cluster.get_live_nodes()) {
+        store.set_faults(node, faults);
+        writes.push_back(store.cluster.get_client(node).store_file(
+            {kRootDirectory, fmt::format("large{}", node)}, make_contents(4 * kMiB)));
+      }
+      store.cluster.run_for(15s);
+      return store.get_view().get_storage_member_count();
+    };
+    EXPECT_EQ(scenario(), 5);
+    EXPECT_LT(run_with_bug("loaded_disk_retired", scenario), 5);
+  }
+}
+
+TEST(DiskFaultRuleTest, PauseDoesNotCountAgainstTheDisk) {
+  SpilledStore store;
+  store.set_faults(kFaultyNode, {.is_hung = true});
+  store.cluster.run_for(2s);
+  for (const NodeId node : store.cluster.get_live_nodes()) store.cluster.pause_node(node);
+  store.cluster.run_for(60s);
+  for (const NodeId node : store.cluster.get_live_nodes()) store.cluster.resume_node(node);
+  store.cluster.run_for(1s);
+  store.set_faults(kFaultyNode, kFastDisk);
+  EXPECT_FALSE(store.wait_for_retirement(true, 10s));
+}
+
+TEST(ScrubberTest, RepairsColdBlocksBeforeTheOtherCopyIsNeeded) {
+  const auto scenario = [](Duration idle_time) {
+    SpilledStore store;
+    SimulatedNode& node = store.cluster.get_node(kFaultyNode);
+    for (int index = 0; index < 40; ++index) node.get_disk().flip_stored_bit();
+    store.cluster.run_for(idle_time);
+    EXPECT_EQ(node.get_stack().get_counters().scrub_repaired_blocks > 0, idle_time > 0s);
+    EXPECT_EQ(store.cluster.compare_copies().is_ok(), idle_time > 0s);
+    store.cluster.crash_and_evict(kBackup);
+    return store.count_unreadable_files(kClient);
+  };
+  EXPECT_EQ(scenario(60s), 0);
+  EXPECT_GT(scenario(0s), 0);
+}
+
+TEST(ScrubberTest, RepairDoesNotUndoAConcurrentWrite) {
+  const auto scenario = [] {
+    SpilledStore store;
+    TestCluster& cluster = store.cluster;
+    const TestFile file = cluster.add_file(std::string(kBlockSize, 'a'));
+    BlockList blocks = make_blocks(0, std::vector<std::byte>(kBlockSize));
+    ++blocks.front().checksum;
+    ShardStore& backup =
+        *cluster.get_node(kBackup).get_stack().find_copy(get_inode_shard(file.id), {kBackup, {1}});
+    backup.write_blocks(file.id, std::move(blocks));
+    cluster.filter_replies<ReadPrimary>(kPrimary, FrameAction::kHold);
+    EXPECT_EQ(store.add_files(24), 0);
+    cluster.take_requests();
+    EXPECT_TRUE(cluster.get_simulation().run_until(
+        [&] { return count_requests<ReadPrimary>(cluster.take_requests()) > 0; }, 60s));
+    cluster.run_briefly();
+    cluster.client.store_file(file.name, std::string(kBlockSize, 'b')).get();
+    cluster.release_frames();
+    cluster.run_briefly();
+    return cluster.compare_copies().is_ok();
+  };
+  EXPECT_TRUE(scenario());
+  EXPECT_FALSE(run_with_bug("repair_overwrites_mutation", scenario));
+}
+
+}  // namespace
+}  // namespace mayfly
