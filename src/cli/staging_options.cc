@@ -116,6 +116,17 @@ void add_run_staging_options(CLI::App& app, Arguments& arguments) {
          "Restore a directory, and save it while COMMAND runs; repeatable")
       ->type_name("STORE_PATH ARCHIVE_DIR")
       ->trigger_on_parse();
+  const auto add_marker = [&transfers](const std::string& pattern) {
+    const Status status = transfers.empty() || !transfers.back().is_checkpoint
+                              ? Error{EINVAL, "must follow its --checkpoint"}
+                              : transfers.back().marker.add_rule(false, pattern);
+    if (!status) throw CLI::ValidationError("--checkpoint-marker", status.get_error().to_string());
+  };
+  app.add_option_function<std::string>(
+         "--checkpoint-marker", add_marker,
+         "The file that COMMAND writes last in each generation; for the preceding --checkpoint")
+      ->type_name("PATTERN")
+      ->trigger_on_parse();
   add_filter_options(app, arguments, "; for the preceding --stage-in, --stage-out or --checkpoint");
   add_report_options(app, Direction::kStageOut, arguments);
   add_archive_fault_options(app, arguments.stage_out_policy);

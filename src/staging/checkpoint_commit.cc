@@ -2,10 +2,11 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/planted_bug.h"
-#include "staging/checkpoint_policy.h"
+#include "staging/checkpoint_changes.h"
 #include "staging/hidden_names.h"
 #include "staging/paths.h"
 #include "staging/precopy_cleanup.h"
@@ -41,7 +42,7 @@ ArchiveStep make_single_step(std::function<Status(Archive&)> function) {
 
 void plan_operations(const Manifest& previous,
                      const std::map<std::string, std::string>& hidden_names, Manifest& next) {
-  // Within a phase, deeper entries are removed first.
+  // Within a phase, deeper entries are removed first, and deeper directories renamed last.
   std::map<std::pair<Phase, int64_t>, std::vector<CommitOperation>> stages;
   for (const auto& [path, entry] : previous.entries) {
     const bool must_make_way = is_in_the_way(previous, next, path);
@@ -56,8 +57,9 @@ void plan_operations(const Manifest& previous,
   for (const auto& [path, hidden_name] : hidden_names) {
     const EntryType type = next.entries.at(path).type;
     const Phase file_phase = path == newest_path ? Phase::kNewestFile : Phase::kFiles;
-    stages[{type == EntryType::kDirectory ? Phase::kDirectories : file_phase, 0}].push_back(
-        {.path = path, .type = type, .hidden_name = hidden_name});
+    stages[{type == EntryType::kDirectory ? Phase::kDirectories : file_phase,
+            type == EntryType::kDirectory ? std::ranges::count(path, '/') : 0}]
+        .push_back({.path = path, .type = type, .hidden_name = hidden_name});
   }
   uint32_t stage = 0;
   for (auto& [order, operations] : stages) {

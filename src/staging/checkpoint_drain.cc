@@ -1,6 +1,7 @@
 #include "staging/checkpoint_drain.h"
 
-#include "base/planted_bug.h"
+#include <sys/stat.h>
+
 #include "base/task_group.h"
 
 namespace mayfly::staging {
@@ -18,6 +19,7 @@ constexpr size_t kMaxFailureCount = 3;
 /// After COMMAND's end, its last processes get this many scans to close their files.
 constexpr size_t kMaxFinalScanCount = 40;
 constexpr size_t kMaxUncommittedPathCount = 64;
+constexpr size_t kMaxHoldTryCount = 8;
 /// Two scans, the policy, two manifests and the writer each have an entry.
 constexpr uint64_t kBytesPerEntry = 2 * kKiB;
 
@@ -47,9 +49,13 @@ Task<Status> CheckpointDrain::run_generations() {
       error_ = result.get_error().to_string();
       const bool is_running = context_.get_phase() == DrainPhase::kRunning;
       const bool may_wait = is_running || (is_ready() && result.get_code() == kArchiveFault);
+      is_waiting_for_archive_ = result.get_code() == kArchiveFault;
       failure_count = may_wait ? 0 : failure_count + 1;
       has_failed_ = failure_count == kMaxFailureCount;
-      if (is_ready()) warn("error", fmt::format("cannot commit: {}; retrying", error_));
+      if (is_ready()) {
+        warn(has_failed_ ? "failure" : "error",
+             fmt::format("cannot commit: {}{}", error_, has_failed_ ? "" : "; retrying"));
+      }
       if (!may_wait) delay = kMinRetryDelay;
     }
     co_await context_.sleep_within_phase(delay);
@@ -66,7 +72,9 @@ Task<Status> CheckpointDrain::scan_repeatedly() {
     const TimePoint start_time = executor.get_time();
     const DrainPhase phase = context_.get_phase();
     if (policy_) {
+      ++started_scan_count_;
       scan_status_ = co_await scan_once();
+      ++finished_scan_count_;
       if (phase >= DrainPhase::kCommandFailed) ++final_scan_count_;
       scanned_.notify_all();
     }
@@ -110,6 +118,9 @@ Task<Status> CheckpointDrain::scan_once() {
 Duration CheckpointDrain::get_scan_delay(Duration scan_duration) const {
   const Duration idle_time = context_.environment.executor.get_time() - last_change_time_;
   if (context_.has_command_ended()) return 2 * kMinScanDelay;
+  // The first generation shows the marker, and an empty directory costs little.
+  if (!policy_ || policy_->get_scan().synced.empty())
+    return std::clamp(4 * scan_duration, kMinScanDelay, kMaxIdleScanDelay);
   const int factor = idle_time < 10 * scan_duration + 1s ? 1 : 20;
   return std::clamp(std::max(factor * scan_duration, std::min(idle_time / 16, kMaxIdleScanDelay)),
                     kMinScanDelay, kMaxScanDelay);
@@ -124,24 +135,26 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
     CO_RETURN_IF_ERROR(co_await begin_manifest(writer, previous));
   }
   if (!policy_) {
-    policy_.emplace(writer.get_committed().entries, writer.get_committed().marker_pattern);
+    policy_.emplace(writer.get_committed().entries, writer.get_committed().marker_pattern,
+                    checkpoint_.marker);
     last_change_time_ = last_acceptance_time_ = context_.environment.executor.get_time();
     error_.clear();
     context_.changed.notify_all();
   }
   for (std::optional<uint64_t> tried_state; !context_.has_command_ended();) {
     CO_RETURN_IF_ERROR(attempt.check_active());
-    if (policy_->get_obstacle() || tried_state == state_count_) {
-      co_await context_.changed.wait(context_.environment.executor.get_time() +
-                                     kCancellationPollInterval);
-      continue;
+    Status status;
+    if (!policy_->get_obstacle() && tried_state != state_count_) {
+      tried_state = state_count_;
+      status = co_await commit_snapshot(writer, make_snapshot(writer), false);
+      if (status) continue;
+      tried_state.reset();
+    } else if (policy_->accepts_any_instant(context_.environment.executor.get_time())) {
+      status = co_await commit_instant(writer);
+      co_await writer.release_files();
     }
-    tried_state = state_count_;
-    const Status status = co_await commit_current_state(writer);
-    if (status.get_code() != kFileNotClosed) CO_RETURN_IF_ERROR(status);
-    if (status) continue;
-    tried_state.reset();
-    co_await scanned_.wait(context_.environment.executor.get_time() + kMaxScanDelay);
+    CO_RETURN_IF_ERROR(ignore_error(status, kFileNotClosed));
+    co_await scanned_.wait(context_.environment.executor.get_time() + kCancellationPollInterval);
   }
   CO_RETURN_IF_ERROR(co_await commit_final_state(writer));
   co_return co_await writer.finish_directory();
@@ -151,8 +164,9 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
 /// If the manifest has been deleted while COMMAND runs, the archive has none.
 Task<Status> CheckpointDrain::begin_manifest(CheckpointWriter& writer,
                                              const std::optional<Manifest>& previous) {
-  Manifest next{.owner = context_.plan.drain_id,
-                .is_directory_new = writer.has_created_directory()};
+  Manifest next{.owner = context_.plan.drain_id};
+  // The directory was created before its mode in the store was known.
+  if (writer.has_created_directory()) next.directory_mode = ACCESSPERMS;
   for (const Transfer& transfer : context_.plan.transfers) {
     if (!transfer.is_checkpoint) next.precopy_directories.push_back(transfer.precopy_directory);
   }
@@ -160,6 +174,7 @@ Task<Status> CheckpointDrain::begin_manifest(CheckpointWriter& writer,
     CO_ASSIGN_OR_RETURN(const CheckpointScan scan,
                         co_await scan_checkpoint(context_.environment.file_system, checkpoint_));
     next.entries = scan.synced;
+    if (scan.directory_mode) next.directory_mode = scan.directory_mode;
     for (const auto& [path, entry] : next.entries) {
       if (entry.type == EntryType::kDirectory) continue;
       next.copies[path] = {entry.contents.size, entry.attributes.mtime_ns};
@@ -206,8 +221,44 @@ Snapshot CheckpointDrain::make_snapshot(const CheckpointWriter& writer) const {
   return snapshot;
 }
 
-Task<Status> CheckpointDrain::commit_current_state(CheckpointWriter& writer) {
-  Snapshot snapshot = make_snapshot(writer);
+/// Returns false if that scan has failed, or COMMAND has ended.
+Task<bool> CheckpointDrain::wait_for_new_scan() {
+  const uint64_t started_count = started_scan_count_;
+  while (finished_scan_count_ <= started_count && context_.is_active()) co_await scanned_.wait();
+  co_return context_.is_active() && scan_status_ && !context_.has_command_ended();
+}
+
+/// Commits the state at the end of one scan of a directory that never stands still. That scan has
+/// missed some earlier changes, which the next one finds by their ctimes.
+Task<Status> CheckpointDrain::commit_instant(CheckpointWriter& writer) {
+  // A file can be replaced before it is opened, but then its successor will last for a while.
+  for (size_t try_count = 0; try_count < kMaxHoldTryCount; ++try_count) {
+    if (!co_await wait_for_new_scan()) co_return {};
+    if (!policy_->accepts_any_instant(context_.environment.executor.get_time())) continue;
+    Snapshot snapshot = make_snapshot(writer);
+    const int64_t instant_ns = context_.environment.executor.get_wall_time_ns();
+    CO_ASSIGN_OR_RETURN(const bool is_held, co_await writer.hold_snapshot(snapshot));
+    if (!is_held) continue;
+    policy_->accept_instant();
+    if (!co_await wait_for_new_scan()) co_return {};
+    for (const auto& [path, entry] : policy_->get_scan().synced) {
+      const auto [current, is_new] = snapshot.insert({path, entry});
+      const bool is_directory = entry.type == EntryType::kDirectory;
+      if (is_directory != (current->second.type == EntryType::kDirectory)) co_return {};
+      if (is_directory || entry.ctime_ns <= instant_ns) {
+        current->second = entry;
+      } else if (is_new) {
+        snapshot.erase(current);
+      }
+    }
+    last_acceptance_time_ = context_.environment.executor.get_time();
+    co_return co_await commit_snapshot(writer, std::move(snapshot), true);
+  }
+  co_return {};
+}
+
+Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Snapshot snapshot,
+                                              bool may_omit_files) {
   if (snapshot == writer.get_committed().entries) {
     error_.clear();
     co_return {};
@@ -221,7 +272,7 @@ Task<Status> CheckpointDrain::commit_current_state(CheckpointWriter& writer) {
            !get_final_obstacle() && make_snapshot(writer) != snapshot;
   };
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count,
-                      co_await writer.copy_snapshot(snapshot, is_superseded));
+                      co_await writer.copy_snapshot(snapshot, may_omit_files, is_superseded));
   CO_RETURN_IF_ERROR(co_await save_results());
   CO_RETURN_IF_ERROR(co_await writer.commit_snapshot(std::move(snapshot), std::move(marker_pattern),
                                                      directory_mode));
@@ -271,7 +322,7 @@ Task<Status> CheckpointDrain::commit_final_state(CheckpointWriter& writer) {
   }
   std::vector<std::string> unsynced_paths;
   for (const auto& [path, entry] : policy_->get_scan().unsynced) unsynced_paths.push_back(path);
-  CO_RETURN_IF_ERROR(co_await commit_current_state(writer));
+  CO_RETURN_IF_ERROR(co_await commit_snapshot(writer, make_snapshot(writer), false));
   if (unsynced_paths.size() <= kMaxUncommittedPathCount) uncommitted_paths_ = unsynced_paths;
   co_return {};
 }

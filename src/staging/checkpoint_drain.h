@@ -27,8 +27,8 @@ class CheckpointDrain {
   /// Returns whether the drain has ended or will not start, for the reason `get_error`.
   bool has_failed() const { return has_failed_; }
 
-  /// Returns why the last try has failed, or "".
-  const std::string& get_error() const { return error_; }
+  /// Returns the archive fault that the drain is waiting out, why it has not started, or "".
+  std::string get_error() const { return is_waiting_for_archive_ || !is_ready() ? error_ : ""; }
 
   /// Returns how long the last generation took to copy and commit.
   Duration get_commit_duration() const { return commit_duration_; }
@@ -45,7 +45,9 @@ class CheckpointDrain {
   Status compare_with_restored(const Manifest& previous, const CheckpointScan& scan,
                                Manifest& next);
   Snapshot make_snapshot(const CheckpointWriter& writer) const;
-  Task<Status> commit_current_state(CheckpointWriter& writer);
+  Task<bool> wait_for_new_scan();
+  Task<Status> commit_instant(CheckpointWriter& writer);
+  Task<Status> commit_snapshot(CheckpointWriter& writer, Snapshot snapshot, bool may_omit_files);
   Task<Status> save_results();
   Task<Status> commit_final_state(CheckpointWriter& writer);
   bool has_final_scan() const;
@@ -59,6 +61,8 @@ class CheckpointDrain {
   std::optional<CheckpointPolicy> policy_;
   Condition scanned_;
   Status scan_status_;
+  uint64_t started_scan_count_ = 0;
+  uint64_t finished_scan_count_ = 0;
   uint64_t state_count_ = 0;        ///< Changes with the scanned state and its obstacle.
   size_t final_scan_count_ = 0;     ///< The scans that began after COMMAND's end.
   TimePoint last_change_time_;      ///< Of `state_count_`.
@@ -67,6 +71,7 @@ class CheckpointDrain {
   bool clones_files_ = false;
   bool is_finished_ = false;
   bool has_failed_ = false;
+  bool is_waiting_for_archive_ = false;
   std::string error_;
   std::vector<std::string> uncommitted_paths_ = {""};
 };

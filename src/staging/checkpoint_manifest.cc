@@ -33,9 +33,9 @@ Json format_entry(const Manifest& manifest, const std::string& path, const Snaps
   Json object{{"record", "entry"}};
   set_relative_path(object, "path", path);
   set_type(object, entry.type);
+  object["store_mode"] = entry.attributes.mode;
   if (entry.type == EntryType::kDirectory) return object;
   set_copy(object, manifest.copies.at(path));
-  object["store_mode"] = entry.attributes.mode;
   object["store_mtime_ns"] = entry.attributes.mtime_ns;
   object["store_file"] = entry.contents.file.value;
   object["store_sync_count"] = entry.contents.sync_count;
@@ -47,10 +47,10 @@ Status parse_entry(const Json& object, Manifest& manifest) {
   ASSIGN_OR_RETURN(const std::string path, get_relative_path(object, "path"));
   SnapshotEntry& entry = manifest.entries[path];
   ASSIGN_OR_RETURN(entry.type, get_type(object));
+  RETURN_IF_ERROR(read_integer(object, "store_mode", entry.attributes.mode));
   if (entry.type == EntryType::kDirectory) return {};
   RETURN_IF_ERROR(read_copy(object, manifest.copies[path]));
   entry.contents.size = manifest.copies[path].size;
-  RETURN_IF_ERROR(read_integer(object, "store_mode", entry.attributes.mode));
   RETURN_IF_ERROR(read_integer(object, "store_mtime_ns", entry.attributes.mtime_ns));
   RETURN_IF_ERROR(read_integer(object, "store_file", entry.contents.file.value));
   RETURN_IF_ERROR(read_integer(object, "store_sync_count", entry.contents.sync_count));
@@ -80,7 +80,9 @@ Status parse_operation(const Json& object, CommitOperation& operation) {
 
 Status parse_summary(const Json& object, Manifest& manifest) {
   RETURN_IF_ERROR(read_integer(object, "owner", manifest.owner));
-  manifest.is_directory_new = object.value("new_directory", Json()) == true;
+  if (object.contains("store_mode")) {
+    RETURN_IF_ERROR(read_integer(object, "store_mode", manifest.directory_mode.emplace()));
+  }
   if (object.contains("marker")) {
     ASSIGN_OR_RETURN(manifest.marker_pattern, get_path(object, "marker"));
   }
@@ -104,10 +106,9 @@ std::string format_manifest(const Manifest& manifest) {
     Json object = format_operation(operation);
     add_line(text, object);
   }
-  Json summary{{"record", "summary"},
-               {"owner", manifest.owner},
-               {"generation", manifest.generation},
-               {"new_directory", manifest.is_directory_new}};
+  Json summary{
+      {"record", "summary"}, {"owner", manifest.owner}, {"generation", manifest.generation}};
+  if (manifest.directory_mode) summary["store_mode"] = *manifest.directory_mode;
   if (!manifest.marker_pattern.empty()) set_path(summary, "marker", manifest.marker_pattern);
   add_line(text, summary);
   return text;

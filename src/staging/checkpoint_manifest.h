@@ -58,8 +58,8 @@ struct CommitOperation {
 struct Manifest {
   uint64_t owner = 0;  ///< The `StageOutPlan::drain_id` of the job whose store `entries` refer to.
   uint64_t generation = 0;
-  bool is_directory_new = false;  ///< The job has created it, and has yet to give it its mode.
-  std::string marker_pattern;     ///< See `CheckpointPolicy`.
+  std::optional<uint32_t> directory_mode;  ///< That of the directory itself, in the store.
+  std::string marker_pattern;              ///< See `CheckpointPolicy`.
   /// Those of the job's stage-outs, whose closed files are a part of each generation. Absolute.
   std::vector<std::string> precopy_directories;
   Snapshot entries;

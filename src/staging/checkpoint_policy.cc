@@ -2,107 +2,135 @@
 
 #include <cmath>
 
-#include <absl/strings/ascii.h>
-
 #include "base/planted_bug.h"
 
 namespace mayfly::staging {
 namespace {
 
+// The required pause halves until one of the program's is long enough, so it finds the longest.
 constexpr Duration kInitialPause = 500ms;
 constexpr Duration kPauseHalfLife = 1s;
-/// One such pause without a marker may be a stalled program. Two show that it writes none.
-constexpr Duration kLongPause = 20s;
+// The same for a state that looks unfinished, but may be the program's way of ending a generation.
+constexpr Duration kInitialDoubtfulPause = 5s;
+constexpr Duration kDoubtfulPauseHalfLife = 4s;
 /// A file that is unsynced for this long, while others are closed, is no part of their checkpoint.
 constexpr Duration kUnsyncedTimeout = 30s;
-constexpr uint64_t kSmallFileSize = 64;
-/// A larger marker has at most this fraction of the size of the largest file.
-constexpr uint64_t kMarkerSizeDivisor = 16;
+/// How long the policy looks for a pause before it considers any instant.
+constexpr Duration kPauseTimeout = 10s;
+constexpr Duration kMaxBusyPause = 1s;
+/// A marker that has been seen once is given up after this pause without it.
+constexpr Duration kMarkerTimeout = 20s;
 
-std::string remove_digits(std::string path) {
-  std::erase_if(path, absl::ascii_isdigit);
-  return path;
-}
-
-/// Returns the newest file's path without digits if that file could be a marker, or "".
-std::string find_newest_pattern(const Snapshot& snapshot) {
-  const std::string newest_path = find_newest_path(snapshot);
-  if (newest_path.empty()) return "";
-  const std::string pattern = remove_digits(newest_path);
-  uint64_t max_size = 0;
-  for (const auto& [path, entry] : snapshot) {
-    if (entry.type == EntryType::kDirectory || path == newest_path) continue;
-    if (remove_digits(path) == pattern) return "";
-    max_size = std::max(max_size, entry.contents.size);
-  }
-  const SnapshotEntry& newest = snapshot.at(newest_path);
-  const bool is_small =
-      newest.type == EntryType::kSymlink ||
-      newest.contents.size <= std::max(kSmallFileSize, max_size / kMarkerSizeDivisor);
-  return is_small ? pattern : "";
+std::string describe_change(const std::string& path) {
+  return path.empty() ? "it keeps changing" : fmt::format("it keeps changing, last at {:?}", path);
 }
 
 }  // namespace
 
-std::string find_newest_path(const Snapshot& snapshot) {
-  const Snapshot::value_type* newest = nullptr;
-  // Restored files have ctimes in the order of their arrival, but keep their mtimes.
-  const auto get_order = [](const SnapshotEntry& entry) {
-    return std::pair(entry.ctime_ns, entry.attributes.mtime_ns);
-  };
-  for (const Snapshot::value_type& item : snapshot) {
-    if (item.second.type == EntryType::kDirectory) continue;
-    if (newest == nullptr || get_order(item.second) > get_order(newest->second)) newest = &item;
-  }
-  return newest == nullptr ? "" : newest->first;
+CheckpointPolicy::CheckpointPolicy(Snapshot committed, std::string marker_pattern,
+                                   PathFilter declared_marker)
+    : declared_marker_(std::move(declared_marker)),
+      marker_pattern_(has_declared_marker() ? "" : std::move(marker_pattern)),
+      last_synced_(committed),
+      accepted_(std::move(committed)) {}
+
+bool CheckpointPolicy::is_marker(const std::string& path) const {
+  if (path.empty()) return false;
+  return has_declared_marker() ? declared_marker_.is_excluded(path, false)
+                               : get_pattern(path) == marker_pattern_;
 }
 
-CheckpointPolicy::CheckpointPolicy(Snapshot committed, std::string marker_pattern)
-    : accepted_(std::move(committed)),
-      marker_pattern_(std::move(marker_pattern)),
-      requires_marker_(!marker_pattern_.empty()) {}
+bool CheckpointPolicy::ends_with_marker() const {
+  return (has_declared_marker() || may_end_with_marker_) && is_marker(newest_path_);
+}
 
 void CheckpointPolicy::add_scan(CheckpointScan scan, TimePoint now) {
   is_stable_ = std::exchange(has_scan_, true) && scan.synced == scan_.synced;
-  if (!is_stable_) begin_state(scan.synced, now);
+  if (!is_stable_) begin_state(scan, now);
   scan_ = std::move(scan);
   track_unsynced_files(now);
-  const Duration pause = now - state_start_time_;
-  if (is_stable_) learn_marker(pause);
-  if (!is_accepted_ && pause >= kLongPause && !std::exchange(has_long_pause_, true) &&
-      ++long_pause_count_ == 2) {
-    requires_marker_ = false;
-  }
   obstacle_ = find_obstacle(now);
-  if (!obstacle_ && !is_accepted_) accept_state();
+  if (obstacle_) return;
+  if (!is_accepted_) {
+    acceptance_time_ = now;
+    if (!changes_.changed_paths.empty()) {
+      is_marker_confirmed_ = ends_with_marker();
+      if (!ends_with_marker()) marker_pattern_.clear();
+    }
+    for (const std::string& pattern : changes_.overwritten_patterns) {
+      are_siblings_overwritten_together_.try_emplace(pattern, true);
+    }
+    accept_state();
+  }
+  learn_marker(now);
 }
 
-void CheckpointPolicy::begin_state(const Snapshot& next, TimePoint now) {
-  state_start_time_ = now;
-  has_long_pause_ = false;
-  is_accepted_ = next == accepted_;
-  newest_pattern_.clear();
-  if (is_accepted_) return waiting_since_.reset();
-  if (!waiting_since_) waiting_since_ = now;
-  newest_pattern_ = find_newest_pattern(next);
-  for (const auto& [path, entry] : next) {
-    const auto accepted = accepted_.find(path);
-    if (accepted == accepted_.end() || accepted->second == entry) continue;
-    if (remove_digits(path) == marker_pattern_) {
-      first_rewrites_.clear();
-      return;
+void CheckpointPolicy::begin_state(const CheckpointScan& next, TimePoint now) {
+  Snapshot synced = next.synced;
+  for (const auto& [path, entry] : next.unsynced) {
+    if (const auto found = last_synced_.find(path); found != last_synced_.end())
+      synced.insert(*found);
+  }
+  if (!is_accepted_ && !has_declared_marker() && marker_pattern_.empty())
+    infer_missed_marker(synced);
+  versions_.add_scan(last_synced_, synced);
+  versions_since_marker_.add_scan(last_synced_, synced);
+  std::set<std::string> logs = versions_.get_logs();
+  if (has_declared_marker())
+    std::erase_if(logs, [this](const auto& path) { return is_marker(path); });
+  const SnapshotChanges step = compare_snapshots(last_synced_, synced, {}, logs);
+  if (std::ranges::any_of(step.changed_paths,
+                          [this](const auto& path) { return is_marker(path); })) {
+    versions_since_marker_.reset_counts();
+  }
+  last_synced_ = std::move(synced);
+  changes_ = compare_snapshots(accepted_, next.synced, next.unsynced, logs);
+  newest_path_ = find_newest_path(next.synced, logs);
+  may_end_with_marker_ = may_be_marker(last_synced_, newest_path_);
+  if (versions_since_marker_.has_second_generation()) {
+    marker_pattern_.clear();
+    has_missed_generation_ = false;
+    if (!changes_.mixed_pattern.empty()) {
+      are_siblings_overwritten_together_[changes_.mixed_pattern] = false;
     }
   }
+  previous_pause_ = now - std::exchange(state_start_time_, now);
+  is_accepted_ = next.synced == accepted_;
+  if (is_accepted_) waiting_since_.reset();
+  if (!is_accepted_ && !waiting_since_) waiting_since_ = now;
+}
+
+/// The pause after the first marker can be too short to be seen. A marker was written after files
+/// that have been overwritten since.
+void CheckpointPolicy::infer_missed_marker(const Snapshot& next) {
+  if (versions_.has_second_version() || is_bug_planted("checkpoint_misses_first_marker")) return;
+  std::set<std::string> ignored_paths = versions_.get_logs();
+  std::optional<int64_t> overwritten_ctime_ns;
   for (const auto& [path, entry] : next) {
-    const auto accepted = accepted_.find(path);
-    if (accepted == accepted_.end() || accepted->second == entry) continue;
-    // A file that is replaced or emptied twice without a new marker is not governed by it.
-    const ContentVersion& first = first_rewrites_.try_emplace(path, entry.contents).first->second;
-    if (first.file != entry.contents.file ||
-        first.truncate_count != entry.contents.truncate_count) {
-      requires_marker_ = false;
-    }
+    const auto old = last_synced_.find(path);
+    const bool is_overwritten =
+        old == last_synced_.end()
+            ? entry.contents.truncate_count != 0 && entry.contents.sync_count > 1
+            : old->second != entry && !accepted_.contains(path);
+    if (entry.type == EntryType::kDirectory || !is_overwritten) continue;
+    ignored_paths.insert(path);
+    overwritten_ctime_ns = std::min(overwritten_ctime_ns.value_or(INT64_MAX), entry.ctime_ns);
   }
+  if (!overwritten_ctime_ns) return;
+  for (const auto& [path, entry] : next) {
+    if (entry.ctime_ns > *overwritten_ctime_ns) ignored_paths.insert(path);
+  }
+  const std::string path = find_newest_path(next, ignored_paths);
+  if (accepted_.contains(path) || !may_be_marker(next, path)) return;
+  // A file that is older than the first versions was written before them, and marks nothing.
+  const bool follows_first_versions = std::ranges::all_of(last_synced_, [&](const auto& item) {
+    return item.second.type == EntryType::kDirectory || !ignored_paths.contains(item.first) ||
+           next.at(item.first) == item.second || item.second.ctime_ns <= next.at(path).ctime_ns;
+  });
+  if (!follows_first_versions) return;
+  marker_pattern_ = get_pattern(path);
+  has_missed_generation_ = true;
+  versions_since_marker_.reset_counts();
 }
 
 void CheckpointPolicy::track_unsynced_files(TimePoint now) {
@@ -117,26 +145,44 @@ void CheckpointPolicy::track_unsynced_files(TimePoint now) {
   unsynced_files_ = std::move(files);
 }
 
-void CheckpointPolicy::learn_marker(Duration pause) {
-  if (newest_pattern_.empty()) return;
-  if (newest_pattern_ == marker_pattern_) {
-    marker_pause_ = pause;
-  } else if (pause > std::min(marker_pause_, kLongPause) &&
-             !find_obstacle(state_start_time_ + pause)) {
-    marker_pattern_ = newest_pattern_;
-    marker_pause_ = pause;
-    requires_marker_ = true;
-  }
+bool CheckpointPolicy::has_new_unsynced_file(TimePoint min_time) const {
+  return std::ranges::any_of(unsynced_files_,
+                             [&](const auto& item) { return item.second.since >= min_time; });
 }
 
-/// Without `now`, no time will pass.
+bool CheckpointPolicy::has_paused(TimePoint now, Duration initial_pause, Duration half_life) const {
+  const std::chrono::duration<double> waiting_time = now - *waiting_since_;
+  return now - state_start_time_ >= initial_pause * std::exp2(-waiting_time / half_life);
+}
+
+/// A file that begins each generation is followed by writes, or by the shorter pause.
+void CheckpointPolicy::learn_marker(TimePoint now) {
+  if (has_declared_marker() || !marker_pattern_.empty() || !may_end_with_marker_ ||
+      changes_.changed_paths.empty() || has_new_unsynced_file(state_start_time_)) {
+    return;
+  }
+  const bool is_overwritten_alone =
+      changes_.changed_paths.size() == 1 && changes_.destroyed_path == newest_path_;
+  if (is_overwritten_alone && now - state_start_time_ <= previous_pause_) return;
+  marker_pattern_ = get_pattern(newest_path_);
+}
+
 std::optional<std::string> CheckpointPolicy::find_unsynced_obstacle(
     std::optional<TimePoint> now) const {
   if (is_bug_planted("checkpoint_ignores_unsynced_files")) return std::nullopt;
   for (const auto& [path, file] : unsynced_files_) {
     const auto accepted = accepted_.find(path);
     const bool is_new = accepted == accepted_.end();
-    if (is_new && file.contents.sync_count == 0) continue;
+    const bool is_old = now.value_or(state_start_time_) - file.since >= kUnsyncedTimeout;
+    if (is_new && file.contents.sync_count == 0) {
+      // It may be the temporary name of a file that the changed ones belong with.
+      if (is_accepted_ || changes_.destroyed_path.empty() || is_old ||
+          file.since <= acceptance_time_ ||
+          (ends_with_marker() && changes_.changed_paths.size() > 1)) {
+        continue;
+      }
+      return fmt::format("{:?} is being written", path);
+    }
     // A log grows. The committed version of any other file belongs to an earlier generation.
     if (!is_new && scan_.abandoned_paths.contains(path) &&
         scan_.unsynced.at(path).contents.size <= accepted->second.contents.size &&
@@ -146,9 +192,7 @@ std::optional<std::string> CheckpointPolicy::find_unsynced_obstacle(
     const bool has_old_contents =
         is_new || (accepted->second.contents.file == file.contents.file &&
                    accepted->second.contents.truncate_count == file.contents.truncate_count);
-    const bool is_passed_over =
-        file.since < state_start_time_ &&
-        (ends_with_marker() || now.value_or(state_start_time_) - file.since >= kUnsyncedTimeout);
+    const bool is_passed_over = file.since < state_start_time_ && (ends_with_marker() || is_old);
     if (!has_old_contents || !is_passed_over) {
       return fmt::format("{:?} has writes that are neither closed nor synced", path);
     }
@@ -172,47 +216,98 @@ std::optional<std::string> CheckpointPolicy::find_unconfirmed_obstacle() const {
   return std::nullopt;
 }
 
-std::optional<std::string> CheckpointPolicy::find_marker_obstacle() const {
-  if (!requires_marker_ || ends_with_marker() || is_bug_planted("checkpoint_ignores_marker")) {
+std::optional<std::string> CheckpointPolicy::find_marker_obstacle(
+    std::optional<TimePoint> now) const {
+  if (ends_with_marker() || is_bug_planted("checkpoint_ignores_marker")) return std::nullopt;
+  if (has_declared_marker()) return fmt::format("no marker has followed {:?}", newest_path_);
+  if (marker_pattern_.empty() || (changes_.destroyed_path.empty() && !has_missed_generation_)) {
     return std::nullopt;
   }
-  for (const auto& [path, entry] : accepted_) {
-    const auto current = scan_.synced.find(path);
-    if (current == scan_.synced.end() ? scan_.unsynced.contains(path) : current->second == entry) {
-      continue;
-    }
-    return fmt::format("{:?} has changed, but the marker {:?} has not been written since", path,
-                       marker_pattern_);
+  // What has been taken for the marker may have been the last file of a generation only by chance.
+  const bool has_rewritten_each_file_once =
+      !has_missed_generation_ && !versions_.has_second_version() &&
+      changes_.mixed_pattern.empty() && !changes_.has_unequal_siblings &&
+      std::ranges::any_of(changes_.changed_paths, [this](const std::string& path) {
+        return is_marker(path) && scan_.synced.contains(path);
+      });
+  if (has_rewritten_each_file_once && now &&
+      has_paused(*now, kInitialDoubtfulPause, kDoubtfulPauseHalfLife)) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  if (!is_marker_confirmed_ && changes_.mixed_pattern.empty() && now &&
+      *now - state_start_time_ >= kMarkerTimeout) {
+    return std::nullopt;
+  }
+  return fmt::format("the marker {:?} has not followed the change of {:?}", marker_pattern_,
+                     changes_.destroyed_path.empty() ? newest_path_ : changes_.destroyed_path);
 }
 
-std::optional<std::string> CheckpointPolicy::find_obstacle(TimePoint now) const {
-  if (!is_stable_ && !is_bug_planted("checkpoint_scans_once")) return "it keeps changing";
-  if (auto obstacle = find_unsynced_obstacle(now)) return obstacle;
-  if (is_accepted_) return std::nullopt;
+std::optional<std::string> CheckpointPolicy::find_sibling_obstacle(
+    std::optional<TimePoint> now) const {
+  const std::string& pattern = changes_.mixed_pattern;
+  const bool is_doubtful =
+      !pattern.empty() || (changes_.has_unequal_siblings && !ends_with_marker());
+  if (!is_doubtful || has_declared_marker() || is_bug_planted("checkpoint_ignores_siblings")) {
+    return std::nullopt;
+  }
+  const auto known = are_siblings_overwritten_together_.find(pattern);
+  const bool is_known = known != are_siblings_overwritten_together_.end();
+  if (is_known && !known->second) return std::nullopt;
+  if ((!is_known || ends_with_marker()) &&
+      (!now || has_paused(*now, kInitialDoubtfulPause, kDoubtfulPauseHalfLife))) {
+    return std::nullopt;
+  }
+  return fmt::format("{:?} has been overwritten, but files like it have not", newest_path_);
+}
+
+std::optional<std::string> CheckpointPolicy::find_generation_obstacle(
+    std::optional<TimePoint> now) const {
   if (auto obstacle = find_unconfirmed_obstacle()) return obstacle;
   if (find_newest_path(scan_.synced).empty() && !find_newest_path(accepted_).empty()) {
     return "all its files have been removed";
   }
-  if (ends_with_marker()) return std::nullopt;
-  if (auto obstacle = find_marker_obstacle()) return obstacle;
-  const std::chrono::duration<double> waiting_time = now - *waiting_since_;
-  if (now - state_start_time_ < kInitialPause * std::exp2(-waiting_time / kPauseHalfLife)) {
-    return "it keeps changing";
-  }
-  return std::nullopt;
+  if (changes_.changed_paths.empty() && !has_missed_generation_) return std::nullopt;
+  if (auto obstacle = find_marker_obstacle(now)) return obstacle;
+  return find_sibling_obstacle(now);
+}
+
+std::optional<std::string> CheckpointPolicy::find_obstacle(TimePoint now) const {
+  if (!is_stable_) return describe_change(newest_path_);
+  if (auto obstacle = find_unsynced_obstacle(now)) return obstacle;
+  if (is_accepted_) return std::nullopt;
+  if (auto obstacle = find_generation_obstacle(now)) return obstacle;
+  const bool needs_no_pause =
+      ends_with_marker() && (has_declared_marker() || changes_.changed_paths.size() > 1);
+  if (needs_no_pause || has_paused(now, kInitialPause, kPauseHalfLife)) return std::nullopt;
+  return describe_change(newest_path_);
 }
 
 std::optional<std::string> CheckpointPolicy::get_final_obstacle(bool has_program_succeeded) const {
   if (!is_stable_) return obstacle_;
   if (auto obstacle = find_unsynced_obstacle(std::nullopt)) return obstacle;
   if (has_program_succeeded || is_accepted_) return std::nullopt;
-  if (auto obstacle = find_unconfirmed_obstacle()) return obstacle;
-  if (find_newest_path(scan_.synced).empty() && !find_newest_path(accepted_).empty()) {
-    return "all its files have been removed";
+  return find_generation_obstacle(std::nullopt);
+}
+
+bool CheckpointPolicy::accepts_any_instant(TimePoint now) const {
+  if (!has_scan_ || !waiting_since_ || now - *waiting_since_ < kPauseTimeout ||
+      has_declared_marker() || !marker_pattern_.empty() || newest_path_.empty()) {
+    return false;
   }
-  return find_marker_obstacle();
+  const bool is_busy = !is_stable_ || now - state_start_time_ < kMaxBusyPause;
+  return is_busy && (changes_.destroyed_path.empty() || has_independent_files_ ||
+                     versions_.has_second_generation());
+}
+
+void CheckpointPolicy::accept_instant() {
+  has_independent_files_ = has_independent_files_ || versions_.has_second_generation();
+  if (has_independent_files_) {
+    for (const std::string& path : changes_.changed_paths) {
+      are_siblings_overwritten_together_[get_pattern(path)] = false;
+    }
+  }
+  accept_state();
+  has_scan_ = false;
 }
 
 void CheckpointPolicy::accept_state() {
@@ -220,10 +315,10 @@ void CheckpointPolicy::accept_state() {
   for (const auto& [path, entry] : scan_.unsynced) next.insert(accepted_.extract(path));
   accepted_ = std::move(next);
   is_accepted_ = true;
-  requires_marker_ = ends_with_marker();
   waiting_since_.reset();
-  first_rewrites_.clear();
-  long_pause_count_ = 0;
+  versions_.reset_counts();
+  versions_since_marker_.reset_counts();
+  has_missed_generation_ = false;
 }
 
 }  // namespace mayfly::staging

@@ -1,29 +1,22 @@
 #pragma once
 
 #include "base/units.h"
+#include "staging/checkpoint_changes.h"
 #include "staging/checkpoint_scan.h"
 
 namespace mayfly::staging {
 
 /// Decides from consecutive scans which states of a checkpoint directory may be committed.
 ///
-/// Only a state that the directory had at one instant is ever accepted, so a program that survives
-/// a crash on a local disk is safe. The other rules keep a whole checkpoint from being replaced by
-/// one that the program is still writing:
-///
-/// - No file that has been synced before has unsynced writes, unless the program goes on without
-///   syncing it, as with a log.
-/// - No file was being overwritten by a process or a node that has died. If a node's failure leaves
-///   that unknown, the program must have gone on since.
-/// - The state has lasted for a while. That time halves until one of the program's pauses is long
-///   enough, so it finds the longest.
-/// - A *marker* is a small file, unlike the others in name, after which the program pauses. A state
-///   whose newest file is the marker needs no pause. After one, only another such state may replace
-///   or remove files, until the program has evidently stopped writing the marker.
+/// A state that the directory had at one instant is what a crash leaves on a local disk. The rules
+/// here keep a whole checkpoint from being replaced by such a state while the program is still
+/// writing the next one. With a declared marker they are exact. Otherwise they infer where the
+/// program's generations end, and docs/checkpoints.md lists them.
 class CheckpointPolicy {
  public:
-  /// `committed` ends with the marker of `marker_pattern`, unless that is empty.
-  CheckpointPolicy(Snapshot committed, std::string marker_pattern);
+  /// `committed` ends with the marker of `marker_pattern`, unless that is empty. If
+  /// `declared_marker` has rules, the paths that it excludes are the markers instead.
+  CheckpointPolicy(Snapshot committed, std::string marker_pattern, PathFilter declared_marker);
 
   /// `now` is the end of the scan.
   void add_scan(CheckpointScan scan, TimePoint now);
@@ -46,8 +39,15 @@ class CheckpointPolicy {
   /// As `get_obstacle`, for the state after which the program has ended.
   std::optional<std::string> get_final_obstacle(bool has_program_succeeded) const;
 
-  /// Returns the marker's path without digits if the last accepted state ends with it, or "".
-  std::string get_marker_pattern() const { return requires_marker_ ? marker_pattern_ : ""; }
+  /// Returns whether the program never pauses, and its files evidently belong to no common
+  /// generation or are all new. A state of any instant may then be committed.
+  bool accepts_any_instant(TimePoint now) const;
+
+  /// Notes that such a state is being committed.
+  void accept_instant();
+
+  /// Returns the pattern of the inferred marker, or "".
+  const std::string& get_marker_pattern() const { return marker_pattern_; }
 
  private:
   struct UnsyncedFile {
@@ -55,37 +55,53 @@ class CheckpointPolicy {
     TimePoint since;
   };
 
-  void begin_state(const Snapshot& next, TimePoint now);
+  bool has_declared_marker() const { return !declared_marker_.rules.empty(); }
+  bool is_marker(const std::string& path) const;
+  bool ends_with_marker() const;
+  void begin_state(const CheckpointScan& next, TimePoint now);
+  void infer_missed_marker(const Snapshot& next);
   void track_unsynced_files(TimePoint now);
-  void learn_marker(Duration pause);
-  bool ends_with_marker() const {
-    return !newest_pattern_.empty() && newest_pattern_ == marker_pattern_;
-  }
-  std::optional<std::string> find_unsynced_obstacle(std::optional<TimePoint> now) const;
-  std::optional<std::string> find_unconfirmed_obstacle() const;
-  std::optional<std::string> find_marker_obstacle() const;
-  std::optional<std::string> find_obstacle(TimePoint now) const;
+  bool has_new_unsynced_file(TimePoint min_time) const;
+  bool has_paused(TimePoint now, Duration initial_pause, Duration half_life) const;
+  void learn_marker(TimePoint now);
   void accept_state();
 
-  Snapshot accepted_;
+  // Without `now`, no time will pass.
+  std::optional<std::string> find_unsynced_obstacle(std::optional<TimePoint> now) const;
+  std::optional<std::string> find_unconfirmed_obstacle() const;
+  std::optional<std::string> find_marker_obstacle(std::optional<TimePoint> now) const;
+  std::optional<std::string> find_sibling_obstacle(std::optional<TimePoint> now) const;
+  std::optional<std::string> find_generation_obstacle(std::optional<TimePoint> now) const;
+  std::optional<std::string> find_obstacle(TimePoint now) const;
+
+  const PathFilter declared_marker_;
+  std::string marker_pattern_;
+  bool is_marker_confirmed_ = false;  ///< It has ended two generations.
+  std::map<std::string, bool> are_siblings_overwritten_together_;  ///< By pattern.
+  bool has_independent_files_ = false;
+
   CheckpointScan scan_;
+  Snapshot last_synced_;  ///< The last synced version of each file of `scan_`.
+  std::map<std::string, UnsyncedFile> unsynced_files_;
   bool has_scan_ = false;
   bool is_stable_ = false;
-  bool is_accepted_ = false;
   std::optional<std::string> obstacle_ = "it has not been scanned";
-  TimePoint state_start_time_;
-  std::optional<TimePoint> waiting_since_;  ///< The first change after the accepted state.
-  std::map<std::string, UnsyncedFile> unsynced_files_;
-  std::string newest_pattern_;  ///< Of the state's newest file if that could be a marker, or "".
-  std::string marker_pattern_;
-  Duration marker_pause_{};
-  bool requires_marker_ = false;
-  std::map<std::string, ContentVersion> first_rewrites_;  ///< Since the accepted state.
-  size_t long_pause_count_ = 0;                           ///< The same.
-  bool has_long_pause_ = false;                           ///< The current state is counted there.
-};
 
-/// Returns the path of the file or symlink of `snapshot` that changed last, or "".
-std::string find_newest_path(const Snapshot& snapshot);
+  // The current state.
+  TimePoint state_start_time_;
+  Duration previous_pause_{};
+  SnapshotChanges changes_;  ///< From `accepted_`.
+  std::string newest_path_;
+  bool may_end_with_marker_ = false;
+  bool is_accepted_ = false;
+
+  // The accepted state, and what has happened since.
+  Snapshot accepted_;
+  TimePoint acceptance_time_ = TimePoint::min();
+  std::optional<TimePoint> waiting_since_;
+  VersionTracker versions_;
+  VersionTracker versions_since_marker_;
+  bool has_missed_generation_ = false;
+};
 
 }  // namespace mayfly::staging

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kDirectoryConcurrency = 8;
 constexpr size_t kFileConcurrency = 16;
+constexpr size_t kMaxLookupCount = 4;
 
 ContentVersion get_content_version(const Attributes& attributes) {
   return {attributes.id, attributes.sync_count, attributes.truncate_count, attributes.size};
@@ -72,27 +73,43 @@ class Scanner {
       const auto page = co_await file_system_.read_directory(cursor);
       CO_RETURN_IF_ERROR(classify_error(page, path));
       if (page->empty()) co_return {};
-      CO_RETURN_IF_ERROR(
-          co_await run_concurrently(page->size(), kFileConcurrency, [&](size_t index) {
-            return add_entry(join_path(path, (*page)[index].name), (*page)[index]);
-          }));
+      CO_RETURN_IF_ERROR(co_await run_concurrently(
+          page->size(), kFileConcurrency,
+          [&](size_t index) { return add_entry(path, directory, (*page)[index]); }));
     }
   }
 
-  Task<Status> add_entry(std::string path, const DirectoryEntry& listed) {
+  /// Returns the attributes of what has the name now, if the listed file has been replaced.
+  Task<Result<Attributes>> examine_entry(FileId directory, const DirectoryEntry& listed) {
+    FileId file = listed.id;
+    for (size_t try_count = 0; try_count < kMaxLookupCount; ++try_count) {
+      Result<Attributes> attributes = co_await get_exact_attributes(file_system_, file);
+      if (attributes ? attributes->is_linked : attributes.get_code() != ESTALE)
+        co_return attributes;
+      CO_ASSIGN_OR_RETURN(const Attributes current,
+                          co_await file_system_.look_up(directory, listed.name));
+      if (current.type != listed.type) break;
+      file = current.id;
+    }
+    co_return Error{ESTALE};
+  }
+
+  Task<Status> add_entry(const std::string& parent_path, FileId directory,
+                         const DirectoryEntry& listed) {
+    std::string path = join_path(parent_path, listed.name);
     const EntryType type = get_entry_type(listed.type);
     if (type == EntryType::kOther ||
         checkpoint_.filter.is_excluded(path, type == EntryType::kDirectory)) {
       co_return {};
     }
     if (path.size() >= PATH_MAX) co_return classify_error(Status(Error{ENAMETOOLONG}), path);
-    const Result<Attributes> attributes = co_await get_exact_attributes(file_system_, listed.id);
+    const Result<Attributes> attributes = co_await examine_entry(directory, listed);
+    if (attributes.get_code() == ENOENT) co_return {};
     CO_RETURN_IF_ERROR(classify_error(attributes, path));
-    if (!attributes->is_linked) co_return Error{kConflict};
     if (attributes->is_damaged) {
       co_return classify_error(Status(Error{EIO, "a writeback of the file failed"}), path);
     }
-    if (type == EntryType::kDirectory) next_level_.emplace_back(path, listed.id);
+    if (type == EntryType::kDirectory) next_level_.emplace_back(path, attributes->id);
     if (is_abandoned(*attributes)) scan_.abandoned_paths.insert(path);
     if (is_synced(*attributes) && attributes->interruption == WriteInterruption::kUnknown) {
       scan_.unconfirmed_paths.insert(path);

@@ -18,7 +18,7 @@ struct CheckpointScan {
   std::set<std::string> unconfirmed_paths;  ///< The synced ones with `WriteInterruption::kUnknown`.
 };
 
-/// Fails with kConflict if an entry vanished during the scan. An entry that cannot be examined
+/// Fails with kConflict if a directory vanished during the scan. An entry that cannot be examined
 /// fails the scan, so that it is never taken for a deleted one.
 Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint);
 

@@ -17,9 +17,6 @@ constexpr size_t kStoreConcurrency = 64;
 
 Error make_change_error() { return {kFileNotClosed, "the checkpoint changed during the copy"}; }
 
-// The lost node may have the file open, and could write into it at any later time.
-Task<Status> abandon_file(AttemptId /*lost_attempt*/) { co_return make_change_error(); }
-
 /// Returns whether `path` had to be created.
 Result<bool> ensure_control_directory(Archive& archive, const std::string& path,
                                       const std::string& control_directory) {
@@ -96,58 +93,6 @@ Task<Status> CheckpointWriter::commit_unchanged(Manifest manifest) {
   co_return {};
 }
 
-Task<> CheckpointWriter::close_handle(std::optional<FileHandle>& handle) {
-  if (handle) std::ignore = co_await file_system_.close_file(*std::exchange(handle, std::nullopt));
-}
-
-Task<Status> CheckpointWriter::open_file(ChangedFile& file) {
-  if (file.entry.type != EntryType::kRegular) co_return {};
-  const Result<OpenedFile> opened =
-      co_await call_store("open", file_system_.open_file(file.entry.contents.file, {}));
-  if (opened.get_code() == ESTALE) co_return make_change_error();
-  CO_RETURN_IF_ERROR(opened);
-  file.handle = opened->handle;
-  co_return {};
-}
-
-/// Without space for the clone, the original is copied.
-Task<Status> CheckpointWriter::clone_file(Attempt& attempt, ChangedFile& file) {
-  if (file.entry.type != EntryType::kRegular) co_return {};
-  const std::string name = fmt::format("{:x}", context_.environment.executor.get_random());
-  const Result<OpenedFile> clone =
-      co_await file_system_.create_unnamed_file(kRootDirectory, name, S_IRUSR | S_IWUSR);
-  if (!clone) co_return {};
-  std::optional<FileHandle> unused_handle = clone->handle;
-  const Result<VerifiedCopy> result =
-      co_await run_work(attempt, {.entry = file.entry, .clone = clone->attributes.id});
-  if (result) {
-    file.clone = clone->attributes.id;
-    std::swap(file.handle, unused_handle);
-  }
-  co_await close_handle(unused_handle);
-  co_return result.get_code() == kFileNotClosed ? result.get_error() : attempt_.check_active();
-}
-
-Task<Status> CheckpointWriter::preserve_files(std::vector<ChangedFile>& files) {
-  CO_RETURN_IF_ERROR(co_await run_concurrently(
-      files.size(), kStoreConcurrency, [&](size_t index) { return open_file(files[index]); }));
-  if (!clones_files_) co_return {};
-  uint64_t byte_count = 0;
-  for (const ChangedFile& file : files) byte_count += file.entry.contents.size;
-  // The clones leave the program at least as much space as they take.
-  const Result<FileSystemUsage> usage = co_await file_system_.get_usage();
-  if (!usage || usage->available_bytes < 2 * byte_count) co_return {};
-  // The pools of a fallback transfer do not wait for the archive.
-  Job job = attempt_.get_job();
-  job.transfer.is_fallback = true;
-  Attempt attempt(context_.environment, std::move(job),
-                  {attempt_.get_id(), {context_.environment.executor.get_random()}});
-  context_.scheduler.register_attempt(attempt);
-  co_return co_await run_concurrently(files.size(), context_.window_size, [&](size_t index) {
-    return clone_file(attempt, files[index]);
-  });
-}
-
 std::string CheckpointWriter::get_location(const std::string& directory) const {
   const auto found = hidden_entries_.find(directory);
   return found == hidden_entries_.end() ? join_path(path_, directory) : found->second.archive_path;
@@ -182,39 +127,27 @@ Task<Status> CheckpointWriter::create_directories(const Snapshot& snapshot) {
   co_return {};
 }
 
-Task<Result<VerifiedCopy>> CheckpointWriter::run_work(Attempt& attempt, SnapshotWork work) {
-  const ShardId shard = get_inode_shard(work.entry.contents.file);
-  CO_ASSIGN_OR_RETURN(WorkResult result, co_await context_.scheduler.run_work(
-                                             attempt, shard, std::move(work), abandon_file));
-  co_return std::move(result.copy);
+Snapshot CheckpointWriter::select_uncopied_files(const Snapshot& snapshot) const {
+  Snapshot files;
+  for (const auto& [path, entry] : snapshot) {
+    const auto committed = committed_.entries.find(path);
+    const auto hidden = hidden_entries_.find(path);
+    if (entry.type != EntryType::kDirectory &&
+        (committed == committed_.entries.end() || committed->second != entry) &&
+        (hidden == hidden_entries_.end() || hidden->second.entry != entry)) {
+      files.emplace_hint(files.end(), path, entry);
+    }
+  }
+  return files;
 }
 
-Task<Status> CheckpointWriter::copy_file(const ChangedFile& file) {
-  const std::string archive_path =
-      join_path(get_location(get_parent_path(file.path)),
-                make_hidden_name(directory_.get_control_directory(),
-                                 context_.environment.executor.get_random()));
-  const Result<VerifiedCopy> copy =
-      co_await run_work(attempt_, {file.entry, file.clone, archive_path});
-  if (copy) {
-    hidden_entries_[file.path] = {
-        file.entry,
-        archive_path,
-        {copy->attributes.size, copy->attributes.preserved.mtime_ns, copy->checksum}};
-    co_return {};
-  }
-  std::ignore = co_await attempt_.call_archive(
-      [&](Archive& archive) { return archive.unlink_file(archive_path); });
-  if (copy.get_code() == kFileNotClosed) clones_files_ = true;
-  if (copy.get_code() == kFileNotClosed || copy.get_code() == kOutcomeUnknown) {
-    co_return make_change_error();
-  }
-  co_return make_error(copy.get_code(), "{:?}: {}", file.path, copy.get_error().to_string());
+Task<Result<bool>> CheckpointWriter::hold_snapshot(const Snapshot& snapshot) {
+  const Snapshot files = select_uncopied_files(snapshot);
+  CO_ASSIGN_OR_RETURN(const auto missing_paths, co_await held_files_.open_files(files));
+  co_return missing_paths.empty();
 }
 
-Task<Status> CheckpointWriter::copy_files(const Snapshot& snapshot, std::vector<ChangedFile>& files,
-                                          const std::function<bool()>& is_superseded) {
-  CO_RETURN_IF_ERROR(co_await preserve_files(files));
+Task<Status> CheckpointWriter::remove_obsolete_entries(const Snapshot& snapshot) {
   std::vector<HiddenEntry> obsolete_entries;
   std::erase_if(hidden_entries_, [&](const auto& item) {
     const auto current = snapshot.find(item.first);
@@ -229,39 +162,73 @@ Task<Status> CheckpointWriter::copy_files(const Snapshot& snapshot, std::vector<
       return remove_tree(archive, obsolete.archive_path, obsolete.entry.type);
     }));
   }
-  CO_RETURN_IF_ERROR(co_await create_directories(snapshot));
-  co_return co_await run_concurrently(files.size(), context_.window_size,
-                                      [&](size_t index) -> Task<Status> {
-                                        if (is_superseded()) co_return make_change_error();
-                                        CO_RETURN_IF_ERROR(co_await copy_file(files[index]));
-                                        co_await close_handle(files[index].handle);
-                                        co_return {};
-                                      });
+  co_return {};
 }
 
-Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
-                                                       std::function<bool()> is_superseded) {
-  std::vector<ChangedFile> files;
-  uint64_t byte_count = 0;
-  for (const auto& [path, entry] : snapshot) {
-    const auto committed = committed_.entries.find(path);
-    if (entry.type == EntryType::kDirectory ||
-        (committed != committed_.entries.end() && committed->second == entry)) {
-      continue;
-    }
-    byte_count += entry.contents.size;
-    const auto hidden = hidden_entries_.find(path);
-    if (hidden == hidden_entries_.end() || hidden->second.entry != entry) {
-      files.push_back({path, entry});
-    }
+Task<Status> CheckpointWriter::copy_file(const std::string& path, const SnapshotEntry& entry) {
+  const std::string archive_path =
+      join_path(get_location(get_parent_path(path)),
+                make_hidden_name(directory_.get_control_directory(),
+                                 context_.environment.executor.get_random()));
+  const Result<VerifiedCopy> copy = co_await run_snapshot_work(
+      context_, attempt_, {entry, held_files_.find_clone(path, entry), archive_path});
+  co_await held_files_.release_file(path, entry);
+  if (copy) {
+    hidden_entries_[path] = {
+        entry,
+        archive_path,
+        {copy->attributes.size, copy->attributes.preserved.mtime_ns, copy->checksum}};
+    co_return {};
   }
-  const Status status = co_await copy_files(snapshot, files, is_superseded);
-  std::ignore =
-      co_await run_concurrently(files.size(), kStoreConcurrency, [&](size_t index) -> Task<Status> {
-        co_await close_handle(files[index].handle);
-        co_return {};
-      });
+  std::ignore = co_await attempt_.call_archive(
+      [&](Archive& archive) { return archive.unlink_file(archive_path); });
+  if (copy.get_code() == kFileNotClosed) clones_files_ = true;
+  co_return make_error(copy.get_code(), "{:?}: {}", path, copy.get_error().to_string());
+}
+
+Task<Status> CheckpointWriter::copy_files(Snapshot& snapshot, bool may_omit_files,
+                                          const std::function<bool()>& is_superseded) {
+  Snapshot files = select_uncopied_files(snapshot);
+  const auto omit_files = [&](const std::vector<std::string>& paths) -> Status {
+    if (!paths.empty() && !may_omit_files) return make_change_error();
+    for (const std::string& path : paths) {
+      files.erase(path);
+      snapshot.erase(path);
+      const auto committed = committed_.entries.find(path);
+      if (committed != committed_.entries.end()) snapshot.insert(*committed);
+    }
+    return {};
+  };
+  CO_ASSIGN_OR_RETURN(std::vector<std::string> changed_paths,
+                      co_await held_files_.open_files(files));
+  CO_RETURN_IF_ERROR(omit_files(changed_paths));
+  if (clones_files_) {
+    CO_ASSIGN_OR_RETURN(changed_paths, co_await held_files_.clone_files(files));
+    CO_RETURN_IF_ERROR(omit_files(changed_paths));
+  }
+  CO_RETURN_IF_ERROR(co_await remove_obsolete_entries(snapshot));
+  CO_RETURN_IF_ERROR(co_await create_directories(snapshot));
+  changed_paths.clear();
+  auto next = files.begin();
+  const auto copy_next = [&](size_t) -> Task<Status> {
+    if (is_superseded()) co_return make_change_error();
+    const auto& [path, entry] = *next++;
+    const Status status = co_await copy_file(path, entry);
+    if (status.get_code() != kFileNotClosed || !may_omit_files) co_return status;
+    changed_paths.push_back(path);
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(files.size(), context_.window_size, copy_next));
+  co_return omit_files(changed_paths);
+}
+
+Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(Snapshot& snapshot, bool may_omit_files,
+                                                       std::function<bool()> is_superseded) {
+  const Status status = co_await copy_files(snapshot, may_omit_files, is_superseded);
+  co_await release_files();
   CO_RETURN_IF_ERROR(status);
+  uint64_t byte_count = 0;
+  for (const auto& [path, hidden] : hidden_entries_) byte_count += hidden.copy.size;
   co_return byte_count;
 }
 
@@ -285,18 +252,40 @@ Task<Status> CheckpointWriter::complete_import(const SnapshotEntry& entry) {
   co_return ignore_error(status, ESTALE);
 }
 
-/// The directory was created before its mode in the store was known.
-Task<Status> CheckpointWriter::set_directory_mode(uint32_t store_mode) {
-  return attempt_.call_archive([this, store_mode](Archive& archive) -> Status {
-    ASSIGN_OR_RETURN(const ArchiveAttributes current, archive.get_attributes(path_));
-    const uint32_t mode = current.preserved.mode & (store_mode | S_IRWXU | S_ISGID);
-    return mode == current.preserved.mode ? Status() : archive.sync_directory(path_, {mode});
+/// Takes from the archive's directory the permissions that the store's has lost. None are added,
+/// because that would widen the mask of an ACL.
+Task<Status> CheckpointWriter::restrict_directory(std::string path, uint32_t old_mode,
+                                                  uint32_t mode) {
+  const uint32_t lost_bits = old_mode & ~mode & (S_IRWXG | S_IRWXO);
+  if (lost_bits == 0) co_return {};
+  co_return co_await attempt_.call_archive([&](Archive& archive) -> Status {
+    ASSIGN_OR_RETURN(const ArchiveAttributes current, archive.get_attributes(path));
+    return archive.sync_directory(path, {current.preserved.mode & ~lost_bits});
   });
+}
+
+Task<Status> CheckpointWriter::restrict_directories(const Manifest& next) {
+  if (committed_.directory_mode && next.directory_mode) {
+    CO_RETURN_IF_ERROR(co_await restrict_directory(path_ + "/.", *committed_.directory_mode,
+                                                   *next.directory_mode));
+  }
+  for (const auto& [path, entry] : next.entries) {
+    if (entry.type != EntryType::kDirectory) continue;
+    const auto hidden = hidden_entries_.find(path);
+    const auto committed = committed_.entries.find(path);
+    if (hidden == hidden_entries_.end() && committed == committed_.entries.end()) continue;
+    const SnapshotEntry& old =
+        hidden != hidden_entries_.end() ? hidden->second.entry : committed->second;
+    CO_RETURN_IF_ERROR(co_await restrict_directory(get_location(path), old.attributes.mode,
+                                                   entry.attributes.mode));
+  }
+  co_return {};
 }
 
 Task<Status> CheckpointWriter::commit_snapshot(Snapshot snapshot, std::string marker_pattern,
                                                std::optional<uint32_t> directory_mode) {
   Manifest next{.owner = committed_.owner,
+                .directory_mode = directory_mode,
                 .marker_pattern = std::move(marker_pattern),
                 .precopy_directories = committed_.precopy_directories,
                 .entries = std::move(snapshot)};
@@ -325,9 +314,7 @@ Task<Status> CheckpointWriter::commit_snapshot(Snapshot snapshot, std::string ma
       attempt_, {paths.size(), [&](Archive& archive, size_t index) {
                    return archive.sync_directory(paths[index], {});
                  }}));
-  if (committed_.is_directory_new && directory_mode) {
-    CO_RETURN_IF_ERROR(co_await set_directory_mode(*directory_mode));
-  }
+  CO_RETURN_IF_ERROR(co_await restrict_directories(next));
   hidden_entries_.clear();
   co_return co_await commit_unchanged(std::move(next));
 }

@@ -1,19 +1,16 @@
 #pragma once
 
 #include "staging/checkpoint_commit.h"
-#include "staging/worker_context.h"
+#include "staging/held_files.h"
 
 namespace mayfly::staging {
 
 /// Writes generations of one checkpoint directory to the archive, within one attempt. After any
 /// error but kFileNotClosed, only a new writer knows what is committed.
-///
-/// The writer keeps the files of a snapshot open, so that they may be replaced or deleted while it
-/// copies them. A program that rewrites its files in place would outrun a slow archive for ever. So
-/// after that has happened once, each changed file is first *cloned* within the store.
 class CheckpointWriter {
  public:
-  /// The arguments must outlive the writer.
+  /// A program that rewrites its files in place would outrun a slow archive for ever, so once that
+  /// has happened, the writer sets `clones_files`. The arguments must outlive the writer.
   CheckpointWriter(WorkerContext& context, Attempt& attempt, bool& clones_files);
 
   /// Creates the directory if it is missing, fences off earlier writers, and completes their
@@ -27,9 +24,16 @@ class CheckpointWriter {
 
   const Manifest& get_committed() const { return committed_; }
 
-  /// Copies what `snapshot` has changed to hidden names, and returns the number of bytes. Fails
-  /// with kFileNotClosed if a file has changed since, or once `is_superseded` returns true.
-  Task<Result<uint64_t>> copy_snapshot(const Snapshot& snapshot,
+  /// Keeps what `snapshot` has changed readable until `release_files`. Returns whether all of that
+  /// still exists.
+  Task<Result<bool>> hold_snapshot(const Snapshot& snapshot);
+  Task<> release_files() { return held_files_.release_all(); }
+
+  /// Copies what `snapshot` has changed to hidden names, returns the number of bytes, and releases
+  /// the files. Fails with kFileNotClosed once `is_superseded` returns true. So it does if a file
+  /// has changed since, unless `may_omit_files`: `snapshot` then gets that file's committed
+  /// version.
+  Task<Result<uint64_t>> copy_snapshot(Snapshot& snapshot, bool may_omit_files,
                                        std::function<bool()> is_superseded);
 
   /// Commits the snapshot that has just been copied, and applies it.
@@ -46,26 +50,18 @@ class CheckpointWriter {
     std::string archive_path;
     ArchivedCopy copy;
   };
-  struct ChangedFile {
-    std::string path;
-    SnapshotEntry entry;
-    std::optional<FileHandle> handle;  ///< Of the clone, if there is one.
-    std::optional<FileId> clone;
-  };
 
   Task<Status> apply_manifest(const Manifest& manifest);
-  Task<Status> open_file(ChangedFile& file);
-  Task<Status> clone_file(Attempt& attempt, ChangedFile& file);
-  Task<Status> preserve_files(std::vector<ChangedFile>& files);
+  Snapshot select_uncopied_files(const Snapshot& snapshot) const;
+  Task<Status> remove_obsolete_entries(const Snapshot& snapshot);
   Task<Status> create_directories(const Snapshot& snapshot);
   std::string get_location(const std::string& directory) const;
-  Task<Status> copy_file(const ChangedFile& file);
-  Task<Status> copy_files(const Snapshot& snapshot, std::vector<ChangedFile>& files,
+  Task<Status> copy_file(const std::string& path, const SnapshotEntry& entry);
+  Task<Status> copy_files(Snapshot& snapshot, bool may_omit_files,
                           const std::function<bool()>& is_superseded);
-  Task<Result<VerifiedCopy>> run_work(Attempt& attempt, SnapshotWork work);
   Task<Status> complete_import(const SnapshotEntry& entry);
-  Task<Status> set_directory_mode(uint32_t store_mode);
-  Task<> close_handle(std::optional<FileHandle>& handle);
+  Task<Status> restrict_directory(std::string path, uint32_t old_mode, uint32_t mode);
+  Task<Status> restrict_directories(const Manifest& next);
 
   WorkerContext& context_;
   Attempt& attempt_;
@@ -73,6 +69,7 @@ class CheckpointWriter {
   bool& clones_files_;
   const std::string& path_;
   const CheckpointDirectory directory_;
+  HeldFiles held_files_{context_, attempt_};
   bool has_created_directory_ = false;
   Manifest committed_;
   std::map<std::string, HiddenEntry> hidden_entries_;  ///< A failed snapshot leaves some for reuse.

@@ -31,6 +31,7 @@ struct Transfer {
   bool is_fallback = false;
   /// A stage-out with this flag is committed by the drain, and a stage-in restores it.
   bool is_checkpoint = false;
+  PathFilter marker;  ///< Of a checkpoint. It excludes the files that end a generation.
   /// A stage-out treats a file with a greater `Attributes::interruption` like an open one.
   WriteInterruption max_interruption = WriteInterruption::kKilled;
 

@@ -294,6 +294,67 @@ TEST_F(CheckpointTest, FileAndDirectoryReplaceEachOther) {
             (Contents{{"excluded", "foreign"}, {"rank0", "file"}, {"rank1", "old1"}}));
 }
 
+TEST_F(CheckpointTest, NestedNewDirectoriesAreCommittedAndRestricted) {
+  FileId directory = get_directory();
+  std::string path;
+  for (int depth = 0; depth < 8; ++depth) {
+    directory = run_on_survivor(get_survivor().make_directory(directory, "0", 0755))->id;
+    path += "0/";
+  }
+  ASSERT_TRUE(write_file("/state/" + path + "file", "first"));
+  get_archive().set_faults({.before_operation = [&](const Operation& operation) {
+    if (operation.name == "rename")
+      EXPECT_TRUE(get_archive().make_copy().get_attributes(operation.path));
+    return Status();
+  }});
+  get_simulation().run_for(10s);
+  EXPECT_EQ(get_saved_files().at(path + "file"), "first");
+  for (const FileId id : {directory, get_directory()}) {
+    ASSERT_TRUE(run_on_survivor(get_survivor().set_attributes(id, {.mode = 0700})));
+  }
+  ASSERT_TRUE(write_file("/state/" + path + "file", "private"));
+  EXPECT_TRUE(check_success(finish_job()));
+  EXPECT_EQ(get_archive().get_attributes("/saved")->preserved.mode, 0700U);
+  EXPECT_EQ(get_archive().get_attributes("/saved/0/0/0/0/0/0/0/0")->preserved.mode, 0700U);
+}
+
+/// Replaces a worker's state and then its marker every 2 ms, so no two scans are equal.
+Task<> run_independent_workers(DrainCluster& cluster, int& step, const bool* is_running) {
+  for (; *is_running; ++step) {
+    const uint64_t worker = cluster.get_simulation().get_random_below(200);
+    for (const char* name : {"state", "done"}) {
+      const std::string path = fmt::format("/state/{}{}", name, worker);
+      EXPECT_TRUE(co_await write_store_file(cluster.get_survivor(), "/new", std::to_string(step)));
+      EXPECT_TRUE(co_await rename_store_file(cluster.get_survivor(), "/new", path));
+    }
+    co_await sleep_for(2ms);
+  }
+}
+
+TEST_F(CheckpointTest, DirectoryThatNeverStandsStillIsCommittedAtOneInstant) {
+  int step = 0;
+  bool is_running = true;
+  spawn_on_survivor(run_independent_workers(*this, step, &is_running));
+  for (int round = 0; round < 2; ++round) {
+    const int earlier_step = step;
+    get_simulation().run_for(45s);
+    const Contents files = get_contents(recover_copy("/saved").get_tree("/saved"));
+    int newest_step = 0;
+    int unfinished_count = 0;
+    for (int worker = 0; worker < 200; ++worker) {
+      const int state = std::stoi(files.at(fmt::format("state{}", worker)));
+      const int done = std::stoi(files.at(fmt::format("done{}", worker)));
+      EXPECT_GE(state, done);
+      unfinished_count += state == done ? 0 : 1;
+      newest_step = std::max(newest_step, done);
+    }
+    EXPECT_LE(unfinished_count, 1);
+    EXPECT_GT(newest_step, earlier_step);
+  }
+  is_running = false;
+  get_simulation().run_for(1s);
+}
+
 TEST_F(CheckpointTest, ArchiveFaultAtTheEndCostsOnlyTime) {
   get_archive().set_faults({.is_read_only = true});
   get_simulation().schedule_event(5min, [this] { get_archive().set_faults({}); });
