@@ -36,12 +36,6 @@ struct PromoteDrain {
   static constexpr Channel kChannel = Channel::kMetadata;
 };
 
-std::vector<NodeId> get_holders(const StagingEnvironment& environment) {
-  std::vector<NodeId> holders = get_participants(environment);
-  holders.resize(std::min(holders.size(), kPlanHolderCount));
-  return holders;
-}
-
 }  // namespace
 
 /// The drain, for as long as this node leads it under one lease.
@@ -49,10 +43,7 @@ class Drain::Leader {
  public:
   explicit Leader(Drain& drain)
       : context_(drain.environment_, drain.worker_, drain.coordinator_, *drain.plan_, drain.phase_,
-                 [&drain] {
-                   return drain.plan_ &&
-                          drain.find_leader() == drain.environment_.endpoint.get_self();
-                 }) {
+                 [&drain] { return drain.is_leader(); }) {
     for (const Transfer& transfer : context_.plan.transfers) {
       if (transfer.is_checkpoint) {
         checkpoints_.emplace_back(context_, transfer, results_);
@@ -186,13 +177,18 @@ Drain::~Drain() = default;
 
 NodeId Drain::find_leader() const {
   const View& view = environment_.membership.get_view();
-  return std::ranges::min(get_holders(environment_), {},
-                          [&](NodeId node) { return view.get_lease_id(node).value; });
+  return std::ranges::min(get_plan_holders(environment_), {}, [&](NodeId node) {
+    return std::pair(handover_.has_resigned(node), view.get_lease_id(node).value);
+  });
+}
+
+bool Drain::is_leader() const {
+  return plan_ && !handover_.is_resigning() && find_leader() == environment_.endpoint.get_self();
 }
 
 Task<Result<DrainState>> Drain::advance_drain(AdvanceDrain request) {
   if (!is_node_available(environment_.membership)) co_return Error{kNotServing};
-  for (const NodeId node : get_holders(environment_)) {
+  for (const NodeId node : get_plan_holders(environment_)) {
     environment_.endpoint.send(node, SetDrainPhase{request});
   }
   co_return co_await environment_.endpoint.call(
@@ -221,16 +217,19 @@ void Drain::update_leader() {
   if (leader_ && plan_) leader_->get_context().plan.end_time_ns = plan_->end_time_ns;
   // A predecessor on this node has ended first, so that the two do not write the same files.
   if (leader_ && leader_->has_ended() && !leader_->get_context().is_active()) leader_.reset();
-  if (leader_ || !plan_ || phase_ == DrainPhase::kIdle || phase_ == DrainPhase::kAbandoned ||
-      !is_node_available(environment_.membership) ||
-      find_leader() != environment_.endpoint.get_self()) {
+  if (leader_ || phase_ == DrainPhase::kIdle || phase_ == DrainPhase::kAbandoned ||
+      !is_node_available(environment_.membership) || !is_leader()) {
     return;
   }
   leader_ = std::make_shared<Leader>(*this);
-  environment_.executor.spawn(run_leader(leader_));
+  handover_.poll_mounts(*plan_);
+  environment_.executor.spawn(run_leader(leader_, handover_.begin_role()));
 }
 
-Task<> Drain::run_leader(std::shared_ptr<Leader> leader) { co_await leader->run_drain(); }
+Task<> Drain::run_leader(std::shared_ptr<Leader> leader, std::shared_ptr<void> role) {
+  co_await leader->run_drain();
+  role.reset();
+}
 
 Task<> Drain::monitor_role() {
   while (phase_ != DrainPhase::kAbandoned) {
@@ -238,6 +237,7 @@ Task<> Drain::monitor_role() {
       for (const Transfer& transfer : plan_->transfers) worker_.get_locks().keep_locked(transfer);
     }
     update_leader();
+    if (leader_ && !leader_->has_ended() && plan_) handover_.poll_mounts(*plan_);
     co_await sleep_for(kRoleInterval);
   }
 }

@@ -28,6 +28,9 @@ class JobLocks {
     return released_directories_.contains(control_directory);
   }
 
+  /// Reserves the one thread of the runner that may call an archive.
+  Task<Credit> acquire_thread() { co_return co_await thread_.acquire(1); }
+
  private:
   Task<> hold_lock(Transfer transfer);
   Task<Status> release_lock(std::string control_directory);

@@ -121,10 +121,9 @@ Task<> PlanGuard::monitor_owner() {
     // This finds heartbeats that only others received, and gives the plan to new holders.
     co_await exchange_state();
     co_await inspect_silent_owner();
-    if (state_.version.phase == PlanPhase::kTakenOver && is_first_participant() &&
-        !std::exchange(is_running_plan_, true)) {
-      environment_.executor.spawn(run_plan_once());
-    }
+    if (state_.version.phase != PlanPhase::kTakenOver || !is_plan_runner()) continue;
+    drain_.get_handover().poll_mounts(*state_.plan);
+    if (!std::exchange(is_running_plan_, true)) environment_.executor.spawn(run_plan_once());
   }
   is_monitoring_ = false;
 }
@@ -132,6 +131,14 @@ Task<> PlanGuard::monitor_owner() {
 bool PlanGuard::is_first_participant() const {
   return is_node_available(environment_.membership) &&
          get_participants(environment_).front() == environment_.endpoint.get_self();
+}
+
+bool PlanGuard::is_plan_runner() {
+  const MountHandover& handover = drain_.get_handover();
+  return state_.plan && is_node_available(environment_.membership) && !handover.is_resigning() &&
+         std::ranges::min(get_plan_holders(environment_), {}, [&](NodeId node) {
+           return handover.has_resigned(node);
+         }) == environment_.endpoint.get_self();
 }
 
 /// Takes the plan over if there is a cause.
@@ -170,6 +177,7 @@ void PlanGuard::shorten_end_time() {
 }
 
 Task<> PlanGuard::run_plan_once() {
+  const std::shared_ptr<void> role = drain_.get_handover().begin_role();
   const auto get_end_time_ns = [this] { return state_.plan->end_time_ns; };
   if (co_await run_plan(environment_, coordinator_, drain_, *state_.plan, get_end_time_ns)) {
     co_await send_ending_notice();

@@ -61,6 +61,7 @@ class PlanGuard {
   Task<> inspect_silent_owner();
   void shorten_end_time();
   bool is_first_participant() const;
+  bool is_plan_runner();
   Task<> run_plan_once();
   Task<> send_ending_notice();
   Task<> announce_finished_plan();

@@ -34,7 +34,8 @@ class DaemonDriver final : public StageOutDriver {
   }
 
   bool is_responsible() override {
-    return !has_lost_job_ && environment_.membership.get_lease_id() == lease_;
+    return !has_lost_job_ && !drain_.get_handover().is_resigning() &&
+           environment_.membership.get_lease_id() == lease_;
   }
 
   // The leader has logged the messages.

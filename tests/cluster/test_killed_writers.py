@@ -106,7 +106,7 @@ path = os.path.abspath(sys.argv[1])
 (PARTIAL | COMPLETE)[os.path.basename(path)]()
 """
 
-# It is killed in its second generation, and its parent stays for longer than any pause of the drain.
+# The writer is killed in its second generation. Its parent outlasts the pause that the drain needs.
 SHARED_CHECKPOINT = """
 import os, sys, time
 

@@ -91,8 +91,11 @@ TEST(EvictedWriterTest, OverwriteThatCommitsAfterTheEvictionLeavesNoStaleBlock) 
     cluster.run_for(1s);
     cluster.rejoin_node(kClient);
     write.get();
+    // The close changes the inode's version, which would hide a stale block.
+    const std::string bytes = reader.read_file(reader.open_file(file.id).get(), offset, 3).get();
     cluster.client.close_file(writer).get();
-    return reader.read_file(reader.open_file(file.id).get(), offset, 3).get();
+    EXPECT_EQ(reader.read_file(reader.open_file(file.id).get(), offset, 3).get(), "new");
+    return bytes;
   };
   EXPECT_EQ(run_scenario(), "new");
   EXPECT_EQ(run_with_bug("overwrites_not_fenced", run_scenario), "old");

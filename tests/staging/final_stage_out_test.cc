@@ -268,6 +268,24 @@ TEST_P(FinalStageOutTest, OtherNodesWriteForOneWithoutTheMount) {
   EXPECT_TRUE(compare_output());
 }
 
+TEST_P(FinalStageOutTest, OtherNodesWriteForTheFirstOnesWithoutTheMount) {
+  const auto is_mounted = [](NodeId node) { return node.value >= 2; };
+  set_mount_check([&](NodeId node) { return is_mounted(node) ? Status() : Error{ENOMEDIUM}; });
+  set_fault([&](const Operation&) {
+    EXPECT_TRUE(is_mounted(get_calling_node()));
+    return Status();
+  });
+  run_stage_out();
+  EXPECT_TRUE(compare_output());
+}
+
+TEST_P(FinalStageOutTest, DetectsPlantedBugOfAnUnmountedPlanRunner) {
+  planted_bug = "unmounted_holder_keeps_its_role";
+  set_mount_check([](NodeId node) { return node == NodeId{0} ? Error{ENOMEDIUM} : Status(); });
+  run_stage_out();
+  EXPECT_EQ(get_output().empty(), GetParam() == Driver::kDaemons);
+}
+
 TEST_P(FinalStageOutTest, LaterFaultDoesNotWithdrawVerifiedFiles) {
   for (const bool has_bug : {false, true}) {
     if (has_bug && GetParam() == Driver::kDaemons) return;
