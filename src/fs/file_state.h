@@ -29,6 +29,7 @@ struct FileActivity {
   uint32_t damage_report_count = 0;  ///< See `mark_damaged`.
   uint32_t kill_report_count = 0;    ///< See `mark_killed_writer`.
   bool is_writer = false;            ///< The node is registered and has not been drained since.
+  bool is_polled = false;            ///< It has registered with `AddWriter::needs_polling`.
   bool is_changing_registration = false;
   bool may_defer_flushes = false;  ///< See `PublishWrites::Reply`.
   bool was_created_here = false;   ///< This node has received the reply to the file's create.
@@ -51,7 +52,7 @@ struct FileActivity {
   }
 
   void suspend_writing() {
-    is_writer = false;
+    is_writer = is_polled = false;
     end_deferral();
   }
 };

@@ -29,11 +29,16 @@ Task<Status> change_registration(FileActivity& activity, Deadline deadline, Task
 /// Returns the request that must precede a write to `range`, if any.
 std::optional<AddWriter> plan_registration(const Client& client, FileState& file, FileRange range) {
   const FileActivity& activity = file.get_activity();
-  const AddWriter request{file.get_id(),
-                          divide_rounding_up(range.end, client.node.layout.chunk_size),
-                          plan_local_range(client, file, range)};
+  AddWriter request{file.get_id(), divide_rounding_up(range.end, client.node.layout.chunk_size),
+                    plan_local_range(client, file, range)};
+  const std::optional<LocalRange>& local_range = file.inode.local_range;
+  const bool may_be_in_local_range = request.local_range || activity.is_placement_unknown ||
+                                     (local_range && range.end > local_range->begin);
+  request.needs_polling =
+      range.begin < range.end && (request.chunk_count > 1 || may_be_in_local_range);
   const bool may_write = activity.is_writer && !activity.is_placement_unknown &&
-                         !request.local_range && request.chunk_count <= file.inode.chunk_limit;
+                         !request.local_range && request.chunk_count <= file.inode.chunk_limit &&
+                         (activity.is_polled || !request.needs_polling);
   return may_write ? std::nullopt : std::optional(request);
 }
 
@@ -54,6 +59,7 @@ Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, R
   if (!pending.is_valid_for(file.get_id()) || grant.hold == Hold::kNone) co_return Error{kConflict};
   FileCache::install_inode(pending, file, std::move(grant));
   file.get_activity().is_writer = true;
+  file.get_activity().is_polled |= request->needs_polling;
   file.get_activity().is_placement_unknown = false;
   co_return {};
 }
@@ -277,7 +283,8 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
                                    std::optional<AppendReservation>& reservation,
                                    RequestScope scope) {
   file.get_activity().written_end = kMaxFileSize;  // The offset is not known yet.
-  CO_RETURN_IF_ERROR(co_await register_writer(client, file, {file.get_id(), 0, 1}, scope));
+  // The range is empty, since `ReserveAppend` records the real one, but allows writes to chunk 0.
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, {file.get_id(), 1, 1}, scope));
   const MutationGuard guard(file);
   const uint64_t generation = file.inode.generation;
   if (!reservation || reservation->generation != generation) {

@@ -178,6 +178,9 @@ struct AddWriter {
   /// Replaces the inode's, unless its placement is final. A request without one makes it final, so
   /// that a delayed earlier request cannot move what the sender writes next.
   std::optional<LocalRange> local_range;
+  /// The sender will write ranges that neither a `ReserveAppend` nor its `WriteData` tells the
+  /// inode of. From now until its registration ends, other nodes' appends have it polled.
+  bool needs_polling = false;
   SyncReport sync;
 };
 

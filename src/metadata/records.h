@@ -103,6 +103,7 @@ struct WriterSync {
   uint64_t synced_serial = 0;
   uint64_t announced_serial = 0;
   uint64_t progress_serial = 0;
+  bool needs_polling = false;  ///< See `AddWriter`.
 };
 
 struct Inode {

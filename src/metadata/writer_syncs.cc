@@ -1,6 +1,7 @@
 #include "metadata/writer_syncs.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/planted_bug.h"
 
@@ -55,6 +56,13 @@ bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial) {
   WriterSync sync = get_writer_sync(inode, writer);
   if (serial <= sync.progress_serial) return false;
   sync.progress_serial = serial;
+  put_writer_sync(inode, sync);
+  return true;
+}
+
+bool require_polling(Inode& inode, LeasedNode writer) {
+  WriterSync sync = get_writer_sync(inode, writer);
+  if (std::exchange(sync.needs_polling, true)) return false;
   put_writer_sync(inode, sync);
   return true;
 }

@@ -18,6 +18,9 @@ bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& rep
 /// cannot tell, because the clocks of nodes differ.
 bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial);
 
+/// Sets `WriterSync::needs_polling`, and returns whether `inode` has changed.
+bool require_polling(Inode& inode, LeasedNode writer);
+
 WriteInterruption get_interruption(const Inode& inode);
 
 /// Applies the effect of `change` on the records of lost and killed writers.

@@ -4,6 +4,7 @@
 
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
+#include "metadata/growth.h"
 #include "metadata/inodes.h"
 #include "metadata/writer_syncs.h"
 
@@ -28,6 +29,15 @@ bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
 
 bool has_evicted_writer(const MetadataShard& shard, const Inode& inode) {
   return std::ranges::any_of(inode.writers, std::bind_front(is_evicted, std::cref(shard)));
+}
+
+/// Returns whether a node other than `appender` may have written beyond the size and `append_end`.
+bool may_have_unpublished_writes(const Inode& inode, LeasedNode appender) {
+  const auto needs_polling = [&](const WriterSync& sync) {
+    return sync.needs_polling && sync.writer != appender;
+  };
+  return std::ranges::any_of(inode.writer_syncs, needs_polling) &&
+         !is_bug_planted("append_ignores_unpublished_writes");
 }
 
 /// See `apply_write_progress`.
@@ -172,9 +182,10 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
   const bool has_new_placement = update_placement(
       inode, is_new ? std::nullopt : request.local_range, shard.get_context().layout.chunk_size);
   const bool has_new_report = apply_sync_report(inode, sender, request.sync);
+  const bool starts_polling = request.needs_polling && require_polling(inode, sender);
   const bool was_synced = std::exchange(inode.is_synced, false);
   if (raise_chunk_limit(inode, request.chunk_count) || has_new_placement || is_new ||
-      has_new_report || was_synced) {
+      has_new_report || starts_polling || was_synced) {
     Mutation mutation;
     put_inode(mutation, file, inode);
     CO_RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
@@ -203,6 +214,10 @@ Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
 
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request) {
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
+  if (may_have_unpublished_writes(inode, operation.get_sender())) {
+    CO_RETURN_IF_ERROR(co_await collect_progress(operation, request.file));
+    CO_ASSIGN_OR_RETURN(inode, operation.shard.load_inode(request.file));
+  }
   if (!inode.deferring_writers.empty() || has_evicted_writer(operation.shard, inode)) {
     // The size lacks acknowledged writes. The latch's owner may be draining this very append.
     const std::optional<FileLatch> latch = operation.shard.try_latch_file(request.file);

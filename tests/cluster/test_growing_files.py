@@ -58,6 +58,18 @@ def test_read_sees_unflushed_overwrites_of_a_preallocated_file(clients, flags):
                 assert client.call(os.pread, reader, 100, offset + 7) == bytes([value]) * 100
 
 
+@pytest.mark.parametrize("size", [MIB, 5 * MIB])
+def test_append_follows_an_unflushed_write_of_another_node(clients, size):
+    writer = clients[0].call(os.open, "log", os.O_WRONLY | os.O_CREAT)
+    clients[0].call(os.write, writer, b"a" * size)
+    appender = clients[2].call(os.open, "log", os.O_WRONLY | os.O_APPEND)
+    for expected_offset in (size, 2 * size):
+        clients[2].call(os.write, appender, b"b")
+        clients[0].call(os.pwrite, writer, b"a" * (size - 1), expected_offset + 1)
+    expected = (b"a" * size + b"b") + (b"a" * (size - 1) + b"b") + b"a" * (size - 1)
+    assert clients[3].call(read_file, "log") == expected
+
+
 def read_growing_file(path, size):
     data = bytearray()
     deadline = time.monotonic() + TIMEOUT_SECONDS

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
+#include "metadata/growth_messages.h"
 #include "metadata/internal_messages.h"
 #include "metadata/messages.h"
 
@@ -52,6 +53,31 @@ TEST(SizeRuleTest, UnlockPublishesSize) {
   };
   EXPECT_TRUE(scenario());
   EXPECT_FALSE(run_with_bug("unlock_skips_flush", scenario));
+}
+
+TEST(SizeRuleTest, AppendFollowsAnotherNodesUnpublishedWrite) {
+  const auto scenario = [] {
+    UnpublishedWrite write;
+    const TestClient& appender = write.cluster.observer;
+    appender.append_file(appender.open_file(write.file.id, kWritable).get(), "tail").get();
+    return write.read_on_observer();
+  };
+  EXPECT_EQ(scenario(), "datatail");
+  EXPECT_EQ(run_with_bug("append_ignores_unpublished_writes", scenario), "data");
+}
+
+TEST(SizeRuleTest, AppendsPollNobodyOnceOnlyAppendersRemain) {
+  UnpublishedWrite write;
+  TestCluster& cluster = write.cluster;
+  cluster.client.close_file(write.handle).get();
+  std::vector<std::pair<TestClient, FileHandle>> appenders;
+  for (const NodeId node : cluster.get_live_nodes()) {
+    const TestClient client = cluster.get_client(node);
+    appenders.emplace_back(client, client.open_file(write.file.id, kWritable).get());
+  }
+  cluster.take_requests();
+  for (const auto& [client, handle] : appenders) client.append_file(handle, "tail").get();
+  EXPECT_EQ(count_requests<ReportProgress>(cluster.take_requests()), 0);
 }
 
 TEST(TruncateRuleTest, SizeOfOlderGenerationIsIgnored) {

@@ -87,6 +87,7 @@ INSTANTIATE_TEST_SUITE_P(
 
 INSTANTIATE_TEST_SUITE_P(GrowthRules, PlantedBugTest,
                          testing::Values("allocation_shrinks_file", "announced_sync_not_reported",
+                                         "append_ignores_unpublished_writes",
                                          "overwrite_keeps_version", "progress_not_collected",
                                          "unsynced_writes_not_polled",
                                          "write_in_flight_reads_as_hole"),

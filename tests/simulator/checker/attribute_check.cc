@@ -110,7 +110,7 @@ class SizeBounds {
     if (update.is_on_same_daemon(observer_) || is_ordered_by_locks(update, observer_)) return true;
     if (update.end.tick > observer_.start.tick) return false;
     if (update.kind != kWrite && update.kind != kAppend) return true;
-    return (update.kind == kAppend && observer_.kind == kAppend) || is_following_ ||
+    return observer_.kind == kAppend || is_following_ ||
            observer_.start.tick >= file_.history->quiescent_tick ||
            file_.history->has_lease_ended(update.node, update.end.epoch, observer_.start.epoch) ||
            is_flushed(update);
