@@ -32,4 +32,5 @@ of all processes at once or with `SIGUSR1` failed.
 | After a failure, keep the committed version of a file that was rewritten in place | Loses the checkpoint of a signal handler. The torn state is also committed earlier, as a pause, during the grace period |
 | After a failure, take any new small file that is older than a truncated one for a marker | Refuses a first checkpoint of `config.json` and an HDF5 file, which is truncated at its close |
 
-The first needs the store to know that a close came from a killed process.
+The store now knows that a close came from a killed process. The second is inferred from a small file that is
+newer than the first version of an overwritten one (checkpoints.md). The test has no expected failure.

@@ -85,7 +85,6 @@ class Night:
         self.layout = LAYOUTS[layout_name](self.settings, [self.checkpoint])
         self.observed_generation = 0  # The newest that the archive has shown.
         self.fault_generation = 0  # The job's last, just after the fault.
-        self.had_commit_at_fault = False
         print(self.settings, self.archive_options)
 
     def write_earlier_report(self):
@@ -134,7 +133,6 @@ class Night:
             time.sleep(self.generator.uniform(0, max_delay_seconds))
             self.observe_archive(log)
             if number == fault.signals[0]:
-                self.had_commit_at_fault = self.observed_generation > 0
             self.send_signal(process, fault, number)
         self.fault_generation = len(log.read_values("checkpoint"))
         self.wait_for_events(process, log, sys.maxsize)
@@ -226,18 +224,6 @@ def check_restart(night, recovered_generation):
     assert not night.find_temporary_files()
 
 
-def find_known_defect(night, log, fault):
-    """Returns why the daemons may commit the checkpoint that COMMAND was writing at its death."""
-    is_graceful = fault.is_graceful(night.settings)
-    next_generation = len(log.read_values("checkpoint")) + 1
-    was_saving = log.read_values("result") == get_result_names(next_generation)
-    if is_graceful or fault == FAULTS["kill_all"] or not was_saving:
-        return None
-    if night.settings.layout == "RewrittenWithMarker" and not night.had_commit_at_fault:
-        return "the marker is known only once a scan has seen it as the newest file"
-    return None
-
-
 @pytest.mark.parametrize("seed, fault_name, layout_name",
                          [(seed, *CASES[seed % len(CASES)]) for seed in range(SEED_COUNT)])
 def test_interrupted_job_loses_nothing_committed(store, tmp_path, seed, fault_name, layout_name):
@@ -246,12 +232,7 @@ def test_interrupted_job_loses_nothing_committed(store, tmp_path, seed, fault_na
     log = JobLog(tmp_path / "job.log")
     fault = FAULTS[fault_name]
     exit_code = night.run_interrupted_job(log, fault)
-    try:
-        check_interrupted_job(night, log, fault, exit_code)
-        runs_recover = night.generator.random() < 0.6
-        recovered_generation = check_recovery(night, log) if runs_recover else None
-        check_restart(night, recovered_generation)
-    except TornCheckpointError:
-        if defect := find_known_defect(night, log, fault):
-            pytest.xfail(defect)
-        raise
+    check_interrupted_job(night, log, fault, exit_code)
+    runs_recover = night.generator.random() < 0.6
+    recovered_generation = check_recovery(night, log) if runs_recover else None
+    check_restart(night, recovered_generation)

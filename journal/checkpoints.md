@@ -1,0 +1,54 @@
+# Checkpoints: which state, and how to commit it
+
+## Problem
+
+A requeued job needs a whole generation in the archive, under the files' own names, after a kill at any moment.
+The store has no snapshots, the archive may be slower than the program, and programs do not say when a
+generation is complete.
+
+## Taking a snapshot
+
+| Option | Assessment |
+|---|---|
+| Copy-on-write in the store | Exact, but it changes every write path and the accounting of space |
+| Delay the program's writes | Turns the archive's speed into the job's |
+| Copy, then check that nothing changed | Never ends if the archive is slower than the program |
+| **Two equal scans; keep the files open; after one failure, clone them within the store** | Renames and deletions cost nothing. Only programs that rewrite in place pay for a copy |
+
+In the simulator, with an archive that needs about 7 s for a generation that is rewritten every 4 s, all five
+layouts keep committing. The test recovers a copy of the archive before every rename and unlink.
+
+Two equal scans were not enough. With 4,096 independent workers, each replacing its file every 30 s, no two
+scans are ever equal, and the archive had no file after 75 s. Such a directory is now cut at the end of one
+scan: its files are held open, and the next scan adds the changes with earlier ctimes. Committing each file by
+itself was rejected, because a worker's marker could overtake its state.
+
+## Committing
+
+A directory cannot be swapped atomically on NFS or Lustre, and a symlink to a generation's directory would write
+restored files back. So a manifest commits, and idempotent renames apply it.
+
+A paused leader's late `unlink` could delete a later file of the same name, typically the marker. A rename into
+a trash directory would be a perfect fence, but crosses directories for each file. Removals instead use the path
+`FENCE/../../NAME`. An NFS client resolves that from its cache for up to 0.5 s, or longer if it pauses just
+before the call; the next restore then finds the file missing, and fails.
+
+## Finding the end of a generation
+
+A state of one instant can have new parts beside the old marker. Each rule below has a program that it gets wrong.
+
+| Rule | Counterexample | Outcome |
+|---|---|---|
+| Wait for a pause | A straggler pauses longer than the program does | Kept as the weakest rule |
+| The newest small file of a commit is a marker for good | `config.json`, written once after the first state: never committed again. `meta.json`, written first: every commit mixed | It must be confirmed, and is dropped on evidence |
+| Two pauses of 20 s disprove a marker | Two stragglers | Removed |
+| A marker has at most 1/16 of the largest size | 20 KB beside 200 KB | 1/4 |
+| The newest file is the last one written | A log after the marker | Files that grow are ignored |
+| Siblings are overwritten together | Independent workers, incremental checkpoints | Strict only after it has been seen |
+| A close ends a write | The kernel closes a killed process's files | See the entry on killed writers |
+
+I first believed that inference could be complete, and the independent check disproved it three times in ten
+minutes. So `--checkpoint-marker` makes it exact, and a refused last state goes to the partial directory.
+
+The same check found that all new directories were renamed in one stage, so a child could precede its parent.
+The simulated layouts had only one level.
