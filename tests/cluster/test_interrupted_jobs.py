@@ -132,7 +132,6 @@ class Night:
         for number, max_delay_seconds in zip(fault.signals, [0.15, 0.5]):
             time.sleep(self.generator.uniform(0, max_delay_seconds))
             self.observe_archive(log)
-            if number == fault.signals[0]:
             self.send_signal(process, fault, number)
         self.fault_generation = len(log.read_values("checkpoint"))
         self.wait_for_events(process, log, sys.maxsize)
