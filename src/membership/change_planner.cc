@@ -3,16 +3,16 @@
 #include <algorithm>
 #include <iterator>
 
-#include <spdlog/spdlog.h>
-
 #include "base/planted_bug.h"
+#include "membership/path_messages.h"
 
 namespace mayfly {
 
-ChangePlanner::Term::Term(const MembershipContext& context)
+ChangePlanner::Term::Term(const MembershipContext& context, RejoinVerifier& verifier)
     : leases(context.view.get_node_count(), context.options.lease_duration,
              context.executor.get_time()),
       links(context.view, leases),
+      suspects(context, leases, links, verifier),
       disks(context.view) {}
 
 ChangePlanner::ChangePlanner(MembershipContext& context)
@@ -20,10 +20,17 @@ ChangePlanner::ChangePlanner(MembershipContext& context)
       startup_deadline_(context.executor.get_time() + context.options.startup_grace) {
   context_.log.add_observer(
       [this](const ViewChange& change, std::span<const ShardId>) { record_change(change); });
+  context_.endpoint.handle_messages<DegradedPathReport>(
+      [this](NodeId reporter, DegradedPathReport report) {
+        if (term_ && context_.leader_tracker.get_leader() == context_.self &&
+            context_.view.get_lease_id(report.peer) == report.peer_lease_id) {
+          term_->links.record_degraded_path(reporter, report.peer);
+        }
+      });
 }
 
 void ChangePlanner::start_term(Duration min_lease_age) {
-  term_.emplace(context_);
+  term_.emplace(context_, verifier_);
   const NodeId previous_leader = context_.leader_tracker.get_leader();
   if (previous_leader == context_.self) return;
   // Its silence counts against it alone, since the others could not renew. Any silence beyond the
@@ -54,6 +61,7 @@ ViewChange ChangePlanner::plan_change(const RenewalRequests& requests,
   const View& view = context_.view;
   if (view.get_member_count() > kMinMemberCount) revoke_leases(requests);
   ViewChange change;
+  term_->suspects.plan_change(change);
   for (const auto& [node, request] : requests) {
     if (can_join(node, request)) {
       change.joined.push_back({node, request.incarnation, request.address});
@@ -103,10 +111,6 @@ void ChangePlanner::revoke_leases(const RenewalRequests& requests) {
   // A new incarnation does not prove that the old one has exited, so its lease has to expire.
   for (const auto& [node, request] : requests) {
     if (request.incarnation > context_.view.get_incarnation(node)) term_->leases.revoke_lease(node);
-  }
-  if (const std::optional<NodeId> node = term_->links.select_node_to_evict(context_.self)) {
-    spdlog::warn("revoking the lease of node {}, which has the most failed links", *node);
-    term_->leases.revoke_lease(*node);
   }
 }
 
@@ -161,14 +165,16 @@ bool ChangePlanner::has_caught_up(NodeId node, const RenewalRequest& request) co
   return request.epoch == view.get_epoch() && request.incarnation >= view.get_incarnation(node);
 }
 
-bool ChangePlanner::can_join(NodeId node, const RenewalRequest& request) const {
+bool ChangePlanner::can_join(NodeId node, const RenewalRequest& request) {
   const View& view = context_.view;
   if (view.is_member(node) || !has_caught_up(node, request)) return false;
   const bool has_failed_link = std::ranges::any_of(request.unreachable_peers, [&](NodeId peer) {
     return view.is_member(peer) && term_->leases.is_renewing(peer);
   });
-  return (!has_failed_link && backoff_.can_rejoin(node, context_.executor.get_time())) ||
-         view.is_awaited(node);
+  if (view.is_awaited(node)) return true;
+  if (has_failed_link || !backoff_.can_rejoin(node, context_.executor.get_time())) return false;
+  // The members learn the address of a new incarnation only from its join.
+  return request.incarnation != view.get_incarnation(node) || verifier_.poll_verification(node);
 }
 
 }  // namespace mayfly

@@ -5,13 +5,14 @@
 #include "membership/link_monitor.h"
 #include "membership/messages.h"
 #include "membership/rejoin_backoff.h"
+#include "membership/suspect_evictor.h"
 
 namespace mayfly {
 
 using RenewalRequests = absl::btree_map<NodeId, RenewalRequest>;
 using GrantedLeases = absl::btree_set<std::pair<NodeId, LeaseId>>;
 
-/// The leader's policy: which leases to renew, and which change to propose. It sends no message.
+/// The leader's policy: which leases to renew, and which change to propose.
 ///
 /// Invariant: a planned change is valid, and evicts only nodes whose lease has expired or whose
 /// daemon has exited, provided that no other node has renewed a lease since `start_term`.
@@ -37,10 +38,11 @@ class ChangePlanner {
  private:
   /// The state of one uninterrupted leadership.
   struct Term {
-    explicit Term(const MembershipContext& context);
+    Term(const MembershipContext& context, RejoinVerifier& verifier);
 
     LeaseTable leases;
     LinkMonitor links;
+    SuspectEvictor suspects;
     DiskTable disks;
   };
 
@@ -50,11 +52,12 @@ class ChangePlanner {
   void plan_retirements(ViewChange& change, const RenewalRequests& requests);
   void limit_joins(ViewChange& change, absl::btree_set<NodeId> responsive_voters) const;
   bool has_caught_up(NodeId node, const RenewalRequest& request) const;
-  bool can_join(NodeId node, const RenewalRequest& request) const;
+  bool can_join(NodeId node, const RenewalRequest& request);
 
   MembershipContext& context_;
   const TimePoint startup_deadline_;
   RejoinBackoff backoff_;
+  RejoinVerifier verifier_{context_};
   std::optional<Term> term_;
 };
 

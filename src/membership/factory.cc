@@ -2,6 +2,7 @@
 
 #include "membership/leader.h"
 #include "membership/lease_holder.h"
+#include "membership/path_monitor.h"
 
 namespace mayfly {
 namespace {
@@ -62,6 +63,7 @@ class MembershipService final : public Membership {
   Consensus consensus_{context_};
   Leader leader_{context_, consensus_};
   LeaseHolder holder_{context_};
+  PathMonitor path_monitor_{context_};
 };
 
 }  // namespace

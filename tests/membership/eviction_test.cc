@@ -198,7 +198,7 @@ TEST_F(EvictionTest, ShortLinkFailureEvictsNobody) {
 
 /// Returns the evictions after six links without a common node have failed for `duration`.
 uint64_t count_evictions_after_congestion(Duration duration) {
-  MembershipCluster cluster({.node_count = 17});
+  MembershipCluster cluster({.node_count = 17, .completes_backfills = true});
   EXPECT_TRUE(cluster.wait_for_all_leases());
   for (uint32_t rank = 5; rank < 17; rank += 2) {
     cluster.block_link({rank}, {rank + 1});
@@ -212,8 +212,7 @@ uint64_t count_evictions_after_congestion(Duration duration) {
 
 TEST(CongestionTest, WidespreadLinkFailuresEvictOnlyIfTheyPersist) {
   EXPECT_EQ(count_evictions_after_congestion(20s), 0);
-  // No backfill runs here, so shards wait for the evicted nodes, which rejoin and fail again.
-  EXPECT_GE(count_evictions_after_congestion(40s), 6);
+  EXPECT_EQ(count_evictions_after_congestion(40s), 6);
 }
 
 TEST_F(EvictionTest, VoterWithoutALinkToTheLeaderCannotDeposeIt) {

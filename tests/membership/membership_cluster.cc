@@ -74,8 +74,19 @@ void MembershipCluster::start_node(NodeId node, bool knows_predecessor_exit) {
                          .incarnation = {state.start_count++},
                          .exited_predecessor = exited_predecessor,
                          .is_healthy = [&state] { return state.is_healthy; }});
-  get_membership(node).add_observer(
-      [this, node](const ViewChange& change, auto) { record_change(get_view(node), change); });
+  get_membership(node).add_observer([this, node](const ViewChange& change, auto shards) {
+    record_change(get_view(node), change);
+    if (options_.completes_backfills) report_backfills(node, shards);
+  });
+}
+
+void MembershipCluster::report_backfills(NodeId node, std::span<const ShardId> shards) {
+  for (const ShardId shard : shards) {
+    const ShardAssignment& assignment = get_view(node).get_assignment(shard);
+    if (assignment.state == ShardState::kSyncing && assignment.primary.node == node) {
+      get_membership(node).report_synced({shard, get_view(node).get_epoch()});
+    }
+  }
 }
 
 void MembershipCluster::crash_node(NodeId node) {

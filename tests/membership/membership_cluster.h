@@ -15,6 +15,7 @@ struct MembershipClusterOptions {
   int64_t drift_ppm = 0;  ///< Each clock is this much fast or slow.
   std::vector<NodeId> unstarted_nodes;
   std::string_view planted_bug;
+  bool completes_backfills = false;  ///< Each primary reports a syncing shard as synced at once.
 };
 
 /// Simulated nodes that run only membership. After every event it checks that:
@@ -91,6 +92,7 @@ class MembershipCluster {
   };
 
   void record_change(const View& view, const ViewChange& change);
+  void report_backfills(NodeId node, std::span<const ShardId> shards);
   void check_leases();
   void record_violation(std::string violation);
 

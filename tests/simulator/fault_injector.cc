@@ -102,6 +102,8 @@ void FaultInjector::inject_fault(Fault fault, std::optional<NodeId> victim) {
       return;
     case Fault::kBlockedLink:
       return block_links({nodes[0]}, {nodes[1]});
+    case Fault::kDegradedLink:
+      return degrade_link(nodes[0]);
     case Fault::kPartition:
       return block_links({nodes.begin(), split}, {split, nodes.end()});
     case Fault::kPause:
@@ -133,6 +135,19 @@ void FaultInjector::drop_message_kind() {
   dropped_messages_.insert(kind);
   schedule_repair(fmt::format("loss of {:08x}{}", kind.first, kind.second ? " reply" : ""),
                   [this, kind] { dropped_messages_.erase(kind); });
+}
+
+void FaultInjector::degrade_link(NodeId node) {
+  const auto [name, faults] = simulation_.draw_element<std::pair<std::string_view, LinkFaults>>(
+      {{"small MTU for sending", {.max_sent_bytes = 1000}},
+       {"small MTU for receiving", {.max_received_bytes = 1000}},
+       {"packet loss", {.packet_loss_probability = 0.2}},
+       {"slowness", {.packet_time = 15ms, .extra_latency = 20ms}}});
+  cluster_.get_network().set_link_faults(node, faults);
+  // The detection and the eviction take about 8 s.
+  schedule_repair(
+      fmt::format("{} on node {}", name, node),
+      [this, node] { cluster_.get_network().clear_link_faults(node); }, /*duration_factor=*/3);
 }
 
 void FaultInjector::block_links(const std::vector<NodeId>& sources,
@@ -259,7 +274,8 @@ bool FaultInjector::is_crash_tolerable(NodeId node) const {
   return !has_crashed_ || (is_protected(view) && !has_dead_member());
 }
 
-void FaultInjector::schedule_repair(std::string description, std::function<void()> repair) {
+void FaultInjector::schedule_repair(std::string description, std::function<void()> repair,
+                                    int duration_factor) {
   spdlog::info("fault: {}", description);
   const uint64_t repair_id = next_repair_id_++;
   repairs_[repair_id] = [description = std::move(description), repair = std::move(repair)] {
@@ -267,7 +283,7 @@ void FaultInjector::schedule_repair(std::string description, std::function<void(
     repair();
   };
   // The limits lie well below, near and well above the lease duration.
-  const auto limit = simulation_.draw_element<Duration>({20ms, 3s, 8s, 8s});
+  const auto limit = duration_factor * simulation_.draw_element<Duration>({20ms, 3s, 8s, 8s});
   simulation_.schedule_event(simulation_.get_random_duration(limit / 4, limit),
                              [this, repair_id] { run_repair(repair_id); });
 }

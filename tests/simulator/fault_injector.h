@@ -33,6 +33,7 @@ class FaultInjector {
   void inject_fault(Fault fault, std::optional<NodeId> victim);
   void degrade_network();
   void drop_message_kind();
+  void degrade_link(NodeId node);
   void block_links(const std::vector<NodeId>& sources, const std::vector<NodeId>& destinations);
   void pause_node(NodeId node);
   void crash_node(NodeId node);
@@ -49,7 +50,8 @@ class FaultInjector {
   bool is_crash_tolerable(NodeId node) const;
 
   /// Calls `repair` after a random duration, or in `heal_faults`.
-  void schedule_repair(std::string description, std::function<void()> repair);
+  void schedule_repair(std::string description, std::function<void()> repair,
+                       int duration_factor = 1);
   void run_repair(uint64_t repair_id);
 
   SimulatedCluster& cluster_;

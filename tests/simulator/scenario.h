@@ -43,6 +43,7 @@ enum class Fault : uint8_t {
   kMessageTypeLoss,    ///< All requests, or all replies, of one type are lost.
   kConnectionReset,
   kBlockedLink,
+  kDegradedLink,  ///< One node passes heartbeats, but its data is lost or slow.
   kPartition,
   kPause,
   kCrash,

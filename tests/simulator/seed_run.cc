@@ -127,6 +127,8 @@ class SeedRun {
         if (simulation_.draw_bool(0.3)) workload_.start_burst();
         injector_.handle_new_view();
       });
+      node.get_disk().set_damage_observer(
+          std::bind_front(&checker::History::record_damage, &history_));
       if (input_) node.get_stack().get_import_control().set_source(*input_);
       if (has_clients_) workload_.start_clients(node);
       return nullptr;

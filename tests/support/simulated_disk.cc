@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/buffer.h"
+
 namespace mayfly {
 namespace {
 
@@ -25,14 +27,20 @@ Task<Status> SimulatedDisk::read(uint64_t offset, Segments segments) {
   ++statistics_.read_count;
   statistics_.read_bytes += targets.size() * kDiskAlignment;
   co_await wait_for_completion();
-  if (simulation_.draw_bool(faults_.read_error_probability)) co_return Error{EIO};
+  const uint64_t length = targets.size() * kDiskAlignment;
+  if (simulation_.draw_bool(faults_.read_error_probability)) {
+    report_damage(offset, length, /*is_permanent=*/false);
+    co_return Error{EIO};
+  }
   for (const std::span<std::byte> target : targets) {
     const auto sector = sectors_.find(offset);
     std::ranges::copy(sector == sectors_.end() ? Sector{} : sector->second, target.begin());
     offset += kDiskAlignment;
   }
   if (simulation_.draw_bool(faults_.read_bit_flip_probability)) {
-    flip_random_bit(targets[simulation_.get_random_below(targets.size())]);
+    const uint64_t index = simulation_.get_random_below(targets.size());
+    report_damage(offset - length + index * kDiskAlignment, kDiskAlignment, /*is_permanent=*/false);
+    flip_random_bit(targets[index]);
   }
   co_return Status();
 }
@@ -63,7 +71,19 @@ void SimulatedDisk::set_faults(const DiskFaults& faults) {
 void SimulatedDisk::flip_stored_bit() {
   if (sectors_.empty()) return;
   const uint64_t offset = simulation_.get_random_below(sectors_.rbegin()->first + 1);
-  flip_random_bit(sectors_.lower_bound(offset)->second);
+  const auto sector = sectors_.lower_bound(offset);
+  report_damage(sector->first, kDiskAlignment, /*is_permanent=*/true);
+  flip_random_bit(sector->second);
+}
+
+void SimulatedDisk::report_damage(uint64_t offset, uint64_t length, bool is_permanent) {
+  if (!damage_observer_) return;
+  const auto end =
+      sectors_.lower_bound(divide_rounding_up(offset + length, kBlockSize) * kBlockSize);
+  for (auto sector = sectors_.lower_bound(offset / kBlockSize * kBlockSize); sector != end;
+       ++sector) {
+    damage_observer_(sector->second, is_permanent);
+  }
 }
 
 Task<> SimulatedDisk::wait_for_completion() {

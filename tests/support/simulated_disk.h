@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <map>
 
@@ -46,18 +47,25 @@ class SimulatedDisk final : public Disk {
   /// Inverts one random bit of the stored data, if there is any.
   void flip_stored_bit();
 
+  /// Calls `observer` with the correct contents of each sector in the pages of a read that fails or
+  /// returns a wrong bit, and in the page of a stored bit that is inverted (`is_permanent`).
+  using DamageObserver = std::function<void(std::span<const std::byte>, bool is_permanent)>;
+  void set_damage_observer(DamageObserver observer) { damage_observer_ = std::move(observer); }
+
   const DiskStatistics& get_statistics() const { return statistics_; }
 
  private:
   using Sector = std::array<std::byte, kDiskAlignment>;
 
   Task<> wait_for_completion();
+  void report_damage(uint64_t offset, uint64_t length, bool is_permanent);
   void flip_random_bit(std::span<std::byte> bytes);
 
   Simulation& simulation_;
   DiskFaults faults_;
   Condition faults_changed_;
   DiskStatistics statistics_;
+  DamageObserver damage_observer_;
   std::map<uint64_t, Sector> sectors_;  ///< By offset.
 };
 

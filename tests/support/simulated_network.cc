@@ -63,9 +63,19 @@ void SimulatedNetwork::set_link_blocked(NodeId source, NodeId destination, bool 
   }
 }
 
+void SimulatedNetwork::clear_link_faults(NodeId node) {
+  link_faults_.erase(node);
+  for (const auto& [peer, transport] : transports_) reset_connections(node, peer);
+}
+
 void SimulatedNetwork::reset_connections(NodeId first, NodeId second) {
   ++reset_counts_[{first, second}];
   ++reset_counts_[{second, first}];
+  // New connections do not queue behind the dropped frames.
+  for (const Link& link : {Link(first, second), Link(second, first)}) {
+    last_arrivals_.erase(last_arrivals_.lower_bound({link, 0}),
+                         last_arrivals_.upper_bound({link, UINT32_MAX}));
+  }
 }
 
 void SimulatedNetwork::release_held_frames() {
@@ -89,7 +99,11 @@ void SimulatedNetwork::transmit_frame(Link link, uint32_t connection_id, const F
   MAYFLY_CHECK(frame.body.payload.size() <= kMaxFrameBufferCount);
   ++frame_count_;
   if (blocked_links_.contains(link) || simulation_.draw_bool(conditions_.loss_probability)) return;
+  const auto fault_delays = draw_fault_delays(link, frame);
+  if (!fault_delays) return;
+  const auto [transmission_time, extra_latency] = *fault_delays;
   const Duration latency =
+      extra_latency +
       simulation_.get_random_duration(conditions_.minimum_latency, conditions_.maximum_latency);
   const bool is_reordered = simulation_.draw_bool(conditions_.reorder_probability);
   if (is_reordered || simulation_.draw_bool(conditions_.duplicate_probability)) {
@@ -101,8 +115,29 @@ void SimulatedNetwork::transmit_frame(Link link, uint32_t connection_id, const F
   }
   if (is_reordered) return;
   TimePoint& arrival = last_arrivals_[{link, connection_id}];
-  arrival = std::max(arrival, simulation_.get_time() + latency);
+  arrival = std::max(arrival, simulation_.get_time() + latency) + transmission_time;
   schedule_delivery(link, connection_id, frame, arrival - simulation_.get_time(), false);
+}
+
+std::optional<std::pair<Duration, Duration>> SimulatedNetwork::draw_fault_delays(
+    Link link, const Frame& frame) {
+  uint64_t byte_count = frame.body.bytes.size();
+  for (const Buffer& buffer : frame.body.payload) byte_count += buffer.size();
+  const auto full_packet_count = static_cast<int64_t>(byte_count / LinkFaults::kPacketBytes);
+  Duration transmission_time{};
+  Duration latency{};
+  for (const auto& [node, faults] : link_faults_) {
+    if (node != link.first && node != link.second) continue;
+    if (byte_count > (node == link.first ? faults.max_sent_bytes : faults.max_received_bytes)) {
+      return std::nullopt;
+    }
+    transmission_time += full_packet_count * faults.packet_time;
+    latency += faults.extra_latency;
+    for (int64_t index = 0; index <= full_packet_count; ++index) {
+      while (simulation_.draw_bool(faults.packet_loss_probability)) transmission_time += 200ms;
+    }
+  }
+  return std::pair(transmission_time, latency);
 }
 
 void SimulatedNetwork::schedule_delivery(Link link, uint32_t connection_id, const Frame& frame,

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -19,6 +20,19 @@ struct NetworkConditions {
   double duplicate_probability = 0;
   double reorder_probability = 0;       ///< Probability that later frames may overtake a frame.
   Duration maximum_reorder_delay = 2s;  ///< Extra delay of a reordered or duplicated frame.
+};
+
+/// What happens, in addition, to the frames that one node sends or receives. Frames of one
+/// connection queue behind each other.
+struct LinkFaults {
+  static constexpr uint64_t kPacketBytes = 8 * kKiB;
+
+  /// Larger frames are lost, as after an MTU mismatch.
+  uint64_t max_sent_bytes = kMaxFrameBytes + kMaxFramePayloadBytes;
+  uint64_t max_received_bytes = max_sent_bytes;
+  double packet_loss_probability = 0;  ///< Each loss costs a retransmission timeout of 200 ms.
+  Duration packet_time{};              ///< For each full packet: a slow node or a shared link.
+  Duration extra_latency{};
 };
 
 /// What a `FrameFilter` knows about a frame.
@@ -48,6 +62,11 @@ class SimulatedNetwork {
                                               TransportRole role = TransportRole::kDaemon);
 
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
+
+  void set_link_faults(NodeId node, const LinkFaults& faults) { link_faults_[node] = faults; }
+
+  /// Also resets the connections of `node`, whose queued frames would keep their delays.
+  void clear_link_faults(NodeId node);
 
   /// Drops, or stops dropping, all frames from `source` to `destination`.
   void set_link_blocked(NodeId source, NodeId destination, bool is_blocked);
@@ -81,6 +100,8 @@ class SimulatedNetwork {
 
   void filter_frame(const FrameSummary& summary, uint32_t connection_id, const Frame& frame);
   void transmit_frame(Link link, uint32_t connection_id, const Frame& frame);
+  /// Returns the faults' transmission time and latency, or nothing if they drop the frame.
+  std::optional<std::pair<Duration, Duration>> draw_fault_delays(Link link, const Frame& frame);
   void schedule_delivery(Link link, uint32_t connection_id, const Frame& frame, Duration delay,
                          bool survives_reset);
 
@@ -90,6 +111,7 @@ class SimulatedNetwork {
   std::vector<HeldFrame> held_frames_;
   uint64_t frame_count_ = 0;
   std::map<NodeId, NodeTransport*> transports_;
+  std::map<NodeId, LinkFaults> link_faults_;
   std::set<Link> blocked_links_;
   std::map<Link, uint64_t> reset_counts_;
   std::map<NodeId, uint64_t> first_valid_frames_;

@@ -61,10 +61,24 @@ class Network:
         """Drops packets at the receivers, so that the senders get no error. Rules accumulate."""
         addresses = ", ".join(map(get_address, senders))
         for rank in receivers:
-            self._change_filter(rank, [
-                "add table ip faults",
-                "add chain ip faults input { type filter hook input priority 0; }",
-                f"add rule ip faults input ip saddr {{ {addresses} }} drop"])
+            self._add_drop_rule(rank, f"ip saddr {{ {addresses} }}")
+
+    @contextmanager
+    def drop_large_packets(self, rank: int, max_bytes: int) -> Iterator[None]:
+        """Acts like an MTU mismatch at the receiver `rank`. Its end removes all rules."""
+        self._add_drop_rule(rank, f"iifname {INTERFACE} meta length > {max_bytes}")
+        yield
+        self.heal_partitions()
+
+    @contextmanager
+    def lose_packets(self, rank: int, percent: int) -> Iterator[None]:
+        """Drops random packets from and to `rank`. Its end removes all rules."""
+        condition = f"iifname {INTERFACE} numgen random mod 100 < {percent}"
+        self._add_drop_rule(rank, condition)
+        for peer in self.get_other_ranks([rank]):
+            self._add_drop_rule(peer, f"ip saddr {get_address(rank)} {condition}")
+        yield
+        self.heal_partitions()
 
     def get_other_ranks(self, ranks: Collection[int]) -> list[int]:
         return [rank for rank in range(len(self.namespaces)) if rank not in ranks]
@@ -84,6 +98,12 @@ class Network:
         self.namespaces[rank].run_script(["tc", "-batch", "-"], [f"qdisc add {queue}"])
         yield
         self.namespaces[rank].run_script(["tc", "-batch", "-"], [f"qdisc delete {queue}"])
+
+    def _add_drop_rule(self, rank: int, condition: str) -> None:
+        self._change_filter(rank, [
+            "add table ip faults",
+            "add chain ip faults input { type filter hook input priority 0; }",
+            f"add rule ip faults input {condition} drop"])
 
     def _change_filter(self, rank: int, commands: list[str]) -> None:
         self.namespaces[rank].run_script(["nft", "--file", "-"], commands)

@@ -5,7 +5,10 @@ import re
 import select
 import signal
 import subprocess
-from contextlib import suppress
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
 from typing import Literal
@@ -77,6 +80,26 @@ class Node:
         if self._daemon_pidfd is not None:
             with suppress(ProcessLookupError):
                 signal.pidfd_send_signal(self._daemon_pidfd.fileno(), signal_number)
+
+    @contextmanager
+    def throttle_daemon(self, run_seconds: float, stop_seconds: float) -> Iterator[None]:
+        """Slows the daemon by stopping it for `stop_seconds` after each `run_seconds`."""
+        is_finished = threading.Event()
+
+        def alternate_signals() -> None:
+            while not is_finished.is_set():
+                self.signal_daemon(signal.SIGSTOP)
+                is_finished.wait(stop_seconds)
+                self.signal_daemon(signal.SIGCONT)
+                time.sleep(run_seconds)
+
+        thread = threading.Thread(target=alternate_signals)
+        thread.start()
+        try:
+            yield
+        finally:
+            is_finished.set()
+            thread.join()
 
     def signal_store(self, signal_number: int) -> None:
         self.supervisor.send_signal(signal_number)

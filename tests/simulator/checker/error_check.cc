@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <cstring>
 
+#include "base/buffer.h"
 #include "simulator/checker/checks.h"
 
 namespace mayfly::checker {
@@ -56,6 +58,43 @@ bool is_append_cut_after_eviction(const History& history, const Operation& appen
   });
 }
 
+/// Returns whether a disk failed to return some of `data` at or after `first_tick`.
+bool is_damaged(const History& history, std::string_view data, Tick first_tick) {
+  // Shorter data need not contain an aligned word, and cannot be identified.
+  if (data.size() < 2 * sizeof(uint64_t) - 1) return !history.damaged_words.empty();
+  for (size_t index = 0; index + sizeof(uint64_t) <= data.size(); ++index) {
+    uint64_t word = 0;
+    std::memcpy(&word, data.data() + index, sizeof(word));
+    const auto damage = history.damaged_words.find(word);
+    if (damage != history.damaged_words.end() && damage->second >= first_tick) return true;
+  }
+  return false;
+}
+
+/// Returns whether `read` needs a block that a disk failed to return, when that disk may have held
+/// the only copy in reach.
+bool needs_lost_block(const History& history, const Operation& read) {
+  if (read.kind != kRead || read.end.tick < history.block_loss_tick) return false;
+  const Tick first_tick = std::min(history.block_loss_tick, read.start.tick);
+  const uint64_t begin = read.offset / kBlockSize * kBlockSize;
+  const uint64_t end = divide_rounding_up(read.offset + read.length, kBlockSize) * kBlockSize;
+  return std::ranges::any_of(history.operations, [&](const Operation& write) {
+    if ((write.kind != kWrite && write.kind != kAppend) || write.file != read.file ||
+        write.start.tick > read.end.tick || write.data.empty() || !write.may_take_effect()) {
+      return false;
+    }
+    const std::string_view data = write.data;
+    const bool has_offset = write.kind == kWrite || write.has_succeeded();
+    if (!has_offset) return is_damaged(history, data, first_tick);
+    const uint64_t overlap_begin = std::max(begin, write.offset);
+    const uint64_t overlap_end = std::min(end, write.offset + data.size());
+    return overlap_begin < overlap_end &&
+           is_damaged(history,
+                      data.substr(overlap_begin - write.offset, overlap_end - overlap_begin),
+                      first_tick);
+  });
+}
+
 bool has_cause(const History& history, const Operation& operation) {
   switch (operation.error) {
     case EIO:
@@ -83,7 +122,7 @@ bool has_cause(const History& history, const Operation& operation) {
 
 bool is_io_error_justified(const History& history, const Operation& operation) {
   if (operation.end.tick >= history.data_loss_tick) return true;
-  if (operation.kind == kRead && operation.end.tick >= history.block_loss_tick) return true;
+  if (needs_lost_block(history, operation)) return true;
   if (operation.held_lock && history.was_evicted_during(*operation.held_lock, operation)) {
     return true;
   }

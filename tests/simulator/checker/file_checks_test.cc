@@ -242,6 +242,26 @@ TEST_F(FileChecksTest, HandleFailsOnlyAfterBothEvictionAndUnlink) {
   EXPECT_EQ(find_violation_with(read), "");
 }
 
+TEST_F(FileChecksTest, ReadFailsOnlyForABlockThatTheLastCopysDiskFailedToReturn) {
+  const std::string damaged_data = "the data of the first block";
+  const auto damage_block = [&] {
+    history.record_damage(std::as_bytes(std::span(damaged_data)), false);
+  };
+  const auto find_read_violation = [&](uint64_t offset) {
+    return find_violation_with(
+        {.kind = kRead, .error = EIO, .opener = writer, .offset = offset, .length = 1});
+  };
+  add_operation(make_write(0, damaged_data));
+  damage_block();
+  add_operation(make_write(kBlockSize, "another block, which stays intact"));
+  EXPECT_THAT(find_read_violation(0), StartsWith("error without a cause"));
+  history.block_loss_tick = history.next_tick;
+  EXPECT_THAT(find_read_violation(0), StartsWith("error without a cause"));
+  damage_block();
+  EXPECT_EQ(find_read_violation(0), "");
+  EXPECT_THAT(find_read_violation(kBlockSize), StartsWith("error without a cause"));
+}
+
 TEST_F(FileChecksTest, TimeoutNeedsAFaultThatLastsAsLong) {
   Operation& write = start_operation(make_write(0, "a", EIO));
   time += history.io_timeout;

@@ -1,5 +1,6 @@
 #include "simulator/checker/history.h"
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -76,6 +77,16 @@ std::string Operation::to_string() const {
                      has_ended() ? std::to_string(end.tick) : "", node, start.epoch,
                      kKindNames.at(static_cast<size_t>(kind)), format_arguments(*this),
                      format_result(*this));
+}
+
+void History::record_damage(std::span<const std::byte> data, bool is_permanent) {
+  for (; data.size() >= sizeof(uint64_t); data = data.subspan(sizeof(uint64_t))) {
+    uint64_t word = 0;
+    std::memcpy(&word, data.data(), sizeof(word));
+    if (word == 0) continue;  // Holes and padding belong to no write.
+    Tick& tick = damaged_words[word];
+    tick = std::max(tick, is_permanent ? kNever : next_tick);
+  }
 }
 
 }  // namespace mayfly::checker

@@ -5,8 +5,11 @@
 #include <limits>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
+
+#include <absl/container/flat_hash_map.h>
 
 #include "base/units.h"
 #include "metadata/file_lock.h"
@@ -141,6 +144,11 @@ struct History {
   TimePoint recovery_deadline;    ///< No fault justifies a timeout after this.
   Tick quiescent_tick = kNever;   ///< When all faults had healed and all handles were closed.
 
+  /// The aligned words of the data that a disk has failed to return, with the last tick at which it
+  /// did so, or `kNever` if the damage is permanent. The data is random, so a word names its write.
+  absl::flat_hash_map<uint64_t, Tick> damaged_words;
+
+  void record_damage(std::span<const std::byte> data, bool is_permanent);
   void allow_data_loss() { data_loss_tick = std::min(data_loss_tick, next_tick); }
 
   /// Returns whether a lease id of `node` ended after epoch `after` and up to epoch `up_to`.

@@ -1,0 +1,61 @@
+#pragma once
+
+// The wire messages with which nodes judge each other's data paths.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rpc/transport.h"
+
+namespace mayfly {
+
+/// One round trip of a measurement. The request and the reply each exceed a TCP segment.
+struct EchoRequest {
+  static constexpr std::string_view kName = "membership.echo";
+  static constexpr Channel kChannel = Channel::kEcho;
+  static constexpr size_t kPaddingSize = 16 * kKiB;
+
+  struct Reply {
+    std::string padding;
+    bool is_busy = false;  ///< See `TrafficMeter`.
+  };
+
+  std::string padding;
+
+  bool is_valid() const { return padding.size() <= kPaddingSize; }
+};
+
+/// Asks a node that answers no echo whether its link is saturated.
+struct LoadRequest {
+  static constexpr std::string_view kName = "membership.load";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  struct Reply {
+    bool is_receiving_bulk = false;  ///< See `TrafficMeter`.
+  };
+};
+
+/// From a member to the leader, repeated while the sender's data path to `peer` is degraded.
+struct DegradedPathReport {
+  static constexpr std::string_view kName = "membership.degraded_path";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  NodeId peer;
+  LeaseId peer_lease_id;  ///< A report on an earlier lease id is ignored.
+};
+
+/// From the leader to a member: measures the data path to `peer`, which asks to rejoin.
+struct PathVerificationRequest {
+  static constexpr std::string_view kName = "membership.path_verification";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  struct Reply {
+    bool is_healthy = false;
+  };
+
+  NodeId peer;
+  bool was_suspect = false;  ///< `peer` was evicted for its links, so a stricter limit applies.
+};
+
+}  // namespace mayfly

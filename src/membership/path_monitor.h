@@ -1,0 +1,78 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "membership/context.h"
+#include "membership/path_messages.h"
+#include "membership/traffic_meter.h"
+
+namespace mayfly {
+
+/// The role of every node: it measures the data path to a peer whose calls are slow, and reports a
+/// degraded one to the leader. It also measures a node that asks to rejoin, for the leader.
+///
+/// A slow call proves nothing, since it may wait for a lock, a disk, a third node or a backlog.
+/// Echoes have a connection of their own and wait for none of these. A path is degraded only if,
+/// for several seconds:
+/// - its echoes are slow;
+/// - those to other members, the references, are many times faster, so the cause is neither this
+///   node nor a load on the whole cluster;
+/// - the peer is not busy, so the cause is not its own load.
+class PathMonitor {
+ public:
+  explicit PathMonitor(MembershipContext& context);
+
+ private:
+  struct Measurement {
+    uint32_t echo_count = 0;
+    Duration elapsed{};
+    bool is_peer_busy = false;
+
+    /// Without any echo, this is a lower bound.
+    Duration get_mean_round_trip() const { return elapsed / std::max(echo_count, 1U); }
+  };
+
+  /// What this node observes while the echoes to a peer are slow.
+  struct Observations {
+    std::vector<Duration> reference_round_trips;
+    std::optional<LoadRequest::Reply> peer_load;  ///< The latest answer.
+    bool is_finished = false;
+    Condition finished;
+  };
+
+  enum class Verdict : uint8_t {
+    kNotDegraded,
+    kDegraded,
+    kBlockedUnderLoad,  ///< No echo returned from a peer whose link may be saturated.
+  };
+
+  void record_slow_call(NodeId peer);
+  Task<> run_scheduler();
+  void start_investigations();
+  Task<> investigate_peer(NodeId peer);
+  Task<Verdict> judge_path(NodeId peer, LeaseId peer_lease_id);
+  Task<> collect_observations(NodeId peer, std::shared_ptr<Observations> observations);
+  Task<> request_load(NodeId peer, std::shared_ptr<Observations> observations);
+  void send_report(DegradedPathReport report);
+  Task<Result<PathVerificationRequest::Reply>> verify_path(PathVerificationRequest request);
+
+  /// Sends one echo at a time, until `is_complete` holds or `timeout` has passed.
+  Task<Measurement> measure_path(NodeId peer, Duration timeout,
+                                 std::function<bool(const Measurement&)> is_complete);
+
+  /// Returns the mean round trip to a random member other than `peer`, if there is one.
+  Task<std::optional<Duration>> measure_reference(NodeId peer, uint32_t echo_count);
+
+  MembershipContext& context_;
+  TrafficMeter meter_{context_.executor, context_.endpoint};
+  absl::btree_set<NodeId> slow_peers_;  ///< They await an investigation.
+  absl::btree_set<NodeId> investigated_peers_;
+  absl::btree_map<NodeId, LeaseId> degraded_peers_;
+  Condition slow_call_recorded_;
+};
+
+}  // namespace mayfly

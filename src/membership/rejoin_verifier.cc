@@ -1,0 +1,46 @@
+#include "membership/rejoin_verifier.h"
+
+#include "base/planted_bug.h"
+#include "membership/path_messages.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+constexpr Duration kRetryInterval = 500ms;
+
+}  // namespace
+
+RejoinVerifier::RejoinVerifier(MembershipContext& context) : context_(context) {
+  context_.log.add_observer([this](const ViewChange& change, std::span<const ShardId>) {
+    for (const JoinedNode& joined : change.joined) {
+      clear_witness(joined.node);
+      records_[joined.node].verified_until = {};
+    }
+  });
+}
+
+bool RejoinVerifier::poll_verification(NodeId node) {
+  const TimePoint now = context_.executor.get_time();
+  const Record& record = records_[node];
+  if (now < record.verified_until || is_bug_planted("rejoin_not_verified")) return true;
+  if (now >= record.next_start_time) context_.executor.spawn(verify_node(node));
+  return false;
+}
+
+Task<> RejoinVerifier::verify_node(NodeId node) {
+  records_[node].next_start_time = kNoDeadline;
+  const std::optional<NodeId> witness = records_[node].witness;
+  const NodeId verifier = witness && context_.view.is_member(*witness) ? *witness : context_.self;
+  const PathVerificationRequest request{.peer = node, .was_suspect = witness.has_value()};
+  const CallOptions options{.deadline = context_.executor.get_time() + kCallTimeout};
+  const auto reply = co_await context_.endpoint.call(verifier, request, options);
+  const TimePoint now = context_.executor.get_time();
+  Record& record = records_[node];
+  record.next_start_time = now + kRetryInterval;
+  if (reply && reply->is_healthy && !context_.view.is_member(node)) {
+    record.verified_until = now + context_.options.lease_duration;
+  }
+}
+
+}  // namespace mayfly

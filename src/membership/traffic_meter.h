@@ -1,0 +1,29 @@
+#pragma once
+
+#include "rpc/endpoint.h"
+
+namespace mayfly {
+
+/// Tells a node that is slow because of its load from one that is slow because of a fault: the
+/// former moves much data. "Much" is 4 MiB/s, or 1/32 of the node's peak receive rate if higher.
+class TrafficMeter {
+ public:
+  /// Samples the counters of `endpoint` until `executor` stops.
+  TrafficMeter(Executor& executor, const Endpoint& endpoint);
+
+  /// Returns whether the node has just sent or received much data, or served many calls.
+  bool is_busy() const { return is_busy_; }
+
+  /// Returns whether the node has just received much data, which proves that large packets arrive.
+  bool is_receiving_bulk() const { return is_receiving_bulk_; }
+
+ private:
+  Task<> run_sampling();
+
+  Executor& executor_;
+  const Endpoint& endpoint_;
+  bool is_busy_ = false;
+  bool is_receiving_bulk_ = false;
+};
+
+}  // namespace mayfly

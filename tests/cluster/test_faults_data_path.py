@@ -1,0 +1,72 @@
+"""The promise checker's load while one node passes heartbeats but hardly any data."""
+
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from tools.fault_cluster.cluster import FIRST_LEADER_RANK
+from tools.fault_cluster.recording import Recording
+
+pytest_plugins = ["fault_fixtures"]
+
+NODE_COUNT = 6
+NON_VOTER_RANK = 5
+# Longer than the detection and eviction of a degraded node.
+OBSERVATION_SECONDS = 10
+
+
+def drop_large_packets(cluster, rank):
+    return cluster.network.drop_large_packets(rank, max_bytes=1000)
+
+
+def lose_packets(cluster, rank):
+    return cluster.network.lose_packets(rank, percent=20)
+
+
+def throttle_daemon(cluster, rank):
+    return cluster.nodes[rank].throttle_daemon(run_seconds=0.001, stop_seconds=0.2)
+
+
+@pytest.mark.parametrize("degrade_node, rank", [
+    (drop_large_packets, NON_VOTER_RANK),
+    (drop_large_packets, FIRST_LEADER_RANK),
+    (lose_packets, NON_VOTER_RANK),
+    (lose_packets, FIRST_LEADER_RANK),
+    (throttle_daemon, NON_VOTER_RANK),
+])
+def test_degraded_node_is_evicted_once_until_it_recovers(start_cluster, degrade_node, rank):
+    cluster = start_cluster(node_count=NODE_COUNT)
+    other_ranks = cluster.network.get_other_ranks([rank])
+    recording = Recording(cluster)
+    bulk_writes = Recording(cluster, "bulk", other_ranks[:2], workers_per_node=1)
+    recording.wait_for_progress()
+    bulk_writes.wait_for_progress(operation_count=30)
+    cluster.disconnected_ranks.add(rank)
+    with degrade_node(cluster, rank):
+        cluster.wait_until_evicted([rank])
+        bulk_writes.wait_for_progress(operation_count=30)
+        bulk_writes.stop_workers()
+        time.sleep(OBSERVATION_SECONDS)
+        recording.wait_for_progress(other_ranks)
+        cluster.wait_until_protected(absent_ranks=[rank])
+    cluster.wait_until_protected()
+    recording.wait_for_progress()
+    recording.check_promises(reader_ranks=[rank, other_ranks[0]])
+    bulk_writes.check_promises()
+    assert cluster.read_evicted_ranks() == [rank]
+
+
+@pytest.mark.parametrize("limited_ranks", [[NON_VOTER_RANK], range(NODE_COUNT)],
+                         ids=["one_link", "all_links"])
+def test_saturated_links_evict_nobody(start_cluster, limited_ranks):
+    cluster = start_cluster(node_count=NODE_COUNT)
+    with ExitStack() as limits:
+        for rank in limited_ranks:
+            limits.enter_context(cluster.network.limit_send_rate(rank, megabits_per_second=100))
+        recording = Recording(cluster, "bulk", workers_per_node=4)
+        recording.wait_for_progress(operation_count=30)
+        time.sleep(OBSERVATION_SECONDS)
+        recording.stop_workers()
+    recording.check_promises()
+    assert cluster.read_evicted_ranks() == []
