@@ -12,6 +12,8 @@ constexpr std::string_view kLockFileName = "lock";
 constexpr Duration kHeartbeatInterval = 1s;
 /// How soon a node notices that the directory has been created.
 constexpr Duration kOpenRetryDelay = 100ms;
+/// A node that is cut off from its job for longer than a failover no longer speaks for it.
+constexpr size_t kMaxUnavailableCount = 10;
 constexpr Duration kReleaseTimeout = 1s;
 /// Covers the skew between the clocks of the nodes.
 constexpr Duration kMaxHeartbeatAge = 2min;
@@ -64,10 +66,12 @@ Task<> JobLocks::hold_lock(Transfer transfer) {
     return file->set_mtime(executor.get_wall_time_ns());
   };
   Duration retry_delay = kOpenRetryDelay;
-  while (!is_released(directory)) {
+  // Ticks, unlike the clock, stand still while the job is suspended.
+  for (size_t unavailable_count = 0; !is_released(directory);) {
+    unavailable_count = is_node_available(environment_.membership) ? 0 : unavailable_count + 1;
     Credit thread = co_await thread_.acquire(1);
     const bool is_renewed = co_await environment_.runner.run_function([&] {
-      if (!renew_lock()) file.reset();
+      if (unavailable_count > kMaxUnavailableCount || !renew_lock()) file.reset();
       return file != nullptr;
     });
     thread = {};
