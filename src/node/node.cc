@@ -86,8 +86,7 @@ InodeHint Node::peek_inode(FileId file) {
 
 bool Node::charge_memory(int64_t delta_bytes) {
   const auto increase = static_cast<uint64_t>(std::max<int64_t>(delta_bytes, 0));
-  if (increase != 0 && !components_->ledger.has_application_space({increase, increase}))
-    return false;
+  if (increase != 0 && !components_->ledger.has_repair_space({increase, increase})) return false;
   components_->context.store.charge_metadata(delta_bytes);
   return true;
 }

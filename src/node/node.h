@@ -52,7 +52,7 @@ class Node {
   InodeHint peek_inode(FileId file);
 
   /// Counts `delta_bytes` of another component's memory as metadata. Returns false, and changes
-  /// nothing, if applications could not add that much.
+  /// nothing, if not even the space that applications must leave free has that much.
   bool charge_memory(int64_t delta_bytes);
 
   /// Returns a file system whose operations fail with EIO, and whose mutations have no effect, once
