@@ -42,17 +42,39 @@ std::optional<DiskPage> DiskAllocator::allocate_probe_page() {
 void DiskAllocator::finish_write(std::span<const DiskPage> pages) {
   pending_count_ -= pages.size();
   used_count_ += pages.size();
-  for (const DiskPage page : pages) release_page(page);
+  for (const DiskPage page : pages) release_page(page, 1);
 }
 
 void DiskAllocator::retain_slot(const DiskSlot& slot) {
-  ++get_reference_count(slot.first_page);
-  ++get_reference_count(slot.last_page);
+  get_reference_count(slot.first_page) += slot.get_size_in_first_page();
+  get_reference_count(slot.last_page) += slot.size - slot.get_size_in_first_page();
 }
 
 void DiskAllocator::release_slot(const DiskSlot& slot) {
-  release_page(slot.first_page);
-  release_page(slot.last_page);
+  const size_t first_size = slot.get_size_in_first_page();
+  release_page(slot.first_page, first_size);
+  if (first_size < slot.size) release_page(slot.last_page, slot.size - first_size);
+}
+
+PageRange DiskAllocator::find_sparse_pages(uint64_t begin, uint64_t max_bytes) const {
+  const uint64_t limit = get_file_page_count();
+  while (begin < limit && get_sparse_bytes(begin) == 0) ++begin;
+  uint64_t end = begin;
+  for (; end < limit && get_sparse_bytes(end) <= max_bytes; ++end) {
+    max_bytes -= get_sparse_bytes(end);
+  }
+  return {begin, end};
+}
+
+bool DiskAllocator::has_sparse_page(const DiskSlot& slot, PageRange pages) const {
+  return std::ranges::any_of(std::array{slot.first_page, slot.last_page}, [&](DiskPage page) {
+    return pages.begin <= page && page < pages.end && get_sparse_bytes(page) > 0;
+  });
+}
+
+uint32_t DiskAllocator::get_sparse_bytes(uint64_t page) const {
+  const uint32_t count = groups_[page / kPagesPerGroup].reference_counts[page % kPagesPerGroup];
+  return count <= kBlockSize / 8 * 7 ? count : 0;
 }
 
 void DiskAllocator::quarantine_pages(std::span<const DiskPage> pages, int error_code) {
@@ -83,10 +105,11 @@ uint32_t& DiskAllocator::get_reference_count(DiskPage page) {
   return groups_[page / kPagesPerGroup].reference_counts[page % kPagesPerGroup];
 }
 
-void DiskAllocator::release_page(DiskPage page) {
+void DiskAllocator::release_page(DiskPage page, uint32_t count) {
   uint32_t& reference_count = get_reference_count(page);
-  MAYFLY_CHECK(reference_count > 0);
-  if (--reference_count > 0) return;
+  MAYFLY_CHECK(reference_count >= count);
+  reference_count -= count;
+  if (reference_count > 0) return;
   add_free_pages(page / kPagesPerGroup, 1);
   --used_count_;
 }

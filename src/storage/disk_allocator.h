@@ -32,7 +32,14 @@ struct DiskSlot {
   friend bool operator==(const DiskSlot&, const DiskSlot&) = default;
 };
 
-/// Allocates reference-counted disk pages, in long runs where it can.
+/// The pages from `begin` up to, but not including, `end`.
+struct PageRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+/// Allocates reference-counted disk pages, in long runs where it can. A slot holds one reference
+/// for each of its bytes in a page, so the count also tells how much of the page is in use.
 class DiskAllocator {
  public:
   explicit DiskAllocator(uint64_t disk_bytes) : page_count_(disk_bytes / kBlockSize) {}
@@ -54,6 +61,11 @@ class DiskAllocator {
 
   void retain_slot(const DiskSlot& slot);
   void release_slot(const DiskSlot& slot);
+
+  /// Returns a range that starts with the first sparse page from `begin` on, and whose sparse pages
+  /// hold at most `max_bytes`. A page is *sparse* if it is in use, and an eighth of it is not.
+  PageRange find_sparse_pages(uint64_t begin, uint64_t max_bytes) const;
+  bool has_sparse_page(const DiskSlot& slot, PageRange pages) const;
 
   /// Withdraws pending `pages` that could not be written, and reduces the capacity: after ENOSPC
   /// to the file's current size, and after any other error to the pages in use.
@@ -79,7 +91,9 @@ class DiskAllocator {
   uint64_t get_file_page_count() const;
   uint64_t get_usable_page_count() const;
   uint32_t& get_reference_count(DiskPage page);
-  void release_page(DiskPage page);
+  /// Returns the referenced bytes of `page` if it is sparse, and otherwise 0.
+  uint32_t get_sparse_bytes(uint64_t page) const;
+  void release_page(DiskPage page, uint32_t count);
   void add_free_pages(uint32_t group_index, int delta);
   void select_next_group();
 

@@ -181,6 +181,44 @@ uint64_t ExtentIndex::find_data_end(FileId file, uint64_t limit) const {
   return 0;
 }
 
+std::optional<SegmentKey> ExtentIndex::reallocate_segments(SegmentKey first, size_t max_count) {
+  std::vector<std::unique_ptr<QueuedSegment>> copies;
+  const auto begin = segments_.lower_bound(first);
+  auto end = begin;
+  for (size_t count = 0; end != segments_.end() && count < max_count; ++end) {
+    QueuedSegment& source = **end;
+    QueuedSegment& copy =
+        *copies.emplace_back(std::make_unique<QueuedSegment>(source.get_key(), *this));
+    copy.reallocate_from(source);
+    copy.ListHook::swap_nodes(source);
+    copy.WriteAheadHook::swap_nodes(source);
+    copy.access_clock = source.access_clock;
+    // Both allocations exist for a moment, so large buffers count more.
+    for (const Extent& extent : source.get_extents()) count += 1 + extent.buffer.size() / kKiB;
+  }
+  auto next = segments_.erase(begin, end);
+  for (auto& copy : copies) next = std::next(segments_.insert(next, std::move(copy)));
+  return next == segments_.end() ? std::nullopt : std::optional((*next)->get_key());
+}
+
+std::optional<SegmentKey> ExtentIndex::find_sparse_extents(SegmentKey first, size_t max_count,
+                                                           PageRange pages,
+                                                           std::vector<FileRange>& ranges) const {
+  auto position = segments_.lower_bound(first);
+  for (size_t count = 0; position != segments_.end() && count < max_count; ++position) {
+    const auto [file, offset] = (*position)->get_key();
+    for (const Extent& extent : (*position)->get_extents()) {
+      ++count;
+      // Reloading a part of a buffer would give each part a buffer of the whole size.
+      if (extent.length == extent.slot.size &&
+          tiers_.get_disk_allocator().has_sparse_page(extent.slot, pages)) {
+        ranges.push_back({file, offset + extent.offset, offset + extent.get_end()});
+      }
+    }
+  }
+  return position == segments_.end() ? std::nullopt : std::optional((*position)->get_key());
+}
+
 QueuedSegment* ExtentIndex::find_segment(SegmentKey key) const {
   const auto position = segments_.find(key);
   return position == segments_.end() ? nullptr : position->get();

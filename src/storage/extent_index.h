@@ -39,6 +39,13 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   /// Returns the offset after the last stored byte of `file` before offset `limit`, or 0.
   uint64_t find_data_end(FileId file, uint64_t limit) const;
 
+  /// These visit segments from `first` on until they have seen `max_count` extents, and return the
+  /// key of the next, if any. The first moves them, and their tree nodes, to new allocations.
+  std::optional<SegmentKey> reallocate_segments(SegmentKey first, size_t max_count);
+  /// Appends the packed extents that occupy a sparse page among `pages` to `ranges`.
+  std::optional<SegmentKey> find_sparse_extents(SegmentKey first, size_t max_count, PageRange pages,
+                                                std::vector<FileRange>& ranges) const;
+
   /// Returns null if the segment holds no data.
   QueuedSegment* find_segment(SegmentKey key) const;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <vector>
 
 namespace mayfly {
 
@@ -63,6 +64,19 @@ void RecordSet::erase_record(std::string_view key) {
   if (record == records_.end()) return;
   tiers_.resize_metadata(record->get_footprint(), 0);
   records_.erase(record);
+}
+
+std::optional<std::string> RecordSet::reallocate_records(std::string_view first_key,
+                                                         size_t max_count) {
+  std::vector<Record> copies;
+  const auto first = records_.lower_bound(first_key);
+  auto last = first;
+  for (; last != records_.end() && copies.size() < max_count; ++last) {
+    copies.emplace_back(last->get_key(), last->get_value());
+  }
+  auto next = records_.erase(first, last);
+  for (Record& record : copies) next = std::next(records_.insert(next, std::move(record)));
+  return next == records_.end() ? std::nullopt : std::optional<std::string>(next->get_key());
 }
 
 void RecordSet::scan_records(std::string_view first_key, ShardStore::RecordVisitor visitor) const {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include <absl/container/btree_set.h>
@@ -23,6 +24,10 @@ class RecordSet {
   void put_record(std::string_view key, std::string_view value);
   void erase_record(std::string_view key);
   void scan_records(std::string_view first_key, ShardStore::RecordVisitor visitor) const;
+
+  /// Moves up to `max_count` records from `first_key` on, and their tree nodes, to new allocations.
+  /// Returns the key of the next record, if any.
+  std::optional<std::string> reallocate_records(std::string_view first_key, size_t max_count);
 
   bool is_empty() const { return records_.empty(); }
   void erase_last_records(size_t max_count);

@@ -131,6 +131,19 @@ void Segment::mark_clean(Tiers& tiers, uint64_t offset, const Buffer& buffer,
   }
 }
 
+void Segment::reallocate_from(const Segment& source) {
+  extents_.reserve(source.extents_.capacity());
+  extents_.assign(source.extents_.begin(), source.extents_.end());
+  for (Extent& extent : extents_) {
+    // An extent that shows only a part of its buffer may share it.
+    const Buffer& old_buffer = extent.buffer;
+    if (extent.length != old_buffer.size() || old_buffer.get_footprint() >= kBlockSize) continue;
+    Buffer buffer = Buffer::allocate(old_buffer.size());
+    std::ranges::copy(old_buffer.get_bytes(), buffer.data());
+    extent.buffer = std::move(buffer);
+  }
+}
+
 uint64_t Segment::drop_clean_buffers(Tiers& tiers) {
   int64_t clean_count = 0;
   for (Extent& extent : extents_) {

@@ -72,6 +72,10 @@ class Segment {
   /// Makes the block at `offset` clean with `slot`, if it is dirty and still has `buffer`.
   void mark_clean(Tiers& tiers, uint64_t offset, const Buffer& buffer, const DiskSlot& slot);
 
+  /// Takes over the extents of `source`, with a new array and new small buffers. `source` keeps the
+  /// old allocations and no charge, so it must only be destroyed.
+  void reallocate_from(const Segment& source);
+
   /// Frees the buffers of the clean blocks, and returns their footprint.
   uint64_t drop_clean_buffers(Tiers& tiers);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "storage/compactor.h"
 #include "storage/copy_reclaimer.h"
 #include "storage/disk_retirement.h"
 #include "storage/extent_index.h"
@@ -22,6 +23,7 @@ struct StoreComponents {
         spiller(executor, tiers, spill_queue, page_io),
         loader(page_io, tiers.get_limits().max_packed_pages_in_reads),
         merger(executor, tiers, loader, spiller),
+        compactor(executor, tiers, loader, spiller),
         reclaimer(executor),
         retirement(executor, tiers.get_disk_allocator(), page_io, spiller) {}
 
@@ -31,6 +33,7 @@ struct StoreComponents {
   Spiller spiller;
   SnapshotLoader loader;
   ExtentMerger merger;
+  Compactor compactor;
   CopyReclaimer reclaimer;
   DiskRetirement retirement;
 };
@@ -46,8 +49,10 @@ class TieredShardStore final : public ShardStore {
   explicit TieredShardStore(StoreComponents& components)
       : components_(components),
         records_(std::make_unique<RecordSet>(components.tiers)),
-        index_(std::make_shared<ExtentIndex>(components.tiers, components.spill_queue)) {}
+        index_(std::make_shared<ExtentIndex>(components.tiers, components.spill_queue)),
+        compactor_key_(components.compactor.add_copy(*records_, *index_)) {}
   ~TieredShardStore() override {
+    components_.compactor.remove_copy(compactor_key_);
     components_.reclaimer.free_copy({std::move(records_), std::move(index_)});
   }
 
@@ -76,7 +81,10 @@ class TieredShardStore final : public ShardStore {
     components_.spiller.start_batches();
   }
 
-  void erase_range(FileRange range) override { index_->erase_range(range); }
+  void erase_range(FileRange range) override {
+    index_->erase_range(range);
+    components_.compactor.record_erasure();
+  }
 
   Task<Result<BlockList>> read_blocks(FileRange range) override {
     return read_snapshot(components_.loader, index_->take_snapshot(range));
@@ -116,6 +124,7 @@ class TieredShardStore final : public ShardStore {
   StoreComponents& components_;
   std::unique_ptr<RecordSet> records_;
   std::shared_ptr<ExtentIndex> index_;
+  const Compactor::CopyKey compactor_key_;
 };
 
 class TieredStore final : public Store {
