@@ -76,9 +76,10 @@ Task<> Reprotector::merge_overlays(ShardId shard, std::shared_ptr<Replica> repli
   const ShardReport report{shard, context_.get_epoch()};
   const View& view = context_.get_view();
   const std::vector<CopyId> copies = view.get_fallback_copies(shard);
-  if (view.is_retired(context_.get_self()) &&
-      !view.is_destroyed(view.get_assignment(shard).primary)) {
-    co_await sleep_for(kRetiredMergeDelay);
+  const TimePoint merge_time = context_.executor.get_time() + kRetiredMergeDelay;
+  while (view.is_retired(context_.get_self()) && !stop.stop_requested() &&
+         !view.is_destroyed(view.get_assignment(shard).primary)) {
+    if (!co_await context_.membership.get_change_condition().wait(merge_time)) break;
   }
   for (size_t index = 1; index < copies.size() && !is_bug_planted("merge_skips_overlays");
        ++index) {

@@ -88,7 +88,13 @@ Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount
   for (std::optional<Error> backup_error;;) {
     Account* account = find_account(backup, id);
     if (account == nullptr) co_return Error{kNotServing};
-    if (!has_space(amount, is_overwrite)) co_return make_space_error(reclaim_space(is_overwrite));
+    if (!has_space(amount, is_overwrite)) {
+      // A retired primary hands its shard over as soon as the backup is in sync.
+      const View& view = context_.get_view();
+      const bool is_leaving = view.is_retired(context_.get_self()) &&
+                              view.get_storage_member_count() >= kMinMemberCount;
+      co_return is_leaving ? Error{kNotServing} : make_space_error(reclaim_space(is_overwrite));
+    }
     const Space withheld = is_overwrite ? Space() : account->requested_for_overwrites;
     if (fits_in(amount + withheld, account->available_on_peer)) {
       account->available_on_peer -= amount;
