@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from .cgroup import MemoryCgroup
+from .disk import Disk
 from .network import INTERFACE, Network, get_address
 from .node import REPOSITORY_ROOT, Node
 from .polling import TIMEOUT_SECONDS, wait_until
@@ -31,6 +32,7 @@ class ClusterOptions:
     disk_bytes: int = 512 * MIB
     uses_cgroups: bool = False  # Limits each node's supervisor and daemon to `memory_bytes`.
     daemon_options: tuple[str, ...] = ()
+    separate_disk_ranks: tuple[int, ...] = ()  # Each gets a `Disk`, for disk faults.
 
 
 class Cluster:
@@ -42,6 +44,7 @@ class Cluster:
         self.crashed_ranks: set[int] = set()
         self.disconnected_ranks: set[int] = set()  # Were paused or partitioned at some time.
         self.cgroups: list[MemoryCgroup] = []
+        self.disks: dict[int, Disk] = {}
         self.network = Network(options.node_count)
         cleanup.callback(self.network.close)
         self._secret_path = directory / "secret"
@@ -123,13 +126,21 @@ class Cluster:
             self.cgroups.append(MemoryCgroup(self.options.memory_bytes))
             cleanup.callback(self.cgroups[rank].close)
             prefix += self.cgroups[rank].get_command_prefix()
+        disk = None
+        if rank in self.options.separate_disk_ranks:
+            disk = Disk(self.directory / f"disk{rank}", 2 * self.options.disk_bytes)
+            self.disks[rank] = disk
+            cleanup.callback(disk.close)
         node = Node(self.directory / f"node{rank}", [
             *prefix, EXECUTABLE, "daemon", f"--rendezvous={get_address(0)}:{RENDEZVOUS_PORT}",
             f"--secret-file={self._secret_path}", f"--interface={INTERFACE}", f"--rank={rank}",
             f"--nodes={self.options.node_count}", f"--memory={self.options.memory_bytes}",
-            f"--disk={self.options.disk_bytes}", *self.options.daemon_options])
+            f"--disk={self.options.disk_bytes}", *self.options.daemon_options],
+            disk.directory if disk else None)
         node.start_supervisor()
         cleanup.callback(node.tear_down)
+        if disk:
+            cleanup.callback(disk.unblock_writes)
         return node
 
     def _attach_daemons(self, ranks: Sequence[int]) -> None:

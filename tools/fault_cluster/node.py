@@ -29,15 +29,16 @@ def read_resident_bytes(pid: int, field: ResidentField) -> int:
 
 
 class Node:
-    def __init__(self, directory: Path, daemon_command: list[str]) -> None:
+    def __init__(self, directory: Path, daemon_command: list[str],
+                 disk_directory: Path | None = None) -> None:
         self.mount = directory / "mount"
         self.state_directory = directory / "state"
         self._directory = directory
         self._start_count = 0
         directory.mkdir()
         self._command = [*CHILD_PREFIX, *daemon_command, f"--mount={self.mount}",
-                         f"--state-dir={self.state_directory}", f"--disk-dir={directory}",
-                         f"--log-dir={directory}"]
+                         f"--state-dir={self.state_directory}", f"--log-dir={directory}",
+                         f"--disk-dir={disk_directory or directory}"]
         self._daemon_pidfd: FileIO | None = None
         self._applications: list[subprocess.Popen[bytes]] = []
 
