@@ -33,6 +33,9 @@ The mark is a `SetAttributes` request ahead of the close, so the sync reports ar
   now refused for a dead writer's file, unless it has grown as a log does.
 - **`worker > result` under the preload library** left an empty result. The shell's placeholder was reopened on the
   mount as "written by the shell", so the death of the worker marked nothing.
+- **A child's close.** Any subprocess closed the inherited descriptor, which counted as a sync, so a later death of
+  the node left no lost writer. The FLUSH of a process that never wrote is now no sync while a writer has yet to
+  close, and the preload library makes a reopened file unsynced again.
 - A session's end dropped a close that had been submitted without waiting, which would have marked a closed file.
 
 ## Cost

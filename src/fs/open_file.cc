@@ -108,7 +108,10 @@ Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryL
 Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
                              const ByteMask* mask, RetryLimits limits) {
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
-  if (bytes.empty()) co_return {};
+  if (bytes.empty()) {
+    record_emptying();  // A front end marks a handle as unsynced in this way.
+    co_return {};
+  }
   const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
   const auto attempt = [&](RequestScope scope) {
     return write_data(client_, *file_, offset, bytes, mask, scope);

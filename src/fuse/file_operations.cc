@@ -127,8 +127,7 @@ Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
   const auto cause = co_await writers_.classify_flush({info.fh}, thread);
   if (cause == kKilledWriter) co_await mark_killed_writer(get_file(info).id);
   Status synced;
-  // The process that shares the descriptor may be in the middle of writing.
-  if (cause != kKilledHolder) synced = co_await file_system_.flush_file({info.fh});
+  if (cause != kNonWriter) synced = co_await file_system_.flush_file({info.fh});
   CO_RETURN_IF_ERROR(co_await locks_.release_process_locks(get_file(info), info.lock_owner));
   co_return synced;
 }

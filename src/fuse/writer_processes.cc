@@ -24,7 +24,7 @@ bool WriterProcesses::remove_handle(FileHandle handle) {
 
 void WriterProcesses::add_writer(FileHandle handle, pid_t process) {
   if (Handle* const found = find_handle(handle)) {
-    found->writers.insert(process == 0 ? found->opener : process);
+    found->writers[process == 0 ? found->opener : process] = true;
     found->is_unwritten = false;
   }
 }
@@ -43,14 +43,20 @@ auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Fl
   Handle* found = find_handle(handle);
   if (found == nullptr || found->writers.empty()) co_return FlushCause::kClose;
   const ThreadState state = co_await probe_.get_state(thread);
-  if (state != ThreadState::kExited && state != ThreadState::kKilled) co_return FlushCause::kClose;
   const pid_t process = co_await probe_.get_process_id(thread);
+  if (state == ThreadState::kUnknown) co_return FlushCause::kClose;
   found = find_handle(handle);  // The kernel releases a handle only after its flushes.
-  const bool is_writer = found->writers.erase(process) > 0;
-  if (state == ThreadState::kExited) co_return FlushCause::kClose;
-  if (is_writer) co_return FlushCause::kKilledWriter;
-  found->has_killed_holder = true;
-  co_return FlushCause::kKilledHolder;
+  const bool is_killed = state == ThreadState::kKilled;
+  const auto writer = found->writers.find(process);
+  if (writer == found->writers.end()) {
+    found->has_killed_holder |= is_killed;
+    const bool has_active_writer =
+        std::ranges::any_of(found->writers, [](const auto& item) { return item.second; });
+    co_return has_active_writer ? FlushCause::kNonWriter : FlushCause::kClose;
+  }
+  writer->second = false;
+  if (state != ThreadState::kRunning) found->writers.erase(writer);
+  co_return is_killed ? FlushCause::kKilledWriter : FlushCause::kClose;
 }
 
 }  // namespace mayfly

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "fs/file_system.h"
 #include "fuse/process_probe.h"
@@ -17,7 +17,7 @@ class WriterProcesses {
   enum class FlushCause : uint8_t {
     kClose,  ///< Or `execve`, or an exit that no signal caused.
     kKilledWriter,
-    kKilledHolder,  ///< A process that had only inherited the descriptor.
+    kNonWriter,  ///< It has only inherited the descriptor, and a writer has yet to close it.
   };
 
   Task<> add_handle(FileHandle handle, pid_t thread);
@@ -39,7 +39,7 @@ class WriterProcesses {
  private:
   struct Handle {
     pid_t opener = 0;
-    absl::flat_hash_set<pid_t> writers;
+    absl::flat_hash_map<pid_t, bool> writers;  ///< True until the process's next FLUSH.
     bool is_unwritten = false;  ///< The open emptied the file, and no write or fsync has followed.
     bool has_killed_holder = false;
   };

@@ -276,7 +276,8 @@ Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
     case Operation::kAdoptChanges:
       record_write(handle);
       if (has_flag(request, O_TRUNC)) kernel_files.record_handle_emptying(handle);
-      co_return Reply();
+      // The close of the client's own handle has counted as a sync.
+      co_return make_reply(co_await file_system.write_file(handle, 0, {}));
     case Operation::kClose:
       if (!is_own) co_return Error{EBADF};
       files_.erase(own);

@@ -179,19 +179,23 @@ void replace_descriptor(int source, int target) {
 
 void materialize_description(Description& description) {
   if (!description.is_placeholder || !has_descriptors(description)) return;
-  const FileDescriptor real(open_on_mount(description));
+  FileDescriptor real(open_on_mount(description));
   if (!real) return report_failure(description, -real.get());
   if (const int error = description.file.copy_shared_lock(real.get())) {
     return report_failure(description, -error);
   }
   ::lseek(real.get(), description.offset, SEEK_SET);
+  int replaced_descriptor = -1;
   for (int descriptor = 0; descriptor < get_descriptor_limit(); ++descriptor) {
-    if (is_descriptor_of(descriptor, description)) replace_descriptor(real.get(), descriptor);
+    if (!is_descriptor_of(descriptor, description)) continue;
+    replace_descriptor(real.get(), descriptor);
+    replaced_descriptor = descriptor;
   }
   client::File& file = description.file;
   file.close();  // If it cannot publish, closing the real descriptor tries again.
   make_real(description, file.get_mount(), file.get_id(), file.get_flags());
-  file.transfer_modifications(real.get());
+  real.reset();  // This close counts as a sync, so it comes first.
+  file.transfer_modifications(replaced_descriptor);
 }
 
 void materialize_descriptor(int descriptor) {

@@ -6,6 +6,7 @@ import sys
 import pytest
 
 from support.staging import read_failures
+from support.system import BIN_DIRECTORY
 
 # Each case runs in a process of its own, and writes the result that has its name.
 CASES = """
@@ -124,6 +125,21 @@ time.sleep(1.5)
 sys.exit(int(sys.argv[2]))
 """
 
+# Its node dies while it has the result open, and COMMAND succeeds, as `srun` does then.
+WRITER_WITH_CHILD = """
+import json, os, subprocess, sys, time
+
+node = json.loads(subprocess.check_output([*sys.argv[1:], "--json"]))["nodes"][2]
+os.mkdir(node["mount"] + "/out")
+descriptor = os.open(node["mount"] + "/out/half", os.O_WRONLY | os.O_CREAT)
+os.write(descriptor, b"x" * 3000000)
+os.fstat(descriptor)
+subprocess.run(["true"], close_fds=False)
+time.sleep(2)
+os.kill(node["pid"], 9)
+os._exit(0)
+"""
+
 INTERFACES = pytest.mark.parametrize("options", [[], ["--no-preload"], ["--write-behind"]],
                                      ids=["preload", "fuse", "write_behind"])
 
@@ -157,6 +173,15 @@ def test_failed_job_saves_only_files_of_killed_writers_as_partial(store, tmp_pat
 def test_successful_job_stages_out_files_of_killed_writers(store, tmp_path, options):
     assert run_cases(store, tmp_path, options, 0, 0) == find_results(tmp_path / "archive")
     store.run_cli("verify", tmp_path / "report")
+
+
+@INTERFACES
+def test_close_by_a_child_does_not_hide_the_loss_of_the_writer(store, tmp_path, options):
+    store.run_job(3, *options, "--stage-out", "/out", tmp_path / "archive", "--", sys.executable,
+                  "-c", WRITER_WITH_CHILD, BIN_DIRECTORY / "mayfly", "status", expected_code=123)
+    assert not (tmp_path / "archive/half").exists()
+    (partial,) = tmp_path.glob("archive/.mayfly-partial/*/half")
+    assert partial.stat().st_size == 3000000
 
 
 @INTERFACES

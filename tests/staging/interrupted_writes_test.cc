@@ -12,24 +12,24 @@ namespace {
 using Contents = std::map<std::string, std::string>;
 using testing::HasSubstr;
 
-const Transfer kCheckpoint{.direction = Direction::kStageOut,
-                           .archive_directory = "/saved",
-                           .store_path = "/state",
-                           .is_checkpoint = true};
-const Transfer kResults{Direction::kStageOut, "/output", "/results"};
-const Contents kOldGeneration = {{"rank0", "old0"}, {"rank1", "old1"}};
+const Transfer checkpoint_transfer{.direction = Direction::kStageOut,
+                                   .archive_directory = "/saved",
+                                   .store_path = "/state",
+                                   .is_checkpoint = true};
+const Transfer results_transfer{Direction::kStageOut, "/output", "/results"};
+const Contents old_generation = {{"rank0", "old0"}, {"rank1", "old1"}};
 
 enum class Death : uint8_t { kProcess, kNode };
 
-/// A job that has restored `kOldGeneration`, and has closed the result "whole".
+/// A job that has restored `old_generation`, and has closed the result "whole".
 class InterruptedJob : public DrainCluster {
  public:
   InterruptedJob() {
-    for (const auto& [name, contents] : kOldGeneration) {
+    for (const auto& [name, contents] : old_generation) {
       get_archive().add_tree("/saved", {{name, {.attributes = {0644, 1}, .contents = contents}}});
     }
-    MAYFLY_CHECK(run_transfer(make_restore_transfer(kCheckpoint)).is_ok());
-    MAYFLY_CHECK(start_job({kResults, kCheckpoint}).is_ok());
+    MAYFLY_CHECK(run_transfer(make_restore_transfer(checkpoint_transfer)).is_ok());
+    MAYFLY_CHECK(start_job({results_transfer, checkpoint_transfer}).is_ok());
     MAYFLY_CHECK(
         run_on_survivor(get_survivor().make_directory(kRootDirectory, "results", 0755)).is_ok());
     MAYFLY_CHECK(write_file("/results/whole", "whole").is_ok());
@@ -118,7 +118,7 @@ TEST_P(InterruptedWritesTest, TornCheckpointIsNotCommitted) {
   expect_rule_is_needed([] {
     InterruptedJob job;
     job.interrupt_overwrite(GetParam(), "/state/rank1");
-    return !job.finish_job(false) && job.read_archive("/saved") == kOldGeneration &&
+    return !job.finish_job(false) && job.read_archive("/saved") == old_generation &&
            job.read_archive("/saved/.mayfly-partial/job").at("rank1") == "ned1";
   });
 }
@@ -143,10 +143,10 @@ TEST(KilledCheckpointWriterTest, OtherRanksFilesAreNotMixedWithItsOldOne) {
     return std::pair(job.read_archive("/saved"), job.read_output());
   };
   const auto [files, output] = scenario();
-  EXPECT_EQ(files, kOldGeneration);
+  EXPECT_EQ(files, old_generation);
   EXPECT_THAT(output, HasSubstr("the writer of \"rank1\" died"));
   planted_bug = "checkpoint_passes_over_dead_writer";
-  EXPECT_NE(scenario().first, kOldGeneration);
+  EXPECT_NE(scenario().first, old_generation);
   planted_bug = {};
 }
 

@@ -10,15 +10,15 @@ namespace {
 
 using Contents = std::map<std::string, std::string>;
 
-const Transfer kCheckpoint{.direction = Direction::kStageOut,
-                           .archive_directory = "/saved",
-                           .store_path = "/state",
-                           .mount = ArchiveMount(),
-                           .is_checkpoint = true};
-const Transfer kResults{.direction = Direction::kStageOut,
-                        .archive_directory = "/output",
-                        .store_path = "/results",
-                        .mount = ArchiveMount()};
+const Transfer checkpoint_transfer{.direction = Direction::kStageOut,
+                                   .archive_directory = "/saved",
+                                   .store_path = "/state",
+                                   .mount = ArchiveMount(),
+                                   .is_checkpoint = true};
+const Transfer results_transfer{.direction = Direction::kStageOut,
+                                .archive_directory = "/output",
+                                .store_path = "/results",
+                                .mount = ArchiveMount()};
 
 class UnmountedCluster : public DrainCluster {
  public:
@@ -52,7 +52,7 @@ TEST(MountHandoverTest, JobStartsAlthoughTheFirstHoldersLackTheMount) {
   for (const uint32_t unmounted_count : {1, 3}) {
     UnmountedCluster cluster;
     cluster.set_unmounted_count(unmounted_count);
-    ASSERT_TRUE(check_success(cluster.start_job({kResults, kCheckpoint})));
+    ASSERT_TRUE(check_success(cluster.start_job({results_transfer, checkpoint_transfer})));
     EXPECT_TRUE(cluster.save_generation("first"));
   }
 }
@@ -61,7 +61,7 @@ TEST(MountHandoverTest, SuccessorContinuesTheDrain) {
   for (const bool has_bug : {false, true}) {
     planted_bug = has_bug ? "unmounted_holder_keeps_its_role" : "";
     UnmountedCluster cluster;
-    ASSERT_TRUE(check_success(cluster.start_job({kResults, kCheckpoint})));
+    ASSERT_TRUE(check_success(cluster.start_job({results_transfer, checkpoint_transfer})));
     EXPECT_TRUE(cluster.save_generation("first"));
     cluster.set_unmounted_count(1);
     EXPECT_EQ(cluster.save_generation("second"), !has_bug);
@@ -72,7 +72,7 @@ TEST(MountHandoverTest, SuccessorContinuesTheDrain) {
 
 TEST(MountHandoverTest, DrainResumesWhenAnyHolderGetsTheMountBack) {
   UnmountedCluster cluster;
-  ASSERT_TRUE(check_success(cluster.start_job({kResults, kCheckpoint})));
+  ASSERT_TRUE(check_success(cluster.start_job({results_transfer, checkpoint_transfer})));
   cluster.set_unmounted_count(4);
   cluster.get_simulation().run_for(1min);
   cluster.set_unmounted_count(2);
