@@ -43,6 +43,27 @@ because a failed stage-out followed by a healed network and a teardown would des
 - The monitor waited forever for proof that a node without power had no daemon. It now gives up after
   10 searches without an answer, once its owner and the daemons of its host have exited.
 
+## The order of the ending
+
+The daemons first staged out, tore down, and only then called `scancel`. An independent check showed the
+cost: a worker's `SIGTERM` handler recreated the former mount point with `mkdir -p`, wrote its result to
+the local disk without an error, and the requeued job could not mount over that directory.
+
+| Order | Why not |
+|---|---|
+| Signal, grace period, stage-out | A backlog above a third of `KillWait` is lost to `SIGKILL`. It is the planted bug `plan_ends_job_before_backlog` |
+| Stage-out, signal, grace period, stage-out | The first stage-out ends the drain, so a handler's checkpoint is not committed, and its results have no precopies |
+| `scancel --signal=TERM`, stage-out, `scancel` | Not tried: it has no deadline, but the handlers may end the job's steps in a state that differs from every other ending |
+| Chosen: the drain saves its backlog, signal, grace period, stage-out | |
+
+The second order remains for a job without a drain, or whose drain fails or stalls, because only the
+final stage-out waits out archive faults and has a fallback directory.
+
+A handler can still outlast the grace period. A mode-0 directory left at the mount point would fail its
+writes, but nothing of the job survives to remove it. So the supervisor kills its node's workers before it
+unmounts, as `mayfly run` kills COMMAND. A node that was cut off does neither; for that case the default
+state directory has the restart count.
+
 ## Results
 
 One run each, on a busy machine, with four nodes in network namespaces.

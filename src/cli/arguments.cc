@@ -328,6 +328,9 @@ class ArgumentParser {
     for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}) {
       if (job_id.empty()) job_id = get_value_(name);
     }
+    // A node that was cut off may still have the directory of a requeued job's earlier attempt.
+    const std::string restart_count = get_value_("SLURM_RESTART_COUNT");
+    if (!job_id.empty() && !restart_count.empty()) job_id += "." + restart_count;
     std::ranges::replace(job_id, '/', '_');
     // Not below TMPDIR, which can differ between the nodes and the steps of one job.
     return fmt::format("/tmp/mayfly-{}-{}", ::geteuid(), job_id.empty() ? "default" : job_id);

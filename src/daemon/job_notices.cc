@@ -43,17 +43,18 @@ bool try_ending_job(const EndingNotice& notice) {
   return cancel_job(notice.job_to_end).is_ok();
 }
 
-void end_job(const EndingNotice& notice) {
+/// Returns whether the scheduler is now ending the job.
+bool end_job(const EndingNotice& notice) {
   if (!notice.output_path.empty()) {
     const Status status = call_with_timeout([notice] { return append_to_output(notice); },
                                             kOutputTimeout, notice.output_path);
     if (!status) spdlog::warn("{}", status.get_error().to_string());
   }
-  if (notice.job_to_end.empty()) return;
-  if (!poll_until([&] { return try_ending_job(notice); }, kCancellationTimeout,
-                  kCancellationRetryDelay)) {
-    spdlog::error("scancel {} failed: the job runs until its time limit", notice.job_to_end);
-  }
+  if (notice.job_to_end.empty()) return false;
+  const bool is_ending = poll_until([&] { return try_ending_job(notice); }, kCancellationTimeout,
+                                    kCancellationRetryDelay);
+  if (!is_ending) spdlog::error("scancel {} failed: the job goes on", notice.job_to_end);
+  return is_ending;
 }
 
 }  // namespace
@@ -68,8 +69,10 @@ void report_job_event(const NodeTable& nodes, const Secret& secret, JobEvent eve
 
 void handle_notice(const SupervisorNotice& notice, const NodeDescription& node,
                    const Secret& secret) {
-  if (const auto* ending = std::get_if<EndingNotice>(&notice)) return end_job(*ending);
-  if (is_owner_node_removed(std::get<OwnerNodeQuery>(notice).job)) {
+  if (const auto* ending = std::get_if<EndingNotice>(&notice)) {
+    // The launcher may keep the scheduler's signal from this supervisor.
+    if (end_job(*ending)) report_job_event({node}, secret, JobEvent::kTerminationSignal);
+  } else if (is_owner_node_removed(std::get<OwnerNodeQuery>(notice).job)) {
     report_job_event({node}, secret, JobEvent::kOwnerNodeRemoved);
   }
 }

@@ -11,6 +11,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "daemon/processes.h"
 #include "daemon/system.h"
 
 namespace mayfly {
@@ -50,18 +51,6 @@ uint64_t read_start_ticks(const std::filesystem::path& process_directory) {
 std::string read_last_allocated_pid() {
   const std::string text = read_file_or_empty("/proc/loadavg");
   return text.substr(text.rfind(' ') + 1);
-}
-
-std::vector<pid_t> list_processes() {
-  std::vector<pid_t> pids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
-       entry.increment(error)) {
-    if (pid_t pid = 0; absl::SimpleAtoi(entry->path().filename().native(), &pid)) {
-      pids.push_back(pid);
-    }
-  }
-  return pids;
 }
 
 }  // namespace
@@ -106,8 +95,7 @@ bool WorkerScanner::try_raising_oom_score(pid_t pid) const {
   if (read_start_ticks(directory) < start_ticks_ || read_executable(directory) == executable_) {
     return false;
   }
-  const std::string environment = '\0' + read_file_or_empty(directory / "environ");
-  if (environment.find('\0' + job_variable_ + '\0') == std::string::npos) return false;
+  if (!has_variables(pid, {job_variable_})) return false;
   write_adjustment(adjustment_path.c_str(), kMaxAdjustment);
   return true;
 }

@@ -10,6 +10,7 @@
 #include "daemon/job_notices.h"
 #include "daemon/launcher_loss.h"
 #include "daemon/oom_priority.h"
+#include "daemon/processes.h"
 #include "membership/exit_notice.h"
 #include "runtime/tcp_transport.h"
 
@@ -123,7 +124,12 @@ class Supervisor {
           wait_for_input({signals_.get_descriptor(), event_descriptor}, poll_time);
       if (descriptor == event_descriptor) {
         const Result<DataProcessMessage> message = node_->data_process->receive_message();
-        if (!message || std::holds_alternative<TearDownNode>(*message)) return !message;
+        if (!message) return true;
+        if (std::holds_alternative<TearDownNode>(*message)) {
+          // Their grace period is over, and without the mount they would write to the local disk.
+          if (signal_count_ > 0) kill_workers(self_.mount);
+          return false;
+        }
         handle_notice(std::get<SupervisorNotice>(*message), self_, copy_store().secret);
         continue;
       }

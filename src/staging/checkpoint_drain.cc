@@ -143,6 +143,7 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
   }
   for (std::optional<uint64_t> tried_state; !context_.has_command_ended();) {
     CO_RETURN_IF_ERROR(attempt.check_active());
+    ++round_count_;
     Status status;
     if (!policy_->get_obstacle() && tried_state != state_count_) {
       tried_state = state_count_;

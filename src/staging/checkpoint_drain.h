@@ -33,6 +33,9 @@ class CheckpointDrain {
   /// Returns how long the last generation took to copy and commit.
   Duration get_commit_duration() const { return commit_duration_; }
 
+  /// Returns how many rounds have begun. A round commits the current state if the policy allows.
+  uint64_t get_round_count() const { return round_count_; }
+
   /// Returns the paths that the last commit lacks. "" stands for the whole directory.
   const std::vector<std::string>& get_uncommitted_paths() const { return uncommitted_paths_; }
 
@@ -61,6 +64,7 @@ class CheckpointDrain {
   std::optional<CheckpointPolicy> policy_;
   Condition scanned_;
   Status scan_status_;
+  uint64_t round_count_ = 0;
   uint64_t started_scan_count_ = 0;
   uint64_t finished_scan_count_ = 0;
   uint64_t state_count_ = 0;        ///< Changes with the scanned state and its obstacle.

@@ -60,6 +60,7 @@ class Drain::Leader {
     TaskGroup urgency(context_.environment.executor);
     urgency.spawn(keep_promoting());
     urgency.spawn(watch_end_time());
+    urgency.spawn(serve_backlog_request());
     TaskGroup tasks(context_.environment.executor);
     for (ResultDrain& results : results_) tasks.spawn(results.run_passes());
     for (CheckpointDrain& checkpoint : checkpoints_) tasks.spawn(checkpoint.run_generations());
@@ -71,12 +72,14 @@ class Drain::Leader {
 
   Task<DrainState> wait_for_state(AdvanceDrain request) {
     const TimePoint deadline = context_.environment.executor.get_time() + kReplyDelay;
+    is_backlog_requested_ = is_backlog_requested_ || request.saves_backlog;
     while (request.phase != DrainPhase::kRunning && !is_complete(request.phase) &&
            co_await context_.changed.wait(deadline)) {
     }
     DrainState state{.is_complete = is_complete(request.phase),
                      .progress_count = context_.progress_count,
-                     .messages = context_.get_messages(request.last_message_time_ns)};
+                     .messages = context_.get_messages(request.last_message_time_ns),
+                     .backlog = backlog_};
     uint32_t index = 0;
     for (const CheckpointDrain& checkpoint : checkpoints_) {
       if (!checkpoint.get_error().empty()) state.error = checkpoint.get_error();
@@ -101,7 +104,7 @@ class Drain::Leader {
     const StagingEnvironment& environment = context_.environment;
     while (context_.is_active() && !has_ended_) {
       // Before and after COMMAND, the job waits for the drain.
-      if (is_urgent_ || context_.get_phase() != DrainPhase::kRunning) {
+      if (is_urgent_ || is_backlog_requested_ || context_.get_phase() != DrainPhase::kRunning) {
         for (const NodeId node : get_participants(environment)) {
           environment.endpoint.send(node, PromoteDrain{});
         }
@@ -109,6 +112,41 @@ class Drain::Leader {
       co_await context_.sleep_within_phase(kUrgencyInterval);
     }
     co_return {};
+  }
+
+  Task<Status> serve_backlog_request() {
+    while (context_.is_active() && !context_.has_command_ended() && !is_backlog_requested_) {
+      co_await context_.sleep_within_phase(kUrgencyInterval);
+    }
+    const bool is_saved = is_command_running() && co_await save_backlog();
+    // The successor of an inactive leader gets the request again.
+    if (context_.is_active()) backlog_ = is_saved ? BacklogState::kSaved : BacklogState::kFailed;
+    co_return {};
+  }
+
+  bool is_command_running() {
+    return context_.is_active() && context_.get_phase() == DrainPhase::kRunning;
+  }
+
+  Task<bool> save_backlog() {
+    const Executor& executor = context_.environment.executor;
+    for (const CheckpointDrain& checkpoint : checkpoints_) {
+      // The current round ends, and then one that has begun after the request.
+      const uint64_t expected_count = checkpoint.get_round_count() + 2;
+      const TimePoint deadline = executor.get_time() + 2 * checkpoint.get_commit_duration() +
+                                 Duration(context_.plan.policy.archive_timeout_ns);
+      while (checkpoint.get_round_count() < expected_count) {
+        const bool has_failed = !checkpoint.get_error().empty() || executor.get_time() > deadline;
+        if (has_failed || !is_command_running()) co_return false;
+        co_await context_.sleep_within_phase(kRoleInterval);
+      }
+    }
+    for (ResultDrain& results : results_) {
+      // The loss of a node fails single files.
+      if (co_await results.save_closed_files()) continue;
+      if (!co_await results.save_closed_files()) co_return false;
+    }
+    co_return true;
   }
 
   Task<Status> watch_end_time() {
@@ -157,6 +195,8 @@ class Drain::Leader {
   DrainContext context_;
   std::list<ResultDrain> results_;
   std::list<CheckpointDrain> checkpoints_;
+  BacklogState backlog_ = BacklogState::kPending;
+  bool is_backlog_requested_ = false;
   bool is_urgent_ = false;
   bool has_ended_ = false;
 };

@@ -31,6 +31,9 @@ struct UncommittedFiles {
   std::vector<std::string> paths;  ///< "" stands for the whole directory.
 };
 
+/// The outcome of `AdvanceDrain::saves_backlog`.
+enum class BacklogState : uint8_t { kPending, kSaved, kFailed };
+
 struct DrainState {
   /// The work of `kRestored`, or that after COMMAND's end, is over.
   bool is_complete = false;
@@ -38,6 +41,7 @@ struct DrainState {
   uint64_t progress_count = 0;
   std::vector<DrainMessage> messages;
   std::vector<UncommittedFiles> uncommitted_files;
+  BacklogState backlog = BacklogState::kPending;
 };
 
 /// Advances the drain to `phase`. Any daemon accepts it, and answers within about a second.
@@ -46,6 +50,8 @@ struct AdvanceDrain {
 
   DrainPhase phase = DrainPhase::kIdle;
   int64_t last_message_time_ns = 0;  ///< The reply has only later messages.
+  /// Asks a running drain to save, once and with priority, the closed results and the checkpoints.
+  bool saves_backlog = false;
 
   bool is_valid() const { return phase <= DrainPhase::kAbandoned; }
 };

@@ -44,7 +44,8 @@ struct OwnerNodeQuery {
   SlurmJob job;
 };
 
-/// Tells the supervisor that its data process has finished the final stage-out.
+/// Tells the supervisor to write to the job's output, and then to end the job if one is named. It
+/// answers the scheduler's acceptance with `JobEvent::kTerminationSignal`.
 struct EndingNotice {
   std::string message;  ///< Lines for the job's output.
   std::string output_path;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "staging/discarded_paths.h"
 #include "staging/plan_runner.h"
@@ -16,6 +17,11 @@ constexpr size_t kAnnouncementTickCount = 15;
 constexpr Duration kCallTimeout = 500ms;
 constexpr size_t kAnnouncementTryCount = 3;
 constexpr size_t kAnnouncementConcurrency = 128;
+constexpr Duration kPollInterval = 200ms;
+/// A drain without progress for one or two minutes is left to the final stage-out.
+constexpr size_t kMaxStalledPollCount = 300;
+/// Longer than the supervisor tries to reach the scheduler.
+constexpr Duration kSignalTimeout = 90s;
 
 struct ExchangePlan {
   static constexpr std::string_view kName = "staging.ExchangePlan";
@@ -167,7 +173,7 @@ Task<> PlanGuard::inspect_silent_owner() {
 /// A silent owner cannot move the end time to the SIGKILL that follows a termination signal.
 void PlanGuard::shorten_end_time() {
   const Executor& executor = environment_.executor;
-  const auto signal_time = detector_.get_signal_time(executor.get_time(), state_.ending_policy);
+  const auto signal_time = get_signal_time();
   const Duration kill_wait(state_.ending_policy.kill_wait_ns);
   if (!state_.plan || !signal_time || kill_wait == 0s) return;
   const int64_t end_time_ns =
@@ -178,8 +184,7 @@ void PlanGuard::shorten_end_time() {
 
 Task<> PlanGuard::run_plan_once() {
   const std::shared_ptr<void> role = drain_.get_handover().begin_role();
-  const auto get_end_time_ns = [this] { return state_.plan->end_time_ns; };
-  if (co_await run_plan(environment_, coordinator_, drain_, *state_.plan, get_end_time_ns)) {
+  if (co_await stop_workers_and_run_plan()) {
     co_await send_ending_notice();
     state_.version.phase = PlanPhase::kFinished;
     detector_.record_heartbeat();
@@ -189,25 +194,91 @@ Task<> PlanGuard::run_plan_once() {
   is_running_plan_ = false;
 }
 
-Task<> PlanGuard::send_ending_notice() {
-  const EndingPolicy policy = state_.ending_policy;
-  const EndingCause cause = state_.ending_cause;
-  std::string message =
-      fmt::format("mayfly: {}; the daemons have run the stage-out and end the store",
-                  describe_ending_cause(cause, policy));
-  const Result<DiscardedPaths> discarded =
-      co_await find_discarded_paths(environment_.file_system, policy.staged_paths);
-  if (may_discard_data(discarded)) {
-    message += "\n  discarded: " + describe_discarded_paths(discarded);
-  }
-  spdlog::warn("{}", message);
+std::optional<TimePoint> PlanGuard::get_signal_time() const {
+  return detector_.get_signal_time(environment_.executor.get_time(), state_.ending_policy);
+}
+
+std::string PlanGuard::get_job_to_end() const {
   // After the other causes, the batch script continues or the scheduler already ends the job.
-  const bool ends_job =
-      cause == EndingCause::kOwnerTimeout || cause == EndingCause::kOwnerNodeRemoved;
+  const bool ends_job = state_.ending_cause == EndingCause::kOwnerTimeout ||
+                        state_.ending_cause == EndingCause::kOwnerNodeRemoved;
+  return ends_job ? state_.ending_policy.slurm_job.id : "";
+}
+
+/// Only the scheduler can signal the workers, and its SIGKILL follows after KillWait. So the
+/// backlog is saved before the job is ended, and what the workers' handlers write is saved after.
+Task<Status> PlanGuard::stop_workers_and_run_plan() {
+  const auto get_end_time_ns = [this] { return state_.plan->end_time_ns; };
+  StageOutPlan plan = *state_.plan;
+  const bool has_command_succeeded = plan.unfinished_cause.empty();
+  if (!get_job_to_end().empty() && !has_command_succeeded) {
+    if (!co_await save_backlog() && !get_signal_time() && is_plan_runner()) {
+      // Unlike the drain, this waits out archive faults and has the fallback directory.
+      CO_RETURN_IF_ERROR(
+          co_await run_plan(environment_, coordinator_, drain_, plan, get_end_time_ns));
+      plan.drain_id = 0;  // The drain has ended, so a later checkpoint is saved as partial.
+    }
+    if (is_plan_runner()) co_await terminate_job();
+    if (!is_plan_runner()) co_return Error{kLeaseEnded};
+  }
+  co_return co_await run_plan(environment_, coordinator_, drain_, plan, get_end_time_ns);
+}
+
+/// Returns whether the drain has made every closed file recoverable. A signal ends the wait.
+Task<bool> PlanGuard::save_backlog() {
+  if (is_bug_planted("plan_ends_job_before_backlog")) co_return true;
+  if (state_.plan->drain_id == 0) co_return state_.plan->transfers.empty();
+  uint64_t progress_count = 0;
+  for (size_t stalled_poll_count = 0;
+       stalled_poll_count < kMaxStalledPollCount && !get_signal_time() && is_plan_runner();
+       ++stalled_poll_count) {
+    const Result<DrainState> state =
+        co_await drain_.advance_drain({.last_message_time_ns = INT64_MAX, .saves_backlog = true});
+    if (state && (state->is_complete || state->backlog != BacklogState::kPending)) {
+      co_return !state->is_complete && state->backlog == BacklogState::kSaved;
+    }
+    if (state && std::exchange(progress_count, state->progress_count) != progress_count) {
+      stalled_poll_count = 0;
+    }
+    co_await sleep_for(kPollInterval);
+  }
+  co_return false;
+}
+
+/// Returns after the grace period that follows the scheduler's signal, or if no signal comes.
+Task<> PlanGuard::terminate_job() {
+  const Executor& executor = environment_.executor;
+  if (!get_signal_time()) {
+    send_notice("the daemons end the job; `mayfly recover` publishes any results that remain");
+  }
+  const TimePoint deadline = executor.get_time() + kSignalTimeout;
+  while (!get_signal_time() && executor.get_time() < deadline) co_await sleep_for(kPollInterval);
+  const std::optional<TimePoint> signal_time = get_signal_time();
+  if (!signal_time) co_return;
+  shorten_end_time();
+  const TimePoint end_time = *signal_time + Duration(state_.ending_policy.grace_period_ns);
+  if (end_time > executor.get_time()) co_await sleep_for(end_time - executor.get_time());
+}
+
+/// Also has the job ended, unless the scheduler is already doing that.
+void PlanGuard::send_notice(const std::string& text) {
+  const EndingPolicy& policy = state_.ending_policy;
+  const std::string message =
+      fmt::format("mayfly: {}; {}", describe_ending_cause(state_.ending_cause, policy), text);
+  spdlog::warn("{}", message);
   const bool is_resumable =
       state_.plan && std::ranges::any_of(state_.plan->transfers, &Transfer::is_checkpoint);
-  environment_.notify_supervisor(EndingNotice{message + "\n", policy.output_path,
-                                              ends_job ? policy.slurm_job.id : "", is_resumable});
+  environment_.notify_supervisor(EndingNotice{
+      message + "\n", policy.output_path, get_signal_time() ? "" : get_job_to_end(), is_resumable});
+}
+
+Task<> PlanGuard::send_ending_notice() {
+  std::string text = "the daemons have run the stage-out and end the store";
+  const std::vector<std::string> staged_paths = state_.ending_policy.staged_paths;
+  const Result<DiscardedPaths> discarded =
+      co_await find_discarded_paths(environment_.file_system, staged_paths);
+  if (may_discard_data(discarded)) text += "\n  discarded: " + describe_discarded_paths(discarded);
+  send_notice(text);
 }
 
 Task<> PlanGuard::announce_finished_plan() {

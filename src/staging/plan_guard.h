@@ -63,6 +63,12 @@ class PlanGuard {
   bool is_first_participant() const;
   bool is_plan_runner();
   Task<> run_plan_once();
+  std::optional<TimePoint> get_signal_time() const;
+  std::string get_job_to_end() const;
+  Task<Status> stop_workers_and_run_plan();
+  Task<bool> save_backlog();
+  Task<> terminate_job();
+  void send_notice(const std::string& text);
   Task<> send_ending_notice();
   Task<> announce_finished_plan();
   void notify_daemon();

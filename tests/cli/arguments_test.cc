@@ -76,6 +76,9 @@ TEST(ArgumentsTest, StateDirectoryComesFromTheOptionThenTheVariableThenTheJob) {
   EXPECT_EQ(parse_line("down", variables)->get_state_directory(), "/variable");
   EXPECT_EQ(parse_line("down", {{"SLURM_JOB_ID", "42"}})->get_state_directory(),
             fmt::format("/tmp/mayfly-{}-42", ::geteuid()));
+  const Variables requeued = {{"SLURM_JOB_ID", "42"}, {"SLURM_RESTART_COUNT", "2"}};
+  EXPECT_EQ(parse_line("down", requeued)->get_state_directory(),
+            fmt::format("/tmp/mayfly-{}-42.2", ::geteuid()));
 }
 
 TEST(ArgumentsTest, LauncherAndNodeCountFollowTheAllocation) {

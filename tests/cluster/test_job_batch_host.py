@@ -13,8 +13,15 @@ for ((index = 0; ; ++index)); do
   [ -e ~/stop ] && exit; sleep 0.2
 done
 """
+# Saves a result after SIGTERM, and then tries to outlive the store.
+HANDLER = """
+trap 'sleep 1; mkdir -p $MAYFLY_ROOT/results; echo saved > $MAYFLY_ROOT/results/handler
+      cd /; while [ -e $MAYFLY_ROOT/results ]; do sleep 0.1; done; touch ~/outlived_store
+      exit' TERM
+"""
+KILL_WAIT_SECONDS = 30
 SCRIPT = """
-exec mayfly run --interface eth0 --memory 128M --disk 256M --disk-dir /media {} \
+exec mayfly run --interface eth0 --memory 128M --disk 256M --disk-dir /media --grace-period 5s {} \
   --stage-out /results results -- bash -ec '
     srun --overlap --nodes 1 --ntasks 1 --nodelist node2 bash worker
     until [ -e proceed ]; do sleep 0.1; done'
@@ -26,12 +33,17 @@ def count_closed_files(slurm):
     return len(path.read_text()) if path.exists() else 0
 
 
-def start_job(slurm, options="", *sbatch_options):
-    (slurm.shared_directory / "worker").write_text(WORKER)
+def start_job(slurm, options="", *sbatch_options, worker=WORKER):
+    (slurm.shared_directory / "worker").write_text(worker)
     job = slurm.submit_job("--nodes=4", "--no-kill", *sbatch_options,
                            script=SCRIPT.format(options))
     wait_until(lambda: count_closed_files(slurm), 60)
     return job
+
+
+def wait_until_store_has_ended(slurm, job):
+    wait_until(lambda: job.get_field("JobState") != "RUNNING", 90, poll_seconds=0.2)
+    wait_until(lambda: not slurm.find_leftovers(), 60, poll_seconds=0.2)
 
 
 def assert_closed_files_archived(slurm):
@@ -55,27 +67,37 @@ def test_workers_outlast_a_silence_longer_than_the_timeout(start_slurm, fault):
 
 
 def test_idle_job_ends_after_the_timeout(start_slurm):
-    slurm = start_slurm(4)
+    slurm = start_slurm(4, KillWait=KILL_WAIT_SECONDS)
     job = start_job(slurm, "--silence-timeout 8s")
     slurm.power_off_node("node0")
     (slurm.shared_directory / "stop").touch()
-    wait_until(lambda: job.get_field("JobState") != "RUNNING", 90, poll_seconds=0.2)
+    wait_until_store_has_ended(slurm, job)
     assert_closed_files_archived(slurm)
     assert "no node had client I/O for 8 s" in job.read_output()
     assert 'discarded: "/notes"' in job.read_output()
-    wait_until(lambda: not slurm.find_leftovers())
 
 
 def test_job_ends_once_slurm_has_removed_the_batch_host(start_slurm):
-    slurm = start_slurm(4)
+    slurm = start_slurm(4, KillWait=KILL_WAIT_SECONDS)
     (slurm.shared_directory / "stop").touch()
     job = start_job(slurm)
     slurm.power_off_node("node0")
     slurm.remove_node("node0")
-    wait_until(lambda: job.get_field("JobState") != "RUNNING", 90, poll_seconds=0.2)
+    wait_until_store_has_ended(slurm, job)
     assert "Slurm removed node0" in job.read_output()
     assert_closed_files_archived(slurm)
-    wait_until(lambda: not slurm.find_leftovers())
+
+
+@pytest.mark.parametrize("staging_mode", ["overlapped", "blocking"])
+def test_workers_are_signalled_before_the_store_ends(start_slurm, staging_mode):
+    slurm = start_slurm(4, KillWait=KILL_WAIT_SECONDS)
+    job = start_job(slurm, f"--staging {staging_mode}", worker=HANDLER + WORKER)
+    slurm.power_off_node("node0")
+    slurm.remove_node("node0")
+    wait_until_store_has_ended(slurm, job)
+    assert_closed_files_archived(slurm)
+    assert (slurm.shared_directory / "results/handler").read_text() == "saved\n"
+    assert not (slurm.shared_directory / "outlived_store").exists()
 
 
 @pytest.mark.parametrize("options, sbatch_option, expected_state", [
@@ -84,7 +106,7 @@ def test_job_ends_once_slurm_has_removed_the_batch_host(start_slurm):
     ("", "--requeue", "CANCELLED"),
 ])
 def test_only_a_resumable_job_is_requeued(start_slurm, options, sbatch_option, expected_state):
-    slurm = start_slurm(4)
+    slurm = start_slurm(4, KillWait=KILL_WAIT_SECONDS)
     (slurm.shared_directory / "stop").touch()
     job = start_job(slurm, options, sbatch_option)
     slurm.power_off_node("node0")

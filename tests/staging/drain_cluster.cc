@@ -16,7 +16,8 @@ Status DrainCluster::renew_plan() {
   if (!plan_channel_) plan_channel_ = *open_channel(SeededFault::kSurvivor);
   const staging::RenewPlan request{.sequence = ++sequence_,
                                    .plan = plan_,
-                                   .host_name = fmt::format("host{}", SeededFault::kSurvivor)};
+                                   .host_name = fmt::format("host{}", SeededFault::kSurvivor),
+                                   .ending_policy = ending_policy_};
   return call_session(plan_channel_, request, 2s);
 }
 
@@ -38,6 +39,13 @@ Status DrainCluster::start_job(std::vector<Transfer> transfers) {
 void DrainCluster::set_end_time(Duration remaining_time) {
   plan_.end_time_ns = make_client_options().runtime.get_wall_time_ns() + remaining_time.count();
   EXPECT_TRUE(check_success(renew_plan()));
+}
+
+void DrainCluster::abandon_job(EndingPolicy policy) {
+  ending_policy_ = std::move(policy);
+  plan_.unfinished_cause = "the owner was lost";
+  EXPECT_TRUE(check_success(renew_plan()));
+  plan_channel_ = nullptr;
 }
 
 Status DrainCluster::finish_job(bool has_command_succeeded) {

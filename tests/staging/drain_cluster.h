@@ -17,6 +17,9 @@ class DrainCluster : public StagingCluster {
   Status start_job(std::vector<Transfer> transfers);
   void set_end_time(Duration remaining_time);
 
+  /// Gives the daemons `policy` and an unfinished job, and then sends no further heartbeat.
+  void abandon_job(EndingPolicy policy);
+
   /// Ends the drain, and runs the final stage-out.
   Status finish_job(bool has_command_succeeded = true);
 
@@ -47,6 +50,7 @@ class DrainCluster : public StagingCluster {
   DaemonConnector make_survivor_connector();
 
   StageOutPlan plan_;
+  EndingPolicy ending_policy_;
   uint64_t sequence_ = 0;
   DaemonChannel plan_channel_;
   std::optional<DrainClient> client_;

@@ -1,0 +1,70 @@
+#include "daemon/processes.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include <absl/strings/numbers.h>
+
+#include "daemon/system.h"
+#include "staging/detached_call.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kKillTimeout = 2s;
+
+/// Returns how many processes it has signalled.
+size_t kill_processes(const std::vector<std::string>& variables) {
+  std::error_code error;
+  const auto own_executable = std::filesystem::read_symlink("/proc/self/exe", error);
+  size_t process_count = 0;
+  for (const pid_t pid : list_processes()) {
+    const std::filesystem::path directory = fmt::format("/proc/{}", pid);
+    struct stat status = {};
+    if (::stat(directory.c_str(), &status) != 0 || status.st_uid != ::geteuid()) continue;
+    // A replacement daemon may have been started by COMMAND.
+    if (std::filesystem::read_symlink(directory / "exe", error) == own_executable) continue;
+    if (has_variables(pid, variables) && ::kill(pid, SIGKILL) == 0) ++process_count;
+  }
+  return process_count;
+}
+
+}  // namespace
+
+std::vector<pid_t> list_processes() {
+  std::vector<pid_t> pids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    if (pid_t pid = 0; absl::SimpleAtoi(entry->path().filename().native(), &pid)) {
+      pids.push_back(pid);
+    }
+  }
+  return pids;
+}
+
+bool has_variables(pid_t pid, const std::vector<std::string>& variables) {
+  const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/environ", pid));
+  if (!text) return false;
+  const std::string environment = '\0' + *text;
+  return std::ranges::all_of(variables, [&](const std::string& variable) {
+    return environment.find('\0' + variable + '\0') != std::string::npos;
+  });
+}
+
+void kill_workers(const std::string& mount) {
+  const std::string job_id = get_variable("SLURM_JOB_ID");
+  if (job_id.empty()) return;
+  const std::vector<std::string> variables = {"SLURM_JOB_ID=" + job_id, "MAYFLY_ROOT=" + mount};
+  const auto kill_all = [variables] {
+    // A worker may fork during a scan.
+    poll_until([&] { return kill_processes(variables) == 0; }, kKillTimeout);
+    return Status();
+  };
+  std::ignore = call_with_timeout(kill_all, kKillTimeout, "/proc");
+}
+
+}  // namespace mayfly

@@ -1,0 +1,22 @@
+#pragma once
+
+// Finds the processes of a job on this host. Reading an environment can wait for the page fault of
+// its process, so the caller must not serve a mount.
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+namespace mayfly {
+
+std::vector<pid_t> list_processes();
+
+/// Returns whether process `pid` was started with all `variables`, which have the form NAME=VALUE.
+bool has_variables(pid_t pid, const std::vector<std::string>& variables);
+
+/// Kills this user's processes of this Slurm job that have `mount` as their MAYFLY_ROOT.
+/// Does nothing outside a Slurm job. Blocks for a few seconds at most.
+void kill_workers(const std::string& mount);
+
+}  // namespace mayfly
