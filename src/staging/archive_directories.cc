@@ -63,6 +63,16 @@ uint32_t get_writable_mode(uint32_t archive_mode, uint32_t store_mode) {
   return archive_mode | S_IRWXU | (is_read_only(store_mode) ? S_ISVTX : 0);
 }
 
+Status make_directory_writable(Archive& archive, const std::string& path) {
+  const Result<ArchiveAttributes> current = archive.get_attributes(path);
+  if (current.get_code() == ENOENT || current.get_code() == ENOTDIR) return {};
+  RETURN_IF_ERROR(current);
+  const uint32_t mode = current->preserved.mode;
+  if (current->type != EntryType::kDirectory || !is_read_only(mode)) return {};
+  const Status status = archive.set_mode(path, mode | S_IRWXU);
+  return status.get_code() == EPERM ? Status() : status;
+}
+
 Status finish_directory(Archive& archive, const std::string& path, PreservedAttributes store) {
   DirectoryUpdate update{.mtime_ns = store.mtime_ns};
   if (is_read_only(store.mode)) {

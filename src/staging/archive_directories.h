@@ -28,6 +28,10 @@ Status create_root_directory(Archive& archive, const std::string& path, uint32_t
 /// Returns the mode with which a read-only directory that has `archive_mode` can be filled.
 uint32_t get_writable_mode(uint32_t archive_mode, uint32_t store_mode);
 
+/// Gives the directory `path` all of its owner's permissions, unless it is missing or another
+/// user's.
+Status make_directory_writable(Archive& archive, const std::string& path);
+
 /// Ends the provisional state of the directory `path` if it has it, sets its mtime, and makes both
 /// and its entries durable. Any other directory keeps its mode. Does not fail because the directory
 /// is another user's.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/planted_bug.h"
+#include "staging/archive_directories.h"
 #include "staging/checkpoint_changes.h"
 #include "staging/hidden_names.h"
 #include "staging/paths.h"
@@ -138,15 +139,18 @@ std::vector<ArchiveStep> CheckpointDirectory::plan_application(const Manifest& m
     const auto end = std::ranges::upper_bound(rest, rest[0].stage, {}, &CommitOperation::stage);
     const std::span operations(rest.begin(), end);
     rest = rest.subspan(operations.size());
-    steps.push_back({operations.size(), [=, this, &manifest](Archive& archive, size_t index) {
-                       return apply_operation(archive, manifest, operations[index]);
-                     }});
     std::set<std::string> parents;
     for (const CommitOperation& operation : operations) {
       parents.insert(join_path(path_, get_parent_path(operation.path)));
     }
-    steps.push_back({parents.size(), [paths = std::vector(parents.begin(), parents.end())](
-                                         Archive& archive, size_t index) {
+    const std::vector paths(parents.begin(), parents.end());
+    steps.push_back({paths.size(), [paths](Archive& archive, size_t index) {
+                       return make_directory_writable(archive, paths[index]);
+                     }});
+    steps.push_back({operations.size(), [=, this, &manifest](Archive& archive, size_t index) {
+                       return apply_operation(archive, manifest, operations[index]);
+                     }});
+    steps.push_back({paths.size(), [paths](Archive& archive, size_t index) {
                        // If the step is repeated, a later one may have removed the directory.
                        const Status status = archive.sync_directory(paths[index], {});
                        return ignore_error(ignore_error(status, ENOENT), ENOTDIR);
@@ -200,7 +204,11 @@ Status CheckpointDirectory::remove_uncommitted_entries(Archive& archive) const {
 
 Status CheckpointDirectory::remove_hidden_entries_below(Archive& archive,
                                                         const std::string& directory) const {
-  RETURN_IF_ERROR(remove_hidden_entries(archive, control_directory_, directory));
+  Status removal = remove_hidden_entries(archive, control_directory_, directory);
+  if (removal.get_code() == EACCES && make_directory_writable(archive, directory)) {
+    removal = remove_hidden_entries(archive, control_directory_, directory);
+  }
+  RETURN_IF_ERROR(removal);
   std::vector<std::string> subdirectories;
   const Status status = visit_entries(archive, directory, [&](const ListedEntry& entry) {
     if (entry.type == EntryType::kDirectory && !is_hidden_name(entry.name)) {

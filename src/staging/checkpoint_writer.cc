@@ -116,6 +116,7 @@ Task<Status> CheckpointWriter::create_directories(const Snapshot& snapshot) {
       ASSIGN_OR_RETURN(const auto existing,
                        find_entry(archive, join_path(parent, get_last_component(path))));
       if (existing && existing->type == EntryType::kDirectory) return false;
+      RETURN_IF_ERROR(make_directory_writable(archive, parent));
       RETURN_IF_ERROR(create_directory(archive, hidden_path, entry.attributes.mode | S_IRWXU));
       return true;
     };
@@ -125,6 +126,16 @@ Task<Status> CheckpointWriter::create_directories(const Snapshot& snapshot) {
     if (is_hidden) hidden_entries_[path] = {entry, hidden_path};
   }
   co_return {};
+}
+
+Task<Status> CheckpointWriter::make_parents_writable(const Snapshot& files) {
+  std::set<std::string> parents;
+  for (const auto& [path, entry] : files) parents.insert(get_location(get_parent_path(path)));
+  const std::vector paths(parents.begin(), parents.end());
+  co_return co_await context_.run_archive_step(
+      attempt_, {paths.size(), [&](Archive& archive, size_t index) {
+                   return make_directory_writable(archive, paths[index]);
+                 }});
 }
 
 Snapshot CheckpointWriter::select_uncopied_files(const Snapshot& snapshot) const {
@@ -208,6 +219,7 @@ Task<Status> CheckpointWriter::copy_files(Snapshot& snapshot, bool may_omit_file
   }
   CO_RETURN_IF_ERROR(co_await remove_obsolete_entries(snapshot));
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot));
+  CO_RETURN_IF_ERROR(co_await make_parents_writable(files));
   changed_paths.clear();
   auto next = files.begin();
   const auto copy_next = [&](size_t) -> Task<Status> {

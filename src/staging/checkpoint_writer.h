@@ -55,6 +55,7 @@ class CheckpointWriter {
   Snapshot select_uncopied_files(const Snapshot& snapshot) const;
   Task<Status> remove_obsolete_entries(const Snapshot& snapshot);
   Task<Status> create_directories(const Snapshot& snapshot);
+  Task<Status> make_parents_writable(const Snapshot& files);
   std::string get_location(const std::string& directory) const;
   Task<Status> copy_file(const std::string& path, const SnapshotEntry& entry);
   Task<Status> copy_files(Snapshot& snapshot, bool may_omit_files,

@@ -92,25 +92,60 @@ def test_existing_directories_keep_their_modes(store, tmp_path):
         assert (archive / str(index) / "file").read_text() == "data\n"
 
 
-@requires_root
-def test_directories_of_another_user_are_filled(monkeypatch):
+@pytest.fixture
+def user_store(monkeypatch):
+    """A store of the user nobody. The parent of its directory is writable for everybody."""
     user = pwd.getpwnam("nobody")
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         directory.chmod(0o777)
         copy_programs(directory, "mayfly", monkeypatch)
         (directory / "devices").mkdir()
-        archive = directory / "archive"
-        for path in [archive, archive / "scan"]:
-            path.mkdir()
-            os.chown(path, 4001, user.pw_gid)
-            path.chmod(0o3775)
         with Store(directory / "store") as store:
             os.chown(store.directory, user.pw_uid, user.pw_gid)
             store.command_prefix = get_unprivileged_prefix(user, directory / "devices")
-            script = 'cd "$MAYFLY_ROOT"; mkdir -p scan/new; echo data > scan/new/volume'
-            store.run_job(2, "--stage-out", "/", archive, "--", "sh", "-ec", script, cwd=directory)
+            yield store
 
-        assert (archive / "scan/new/volume").read_text() == "data\n"
-        assert stat.S_IMODE((archive / "scan").stat().st_mode) == 0o3775
-        assert (archive / "scan/new").stat().st_mode & stat.S_ISGID
+
+def create_read_only_directory(directory):
+    """Creates `directory` with the file "old". Both belong to the user nobody, like the parent."""
+    user = pwd.getpwnam("nobody")
+    directory.mkdir(parents=True)
+    (directory / "old").write_text("old\n")
+    for path in [directory.parent, directory, directory / "old"]:
+        os.chown(path, user.pw_uid, user.pw_gid)
+    directory.chmod(0o555)
+
+
+@requires_root
+def test_directories_of_another_user_are_filled(user_store):
+    directory = user_store.directory.parent
+    archive = directory / "archive"
+    for path in [archive, archive / "scan"]:
+        path.mkdir()
+        os.chown(path, 4001, pwd.getpwnam("nobody").pw_gid)
+        path.chmod(0o3775)
+    script = 'cd "$MAYFLY_ROOT"; mkdir -p scan/new; echo data > scan/new/volume'
+    user_store.run_job(2, "--stage-out", "/", archive, "--", "sh", "-ec", script, cwd=directory)
+
+    assert (archive / "scan/new/volume").read_text() == "data\n"
+    assert stat.S_IMODE((archive / "scan").stat().st_mode) == 0o3775
+    assert (archive / "scan/new").stat().st_mode & stat.S_ISGID
+
+
+@requires_root
+def test_checkpoint_is_committed_in_read_only_directories(user_store):
+    directory = user_store.directory.parent
+    archive = directory / "archive"
+    for name in ["pruned", "new_file", "new_directory"]:
+        create_read_only_directory(archive / name)
+    script = """cd "$MAYFLY_ROOT/state"; chmod u+w *; rm -r pruned
+                mkdir new_directory/sub; echo new | tee new_file/new > new_directory/sub/new"""
+
+    for command in [script, "true"]:
+        user_store.run_job(2, "--checkpoint", "/state", archive, "--", "sh", "-ec", command,
+                           cwd=directory)
+
+    assert not (archive / "pruned").exists()
+    for path in ["new_file/new", "new_directory/sub/new"]:
+        assert (archive / path).read_text() == "new\n"
