@@ -17,11 +17,13 @@ constexpr uint32_t kRequiredSpeedup = 4;
 }  // namespace
 
 void DiskRetirement::set_retired(bool is_retired) {
-  if (is_retired == allocator_.is_suspended()) return;
-  allocator_.set_suspended(is_retired);
-  spiller_.restart_waits();
-  if (!is_retired || std::exchange(is_probing_, true)) return;
   const DiskHealth health = page_io_.get_monitor().get_health();
+  const bool has_changed = is_retired != allocator_.is_suspended();
+  allocator_.set_suspended(is_retired);
+  if (has_changed) spiller_.restart_waits();
+  // One of the last two storage members is never retired, and its failure must end too.
+  const bool needs_probes = (is_retired && has_changed) || health.state == DiskState::kFailed;
+  if (!needs_probes || std::exchange(is_probing_, true)) return;
   executor_.spawn(probe_until_recovered(health.state == DiskState::kSaturated
                                             ? health.service_time_us / kRequiredSpeedup
                                             : std::numeric_limits<uint32_t>::max()));
@@ -56,7 +58,8 @@ Task<bool> DiskRetirement::probe_disk() {
   Status status = co_await page_io_.transfer_pages(PageIo::Direction::kWrite, written);
   if (status) status = co_await page_io_.transfer_pages(PageIo::Direction::kRead, read);
   allocator_.finish_write({&*page, 1});
-  co_return status&& std::ranges::equal(written[0].buffer.get_bytes(), read[0].buffer.get_bytes());
+  if (!status) co_return false;
+  co_return std::ranges::equal(written[0].buffer.get_bytes(), read[0].buffer.get_bytes());
 }
 
 }  // namespace mayfly

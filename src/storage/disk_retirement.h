@@ -11,7 +11,7 @@ class DiskRetirement {
   DiskRetirement(Executor& executor, DiskAllocator& allocator, PageIo& page_io, Spiller& spiller)
       : executor_(executor), allocator_(allocator), page_io_(page_io), spiller_(spiller) {}
 
-  /// See `Store`.
+  /// See `Store`. Each call also starts the probes if the disk has failed.
   void set_retired(bool is_retired);
   DiskHealth get_health() const;
 

@@ -157,7 +157,6 @@ Task<> Spiller::probe_until_writable() {
     if (co_await page_io_.transfer_pages(PageIo::Direction::kWrite, transfers)) break;
   }
   allocator.end_quarantine();
-  page_io_.get_monitor().clear_failure();
   spdlog::info("the disk file is writable again, restoring the capacity");
   start_batches();
 }

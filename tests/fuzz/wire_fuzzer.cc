@@ -23,13 +23,13 @@ using MessageTypes = boost::mp11::mp_list<
     RankReport, Result<Roster>, RequestHeader, VoteRequest, Vote, LeaderUpdate, RenewalRequest,
     HistoryRequest, LinkProbe, ExitNotice, ForwardedExitNotice, RequestBatch, GrantSpace, Replicate,
     Backfill, ExportChanges, CheckRepairSpace, ReadBackup, ReadFallback, OfferBackup, RecallGrant,
-    SealMigration, CancelRequest, LookUp, CreateEntry, RemoveEntry, RenameEntry, ListEntries,
-    GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter, PublishWrites, ReserveAppend,
-    CancelAppend, ExtendFile, AwaitWrites, ReportProgress, WriteData, ReadData, Recall, EndDeferral,
-    ReportHolds, SetLock, GetDataEnd, FindDataChunks, TrimData, DropLink, CheckEmpty, FreeDirectory,
-    LockRenames, LinkEntry, IsRenameCommitted, SetParent, ForgetRename, CreateUnnamedFile,
-    CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink, PublishEntryChanges,
-    FlushEntryChanges>;
+    ReadPrimary, FencePrimary, SealMigration, CancelRequest, LookUp, CreateEntry, RemoveEntry,
+    RenameEntry, ListEntries, GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter,
+    PublishWrites, ReserveAppend, CancelAppend, ExtendFile, AwaitWrites, ReportProgress, WriteData,
+    ReadData, Recall, EndDeferral, ReportHolds, SetLock, GetDataEnd, FindDataChunks, TrimData,
+    DropLink, CheckEmpty, FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted, SetParent,
+    ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink,
+    PublishEntryChanges, FlushEntryChanges>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

@@ -125,12 +125,43 @@ TEST(DiskFaultRuleTest, IdleFailedDiskIsFoundAndIsUsedAgainAfterItsRecovery) {
   EXPECT_EQ(store.count_unreadable_files(kClient), 0);
 }
 
+TEST(DiskFaultRuleTest, FailureOfADiskEndsAlsoInAStoreOfTwoNodes) {
+  ClusterOptions options = make_spilling_options();
+  options.node_count = 2;
+  TestCluster cluster(options);
+  const EntryName name{kRootDirectory, "file"};
+  const std::string contents = make_contents(8 * kMiB);
+  cluster.observer.store_file(name, contents).get();
+  SimulatedNode& node = cluster.get_node(kSpare);
+  node.get_disk().set_faults({.read_error_probability = 1});
+  EXPECT_TRUE(cluster.observer.load_file(name).get() == contents);
+  EXPECT_EQ(node.get_store().get_disk_health().state, DiskState::kFailed);
+  node.get_disk().set_faults({});
+  cluster.run_for(40s);
+  EXPECT_EQ(node.get_store().get_disk_health().state, DiskState::kHealthy);
+}
+
 TEST(DiskFaultRuleTest, ReadersOfAHungDiskWaitOnce) {
   SpilledStore store;
   store.set_faults(kFaultyNode, {.is_hung = true});
   const TimePoint start_time = store.cluster.get_simulation().get_time();
   EXPECT_EQ(store.count_unreadable_files(kClient), 0);
   EXPECT_LT(store.cluster.get_simulation().get_time() - start_time, 10s);
+}
+
+TEST(DiskFaultRuleTest, SaturatedDiskThatIs100TimesSlowerStaysRetiredUntilItIsFastAgain) {
+  SpilledStore store;
+  store.set_faults(kFaultyNode, {100 * kFastDisk.min_latency, 100 * kFastDisk.max_latency});
+  for (int round = 0; round < 100 && !store.get_view().is_retired(kFaultyNode); ++round) {
+    std::vector<Future<std::string>> reads;
+    reads.reserve(store.names.size());
+    for (const EntryName& name : store.names) reads.push_back(store.cluster.client.load_file(name));
+    for (const Future<std::string>& read : reads) ASSERT_EQ(read.get_code(), 0);
+  }
+  ASSERT_TRUE(store.get_view().is_retired(kFaultyNode));
+  EXPECT_FALSE(store.wait_for_retirement(false, 100s));
+  store.set_faults(kFaultyNode, kFastDisk);
+  EXPECT_TRUE(store.wait_for_retirement(false, 40s));
 }
 
 TEST(DiskFaultRuleTest, LoadOnAllDisksRetiresNobody) {

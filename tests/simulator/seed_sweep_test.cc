@@ -93,6 +93,9 @@ INSTANTIATE_TEST_SUITE_P(GrowthRules, PlantedBugTest,
                                          "write_in_flight_reads_as_hole"),
                          [](const auto& info) { return info.param; });
 
+INSTANTIATE_TEST_SUITE_P(RetirementRules, PlantedBugTest, testing::Values("last_copy_withdrawn"),
+                         [](const auto& info) { return info.param; });
+
 INSTANTIATE_TEST_SUITE_P(LockRules, PlantedBugTest,
                          testing::Values("delegated_locks_ignored", "locked_file_delegated"),
                          [](const auto& info) { return info.param; });
