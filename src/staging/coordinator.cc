@@ -105,7 +105,8 @@ Task<Result<Totals>> CoordinatedJob::run_pass() {
   CO_ASSIGN_OR_RETURN(const Totals totals,
                       co_await worker_.walk_root_directory(root_, selected_paths_));
   if (totals.unlisted_directory_count == 0) {
-    worker_.get_context().precopies.sweep_all_nodes({root_.get_job(), totals.failure_count == 0});
+    worker_.get_context().precopies.sweep_all_nodes(
+        {root_.get_job(), totals.failed_paths, totals.first_failure.has_value()});
   }
   co_return totals;
 }

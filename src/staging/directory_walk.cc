@@ -203,7 +203,7 @@ class DirectoryWalk {
   Task<Status> publish_records(std::vector<FileRecord> records) {
     std::vector<ReportEvent> events;
     for (FileRecord& record : records) {
-      totals_.add_record(record);
+      totals_.add_record(record, attempt_.get_job());
       events.emplace_back(std::move(record));
     }
     if (!has_report()) co_return {};

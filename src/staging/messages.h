@@ -10,6 +10,7 @@
 #include "rpc/transport.h"
 #include "staging/checkpoint_manifest.h"
 #include "staging/checksum.h"
+#include "staging/failed_paths.h"
 #include "staging/progress.h"
 #include "staging/report_writer.h"
 #include "staging/transfer.h"
@@ -123,6 +124,7 @@ struct Totals {
   uint64_t tree_digest = 0;         ///< The sum of the hashes of all listed paths and their inodes.
   uint64_t special_file_count = 0;  ///< The FIFOs and sockets that a stage-out has left out.
   std::vector<std::string> special_file_paths;  ///< Of some of them.
+  FailedPaths failed_paths;                     ///< Only of a pass.
 
   void add_special_files(uint64_t count, std::span<const std::string> paths) {
     constexpr size_t kMaxPathCount = 8;
@@ -145,7 +147,13 @@ struct Totals {
     }
   }
 
+  void add_record(const FileRecord& record, const Job& job) {
+    add_record(record);
+    if (record.error && job.is_pass()) failed_paths.add_path(record.path, job.pass.number);
+  }
+
   void add_totals(const Totals& other) {
+    for (const uint64_t key : other.failed_paths.keys) failed_paths.add_key(key);
     found_file_count += other.found_file_count;
     found_directory_count += other.found_directory_count;
     skipped_file_count += other.skipped_file_count;

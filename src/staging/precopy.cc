@@ -100,7 +100,7 @@ class Precopier final : public Copier {
       const std::optional<uint64_t> version = environment_.peek_inode(file).version;
       return !version || table_.find_current({.id = file, .version = *version}, entry.name).empty();
     }
-    const PrecopyTable::Entry* state = table_.mark_found(file, batch.precopy_location, entry.name);
+    const PrecopyTable::Entry* state = table_.mark_found(file, batch, entry.name);
     if (state == nullptr) return true;
     const bool may_wait =
         !job_.pass.must_copy_all_files || is_bug_planted("checkpoint_skips_results");
@@ -123,7 +123,7 @@ class Precopier final : public Copier {
     if (published_copies_.find_copy(*source, path, job_.transfer)) co_return skipped;
     if (job_.mode == JobMode::kBacklog) co_return FileRecord{.size = source->size};
     const std::string& location = batch.precopy_location;
-    const PrecopyTable::Entry* found = table_.mark_found(file, location, entry.name);
+    const PrecopyTable::Entry* found = table_.mark_found(file, batch, entry.name);
     if (found != nullptr && found->precopy.store_version == source->version) co_return skipped;
     co_return co_await update_precopy(
         *source, location, entry.name,
@@ -145,7 +145,7 @@ class Precopier final : public Copier {
     for (Update& update : std::exchange(updates_, {})) {
       const uint64_t old_id = update.old_id;
       const bool is_new_copy = update.entry.precopy.id != old_id;
-      table_.put_entry(update.file, location, update.name, std::move(update.entry), old_id);
+      table_.put_entry(update.file, batch, update.name, std::move(update.entry), old_id);
       if (is_new_copy && old_id != 0) co_await unlink_precopy(location, old_id);
     }
     co_return {};

@@ -46,18 +46,20 @@ Result<std::optional<VerifiedCopy>> Precopy::load_copy(Archive& archive,
   return VerifiedCopy{store_version, *attributes, checksum, sha256 ? *sha256 : ""};
 }
 
-const std::string* PrecopyTable::intern_location(const std::string& location) {
+const std::string* PrecopyTable::intern_location(const BatchWork& batch) {
+  const std::string& location = batch.precopy_location;
+  const LocationEntry entry{hash_name(batch.directory_path), sweep_count_};
   max_location_length_ = std::max(max_location_length_, location.size());
-  return &locations_.insert_or_assign(location, sweep_count_).first->first;
+  return &locations_.insert_or_assign(location, entry).first->first;
 }
 
-auto PrecopyTable::mark_found(FileId file, const std::string& location, std::string_view name)
+auto PrecopyTable::mark_found(FileId file, const BatchWork& batch, std::string_view name)
     -> Entry* {
   for (auto [found, end] = entries_.equal_range({file, hash_name(name)}); found != end; ++found) {
     Entry& entry = found->second;
-    if (*entry.location != location) continue;
+    if (*entry.location != batch.precopy_location) continue;
     entry.sweep_count = sweep_count_;
-    intern_location(location);
+    intern_location(batch);
     return &entry;
   }
   return nullptr;
@@ -98,7 +100,7 @@ Status PrecopyTable::reserve_entries() {
       (locations_.size() + directories_.size()) * (kEntryBytes + max_location_length_));
 }
 
-void PrecopyTable::put_entry(FileId file, const std::string& location, std::string_view name,
+void PrecopyTable::put_entry(FileId file, const BatchWork& batch, std::string_view name,
                              Entry entry, uint64_t replaced_id) {
   for (auto found = entries_.lower_bound({file, 0});
        found != entries_.end() && found->first.first == file; ++found) {
@@ -107,7 +109,7 @@ void PrecopyTable::put_entry(FileId file, const std::string& location, std::stri
     break;
   }
   entry.sweep_count = sweep_count_;
-  entry.location = intern_location(location);
+  entry.location = intern_location(batch);
   entries_.emplace(std::pair(file, hash_name(name)), std::move(entry));
 }
 
@@ -141,13 +143,18 @@ Task<Status> PrecopyTable::add_directory(const Attempt& attempt, FileId director
   co_return {};
 }
 
-bool PrecopyTable::is_obsolete(FileId file, uint32_t sweep_count,
+bool PrecopyTable::is_obsolete(const EntryMap::value_type& item,
                                const SweepPrecopies& request) const {
-  const uint32_t missed_pass_count = sweep_count_ - sweep_count;
-  if (missed_pass_count == 0) return false;
-  if (missed_pass_count >= kMaxMissedPassCount) return true;
-  // The file that has replaced this one may have no precopy yet.
-  return request.has_copied_all_files && environment_.peek_inode(file).is_deleted;
+  const auto& [file, name_hash] = item.first;
+  const InodeHint inode = environment_.peek_inode(file);
+  if (inode.is_deleted && request.has_copied_all_files()) return true;
+  if (sweep_count_ - item.second.sweep_count < kMaxMissedPassCount) return false;
+  if (request.has_copied_all_files() || is_bug_planted("precopy_goes_before_successor"))
+    return true;
+  // A file that has moved may be among those that have failed.
+  if (!inode.is_deleted && (request.has_error || !inode.version)) return false;
+  return !request.failed_paths.may_contain_key(make_path_key(
+      locations_.at(*item.second.location).directory_hash, name_hash, request.job.pass.number));
 }
 
 Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
@@ -157,8 +164,12 @@ Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
   std::vector<std::string> file_paths;
   std::vector<std::string> directory_paths;
   absl::erase_if(entries_, [&](const auto& item) {
-    const auto& [key, entry] = item;
-    if (!is_obsolete(key.first, entry.sweep_count, request)) return false;
+    const Entry& entry = item.second;
+    if (entry.sweep_count == sweep_count_) return false;
+    if (!is_obsolete(item, request)) {
+      locations_.at(*entry.location).sweep_count = sweep_count_;
+      return false;
+    }
     file_paths.push_back(
         join_path(*entry.location, make_hidden_name(control_directory, entry.precopy.id)));
     return true;
@@ -173,7 +184,7 @@ Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
     return true;
   });
   std::erase_if(locations_, [this](const auto& item) {
-    return sweep_count_ - item.second > kMaxMissedPassCount;
+    return sweep_count_ - item.second.sweep_count > kMaxMissedPassCount;
   });
   ++sweep_count_;
   std::ignore = reserve_entries();

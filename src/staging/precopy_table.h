@@ -29,7 +29,10 @@ struct SweepPrecopies {
   static constexpr Channel kChannel = Channel::kMetadata;
 
   Job job;
-  bool has_copied_all_files = false;
+  FailedPaths failed_paths;
+  bool has_error = false;  ///< Not all of `failed_paths` are files that are open or changing.
+
+  bool has_copied_all_files() const { return failed_paths.keys.empty(); }
 };
 
 /// The precopies of one stage-out that this node has made. If the node dies, its files are copied
@@ -48,9 +51,9 @@ class PrecopyTable {
 
   explicit PrecopyTable(const StagingEnvironment& environment) : environment_(environment) {}
 
-  /// Returns the entry for `name` of `file` in `location`, and notes that the pass has found it.
+  /// Returns the entry for `name` of `file` in `batch`, and notes that the pass has found it.
   /// It is valid until the caller suspends.
-  Entry* mark_found(FileId file, const std::string& location, std::string_view name);
+  Entry* mark_found(FileId file, const BatchWork& batch, std::string_view name);
 
   /// Returns an entry of `file` in `location` that this pass has not found under its old name.
   std::optional<Entry> find_renamed(FileId file, const std::string& location) const;
@@ -62,7 +65,7 @@ class PrecopyTable {
   Status reserve_entries();
 
   /// Replaces the entry of `file` that has the precopy `replaced_id`, if there is one.
-  void put_entry(FileId file, const std::string& location, std::string_view name, Entry entry,
+  void put_entry(FileId file, const BatchWork& batch, std::string_view name, Entry entry,
                  uint64_t replaced_id);
 
   /// Makes `records`, whose locations are absolute, durable.
@@ -76,7 +79,8 @@ class PrecopyTable {
   /// Makes `record`, whose location is absolute, durable.
   Task<Status> add_directory(const Attempt& attempt, FileId directory, DirectoryRecord record);
 
-  /// Unlinks the precopies of deleted files, and of those that several passes have not found.
+  /// Unlinks the precopies of deleted files, and of those that several passes have not found,
+  /// unless the pass has failed to save what may have replaced them.
   Task<> sweep_entries(SweepPrecopies request);
 
  private:
@@ -85,16 +89,19 @@ class PrecopyTable {
     std::string name;
     uint32_t sweep_count = 0;
   };
+  struct LocationEntry {
+    uint64_t directory_hash = 0;  ///< Of `BatchWork::directory_path`.
+    uint32_t sweep_count = 0;
+  };
   using EntryMap = absl::btree_multimap<std::pair<FileId, uint64_t>, Entry>;
 
-  /// Returns whether the entry of `file`, which has `sweep_count`, is no longer needed.
-  bool is_obsolete(FileId file, uint32_t sweep_count, const SweepPrecopies& request) const;
-  const std::string* intern_location(const std::string& location);
+  bool is_obsolete(const EntryMap::value_type& item, const SweepPrecopies& request) const;
+  const std::string* intern_location(const BatchWork& batch);
 
   const StagingEnvironment& environment_;
   MemoryCharge charge_{environment_};
-  EntryMap entries_;                           ///< By file and hash of its name.
-  std::map<std::string, uint32_t> locations_;  ///< The values are as `Entry::sweep_count`.
+  EntryMap entries_;  ///< By file and hash of its name.
+  std::map<std::string, LocationEntry> locations_;
   absl::btree_map<FileId, DirectoryEntry> directories_;
   size_t max_location_length_ = 0;
   uint32_t sweep_count_ = 0;

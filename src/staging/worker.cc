@@ -107,7 +107,7 @@ Task<Totals> Worker::precopy_batch(Attempt& attempt, FileSystem& file_system, Co
     const std::unique_ptr<Copier> part_copier = create_copier(attempt, file_system);
     const std::vector<FileRecord> records =
         co_await copy_batch(attempt, *part_copier, parts[index]);
-    for (const FileRecord& record : records) totals.add_record(record);
+    for (const FileRecord& record : records) totals.add_record(record, attempt.get_job());
     co_return attempt.check_active();
   });
   co_return totals;

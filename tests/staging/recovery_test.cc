@@ -4,6 +4,7 @@
 
 #include "staging/drain_cluster.h"
 #include "staging/paths.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly {
 namespace {
@@ -35,6 +36,20 @@ class RecoveryCluster : public DrainCluster {
 
   void rename_entry(const std::string& path, const std::string& new_path) {
     ASSERT_TRUE(run_on_survivor(rename_store_file(get_survivor(), path, new_path)));
+  }
+
+  void unlink_entry(const std::string& path) {
+    const FileId parent =
+        *run_on_survivor(resolve_store_path(get_survivor(), get_parent_path(path)));
+    const std::string name = get_last_component(path);
+    ASSERT_TRUE(run_on_survivor(get_survivor().unlink_file(parent, name)) ||
+                run_on_survivor(get_survivor().remove_directory(parent, name)));
+  }
+
+  void fill_archive() {
+    get_archive().set_faults({.before_operation = [](const Operation& operation) {
+      return operation.name == "write" ? Error{ENOSPC} : Status();
+    }});
   }
 
   /// Runs the final stage-out, and checks a recovery from before each of its renames and unlinks.
@@ -104,9 +119,7 @@ TEST_F(RecoveryTest, FileThatIsRewrittenForAnHourIsNeverAMinuteOld) {
 }
 
 TEST_F(RecoveryTest, OlderVersionStaysWhileTheArchiveRefusesTheNewOne) {
-  get_archive().set_faults({.before_operation = [](const Operation& operation) {
-    return operation.name == "write" ? Error{ENOSPC} : Status();
-  }});
+  fill_archive();
   ASSERT_TRUE(write_file("/data/small", "new"));
   get_simulation().run_for(kRecoveryDeadline);
   EXPECT_EQ(recover_contents(), get_contents(get_input()));
@@ -114,6 +127,41 @@ TEST_F(RecoveryTest, OlderVersionStaysWhileTheArchiveRefusesTheNewOne) {
   get_archive().set_faults({});
   get_simulation().run_for(kRecoveryDeadline);
   EXPECT_EQ(recover_contents().at("small"), "new");
+}
+
+TEST(RecoveryRuleTest, FullArchiveKeepsReplacedAndMovedFilesAndFreesDeletedOnes) {
+  expect_rule_is_needed("precopy_goes_before_successor", [] {
+    RecoveryCluster cluster;
+    cluster.fill_archive();
+    EXPECT_TRUE(cluster.write_file("/temporary", "new"));
+    cluster.rename_entry("/temporary", "/data/small");
+    cluster.rename_entry("/data/large", "/data/empty_directory/moved");
+    cluster.unlink_entry("/data/sparse");
+    cluster.get_simulation().run_for(5min);
+    auto expected = get_contents(cluster.get_input());
+    expected.erase("sparse");
+    if (cluster.recover_contents() != expected) return testing::AssertionFailure() << "when full";
+    cluster.get_archive().set_faults({});
+    cluster.get_simulation().run_for(kRecoveryDeadline);
+    return testing::AssertionResult(cluster.recover_contents() == cluster.read_store_contents());
+  });
+}
+
+TEST(FailedPathsTest, OverflowHidesNoFailureAndDecidesAnyOtherPathInSomePass) {
+  const auto get_key = [](std::string_view name, uint64_t pass_number) {
+    return staging::make_path_key(staging::hash_name("a"), staging::hash_name(name), pass_number);
+  };
+  size_t decided_count = 0;
+  for (uint64_t pass_number = 1; pass_number <= 16; ++pass_number) {
+    staging::FailedPaths paths;
+    for (size_t index = 0; index < 2 * staging::FailedPaths::kMaxKeyCount; ++index) {
+      paths.add_path(fmt::format("a/{}", index), pass_number);
+    }
+    EXPECT_EQ(paths.keys.size(), staging::FailedPaths::kMaxKeyCount);
+    EXPECT_TRUE(paths.may_contain_key(get_key("7", pass_number)));
+    decided_count += paths.may_contain_key(get_key("other", pass_number)) ? 0 : 1;
+  }
+  EXPECT_GT(decided_count, 0);
 }
 
 TEST_F(RecoveryTest, DrainGoesOnAfterItsLeaderDies) {
