@@ -44,6 +44,7 @@ class PrecopyDirectory final : public StoreDirectory {
     if (table_.mark_directory_found(get_store_directory(), record.location, record.name)) {
       co_return {};
     }
+    co_await table_.keep_location(location_.path);
     if (location_.is_hidden) CO_RETURN_IF_ERROR(co_await create_hidden_directory(parent));
     co_return co_await table_.add_directory(get_attempt(), get_store_directory(), record);
   }

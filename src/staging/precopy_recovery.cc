@@ -45,10 +45,9 @@ class PrecopyRecovery {
     archive_directory_ = join_path(base, job.archive_directory);
     ASSIGN_OR_RETURN(publishing_, find_entry(archive_, join_path(directory_, kPublishingFileName)));
     locations_[""] = {base, base};
+    RETURN_IF_ERROR(read_latest_records());
     RETURN_IF_ERROR(publish_directories());
-    ASSIGN_OR_RETURN(std::vector<PrecopyRecord> records,
-                     read_precopy_records(archive_, directory_));
-    const std::vector<Candidate> candidates = sort_candidates(records);
+    const std::vector<Candidate> candidates = sort_candidates();
     std::vector<std::span<const Candidate>> groups;
     for (auto begin = candidates.begin(), end = begin; begin != candidates.end(); begin = end) {
       end = std::ranges::upper_bound(begin, candidates.end(), begin->get_key(), {},
@@ -98,6 +97,29 @@ class PrecopyRecovery {
     return run_archive_step(archive_, {list.size(), run_operation}, options_);
   }
 
+  /// Keeps each precopy under its latest name, and sorts the records by name.
+  Status read_latest_records() {
+    ASSIGN_OR_RETURN(records_, read_precopy_records(archive_, directory_));
+    std::ranges::sort(records_, std::greater(), [](const PrecopyRecord& record) {
+      return std::pair(record.id, record.pass);
+    });
+    const auto superseded = std::ranges::unique(records_, {}, &PrecopyRecord::id);
+    records_.erase(superseded.begin(), superseded.end());
+    std::ranges::sort(records_, {}, &PrecopyRecord::name);
+    return {};
+  }
+
+  /// Returns whether a later pass has found a file in the place of the directory of `record`.
+  bool is_replaced_by_file(const Location& parent, const DirectoryRecord& record) const {
+    return std::ranges::any_of(
+        std::ranges::equal_range(records_, record.name, {}, &PrecopyRecord::name),
+        [&](const PrecopyRecord& file) {
+          const auto found = locations_.find(file.location);
+          return file.pass > record.pass && found != locations_.end() &&
+                 found->second.final_path == parent.final_path;
+        });
+  }
+
   Status publish_directories() {
     ASSIGN_OR_RETURN(std::vector<DirectoryRecord> records,
                      read_directory_records(archive_, directory_));
@@ -133,7 +155,7 @@ class PrecopyRecovery {
   /// Leaves `location.current_path` empty if the directory no longer exists.
   Status publish_directory(const Location& parent, const std::string& hidden_name,
                            const DirectoryRecord& record, Location& location) {
-    if (parent.current_path.empty()) return {};
+    if (parent.current_path.empty() || is_replaced_by_file(parent, record)) return {};
     const std::string hidden_path = join_path(parent.current_path, hidden_name);
     location.final_path = join_path(parent.final_path, record.name);
     location.status = parent.status;
@@ -143,6 +165,9 @@ class PrecopyRecovery {
                      find_entry(archive_, location.final_path + (is_root ? "/." : "")));
     if (existing && existing->type != EntryType::kDirectory && location.status) {
       location.status = make_error(ENOTDIR, "{:?} is not a directory", location.final_path);
+    }
+    if (hidden || (existing && existing->type == EntryType::kDirectory)) {
+      directory_paths_.insert(location.final_path);
     }
     if (!is_root && (record.mode & S_IRWXU) != S_IRWXU) location.provisional_mode = record.mode;
     if (!hidden) {
@@ -167,15 +192,10 @@ class PrecopyRecovery {
     });
   }
 
-  /// Returns each precopy under its latest name, by final path and then newest first.
-  std::vector<Candidate> sort_candidates(std::vector<PrecopyRecord>& records) const {
-    std::ranges::sort(records, std::greater(), [](const PrecopyRecord& record) {
-      return std::pair(record.id, record.pass);
-    });
-    const auto superseded = std::ranges::unique(records, {}, &PrecopyRecord::id);
-    records.erase(superseded.begin(), superseded.end());
+  /// Returns the precopies by final path, and then newest first.
+  std::vector<Candidate> sort_candidates() const {
     std::vector<Candidate> candidates;
-    for (const PrecopyRecord& record : records) {
+    for (const PrecopyRecord& record : records_) {
       const auto found = locations_.find(record.location);
       if (found == locations_.end() || found->second.current_path.empty()) continue;
       candidates.push_back({&found->second, &record});
@@ -251,6 +271,7 @@ class PrecopyRecovery {
   FileRecord publish_newest(std::span<const Candidate> candidates) const {
     const std::string path =
         join_path(candidates[0].location->final_path, candidates[0].record->name);
+    if (directory_paths_.contains(path)) return {};
     for (const Candidate& candidate : candidates) {
       const PrecopyRecord& record = *candidate.record;
       const Result<bool> is_published = publish_candidate(candidate, path);
@@ -272,6 +293,8 @@ class PrecopyRecovery {
   const std::string& directory_;
   const RecoveryOptions& options_;
   std::string archive_directory_;
+  std::vector<PrecopyRecord> records_;
+  std::set<std::string> directory_paths_;  ///< Final ones. A file with such a path was deleted.
   std::optional<ArchiveAttributes> publishing_;  ///< Set if the final stage-out had begun.
   std::map<std::string, Location> locations_;    ///< By the journals' path.
 };

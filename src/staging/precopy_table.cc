@@ -95,9 +95,10 @@ std::vector<Precopy> PrecopyTable::find_current(const Attributes& source,
 
 Status PrecopyTable::reserve_entries() {
   const bool has_sha256 = !entries_.empty() && entries_.begin()->second.precopy.sha256;
-  return charge_.set_bytes(
-      (entries_.size() + kReservedEntryCount) * (kEntryBytes + (has_sha256 ? kSha256Bytes : 0)) +
-      (locations_.size() + directories_.size()) * (kEntryBytes + max_location_length_));
+  return charge_.set_bytes((entries_.size() + kReservedEntryCount) *
+                               (kEntryBytes + (has_sha256 ? kSha256Bytes : 0)) +
+                           (locations_.size() + directories_.size() + unused_locations_.size()) *
+                               (kEntryBytes + max_location_length_));
 }
 
 void PrecopyTable::put_entry(FileId file, const BatchWork& batch, std::string_view name,
@@ -132,6 +133,12 @@ bool PrecopyTable::mark_directory_found(FileId directory, std::string_view locat
   return found->second.location.ends_with(location_suffix) && found->second.name == name;
 }
 
+Task<> PrecopyTable::keep_location(std::string location) {
+  if (!unused_locations_.contains(location)) co_return;
+  const Credit lock = co_await removal_mutex_.acquire(1);
+  unused_locations_.erase(location);
+}
+
 Task<Status> PrecopyTable::add_directory(const Attempt& attempt, FileId directory,
                                          DirectoryRecord record) {
   DirectoryEntry entry{record.location, record.name};
@@ -139,6 +146,11 @@ Task<Status> PrecopyTable::add_directory(const Attempt& attempt, FileId director
   CO_RETURN_IF_ERROR(co_await directory_journal_.append_lines(attempt, environment_.executor,
                                                               format_record(record)));
   entry.sweep_count = sweep_count_;
+  const auto old = directories_.find(directory);
+  if (old != directories_.end() && !old->second.name.empty() &&
+      old->second.location != entry.location) {
+    unused_locations_[old->second.location] = {sweep_count_};
+  }
   if (reserve_entries()) directories_[directory] = std::move(entry);
   co_return {};
 }
@@ -157,12 +169,45 @@ bool PrecopyTable::is_obsolete(const EntryMap::value_type& item,
       locations_.at(*item.second.location).directory_hash, name_hash, request.job.pass.number));
 }
 
+void PrecopyTable::sweep_directories() {
+  absl::erase_if(directories_, [&](const auto& item) {
+    const auto& [directory, entry] = item;
+    if (entry.sweep_count == sweep_count_) return false;
+    const InodeHint inode = environment_.peek_inode(directory);
+    if (!inode.is_deleted && sweep_count_ - entry.sweep_count <= kMaxMissedPassCount) return false;
+    // Without a version, another node may have become the directory's primary.
+    if (!entry.name.empty() && (inode.is_deleted || inode.version)) {
+      unused_locations_[entry.location] = {entry.sweep_count, inode.is_deleted};
+    }
+    return true;
+  });
+}
+
+/// A location stays in the list until other nodes have removed their entries from it.
+Task<> PrecopyTable::remove_unused_locations(const Attempt& attempt,
+                                             const SweepPrecopies& request) {
+  const std::vector<std::pair<std::string, UnusedLocation>> locations(unused_locations_.begin(),
+                                                                      unused_locations_.end());
+  for (const auto& item : locations) {
+    const Credit lock = co_await removal_mutex_.acquire(1);
+    const std::string& path = item.first;
+    if (!unused_locations_.contains(path)) continue;
+    // By now, what remains is that of a node that has died.
+    const bool removes_entries = item.second.is_deleted && request.has_copied_all_files() &&
+                                 sweep_count_ - item.second.sweep_count > kMaxMissedPassCount + 1;
+    const Status status = co_await attempt.call_archive([&](Archive& archive) {
+      return removes_entries ? remove_tree(archive, path, EntryType::kDirectory)
+                             : ignore_error(archive.remove_directory(path), ENOENT);
+    });
+    if (status || is_bug_planted("precopy_removes_directory_once")) unused_locations_.erase(path);
+  }
+}
+
 Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
   if (request.job.pass.number <= last_swept_pass_) co_return;
   last_swept_pass_ = request.job.pass.number;
   const std::string& control_directory = request.job.transfer.precopy_directory;
   std::vector<std::string> file_paths;
-  std::vector<std::string> directory_paths;
   absl::erase_if(entries_, [&](const auto& item) {
     const Entry& entry = item.second;
     if (entry.sweep_count == sweep_count_) return false;
@@ -174,15 +219,7 @@ Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
         join_path(*entry.location, make_hidden_name(control_directory, entry.precopy.id)));
     return true;
   });
-  absl::erase_if(directories_, [&](const auto& item) {
-    const auto& [directory, entry] = item;
-    // Other nodes unlink its files in the sweeps before this one.
-    if (sweep_count_ - entry.sweep_count <= kMaxMissedPassCount) return false;
-    if (!entry.name.empty() && environment_.peek_inode(directory).is_deleted) {
-      directory_paths.push_back(entry.location);
-    }
-    return true;
-  });
+  sweep_directories();
   std::erase_if(locations_, [this](const auto& item) {
     return sweep_count_ - item.second.sweep_count > kMaxMissedPassCount;
   });
@@ -194,11 +231,9 @@ Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
     std::ignore =
         co_await attempt.call_archive([&](Archive& archive) { return archive.unlink_file(path); });
   }
-  std::ranges::sort(directory_paths, std::greater());
-  for (const std::string& path : directory_paths) {
-    std::ignore = co_await attempt.call_archive(
-        [&](Archive& archive) { return archive.remove_directory(path); });
-  }
+  if (std::exchange(is_removing_locations_, true)) co_return;
+  co_await remove_unused_locations(attempt, request);
+  is_removing_locations_ = false;
 }
 
 PrecopyTables::PrecopyTables(const StagingEnvironment& environment) : environment_(environment) {

@@ -76,6 +76,9 @@ class PrecopyTable {
   bool mark_directory_found(FileId directory, std::string_view location_suffix,
                             std::string_view name);
 
+  /// Keeps the sweeps from removing `location`, which a directory is about to use again.
+  Task<> keep_location(std::string location);
+
   /// Makes `record`, whose location is absolute, durable.
   Task<Status> add_directory(const Attempt& attempt, FileId directory, DirectoryRecord record);
 
@@ -93,9 +96,15 @@ class PrecopyTable {
     uint64_t directory_hash = 0;  ///< Of `BatchWork::directory_path`.
     uint32_t sweep_count = 0;
   };
+  struct UnusedLocation {
+    uint32_t sweep_count = 0;
+    bool is_deleted = false;  ///< Its directory is, so it cannot be used again.
+  };
   using EntryMap = absl::btree_multimap<std::pair<FileId, uint64_t>, Entry>;
 
   bool is_obsolete(const EntryMap::value_type& item, const SweepPrecopies& request) const;
+  void sweep_directories();
+  Task<> remove_unused_locations(const Attempt& attempt, const SweepPrecopies& request);
   const std::string* intern_location(const BatchWork& batch);
 
   const StagingEnvironment& environment_;
@@ -103,6 +112,10 @@ class PrecopyTable {
   EntryMap entries_;  ///< By file and hash of its name.
   std::map<std::string, LocationEntry> locations_;
   absl::btree_map<FileId, DirectoryEntry> directories_;
+  /// The hidden locations that are still to be removed, children first.
+  std::map<std::string, UnusedLocation, std::greater<>> unused_locations_;
+  CreditPool removal_mutex_{1};
+  bool is_removing_locations_ = false;
   size_t max_location_length_ = 0;
   uint32_t sweep_count_ = 0;
   uint64_t last_swept_pass_ = 0;

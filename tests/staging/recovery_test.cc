@@ -46,6 +46,24 @@ class RecoveryCluster : public DrainCluster {
                 run_on_survivor(get_survivor().remove_directory(parent, name)));
   }
 
+  void make_directory(const std::string& path) {
+    const FileId parent =
+        *run_on_survivor(resolve_store_path(get_survivor(), get_parent_path(path)));
+    ASSERT_TRUE(
+        run_on_survivor(get_survivor().make_directory(parent, get_last_component(path), 0755)));
+  }
+
+  /// Saves `path`/a/b/piece.
+  void save_nested_file(const std::string& path) {
+    for (const char* suffix : {"", "/a", "/a/b"}) make_directory(path + suffix);
+    ASSERT_TRUE(write_file(path + "/a/b/piece", "piece"));
+    get_simulation().run_for(kRecoveryDeadline);
+  }
+
+  void remove_nested_file(const std::string& path) {
+    for (const char* suffix : {"/a/b/piece", "/a/b", "/a", ""}) unlink_entry(path + suffix);
+  }
+
   void fill_archive() {
     get_archive().set_faults({.before_operation = [](const Operation& operation) {
       return operation.name == "write" ? Error{ENOSPC} : Status();
@@ -145,6 +163,34 @@ TEST(RecoveryRuleTest, FullArchiveKeepsReplacedAndMovedFilesAndFreesDeletedOnes)
     cluster.get_simulation().run_for(kRecoveryDeadline);
     return testing::AssertionResult(cluster.recover_contents() == cluster.read_store_contents());
   });
+}
+
+TEST(RecoveryRuleTest, DeletedAndMovedDirectoriesDoNotReturn) {
+  expect_rule_is_needed("precopy_removes_directory_once", [] {
+    RecoveryCluster cluster;
+    for (const char* path : {"/data/deleted", "/data/inner", "/data/outer"}) {
+      cluster.save_nested_file(path);
+    }
+    cluster.remove_nested_file("/data/deleted");
+    cluster.rename_entry("/data/inner", "/data/empty_directory/inner");
+    cluster.rename_entry("/data/outer", "/outer");
+    cluster.get_simulation().run_for(kRecoveryDeadline);
+    return compare_trees(
+        clear_directory_mtimes(cluster.recover_copy("/output").get_tree("/output")),
+        clear_directory_mtimes(cluster.read_store(SeededFault::kSurvivor)));
+  });
+}
+
+TEST_F(RecoveryTest, FileAndDirectoryReplaceEachOtherBeforeAnySweep) {
+  save_nested_file("/data/volume");
+  get_archive().set_faults({.before_operation = [](const Operation& operation) {
+    return operation.name == "unlink" || operation.name == "rmdir" ? Error{EPERM} : Status();
+  }});
+  remove_nested_file("/data/volume");
+  ASSERT_TRUE(write_file("/data/volume", "merged"));
+  unlink_entry("/data/small");
+  save_nested_file("/data/small");
+  EXPECT_EQ(recover_contents(), read_store_contents());
 }
 
 TEST(FailedPathsTest, OverflowHidesNoFailureAndDecidesAnyOtherPathInSomePass) {
