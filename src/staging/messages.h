@@ -37,8 +37,9 @@ enum class JobMode : uint8_t {
 };
 
 struct PassOptions {
-  uint64_t number = 0;               ///< Increases from pass to pass.
-  bool must_copy_all_files = false;  ///< Also those that have been copied a moment ago.
+  uint64_t number = 0;                  ///< Increases from pass to pass.
+  bool must_copy_all_files = false;     ///< Also those that have been copied a moment ago.
+  bool records_replaced_files = false;  ///< See `PrecopyRecord::replaced_file`.
 };
 
 struct Job {

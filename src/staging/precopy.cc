@@ -140,8 +140,10 @@ class Precopier final : public Copier {
       records.push_back({location, update.entry.precopy.id, update.name, job_.pass.number,
                          update.copy.attributes, update.copy.checksum, update.copy.sha256});
     }
-    CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
-        [&](Archive& archive) { return archive.sync_directory(location, {}); }));
+    CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
+      if (job_.pass.records_replaced_files) add_replaced_files(archive, batch, records);
+      return archive.sync_directory(location, {});
+    }));
     CO_RETURN_IF_ERROR(co_await table_.add_records(attempt_, std::move(records)));
     for (Update& update : std::exchange(updates_, {})) {
       const uint64_t old_id = update.old_id;
@@ -175,6 +177,17 @@ class Precopier final : public Copier {
 
   std::string get_path(const std::string& location, uint64_t id) const {
     return join_path(location, make_hidden_name(job_.transfer.precopy_directory, id));
+  }
+
+  /// After an error, a restart does not replace the file if its ctime changes.
+  void add_replaced_files(Archive& archive, const BatchWork& batch,
+                          std::vector<PrecopyRecord>& records) const {
+    const std::string directory = attempt_.get_archive_path(batch.directory_path);
+    if (directory != batch.precopy_location && !archive.get_attributes(directory)) return;
+    for (PrecopyRecord& record : records) {
+      const auto existing = archive.get_attributes(join_path(directory, record.name));
+      if (existing) record.replaced_file = get_identity(*existing);
+    }
   }
 
   Task<Result<FileRecord>> update_precopy(const Attributes& source, const std::string& location,

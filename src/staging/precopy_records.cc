@@ -46,7 +46,10 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
   RETURN_IF_ERROR(read_integer(object, "ctime_ns", record.attributes.ctime_ns));
   ASSIGN_OR_RETURN(record.checksum, get_checksum(object, "checksum"));
   ASSIGN_OR_RETURN(record.sha256, get_sha256(object));
-  return {};
+  if (!object.contains("replaced_size")) return {};
+  FileIdentity& replaced = record.replaced_file.emplace();
+  RETURN_IF_ERROR(read_integer(object, "replaced_size", replaced.size));
+  return read_integer(object, "replaced_mtime_ns", replaced.mtime_ns);
 }
 
 /// Returns the records of all files in `directory` whose names start with `prefix`.
@@ -98,6 +101,10 @@ std::string format_record(const PrecopyRecord& record) {
   object["ctime_ns"] = record.attributes.ctime_ns;
   object["checksum"] = format_checksum(record.checksum);
   if (!record.sha256.empty()) object["sha256"] = record.sha256;
+  if (record.replaced_file) {
+    object["replaced_size"] = record.replaced_file->size;
+    object["replaced_mtime_ns"] = record.replaced_file->mtime_ns;
+  }
   return finish_line(object);
 }
 

@@ -28,6 +28,18 @@ struct DirectoryRecord {
   uint64_t pass = 0;
 };
 
+/// What stays the same when a file in the archive gets another mode or owner, or is migrated.
+struct FileIdentity {
+  uint64_t size = 0;
+  int64_t mtime_ns = 0;
+
+  friend bool operator==(const FileIdentity&, const FileIdentity&) = default;
+};
+
+inline FileIdentity get_identity(const ArchiveAttributes& attributes) {
+  return {attributes.size, attributes.preserved.mtime_ns};
+}
+
 /// A precopy that has been verified. It counts only while its file exists.
 struct PrecopyRecord {
   std::string location;
@@ -37,6 +49,8 @@ struct PrecopyRecord {
   ArchiveAttributes attributes;  ///< Only the type, size, mtime and ctime are stored.
   uint64_t checksum = 0;
   std::string sha256;
+  /// What had the name then, which a restart may replace. Only a job with checkpoints records it.
+  std::optional<FileIdentity> replaced_file;
 };
 
 /// Each returns one line with its newline.

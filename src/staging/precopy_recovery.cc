@@ -22,6 +22,7 @@ struct Location {
   std::string current_path;
   std::string final_path;
   std::optional<uint32_t> provisional_mode;  ///< Set if it was created for a read-only directory.
+  std::optional<uint32_t> original_mode;     ///< Set while `final_path` is made writable.
   Status status;                             ///< Why its files cannot be published.
   /// The final stage-out renames a precopy to a temporary name first. By hash of the final name.
   std::multimap<uint64_t, std::string> temporary_names;
@@ -34,6 +35,8 @@ struct Candidate {
   auto get_key() const { return std::tie(location->final_path, record->name); }
 };
 
+enum class Outcome : uint8_t { kPublished, kMissing, kSuperseded };
+
 class PrecopyRecovery {
  public:
   PrecopyRecovery(Archive& archive, const std::string& directory, const RecoveryOptions& options)
@@ -43,6 +46,9 @@ class PrecopyRecovery {
     const std::string base = get_parent_path(directory_);
     ASSIGN_OR_RETURN(const JobRecord job, read_job_record(archive_, directory_));
     archive_directory_ = join_path(base, job.archive_directory);
+    superseded_directory_ =
+        fmt::format("{}/{}/{}superseded", archive_directory_, kPartialDirectoryName,
+                    get_hidden_name_prefix(directory_).substr(1));
     ASSIGN_OR_RETURN(publishing_, find_entry(archive_, join_path(directory_, kPublishingFileName)));
     locations_[""] = {base, base};
     RETURN_IF_ERROR(read_latest_records());
@@ -62,7 +68,9 @@ class PrecopyRecovery {
     RETURN_IF_ERROR(run_archive_step(archive_, {groups.size(), publish_group}, options_));
     std::erase_if(results, [](const FileRecord& record) { return record.path.empty(); });
     RETURN_IF_ERROR(for_each_location([this](const Location& location) {
-      return location.status ? archive_.sync_directory(location.final_path, {}) : Status();
+      return location.status
+                 ? archive_.sync_directory(location.final_path, {location.original_mode})
+                 : Status();
     }));
     return results;
   }
@@ -155,11 +163,19 @@ class PrecopyRecovery {
   /// Leaves `location.current_path` empty if the directory no longer exists.
   Status publish_directory(const Location& parent, const std::string& hidden_name,
                            const DirectoryRecord& record, Location& location) {
-    if (parent.current_path.empty() || is_replaced_by_file(parent, record)) return {};
+    if (parent.current_path.empty()) return {};
     const std::string hidden_path = join_path(parent.current_path, hidden_name);
     location.final_path = join_path(parent.final_path, record.name);
     location.status = parent.status;
-    ASSIGN_OR_RETURN(const auto hidden, find_entry(archive_, hidden_path));
+    ASSIGN_OR_RETURN(auto hidden, find_entry(archive_, hidden_path));
+    if (is_replaced_by_file(parent, record)) {
+      // The directory was deleted, or renamed just before the kill.
+      const std::string path = location.final_path;
+      location.final_path = get_superseded_path(path);
+      if (hidden)
+        RETURN_IF_ERROR(set_aside(hidden_path, path, "a file has replaced the directory"));
+      hidden.reset();
+    }
     const bool is_root = location.final_path == archive_directory_;
     ASSIGN_OR_RETURN(const auto existing,
                      find_entry(archive_, location.final_path + (is_root ? "/." : "")));
@@ -175,6 +191,10 @@ class PrecopyRecovery {
       return {};
     }
     location.current_path = hidden_path;
+    if (existing && location.status && !is_root && (existing->preserved.mode & S_IWUSR) == 0 &&
+        archive_.set_mode(location.final_path, existing->preserved.mode | S_IWUSR)) {
+      location.original_mode = existing->preserved.mode;
+    }
     if (existing || !location.status) return {};
     location.status = is_root ? create_ancestors(archive_, location.final_path) : Status();
     if (location.status) location.status = archive_.rename_file(hidden_path, location.final_path);
@@ -239,8 +259,34 @@ class PrecopyRecovery {
     return "";
   }
 
-  /// Returns whether `path` has the contents of `candidate` afterwards.
-  Result<bool> publish_candidate(const Candidate& candidate, const std::string& path) const {
+  bool is_superseded(const PrecopyRecord& record, const ArchiveAttributes& existing) const {
+    if (record.replaced_file == get_identity(existing)) return false;
+    // The job's final stage-out may have published a later version.
+    const bool may_be_own = publishing_ && existing.ctime_ns >= publishing_->ctime_ns &&
+                            existing.preserved.mtime_ns > record.attributes.preserved.mtime_ns &&
+                            existing.preserved.mtime_ns <= publishing_->ctime_ns;
+    return may_be_own || (options_.replace_policy == ReplacePolicy::kOlder &&
+                          existing.ctime_ns > record.attributes.ctime_ns);
+  }
+
+  /// Returns where the entry for `path` is kept if another one has taken that path.
+  std::string get_superseded_path(const std::string& path) const {
+    return join_path(superseded_directory_, strip_directory(path, archive_directory_));
+  }
+
+  /// Keeps `hidden_path`, which does not become `path` because of `cause`.
+  Status set_aside(const std::string& hidden_path, const std::string& path,
+                   std::string_view cause) const {
+    const std::string kept_path = get_superseded_path(path);
+    RETURN_IF_ERROR(create_root_directory(archive_, superseded_directory_, S_IRWXU));
+    RETURN_IF_ERROR(create_ancestors(archive_, kept_path));
+    RETURN_IF_ERROR(archive_.rename_file(hidden_path, kept_path));
+    print_recovery_line(options_, fmt::format("the precopy of {:?} is kept as {:?}, because {}",
+                                              path, kept_path, cause));
+    return archive_.sync_directory(get_parent_path(kept_path), {});
+  }
+
+  Result<Outcome> publish_candidate(const Candidate& candidate, const std::string& path) const {
     const PrecopyRecord& record = *candidate.record;
     ASSIGN_OR_RETURN(const std::string precopy_path, find_precopy(candidate));
     if (!precopy_path.empty()) RETURN_IF_ERROR(candidate.location->status);
@@ -248,23 +294,18 @@ class PrecopyRecovery {
     if (existing && (!precopy_path.empty() ||
                      existing->preserved.mtime_ns == record.attributes.preserved.mtime_ns)) {
       ASSIGN_OR_RETURN(const bool is_equal, has_contents(path, *existing, record));
-      if (is_equal) return true;
+      if (is_equal) return Outcome::kPublished;
     }
-    if (precopy_path.empty()) return false;
-    if (existing) {
-      const bool is_newer = existing->ctime_ns > record.attributes.ctime_ns;
-      // The job's final stage-out may have published a later version.
-      const bool may_be_own = publishing_ && existing->ctime_ns >= publishing_->ctime_ns &&
-                              existing->preserved.mtime_ns > record.attributes.preserved.mtime_ns &&
-                              existing->preserved.mtime_ns <= publishing_->ctime_ns;
-      if (may_be_own || (is_newer && options_.replace_policy == ReplacePolicy::kOlder))
-        return false;
-      if (options_.replace_policy == ReplacePolicy::kNone) {
-        return Error{EEXIST, "another file has this name; --replace replaces it with the precopy"};
-      }
+    if (precopy_path.empty()) return Outcome::kMissing;
+    if (existing && is_superseded(record, *existing)) {
+      RETURN_IF_ERROR(set_aside(precopy_path, path, "a later file has its name"));
+      return Outcome::kSuperseded;
+    }
+    if (existing && options_.replace_policy == ReplacePolicy::kNone) {
+      return Error{EEXIST, "another file has this name; --replace replaces it with the precopy"};
     }
     RETURN_IF_ERROR(archive_.rename_file(precopy_path, path));
-    return true;
+    return Outcome::kPublished;
   }
 
   /// Returns a record with an empty path if the file had been deleted or superseded.
@@ -274,11 +315,12 @@ class PrecopyRecovery {
     if (directory_paths_.contains(path)) return {};
     for (const Candidate& candidate : candidates) {
       const PrecopyRecord& record = *candidate.record;
-      const Result<bool> is_published = publish_candidate(candidate, path);
-      if (is_published && !*is_published) continue;
+      const Result<Outcome> outcome = publish_candidate(candidate, path);
+      if (outcome && *outcome == Outcome::kMissing) continue;
+      if (outcome && *outcome == Outcome::kSuperseded) break;
       std::string relative_path = strip_directory(path, archive_directory_);
-      if (!is_published) {
-        return make_failed_record(relative_path, record.attributes.type, is_published.get_error());
+      if (!outcome) {
+        return make_failed_record(relative_path, record.attributes.type, outcome.get_error());
       }
       return {.path = std::move(relative_path),
               .type = record.attributes.type,
@@ -293,6 +335,7 @@ class PrecopyRecovery {
   const std::string& directory_;
   const RecoveryOptions& options_;
   std::string archive_directory_;
+  std::string superseded_directory_;
   std::vector<PrecopyRecord> records_;
   std::set<std::string> directory_paths_;  ///< Final ones. A file with such a path was deleted.
   std::optional<ArchiveAttributes> publishing_;  ///< Set if the final stage-out had begun.

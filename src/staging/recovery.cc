@@ -107,9 +107,7 @@ class Recovery {
   }
 
  private:
-  void print_line(std::string_view text) const {
-    std::fputs(fmt::format("recover: {}\n", text).c_str(), options_.output);
-  }
+  void print_line(std::string_view text) const { print_recovery_line(options_, text); }
 
   Result<std::unique_ptr<ArchiveFile>> lock_directory(const std::string& control_directory) const {
     return lock_abandoned_directory(archive_, control_directory, options_.runtime,
@@ -197,8 +195,7 @@ Status recover_archive_directory(Archive& archive, const std::string& archive_di
     return make_error(entry.get_code(), "nothing to recover for {:?}: {}", archive_directory,
                       entry.get_error().to_string());
   }
-  std::fputs(fmt::format("recover: {:?} has no precopies\n", archive_directory).c_str(),
-             options.output);
+  print_recovery_line(options, fmt::format("{:?} has no precopies", archive_directory));
   return {};
 }
 

@@ -6,6 +6,10 @@
 
 namespace mayfly::staging {
 
+void print_recovery_line(const RecoveryOptions& options, std::string_view text) {
+  std::fputs(fmt::format("recover: {}\n", text).c_str(), options.output);
+}
+
 Status run_archive_step(Archive& archive, const ArchiveStep& step, const RecoveryOptions& options) {
   std::atomic<size_t> next_index = 0;
   std::mutex mutex;

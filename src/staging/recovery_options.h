@@ -8,7 +8,7 @@ namespace mayfly {
 /// Which files a precopy may replace.
 enum class ReplacePolicy : uint8_t {
   kNone,
-  kOlder,  ///< Those that have not changed since it was written.
+  kOlder,  ///< Those that were there when it was written.
   kAll,
 };
 
@@ -24,6 +24,8 @@ struct RecoveryOptions {
 };
 
 namespace staging {
+
+void print_recovery_line(const RecoveryOptions& options, std::string_view text);
 
 /// Runs `step` on the threads of `options`. Starts no further operation after an error.
 Status run_archive_step(Archive& archive, const ArchiveStep& step, const RecoveryOptions& options);

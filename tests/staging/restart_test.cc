@@ -1,0 +1,86 @@
+// What a restart finds after a kill of a job with a checkpoint and results.
+
+#include <gmock/gmock.h>
+
+#include "staging/drain_cluster.h"
+#include "staging/paths.h"
+
+namespace mayfly {
+namespace {
+
+using Contents = std::map<std::string, std::string>;
+using testing::HasSubstr;
+
+TreeEntry make_file(std::string contents, int64_t mtime_ns = 1) {
+  return {.attributes = {0644, mtime_ns}, .contents = std::move(contents)};
+}
+
+/// A running job that has committed /state to /night/saved, and /results for /night/output.
+class RestartTest : public testing::Test, public DrainCluster {
+ protected:
+  RestartTest() {
+    get_archive().add_tree("/night", {});
+    get_archive().add_tree("/night/output", {{"total", make_file("last night")}});
+    EXPECT_TRUE(start_job({{Direction::kStageOut, "/night/output", "/results"},
+                           {.direction = Direction::kStageOut,
+                            .archive_directory = "/night/saved",
+                            .store_path = "/state",
+                            .is_checkpoint = true}}));
+    for (const char* name : {"state", "results"}) {
+      EXPECT_TRUE(run_on_survivor(get_survivor().make_directory(kRootDirectory, name, 0755)));
+    }
+    EXPECT_TRUE(write_file("/results/total", "tonight"));
+    EXPECT_TRUE(write_file("/state/rank", "state"));
+    commit_step("1");
+  }
+
+  void commit_step(const std::string& step) {
+    EXPECT_TRUE(write_file("/state/step", step));
+    get_simulation().run_for(5s);
+    while (get_archive().get_tree("/night/saved")["step"].contents != step) {
+      ASSERT_LT(++wait_count_, 100);
+      get_simulation().run_for(1s);
+    }
+    archive_ = get_archive().make_copy();
+  }
+
+  Result<bool> restart_job(const std::string& checkpoint_directory = "/night/saved") {
+    RecoveryOptions options = make_recovery_options();
+    options.runtime.get_wall_time_ns = [] { return INT64_MAX / 2; };  // No heartbeat is recent.
+    options.report_path.clear();
+    return prepare_checkpoint_restore(archive_, checkpoint_directory, options);
+  }
+
+  std::string get_restart_error() {
+    const Result<bool> result = restart_job();
+    return result ? "" : result.get_error().to_string();
+  }
+
+  void replace_file(const std::string& path, TreeEntry entry) {
+    ASSERT_TRUE(archive_.unlink_file(path));
+    archive_.add_tree(get_parent_path(path), {{get_last_component(path), std::move(entry)}});
+  }
+
+  Contents get_results() const { return get_contents(archive_.get_tree("/night/output")); }
+
+  SimulatedArchive archive_;  ///< As a kill after the last `commit_step` would leave it.
+  int wait_count_ = 0;
+};
+
+TEST_F(RestartTest, PrecopyReplacesAnOlderFileWhoseModeHasChanged) {
+  ASSERT_TRUE(archive_.set_mode("/night/output/total", 0664));
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
+}
+
+TEST_F(RestartTest, PrecopyThatLosesToALaterFileIsKeptAndNamed) {
+  replace_file("/night/output/total", make_file("later job", 2));
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"total", "later job"}}));
+  EXPECT_THAT(get_contents(archive_.get_tree("/night/output/.mayfly-partial")),
+              testing::ElementsAre(testing::Pair(testing::EndsWith("/total"), "tonight")));
+  EXPECT_THAT(get_files().read_log(), HasSubstr("\"/night/output/total\" is kept as"));
+}
+
+}  // namespace
+}  // namespace mayfly
