@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "staging/control_links.h"
 #include "staging/hidden_names.h"
 #include "staging/paths.h"
 #include "staging/precopy_records.h"
@@ -59,6 +60,7 @@ Result<ArchiveStep> plan_precopy_removal(Archive& archive, const std::string& pr
 }
 
 Status remove_precopy_directory(Archive& archive, const std::string& precopy_directory) {
+  unlink_from_checkpoints(archive, precopy_directory);
   RETURN_IF_ERROR(remove_tree(archive, precopy_directory, EntryType::kDirectory));
   return archive.sync_directory(get_parent_path(precopy_directory), {});
 }

@@ -1,6 +1,7 @@
 #include "staging/recovery.h"
 
 #include "staging/checkpoint_commit.h"
+#include "staging/control_links.h"
 #include "staging/hidden_names.h"
 #include "staging/job_lock.h"
 #include "staging/job_report.h"
@@ -60,6 +61,7 @@ class Recovery {
     lock.reset();
     RETURN_IF_ERROR(remove_lock_file(archive_, directory.get_control_directory()));
     RETURN_IF_ERROR(directory.remove_fence(archive_));
+    RETURN_IF_ERROR(add_linked_stage_outs(directory, manifest && !manifest->copies.empty()));
     if (!manifest) return true;
     print_line(fmt::format("{:?} has a committed checkpoint of {}", path,
                            format_count(manifest->copies.size(), "file")));
@@ -103,7 +105,11 @@ class Recovery {
       if (!status && !first_error) print_line(status.get_error().to_string());
       if (first_error) first_error = status;
     }
-    return first_error;
+    RETURN_IF_ERROR(first_error);
+    for (const ControlLink& link : links_) {
+      RETURN_IF_ERROR(ignore_error(archive_.unlink_file(link.path), ENOENT));
+    }
+    return {};
   }
 
  private:
@@ -115,14 +121,28 @@ class Recovery {
   }
 
   Status add_stage_out(const std::string& directory) {
-    if (directory.empty() ||
-        std::ranges::count(stage_outs_, directory, &AbandonedStageOut::directory) != 0) {
-      return {};
-    }
+    const auto is_same = [&](const AbandonedStageOut& other) {
+      return get_last_component(other.directory) == get_last_component(directory);
+    };
+    if (directory.empty() || std::ranges::any_of(stage_outs_, is_same)) return {};
     const Result<JobRecord> job = read_job_record(archive_, directory);
     if (job.get_code() == ENOENT) return {};
     RETURN_IF_ERROR(job);
     stage_outs_.push_back({directory, *job});
+    return {};
+  }
+
+  Status add_linked_stage_outs(const CheckpointDirectory& checkpoint, bool needs_results) {
+    ASSIGN_OR_RETURN(links_, read_control_links(archive_, checkpoint.get_control_directory()));
+    for (const ControlLink& link : links_) {
+      if (link.found_target) RETURN_IF_ERROR(add_stage_out(*link.found_target));
+      if (link.found_target || !needs_results) continue;
+      return make_error(ENOENT,
+                        "the checkpoint's results have not been published, and their precopy "
+                        "directory {:?} is missing; mount it, or run `mayfly recover` on the "
+                        "results if they have moved, or delete {:?} to resume without them",
+                        link.target, link.path);
+    }
     return {};
   }
 
@@ -137,7 +157,8 @@ class Recovery {
 
   std::string choose_report_path(const AbandonedStageOut& stage_out) const {
     if (!options_.report_path.empty()) return options_.report_path;
-    const std::string& path = stage_out.job.report_path;
+    std::string path = stage_out.job.report_path;
+    if (!path.empty() && !archive_.get_attributes(get_parent_path(path) + "/.")) path.clear();
     if (!path.empty() && !options_.precedes_restart &&
         (reports_.contains(path) || is_placeholder_report(archive_, path))) {
       return path;
@@ -180,6 +201,7 @@ class Recovery {
   Archive& archive_;
   const RecoveryOptions& options_;
   std::vector<AbandonedStageOut> stage_outs_;
+  std::vector<ControlLink> links_;               ///< Of the checkpoint.
   std::map<std::string, ReportWriter> reports_;  ///< By path.
 };
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "staging/archive_files.h"
+#include "staging/control_links.h"
 #include "staging/job_lock.h"
 
 namespace mayfly::staging {
@@ -121,6 +122,14 @@ Task<Status> ResultDrain::create_precopy_directory() {
     CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
     CO_RETURN_IF_ERROR(co_await attempt.call_archive(
         [&](Archive& archive) { return write_job_files(archive, directory, record); }));
+    for (const Transfer& checkpoint : context_.plan.transfers) {
+      if (!checkpoint.is_checkpoint) continue;
+      // A checkpoint directory that has been deleted does not keep the results from being saved.
+      CO_RETURN_IF_ERROR(co_await attempt.call_archive([&](Archive& archive) {
+        return ignore_error(
+            link_control_directories(archive, checkpoint.precopy_directory, directory), ENOENT);
+      }));
+    }
     co_return Totals();
   };
   CO_RETURN_IF_ERROR(co_await context_.run_job({.transfer = transfer_, .mode = JobMode::kPrecopy},

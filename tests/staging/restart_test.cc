@@ -82,5 +82,29 @@ TEST_F(RestartTest, PrecopyThatLosesToALaterFileIsKeptAndNamed) {
   EXPECT_THAT(get_files().read_log(), HasSubstr("\"/night/output/total\" is kept as"));
 }
 
+TEST_F(RestartTest, ResultsThatMovedWithTheCheckpointAreFound) {
+  ASSERT_TRUE(archive_.rename_file("/night", "/moved"));
+  EXPECT_TRUE(restart_job("/moved/saved"));
+  EXPECT_EQ(get_contents(archive_.get_tree("/moved/output")), (Contents{{"total", "tonight"}}));
+}
+
+TEST_F(RestartTest, MissingResultsFailTheRestartUntilTheyAreRecovered) {
+  ASSERT_TRUE(archive_.rename_file("/night/output", "/elsewhere"));
+  ASSERT_TRUE(archive_.make_directory("/night/output", 0755));  // As a missing mount looks.
+  EXPECT_THAT(get_restart_error(), HasSubstr("results have not been published"));
+  RecoveryOptions options = make_recovery_options();
+  options.runtime.get_wall_time_ns = [] { return INT64_MAX / 2; };
+  options.replace_policy = ReplacePolicy::kAll;
+  EXPECT_TRUE(check_success(recover_archive_directory(archive_, "/elsewhere", options)));
+  EXPECT_EQ(get_restart_error(), "");
+}
+
+TEST_F(RestartTest, PublishedResultsNeedNotStay) {
+  ASSERT_TRUE(finish_job());
+  archive_ = get_archive().make_copy();
+  ASSERT_TRUE(archive_.rename_file("/night/output", "/tape"));
+  EXPECT_EQ(get_restart_error(), "");
+}
+
 }  // namespace
 }  // namespace mayfly
