@@ -1,5 +1,6 @@
 #include "staging/recovery.h"
 
+#include "staging/checkpoint_check.h"
 #include "staging/checkpoint_commit.h"
 #include "staging/control_links.h"
 #include "staging/hidden_names.h"
@@ -61,10 +62,17 @@ class Recovery {
     lock.reset();
     RETURN_IF_ERROR(remove_lock_file(archive_, directory.get_control_directory()));
     RETURN_IF_ERROR(directory.remove_fence(archive_));
-    RETURN_IF_ERROR(add_linked_stage_outs(directory, manifest && !manifest->copies.empty()));
+    const Result<bool> has_files =
+        manifest ? check_committed_files(archive_, path, *manifest, options_) : false;
+    if (!has_files) checkpoint_status_ = has_files.get_error();
+    RETURN_IF_ERROR(add_linked_stage_outs(directory, !has_files || *has_files));
     if (!manifest) return true;
-    print_line(fmt::format("{:?} has a committed checkpoint of {}", path,
-                           format_count(manifest->copies.size(), "file")));
+    if (has_files && *has_files) {
+      print_line(fmt::format("{:?} has a committed checkpoint of {}", path,
+                             format_count(manifest->copies.size(), "file")));
+    } else if (has_files) {
+      print_line(fmt::format("{:?} has no committed file", path));
+    }
     for (const std::string& precopy_directory : manifest->precopy_directories) {
       RETURN_IF_ERROR(add_stage_out(precopy_directory));
     }
@@ -99,7 +107,7 @@ class Recovery {
     const int sign = options_.replace_policy == ReplacePolicy::kAll ? 1 : -1;
     std::ranges::sort(stage_outs_, {},
                       [&](const AbandonedStageOut& item) { return sign * item.job.start_time_ns; });
-    Status first_error;
+    Status first_error = checkpoint_status_;
     for (const AbandonedStageOut& stage_out : stage_outs_) {
       const Status status = recover_stage_out(stage_out);
       if (!status && !first_error) print_line(status.get_error().to_string());
@@ -201,7 +209,8 @@ class Recovery {
   Archive& archive_;
   const RecoveryOptions& options_;
   std::vector<AbandonedStageOut> stage_outs_;
-  std::vector<ControlLink> links_;               ///< Of the checkpoint.
+  std::vector<ControlLink> links_;  ///< Of the checkpoint.
+  Status checkpoint_status_;        ///< The results of a damaged checkpoint are still published.
   std::map<std::string, ReportWriter> reports_;  ///< By path.
 };
 

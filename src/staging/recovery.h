@@ -8,8 +8,8 @@
 namespace mayfly {
 
 /// Publishes the precopies that jobs have left for the absolute `archive_directory`, and writes a
-/// report for each job. If it is a checkpoint directory, completes its last commit instead, and
-/// publishes the results of its job.
+/// report for each job. If it is a checkpoint directory, completes and checks its last commit
+/// instead, and publishes the results of its job.
 Status recover_archive_directory(Archive& archive, const std::string& archive_directory,
                                  const RecoveryOptions& options);
 

@@ -106,5 +106,32 @@ TEST_F(RestartTest, PublishedResultsNeedNotStay) {
   EXPECT_EQ(get_restart_error(), "");
 }
 
+TEST_F(RestartTest, MissingFileFailsTheRestartUntilTheManifestIsDeleted) {
+  ASSERT_TRUE(archive_.unlink_file("/night/saved/rank"));
+  const std::string manifest = "/night/saved/.mayfly-checkpoint/manifest.jsonl";
+  EXPECT_THAT(get_restart_error(), AllOf(HasSubstr("\"rank\" is missing"), HasSubstr(manifest)));
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
+  ASSERT_TRUE(archive_.unlink_file(manifest));
+  EXPECT_EQ(get_restart_error(), "");
+}
+
+TEST_F(RestartTest, ContentsDecideWhetherAFileHasChanged) {
+  const int64_t mtime_ns = archive_.get_tree("/night/saved").at("rank").attributes.mtime_ns;
+  replace_file("/night/saved/rank", make_file("stale", mtime_ns));
+  EXPECT_THAT(get_restart_error(), HasSubstr("\"rank\" has changed"));
+  replace_file("/night/saved/rank", make_file("state", mtime_ns + 1));
+  EXPECT_EQ(get_restart_error(), "");
+}
+
+TEST_F(RestartTest, JobStartsAfreshIfAllFilesAreGone) {
+  for (const char* path : {"/night/saved/rank", "/night/saved/step"}) {
+    ASSERT_TRUE(archive_.unlink_file(path));
+  }
+  ASSERT_TRUE(archive_.rename_file("/night/output", "/elsewhere"));
+  const Result<bool> has_files = restart_job();
+  ASSERT_TRUE(has_files);
+  EXPECT_FALSE(*has_files);
+}
+
 }  // namespace
 }  // namespace mayfly
