@@ -175,9 +175,10 @@ void PrecopyTable::sweep_directories() {
     if (entry.sweep_count == sweep_count_) return false;
     const InodeHint inode = environment_.peek_inode(directory);
     if (!inode.is_deleted && sweep_count_ - entry.sweep_count <= kMaxMissedPassCount) return false;
-    // Without a version, another node may have become the directory's primary.
-    if (!entry.name.empty() && (inode.is_deleted || inode.version)) {
-      unused_locations_[entry.location] = {entry.sweep_count, inode.is_deleted};
+    const bool is_primary = inode.is_deleted || inode.version;
+    if (!entry.name.empty()) {
+      unused_locations_[entry.location] = {entry.sweep_count, inode.is_deleted,
+                                           is_primary ? std::nullopt : std::optional(directory)};
     }
     return true;
   });
@@ -186,12 +187,20 @@ void PrecopyTable::sweep_directories() {
 /// A location stays in the list until other nodes have removed their entries from it.
 Task<> PrecopyTable::remove_unused_locations(const Attempt& attempt,
                                              const SweepPrecopies& request) {
-  const std::vector<std::pair<std::string, UnusedLocation>> locations(unused_locations_.begin(),
-                                                                      unused_locations_.end());
-  for (const auto& item : locations) {
+  std::vector<std::pair<std::string, UnusedLocation>> locations(unused_locations_.begin(),
+                                                                unused_locations_.end());
+  for (auto& item : locations) {
     const Credit lock = co_await removal_mutex_.acquire(1);
     const std::string& path = item.first;
     if (!unused_locations_.contains(path)) continue;
+    if (const std::optional<FileId> directory = item.second.directory) {
+      const auto attributes = co_await environment_.file_system.get_attributes(*directory);
+      item.second.is_deleted =
+          attributes ? !attributes->is_linked : attributes.get_code() == ESTALE;
+      // The node that walks the directory now may use the location.
+      if (attributes && !item.second.is_deleted) unused_locations_.erase(path);
+      if (!item.second.is_deleted) continue;
+    }
     // By now, what remains is that of a node that has died.
     const bool removes_entries = item.second.is_deleted && request.has_copied_all_files() &&
                                  sweep_count_ - item.second.sweep_count > kMaxMissedPassCount + 1;

@@ -99,6 +99,8 @@ class PrecopyTable {
   struct UnusedLocation {
     uint32_t sweep_count = 0;
     bool is_deleted = false;  ///< Its directory is, so it cannot be used again.
+    /// Set if this node is not that directory's primary, and has yet to ask whether it is deleted.
+    std::optional<FileId> directory;
   };
   using EntryMap = absl::btree_multimap<std::pair<FileId, uint64_t>, Entry>;
 
