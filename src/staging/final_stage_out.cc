@@ -360,9 +360,10 @@ class FinalStageOut {
         paths.report.empty() || is_list_a_stream ? paths.checksum_list : paths.report;
     const Status status = co_await call_file_system(
         path,
-        [paths, mount, lines = get_report_lines()](std::atomic<uint64_t>& step_count) -> Status {
+        [paths, mount, label = plan_.policy.job_label,
+         lines = get_report_lines()](std::atomic<uint64_t>& step_count) -> Status {
           if (mount) RETURN_IF_ERROR(MountChecker().check_mount(*mount));
-          return write_report_unless_poorer(paths, [&](const LineHandler& on_line) {
+          return write_report_unless_poorer(paths, label, [&](const LineHandler& on_line) {
             return lines([&](const ReportLine& line) {
               ++step_count;
               on_line(line);

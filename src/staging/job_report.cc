@@ -17,7 +17,7 @@ bool is_regular_file(const std::string& path) {
 }
 
 /// Returns the suffix under which the report at `path` is kept, or nothing if it lists no file.
-std::optional<std::string_view> choose_suffix(const std::string& path) {
+std::optional<std::string> choose_suffix(const std::string& path) {
   if (!is_regular_file(path)) return ".previous";
   ReportReader reader(path);
   const auto first_line = reader.read_line();
@@ -25,16 +25,22 @@ std::optional<std::string_view> choose_suffix(const std::string& path) {
     return ".previous";
   const auto second_line = reader.read_line();
   if (second_line && !*second_line) return std::nullopt;
-  return ".unfinished";
+  const std::string file = find_replaceable_path(path).value_or(path);
+  std::string suffix = ".unfinished";
+  for (int number = 2; is_regular_file(file + suffix); ++number) {
+    suffix = fmt::format(".unfinished.{}", number);
+  }
+  return suffix;
 }
 
-Result<ReportQuality> measure_existing_report(const std::string& path) {
+Result<ReportQuality> measure_existing_report(const std::string& path, std::string& job_label) {
   if (!is_regular_file(path)) return Error{ENOENT};
   ReportReader reader(path);
   ReportQuality quality;
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader.read_line());
     if (!line) return quality;
+    if (job_label.empty()) job_label = line->job_label;
     quality.add_record(line->record);
   }
 }
@@ -42,7 +48,7 @@ Result<ReportQuality> measure_existing_report(const std::string& path) {
 }  // namespace
 
 Status set_earlier_report_aside(const ReportPaths& paths) {
-  const std::optional<std::string_view> suffix = choose_suffix(paths.report);
+  const std::optional<std::string> suffix = choose_suffix(paths.report);
   for (const std::string& path : {paths.report, paths.checksum_list}) {
     if (!is_regular_file(path)) continue;
     const std::string file = find_replaceable_path(path).value_or(path);
@@ -76,9 +82,14 @@ void ReportQuality::add_record(const FileRecord& record) {
   saved_count += record.saved_copy ? 1 : 0;
 }
 
-Status write_report_unless_poorer(const ReportPaths& paths, const LineSource& read_lines) {
-  const Result<ReportQuality> existing = measure_existing_report(paths.report);
-  if (existing && existing->verified_count + existing->saved_count != 0) {
+Status write_report_unless_poorer(const ReportPaths& paths, const std::string& job_label,
+                                  const LineSource& read_lines) {
+  std::string existing_label;
+  const Result<ReportQuality> existing = measure_existing_report(paths.report, existing_label);
+  const bool lists_files = existing && existing->verified_count + existing->saved_count != 0;
+  if (lists_files && existing_label != job_label) {
+    RETURN_IF_ERROR(set_earlier_report_aside(paths));
+  } else if (lists_files) {
     ReportQuality quality;
     RETURN_IF_ERROR(read_lines([&](const ReportLine& line) { quality.add_record(line.record); }));
     if (quality < *existing) {
@@ -87,7 +98,13 @@ Status write_report_unless_poorer(const ReportPaths& paths, const LineSource& re
                         paths.report, existing->verified_count);
     }
   }
-  return write_report_files(paths, read_lines);
+  return write_report_files(paths, [&](const LineHandler& on_line) {
+    bool is_first = true;
+    return read_lines([&](const ReportLine& line) {
+      if (!std::exchange(is_first, false)) return on_line(line);
+      on_line({line.archive_directory, line.record, job_label});
+    });
+  });
 }
 
 }  // namespace mayfly

@@ -8,8 +8,9 @@
 namespace mayfly {
 
 /// Renames an earlier report and checksum list, which could be mistaken for the new ones, by
-/// appending ".previous", or ".unfinished" if their job did not finish. Removes a report that has
-/// only the line of an unfinished job.
+/// appending ".previous", or ".unfinished" if their job did not finish. The reports of a job's
+/// attempts list different files, so a further unfinished one gets ".unfinished.2", and so on.
+/// Removes a report that has only the line of an unfinished job.
 Status set_earlier_report_aside(const ReportPaths& paths);
 
 /// Tries to write a report that has only the line of an unfinished job. A missing report does not
@@ -27,7 +28,9 @@ struct ReportQuality {
 };
 
 /// As `write_report_files`, but fails with EEXIST and changes nothing if the existing report is
-/// better: `mayfly run` and the daemons may both run the final stage-out.
-Status write_report_unless_poorer(const ReportPaths& paths, const LineSource& read_lines);
+/// a better one of the job `job_label`: `mayfly run` and the daemons may both run the final
+/// stage-out. Another job's report is set aside.
+Status write_report_unless_poorer(const ReportPaths& paths, const std::string& job_label,
+                                  const LineSource& read_lines);
 
 }  // namespace mayfly

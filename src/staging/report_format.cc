@@ -88,6 +88,7 @@ std::string format_report_line(const ReportLine& line) {
     object["partial"] = copy->is_partial;
   }
   if (record.marks_unfinished_job) object["unfinished"] = true;
+  if (!line.job_label.empty()) object["job"] = line.job_label;
   object["version"] = kFormatVersion;
   return dump_json(object);
 }
@@ -112,6 +113,7 @@ Result<ReportLine> parse_report_line(std::string_view text) {
   if (line.record.path == ".") line.record.path.clear();
   ASSIGN_OR_RETURN(line.record.type, get_type(object));
   RETURN_IF_ERROR(parse_outcome(object, line.record));
+  if (object.value("job", Json()).is_string()) line.job_label = object["job"];
   return line;
 }
 

@@ -57,6 +57,7 @@ FileRecord make_unlisted_record(std::string path, std::string_view cause);
 struct ReportLine {
   std::string archive_directory;
   FileRecord record;
+  std::string job_label;  ///< Only in the first line of the report of a final stage-out.
 
   friend bool operator==(const ReportLine&, const ReportLine&) = default;
 };

@@ -60,6 +60,21 @@ def test_report_of_failed_command_lists_its_files_and_does_not_verify(store, job
     assert read_unfinished_cause(report)
 
 
+def test_report_of_a_concurrent_job_is_set_aside(store, job_options, report):
+    script = f'{WRITE_RESULT}; cp "{report}.previous" "{report}"; rm "{report}.previous"; exit 3'
+    store.run_job(2, *job_options, "--", "sh", "-c", script, expected_code=3)
+    assert read_unfinished_cause(report) == "the job is unfinished: COMMAND exited with code 3"
+    store.run_cli("verify", f"{report}.previous")
+
+
+def test_each_unfinished_attempt_keeps_its_report(store, job_options, report):
+    for name in "abc":
+        script = f'mkdir "$MAYFLY_ROOT/out"; touch "$MAYFLY_ROOT/out/{name}"; exit 3'
+        store.run_job(2, *job_options, "--", "sh", "-c", script, expected_code=3)
+    assert [list(read_report(report.with_suffix(suffix)))
+            for suffix in (".unfinished", ".unfinished.2", "")] == [["a"], ["b"], ["c"]]
+
+
 def test_running_and_cancelled_job_does_not_verify(store, job_options, report):
     script = f'trap "exit 0" TERM; {WRITE_RESULT}; echo started; while :; do sleep 0.05; done'
     job = store.spawn_cli("run", *store.get_options(2), *job_options, "--", "sh", "-c", script)

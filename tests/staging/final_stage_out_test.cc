@@ -386,7 +386,9 @@ TEST_P(FinalStageOutTest, ReportOfUnfinishedJobStartsWithItsCause) {
   get_plan().unfinished_cause = "COMMAND exited with code 3";
   run_stage_out();
   const std::vector<ReportLine> lines = get_files().read_report();
-  EXPECT_EQ(lines.at(0), make_unfinished_job_line("/output", "COMMAND exited with code 3"));
+  ReportLine expected = make_unfinished_job_line("/output", "COMMAND exited with code 3");
+  expected.job_label = "job";
+  EXPECT_EQ(lines.at(0), expected);
   EXPECT_EQ(lines.size(), select_files(get_input()).size() + 1);
 }
 
