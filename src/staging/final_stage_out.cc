@@ -12,6 +12,7 @@
 #include "staging/detached_call.h"
 #include "staging/drain_ending.h"
 #include "staging/job_report.h"
+#include "staging/name_conflicts.h"
 #include "staging/paths.h"
 
 namespace mayfly::staging {
@@ -22,6 +23,7 @@ constexpr size_t kMaxJobFailureCount = 2;
 constexpr Duration kCallPollInterval = 1s;
 
 bool is_unclosed(const FileRecord& record) { return record.error_code == kFileNotClosed; }
+bool is_name_conflict(const FileRecord& record) { return record.error == kNameConflictMessage; }
 bool is_any_failure(const FileRecord&) { return true; }
 
 /// A directory's failure may be the consequence of a fault below it.
@@ -72,11 +74,13 @@ class FinalStageOut {
       if (state.needs_listing) co_await list_missing_files(state);
       co_await remove_precopies(state);
     }
+    const Status conflict_status = co_await save_conflicting_files();
     if (has_fallback() && sum_counts().failure_count != 0) co_await copy_to_fallback();
     if (!driver_.is_responsible()) co_return StageOutOutcome{Error{kLeaseEnded}};
     co_await driver_.run_callback([this] { show_failures(); });
     const Status report_status = co_await write_reports();
-    co_return StageOutOutcome{describe_outcome(report_status), sum_counts()};
+    co_return StageOutOutcome{describe_outcome(report_status ? conflict_status : report_status),
+                              sum_counts()};
   }
 
  private:
@@ -187,6 +191,24 @@ class FinalStageOut {
     co_await run_pass(state, PassKind::kArchive, state.transfer, select_everything());
   }
 
+  /// Each transfer saves its file in a partial directory of its own.
+  Task<Status> save_conflicting_files() {
+    std::vector<TransferLedger*> ledgers;
+    for (TransferState& state : states_) ledgers.push_back(&state.ledger);
+    CO_RETURN_IF_ERROR(
+        co_await driver_.run_function([&] { return reject_name_conflicts(ledgers); }));
+    for (size_t index = 0; index < states_.size(); ++index) {
+      TransferState& state = states_[index];
+      const std::string directory = fmt::format(
+          "{}-{}", get_partial_directory(state.transfer.archive_directory, plan_.policy),
+          index + 1);
+      const PathSelection selection = co_await select_paths(state, is_name_conflict);
+      co_await run_pass(state, PassKind::kConflict, redirect_transfer(state.transfer, directory),
+                        selection);
+    }
+    co_return {};
+  }
+
   /// A dry run to a directory that no copy has used makes no call to the archive.
   Task<> list_missing_files(TransferState& state) {
     Transfer listing = redirect_transfer(state.transfer, "/.mayfly-listing");
@@ -246,7 +268,7 @@ class FinalStageOut {
   Task<RecordCounts> run_pass(TransferState& state, PassKind kind, Transfer transfer,
                               const PathSelection& selection) {
     if (selection.is_empty()) co_return RecordCounts();
-    transfer.is_partial = kind == PassKind::kPartial;
+    transfer.is_partial = kind == PassKind::kPartial || kind == PassKind::kConflict;
     TransferLedger& ledger = state.ledger;
     co_await driver_.run_callback([&] { ledger.begin_pass(kind, transfer.archive_directory); });
     Status status;

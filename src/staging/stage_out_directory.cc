@@ -121,7 +121,10 @@ class StageOutDirectory final : public StoreDirectory {
 
   Task<Status> create_root() {
     return attempt_.call_archive([this](Archive& archive) {
-      return create_root_directory(archive, archive_path_, get_attributes().mode);
+      // The final directories of partial files may be less accessible than the store's.
+      const bool is_partial = attempt_.get_job().transfer.is_partial;
+      return create_root_directory(archive, archive_path_,
+                                   is_partial ? S_IRWXU : get_attributes().mode);
     });
   }
 

@@ -141,15 +141,20 @@ std::optional<FileRecord> TransferLedger::convert_record(FileRecord record) cons
   }
   const bool is_partial = pass_kind_ == PassKind::kPartial;
   const std::string path = join_path(pass_destination_, record.path);
+  const bool is_conflict = pass_kind_ == PassKind::kConflict;
   return FileRecord{
       .path = record.path,
       .type = record.type,
-      .error = fmt::format(
-          "{} {}",
-          is_partial ? "partial: the file is open for writing or incomplete; its bytes are in"
-                     : "the archive failed; the file is saved as",
-          path),
-      .saved_copy = SavedCopy{path, record.size, record.checksum, is_partial}};
+      .error =
+          is_conflict
+              ? fmt::format("{}; this one is saved as {}", kNameConflictMessage, path)
+              : fmt::format(
+                    "{} {}",
+                    is_partial
+                        ? "partial: the file is open for writing or incomplete; its bytes are in"
+                        : "the archive failed; the file is saved as",
+                    path),
+      .saved_copy = SavedCopy{path, record.size, record.checksum, is_partial || is_conflict}};
 }
 
 RecordCounts TransferLedger::end_pass(const PathSelection& covered_paths) {
@@ -210,6 +215,20 @@ Result<RecordSpool> TransferLedger::merge_pass(const PathSelection& covered_path
     }));
   }
   return merged;
+}
+
+Status TransferLedger::reject_records(const std::function<bool(const ReportLine&)>& is_rejected,
+                                      const Error& error) {
+  RecordSpool records;
+  records.begin_transfer(archive_directory_);
+  RETURN_IF_ERROR(records_->read_lines([&](const ReportLine& line) {
+    const FileRecord& record = line.record;
+    const bool fails = !record.error && is_rejected(line);
+    records.add_event(fails ? make_failed_record(record.path, record.type, error) : record);
+  }));
+  ASSIGN_OR_RETURN(counts_, count_records(records));
+  records_ = std::make_shared<RecordSpool>(std::move(records));
+  return {};
 }
 
 PathSelection TransferLedger::select_paths(Predicate is_selected) const {

@@ -11,7 +11,11 @@ enum class PassKind : uint8_t {
   kPartial,   ///< Saves them in a partial directory, even if they are open.
   kFallback,  ///< Saves them in the fallback directory.
   kListing,   ///< Names the files that a hung pass did not reach.
+  kConflict,  ///< Saves the files that share their archive path with another transfer's.
 };
+
+inline constexpr std::string_view kNameConflictMessage =
+    "another --stage-out has a different file for this path";
 
 struct RecordCounts {
   uint64_t verified_count = 0;
@@ -49,6 +53,11 @@ class TransferLedger {
   /// their ancestors at the greatest depth that fits.
   PathSelection select_paths(Predicate is_selected) const;
 
+  /// Fails the verified records that satisfy `is_rejected` with `error`.
+  Status reject_records(const std::function<bool(const ReportLine&)>& is_rejected,
+                        const Error& error);
+
+  const std::string& get_archive_directory() const { return archive_directory_; }
   const RecordCounts& get_counts() const { return counts_; }
 
   /// Returns the merged records, which a later pass does not change.

@@ -1,8 +1,11 @@
 """A report verifies only for a job that finished, and a stage-in never reads the store."""
 
+import json
 import os
 import signal
+import stat
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -73,6 +76,22 @@ def test_each_unfinished_attempt_keeps_its_report(store, job_options, report):
         store.run_job(2, *job_options, "--", "sh", "-c", script, expected_code=3)
     assert [list(read_report(report.with_suffix(suffix)))
             for suffix in (".unfinished", ".unfinished.2", "")] == [["a"], ["b"], ["c"]]
+
+
+@pytest.mark.parametrize("subdirectory", ["", "nested"])
+def test_two_files_for_one_archive_path_fail_and_are_both_saved(store, tmp_path, report,
+                                                                subdirectory):
+    archive = tmp_path / "archive"
+    script = (f'cd "$MAYFLY_ROOT"; mkdir -p a/{subdirectory} b; echo 1 > a/one; echo 2 > b/two;'
+              f'echo A > a/{subdirectory}/same; echo B > b/same; sleep 1')
+    store.run_job(2, "--stage-out", "/a", archive, "--stage-out", "/b", archive / subdirectory,
+                  "--report", report, "--", "sh", "-c", script, expected_code=123)
+    lines = [json.loads(line) for line in report.read_text().splitlines()]
+    assert sorted(line["path"] for line in lines if not line["error"]) == ["one", "two"]
+    saved_paths = [Path(line["saved_path"]) for line in lines if line["error"]]
+    assert [path.read_text() for path in saved_paths] == ["A\n", "B\n"]
+    assert stat.S_IMODE(saved_paths[1].parent.stat().st_mode) == 0o700
+    assert not list(tmp_path.rglob("*.precopy"))
 
 
 def test_running_and_cancelled_job_does_not_verify(store, job_options, report):
