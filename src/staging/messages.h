@@ -125,6 +125,7 @@ struct Totals {
   uint64_t tree_digest = 0;         ///< The sum of the hashes of all listed paths and their inodes.
   uint64_t special_file_count = 0;  ///< The FIFOs and sockets that a stage-out has left out.
   std::vector<std::string> special_file_paths;  ///< Of some of them.
+  std::vector<std::string> open_file_paths;     ///< Of some of the open files of a pass.
   FailedPaths failed_paths;                     ///< Only of a pass.
 
   void add_special_files(uint64_t count, std::span<const std::string> paths) {
@@ -151,9 +152,16 @@ struct Totals {
   void add_record(const FileRecord& record, const Job& job) {
     add_record(record);
     if (record.error && job.is_pass()) failed_paths.add_path(record.path, job.pass.number);
+    if (record.error_code == kFileNotClosed && job.is_pass()) add_open_file_path(record.path);
+  }
+
+  void add_open_file_path(const std::string& path) {
+    constexpr size_t kMaxPathCount = 32;
+    if (open_file_paths.size() < kMaxPathCount) open_file_paths.push_back(path);
   }
 
   void add_totals(const Totals& other) {
+    for (const std::string& path : other.open_file_paths) add_open_file_path(path);
     for (const uint64_t key : other.failed_paths.keys) failed_paths.add_key(key);
     found_file_count += other.found_file_count;
     found_directory_count += other.found_directory_count;

@@ -6,8 +6,10 @@
 #include "staging/archive_directories.h"
 #include "staging/archive_files.h"
 #include "staging/archive_writer.h"
+#include "staging/checkpoint_scan.h"
 #include "staging/hidden_names.h"
 #include "staging/store_directory.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
@@ -15,6 +17,14 @@ namespace {
 /// Returns how long a file is not copied again after its precopy number `copy_count`. It grows, so
 /// that a file that is rewritten in place is not copied in every pass.
 Duration get_copy_delay(uint32_t copy_count) { return 1s * (1 << (2 * std::min(copy_count, 2U))); }
+
+/// A file's precopy from while it was open has an entry beside that of its last closed version.
+std::string get_open_entry_name(const std::string& name) { return name + '/'; }
+
+/// Returns a `Precopy::store_version` for `contents` that no inode has.
+uint64_t get_open_version(const ContentVersion& contents) {
+  return hash_name(encode(contents).bytes) | (uint64_t{1} << 63);
+}
 
 class PrecopyDirectory final : public StoreDirectory {
  public:
@@ -102,11 +112,14 @@ class Precopier final : public Copier {
       return !version || table_.find_current({.id = file, .version = *version}, entry.name).empty();
     }
     const PrecopyTable::Entry* state = table_.mark_found(file, batch, entry.name);
+    if (state != nullptr && environment_.peek_inode(file).version == state->precopy.store_version) {
+      return false;
+    }
+    table_.mark_found(file, batch, get_open_entry_name(entry.name));
     if (state == nullptr) return true;
     const bool may_wait =
         !job_.pass.must_copy_all_files || is_bug_planted("checkpoint_skips_results");
-    if (may_wait && environment_.executor.get_time() < state->next_copy_time) return false;
-    return environment_.peek_inode(file).version != state->precopy.store_version;
+    return !may_wait || environment_.executor.get_time() >= state->next_copy_time;
   }
 
   Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) override {
@@ -114,6 +127,9 @@ class Precopier final : public Copier {
     const FileId file{entry.inode};
     const Result<Attributes> source = co_await writer_.get_stable_attributes(file);
     if (source.get_code() == ENOENT) co_return skipped;
+    if (source.get_code() == kFileNotClosed && job_.pass.must_copy_all_files) {
+      co_return co_await copy_open_file(batch, entry);
+    }
     if (source.get_code() == kFileNotClosed) {
       // Only a file that has been closed or synced before holds a result that is not saved.
       const Result<Attributes> attributes = co_await file_system_.get_attributes(file);
@@ -138,7 +154,8 @@ class Precopier final : public Copier {
     std::vector<PrecopyRecord> records;
     for (const Update& update : updates_) {
       records.push_back({location, update.entry.precopy.id, update.name, job_.pass.number,
-                         update.copy.attributes, update.copy.checksum, update.copy.sha256});
+                         update.copy.attributes, update.copy.checksum, update.copy.sha256,
+                         std::nullopt, update.is_open});
     }
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
       if (job_.pass.records_replaced_files) add_replaced_files(archive, batch, records);
@@ -148,7 +165,9 @@ class Precopier final : public Copier {
     for (Update& update : std::exchange(updates_, {})) {
       const uint64_t old_id = update.old_id;
       const bool is_new_copy = update.entry.precopy.id != old_id;
-      table_.put_entry(update.file, batch, update.name, std::move(update.entry), old_id);
+      table_.put_entry(update.file, batch,
+                       update.is_open ? get_open_entry_name(update.name) : update.name,
+                       std::move(update.entry), old_id);
       if (is_new_copy && old_id != 0) co_await unlink_precopy(location, old_id);
     }
     co_return {};
@@ -173,6 +192,7 @@ class Precopier final : public Copier {
     VerifiedCopy copy;
     PrecopyTable::Entry entry;
     uint64_t old_id = 0;
+    bool is_open = false;
   };
 
   std::string get_path(const std::string& location, uint64_t id) const {
@@ -188,6 +208,38 @@ class Precopier final : public Copier {
       const auto existing = archive.get_attributes(join_path(directory, record.name));
       if (existing) record.replaced_file = get_identity(*existing);
     }
+  }
+
+  /// A checkpoint also relies on a result that has been reopened, mapped or inherited since its
+  /// close. Fails with kFileNotClosed if it has been modified again.
+  Task<Result<FileRecord>> copy_open_file(const BatchWork& batch, const ListedEntry& entry) {
+    const FileRecord skipped{.method = CopyMethod::kSkipped};
+    Result<Attributes> source = co_await file_system_.collect_attributes({entry.inode});
+    if (source.get_code() == ESTALE) co_return skipped;
+    CO_RETURN_IF_ERROR(source);
+    if (!source->is_linked || source->sync_count == 0) co_return skipped;
+    const ContentVersion contents{source->id, source->sync_count, source->truncate_count,
+                                  source->size};
+    CO_RETURN_IF_ERROR(co_await check_contents(file_system_, contents));
+    if (source->is_damaged) co_return Error{kFileNotClosed};
+    const PrecopyTable::Entry* old =
+        table_.mark_found(source->id, batch, get_open_entry_name(entry.name));
+    if (old != nullptr && old->precopy.store_version == get_open_version(contents))
+      co_return skipped;
+    const uint64_t old_id = old != nullptr ? old->precopy.id : 0;
+    CO_RETURN_IF_ERROR(table_.reserve_entries());
+    const uint64_t id = environment_.executor.get_random();
+    const std::string path = get_path(batch.precopy_location, id);
+    source->version = UINT64_MAX;  // Only `contents` tell whether the file has changed.
+    Result<VerifiedCopy> copy = co_await writer_.write_copy(*source, path);
+    if (const Status status = co_await check_contents(file_system_, contents); !status) {
+      copy = status.get_error();
+    }
+    if (!copy) co_await unlink_precopy(batch.precopy_location, id);
+    CO_RETURN_IF_ERROR(copy);
+    copy->store_version = get_open_version(contents);
+    updates_.push_back({source->id, entry.name, *copy, {{id, *copy}}, old_id, true});
+    co_return copy->make_record(CopyMethod::kCopied);
   }
 
   Task<Result<FileRecord>> update_precopy(const Attributes& source, const std::string& location,

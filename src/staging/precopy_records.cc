@@ -46,10 +46,16 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
   RETURN_IF_ERROR(read_integer(object, "ctime_ns", record.attributes.ctime_ns));
   ASSIGN_OR_RETURN(record.checksum, get_checksum(object, "checksum"));
   ASSIGN_OR_RETURN(record.sha256, get_sha256(object));
+  record.is_open = object.value("open", Json()) == true;
   if (!object.contains("replaced_size")) return {};
   FileIdentity& replaced = record.replaced_file.emplace();
   RETURN_IF_ERROR(read_integer(object, "replaced_size", replaced.size));
   return read_integer(object, "replaced_mtime_ns", replaced.mtime_ns);
+}
+
+Status parse_record(const Json& object, UnsavedRecord& record) {
+  ASSIGN_OR_RETURN(record.description, get_string(object, "description"));
+  return read_integer(object, "file_count", record.file_count);
 }
 
 /// Returns the records of all files in `directory` whose names start with `prefix`.
@@ -101,11 +107,28 @@ std::string format_record(const PrecopyRecord& record) {
   object["ctime_ns"] = record.attributes.ctime_ns;
   object["checksum"] = format_checksum(record.checksum);
   if (!record.sha256.empty()) object["sha256"] = record.sha256;
+  if (record.is_open) object["open"] = true;
   if (record.replaced_file) {
     object["replaced_size"] = record.replaced_file->size;
     object["replaced_mtime_ns"] = record.replaced_file->mtime_ns;
   }
   return finish_line(object);
+}
+
+Status write_unsaved_record(Archive& archive, const std::string& precopy_directory,
+                            const UnsavedRecord& record) {
+  const std::string new_path = fmt::format("{}/new-{}", precopy_directory, kUnsavedFileName);
+  Json object{{"file_count", record.file_count}, {"description", record.description}};
+  RETURN_IF_ERROR(ignore_error(archive.unlink_file(new_path), ENOENT));
+  RETURN_IF_ERROR(write_text(archive, new_path, 0, finish_line(object)));
+  RETURN_IF_ERROR(archive.rename_file(new_path, join_path(precopy_directory, kUnsavedFileName)));
+  return archive.sync_directory(precopy_directory, {});
+}
+
+Result<UnsavedRecord> read_unsaved_record(Archive& archive, const std::string& precopy_directory) {
+  ASSIGN_OR_RETURN(const auto records,
+                   read_records<UnsavedRecord>(archive, precopy_directory, kUnsavedFileName));
+  return records.empty() ? UnsavedRecord() : records.front();
 }
 
 Result<JobRecord> read_job_record(Archive& archive, const std::string& precopy_directory) {

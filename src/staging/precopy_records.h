@@ -10,6 +10,7 @@ namespace mayfly::staging {
 inline constexpr std::string_view kJobFileName = "job.jsonl";
 /// Is created when the final stage-out begins.
 inline constexpr std::string_view kPublishingFileName = "publishing";
+inline constexpr std::string_view kUnsavedFileName = "unsaved.jsonl";
 inline constexpr std::string_view kDirectoryJournalPrefix = "directories-";
 inline constexpr std::string_view kFileJournalPrefix = "files-";
 
@@ -51,6 +52,15 @@ struct PrecopyRecord {
   std::string sha256;
   /// What had the name then, which a restart may replace. Only a job with checkpoints records it.
   std::optional<FileIdentity> replaced_file;
+  bool is_open = false;  ///< It has the closed or synced contents of a file that had a writer.
+};
+
+/// The results that had been closed or synced before a commit, and could not be saved with it.
+struct UnsavedRecord {
+  uint64_t file_count = 0;
+  std::string description;  ///< Names some of them.
+
+  friend bool operator==(const UnsavedRecord&, const UnsavedRecord&) = default;
 };
 
 /// Each returns one line with its newline.
@@ -59,6 +69,9 @@ std::string format_record(const DirectoryRecord& record);
 std::string format_record(const PrecopyRecord& record);
 
 // These block.
+Status write_unsaved_record(Archive& archive, const std::string& precopy_directory,
+                            const UnsavedRecord& record);
+Result<UnsavedRecord> read_unsaved_record(Archive& archive, const std::string& precopy_directory);
 Result<JobRecord> read_job_record(Archive& archive, const std::string& precopy_directory);
 Result<std::vector<DirectoryRecord>> read_directory_records(Archive& archive,
                                                             const std::string& precopy_directory);

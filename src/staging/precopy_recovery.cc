@@ -47,7 +47,7 @@ class PrecopyRecovery {
     ASSIGN_OR_RETURN(const JobRecord job, read_job_record(archive_, directory_));
     archive_directory_ = join_path(base, job.archive_directory);
     superseded_directory_ =
-        fmt::format("{}/{}/{}superseded", archive_directory_, kPartialDirectoryName,
+        fmt::format("{}/{}/{}unpublished", archive_directory_, kPartialDirectoryName,
                     get_hidden_name_prefix(directory_).substr(1));
     ASSIGN_OR_RETURN(publishing_, find_entry(archive_, join_path(directory_, kPublishingFileName)));
     locations_[""] = {base, base};
@@ -297,6 +297,10 @@ class PrecopyRecovery {
       if (is_equal) return Outcome::kPublished;
     }
     if (precopy_path.empty()) return Outcome::kMissing;
+    if (record.is_open && !options_.publishes_open_files) {
+      RETURN_IF_ERROR(set_aside(precopy_path, path, "the file was open for writing"));
+      return Outcome::kMissing;
+    }
     if (existing && is_superseded(record, *existing)) {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "a later file has its name"));
       return Outcome::kSuperseded;

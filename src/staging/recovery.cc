@@ -156,6 +156,15 @@ class Recovery {
 
   Status recover_stage_out(const AbandonedStageOut& stage_out) {
     ASSIGN_OR_RETURN(auto lock, lock_directory(stage_out.directory));
+    ASSIGN_OR_RETURN(const UnsavedRecord unsaved,
+                     read_unsaved_record(archive_, stage_out.directory));
+    if (unsaved.file_count != 0) {
+      print_line(
+          fmt::format("warning: the last commit lacks the latest contents of {} for {:?}, "
+                      "which were being written: {}",
+                      format_count(unsaved.file_count, "file"), stage_out.get_archive_directory(),
+                      unsaved.description));
+    }
     RETURN_IF_ERROR(recover_precopies(
         archive_, stage_out.directory, options_,
         [&](const std::vector<FileRecord>& records) { return write_report(stage_out, records); }));
@@ -235,6 +244,7 @@ Result<bool> prepare_checkpoint_restore(Archive& archive, const std::string& che
   // The killed job would have replaced what was there before it, but not a later job's files.
   options.replace_policy = ReplacePolicy::kOlder;
   options.precedes_restart = true;
+  options.publishes_open_files = true;
   Recovery recovery(archive, options);
   RETURN_IF_ERROR(recovery.recover_checkpoint(checkpoint_directory));
   RETURN_IF_ERROR(recovery.recover_stage_outs());

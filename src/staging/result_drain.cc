@@ -80,16 +80,42 @@ Task<Status> ResultDrain::save_closed_files() {
     CO_ASSIGN_OR_RETURN(const Totals totals, co_await run_pass(true, WriteInterruption::kUnknown));
     if (totals.first_failure) co_return make_pass_error(transfer_, totals);
     if (pass_count < kMinSavingPassCount) continue;
-    if (totals.open_file_count == 0) co_return {};
-    if (pass_count == kMaxSavingPassCount) {
-      context_.add_message(
-          "open " + transfer_.precopy_directory, kWarningInterval,
-          fmt::format("a checkpoint lacks the latest contents of {} below {:?}: open for writing",
-                      format_count(totals.open_file_count, "file"), transfer_.store_path));
-      co_return {};
+    if (totals.open_file_count == 0 || pass_count == kMaxSavingPassCount) {
+      co_return co_await record_unsaved_files(totals);
     }
     co_await sleep_for(kOpenFileDelay);
   }
+}
+
+Task<Status> ResultDrain::record_unsaved_files(const Totals& totals) {
+  const UnsavedRecord record{totals.open_file_count,
+                             fmt::format("{:?}", fmt::join(totals.open_file_paths, ", "))};
+  if (record.file_count != 0) {
+    context_.add_message(
+        "open " + transfer_.precopy_directory, kWarningInterval,
+        fmt::format("a checkpoint lacks the latest contents of {} below {:?}: open for writing: {}",
+                    format_count(record.file_count, "file"), transfer_.store_path,
+                    record.description));
+  }
+  if (std::exchange(unsaved_record_, std::nullopt) != record) {
+    CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) {
+      return write_unsaved_record(archive, transfer_.precopy_directory, record);
+    }));
+  }
+  unsaved_record_ = record;
+  co_return {};
+}
+
+Task<Status> ResultDrain::call_archive(std::function<Status(Archive&)> function) {
+  const JobBody body = [&](Attempt& attempt) -> Task<Result<Totals>> {
+    CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
+    CO_RETURN_IF_ERROR(
+        co_await attempt.call_archive([&](Archive& archive) { return function(archive); }));
+    co_return Totals();
+  };
+  CO_RETURN_IF_ERROR(co_await context_.run_job({.transfer = transfer_, .mode = JobMode::kPrecopy},
+                                               body, [](const Progress&) { return true; }));
+  co_return {};
 }
 
 Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files,
@@ -118,22 +144,16 @@ Task<Status> ResultDrain::create_precopy_directory() {
   const std::string& directory = transfer_.precopy_directory;
   const JobRecord record{strip_directory(transfer_.archive_directory, get_parent_path(directory)),
                          context_.plan.report_paths.report, context_.get_next_time_ns()};
-  const JobBody body = [&](Attempt& attempt) -> Task<Result<Totals>> {
-    CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
-    CO_RETURN_IF_ERROR(co_await attempt.call_archive(
-        [&](Archive& archive) { return write_job_files(archive, directory, record); }));
+  CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) -> Status {
+    RETURN_IF_ERROR(write_job_files(archive, directory, record));
     for (const Transfer& checkpoint : context_.plan.transfers) {
       if (!checkpoint.is_checkpoint) continue;
       // A checkpoint directory that has been deleted does not keep the results from being saved.
-      CO_RETURN_IF_ERROR(co_await attempt.call_archive([&](Archive& archive) {
-        return ignore_error(
-            link_control_directories(archive, checkpoint.precopy_directory, directory), ENOENT);
-      }));
+      RETURN_IF_ERROR(ignore_error(
+          link_control_directories(archive, checkpoint.precopy_directory, directory), ENOENT));
     }
-    co_return Totals();
-  };
-  CO_RETURN_IF_ERROR(co_await context_.run_job({.transfer = transfer_, .mode = JobMode::kPrecopy},
-                                               body, [](const Progress&) { return true; }));
+    return {};
+  }));
   context_.worker.get_locks().keep_locked(transfer_);
   co_return {};
 }

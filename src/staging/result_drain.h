@@ -1,6 +1,7 @@
 #pragma once
 
 #include "staging/drain_context.h"
+#include "staging/precopy_records.h"
 
 namespace mayfly::staging {
 
@@ -25,6 +26,8 @@ class ResultDrain {
   Task<Result<Totals>> run_pass(bool must_copy_all_files,
                                 WriteInterruption max_interruption = WriteInterruption::kNone);
   Task<Status> create_precopy_directory();
+  Task<Status> record_unsaved_files(const Totals& totals);
+  Task<Status> call_archive(std::function<Status(Archive&)> function);
   bool may_continue_pass();
   bool has_checkpoints() const {
     return std::ranges::any_of(context_.plan.transfers, &Transfer::is_checkpoint);
@@ -37,6 +40,7 @@ class ResultDrain {
   bool has_precopy_directory_ = false;
   std::optional<TimePoint> pass_start_time_;
   Progress pass_progress_;
+  std::optional<UnsavedRecord> unsaved_record_;  ///< What the archive is known to have.
   std::optional<TimePoint> cancellation_time_;
 };
 

@@ -133,5 +133,32 @@ TEST_F(RestartTest, JobStartsAfreshIfAllFilesAreGone) {
   EXPECT_FALSE(*has_files);
 }
 
+TEST_F(RestartTest, ReopenedResultIsSavedAndOnlyARestartPublishesIt) {
+  const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), "/results/total"));
+  const FileHandle handle =
+      run_on_survivor(get_survivor().open_file(file, {.is_writable = true}))->handle;
+  ASSERT_TRUE(
+      run_on_survivor(get_survivor().write_file(handle, 7, std::as_bytes(std::span("!", 1)))));
+  ASSERT_TRUE(run_on_survivor(get_survivor().flush_file(handle)));
+  commit_step("2");
+  const SimulatedArchive recovered = recover_copy("/night/saved");
+  EXPECT_EQ(get_contents(recovered.get_tree("/night/output")), (Contents{{"total", "tonight"}}));
+  EXPECT_THAT(get_contents(recovered.get_tree("/night/output/.mayfly-partial")),
+              testing::ElementsAre(testing::Pair(testing::EndsWith("/total"), "tonight!")));
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight!"}}));
+}
+
+TEST_F(RestartTest, RestartNamesAResultThatTheCommitLacks) {
+  const FileHandle handle =
+      *run_on_survivor(open_and_write_file(get_survivor(), "/results/log", "a"));
+  ASSERT_TRUE(run_on_survivor(get_survivor().flush_file(handle)));
+  ASSERT_TRUE(
+      run_on_survivor(get_survivor().write_file(handle, 1, std::as_bytes(std::span("b", 1)))));
+  commit_step("2");
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_THAT(get_files().read_log(), HasSubstr("being written: \"log\""));
+}
+
 }  // namespace
 }  // namespace mayfly
