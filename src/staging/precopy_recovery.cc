@@ -23,7 +23,8 @@ struct Location {
   std::string final_path;
   std::optional<uint32_t> provisional_mode;  ///< Set if it was created for a read-only directory.
   std::optional<uint32_t> original_mode;     ///< Set while `final_path` is made writable.
-  Status status;                             ///< Why its files cannot be published.
+  bool is_new = false;  ///< It had a hidden name until now, and so have all its files.
+  Status status;        ///< Why its files cannot be published.
   /// The final stage-out renames a precopy to a temporary name first. By hash of the final name.
   std::multimap<uint64_t, std::string> temporary_names;
 };
@@ -200,6 +201,7 @@ class PrecopyRecovery {
     if (location.status) location.status = archive_.rename_file(hidden_path, location.final_path);
     if (!location.status) return {};
     location.current_path = location.final_path;
+    location.is_new = !publishing_;
     return archive_.sync_directory(get_parent_path(location.final_path), {});
   }
 
@@ -290,7 +292,11 @@ class PrecopyRecovery {
     const PrecopyRecord& record = *candidate.record;
     ASSIGN_OR_RETURN(const std::string precopy_path, find_precopy(candidate));
     if (!precopy_path.empty()) RETURN_IF_ERROR(candidate.location->status);
-    ASSIGN_OR_RETURN(const auto existing, find_entry(archive_, path));
+    std::optional<ArchiveAttributes> existing;
+    // A lookup that fails is repeated without the cache, for each ancestor.
+    if (!candidate.location->is_new) {
+      ASSIGN_OR_RETURN(existing, find_entry(archive_, path));
+    }
     if (existing && (!precopy_path.empty() ||
                      existing->preserved.mtime_ns == record.attributes.preserved.mtime_ns)) {
       ASSIGN_OR_RETURN(const bool is_equal, has_contents(path, *existing, record));
