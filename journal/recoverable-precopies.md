@@ -44,3 +44,13 @@ for each inode's version, because a `stat` would take a delegation and evict the
 - With batches of 32 files, a pass over 800,000 unchanged files kept one core busy on average. Passes now send 256.
 - The independent check (night-check.md) found several ways in which recovery's rule "an existing file with a
   newer ctime wins" and the sweep lost a precopy silently.
+
+## After the independent check
+
+| Fault | Options, with the chosen one in bold |
+|---|---|
+| A `chmod` made last night's file look newer | Comparing its mtime with the job's start would replace a later job's `cp -p`. Inode numbers do not survive a copy of the archive. **The size and mtime of what was there**, at one `stat` for each precopy of a job with checkpoints; a loser is kept |
+| A missing precopy directory counted as published | Requiring the results to exist would fail after a move to tape. A marker for "published" needs space in a full archive. **A link for "not published"**, whose removal needs none |
+| A full archive lost a replaced file | Keeping everything after a failure never frees space. Keeping what still has a name leaks beside one open log. **The 4,096 lowest hashes of the failed paths**, reseeded in each pass |
+| Deleted directories returned | **The `rmdir` is repeated, and recovery compares the passes of a file and a directory.** I assumed that a directory's primary always walks it; a test showed otherwise, so other nodes ask the store |
+| A reopened result was not saved | The store cannot tell a `close` from an `fsync`, and FUSE reports a `close` for each inherited descriptor; a further attribute was not tried. **A commit saves synced contents beside the last closed version**; only a restart gives them the name |

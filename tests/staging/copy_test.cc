@@ -238,7 +238,7 @@ TEST_F(StageOutTest, FailedDirectorySyncFailsItsFiles) {
   });
   EXPECT_EQ(stage_out().get_code(), EIO);
   EXPECT_TRUE(get_failures().contains("small"));
-  for (const auto& [archive_directory, record] : get_files().read_report()) {
+  for (const auto& [archive_directory, record, job_label] : get_files().read_report()) {
     EXPECT_EQ(record.error.has_value(), record.path.find('/') == std::string::npos) << record.path;
   }
 }

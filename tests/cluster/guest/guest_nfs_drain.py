@@ -1,15 +1,15 @@
 """Precopies, their recovery and checkpoints on NFS, where each node has its own cache."""
 
 import os
-import signal
 import subprocess
 
 import pytest
 
 from support.nfs import NfsCluster
 from support.posix import MIB
+from support.precopies import kill_job, read_contents, wait_until_saved, write_contents
 from support.store import Store, wait_for_exit
-from support.system import find_mounts, find_processes, signal_processes, wait_until
+from support.system import wait_until
 
 TIMEOUT_SECONDS = 120
 RESULTS = {f"scan{index % 3}/deep/{index}": f"result {index}".encode() for index in range(9)}
@@ -35,47 +35,6 @@ def start_job(nfs, store, *options):
 def finish_job(store, job):
     store.directory.with_name(f"{store.directory.name}-command").unlink()
     return wait_for_exit(job)
-
-
-def kill_job(store, job):
-    """Kills all processes, and removes what the scheduler's epilog would."""
-    signal_processes(find_processes(store.directory), signal.SIGSTOP)
-    signal_processes([job.pid, *find_processes(store.directory)], signal.SIGKILL)
-    wait_until(lambda: not find_processes(store.directory))
-    for mount in find_mounts(store.directory):
-        subprocess.run(["umount", "--lazy", mount], check=True, timeout=TIMEOUT_SECONDS)
-    subprocess.run(["rm", "-r", *store.directory.iterdir()], check=True, timeout=TIMEOUT_SECONDS)
-
-
-def write_contents(directory, contents):
-    for name, data in contents.items():
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_bytes(data)
-
-
-def read_contents(directory):
-    """Returns {relative path: bytes} of all files but those of a checkpoint's control directory."""
-    contents = {}
-    for parent, _, names in os.walk(directory):
-        for path in (os.path.join(parent, name) for name in names):
-            try:
-                with open(path, "rb") as file:
-                    contents[os.path.relpath(path, directory)] = file.read()
-            except FileNotFoundError:
-                continue
-    return {name: data for name, data in contents.items() if ".mayfly-checkpoint/" not in name}
-
-
-def wait_until_saved(directory, contents):
-    """Waits until a copy of each file exists, and a record of the precopies names it."""
-
-    def is_saved():
-        files = read_contents(directory)
-        records = b"".join(data for name, data in files.items() if ".precopy/" in name)
-        return all(data in files.values() and f'"{os.path.basename(name)}"'.encode() in records
-                   for name, data in contents.items())
-
-    wait_until(is_saved, TIMEOUT_SECONDS, poll_seconds=0.5)
 
 
 def test_precopies_are_published_and_leave_nothing(nfs, store):

@@ -1,0 +1,76 @@
+"""`mayfly recover` as a user runs it."""
+
+import pytest
+
+from support.precopies import kill_job, read_contents, wait_until_saved, write_contents
+from support.staging import read_failures, read_report, read_unfinished_cause
+
+RESULTS = {"volume": b"tonight's volume", "scan/slice": b"tonight's slice"}
+
+
+@pytest.fixture
+def archive(tmp_path):
+    (tmp_path / "archive").mkdir()
+    return tmp_path / "archive"
+
+
+def start_job(store, archive, *options):
+    """Returns a job whose RESULTS are precopied for `archive`/results."""
+    job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/results",
+                          archive / "results", *options, "--",
+                          "sh", "-c", "echo started; while kill -0 $PPID; do sleep 0.2; done")
+    assert job.stdout.readline() == "started\n"
+    write_contents(store.get_mounts()[0] / "results", RESULTS)
+    wait_until_saved(archive, RESULTS)
+    return job
+
+
+def test_live_job_is_refused_and_killed_job_is_published(store, archive, tmp_path):
+    report = tmp_path / "report"
+    job = start_job(store, archive, "--report", report)
+    assert "running" in store.run_cli("recover", archive / "results", expected_code=1).stderr
+    assert not (archive / "results").exists()
+    kill_job(store, job)
+
+    store.run_cli("recover", archive / "results")
+
+    assert read_contents(archive / "results") == RESULTS
+    assert not list(archive.rglob(".*"))
+    assert read_unfinished_cause(report) and read_report(report).keys() == RESULTS.keys()
+    assert "volume" not in store.run_cli("verify", report, expected_code=1).stderr
+    (archive / "results/volume").write_bytes(RESULTS["volume"].upper())
+    assert "volume" in store.run_cli("verify", report, expected_code=1).stderr
+
+
+def test_existing_file_is_replaced_only_on_request(store, archive, tmp_path):
+    write_contents(archive / "results", {"volume": b"last night"})
+    kill_job(store, start_job(store, archive))
+    (tmp_path / "link").symlink_to(archive / "results")
+
+    store.run_cli("recover", "link", "--report", "first", cwd=tmp_path, expected_code=1)
+
+    assert (archive / "results/volume").read_bytes() == b"last night"
+    assert "--replace" in read_failures(tmp_path / "first")["volume"]
+
+    store.run_cli("recover", "./results/", "--replace", "--report", "../second", cwd=archive)
+
+    assert read_contents(archive / "results") == RESULTS
+    assert not read_failures(tmp_path / "second")
+
+
+def test_directory_without_precopies_is_left_alone(store, archive):
+    write_contents(archive, RESULTS)
+    assert "has no precopies" in store.run_cli("recover", archive).stderr
+    assert "nothing to recover" in store.run_cli("recover", archive / "a", expected_code=1).stderr
+    assert read_contents(archive) == RESULTS
+
+
+def test_pruned_checkpoint_fails_recovery_and_restart(store, archive):
+    options = ["--checkpoint", "/state", archive, "--"]
+    script = 'mkdir "$MAYFLY_ROOT/state"; cd "$MAYFLY_ROOT/state"; echo 1 > a; echo 2 > b'
+    store.run_job(2, *options, "sh", "-c", script)
+    (archive / "b").unlink()
+    assert '"b" is missing' in store.run_cli("recover", archive, expected_code=1).stderr
+    assert '"b" is missing' in store.run_job(2, *options, "true", expected_code=122).stderr
+    (archive / ".mayfly-checkpoint/manifest.jsonl").unlink()
+    store.run_job(2, *options, "sh", "-c", 'test -e "$MAYFLY_ROOT/state/a"')
