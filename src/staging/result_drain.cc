@@ -146,6 +146,7 @@ Task<Status> ResultDrain::create_precopy_directory() {
                          context_.plan.report_paths.report, context_.get_next_time_ns()};
   CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) -> Status {
     RETURN_IF_ERROR(write_job_files(archive, directory, record));
+    ASSIGN_OR_RETURN(unsaved_record_, read_unsaved_record(archive, directory));
     for (const Transfer& checkpoint : context_.plan.transfers) {
       if (!checkpoint.is_checkpoint) continue;
       // A checkpoint directory that has been deleted does not keep the results from being saved.

@@ -157,8 +157,14 @@ testing::AssertionResult run_checkpointing_job(uint64_t seed) {
   testing::AssertionResult result = testing::AssertionSuccess();
   int generation = -1;
   const auto check_recovery = [&] {
-    const int previous =
-        std::exchange(generation, program.check_checkpoint(cluster.recover_copy("/saved"), result));
+    SimulatedArchive archive = cluster.get_archive().make_copy();
+    RecoveryOptions options = cluster.make_recovery_options();
+    options.runtime.get_wall_time_ns = [] { return INT64_MAX / 2; };  // No heartbeat is recent.
+    options.report_path.clear();
+    if (const auto restored = prepare_checkpoint_restore(archive, "/saved", options); !restored) {
+      result = testing::AssertionFailure() << restored.get_error().to_string();
+    }
+    const int previous = std::exchange(generation, program.check_checkpoint(archive, result));
     if (generation < previous)
       result = testing::AssertionFailure() << "lost generation " << previous;
   };

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <atomic>
 #include <filesystem>
 #include <set>
 
@@ -33,6 +34,12 @@ class Listing final : public ArchiveListing {
   std::vector<ListedEntry> entries_;
 };
 
+/// Orders the changes of all inodes.
+int64_t get_next_ctime() {
+  static std::atomic<int64_t> ctime_ns = 0;
+  return ++ctime_ns;
+}
+
 }  // namespace
 
 void PrintTo(const TreeEntry& entry, std::ostream* output) {
@@ -44,7 +51,7 @@ void PrintTo(const TreeEntry& entry, std::ostream* output) {
 
 struct SimulatedArchive::Inode : TreeEntry {
   std::set<uint64_t> allocated_pages;
-  int64_t ctime_ns = 0;
+  int64_t ctime_ns = get_next_ctime();
   bool is_synced = true;
   bool is_entry_synced = true;
   std::map<const void*, ArchiveLock> locks;  ///< By `File`.
@@ -55,7 +62,7 @@ struct SimulatedArchive::Inode : TreeEntry {
 
   void set_attributes(PreservedAttributes new_attributes) {
     attributes = new_attributes;
-    ++ctime_ns;
+    ctime_ns = get_next_ctime();
     is_synced = type == EntryType::kSymlink;  // A symlink is as durable as its entry.
   }
 
@@ -156,7 +163,7 @@ void SimulatedArchive::add_tree(const std::string& directory, const Tree& tree) 
   for (const auto& [path, entry] : tree) {
     std::shared_ptr<Inode>& inode = inodes_[join_path(directory, path)];
     if (!inode) inode = std::make_shared<Inode>();
-    *inode = {entry, {}, inode->ctime_ns + 1};
+    *inode = {entry, {}, get_next_ctime()};
     for (uint64_t page = 0; page * kPageSize < entry.contents.size(); ++page) {
       if (entry.contents.find_first_not_of('\0', page * kPageSize) < (page + 1) * kPageSize) {
         inode->allocated_pages.insert(page);
