@@ -30,6 +30,15 @@ FileId DirectoryNodes::get_file_id(uint64_t node) const {
   return found == nodes_.end() ? FileId{node} : found->second.file;
 }
 
+FileId DirectoryNodes::get_parent_id(uint64_t node) const {
+  std::unique_lock lock(mutex_);
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return kRootDirectory;
+  const uint64_t parent_node = found->second.entry.parent_node;
+  lock.unlock();
+  return get_file_id(parent_node);
+}
+
 uint64_t DirectoryNodes::add_reference(KernelEntry entry, const Attributes& file) {
   const std::lock_guard lock(mutex_);
   if (file.type != FileType::kDirectory) {

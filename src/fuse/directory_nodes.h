@@ -38,6 +38,9 @@ class DirectoryNodes {
 
   FileId get_file_id(uint64_t node) const;
 
+  /// Returns the directory in which the kernel has `node`, or the root if the table does not know.
+  FileId get_parent_id(uint64_t node) const;
+
   /// Returns the node id for a reply that `entry` is `file`, and counts the kernel's reference.
   uint64_t add_reference(KernelEntry entry, const Attributes& file);
   void remove_references(uint64_t node, uint64_t count);

@@ -28,9 +28,7 @@ void DirectoryStream::restart_listing() {
   cursor_ = DirectoryCursor{directory_};
   is_at_end_ = false;
   first_offset_ = 0;
-  // The parent's id is unknown here. The kernel resolves ".." itself, so only d_ino is affected.
-  entries_ = {{".", directory_, FileType::kDirectory},
-              {"..", kRootDirectory, FileType::kDirectory}};
+  entries_ = {{".", directory_, FileType::kDirectory}, {"..", parent_, FileType::kDirectory}};
 }
 
 }  // namespace mayfly

@@ -12,8 +12,8 @@ namespace mayfly {
 /// again for whatever did not fit the caller's buffer. Seeking further back lists anew.
 class DirectoryStream {
  public:
-  DirectoryStream(FileSystem& file_system, FileId directory)
-      : file_system_(file_system), directory_(directory) {}
+  DirectoryStream(FileSystem& file_system, FileId directory, FileId parent)
+      : file_system_(file_system), directory_(directory), parent_(parent) {}
 
   /// Returns the entries from `offset` that fit into `max_size` bytes; none at the end. The kernel
   /// serializes the calls for one stream.
@@ -26,6 +26,7 @@ class DirectoryStream {
 
   FileSystem& file_system_;
   const FileId directory_;
+  const FileId parent_;
   std::optional<DirectoryCursor> cursor_;  ///< Empty before the first read.
   bool is_at_end_ = false;
   uint64_t first_offset_ = 0;  ///< The offset of the first of `entries_`.

@@ -203,7 +203,8 @@ void add_directory_callbacks(fuse_lowlevel_ops& callbacks) {
                           get_file_id(request, new_parent), std::string(new_name), flags);
   };
   callbacks.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info*) {
-    post_request(request, &NamespaceOperations::open_directory, get_file_id(request, inode));
+    post_request(request, &NamespaceOperations::open_directory, get_file_id(request, inode),
+                 get_dispatcher(request).nodes.get_parent_id(inode));
   };
   callbacks.readdir = [](fuse_req_t request, fuse_ino_t, size_t size, off_t offset,
                          fuse_file_info* info) {

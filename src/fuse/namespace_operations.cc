@@ -139,14 +139,15 @@ Task<Status> NamespaceOperations::rename_entry(Caller caller, FileId directory, 
                                                std::move(new_name), /*may_replace=*/flags == 0);
 }
 
-Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileId directory) {
+Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileId directory,
+                                                            FileId parent) {
   // tar fails if the ctime moves while it reads a directory, so earlier changes must show now.
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await file_system_.collect_attributes(directory));
   CO_RETURN_IF_ERROR(check_permission(caller, attributes, R_OK));
   resolver_.get_retained_attributes().add_open_directory(attributes);
   const uint64_t handle = next_stream_handle_++;
-  streams_.try_emplace(handle, file_system_, directory);
+  streams_.try_emplace(handle, file_system_, directory, parent);
   co_return OpenReply{handle};
 }
 

@@ -44,7 +44,8 @@ class NamespaceOperations {
   Task<Status> rename_entry(Caller caller, FileId directory, std::string name, FileId new_directory,
                             std::string new_name, unsigned flags);
 
-  Task<Result<OpenReply>> open_directory(Caller caller, FileId directory);
+  /// `parent` is the `d_ino` of ".." in the listing.
+  Task<Result<OpenReply>> open_directory(Caller caller, FileId directory, FileId parent);
   Task<Result<ListingReply>> read_directory(uint64_t handle, uint64_t offset, size_t max_size);
   Task<Status> release_directory(uint64_t handle);
 

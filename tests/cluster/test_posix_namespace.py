@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import stat
+import struct
 import subprocess
 import time
 
@@ -159,6 +160,24 @@ def test_only_the_stores_user_can_own_a_file(paths):
     with expect_errno(errno.EPERM):
         os.chown(paths[1], os.getuid() + 1, -1)
     assert paths[0].stat().st_uid == os.getuid()
+
+
+def test_listing_has_the_inode_number_of_the_current_parent(directories):
+    def read_parent_inode(path):
+        # `ls` would take the number from `stat`, and `os.scandir` skips the entry.
+        with open_descriptor(path, os.O_RDONLY) as descriptor:
+            buffer = ctypes.create_string_buffer(4096)
+            assert ctypes.CDLL(None).getdents64(descriptor, buffer, len(buffer)) > 0
+        inode, name = struct.unpack_from("=24xQ11x3s", buffer)  # The second `dirent64`.
+        assert name == b"..\0"
+        return inode
+
+    old_parent, new_parent = (directories[0] / name for name in ("old", "new"))
+    (old_parent / "child").mkdir(parents=True)
+    new_parent.mkdir()
+    assert read_parent_inode(directories[1] / "old/child") == old_parent.stat().st_ino
+    (old_parent / "child").rename(new_parent / "child")
+    assert read_parent_inode(directories[1] / "new/child") == new_parent.stat().st_ino
 
 
 def test_unsupported_calls_fail_with_their_fallback_errno(directories, paths):

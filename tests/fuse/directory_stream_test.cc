@@ -30,7 +30,7 @@ class DirectoryStreamTest : public SimulatedStoreTest {
   }
 
   std::vector<std::string> names = {".", ".."};
-  DirectoryStream stream{local_files, kRootDirectory};
+  DirectoryStream stream{local_files, kRootDirectory, kRootDirectory};
 };
 
 TEST_F(DirectoryStreamTest, RepeatsEntriesThatTheKernelDidNotUse) {
