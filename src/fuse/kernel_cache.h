@@ -41,6 +41,7 @@ class KernelPages {
 class KernelDescriptors {
  public:
   using ReadFunction = std::function<Task<Result<ReadResult>>()>;
+  using AttributesFunction = std::function<Task<Result<Attributes>>()>;
 
   virtual ~KernelDescriptors() = default;
 
@@ -62,6 +63,11 @@ class KernelDescriptors {
   /// result lowers its size, unless the inode's attributes change meanwhile or a truncate is
   /// pending. One call at a time for each file.
   virtual Task<Status> load_page(FileId file, uint64_t offset, ReadFunction read_data) = 0;
+
+  /// Makes the kernel ask `get_attributes` and adopt the result, with the exceptions of
+  /// `load_page`. It sets its size without waiting for a READ, and then drops all pages, even
+  /// pinned ones.
+  virtual Task<Status> load_attributes(FileId file, AttributesFunction get_attributes) = 0;
 
   /// Starts closing the descriptor that earlier calls may have opened.
   virtual void close_file(FileId file) = 0;

@@ -34,6 +34,11 @@ class KernelSize {
   bool may_be_too_long() const { return may_be_too_long_; }
   void mark_too_long() { may_be_too_long_ = true; }
 
+  /// Returns whether the size may exceed `end`, also because a forced size has yet to be applied.
+  bool may_exceed(uint64_t end, TimePoint now) const {
+    return end < bounds_.max || now < forced_deadline_;
+  }
+
   /// Records a WRITE request. Its caller holds the inode lock, so forced sizes have been applied.
   void begin_write(uint64_t end);
   void finish_write(uint64_t end);

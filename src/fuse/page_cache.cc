@@ -128,14 +128,6 @@ bool PageCache::has_readers(FileId file) const {
   return cached && cached->read_only_count + cached->read_write_count > 0;
 }
 
-Task<Result<ReadResult>> PageCache::read_pages(KernelFile file, uint64_t offset, uint64_t length) {
-  const FilePointer cached = files_.at(file.id);
-  cached->has_pages = true;
-  CO_ASSIGN_OR_RETURN(ReadResult data, co_await mapped_pages_.read_pages(file, offset, length));
-  if (data.length < length) cached->size.record_short_read(offset + data.length);
-  co_return data;
-}
-
 Task<Result<MappedPages::Transfer>> PageCache::begin_write(KernelFile file, uint64_t offset,
                                                            std::span<const std::byte> bytes) {
   CachedFile& cached = *files_.at(file.id);
@@ -158,7 +150,10 @@ Task<Status> PageCache::finish_write(KernelFile file, FileRange range, uint64_t 
   if (!file.is_direct && stored_offset != range.begin) mark_outdated(file.id);
   if (!file.is_direct || !cached.has_pages) co_return {};
   const Credit lock = co_await cached.lock_updates();
-  const FileRange stored = {file.id, stored_offset, stored_offset + range.end - range.begin};
+  // Other nodes may have written between the kernel's size and this write.
+  CO_ASSIGN_OR_RETURN(const uint64_t padding_offset, co_await drop_last_page(cached, range.end));
+  const FileRange stored = {file.id, std::min(stored_offset, padding_offset),
+                            stored_offset + range.end - range.begin};
   co_return co_await update_pages(cached, stored, 0);
 }
 
@@ -171,6 +166,9 @@ Task<Status> PageCache::apply_external_write(FileRange range) {
   if (!cached || is_current()) co_return {};
   const Credit lock = co_await cached->lock_updates();
   if (is_current() || find_file(range.file) != cached) co_return {};
+  // Other nodes may have written between the kernel's size and this write.
+  CO_ASSIGN_OR_RETURN(const uint64_t padding_offset, co_await drop_last_page(*cached, range.end));
+  range.begin = std::min(range.begin, padding_offset);
   co_return co_await update_pages(*cached, range, range.end);
 }
 

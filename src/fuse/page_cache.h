@@ -44,7 +44,9 @@ class PageCache {
   /// Returns whether a descriptor that can read `file` is open.
   bool has_readers(FileId file) const;
 
-  /// Reads whole pages for the kernel.
+  /// Reads whole pages for the kernel. It fills the rest of a short reply with zeros, and returns
+  /// them as data up to its own size. So after a truncate the reply waits until that size is lower,
+  /// unless the file is open with O_RDWR: lowering it would drop pinned pages.
   Task<Result<ReadResult>> read_pages(KernelFile file, uint64_t offset, uint64_t length);
 
   /// Prepares for a WRITE request. Store its `bytes` before destroying the result.
@@ -80,6 +82,11 @@ class PageCache {
   Task<Status> revalidate_file(Attributes attributes);
 
  private:
+  struct Lowering {
+    uint32_t truncate_count = 0;
+    uint64_t size = 0;
+  };
+
   struct CachedFile {
     CachedFile(const Attributes& attributes, KernelSize size) : validated(attributes), size(size) {}
 
@@ -88,7 +95,9 @@ class PageCache {
     absl::InlinedVector<KernelFile, 1> handles;
     size_t read_write_count = 0;
     size_t read_only_count = 0;
-    size_t shrink_retry_count = 0;  ///< Revalidations that wait to lower the size.
+    size_t shrink_retry_count = 0;    ///< Revalidations that wait to lower the size.
+    size_t attribute_load_count = 0;  ///< Calls of `lower_kernel_size` in progress.
+    Lowering lowering;                ///< The latest state that one of them has sent to the kernel.
     bool has_pages = false;
     bool has_unrecorded_pages = false;  ///< Pages from before the first open with O_RDWR.
     uint64_t open_serial = 0;           ///< Identifies the last `add_file`.
@@ -128,12 +137,16 @@ class PageCache {
   Task<Status> poll_file(FileId file);
 
   // In page_cache_updates.cc.
+  Task<Result<ReadResult>> read_stored_pages(KernelFile file, uint64_t offset, uint64_t length);
+  Task<> lower_kernel_size(FilePointer cached, uint64_t max_size);
+  Task<Result<Attributes>> measure_for_lowering(FilePointer cached, uint64_t max_size);
   Task<Result<bool>> try_update(CachedFile& cached, Attributes attributes);
+  Task<Result<uint64_t>> drop_last_page(CachedFile& cached, uint64_t size);
   Task<Result<bool>> try_shrink(CachedFile& cached, uint64_t size);
   Task<Result<ReadResult>> read_last_page(FileId file, uint64_t offset);
   Task<Status> update_pages(CachedFile& cached, FileRange range, uint64_t minimum_size);
   Task<uint64_t> select_truncate_reply(FilePointer cached, uint64_t size);
-  Task<Result<uint64_t>> prepare_truncate(CachedFile& cached, uint64_t size);
+  Task<Result<uint64_t>> prepare_truncate(FilePointer pointer, uint64_t size);
   Task<Result<uint64_t>> get_kernel_size(const CachedFile& cached);
   Task<Status> wait_for_truncate(FileId file);
 

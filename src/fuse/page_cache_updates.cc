@@ -16,7 +16,90 @@ constexpr Duration kMaxShrinkRetryDelay = 10ms;
 /// The preparation of a truncate can need a page lock whose holder waits for the truncate.
 constexpr Duration kTruncatePreparationTimeout = 2s;
 
+/// The kernel ignores a new size during a truncate or `fallocate`, which may wait for the READ.
+constexpr Duration kShortReadTimeout = 10s;
+
+/// A mapped page is never unused, so this also delays each extension of a file whose end is mapped.
+constexpr Duration kLastPageTimeout = 20ms;
+
+/// A load waits for the READs of its file, one of which may need the size of a later truncate.
+constexpr size_t kMaxAttributeLoadCount = 2;
+
+/// Fails with ETIMEDOUT at `deadline`, and then lets `task` continue.
+Task<Result<uint64_t>> wait_for_size(Executor& executor, Task<Result<uint64_t>> task,
+                                     TimePoint deadline) {
+  struct State {
+    std::optional<Result<uint64_t>> size;
+    Condition finished;
+  };
+  const auto state = std::make_shared<State>();
+  executor.spawn([](Task<Result<uint64_t>> query, std::shared_ptr<State> shared) -> Task<> {
+    shared->size = co_await query;
+    shared->finished.notify_one();
+  }(std::move(task), state));
+  if (!state->size) co_await state->finished.wait(deadline);
+  co_return state->size.value_or(Error{ETIMEDOUT});
+}
+
 }  // namespace
+
+Task<Result<ReadResult>> PageCache::read_pages(KernelFile file, uint64_t offset, uint64_t length) {
+  const FilePointer cached = files_.at(file.id);
+  const TimePoint deadline = executor_.get_time() + kShortReadTimeout;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(ReadResult data, co_await read_stored_pages(file, offset, length));
+    const uint64_t end = offset + data.length;
+    if (data.length == length || cached->read_write_count > 0 ||
+        !cached->size.may_exceed(end, executor_.get_time())) {
+      co_return data;
+    }
+    const Result<uint64_t> kernel_size = co_await wait_for_size(
+        executor_, descriptors_.get_size(file.id), executor_.get_time() + kShortReadTimeout);
+    if (kernel_size && *kernel_size <= end) co_return data;
+    if (!kernel_size || executor_.get_time() > deadline) {
+      co_return make_error(EIO, "cannot lower the kernel's size of inode {} to {}", file.id, end);
+    }
+    data = {};
+    if (cached->attribute_load_count < kMaxAttributeLoadCount) {
+      ++cached->attribute_load_count;
+      executor_.spawn(lower_kernel_size(cached, end));
+    }
+    co_await sleep_for(1ms);
+  }
+}
+
+Task<Result<ReadResult>> PageCache::read_stored_pages(KernelFile file, uint64_t offset,
+                                                      uint64_t length) {
+  const FilePointer cached = files_.at(file.id);
+  cached->has_pages = true;
+  CO_ASSIGN_OR_RETURN(ReadResult data, co_await mapped_pages_.read_pages(file, offset, length));
+  if (data.length < length) cached->size.record_short_read(offset + data.length);
+  co_return data;
+}
+
+Task<> PageCache::lower_kernel_size(FilePointer cached, uint64_t max_size) {
+  const FileId file = cached->validated.id;
+  // The waiting READ checks the kernel's size itself.
+  std::ignore = co_await descriptors_.load_attributes(
+      file, std::bind_front(&PageCache::measure_for_lowering, this, cached, max_size));
+  --cached->attribute_load_count;
+  if (!find_file(file)) descriptors_.close_file(file);
+}
+
+Task<Result<Attributes>> PageCache::measure_for_lowering(FilePointer cached, uint64_t max_size) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await file_system_.measure_attributes(cached->validated.id));
+  // A size that has grown again would expose the zeros in the old last page.
+  if (cached->handles.empty() || cached->read_write_count > 0 || attributes.size > max_size) {
+    co_return Error{EBUSY};
+  }
+  if (attributes.truncate_count >= cached->lowering.truncate_count) {
+    cached->lowering = {attributes.truncate_count, attributes.size};
+  }
+  cached->size.record_short_read(attributes.size);
+  cached->size.record_patches(attributes.size);  // Another shrink may have gone further.
+  co_return attributes;
+}
 
 Task<Status> PageCache::revalidate_file(Attributes attributes) {
   const FilePointer cached = find_file(attributes.id);
@@ -84,12 +167,38 @@ Task<Result<bool>> PageCache::try_update(CachedFile& cached, Attributes attribut
     range.end = 0;
     CO_RETURN_IF_ERROR(co_await pages_.invalidate_pages({attributes.id, 0, kMaxFileSize}, 0));
   }
-  CO_RETURN_IF_ERROR(co_await update_pages(cached, range, attributes.size));
+  if (is_outdated) CO_RETURN_IF_ERROR(co_await drop_last_page(cached, attributes.size));
+  if (cached.read_write_count == 0) {
+    // The invalidation may wait for a READ that finds a later truncate, which must not be undone.
+    CO_RETURN_IF_ERROR(co_await update_pages(cached, std::exchange(range, {attributes.id}), 0));
+  }
+  const bool is_cut = attributes.truncate_count < cached.lowering.truncate_count;
+  CO_RETURN_IF_ERROR(co_await update_pages(
+      cached, range, is_cut ? std::min(attributes.size, cached.lowering.size) : attributes.size));
   if (cached.outdated_serial != outdated_serial) co_return true;
   if (is_outdated) cached.has_unrecorded_pages = false;
   cached.skip_known_truncates(attributes);
   if (cached.is_older_than(attributes)) cached.validated = attributes;
   co_return true;
+}
+
+/// Precedes an extension to `size`. Returns the offset from which cached pages may hold padding. A
+/// `read` takes a reference to its pages first and the size second, so it would return that padding
+/// even after an invalidation. This therefore waits until the last page has no reference.
+Task<Result<uint64_t>> PageCache::drop_last_page(CachedFile& cached, uint64_t size) {
+  if (!cached.has_pages || size <= cached.size.get_bounds().min) co_return kMaxFileSize;
+  CO_ASSIGN_OR_RETURN(const uint64_t kernel_size, co_await get_kernel_size(cached));
+  if (size <= kernel_size) co_return kMaxFileSize;
+  const uint64_t offset = get_page_offset(kernel_size);
+  const std::vector<FileRange> last_page = {
+      {cached.validated.id, offset, offset + get_page_size()}};
+  const TimePoint deadline = executor_.get_time() + kLastPageTimeout;
+  while (offset < kernel_size && executor_.get_time() < deadline) {
+    CO_ASSIGN_OR_RETURN(const auto dropped, co_await descriptors_.drop_unused_pages(last_page));
+    if (!dropped.empty()) break;
+    co_await sleep_for(1ms);
+  }
+  co_return kernel_size;
 }
 
 /// Returns whether the kernel's size is now at most that of the file, which was `size` earlier.
@@ -129,7 +238,7 @@ Task<Result<bool>> PageCache::try_shrink(CachedFile& cached, uint64_t size) {
 Task<Result<ReadResult>> PageCache::read_last_page(FileId file, uint64_t offset) {
   while (is_file_open(file)) {
     const KernelFile reader = files_.at(file)->handles.back();
-    Result<ReadResult> data = co_await read_pages(reader, offset, get_page_size());
+    Result<ReadResult> data = co_await read_stored_pages(reader, offset, get_page_size());
     if (data.get_code() != EBADF) co_return data;
     co_await sleep_for(1ms);  // The handle is being released.
   }
@@ -155,28 +264,19 @@ Task<Status> PageCache::update_pages(CachedFile& cached, FileRange range, uint64
 
 /// Returns the size for the reply to a truncate of a file that may be mapped.
 Task<uint64_t> PageCache::select_truncate_reply(FilePointer cached, uint64_t size) {
-  struct Preparation {
-    std::optional<Result<uint64_t>> reply_size;
-    Condition finished;
-  };
   if (size == 0) co_return size;
-  const auto preparation = std::make_shared<Preparation>();
-  executor_.spawn([](PageCache* self, FilePointer file, uint64_t new_size,
-                     std::shared_ptr<Preparation> state) -> Task<> {
-    state->reply_size = co_await self->prepare_truncate(*file, new_size);
-    state->finished.notify_one();
-  }(this, std::move(cached), size, preparation));
-  if (!preparation->reply_size) {
-    co_await preparation->finished.wait(executor_.get_time() + kTruncatePreparationTimeout);
-  }
-  co_return preparation->reply_size && *preparation->reply_size ? **preparation->reply_size : size;
+  const Result<uint64_t> reply_size =
+      co_await wait_for_size(executor_, prepare_truncate(std::move(cached), size),
+                             executor_.get_time() + kTruncatePreparationTimeout);
+  co_return reply_size ? *reply_size : size;
 }
 
 /// The kernel keeps its pages only if the reply has the size that it already has. A larger size can
 /// be set beforehand, but a smaller one only afterwards, by the next revalidation. Until then, the
 /// kernel has no page at or beyond the new end, so an access there sends a READ, which lowers the
 /// size too.
-Task<Result<uint64_t>> PageCache::prepare_truncate(CachedFile& cached, uint64_t size) {
+Task<Result<uint64_t>> PageCache::prepare_truncate(FilePointer pointer, uint64_t size) {
+  CachedFile& cached = *pointer;
   const FileId file = cached.validated.id;
   const Credit lock = co_await cached.lock_updates();
   if (cached.handles.empty()) co_return size;

@@ -6,6 +6,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
+#include "fs/posix_attributes.h"
 #include "fuse/message.h"
 
 namespace mayfly {
@@ -77,6 +78,24 @@ fuse_attr make_attributes(uint64_t node) {
   return {.ino = node, .mode = type | S_IRWXU, .nlink = 1, .uid = ::geteuid(), .gid = ::getegid()};
 }
 
+fuse_attr convert_attributes(const Attributes& attributes) {
+  const struct stat status = make_stat(attributes, {::geteuid(), ::getegid()});
+  return {.ino = status.st_ino,
+          .size = attributes.size,
+          .blocks = static_cast<uint64_t>(status.st_blocks),
+          .atime = static_cast<uint64_t>(status.st_atim.tv_sec),
+          .mtime = static_cast<uint64_t>(status.st_mtim.tv_sec),
+          .ctime = static_cast<uint64_t>(status.st_ctim.tv_sec),
+          .atimensec = static_cast<uint32_t>(status.st_atim.tv_nsec),
+          .mtimensec = static_cast<uint32_t>(status.st_mtim.tv_nsec),
+          .ctimensec = static_cast<uint32_t>(status.st_ctim.tv_nsec),
+          .mode = status.st_mode,
+          .nlink = attributes.link_count,
+          .uid = status.st_uid,
+          .gid = status.st_gid,
+          .blksize = static_cast<uint32_t>(status.st_blksize)};
+}
+
 }  // namespace
 
 Status PrivateFiles::start_threads(const std::filesystem::path& mount_directory) {
@@ -100,7 +119,8 @@ bool PrivateFiles::process_message(std::span<const std::byte> message) {
     send_message(device_, {.unique = header.unique});
     return true;
   }
-  return threads_.has_thread(static_cast<pid_t>(header.pid)) && answer_request(message);
+  return threads_.has_thread(static_cast<pid_t>(header.pid)) &&
+         (forward_getattr(message) || answer_request(message));
 }
 
 Task<Result<std::vector<FileRange>>> PrivateFiles::drop_unused_pages(
@@ -155,6 +175,22 @@ Task<Status> PrivateFiles::load_page(FileId file, uint64_t offset, ReadFunction 
     std::byte byte{};
     return get_error_code(::syscall(SYS_pread64, descriptor, &byte, 1, offset));
   });
+}
+
+Task<Status> PrivateFiles::load_attributes(FileId file, AttributesFunction get_attributes) {
+  const Credit slot = co_await attribute_load_slots_.acquire(1);
+  co_return co_await run_with_descriptor(
+      file, [loads = attribute_loads_, get_attributes](int descriptor) {
+        const auto thread = static_cast<pid_t>(::syscall(SYS_gettid));
+        std::unique_lock lock(loads->mutex);
+        loads->functions[thread] = get_attributes;
+        lock.unlock();
+        uint64_t size = 0;
+        const int code = query_size(descriptor, AT_STATX_FORCE_SYNC, size);
+        lock.lock();
+        loads->functions.erase(thread);
+        return code;
+      });
 }
 
 void PrivateFiles::close_file(FileId file) {
@@ -224,6 +260,31 @@ bool PrivateFiles::answer_request(std::span<const std::byte> message) const {
     default:
       return false;
   }
+}
+
+bool PrivateFiles::forward_getattr(std::span<const std::byte> message) {
+  const fuse_in_header header = parse_message<Empty>(message).header;
+  if (header.opcode != FUSE_GETATTR) return false;
+  std::unique_lock lock(attribute_loads_->mutex);
+  const auto load = attribute_loads_->functions.extract(static_cast<pid_t>(header.pid));
+  lock.unlock();
+  if (!load) return false;
+  executor_.post([this, id = header.unique, get_attributes = load.mapped()] {
+    executor_.spawn(answer_getattr(id, get_attributes));
+  });
+  return true;
+}
+
+Task<> PrivateFiles::answer_getattr(uint64_t request_id, AttributesFunction get_attributes) {
+  const Result<Attributes> attributes = co_await get_attributes();
+  executor_.post_unlocked([device = device_, request_id, attributes] {
+    if (attributes) {
+      const fuse_attr_out reply = {.attr = convert_attributes(*attributes)};
+      send_message(device, {.unique = request_id}, view_bytes(reply));
+    } else {
+      send_message(device, {.error = -EIO, .unique = request_id});
+    }
+  });
 }
 
 Task<> PrivateFiles::answer_read(uint64_t request_id, FileRange range) {

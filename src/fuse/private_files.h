@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -32,6 +33,7 @@ class PrivateFiles final : public KernelDescriptors {
   Task<Result<Page>> read_page(FileId file, uint64_t offset) override;
   Task<Result<uint64_t>> get_size(FileId file) override;
   Task<Status> load_page(FileId file, uint64_t offset, ReadFunction read_data) override;
+  Task<Status> load_attributes(FileId file, AttributesFunction get_attributes) override;
   void close_file(FileId file) override;
 
  private:
@@ -40,9 +42,17 @@ class PrivateFiles final : public KernelDescriptors {
     ReadFunction read_data;
   };
 
+  /// The functions that answer the next GETATTR of a thread. The threads may outlive this object.
+  struct AttributeLoads {
+    std::mutex mutex;
+    absl::flat_hash_map<pid_t, AttributesFunction> functions;
+  };
+
   Task<Status> run_with_descriptor(FileId file, std::function<int(int descriptor)> operation);
   Task<> close_descriptor(int descriptor);
   bool answer_request(std::span<const std::byte> message) const;
+  bool forward_getattr(std::span<const std::byte> message);
+  Task<> answer_getattr(uint64_t request_id, AttributesFunction get_attributes);
   Task<> answer_read(uint64_t request_id, FileRange range);
 
   ThreadedExecutor& executor_;
@@ -55,6 +65,9 @@ class PrivateFiles final : public KernelDescriptors {
   absl::flat_hash_map<FileId, std::vector<FileRange>> refused_reads_;  ///< Of running probes.
   /// `fsync` and `close` wait for the inode lock, whose holder may need one of the other threads.
   CreditPool inode_lock_slots_{PrivateThreads::kMaxThreadCount / 2};
+  /// `load_attributes` waits for READ requests, which need another thread for `get_size`.
+  CreditPool attribute_load_slots_{PrivateThreads::kMaxThreadCount / 2 - 1};
+  const std::shared_ptr<AttributeLoads> attribute_loads_ = std::make_shared<AttributeLoads>();
 };
 
 }  // namespace mayfly

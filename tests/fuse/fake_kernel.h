@@ -64,6 +64,13 @@ class FakeKernel final : public KernelPages, public KernelDescriptors {
     co_return {};
   }
 
+  Task<Status> load_attributes(FileId /*file*/, AttributesFunction get_attributes) override {
+    CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await get_attributes());
+    size = attributes.size;
+    pages.clear();
+    co_return {};
+  }
+
   void close_file(FileId /*file*/) override {}
 
   std::map<uint64_t, Page> pages;   ///< By offset.

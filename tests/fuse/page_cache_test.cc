@@ -107,6 +107,26 @@ TEST_F(PageCacheTest, KernelIgnoresAnOutdatedReplyForAnOpenFile) {
   EXPECT_EQ(kernel.size, 100);
 }
 
+TEST_F(PageCacheTest, ShortReadAfterATruncateFollowsTheLoweringOfTheSize) {
+  look_up_file();
+  const KernelFile file = open_file(false);
+  EXPECT_EQ(local.run_task(cache.read_pages(file, 0, full_size + page_size))->length, full_size);
+  EXPECT_EQ(kernel.call_count, 0);
+  truncate_remotely(100);
+  EXPECT_EQ(local.run_task(cache.read_pages(file, page_size, page_size))->length, 0);
+  EXPECT_EQ(kernel.size, 100);
+}
+
+TEST_F(PageCacheTest, ExtensionByALocalWriteDropsThePaddingThatAnotherNodeHasFilled) {
+  truncate_remotely(100);
+  look_up_file();
+  kernel.pages[0] = copy_page(*local.run_task(cache.read_pages(open_file(false), 0, page_size)), 0);
+  write_remotely(100, Page(full_size, std::byte{'r'}));
+  EXPECT_TRUE(local.run_task(cache.apply_external_write({id, full_size + 100, full_size + 101})));
+  EXPECT_EQ(kernel.size, full_size + 101);
+  EXPECT_FALSE(kernel.pages.contains(0));
+}
+
 TEST_F(PageCacheTest, PollingFollowsAReadOnlyFile) {
   look_up_file();
   open_file(false);
