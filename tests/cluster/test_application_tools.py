@@ -74,10 +74,11 @@ def test_rsync_transfers_only_changes(clients, source_tree):
     first.run_shell(synchronize, source_tree)
     assert second.run_shell(synchronize, source_tree) == ""
 
-    (source_tree / "scan/9.tiff").write_text("replaced")
+    for name in ("large", "scan/9.tiff"):
+        (source_tree / name).write_text("replaced")
     (source_tree / "scan/7.tiff").unlink()
     changes = set(second.run_shell(synchronize, source_tree).splitlines()) - {"scan/"}
-    assert changes == {"scan/9.tiff", "deleting scan/7.tiff"}
+    assert changes == {"large", "scan/link to large", "scan/9.tiff", "deleting scan/7.tiff"}
     first.run_shell('diff -r --no-dereference --exclude=fifo "$1" copy', source_tree)
 
 
