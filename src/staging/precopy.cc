@@ -136,6 +136,9 @@ class Precopier final : public Copier {
       if (attributes && attributes->sync_count == 0) co_return skipped;
     }
     CO_RETURN_IF_ERROR(source);
+    if (source->interruption != WriteInterruption::kNone && source->size == 0) {
+      co_return Error{kFileNotClosed, "the file's writer died before its first write"};
+    }
     const std::string path = attempt_.get_archive_path(join_path(batch.directory_path, entry.name));
     if (published_copies_.find_copy(*source, path, job_.transfer)) co_return skipped;
     if (job_.mode == JobMode::kBacklog) co_return FileRecord{.size = source->size};

@@ -160,5 +160,19 @@ TEST_F(RestartTest, RestartNamesAResultThatTheCommitLacks) {
   EXPECT_THAT(get_files().read_log(), HasSubstr("being written: \"log\""));
 }
 
+TEST_F(RestartTest, ResultWhoseNodeDiedBeforeTheFirstWriteIsNotPublished) {
+  const NodeId writer{3};
+  for (const char* name : {"a", "b", "c", "d"}) {
+    ASSERT_TRUE(
+        run_task(open_and_write_file(get_file_system(writer), fmt::format("/results/{}", name), ""),
+                 writer));
+  }
+  get_nodes().crash_node(writer);
+  get_simulation().run_for(20s);
+  commit_step("2");
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
+}
+
 }  // namespace
 }  // namespace mayfly
