@@ -1,7 +1,7 @@
 # An independent check of a night's results
 
 The checker wrote none of the code. Its labels, of findings and of test changes, are model-labelled: no person
-has confirmed them. The last commit checked is 997ec2e. "Open" means that no fix had landed by then.
+has confirmed them. The last nights ran at 997ec2e, and the last scripts at 60fa825. "Open" means that the last run of its script failed.
 
 ## The promises
 
@@ -57,33 +57,33 @@ Slurm together with NFS, and more than a few thousand files.
 
 | # | Promise | Trigger | Result | State |
 |---|---|---|---|---|
-| 1 | 1, 3 | `chmod` of yesterday's results between a kill and the restart | The precopy is deleted, the old file stays, exit code 0 | Open |
-| 2 | 1, 7 | The archive is renamed between them | The job resumes without its earlier results, exit code 0 | Open |
-| 3 | 3, 7 | A result is closed before each marker, and reopened for appending | It is never saved, but the checkpoint is | Open |
+| 1 | 1, 3 | `chmod` of yesterday's results between a kill and the restart | The precopy is deleted, the old file stays, exit code 0 | Fixed |
+| 2 | 1, 7 | The archive is renamed between them | The job resumes without its earlier results, exit code 0 | Fixed |
+| 3 | 3, 7 | A result is closed before each marker, and reopened for appending | It is never saved, but the checkpoint is | Its bytes are saved, in the partial directory |
 | 4 | 5 | `chmod 700` of a checkpoint directory after a commit | The archive keeps 755 | Fixed |
-| 5 | 2 | Two jobs at once with one report path | It verifies after the second has failed | Open |
+| 5 | 2 | Two jobs at once with one report path | It verifies after the second has failed | Fixed |
 | 6 | 3 | 4,096 independent checkpoints, each replaced every 30 s | No commit ever | Fixed |
 | 7 | 7 | Parts rewritten in place, with a log, a large marker or two stragglers | A mixed generation replaces a whole one | Fixed |
 | 8 | 1 | Nested new directories in a checkpoint | Exit code 123 without a fault, in 6 of 6 runs | Fixed |
-| 9 | 3 | A result is replaced while the archive is full | The old precopy is deleted too | Open |
-| 10 | 1, 3 | A nested result directory is replaced by a file, then a kill | 4 of 6 files lost, exit code 0; deleted directories return | Open |
-| 11 | 1, 7 | A checkpoint file is corrupted or purged; two stage-outs share a name | Restore ignores the checksums; one file overwrites the other with exit code 0 | Open |
+| 9 | 3 | A result is replaced while the archive is full | The old precopy is deleted too | Fixed |
+| 10 | 1, 3 | A nested result directory is replaced by a file, then a kill | 4 of 6 files lost, exit code 0; deleted directories return | The loss is fixed; directories not retested |
+| 11 | 1, 7 | A checkpoint file is corrupted or purged; two stage-outs share a name | Restore ignores the checksums; one file overwrites the other with exit code 0 | Fixed |
 | 12 | 3, 6 | A small file is written once, after the first generation | It counts as the marker, and blocks later commits | Fixed, except for a termination handler's generation |
-| 13 | 5 | An open file for a private directory of the archive | Its partial copy is world-readable | Open |
-| 14 | 1, 2 | Three attempts of one job | The first report is overwritten; the last verifies with 1 of 111 results | Open |
-| 15 | 5, 8 | Read-only directories in the archive, without root | Every restart exits with 122 | Fixed for checkpoints; open for results |
+| 13 | 5 | An open file for a private directory of the archive | Its partial copy is world-readable | Fixed |
+| 14 | 1, 2 | Three attempts of one job | The first report is overwritten; the last verifies with 1 of 111 results | Every report is kept; the last still lists one attempt |
+| 15 | 5, 8 | Read-only directories in the archive, without root | Every restart exits with 122 | Fixed |
 | 16 | 4, 6, 8, 10 | The batch host dies under live workers | Teardown precedes the signal. Handlers recreate the mount's path on the local disk and write there; the requeued job exits with 121 | Fixed, in 2 nights |
 | 17 | 3 | The store is full | No memory for the scan, so no commit | Fixed |
 | 18 | 7 | The marker is written before the parts are closed | A bare marker replaces the whole generation | Open |
 | 19 | 1, 11 | A writer starts a subprocess or syncs, its node dies, COMMAND exits with 0 | Half a file is `ok` under its final name | Fixed for the subprocess; open after `fsync` |
 | 20 | 10 | The batch host dies after the final stage-out | The job was still active after 240 s; nothing is lost | Seen once |
-| 21 | 1, 7 | A closed result is still mapped, inherited or reopened | As 3; the restart exits with 0 without it | Open |
+| 21 | 1, 7 | A closed result is still mapped, inherited or reopened | As 3; the restart exits with 0 without it | Fixed |
 | 22 | 8 | A node is cut off, but reaches the archive | Its heartbeat makes every restart exit with 122 | Fixed, in 1 night |
 | 23 | 3 | `--checkpoint-marker DONE`, and a `latest` symlink after it | No commit in 22 generations, with a warning | Open; as documented |
 | 24 | 11 | A node dies between a result's open and its first write | It is reported as partial, but the restart publishes it empty | Seen once |
 | 25 | 8 | The old batch host resumes during the requeued job | All new daemons die, probably because the old `srun` ends a step with the same id | Seen once |
 
-"Fixed" means that the same script passed at 7d05fcf or 997ec2e.
+"Fixed" means that the same script passed at 7d05fcf, 997ec2e or 60fa825.
 
 ## Suspicions that were wrong
 
