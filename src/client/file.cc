@@ -240,12 +240,8 @@ int File::send_flush(int flags) {
 }
 
 ipc::Request File::make_request(Operation operation, uint64_t offset, uint64_t length) const {
-  return {.operation = operation,
-          .file = id_,
-          .handle = handle_,
-          .offset = offset,
-          .length = length,
-          .lock_lease = has_pinned_lock() ? *lock_lease_ : LeaseId()};
+  return {
+      .operation = operation, .file = id_, .handle = handle_, .offset = offset, .length = length};
 }
 
 std::optional<Attributes> File::find_mirrored_attributes() const {

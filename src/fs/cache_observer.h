@@ -1,10 +1,18 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
+#include "base/task.h"
 #include "metadata/attributes.h"
 
 namespace mayfly {
+
+/// The shared `flock` lock of a reader of the `CacheObserver`.
+struct ObservedLock {
+  FileId file;
+  CallingProcess process;
+};
 
 /// Keeps a copy of what `FileCache` exports, for readers that bypass the executor. The copy is
 /// current while the node's lease lasts. Methods run on the executor.
@@ -27,6 +35,7 @@ class CacheObserver {
 
   /// The same for a reader's shared `flock` lock.
   virtual bool is_file_locked(FileId file) const = 0;
+  virtual std::vector<ObservedLock> list_locks() const = 0;
 };
 
 }  // namespace mayfly

@@ -42,6 +42,21 @@ Task<Status> run_detached(Task<Status> task, Deadline deadline) {
   co_return result->status.value_or(Error{ETIMEDOUT});
 }
 
+Task<Status> run_detached_mutation(Client& client, Task<Status> task, Deadline deadline) {
+  // The task gets one whole interval in a read-only store, to fail with EROFS if it had no effect.
+  constexpr Duration kPollInterval = 200ms;
+  Executor& executor = client.node.executor;
+  const auto result = std::make_shared<DetachedResult>();
+  executor.spawn(store_status(std::move(task), result));
+  while (!result->status && !deadline.has_passed()) {
+    const bool was_read_only = client.shards.is_store_read_only();
+    co_await result->completed.wait(
+        std::min(deadline.get_earliest_time(), executor.get_time() + kPollInterval));
+    if (was_read_only && client.shards.is_store_read_only()) break;
+  }
+  co_return result->status.value_or(Error{ETIMEDOUT, "the outcome of the mutation is unknown"});
+}
+
 Task<> discard_status(Task<Status> task) { std::ignore = co_await task; }
 
 Task<Status> fetch_inode(Client& client, FileState& file, SizeSource size_source,

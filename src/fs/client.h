@@ -6,6 +6,7 @@
 #include "fs/listing_cache.h"
 #include "fs/locality_options.h"
 #include "fs/transfer_memory.h"
+#include "metadata/lock_queues.h"
 #include "replication/request_coalescer.h"
 #include "replication/shard_client.h"
 #include "replication/space_ledger.h"
@@ -33,6 +34,10 @@ struct Client {
   ArrivedChunks arrived_chunks;
   ImportPrefetcher prefetcher;
   std::vector<FileId> unreported_damage;  ///< See `mark_damaged`.
+  LockQueues lock_queues;
+  /// The files that may have unconfirmed or revoked locks. See fs/lock_fence.h.
+  absl::btree_map<FileId, const FileState*> files_with_stale_locks;
+  LeaseId last_lease = node.membership.get_lease_id();  ///< As of the previous view.
   uint64_t handle_count = 0;
   uint64_t modification_count = 0;  ///< See `SyncTracker`.
   uint32_t local_range_count = 0;
@@ -63,6 +68,9 @@ std::invoke_result_t<Attempt, RequestScope> retry_operation(const NodeContext& n
 
 /// Runs `task` to its end in the background, and waits for it until `deadline`.
 Task<Status> run_detached(Task<Status> task, Deadline deadline);
+
+/// As `run_detached`, but does not wait for a store that has become read-only either.
+Task<Status> run_detached_mutation(Client& client, Task<Status> task, Deadline deadline);
 
 /// Adapts a task whose failure needs no handling for `Executor::spawn`.
 Task<> discard_status(Task<Status> task);

@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "fs/directory_changes.h"
 #include "fs/following.h"
+#include "fs/lock_fence.h"
 #include "fs/locks.h"
 
 namespace mayfly {
@@ -44,6 +45,8 @@ void start_client(Client& client) {
       });
   client.node.membership.add_observer([&client](const ViewChange&, std::span<const ShardId>) {
     const LeaseId lease = client.node.membership.get_lease_id();
+    if (client.last_lease != lease && client.last_lease != LeaseId{}) confirm_all_locks(client);
+    client.last_lease = lease;
     if (lease.value == client.node.get_epoch().value) restore_holds(client);
   });
   client.node.executor.spawn(restore_holds_after_sole_survival(client));

@@ -6,6 +6,7 @@
 #include "fs/import_waits.h"
 #include "fs/killed_writers.h"
 #include "fs/listing.h"
+#include "fs/lock_fence.h"
 #include "fs/names.h"
 #include "fs/open_file.h"
 #include "fs/posix_attributes.h"
@@ -108,7 +109,7 @@ class ClusterFileSystem final : public FileSystem {
         co_return file->get_attributes();
       }
     }
-    co_return co_await run_operation(change_attributes, std::ref(*file), change);
+    co_return co_await run_mutation(change_attributes, std::ref(*file), change);
   }
 
   Task<Result<Attributes>> make_directory(FileId directory, std::string name,
@@ -209,7 +210,8 @@ class ClusterFileSystem final : public FileSystem {
     CO_ASSIGN_OR_RETURN(FileRef file, get_file(id));
     // Closing a writable handle would leave a request that waits for the store to become writable.
     if (options.is_writable && client_.shards.is_store_read_only()) co_return Error{EROFS};
-    const FileHandle handle = add_handle(std::move(file), options.is_writable);
+    const FileHandle handle =
+        add_handle(std::move(file), options.is_writable, co_await CurrentProcess());
     const Result<Attributes> attributes =
         co_await translate_errors(handles_.at(handle)->open(options, make_limits()));
     if (attributes) co_return OpenedFile{handle, *attributes};
@@ -326,15 +328,25 @@ class ClusterFileSystem final : public FileSystem {
                         std::bind_front(attempt, std::ref(client_), std::move(arguments)...)));
   }
 
-  /// As `run_operation`, once all entries of `directory` are imported.
+  /// As `run_operation`, but subject to the fence of a revoked lock.
+  template <typename Attempt, typename... Arguments>
+  std::invoke_result_t<Attempt, Client&, Arguments&..., RequestScope> run_mutation(
+      Attempt attempt, Arguments... arguments) {
+    return translate_errors(
+        retry_unless_fenced(client_, make_limits(),
+                            std::bind_front(attempt, std::ref(client_), std::move(arguments)...)));
+  }
+
+  /// As `run_operation` or `run_mutation`, once all entries of `directory` are imported.
   template <typename Attempt, typename... Arguments>
   std::invoke_result_t<Attempt, Client&, Arguments&..., RequestScope> run_in_directory(
       FileId directory, ImportAccess access, Attempt attempt, Arguments... arguments) {
-    if (!may_be_importing(client_, directory)) {
-      return run_operation(attempt, std::move(arguments)...);
-    }
-    return run_after(wait_for_part(client_, {directory}, access, io_timeout_),
-                     [=, this] { return run_operation(attempt, arguments...); });
+    auto start = [this, access, attempt, ... arguments = std::move(arguments)]() mutable {
+      return access == kChange ? run_mutation(attempt, std::move(arguments)...)
+                               : run_operation(attempt, std::move(arguments)...);
+    };
+    if (!may_be_importing(client_, directory)) return start();
+    return run_after(wait_for_part(client_, {directory}, access, io_timeout_), std::move(start));
   }
 
   Task<Result<Attributes>> look_up_entry(FileId directory, std::string name,
@@ -414,8 +426,9 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Status> run_rename(RenameEntry rename) {
     const auto attempt = [](Client& client, const RenameEntry& request, RequestScope scope) {
-      return run_detached(move_entry(client, request, {.lease = scope.lease, .is_refusable = true}),
-                          scope.deadline);
+      return run_detached_mutation(
+          client, move_entry(client, request, {.lease = scope.lease, .is_refusable = true}),
+          scope.deadline);
     };
     if (may_be_importing(client_, rename.target.directory)) {
       CO_RETURN_IF_ERROR(
@@ -429,15 +442,16 @@ class ClusterFileSystem final : public FileSystem {
     return client_.cache.get_file(id);
   }
 
-  FileHandle add_handle(FileRef file, bool is_writable) {
+  FileHandle add_handle(FileRef file, bool is_writable, CallingProcess opener = {}) {
     const FileHandle handle{++client_.handle_count};
-    handles_[handle] = std::make_shared<OpenFile>(client_, handle, std::move(file), is_writable);
+    handles_[handle] =
+        std::make_shared<OpenFile>(client_, handle, std::move(file), is_writable, opener);
     return handle;
   }
 
   Task<Result<OpenedFile>> open_created(FileRef file, OpenOptions options) {
     const Attributes attributes = file->get_attributes();
-    const FileHandle writer = add_handle(std::move(file), true);
+    const FileHandle writer = add_handle(std::move(file), true, co_await CurrentProcess());
     handles_.at(writer)->record_emptying();
     if (options.is_writable) co_return OpenedFile{writer, attributes};
     const Result<OpenedFile> reader = co_await open_file(attributes.id, {});

@@ -32,7 +32,7 @@ Task<Status> mark_damaged(Client& client, FileId id, Deadline deadline) {
   client.cache.withdraw_attributes(*file);
   Task<Status> report = report_damage(client, std::move(file));
   if (!client.node.membership.is_sole_survivor()) {
-    co_return co_await run_detached(std::move(report), deadline);
+    co_return co_await run_detached_mutation(client, std::move(report), deadline);
   }
   // No other node can read the file until the request gets through.
   client.node.executor.spawn(discard_status(std::move(report)));

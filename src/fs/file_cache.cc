@@ -144,7 +144,7 @@ bool FileCache::export_file(FileId id) {
   FileState& file = *found->second;
   if (file.name) observer_->publish_name(file.name->directory, file.name->name, id);
   if (!has_hold(file, Hold::kDelegated) || file.inode.attributes.has_writer ||
-      file.may_have_exclusive_flock() || file.is_damaged()) {
+      file.may_have_exclusive_flock() || file.has_observed_lock() || file.is_damaged()) {
     return false;
   }
   file.is_exported = true;
@@ -160,7 +160,8 @@ void FileCache::update_export(const FileState& file) {
 std::optional<LockOwner> FileCache::find_delegated_lock(const FindDelegatedLock& query) {
   const FileRef file = get_file(query.file);
   for (const FileActivity::LockHolder& holder : file->get_activity().lock_holders) {
-    if (holder.is_delegated && holder.lease == lease_ && holder.owner != query.ignored_owner) {
+    if (holder.is_delegated && !holder.is_observed && !holder.is_revoked &&
+        holder.owner != query.ignored_owner) {
       return holder.owner;
     }
   }

@@ -101,6 +101,10 @@ class FileCache {
   /// Passes the attributes of `file` to the observer again, if it may have them.
   void update_export(const FileState& file);
 
+  std::vector<ObservedLock> list_observed_locks() const {
+    return observer_ == nullptr ? std::vector<ObservedLock>() : observer_->list_locks();
+  }
+
   /// Answers `query`, also for the observer's readers.
   std::optional<LockOwner> find_delegated_lock(const FindDelegatedLock& query);
 

@@ -17,11 +17,16 @@ struct FileActivity {
     LockOwner owner;
     FileHandle handle;
     LeaseId lease;  ///< Under which the locks were granted; 0 while the first request is pending.
+    std::optional<Epoch> lease_end;  ///< The epoch that ended `lease`, for a delegated lock.
+    std::optional<int> session;      ///< Of the process that locked.
+    std::vector<LockRange> ranges;   ///< Those that the owner was granted and has not unlocked.
     TimePoint flush_time;
     bool is_closing = false;    ///< The release of `handle` is in progress.
     bool is_delegated = false;  ///< It has a shared `flock` lock that only this node knows of.
     bool is_sent = false;       ///< The primary may have a lock of the owner.
     bool may_exclude_readers = false;  ///< That may be an exclusive `flock` lock.
+    bool is_observed = false;          ///< It stands for an `ObservedLock` from an ended lease id.
+    bool is_revoked = false;           ///< See fs/lock_fence.h.
   };
 
   uint32_t writable_handle_count = 0;
@@ -84,6 +89,11 @@ struct FileState : ListHook {
   bool may_have_exclusive_flock() const {
     return activity && std::ranges::any_of(activity->lock_holders,
                                            &FileActivity::LockHolder::may_exclude_readers);
+  }
+
+  bool has_observed_lock() const {
+    return activity &&
+           std::ranges::any_of(activity->lock_holders, &FileActivity::LockHolder::is_observed);
   }
 
   bool has_unpublished_entry_changes() const {

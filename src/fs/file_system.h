@@ -199,8 +199,9 @@ class FileSystem {
 
   /// Takes, changes or releases a lock across all nodes. Fails with EAGAIN on a conflict, unless
   /// `wait` can be stopped: it then waits, and fails with EINTR once `wait` is stopped. Releasing
-  /// flushes first, and sends no message if the owner has no lock. If this node is evicted while it
-  /// holds a lock, I/O through `handle` fails with EIO until the owner unlocks.
+  /// flushes first, and sends no message if the owner has no lock. If the lock is revoked while
+  /// this node is evicted, I/O through `handle` fails with EIO until the owner unlocks, and so do
+  /// the opens, reads and mutations of each `CallingProcess` in the session of the one that locked.
   virtual Task<Status> set_lock(FileHandle handle, FileLock lock, std::stop_token wait) = 0;
 
   /// Returns a lock that conflicts with `lock`, if any.

@@ -3,15 +3,14 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
+#include "fs/lock_fence.h"
 #include "fs/writes.h"
+#include "metadata/locks.h"
 
 namespace mayfly {
 namespace {
 
 using LockHolder = FileActivity::LockHolder;
-
-/// How long after a flush the release of its handle is expected.
-constexpr Duration kReleaseTimeout = 1s;
 
 /// No flush announces the close of a directory, so every conflict waits this long for a release.
 constexpr Duration kDirectoryReleaseTimeout = 100ms;
@@ -26,10 +25,12 @@ LockHolder* find_holder(const FileState& file, LockOwner owner) {
   return holder == holders.end() ? nullptr : &*holder;
 }
 
-LockHolder& add_holder(FileState& file, LockOwner owner, FileHandle handle) {
+LockHolder& add_holder(FileState& file, LockOwner owner, FileHandle handle,
+                       CallingProcess process) {
   LockHolder* holder = find_holder(file, owner);
   if (holder == nullptr) holder = &file.get_activity().lock_holders.emplace_back(LockHolder{owner});
   if (std::exchange(holder->handle, handle) != handle) holder->is_closing = false;
+  if (!holder->session) holder->session = process.find_session();
   return *holder;
 }
 
@@ -65,39 +66,50 @@ Task<Status> wait_for_previous_owner(FileState& file, FileHandle handle, LockOwn
 
 /// Takes a shared `flock` lock without a message, if `file` is delegated. The primary asks for such
 /// locks before it grants an exclusive one.
-bool try_delegated_lock(Client& client, FileState& file, FileHandle handle, const FileLock& lock) {
+bool try_delegated_lock(Client& client, FileState& file, FileHandle handle, const FileLock& lock,
+                        CallingProcess process) {
   const LockHolder* known = find_holder(file, lock.owner);
   if (!lock.is_flock(LockType::kShared) || (known != nullptr && known->is_sent) ||
       file.inode.attributes.type != FileType::kRegular ||
       !client.cache.has_hold(file, Hold::kDelegated) || file.may_have_exclusive_flock()) {
     return false;
   }
-  LockHolder& holder = add_holder(file, lock.owner, handle);
+  LockHolder& holder = add_holder(file, lock.owner, handle, process);
   holder.lease = client.node.membership.get_lease_id();
+  holder.ranges = {lock.range};
   holder.is_delegated = true;
   return true;
 }
 
-void record_reply(FileState& file, FileHandle handle, const FileLock& lock,
+void record_reply(Client& client, FileState& file, LockHolder& holder, const FileLock& lock,
                   const SetLock::Reply& reply, LeaseId lease) {
-  LockHolder& holder = add_holder(file, lock.owner, handle);
+  if (!reply.conflict) holder.ranges = overlay_lock_range(holder.ranges, lock.range);
   // A refused conversion keeps the old lock.
   holder.is_delegated = holder.is_delegated && reply.conflict;
   holder.is_sent = reply.owner_has_locks;
   holder.may_exclude_readers = reply.owner_has_locks && lock.is_flock(LockType::kExclusive);
   if (holder.is_sent) {
-    holder.lease = lease;
-  } else if (!holder.is_delegated) {
-    remove_holder(file, lock.owner);
+    // A revocation erases all locks of an owner, so the reply confirms them for its lease id.
+    if (!holder.is_delegated) holder.lease = lease;
+  } else if (holder.ranges.empty()) {
+    return remove_holder(file, holder.owner);
+  } else if (!holder.is_delegated && holder.lease != lease) {
+    revoke_holder(file, holder);  // The owner has unlocked only a part of what it has lost.
+  }
+  if (holder.is_revoked || holder.lease != client.node.membership.get_lease_id()) {
+    confirm_locks(client, file);
   }
 }
+
+bool is_file_gone(int code) { return code == ESTALE || code == ENODATA; }
 
 Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHandle handle,
                                        SetLock request, RequestScope scope) {
   const LockOwner owner = request.lock.owner;
   const bool is_known_owner = may_hold_locks(file, owner);
   // The owner is noted first: a request that times out may still take the lock.
-  LockHolder& holder = add_holder(file, owner, handle);
+  const CallingProcess process = co_await CurrentProcess();
+  LockHolder& holder = add_holder(file, owner, handle, process);
   holder.is_sent = true;
   if (request.lock.is_flock(LockType::kExclusive)) {
     holder.may_exclude_readers = true;
@@ -106,7 +118,8 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
         client.cache.find_delegated_lock({request.file, owner}).has_value();
   }
   if (holder.lease != LeaseId{} && !is_bug_planted("unlock_skips_flush")) {
-    CO_RETURN_IF_ERROR(co_await publish_writes(client, file, scope));
+    const Status published = co_await publish_writes(client, file, scope);
+    if (!is_file_gone(published.get_code())) CO_RETURN_IF_ERROR(published);
   }
   // A lock request that has timed out must not take effect after this one: nobody would unlock it.
   if (is_known_owner && !is_bug_planted("timed_out_lock_forgotten")) {
@@ -115,8 +128,14 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
   }
   Result<SetLock::Reply> reply = co_await client.shards.call(file.get_shard(), request, scope);
   if (reply.get_code() == EROFS && !is_known_owner) remove_holder(file, owner);
+  // The locks have ended with the file, and the unlock must end their fence.
+  if (is_file_gone(reply.get_code()) && request.lock.range.type == LockType::kUnlocked) {
+    record_reply(client, file, add_holder(file, owner, handle, process), request.lock, {},
+                 scope.lease);
+  }
   CO_RETURN_IF_ERROR(reply);
-  record_reply(file, handle, request.lock, *reply, scope.lease);
+  record_reply(client, file, add_holder(file, owner, handle, process), request.lock, *reply,
+               scope.lease);
   if (!reply->owner_has_locks) co_return reply;
   const NodeId primary = client.node.get_view().get_assignment(file.get_shard()).primary.node;
   while (!co_await client.node.membership.wait_for_epoch(reply->epoch, primary,
@@ -147,8 +166,12 @@ Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& fi
     CO_RETURN_IF_ERROR(co_await wait_for_previous_owner(file, handle, lock.owner, scope));
   }
   if (mode != LockMode::kTest) {
-    if (try_delegated_lock(client, file, handle, lock)) co_return std::nullopt;
     const LockHolder* holder = find_holder(file, lock.owner);
+    if (holder != nullptr && lock.range.type != LockType::kUnlocked) {
+      CO_RETURN_IF_ERROR(check_holder(client, file, *holder));
+    }
+    const CallingProcess process = co_await CurrentProcess();
+    if (try_delegated_lock(client, file, handle, lock, process)) co_return std::nullopt;
     if (lock.is_flock(LockType::kUnlocked) && holder != nullptr && !holder->is_sent &&
         !file.get_activity().unpublished) {
       remove_holder(file, lock.owner);
@@ -163,6 +186,7 @@ Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& fi
   CO_ASSIGN_OR_RETURN(SetLock::Reply reply, co_await send_request());
   while (reply.conflict && mode != LockMode::kWait) {
     const SetLock::Conflict conflict = *reply.conflict;
+    if (!client.node.get_view().is_member(conflict.node)) break;
     const Result<bool> is_released = co_await client.node.endpoint.call(
         conflict.node, AwaitUnlock{file.get_id(), conflict.lock.owner},
         {scope.deadline.get_earliest_time()});
@@ -187,14 +211,18 @@ bool may_hold_locks(const FileState& file, LockOwner owner) {
   return find_holder(file, owner) != nullptr;
 }
 
+bool has_overlapping_lock(const FileState& file, const FileLock& lock) {
+  const LockHolder* holder = find_holder(file, lock.owner);
+  return holder != nullptr && std::ranges::any_of(holder->ranges, [&](const LockRange& range) {
+           return range.overlaps(lock.range);
+         });
+}
+
 Status check_locks(const Client& client, const FileState& file, FileHandle handle) {
   const Membership& membership = client.node.membership;
   for (const LockHolder& holder : get_holders(file)) {
     if (holder.handle != handle || holder.lease == LeaseId{}) continue;
-    if (is_bug_planted("lost_lock_ignored")) continue;
-    if (holder.lease != membership.get_lease_id()) {
-      return make_error(EIO, "the lock on file {} ended when this node was evicted", file.get_id());
-    }
+    RETURN_IF_ERROR(check_holder(client, file, holder));
     if (!membership.has_lease() && !membership.is_sole_survivor()) return Error{kLeaseEnded};
   }
   return {};

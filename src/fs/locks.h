@@ -30,7 +30,10 @@ std::vector<LockOwner> get_lock_owners(const FileState& file, FileHandle handle)
 
 bool may_hold_locks(const FileState& file, LockOwner owner);
 
-/// Returns EIO if a lock of `handle` has ended with a lease id, and kLeaseEnded if it may have.
+/// Returns whether the owner of `lock` has a lock that overlaps it.
+bool has_overlapping_lock(const FileState& file, const FileLock& lock);
+
+/// Returns EIO if a lock of `handle` was revoked, and kLeaseEnded if it may have been.
 Status check_locks(const Client& client, const FileState& file, FileHandle handle);
 
 /// Notes that `handle` may be about to close, for its locks of `kind`.

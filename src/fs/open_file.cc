@@ -3,6 +3,7 @@
 #include "fs/allocation.h"
 #include "fs/damage.h"
 #include "fs/killed_writers.h"
+#include "fs/lock_fence.h"
 #include "fs/locks.h"
 #include "fs/names.h"
 #include "fs/reads.h"
@@ -38,16 +39,27 @@ Task<Status> release_handle(Client& client, FileRef file, FileHandle handle, boo
 
 }  // namespace
 
-OpenFile::OpenFile(Client& client, FileHandle handle, FileRef file, bool is_writable)
-    : client_(client), handle_(handle), file_(std::move(file)), is_writable_(is_writable) {
+OpenFile::OpenFile(Client& client, FileHandle handle, FileRef file, bool is_writable,
+                   CallingProcess opener)
+    : client_(client),
+      handle_(handle),
+      file_(std::move(file)),
+      is_writable_(is_writable),
+      opener_(opener) {
   ++(is_writable ? file_->get_activity().writable_handle_count : file_->read_only_handle_count);
+}
+
+Status OpenFile::check_access(CallingProcess process) const {
+  RETURN_IF_ERROR(check_locks(client_, *file_, handle_));
+  return check_fence(client_, process);
 }
 
 template <typename Attempt>
 auto OpenFile::retry_with_locks(RetryLimits limits, Attempt attempt) {
   using AttemptTask = std::invoke_result_t<Attempt, RequestScope>;
   return retry_operation(client_.node, limits, [this, attempt](RequestScope scope) -> AttemptTask {
-    CO_RETURN_IF_ERROR(check_locks(client_, *file_, handle_));
+    const CallingProcess process = co_await CurrentProcess();
+    CO_RETURN_IF_ERROR(check_access(process.is_application() ? process : opener_));
     co_return co_await attempt(scope);
   });
 }
@@ -86,7 +98,7 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
         options.ignores_size ? get_opening_attributes : get_current_attributes;
     co_return co_await get_attributes(client_, *file_, scope);
   };
-  Result<Attributes> attributes = co_await retry_operation(client_.node, limits, attempt);
+  Result<Attributes> attributes = co_await retry_unless_fenced(client_, limits, attempt);
   if (attributes && attributes->interruption == WriteInterruption::kKilled) {
     kill_count_ = file_->inode.kill_count;
   }
@@ -98,7 +110,13 @@ Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryL
   const auto attempt = [&](RequestScope scope) -> Task<Result<ReadResult>> {
     Credit credit = co_await client_.memory.acquire_for_read(length);
     Result<ReadResult> result = co_await read_data(client_, *file_, offset, length, scope);
-    CO_RETURN_IF_ERROR(check_locks(client_, *file_, handle_));
+    // Without a lease, a lock of the session may have been revoked during the read.
+    const Membership& membership = client_.node.membership;
+    const CallingProcess process = co_await CurrentProcess();
+    if (process.is_application() && !membership.has_lease() && !membership.is_sole_survivor()) {
+      co_return Error{kLeaseEnded};
+    }
+    CO_RETURN_IF_ERROR(check_access(process));
     if (result) result->credit = std::move(credit);
     co_return result;
   };
@@ -148,9 +166,10 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
     ++file_->read_only_handle_count;
   }
   request.file = file_->get_id();
-  co_return co_await retry_operation(client_.node, limits, [&](RequestScope scope) {
-    return run_detached(link_inode(client_, request, {.lease = scope.lease, .is_refusable = true}),
-                        scope.deadline);
+  co_return co_await retry_unless_fenced(client_, limits, [&](RequestScope scope) {
+    return run_detached_mutation(
+        client_, link_inode(client_, request, {.lease = scope.lease, .is_refusable = true}),
+        scope.deadline);
   });
 }
 
@@ -170,9 +189,21 @@ Task<Status> OpenFile::clear_mark_and_flush(uint32_t kill_count, RetryLimits lim
 }
 
 Task<Status> OpenFile::publish_sync(RetryLimits limits) {
-  return retry_operation(client_.node, limits, [this](RequestScope scope) {
-    return flush_writes(client_, *file_, scope);
+  return retry_operation(client_.node, limits, [this](RequestScope scope) -> Task<Status> {
+    // Two nodes hold the data of other handles' writes, and a sole survivor measures the size.
+    const auto is_needless = [this] {
+      return !is_writable_ && client_.node.membership.is_sole_survivor();
+    };
+    if (is_needless()) co_return {};
+    const Status status = co_await flush_writes(client_, *file_, scope);
+    co_return is_needless() ? Status() : status;
   });
+}
+
+Task<Status> OpenFile::wait_for_release(Task<Status> release, Deadline deadline) {
+  const Status status = co_await run_detached_mutation(client_, std::move(release), deadline);
+  // A reader has nothing to publish, and no lock is granted before the store is writable again.
+  co_return !is_writable_ && client_.shards.is_store_read_only() ? Status() : status;
 }
 
 Task<Status> OpenFile::set_lock(FileLock lock, std::stop_token wait, RetryLimits limits) {
@@ -183,7 +214,7 @@ Task<Status> OpenFile::set_lock(FileLock lock, std::stop_token wait, RetryLimits
       record_flush(client_, *file_, handle_, LockKind::kPosix);
       co_return {};
     }
-    co_return co_await run_detached(
+    co_return co_await wait_for_release(
         unlock_range(client_, client_.cache.get_file(file_->get_id()), handle_, lock),
         limits.deadline);
   }
@@ -192,10 +223,27 @@ Task<Status> OpenFile::set_lock(FileLock lock, std::stop_token wait, RetryLimits
   const auto attempt = [&](RequestScope scope) {
     return request_lock(client_, *file_, handle_, lock, mode, scope);
   };
+  std::optional<LockQueues::Waiter> waiter;
   while (!wait.stop_requested()) {
+    // A lock that the owner already has may be what blocks the waiters ahead of it.
+    if (mode == LockMode::kTry || has_overlapping_lock(*file_, lock)) {
+      waiter.reset();
+    } else {
+      if (!waiter) waiter.emplace(client_.lock_queues, file_->get_id(), lock, wait);
+      co_await waiter->wait_until_first();
+      if (wait.stop_requested()) break;
+    }
     limits.deadline = client_.shards.make_deadline(timeout);
-    CO_ASSIGN_OR_RETURN(const auto conflict, co_await retry_with_locks(limits, attempt));
-    if (!conflict) co_return {};
+    const Result<std::optional<FileLock>> conflict = co_await retry_with_locks(limits, attempt);
+    // The timeouts of the other waiters must not run one after another.
+    if (!conflict && waiter && waiter->is_first() && limits.deadline.has_passed()) {
+      waiter->wake_queue();
+    }
+    CO_RETURN_IF_ERROR(conflict);
+    if (!*conflict) {
+      client_.lock_queues.wake_owner(file_->get_id(), lock.owner);
+      co_return {};
+    }
     if (mode == LockMode::kTry) co_return Error{EAGAIN};
     // As in Linux, a conversion waits without the old lock. Two of them would otherwise deadlock.
     if (lock.owner.kind == LockKind::kFlock) {
@@ -227,7 +275,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   record_close(client_, *file_, handle_);
   const bool has_visible_effect = has_locks || (!is_opening_ && must_publish_sync(client_, *file_));
   Task<Status> release = release_handle(client_, std::move(file_), handle_, is_writable_);
-  if (has_visible_effect) co_return co_await run_detached(std::move(release), limits.deadline);
+  if (has_visible_effect) co_return co_await wait_for_release(std::move(release), limits.deadline);
   client_.node.executor.spawn(discard_status(std::move(release)));
   co_return {};
 }

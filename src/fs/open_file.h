@@ -7,7 +7,8 @@ namespace mayfly {
 /// The operations on one handle. Each runs all its attempts, within `limits`.
 class OpenFile {
  public:
-  OpenFile(Client& client, FileHandle handle, FileRef file, bool is_writable);
+  OpenFile(Client& client, FileHandle handle, FileRef file, bool is_writable,
+           CallingProcess opener);
 
   FileState& get_state() const { return *file_; }
 
@@ -30,6 +31,8 @@ class OpenFile {
   Task<Status> close(RetryLimits limits);
 
  private:
+  /// Applies the fence to the locks of this handle and of the session of `process`.
+  Status check_access(CallingProcess process) const;
   template <typename Attempt>
   auto retry_with_locks(RetryLimits limits, Attempt attempt);
 
@@ -40,11 +43,14 @@ class OpenFile {
   Task<Status> clear_mark_and_flush(uint32_t kill_count, RetryLimits limits);
   Task<Status> publish_sync(RetryLimits limits);
 
+  Task<Status> wait_for_release(Task<Status> release, Deadline deadline);
+
   Client& client_;
   const FileHandle handle_;
   FileRef file_;
   bool is_writable_;
-  bool is_opening_ = false;  ///< Stays set if `open` fails, so that `close` does not wait.
+  const CallingProcess opener_;  ///< Stands for the caller of a writeback or a background write.
+  bool is_opening_ = false;      ///< Stays set if `open` fails, so that `close` does not wait.
   /// Only the flush of such a handle counts as a sync: another one may be in the middle of writing.
   bool has_unsynced_modifications_ = false;
   /// The inode's `kill_count` if it had a killed writer at the open, until the mark is cleared.

@@ -1,5 +1,7 @@
 #include "fuse/dispatcher.h"
 
+#include <unistd.h>
+
 #include <concepts>
 
 #include "fuse/client_interface.h"
@@ -26,7 +28,7 @@ std::optional<FileId> record_attributes(PageCache& page_cache, const Result<Repl
 template <typename Reply>
 Task<> serve_request(Dispatcher& dispatcher, FuseRequest request, Caller caller,
                      bool is_for_open_file, Task<Result<Reply>> operation, auto on_success) {
-  Result<Reply> result = co_await operation;
+  Result<Reply> result = co_await std::move(operation).bind_process({caller.thread, ::getsid});
   if constexpr (std::is_void_v<decltype(on_success(dispatcher, *result))>) {
     if (result) on_success(dispatcher, *result);
   } else {

@@ -19,7 +19,6 @@ struct Context {
   KernelFiles& kernel_files;
   int block_region;  ///< A read-only descriptor of the memory of the node's `BlockTable`.
   bool uses_write_behind = false;  ///< Only a flush or a close then tells the result of a write.
-  Duration io_timeout = 60s;
   Caller caller = {.user = ::geteuid()};  ///< Every client has the daemon's user.
 };
 

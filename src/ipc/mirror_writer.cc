@@ -1,6 +1,7 @@
 #include "ipc/mirror_writer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 
@@ -42,10 +43,23 @@ void MirrorWriter::withdraw_attributes(FileId file) { layout_.attributes.erase({
 
 bool MirrorWriter::is_file_pinned(FileId file) const {
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  return std::ranges::any_of(pin_tables_, [file](PinTable* table) {
-    return std::ranges::any_of(table->get_set(file),
+  return std::ranges::any_of(pin_tables_, [file](const auto& entry) {
+    return std::ranges::any_of(entry.first->get_set(file),
                                [file](const auto& pin) { return pin.load() == file.value; });
   });
+}
+
+std::vector<ObservedLock> MirrorWriter::list_locks() const {
+  constexpr uint64_t kLockBit = make_lock_pin({}).value;
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  std::vector<ObservedLock> locks;
+  for (const auto& [table, process] : pin_tables_) {
+    for (const auto& pin : table->get_sets() | std::views::join) {
+      const uint64_t value = pin.load();
+      if ((value & kLockBit) != 0) locks.push_back({{value & ~kLockBit}, process});
+    }
+  }
+  return locks;
 }
 
 }  // namespace mayfly::ipc

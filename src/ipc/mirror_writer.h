@@ -24,8 +24,12 @@ class MirrorWriter final : public CacheObserver {
 
   WatchTable& get_watches() const { return layout_.header->watches; }
 
-  void add_pin_table(PinTable& table) { pin_tables_.push_back(&table); }
-  void remove_pin_table(PinTable& table) { std::erase(pin_tables_, &table); }
+  void add_pin_table(PinTable& table, CallingProcess process = {}) {
+    pin_tables_.emplace_back(&table, process);
+  }
+  void remove_pin_table(PinTable& table) {
+    std::erase_if(pin_tables_, [&](const auto& entry) { return entry.first == &table; });
+  }
 
   void publish_name(FileId directory, std::string_view name, FileId file) override;
   void publish_attributes(const Attributes& attributes, TimePoint times_expiry) override;
@@ -33,10 +37,11 @@ class MirrorWriter final : public CacheObserver {
   void withdraw_attributes(FileId file) override;
   bool is_file_pinned(FileId file) const override;
   bool is_file_locked(FileId file) const override { return is_file_pinned(make_lock_pin(file)); }
+  std::vector<ObservedLock> list_locks() const override;
 
  private:
   MirrorLayout layout_;
-  std::vector<PinTable*> pin_tables_;
+  std::vector<std::pair<PinTable*, CallingProcess>> pin_tables_;
 };
 
 }  // namespace mayfly::ipc

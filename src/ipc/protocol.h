@@ -22,7 +22,7 @@
 namespace mayfly::ipc {
 
 /// Increase it with every change of a shared layout. A client of another version uses the mount.
-inline constexpr uint32_t kProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 4;
 
 /// The error code of a request that had no effect, and that the client must repeat on the mount.
 inline constexpr int kUseMount = EREMOTE;
@@ -117,7 +117,6 @@ struct Request {
   uint64_t handle = 0;  ///< From kOpen, or that of a descriptor of the mount.
   uint64_t offset = 0;
   uint64_t length = 0;
-  LeaseId lock_lease;  ///< If set, a read of a pinned file fails once that lease id has ended.
 };
 
 struct Reply {
@@ -157,6 +156,7 @@ class PinTable {
   using Set = std::array<std::atomic<uint64_t>, kCacheLineSize / sizeof(uint64_t)>;
 
   Set& get_set(FileId file) { return sets_[hash_file_id(file) % sets_.size()]; }
+  const auto& get_sets() const { return sets_; }
 
  private:
   alignas(kCacheLineSize) std::array<Set, 31> sets_;

@@ -12,20 +12,7 @@
 namespace mayfly::ipc {
 namespace {
 
-constexpr Duration kLeasePollInterval = 10ms;
 constexpr size_t kMarkConcurrency = 64;
-
-/// Returns EIO unless `lease` has lasted until now. A node without a lease may be evicted although
-/// its view still has that lease id, so this waits for a renewal.
-Task<Status> confirm_lease(const Context& context, LeaseId lease) {
-  const Membership& membership = context.membership;
-  for (Duration waited = 0s; waited < context.io_timeout && membership.get_lease_id() == lease;
-       waited += kLeasePollInterval) {
-    if (membership.has_lease() || membership.is_sole_survivor()) co_return {};
-    co_await sleep_for(kLeasePollInterval);
-  }
-  co_return Error{EIO};
-}
 
 bool has_flag(const Request& request, int flag) { return (request.flags & flag) != 0; }
 
@@ -293,9 +280,6 @@ Task<Result<Reply>> RequestHandler::read_pinned_file(const Request& request,
                       co_await context_.file_system.open_file(request.file, {}));
   Result<Reply> reply = co_await read_file(request, file.handle, output);
   std::ignore = co_await context_.file_system.close_file(file.handle);  // It has no writes to lose.
-  if (reply.get_code() != EIO && request.lock_lease != LeaseId()) {
-    CO_RETURN_IF_ERROR(co_await confirm_lease(context_, request.lock_lease));
-  }
   co_return reply;
 }
 

@@ -1,10 +1,15 @@
 #include "ipc/session.h"
 
+#include <unistd.h>
+
 #include "fuse/process_probe.h"
 #include "ipc/futex.h"
 
 namespace mayfly::ipc {
 namespace {
+
+/// Returns 0 for a process outside this PID namespace.
+pid_t get_peer_process_id(int socket) { return get_peer_credentials(socket).value_or(ucred()).pid; }
 
 Request copy_request(const Slot& slot) {
   Request request = slot.request;
@@ -25,11 +30,12 @@ Session::Session(Executor& executor, const Context& context, MirrorWriter& mirro
       region_(std::move(region)),
       header_(*reinterpret_cast<SessionHeader*>(region_.get_bytes().data())),
       socket_(std::move(socket)),
+      process_{get_peer_process_id(socket_->get()), ::getsid},
       handler_(context, mirror.get_watches()) {}
 
 void Session::start_serving() {
   executor_.post([this] {
-    mirror_.add_pin_table(header_.pins);
+    mirror_.add_pin_table(header_.pins, process_);
     publish_lease();
   });
   receive_doorbell();
@@ -81,8 +87,10 @@ void Session::publish_lease() {
 Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
   Slot& slot = header_.slots[index];
   const std::span<std::byte> buffer = region_.get_bytes().subspan(sizeof(SessionHeader));
-  const Reply reply = co_await handler_.handle_request(
-      copy_request(slot), buffer.subspan(buffer.size() / kSlotCount * index));
+  const Reply reply =
+      co_await handler_
+          .handle_request(copy_request(slot), buffer.subspan(buffer.size() / kSlotCount * index))
+          .bind_process(process_);
   publish_lease();
   busy_slots_ &= ~(SlotMask{1} << index);
   slot_finished_.notify_all();

@@ -42,6 +42,7 @@ class Session final : public PolledSource, public std::enable_shared_from_this<S
   const Mapping region_;
   SessionHeader& header_;  ///< The client can write anything here, at any time.
   const std::unique_ptr<PolledDescriptor> socket_;
+  const CallingProcess process_;
   bool is_polled_ = false;  ///< Belongs to the I/O thread.
 
   // Used on the executor.

@@ -77,6 +77,8 @@ ViewChange ChangePlanner::plan_change(const RenewalRequests& requests,
   }
   plan_retirements(change, requests);
   change.evicted = select_evictions(view.get_member_count() - kMinMemberCount);
+  std::ranges::copy_if(change.evicted, std::back_inserter(change.exited),
+                       [&](NodeId node) { return context_.processes.has_exited(node); });
   if (!is_bug_planted("quorum_needs_joined_nodes")) limit_joins(change, responsive_voters);
   return change;
 }
@@ -88,6 +90,7 @@ ViewChange ChangePlanner::plan_replacement(NodeId node, const RenewalRequest& re
   ViewChange change{view.get_members(), {{node, request.incarnation, request.address}}};
   std::erase_if(change.evicted,
                 [&](NodeId member) { return !context_.processes.has_exited(member); });
+  change.exited = change.evicted;
   return view.validate_change(change) ? change : ViewChange();
 }
 

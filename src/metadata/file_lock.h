@@ -27,6 +27,7 @@ struct LockRange {
   uint64_t end = kMaxFileSize + 1;  ///< Exclusive.
 
   bool is_valid() const { return begin < end; }
+  bool overlaps(const LockRange& other) const { return begin < other.end && other.begin < end; }
 };
 
 struct FileLock {

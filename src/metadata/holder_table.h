@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
+#include "metadata/eviction_log.h"
 #include "metadata/messages.h"
 #include "replication/primary_shard.h"
 
@@ -23,18 +25,25 @@ enum class RecallScope : uint8_t {
 class HolderTable : public std::enable_shared_from_this<HolderTable> {
  public:
   /// `node_total` counts the rows of all tables of this node.
-  HolderTable(const NodeContext& context, std::shared_ptr<PrimaryShard> shard, size_t& node_total);
+  HolderTable(const NodeContext& context, std::shared_ptr<PrimaryShard> shard, size_t& node_total,
+              const EvictionLog& evictions);
   ~HolderTable() { node_total_ -= rows_.size(); }
 
-  Task<> recover_holders();
+  /// The files that are created in this term have ids from `first_new_file` on.
+  Task<> recover_holders(FileId first_new_file);
 
   /// Records the sender of `request`. Returns false if its lease id has ended.
   bool add_holder(FileId file, const RequestId& request, bool has_name, Hold hold);
+
+  /// Records that the sender of `request` has a lock that it granted itself. Its lease id must be
+  /// current.
+  void add_lock_holder(FileId file, const RequestId& request);
 
   /// Removes the sender of `request`, unless a later request may have added it.
   void remove_holder(FileId file, const RequestId& request);
 
   bool has_holders(FileId file, size_t min_count = 1) const;
+  std::vector<LeasedNode> select_holders(FileId file, RecallScope scope) const;
 
   /// Waits until the selected holders, apart from `exempt`, have dropped `file` from their caches
   /// or are evicted. The caller must keep new holders out meanwhile.
@@ -50,7 +59,9 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
                                                                   std::vector<LeasedNode> writers);
 
   /// Ends the delegations of `request.file`, apart from that of `sender`, and returns a lock that a
-  /// node has granted under one. The caller must keep new holders out meanwhile.
+  /// node has granted under one. The caller must keep new holders out meanwhile. A silent node
+  /// cannot be asked: during its grace period a waiting request gets a conflict, and any other
+  /// kConflict.
   Task<Result<std::optional<SetLock::Conflict>>> find_delegated_lock(NodeId sender,
                                                                      const SetLock& request);
 
@@ -66,7 +77,9 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
   using Rows = absl::btree_map<std::pair<FileId, NodeId>, Row>;
 
   Task<Status> wait_for_recovery();
-  std::vector<LeasedNode> select_holders(FileId file, RecallScope scope) const;
+  void remember_evicted_holder(FileId file, NodeId node);
+  /// Returns the nodes in a grace period that may have granted themselves a lock on `file`.
+  std::vector<NodeId> list_possible_lockers(FileId file);
   Task<Result<Recall::Reply>> send_recall(LeasedNode holder, Recall recall);
   Task<> shrink_table();
 
@@ -77,7 +90,15 @@ class HolderTable : public std::enable_shared_from_this<HolderTable> {
   const NodeContext& context_;
   const std::shared_ptr<PrimaryShard> shard_;
   size_t& node_total_;
+  const EvictionLog& evictions_;
   Rows rows_;
+  /// The rows with `may_have_locks` that a recall has erased during their node's grace period.
+  absl::btree_set<Rows::key_type> evicted_lockers_;
+  TimePoint evicted_lockers_expiry_;
+  /// Nodes that were evicted up to this epoch may hold any file before `first_new_file_`
+  /// unreported.
+  Epoch recovery_epoch_;
+  FileId first_new_file_;
   bool is_recovered_ = false;
   Condition recovered_;
   bool is_shrinking_ = false;

@@ -38,7 +38,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<CreateUnnamedFile, LinkFile, CreateWholeFile>(server);
   handle_requests<RenameEntry, LockRenames, LinkEntry, ForgetRename, IsRenameCommitted>(server);
   handle_requests<GetDirectory, AddEntryShard, SetParent, CheckEmpty, FreeDirectory>(server);
-  handle_requests<GetInode, SetAttributes, PublishEntryChanges, SetLock>(server);
+  handle_requests<GetInode, SetAttributes, PublishEntryChanges, SetLock, ConfirmLocks>(server);
   handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
   handle_requests<AddWriter, PublishWrites, ReserveAppend, CancelAppend>(server);
   handle_requests<ExtendFile, AwaitWrites>(server);
@@ -53,7 +53,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
 std::shared_ptr<MetadataShard> MetadataService::create_shard(
     std::shared_ptr<PrimaryShard> primary) {
   return std::make_shared<MetadataShard>(context_, client_, std::move(primary), holder_total_,
-                                         importer_);
+                                         importer_, evictions_);
 }
 
 std::shared_ptr<MetadataShard> MetadataService::get_shard(const ShardOperation& attempt) {
@@ -65,7 +65,8 @@ std::shared_ptr<MetadataShard> MetadataService::get_shard(const ShardOperation& 
 void MetadataService::begin_term(const std::shared_ptr<PrimaryShard>& primary) {
   const std::shared_ptr<MetadataShard> shard = create_shard(primary);
   shards_[primary->get_id()] = shard;
-  context_.executor.spawn(shard->get_holders().recover_holders());
+  Mutation discarded;
+  context_.executor.spawn(shard->get_holders().recover_holders({shard->allocate_id(discarded)}));
   if (!is_bug_planted("intents_not_resumed")) resume_intents(*shard);
   if (!is_bug_planted("imports_not_resumed")) shard->get_imports().start_background_imports();
 }

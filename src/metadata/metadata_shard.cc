@@ -17,11 +17,12 @@ void FileLatch::Releaser::operator()(MetadataShard* shard) const {
 
 MetadataShard::MetadataShard(const NodeContext& context, ShardClient& client,
                              std::shared_ptr<PrimaryShard> primary, size_t& holder_total,
-                             Importer& importer)
+                             Importer& importer, const EvictionLog& evictions)
     : context_(context),
       client_(client),
+      evictions_(evictions),
       primary_(std::move(primary)),
-      holders_(std::make_shared<HolderTable>(context, primary_, holder_total)),
+      holders_(std::make_shared<HolderTable>(context, primary_, holder_total, evictions)),
       imports_(*this, importer) {}
 
 Result<Inode> MetadataShard::load_inode(FileId file) const {

@@ -1,5 +1,7 @@
 #include "metadata/orphans.h"
 
+#include <algorithm>
+
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
 #include "metadata/damaged_files.h"
@@ -9,6 +11,52 @@
 
 namespace mayfly {
 namespace {
+
+using Users = std::vector<LeasedNode>;
+
+/// Space is short if less than this part of the application limit is unused.
+constexpr double kShortSpaceFraction = 0.2;
+
+RecordKey<Users> make_users_key(FileId file) { return {make_key('U', file.value)}; }
+
+bool is_space_short(const MetadataShard& shard) {
+  const SpaceLedger& ledger = shard.get_primary().get_ledger();
+  return !fits_in(ledger.get_application_limit() * kShortSpaceFraction, ledger.get_unused_space());
+}
+
+/// Returns the holders and writers of `file`, and `others`: sorted, and each node at most once.
+Users collect_users(const MetadataShard& shard, FileId file, const Inode& inode, Users others) {
+  std::ranges::copy(inode.writers, std::back_inserter(others));
+  std::ranges::copy(shard.get_holders().select_holders(file, RecallScope::kAll),
+                    std::back_inserter(others));
+  const EvictionLog& evictions = shard.get_evictions();
+  std::erase_if(others, [&](LeasedNode user) {
+    // A stage-in does not end while the orphan of one of its files is incomplete.
+    return evictions.is_dead(user) ||
+           (evictions.has_grace_expired(user) && (inode.is_importing || is_space_short(shard)));
+  });
+  std::ranges::sort(others);
+  others.erase(std::ranges::unique(others, {}, &LeasedNode::node).begin(), others.end());
+  return others;
+}
+
+/// Recalls `file`, also from those of `users` that have rejoined. Returns the users that it missed.
+Task<Result<Users>> recall_users(MetadataShard& shard, FileId file, Users users) {
+  const NodeContext& context = shard.get_context();
+  Users asked;
+  for (const LeasedNode user : users) {
+    const RequestId request{user.node, context.get_view().get_lease_id(user.node)};
+    if (shard.get_holders().add_holder(file, request, false, Hold::kHeld)) {
+      asked.push_back({user.node, request.lease});
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(file, RecallScope::kAll));
+  std::erase_if(users, [&](LeasedNode user) {
+    const LeasedNode member{user.node, context.get_view().get_lease_id(user.node)};
+    return std::ranges::count(asked, member) > 0 || is_bug_planted("evicted_user_forgotten");
+  });
+  co_return users;
+}
 
 bool is_in_use(const MetadataShard& shard, FileId file, const Inode& inode) {
   if (is_bug_planted("open_file_freed")) return false;
@@ -21,6 +69,9 @@ std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation
                                   const Inode& inode) {
   erase_record(mutation, make_inode_key(file));
   erase_locks(shard, mutation, file);
+  if (const auto key = make_users_key(file); load_record(shard.get_store(), key)) {
+    erase_record(mutation, key);
+  }
   update_damage_index(mutation, file, inode.is_damaged, false);
   if (inode.is_importing) erase_import(shard.get_store(), mutation, file);
   add_trim(mutation, file, 0);
@@ -32,8 +83,11 @@ std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation
 
 std::optional<TransactionId> free_or_orphan_inode(MetadataShard& shard, Mutation& mutation,
                                                   FileId file, Inode& inode) {
-  if (is_in_use(shard, file, inode)) {
+  Users lock_holders = list_evicted_lock_holders(shard, file);
+  if (is_in_use(shard, file, inode) || !lock_holders.empty()) {
     put_inode(mutation, file, inode);
+    put_record(mutation, make_users_key(file),
+               collect_users(shard, file, inode, std::move(lock_holders)));
     return add_intent(shard, mutation, OrphanIntent{file});
   }
   const std::optional<Intent> intent = erase_inode(shard, mutation, file, inode);
@@ -45,11 +99,21 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const OrphanInte
   const FileLatch latch = co_await shard.latch_file(intent.file);
   if (!load_record(shard.get_store(), make_intent_key(id))) co_return {};  // See `LinkFile`.
   CO_RETURN_IF_ERROR(co_await poll_writers(shard, intent.file));
-  CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(intent.file, RecallScope::kAll));
+  const std::optional<Users> stored = load_record(shard.get_store(), make_users_key(intent.file));
+  CO_ASSIGN_OR_RETURN(Users users,
+                      co_await recall_users(shard, intent.file, stored.value_or(Users())));
   CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(intent.file));
-  // Closing a file sends no message, so this stage is repeated until the file is closed.
-  if (is_in_use(shard, intent.file, inode)) co_return Error{EBUSY};
+  MAYFLY_CHECK(inode.count_links() == 0);
+  if (stored) users = collect_users(shard, intent.file, inode, std::move(users));
   Mutation mutation;
+  // Closing a file sends no message, so this stage is repeated until the file is closed.
+  if (is_in_use(shard, intent.file, inode) || !users.empty()) {
+    if (stored && users != stored) {
+      put_record(mutation, make_users_key(intent.file), users);
+      CO_RETURN_IF_ERROR(shard.get_primary().submit_mutation(std::move(mutation)));
+    }
+    co_return Error{EBUSY};
+  }
   if (const std::optional<Intent> next = erase_inode(shard, mutation, intent.file, inode)) {
     put_record(mutation, make_intent_key(id), *next);
   } else {

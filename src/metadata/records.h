@@ -6,6 +6,8 @@
 //   I file                   Inode        in the shard that the id names
 //   K file link              Empty        a link that was added, beside the inode
 //   L file kind type owner   locks        beside the inode
+//   L file x                 Epoch        of the last exclusive `flock` lock; see locks.cc
+//   U file                   nodes        the users of an orphan, beside the inode
 //   T transaction            Intent       in the shard that began the transaction
 //   D transaction            Status       a rename's decision, beside its target entry
 //   R 0                      transaction  the holder of the directory rename lock, in shard 0

@@ -98,6 +98,7 @@ struct ViewChange {
   std::vector<MigrationStep> migration_steps;
   std::vector<NodeId> retired;     ///< Their disks are unusable, so they give up their copies.
   std::vector<NodeId> reinstated;  ///< Retired nodes that may hold copies again.
+  std::vector<NodeId> exited;      ///< Those of `evicted` whose daemon is known to have exited.
 
   bool changes_members() const { return !evicted.empty() || !joined.empty(); }
   bool changes_storage_members() const {

@@ -31,6 +31,7 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   /// Streams all uncommitted and later mutations to `backup`, unless it is the backup already.
   void set_backup(CopyId backup);
 
+  const SpaceLedger& get_ledger() const { return ledger_; }
   ShardId get_id() const { return id_; }
   CopyId get_backup() const { return backup_; }
   /// Returns the last epoch of this term that replaced a backup that still had a lease, or 0.

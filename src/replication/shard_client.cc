@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/planted_bug.h"
 #include "base/task_group.h"
 
 namespace mayfly {
@@ -43,7 +44,9 @@ bool is_retryable(int code) {
 
 }  // namespace
 
-ShardClient::ShardClient(const NodeContext& context) : context_(context) {}
+ShardClient::ShardClient(const NodeContext& context) : context_(context) {
+  context.executor.spawn(watch_sole_survival());
+}
 
 RequestHeader ShardClient::make_header(ShardId shard, LeaseId lease) {
   return {shard, context_.get_epoch(), {context_.get_self(), lease, next_serial_++}};
@@ -80,6 +83,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
         std::tie(header.oldest_lease, header.oldest_serial) = pending_mutations_.front().order;
       }
       CallOptions options{scope.deadline.get_earliest_time(), get_flow(shard, traits.data_bytes)};
+      options.is_abortable = is_mutation && scope.deadline.is_finite();
       if (!is_mutation && *server == context_.get_self()) {
         const Duration timeout = (header.attempt + 1) * kLocalReadTimeout;
         options.deadline = std::min(options.deadline, context_.executor.get_time() + timeout);
@@ -97,11 +101,13 @@ Task<Result<Encoded>> ShardClient::call_encoded(
     } else if (traits.access == Access::kReadData) {
       co_return make_error(kConflict, "shard {} is unavailable", shard);
     }
-    if (scope.deadline.has_passed()) {
+    if (is_mutation ? must_give_up(scope.deadline) : scope.deadline.has_passed()) {
       if (is_mutation && header.attempt > 0) {
         context_.executor.spawn(cancel_request(shard, header.id));
       }
-      co_return make_error(ETIMEDOUT, "shard {} did not answer within the I/O timeout", shard);
+      co_return make_error(ETIMEDOUT, "shard {} did not answer {}", shard,
+                           scope.deadline.has_passed() ? "within the I/O timeout"
+                                                       : "before the store became read-only");
     }
   }
 }
@@ -116,7 +122,7 @@ Task<> ShardClient::cancel_request(ShardId shard, RequestId id) {
 
 Task<Status> ShardClient::wait_for_cancellations(ShardId shard, Deadline deadline) {
   while (cancelling_shards_.contains(shard)) {
-    if (deadline.has_passed()) co_return Error{ETIMEDOUT};
+    if (must_give_up(deadline)) co_return Error{ETIMEDOUT};
     co_await request_cancelled_.wait(deadline.get_earliest_time());
   }
   co_return {};
@@ -175,18 +181,36 @@ std::optional<NodeId> ShardClient::find_server(ShardId shard, Access access) con
   return assignment.is_served() ? std::optional(assignment.primary.node) : std::nullopt;
 }
 
-bool ShardClient::is_store_read_only() {
-  if (!context_.membership.is_sole_survivor()) return false;
-  if (!sole_survivor_since_) context_.executor.spawn(watch_sole_survival());
-  return context_.executor.get_time() >= *sole_survivor_since_ + kReadOnlyDelay;
+bool ShardClient::is_store_read_only() const {
+  return is_read_only_ && context_.membership.is_sole_survivor();
+}
+
+/// Returns whether a mutation with `deadline` stops waiting for its outcome.
+bool ShardClient::must_give_up(Deadline deadline) const {
+  return deadline.has_passed() || (deadline.is_finite() && is_store_read_only() &&
+                                   !is_bug_planted("mutation_waits_on_last_node"));
 }
 
 Task<> ShardClient::watch_sole_survival() {
-  sole_survivor_since_ = context_.executor.get_time();
-  do {
-    co_await context_.membership.get_change_condition().wait();
-  } while (context_.membership.is_sole_survivor());
-  sole_survivor_since_.reset();
+  Membership& membership = context_.membership;
+  const Executor& executor = context_.executor;
+  while (true) {
+    if (!membership.is_sole_survivor()) {
+      co_await membership.get_change_condition().wait();
+      continue;
+    }
+    TimePoint deadline = executor.get_time() + kReadOnlyDelay;
+    while (membership.is_sole_survivor()) {
+      if (executor.get_time() >= deadline) {
+        is_read_only_ = true;
+        deadline = kNoDeadline;
+        context_.endpoint.abort_calls();
+        request_cancelled_.notify_all();
+      }
+      co_await membership.get_change_condition().wait(deadline);
+    }
+    is_read_only_ = false;
+  }
 }
 
 }  // namespace mayfly

@@ -24,9 +24,10 @@ struct RequestScope {
 /// Sends requests to the primaries of shards, and repeats them across lost messages and failovers.
 ///
 /// Besides the handler's errors a call returns: kLeaseEnded or EROFS for a mutation that had no
-/// effect, ETIMEDOUT at the deadline, when the outcome is unknown, and ENODATA if the shard is
-/// lost. A read of file data returns kConflict while the shard is unavailable, so that the caller
-/// can wait without holding memory.
+/// effect, ETIMEDOUT when the outcome is unknown at the deadline or, for a mutation with a
+/// deadline, once the store is read-only, and ENODATA if the shard is lost. A read of file data
+/// returns kConflict while the shard is unavailable, so that the caller can wait without holding
+/// memory.
 class ShardClient {
  public:
   explicit ShardClient(const NodeContext& context);
@@ -72,7 +73,7 @@ class ShardClient {
   Task<Status> wait_for_cancellations(ShardId shard, Deadline deadline);
 
   /// Returns whether refusable mutations fail with EROFS now.
-  bool is_store_read_only();
+  bool is_store_read_only() const;
 
  private:
   struct RequestTraits {
@@ -108,13 +109,14 @@ class ShardClient {
   Task<Status> call_batch(Fanout& fanout, std::span<const size_t> indexes);
   std::optional<NodeId> find_server(ShardId shard, Access access) const;
   Task<> watch_sole_survival();
+  bool must_give_up(Deadline deadline) const;
 
   const NodeContext& context_;
   RunningClock clock_{context_.executor};
   uint64_t next_serial_ = 1;
   absl::flat_hash_set<std::pair<ShardId, uint16_t>> used_slots_;
   IntrusiveList<PendingMutation> pending_mutations_;  ///< Oldest first.
-  std::optional<TimePoint> sole_survivor_since_;
+  bool is_read_only_ = false;
   std::multiset<ShardId> cancelling_shards_;  ///< One element for each running `cancel_request`.
   Condition request_cancelled_;
 };

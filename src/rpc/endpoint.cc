@@ -64,6 +64,7 @@ Task<Result<Encoded>> Endpoint::call_encoded(NodeId peer, uint32_t message_type,
   call.peer = peer;
   call.channel = options.channel.value_or(channel);
   call.flow = options.flow;
+  call.is_abortable = options.is_abortable;
   calls_in_order_.push_back(call);
   calls_by_id_[call.call_id] = &call;
   send_frame(peer, call.channel, options.flow,
@@ -82,6 +83,12 @@ void Endpoint::send_encoded(NodeId peer, uint32_t message_type, Channel channel,
 void Endpoint::register_handler(uint32_t message_type, EncodedHandler handler) {
   const bool is_unique = handlers_.emplace(message_type, std::move(handler)).second;
   MAYFLY_CHECK(is_unique);
+}
+
+void Endpoint::abort_calls() {
+  for (PendingCall& call : calls_in_order_) {
+    if (call.is_abortable) call.completed.notify_one();
+  }
 }
 
 void Endpoint::disconnect_peer(NodeId peer) {

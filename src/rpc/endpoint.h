@@ -37,6 +37,7 @@ struct CallOptions {
   TimePoint deadline = kNoDeadline;
   uint32_t flow = 0;               ///< Requests with equal flows and channels use one connection.
   std::optional<Channel> channel;  ///< Replaces the channel of the request's type.
+  bool is_abortable = false;       ///< See `Endpoint::abort_calls`.
 };
 
 /// What a handler knows about the call that it serves.
@@ -116,6 +117,9 @@ class Endpoint {
   /// Closes the connections of `peer` and fails the calls to it with kOutcomeUnknown.
   void disconnect_peer(NodeId peer);
 
+  /// Fails the calls with `CallOptions::is_abortable` with kOutcomeUnknown.
+  void abort_calls();
+
   /// Sets the address of `peer`, which has restarted.
   void set_address(NodeId peer, const std::string& address) {
     transport_.set_address(peer, address);
@@ -141,6 +145,7 @@ class Endpoint {
     Channel channel = Channel::kControl;
     uint32_t flow = 0;
     uint32_t age_ticks = 0;
+    bool is_abortable = false;
     std::optional<Result<Encoded>> result;
     Condition completed;
   };

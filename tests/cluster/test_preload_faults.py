@@ -190,14 +190,15 @@ def test_paused_daemon_serves_no_stale_attributes(live_store, start_client):
     assert client.finish_call() == 7
 
 
-def test_lock_lost_by_eviction_fails_reads(live_store, start_client):
+def test_revoked_lock_fails_reads(live_store, start_client):
     client = start_client()
     client.call(verify_round_trip, 0, 5_000_000)
+    client.call(os.setsid)
     reader = client.call(os.open, "file0", os.O_RDONLY)
     client.call(fcntl.flock, reader, fcntl.LOCK_SH)
     with pause_process(live_store.get_node(0)["pid"]), open(live_store.mounts[1] / "file0") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)  # Waits for the eviction of node 0.
-    client.call(read_file, "file0")
+        fcntl.flock(file, fcntl.LOCK_EX)  # Waits for the end of the grace period of node 0.
+    assert len((live_store.mounts[0] / "file0").read_bytes()) == 5_000_000
     with pytest.raises(OSError) as failure:
         client.call(os.read, reader, 1)
     assert failure.value.errno == errno.EIO

@@ -95,7 +95,7 @@ TEST_F(DelegatedLocksTest, RestartedDaemonDoesNotAnswerForTheEarlierOne) {
   EXPECT_EQ(chmod.get_code(), 0);
 }
 
-TEST_F(DelegatedLocksTest, EvictionEndsTheLockAndFailsReads) {
+TEST_F(DelegatedLocksTest, RevocationEndsTheLockAndFailsReads) {
   EXPECT_EQ(try_flock(client, handle, kShared), 0);
   cluster.pause_and_evict(kClient);
   EXPECT_EQ(try_flock(observer, remote_handle, kExclusive), 0);

@@ -249,6 +249,7 @@ TEST_F(FileDataTest, HandleWorksAfterItsNodeRejoins) {
 
 TEST_F(FileDataTest, HandleFailsIfItsFileWasFreedDuringEviction) {
   cluster.pause_and_evict(kClient);
+  observer.look_up(file.name).get();  // Ends the registration of the evicted writer.
   observer.unlink_file(file.name).get();
   cluster.run_briefly();
   cluster.rejoin_node(kClient);

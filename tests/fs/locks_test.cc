@@ -1,4 +1,5 @@
 #include "file_system_fixture.h"
+#include "metadata/eviction_log.h"
 
 namespace mayfly {
 namespace {
@@ -150,6 +151,7 @@ TEST(LockRuleTest, HandleThatLostItsLockFailsUntilUnlock) {
     const FileHandle handle = cluster.client.open_file(file, kWritable).get();
     cluster.client.set_lock(handle, kWriteLock).get();
     cluster.pause_and_evict(kClient);
+    cluster.run_for(kGracePeriod + 1s);
     cluster.observer.set_lock(cluster.observer.open_file(file).get(), kWriteLock).get();
     cluster.rejoin_node(kClient);
     const std::pair codes{cluster.client.read_file(handle).get_code(),

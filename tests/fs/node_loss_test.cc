@@ -100,7 +100,7 @@ TEST_F(TwoNodePauseTest, CloseDuringPauseReleasesLockAfterwards) {
   const FileHandle handle = survivor.open_file(file.id).get();
   survivor.set_lock(handle, kLock).get();
   pause_peer();
-  EXPECT_EQ(survivor.close_file(handle).get_code(), EIO);
+  EXPECT_EQ(survivor.close_file(handle).get_code(), 0);
   cluster.rejoin_node(kSpare);
   EXPECT_EQ(peer.set_lock(peer.open_file(file.id).get(), kLock).get_code(), 0);
 }

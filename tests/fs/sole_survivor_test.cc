@@ -41,6 +41,50 @@ TEST(SoleSurvivorTest, ReadThatWaitsForMemoryUntilThePeerReturnsSeesItsUnpublish
   EXPECT_EQ(read.get(), "data");
 }
 
+TEST(SoleSurvivorTest, ReaderFlushesUnlocksAndClosesAFileWithUnpublishedWrites) {
+  TestCluster cluster({.node_count = 2});
+  const TestClient& client = cluster.observer;
+  const EntryName name{kRootDirectory, "file"};
+  const uint64_t offset = cluster.get_layout().chunk_size;
+  const FileHandle writer = client.create_file(name).get();
+  const FileHandle reader = client.open_file(client.look_up(name).get().id).get();
+  client.set_lock(reader, {.range = {LockType::kShared}}).get();
+  client.write_file(writer, offset, "data").get();
+  cluster.crash_node(kSpare);
+  cluster.run_for(10s);
+
+  const TimePoint start_time = cluster.get_simulation().get_time();
+  EXPECT_EQ(client.read_file(reader, offset).get(), "data");
+  EXPECT_EQ(client.call(&FileSystem::flush_file, reader).get_code(), 0);
+  EXPECT_EQ(client.set_lock(reader, {}).get_code(), 0);
+  EXPECT_EQ(client.close_file(reader).get_code(), 0);
+  EXPECT_EQ(client.call(&FileSystem::flush_file, writer).get_code(), EROFS);
+  EXPECT_LT(cluster.get_simulation().get_time() - start_time, 1s);
+}
+
+TEST(SoleSurvivorTest, MutationsInFlightFailOnceTheStoreIsReadOnly) {
+  const auto count_pending_mutations = [] {
+    TestCluster cluster({.node_count = 2});
+    const TestClient& client = cluster.observer;
+    const TestFile file = cluster.add_file("data", kOtherShard);
+    const FileHandle handle = client.open_file(file.id, kWritable).get();
+    cluster.crash_node(kSpare);
+    std::vector mutations{client.rename_entry(file.name, {kRootDirectory, "new"})};
+    for (uint64_t index = 0; index < 8; ++index) {  // Both nodes are primaries of some.
+      mutations.push_back(client.write_file(handle, index * cluster.get_layout().chunk_size, "x"));
+      mutations.push_back(client.unlink_file({kRootDirectory, std::to_string(index)}));
+    }
+    cluster.run_for(10s);
+    const auto count = std::ranges::count(mutations, false, &Future<Empty>::is_ready);
+    for (const Future<Empty>& mutation : mutations) {
+      EXPECT_THAT(mutation.get_code(), testing::AnyOf(EIO, EROFS, ENOENT));
+    }
+    return count;
+  };
+  EXPECT_EQ(count_pending_mutations(), 0);
+  EXPECT_GT(run_with_bug("mutation_waits_on_last_node", count_pending_mutations), 0);
+}
+
 TEST(SoleSurvivorTest, ImportedDirectoryThatItsCopyLacksIsNotEmpty) {
   const auto look_up_name = [] {
     TestCluster cluster({.node_count = 2});

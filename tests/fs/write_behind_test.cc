@@ -100,6 +100,11 @@ TEST_F(WriteBehindTest, WriteWaitsForMemory) {
 TEST_F(WriteBehindTest, FailureReachesEveryLaterCallAndMarksTheFile) {
   writer.set_lock(handle, {.range = {LockType::kExclusive}}).get();
   cluster.pause_and_evict(kClient);
+  const std::stop_source interruption;
+  observer
+      .set_lock(observer.open_file(file.id).get(), {.range = {LockType::kShared}},
+                interruption.get_token())
+      .get();
   cluster.rejoin_node(kClient);
   writer.write_file(handle, 0, "lost").get();
   EXPECT_EQ(writer.call(&FileSystem::flush_file, handle).get_code(), EIO);

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
+#include "fs/file_cache.h"
+#include "ipc/mirror_writer.h"
 
 namespace mayfly::ipc {
 namespace {
@@ -23,19 +25,26 @@ class NoKernelFiles final : public KernelFiles {
 
 /// A client of `kClient` has a shared lock on `file` in its pin table.
 struct PinnedLockTest : testing::Test {
+  PinnedLockTest() {
+    pins.get_set(make_lock_pin(file.id)).front() = make_lock_pin(file.id).value;
+    mirror.add_pin_table(pins, kProcess);
+    context.cache.set_observer(&mirror);
+  }
+  ~PinnedLockTest() override { context.cache.set_observer(nullptr); }
+
   Task<Result<Reply>> send_read_request() {
-    co_return co_await handler.handle_request({.operation = Operation::kRead,
-                                               .file = file.id,
-                                               .length = buffer.size(),
-                                               .lock_lease = lock_lease},
-                                              buffer);
+    const Request request{.operation = Operation::kRead, .file = file.id, .length = buffer.size()};
+    co_return co_await handler.handle_request(request, buffer).bind_process(kProcess);
   }
 
+  static constexpr CallingProcess kProcess{1, [](int id) { return id; }};
+  alignas(4 * kKiB) std::array<std::byte, 256 * kKiB> region = {};
+  MirrorWriter mirror{region};
+  PinTable pins;
   TestCluster cluster;
   const TestFile file = cluster.add_file("old");
   const FileHandle pin = cluster.client.open_file(file.id).get();
   SimulatedNode& node = cluster.get_node(kClient);
-  const LeaseId lock_lease = node.get_membership().get_lease_id();
   NoKernelFiles kernel_files;
   const Context context{node.get_file_system(), node.get_stack().get_file_cache(),
                         node.get_membership(), kernel_files};
@@ -46,8 +55,24 @@ struct PinnedLockTest : testing::Test {
 
 TEST_F(PinnedLockTest, ReadFailsEvenBeforeTheNodeKnowsOfItsEviction) {
   cluster.evict_without_notice(kClient);
-  cluster.observer.store_file(file.name, "new").get();
-  EXPECT_EQ(cluster.client.start_task(send_read_request()).get().error, EIO);
+  const FileHandle writer = cluster.observer.open_file(file.id, kWritable).get();
+  cluster.observer.set_lock(writer, {{LockKind::kFlock}, {LockType::kExclusive}}).get();
+  cluster.observer.write_file(writer, 0, "new").get();
+  const auto read = cluster.client.start_task(send_read_request());
+  cluster.run_for(1s);
+  cluster.rejoin_node(kClient);
+  EXPECT_EQ(read.get().error, EIO);
+}
+
+TEST_F(PinnedLockTest, LockOutlastsAnEvictionWithoutAConflict) {
+  cluster.pause_and_evict(kClient);
+  cluster.run_for(1min);
+  cluster.rejoin_node(kClient);
+  EXPECT_EQ(cluster.client.start_task(send_read_request()).get().error, 0);
+  const FileHandle other = cluster.observer.open_file(file.id).get();
+  EXPECT_EQ(
+      cluster.observer.set_lock(other, {{LockKind::kFlock}, {LockType::kExclusive}}).get_code(),
+      EAGAIN);
 }
 
 TEST_F(PinnedLockTest, ReadWaitsForALateRenewalOfTheLease) {

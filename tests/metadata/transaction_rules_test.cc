@@ -196,7 +196,7 @@ TEST(TransactionTest, SoleSurvivorDoesNotAbortDecidedRename) {
   cluster.clear_filters();
   cluster.run_for(10s);
   cluster.rejoin_node(kObserver);
-  EXPECT_EQ(rename.get_code(), 0);
+  EXPECT_EQ(rename.get_code(), EIO) << "EROFS would state that the rename had no effect";
   EXPECT_EQ(cluster.observer.list_directory(kRootDirectory).get(), std::vector{target.name});
 }
 

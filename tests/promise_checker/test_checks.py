@@ -168,7 +168,9 @@ def test_locked_updates_form_one_chain(second_read, second_error, final_value, i
     (Kind.WRITE, "EIO", False, {"crashed_nodes": [1]}, False),
     (Kind.READ, "EIO", True, {"crashed_nodes": [0]}, False),
     (Kind.WRITE, "EIO", False, {"evicted_nodes": [0]}, False),
-    (Kind.UPDATE_LOCKED, "EIO", False, {"evicted_nodes": [0]}, True),
+    (Kind.UPDATE_LOCKED, "EIO", False, {"evicted_nodes": [0]}, False),
+    (Kind.READ_UNLINKED, "EIO", False, {"evicted_nodes": [0]}, True),
+    (Kind.READ_TEMPORARY, "EIO", False, {"evicted_nodes": [0]}, False),
     (Kind.UPDATE_LOCKED, "EIO", False, {"evicted_nodes": [1]}, False),
     (Kind.READ_UNLINKED, "ESTALE", False, {"evicted_nodes": [0]}, False),
     (Kind.LIST_MOVED, "ESTALE", False, {}, False),
@@ -178,6 +180,19 @@ def test_locked_updates_form_one_chain(second_read, second_error, final_value, i
 def test_errors_need_a_cause(kind, error, is_final, scenario_fields, is_allowed):
     history = [make_operation(kind, 0, 1, 2, error=error, is_final=is_final)]
     assert run_check(check_errors, history, **scenario_fields) == ([] if is_allowed else ["error"])
+
+
+@pytest.mark.parametrize("node, start, end, is_allowed", [
+    (0, 10, 11, True),
+    (0, 2, 3, False),
+    (0, 13, 14, False),
+    (1, 10, 11, False),
+])
+def test_lock_fences_its_node_only_after_the_grace_period(node, start, end, is_allowed):
+    history = [make_operation(Kind.UPDATE_LOCKED, 0, 1, 12, error="EIO"),
+               make_operation(Kind.WRITE, node, start, end, error="EIO")]
+    violations = run_check(check_errors, history, evicted_nodes=[0, 1])
+    assert violations == ([] if is_allowed else ["error"])
 
 
 def test_only_workers_of_crashed_nodes_may_hang():

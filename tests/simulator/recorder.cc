@@ -34,7 +34,12 @@ Task<const Operation*> Recorder::execute_operation(Operation request) {
   if (operation.opener) operation.file = operation.opener->file;
   operation.start = take_instant();
   trace_operation(operation);
-  const Status status = co_await call_file_system(operation);
+  // The operations of a session come from two processes.
+  const int process_id = operation.session == 0
+                             ? 0
+                             : 2 * operation.session + static_cast<int>(operation.start.tick % 2);
+  const Status status = co_await call_file_system(operation).bind_process(
+      {process_id, [](int id) { return id / 2; }});
   if (status.get_code() == EIO) spdlog::info("EIO: {}", status.get_error().to_string());
   if (status.get_code() == ENOSPC) {
     const StoreUsage usage = node_.get_store().get_usage();

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fs/import_control.h"
+#include "metadata/records.h"
 #include "replication/space.h"
 #include "simulator/checker/checks.h"
 #include "simulator/fault_injector.h"
@@ -122,6 +123,9 @@ class SeedRun {
       node.get_membership().add_observer([this, &node](const ViewChange& change, auto /*changed*/) {
         if (node.get_view().get_epoch() <= history_.latest_epoch) return;
         record_view(node.get_view());
+        for (const NodeId exited : change.exited) {
+          history_.daemon_ends.emplace(exited, history_.latest_epoch);
+        }
         migration_count_ += std::ranges::count(change.migration_steps, MigrationAction::kCommit,
                                                &MigrationStep::action);
         if (simulation_.draw_bool(0.3)) workload_.start_burst();
@@ -139,8 +143,12 @@ class SeedRun {
   void record_view(const View& view) {
     spdlog::info("{}", describe_view(view));
     history_.latest_epoch = view.get_epoch();
+    history_.epoch_times[view.get_epoch()] = simulation_.get_time();
     if (view.get_member_count() == 2) history_.two_member_epochs.insert(history_.latest_epoch);
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {
+      if (view.is_destroyed({node, {view.get_epoch().value - 1}}) && view.get_epoch() > Epoch{1}) {
+        history_.daemon_ends.emplace(node, history_.latest_epoch);
+      }
       const LeaseId previous = std::exchange(lease_ids_[node], view.get_lease_id(node));
       if (previous != LeaseId{} && previous != lease_ids_[node]) {
         history_.lease_ends.emplace(node, history_.latest_epoch);
@@ -182,6 +190,30 @@ class SeedRun {
     return {};
   }
 
+  /// Returns whether a primary has the list of the users of an orphan.
+  bool has_orphan() const {
+    const View& view = cluster_.get_latest_view();
+    bool is_found = false;
+    for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+      const CopyId primary = view.get_assignment(shard).primary;
+      scan_prefix(*cluster_.get_node(primary.node).get_stack().find_copy(shard, primary), "U", {},
+                  [&](auto, auto) { return is_found = true; });
+    }
+    return is_found;
+  }
+
+  /// A node that has crashed silently keeps the unlinked files that it had open until its restart.
+  Status restart_users_of_orphans() {
+    if (cluster_.get_live_nodes().size() == scenario_.cluster.node_count || !has_orphan())
+      return {};
+    for (NodeId node; node.value < scenario_.cluster.node_count; ++node.value) {
+      if (!cluster_.is_alive(node)) cluster_.restart_node(node);
+    }
+    RETURN_IF_ERROR(wait_for_availability());
+    simulation_.run_for(kSettlingTime);
+    return {};
+  }
+
   Status check_recovery() {
     if (input_) {
       input_->end_delays();
@@ -201,6 +233,7 @@ class SeedRun {
       return check_remaining_files(cluster_, history_);
     }
     simulation_.run_for(kSettlingTime);
+    RETURN_IF_ERROR(restart_users_of_orphans());
     RETURN_IF_ERROR(wait_for_availability());
     history_.quiescent_tick = history_.next_tick;
     RETURN_IF_ERROR(check_final_state(cluster_, history_));

@@ -90,6 +90,7 @@ class Workload::Client {
     if (request.is_writable || request.kind == Kind::kLookUp) {
       request.ignores_size = random_.draw_bool(scenario_.shares_one_file ? 0.8 : 0.2);
     }
+    request.session = session_;
     if (request.opener) request.held_lock = held_locks_[request.opener];
     const Operation* operation = co_await recorder_.execute_operation(std::move(request));
     if (operation->kind >= Kind::kLock) {
@@ -260,7 +261,8 @@ class Workload::Client {
   Simulation& random_;
   Recorder recorder_;
   const uint32_t rank_;
-  std::vector<const Operation*> openers_;                    ///< One for each open handle.
+  std::vector<const Operation*> openers_;  ///< One for each open handle.
+  const int session_ = ++workload_.session_count_;
   std::map<const Operation*, const Operation*> held_locks_;  ///< By opener.
 };
 

@@ -39,6 +39,7 @@ class Workload {
   Condition burst_started_;
   bool is_stopping_ = false;
   uint32_t client_count_ = 0;
+  int session_count_ = 0;
   uint32_t io_error_count_ = 0;
   std::vector<FileId> recent_directories_;
   std::vector<checker::EntryKey> recent_directory_entries_;

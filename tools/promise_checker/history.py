@@ -36,6 +36,7 @@ class Kind(StrEnum):
     READ_REPLACED = auto()
     HOLD_OPEN = auto()
     READ_UNLINKED = auto()
+    READ_TEMPORARY = auto()  # Of a file that this worker has unlinked and kept open.
     UPDATE_LOCKED = auto()
     READ_LOCKED = auto()
     CREATE_ENTRY = auto()

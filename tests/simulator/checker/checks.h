@@ -52,9 +52,17 @@ Status check_versions(const FileHistory& file);
 /// Acknowledged appends overlap only if a truncate may lie between them.
 Status check_appends(const FileHistory& file);
 
-/// Conflicting locks exclude each other until the holder's eviction, after which its I/O fails. A
-/// request is refused only while a conflicting lock may be held.
+/// Conflicting locks exclude each other until the holder is known to be dead or its grace period
+/// has ended. After that, its session's opens, I/O and mutations fail in every file. A request is
+/// refused only while a conflicting lock may be held.
 Status check_locks(const FileHistory& file);
+
+/// Returns whether the handle or the session of `operation` may have had a lock that an eviction,
+/// together with a conflicting request or the removal of its file, has ended.
+bool may_be_fenced(const History& history, const Operation& operation);
+
+/// Returns whether the file of `opener` had certainly lost its only name before epoch `epoch`.
+bool was_unnamed_before(const History& history, const Operation& opener, Epoch epoch);
 
 /// Every mode is from a chmod that no completed chmod had replaced.
 Status check_modes(const FileHistory& file);

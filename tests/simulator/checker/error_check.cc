@@ -9,9 +9,6 @@ namespace {
 
 using enum OperationKind;
 
-/// A node's clock runs at most this much faster than the true time.
-constexpr double kMaxClockRate = 1.02;
-
 bool needs_space(const Operation& operation) {
   switch (operation.kind) {
     case kCreate:
@@ -31,8 +28,9 @@ bool needs_space(const Operation& operation) {
 }
 
 bool is_mutation(const Operation& operation) {
-  if (operation.kind == kClose) return operation.opener->is_writable;
-  return needs_space(operation) || operation.kind == kFlush || operation.kind == kUnlink ||
+  if (operation.kind == kClose || operation.kind == kFlush) return operation.opener->is_writable;
+  if (operation.kind == kUnlock) return operation.opener->is_writable;
+  return needs_space(operation) || operation.kind == kUnlink ||
          operation.kind == kRemoveDirectory || operation.kind == kLock;
 }
 
@@ -43,10 +41,16 @@ bool had_too_few_nodes(const History& history, const Operation& operation) {
          epoch->value <= operation.end.latest_epoch.value + 1;
 }
 
-/// A handle keeps an unlinked file alive only if its node had a lease from the open onwards.
+/// A handle keeps a file alive that is unlinked while its node has had a lease since the open.
+/// After an eviction it does so unless space is short.
 bool was_handle_unprotected(const History& history, const Operation& operation) {
   const Operation* opener = operation.opener;
-  return opener && (opener->end.is_sole_survivor || history.was_evicted_during(*opener, operation));
+  if (opener == nullptr) return false;
+  if (opener->end.is_sole_survivor) return true;
+  if (!history.was_evicted_during(*opener, operation)) return false;
+  const Epoch eviction =
+      history.lease_ends.upper_bound({opener->node, opener->start.epoch})->second;
+  return history.is_space_limited || !was_unnamed_before(history, *opener, eviction);
 }
 
 /// Such an append cannot start again, because a part of its first attempt may remain.
@@ -123,9 +127,8 @@ bool has_cause(const History& history, const Operation& operation) {
 bool is_io_error_justified(const History& history, const Operation& operation) {
   if (operation.end.tick >= history.data_loss_tick) return true;
   if (needs_lost_block(history, operation)) return true;
-  if (operation.held_lock && history.was_evicted_during(*operation.held_lock, operation)) {
-    return true;
-  }
+  if (may_be_fenced(history, operation)) return true;
+  if (operation.end.is_sole_survivor && is_mutation(operation)) return true;
   if (is_append_cut_after_eviction(history, operation)) return true;
   const auto earliest_timeout = operation.start.time + history.io_timeout / kMaxClockRate;
   return earliest_timeout <= operation.end.time && earliest_timeout <= history.recovery_deadline;

@@ -1,4 +1,5 @@
 #include "base/buffer.h"
+#include "metadata/eviction_log.h"
 #include "simulator/checker/history_fixture.h"
 
 namespace mayfly::checker {
@@ -45,7 +46,10 @@ class FileChecksTest : public HistoryFixture {
             .attributes = {{.id = kFile, .mode = mode, .size = size}}};
   }
 
-  void evict_writer() { history.lease_ends.emplace(writer->node, epoch = {epoch.value + 1}); }
+  void evict_writer() {
+    history.lease_ends.emplace(writer->node, epoch = {epoch.value + 1});
+    history.epoch_times[epoch] = time;
+  }
 
   const Operation* writer;
 };
@@ -205,21 +209,47 @@ class LockCheckTest : public FileChecksTest {
   const Operation* first_lock = add_operation(make_lock(writer));
 };
 
-TEST_F(LockCheckTest, LockExcludesExactlyUntilItsHolderIsEvicted) {
+TEST_F(LockCheckTest, LockExcludesUntilTheGracePeriodOfItsHolderHasEnded) {
   EXPECT_THAT(find_violation_with(make_lock(contender)), StartsWith("lock"));
   EXPECT_EQ(find_violation_with(make_lock(contender, EAGAIN)), "");
   evict_writer();
-  EXPECT_THAT(find_violation_with(make_lock(contender, EAGAIN)), StartsWith("lock"));
+  EXPECT_THAT(find_violation_with(make_lock(contender)), StartsWith("lock"));
+  time += kGracePeriod;
+  EXPECT_NE(find_violation_with(put_under_lock(make_write(0, "a", EIO), first_lock)), "");
   add_operation(make_lock(contender));
   EXPECT_EQ(find_violation_with(put_under_lock(make_write(0, "a", EIO), first_lock)), "");
   EXPECT_THAT(find_violation_with(put_under_lock(make_write(0, "a"), first_lock)),
               StartsWith("lock"));
 }
 
+TEST_F(LockCheckTest, LockOfADeadHolderRefusesNothing) {
+  evict_writer();
+  history.daemon_ends.emplace(writer->node, epoch);
+  EXPECT_THAT(find_violation_with(make_lock(contender, EAGAIN)), StartsWith("lock"));
+  EXPECT_EQ(find_violation_with(make_lock(contender)), "");
+}
+
+TEST_F(LockCheckTest, RevocationFailsExactlyTheSessionOfTheHolder) {
+  history.operations.back().session = 1;
+  evict_writer();
+  time += kGracePeriod;
+  add_operation(make_lock(contender));
+  const auto make_mkdir = [](int session, int error) {
+    Operation mkdir = make_success(kMakeDirectory, kB, {200}, FileType::kDirectory);
+    mkdir.session = session;
+    mkdir.error = error;
+    return mkdir;
+  };
+  EXPECT_THAT(find_violation_with(make_mkdir(1, 0)), StartsWith("lock"));
+  EXPECT_EQ(find_violation_with(make_mkdir(1, EIO)), "");
+  EXPECT_THAT(find_violation_with(make_mkdir(2, EIO)), StartsWith("error without a cause"));
+}
+
 TEST_F(LockCheckTest, RejectsAnUpdateThatTheNextHolderMissed) {
   add_operation(make_write(0, "0"));
   Operation& update = start_operation(put_under_lock(make_write(0, "1"), first_lock));
   evict_writer();
+  time += kGracePeriod;
   add_operation(put_under_lock(make_read("0"), add_operation(make_lock(contender))));
   end_operation(update);
   EXPECT_THAT(find_violation(), StartsWith("contents"));

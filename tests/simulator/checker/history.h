@@ -20,6 +20,9 @@ namespace mayfly::checker {
 using Tick = uint64_t;
 inline constexpr Tick kNever = std::numeric_limits<Tick>::max();
 
+/// A node's clock runs at most this much faster than the true time.
+inline constexpr double kMaxClockRate = 1.02;
+
 /// The mode with which the workload creates every regular file.
 inline constexpr uint32_t kInitialMode = 0644;
 
@@ -74,6 +77,7 @@ struct Operation {
   OperationKind kind = OperationKind::kLookUp;
   NodeId node;
   Incarnation incarnation;
+  int session = 0;  ///< Of the calling process, or 0 without one.
   Instant start;
   Instant end;  ///< Keeps its default if the node crashed first.
   int error = 0;
@@ -138,6 +142,9 @@ struct History {
   bool may_have_corrupt_blocks = false;  ///< A copy keeps such a block until a read repairs it.
 
   std::set<std::pair<NodeId, Epoch>> lease_ends;  ///< The epochs that ended a node's lease id.
+  /// The epochs from which a node's daemon was known to be dead.
+  std::set<std::pair<NodeId, Epoch>> daemon_ends;
+  std::map<Epoch, TimePoint> epoch_times;  ///< When the first node learned of each.
   std::set<Epoch> two_member_epochs;
   Tick data_loss_tick = kNever;   ///< When the faults first exceeded what two copies tolerate.
   Tick block_loss_tick = kNever;  ///< When a damaged disk first held the only copy of a shard.

@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <array>
 
+#include "metadata/eviction_log.h"
 #include "simulator/checker/checks.h"
 
 namespace mayfly::checker {
@@ -8,40 +10,100 @@ namespace {
 using enum OperationKind;
 
 /// Returns the unlock or close that follows `lock` on its handle, or null.
-const Operation* find_release(const FileHistory& file, const Operation& lock) {
-  const auto release = std::ranges::find_if(file.operations, [&](const Operation* operation) {
-    return (operation->kind == kUnlock || operation->kind == kClose) &&
-           operation->opener == lock.opener && operation->start.tick > lock.start.tick;
+const Operation* find_release(const History& history, const Operation& lock) {
+  const auto release = std::ranges::find_if(history.operations, [&](const Operation& operation) {
+    return (operation.kind == kUnlock || operation.kind == kClose) &&
+           operation.opener == lock.opener && operation.start.tick > lock.start.tick;
   });
-  return release == file.operations.end() ? nullptr : *release;
+  return release == history.operations.end() ? nullptr : &*release;
+}
+
+/// A sole survivor completes the release of a reader's lock once the store is writable again.
+bool was_released_before(const History& history, const Operation& lock, const Operation& other) {
+  const Operation* release = find_release(history, lock);
+  return !lock.is_indeterminate() && release && release->has_succeeded() &&
+         !release->end.is_sole_survivor && release->end.tick < other.start.tick;
+}
+
+/// Returns whether the daemon of `lock` was known to be dead in epoch `epoch`.
+bool is_holder_dead(const History& history, const Operation& lock, Epoch epoch) {
+  const auto end = history.daemon_ends.upper_bound({lock.node, lock.start.epoch});
+  return end != history.daemon_ends.end() && *end <= std::pair(lock.node, epoch);
+}
+
+/// Returns whether a grace period of the holder of `lock` had ended by the end of `request`.
+bool has_grace_expired(const History& history, const Operation& lock, const Operation& request) {
+  if (!history.was_evicted_during(lock, request)) return false;
+  const Epoch eviction = history.lease_ends.upper_bound({lock.node, lock.start.epoch})->second;
+  return history.epoch_times.at(eviction) + kGracePeriod / kMaxClockRate <= request.end.time;
+}
+
+bool is_subject_to_fence(const Operation& operation, const Operation& lock) {
+  if (operation.opener == lock.opener && operation.transfers_data()) return true;
+  if (lock.session == 0 || operation.session != lock.session) return false;
+  constexpr std::array kOtherKinds{kOpen, kChmod, kSetMtime, kTruncate, kLock};
+  return operation.transfers_data() || operation.is_entry_mutation() ||
+         std::ranges::count(kOtherKinds, operation.kind) > 0;
+}
+
+/// Returns the unlinks, renames and links that may have changed a name of `file`.
+std::vector<const Operation*> find_name_changes(const History& history, FileId file) {
+  std::set<EntryKey> names;
+  for (const Operation& operation : history.operations) {
+    if (operation.is_on_entry() && operation.file == file) names.insert(operation.entry);
+  }
+  std::vector<const Operation*> changes;
+  for (const Operation& change : history.operations) {
+    const bool has_name = names.contains(change.entry);
+    if (change.may_take_effect() &&
+        ((change.kind == kUnlink && has_name) ||
+         (change.kind == kMakeLink && change.file == file) ||
+         (change.kind == kRename && (has_name || names.contains(change.new_entry))))) {
+      changes.push_back(&change);
+    }
+  }
+  return changes;
+}
+
+bool may_be_revoked(const History& history, const Operation& lock, const Operation& operation) {
+  if (!history.was_evicted_during(lock, operation)) return false;
+  const auto is_earlier = [&](const Operation* other) {
+    return other->start.tick < operation.end.tick;
+  };
+  return std::ranges::any_of(find_name_changes(history, lock.file), is_earlier) ||
+         std::ranges::any_of(history.operations, [&](const Operation& other) {
+           return other.kind == kLock && other.file == lock.file && other.may_take_effect() &&
+                  are_conflicting_locks(lock, other) && is_earlier(&other) &&
+                  other.get_effect_limit() > lock.start.tick;
+         });
 }
 
 /// Returns whether `lock` may have been held at some time during `request`.
 bool may_be_held_during(const FileHistory& file, const Operation& lock, const Operation& request) {
   if (!lock.may_take_effect() || lock.start.tick > request.end.tick) return false;
-  if (lock.is_indeterminate()) return true;
-  const Operation* release = find_release(file, lock);
-  if (release && release->has_succeeded() && release->end.tick < request.start.tick) return false;
-  return !file.history->has_lease_ended(lock.node, lock.end.epoch, request.start.epoch);
+  return !was_released_before(*file.history, lock, request) &&
+         !is_holder_dead(*file.history, lock, request.start.epoch);
 }
 
 /// `first` and `second` conflict, and returned successfully in that order.
 Status check_exclusion(const FileHistory& file, const Operation& first, const Operation& second) {
-  const Operation* release = find_release(file, first);
-  if (release && release->start.tick < second.end.tick) return {};
   const History& history = *file.history;
+  const Operation* release = find_release(history, first);
+  if (release && release->start.tick < second.end.tick) return {};
   // `second` may have been granted first, and lost before its paused node saw the reply.
   if (second.start.tick < first.end.tick &&
       history.has_lease_ended(second.node, second.start.epoch, first.end.latest_epoch)) {
     return {};
   }
-  if (!history.has_lease_ended(first.node, first.start.epoch, second.end.latest_epoch)) {
+  if (!is_holder_dead(history, first, second.end.latest_epoch) &&
+      !has_grace_expired(history, first, second)) {
     return make_error(EINVAL, "lock: {} while {} is held", second.to_string(), first.to_string());
   }
-  for (const Operation* io : file.operations) {
-    if (io->held_lock == &first && io->transfers_data() && io->has_succeeded() &&
-        io->start.tick > second.end.tick) {
-      return make_error(EINVAL, "lock: {} after its lock was lost to {}", io->to_string(),
+  for (const Operation& operation : history.operations) {
+    if (is_subject_to_fence(operation, first) && operation.has_succeeded() &&
+        operation.start.tick > second.end.tick &&
+        (!release || operation.start.tick < release->start.tick)) {
+      return make_error(EINVAL, "lock: {} after its lock was lost to {}", operation.to_string(),
                         second.to_string());
     }
   }
@@ -49,6 +111,29 @@ Status check_exclusion(const FileHistory& file, const Operation& first, const Op
 }
 
 }  // namespace
+
+bool may_be_fenced(const History& history, const Operation& operation) {
+  return std::ranges::any_of(history.operations, [&](const Operation& lock) {
+    return lock.kind == kLock && lock.may_take_effect() && lock.start.tick < operation.start.tick &&
+           is_subject_to_fence(operation, lock) && !was_released_before(history, lock, operation) &&
+           may_be_revoked(history, lock, operation);
+  });
+}
+
+bool was_unnamed_before(const History& history, const Operation& opener, Epoch epoch) {
+  const std::vector<const Operation*> changes = find_name_changes(history, opener.file);
+  const auto is_unlink = [](const Operation* change) { return change->kind == kUnlink; };
+  // Only the entry that created a file is certain to be in the shard of its inode.
+  const bool is_created = std::ranges::any_of(history.operations, [&](const Operation& create) {
+    return create.kind == kCreate && create.is_exclusive && create.has_succeeded() &&
+           create.file == opener.file;
+  });
+  return is_created && std::ranges::all_of(changes, is_unlink) &&
+         std::ranges::any_of(changes, [&](const Operation* unlink) {
+           return unlink->has_succeeded() && unlink->start.tick > opener.end.tick &&
+                  unlink->end.latest_epoch < epoch;
+         });
+}
 
 Status check_locks(const FileHistory& file) {
   for (const Operation* request : file.operations) {

@@ -13,7 +13,7 @@ class Scenario:
     """What happened to the store during a recording. No field excuses a wrong answer."""
 
     crashed_nodes: Collection[int] = ()  # Their operations may fail or never end.
-    evicted_nodes: Collection[int] = ()  # Paused or isolated: they lose locks and unlinked files.
+    evicted_nodes: Collection[int] = ()  # Paused or isolated: see `is_error_allowed`.
     allowed_errors: Collection[str] = ()  # The errno names that any node may get.
     clock_skew_seconds: float = 0.0  # The largest difference between the clocks of two nodes.
 

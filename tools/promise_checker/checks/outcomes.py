@@ -1,14 +1,16 @@
 """Checks which operations may fail, and that the record is complete enough to prove anything."""
 
+import math
 from collections.abc import Iterator
 from posixpath import dirname
 
 from ..history import Kind, Operation, group_by_target
 from .model import Scenario, Violation
 
-# These depend on a lock or on an inode that may have no name, and an eviction ends both.
-LEASE_DEPENDENT_KINDS = (Kind.UPDATE_LOCKED, Kind.READ_LOCKED, Kind.HOLD_OPEN, Kind.READ_UNLINKED,
-                         Kind.READ_REPLACED)
+# These depend on an inode that another node may unlink, and so free, during an eviction.
+LEASE_DEPENDENT_KINDS = (Kind.HOLD_OPEN, Kind.READ_UNLINKED, Kind.READ_REPLACED)
+LOCKING_KINDS = (Kind.UPDATE_LOCKED, Kind.READ_LOCKED)
+GRACE_PERIOD_SECONDS = 8
 
 
 def has_crashed(operation: Operation, scenario: Scenario) -> bool:
@@ -16,17 +18,29 @@ def has_crashed(operation: Operation, scenario: Scenario) -> bool:
     return operation.node in scenario.crashed_nodes and not operation.is_final
 
 
-def is_error_allowed(operation: Operation, scenario: Scenario) -> bool:
+def find_revocable_locks(history: list[Operation]) -> list[Operation]:
+    """Returns the operations that may have held a lock for a whole grace period."""
+    return [operation for operation in history if operation.kind in LOCKING_KINDS
+            and (operation.end or math.inf) - operation.start >= GRACE_PERIOD_SECONDS]
+
+
+def is_error_allowed(operation: Operation, scenario: Scenario,
+                     revocable_locks: list[Operation]) -> bool:
+    """The workers of a node share a session, so one revoked lock fences all of them."""
+    may_be_fenced = any(lock.node == operation.node and operation.start <= (lock.end or math.inf)
+                        and lock.start + GRACE_PERIOD_SECONDS <= (operation.end or math.inf)
+                        for lock in revocable_locks)
     needs_lease = operation.needs_lease or operation.kind in LEASE_DEPENDENT_KINDS
     has_lost_lease = (operation.node in scenario.evicted_nodes and not operation.is_final
-                      and needs_lease and operation.error == "EIO")
+                      and (needs_lease or may_be_fenced) and operation.error == "EIO")
     return (has_lost_lease or operation.has_lost_race or has_crashed(operation, scenario)
             or operation.error in scenario.allowed_errors)
 
 
 def check_errors(history: list[Operation], scenario: Scenario) -> Iterator[Violation]:
+    revocable_locks = find_revocable_locks(history)
     for operation in history:
-        if operation.error and not is_error_allowed(operation, scenario):
+        if operation.error and not is_error_allowed(operation, scenario, revocable_locks):
             yield Violation("error", operation, f"failed with {operation.error}")
 
 

@@ -10,7 +10,8 @@ from ..history import ABSENT, TORN, ZEROS, Kind, Operation, group_by_target
 from .model import Scenario, Violation, Write, collect_writes
 
 # Reads that may not see a part of a write, not even of a concurrent one.
-ATOMIC_READS = (Kind.READ_REPLACED, Kind.READ_UNLINKED, Kind.UPDATE_LOCKED, Kind.READ_LOCKED)
+ATOMIC_READS = (Kind.READ_REPLACED, Kind.READ_UNLINKED, Kind.READ_TEMPORARY, Kind.UPDATE_LOCKED,
+                Kind.READ_LOCKED)
 
 
 class PrefixMaximum:

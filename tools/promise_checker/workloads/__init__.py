@@ -12,8 +12,8 @@ from .objects import (ConditionalCreates, ConditionalUpdates, LargeObjects, List
                       ReplacedObjects)
 from .own_files import BulkWrites, NewFiles, NewMediumFiles, NewProjections, NewSmallFiles, OwnFiles
 from .sequential_files import SequentialFiles
-from .shared_files import (Appends, DisjointRanges, FcntlCounters, FlockCounters, MappedSlabs,
-                           SharedLocks)
+from .shared_files import (Appends, DisjointRanges, FcntlCounters, FlockCounters, LockFileCounters,
+                           MappedSlabs, SharedLocks)
 
 # The workloads of each mix, with the relative frequency of their steps.
 MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
@@ -24,6 +24,7 @@ MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
         Appends: 3,
         FlockCounters: 1,
         FcntlCounters: 1,
+        LockFileCounters: 1,
         SharedLocks: 1,
         ExclusiveCreates: 3,
         ReplacingRenames: 3,
@@ -32,6 +33,7 @@ MIXES: dict[str, dict[Callable[[Worker], Workload], int]] = {
         DirectoryMoves: 1,
     },
     "locality": {SequentialFiles: 1, SharedLocks: 1},
+    "locks": {LockFileCounters: 4, FcntlCounters: 1, SharedLocks: 1, UnlinkedFiles: 1},
     "checkpoint": {Checkpoints: 4, TruncatedCheckpoints: 1},
     "imported": {ImportedFiles: 3, ImportedListings: 1},
     "s3": {

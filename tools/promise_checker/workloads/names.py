@@ -70,17 +70,19 @@ class UnlinkedFiles(ReplacingRenames):
         self.shared_target = self.get_target(0)
         self.held_target = self.get_target(f"descriptor-{worker.index}")
         self.file: FileIO | None = None
+        self.is_temporary = False
 
     def run_step(self) -> None:
         file, self.file = self.file, None
         if file is not None:
-            with (self.worker.record_operation(Kind.READ_UNLINKED, self.held_target) as operation,
-                  file):
+            kind = Kind.READ_TEMPORARY if self.is_temporary else Kind.READ_UNLINKED
+            with self.worker.record_operation(kind, self.held_target) as operation, file:
                 operation.reads = self.read_uncached(file)
         self.replace_file(self.shared_target)
         with self.worker.record_operation(Kind.HOLD_OPEN, self.held_target,
                                           publishes=True) as operation:
-            file = (self.open_unlinked_file() if self.worker.random.random() < 0.5
+            self.is_temporary = self.worker.random.random() < 0.5
+            file = (self.open_unlinked_file() if self.is_temporary
                     else FileIO(self.get_path(self.shared_target)))
             operation.writes = self.read_uncached(file)
         self.file = file

@@ -161,6 +161,30 @@ class FcntlCounters(LockedCounters):
         fcntl.lockf(descriptor, command, self.cell_size, offset)
 
 
+class LockFileCounters(FlockCounters):
+    """The lock is on one file and the counter in another, as with flock(1)."""
+
+    subdirectory = "lock-file"
+    lock_hold_seconds = 0.002
+
+    def run_step(self) -> None:
+        [target] = self.list_targets()
+        token = self.worker.create_token()
+        with (self.worker.record_operation(Kind.UPDATE_LOCKED, target, {"0": token},
+                                           publishes=True) as operation,
+              open_descriptor(self.path.with_suffix(".lock"), os.O_RDWR | os.O_CREAT) as lock):
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            try:
+                with open_descriptor(self.path, os.O_RDONLY) as descriptor:
+                    operation.reads = self.read_counter(descriptor, target)
+                time.sleep(self.lock_hold_seconds)
+                with open_descriptor(self.path, os.O_WRONLY) as descriptor:
+                    write_fully(descriptor, encode_cell(target, token, self.cell_size), 0)
+            finally:
+                # A close would end the lock, and with it a fence, only after it has returned.
+                fcntl.flock(lock, fcntl.LOCK_UN)
+
+
 class SharedLocks(FlockCounters):
     """Reads twice under a shared lock. Rare updates close the file, so it is mostly delegated."""
 

@@ -1,0 +1,21 @@
+# Calls on the last node
+
+## Problem
+
+The close of a read-only descriptor published the node's pending size of the file. That is a mutation,
+so `cat` failed with `EROFS` on the last node. Mutations that had been sent before the store became
+read-only waited for the whole I/O timeout.
+
+## Decision
+
+A reader's flush, unlock and close succeed there. The data has two copies already, the survivor measures
+sizes from the chunks, and the unlock completes in the background if the other node returns.
+
+A mutation in flight fails when new ones begin to get `EROFS`. Its error is `EIO`, not `EROFS`: the other
+node may be only paused, and then commits it.
+
+Most of the waiting calls were to the node itself, whose primary waited for the dead backup, so no
+disconnection ended them. A short timeout with repeats was rejected, because a repeat supersedes an
+attempt that is merely slow. The endpoint aborts the marked calls instead.
+
+A writer's close still gives `EROFS` if its size is unpublished: a node that returns would not see it.

@@ -1,0 +1,161 @@
+#include "fs/lock_fence.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/planted_bug.h"
+#include "metadata/lock_messages.h"
+
+namespace mayfly {
+namespace {
+
+using LockHolder = FileActivity::LockHolder;
+
+/// A reader of the `CacheObserver` unlocks without a message.
+constexpr Duration kObserverPollInterval = 200ms;
+
+/// Sets the owner ids of the observer's readers apart from handles.
+constexpr uint64_t kObservedOwnerBit = uint64_t{1} << 63;
+
+LockOwner make_owner(const ObservedLock& lock) {
+  return {LockKind::kFlock, kObservedOwnerBit | static_cast<uint32_t>(lock.process.id)};
+}
+
+/// Returns whether `holder` stands for a reader of the observer that has unlocked since.
+bool has_reader_unlocked(const Client& client, const FileState& file, const LockHolder& holder) {
+  return holder.is_observed &&
+         std::ranges::none_of(client.cache.list_observed_locks(), [&](const ObservedLock& lock) {
+           return lock.file == file.get_id() && make_owner(lock) == holder.owner;
+         });
+}
+
+bool is_unconfirmed(const Client& client, const LockHolder& holder) {
+  return !holder.is_revoked && holder.lease != LeaseId{} &&
+         holder.lease != client.node.membership.get_lease_id();
+}
+
+/// Applies the primary's answer, unless `expected` or the lease id has changed meanwhile.
+Task<Status> confirm_holder(Client& client, FileState& file, LockHolder expected,
+                            RequestScope scope) {
+  ConfirmLocks request{file.get_id(), expected.owner};
+  if (expected.is_delegated) {
+    MAYFLY_CHECK(expected.lease_end && expected.lease.value < expected.lease_end->value);
+    request.delegation_end = expected.lease_end;
+  }
+  const Result<bool> is_held = co_await client.shards.call(file.get_shard(), request, scope);
+  if (is_held.get_code() == kLeaseEnded || is_held.get_code() == kConflict) {
+    co_return is_held.get_error();
+  }
+  std::vector<LockHolder>& holders = file.get_activity().lock_holders;
+  const auto holder = std::ranges::find(holders, expected.owner, &LockHolder::owner);
+  if (holder == holders.end() || holder->lease != expected.lease ||
+      holder->is_delegated != expected.is_delegated ||
+      scope.lease != client.node.membership.get_lease_id()) {
+    co_return {};
+  }
+  if (!is_held || !*is_held) {
+    revoke_holder(file, *holder);
+  } else if (holder->is_observed) {
+    holders.erase(holder);
+  } else {
+    holder->lease = scope.lease;
+    holder->lease_end.reset();
+  }
+  co_return {};
+}
+
+/// Runs while `file` has unconfirmed or revoked locks.
+Task<> watch_locks(Client& client, FileRef file) {
+  FileActivity& activity = file->get_activity();
+  std::vector<LockHolder>& holders = activity.lock_holders;
+  for (Backoff backoff(client.node);;) {
+    std::erase_if(holders,
+                  std::bind_front(has_reader_unlocked, std::cref(client), std::cref(*file)));
+    const auto holder =
+        std::ranges::find_if(holders, std::bind_front(is_unconfirmed, std::cref(client)));
+    const LeaseId lease = client.node.membership.get_lease_id();
+    if (holder != holders.end()) {
+      if (lease == LeaseId{} || !co_await confirm_holder(client, *file, *holder, {lease})) {
+        co_await backoff.wait();
+      }
+    } else if (std::ranges::any_of(holders, &LockHolder::is_revoked)) {
+      co_await activity.changed.wait(client.node.executor.get_time() + kObserverPollInterval);
+    } else {
+      break;
+    }
+  }
+  client.files_with_stale_locks.erase(file->get_id());
+}
+
+}  // namespace
+
+void revoke_holder(const FileState& file, LockHolder& holder) {
+  if (std::exchange(holder.is_revoked, true)) return;
+  spdlog::error(
+      "a lock on inode {} was revoked while this node was evicted; I/O of session {} fails with "
+      "EIO until its owner unlocks or closes the file",
+      file.get_id(), holder.session.value_or(-1));
+}
+
+void confirm_all_locks(Client& client) {
+  for (const FileRef& file : client.cache.get_files_in_use()) {
+    if (!file->activity || file->activity->lock_holders.empty()) continue;
+    for (LockHolder& holder : file->activity->lock_holders) {
+      if (holder.lease == client.last_lease) holder.lease_end = client.node.get_epoch();
+    }
+    confirm_locks(client, *file);
+  }
+  for (const ObservedLock& lock : client.cache.list_observed_locks()) {
+    // The id comes from a client's memory.
+    if (get_inode_shard(lock.file).value >= client.node.layout.shard_count) continue;
+    const FileRef file = client.cache.get_file(lock.file);
+    std::vector<LockHolder>& holders = file->get_activity().lock_holders;
+    if (std::ranges::count(holders, make_owner(lock), &LockHolder::owner) > 0) continue;
+    holders.push_back({.owner = make_owner(lock),
+                       .lease = client.last_lease,
+                       .lease_end = client.node.get_epoch(),
+                       .session = lock.process.find_session(),
+                       .is_delegated = true,
+                       .is_observed = true});
+    confirm_locks(client, *file);
+  }
+}
+
+void confirm_locks(Client& client, FileState& file) {
+  if (!client.files_with_stale_locks.emplace(file.get_id(), &file).second) return;
+  client.node.executor.spawn(watch_locks(client, client.cache.get_file(file.get_id())));
+}
+
+Status check_holder(const Client& client, const FileState& file, const LockHolder& holder) {
+  if (is_bug_planted("lost_lock_ignored")) return {};
+  if (holder.is_revoked) {
+    // The kernel reports the last `close` only after it has returned.
+    if (client.node.executor.get_time() < holder.flush_time + kReleaseTimeout) {
+      return Error{kLeaseEnded};
+    }
+    return make_error(EIO, "a lock on file {} was revoked while this node was evicted",
+                      file.get_id());
+  }
+  if (!is_unconfirmed(client, holder)) return {};
+  MAYFLY_CHECK(client.files_with_stale_locks.contains(file.get_id()));
+  return is_bug_planted("unconfirmed_lock_trusted") ? Status() : Error{kLeaseEnded};
+}
+
+Status check_fence(const Client& client, CallingProcess process) {
+  if (client.files_with_stale_locks.empty() || !process.is_application()) return {};
+  if (is_bug_planted("session_not_fenced")) return {};
+  // A process that has exited may have been in any session.
+  const std::optional<int> session = process.find_session();
+  for (const auto& [id, file] : client.files_with_stale_locks) {
+    for (const LockHolder& holder : file->activity->lock_holders) {
+      if (!holder.session || session.value_or(*holder.session) != holder.session) continue;
+      if (!has_reader_unlocked(client, *file, holder)) {
+        RETURN_IF_ERROR(check_holder(client, *file, holder));
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace mayfly

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "metadata/messages.h"
+
+namespace mayfly {
+
+/// Asks whether the locks that `owner` had under an earlier lease id of the sender still exist.
+/// If so, nothing revokes them while the sender's present lease id lasts.
+struct ConfirmLocks {
+  MAYFLY_SHARD_REQUEST("metadata.confirm_locks", kMetadata, kReadRecords);
+  using Reply = bool;
+
+  FileId file;
+  LockOwner owner;
+  /// For a shared `flock` lock that the node granted itself: the epoch that ended that lease id.
+  std::optional<Epoch> delegation_end;
+};
+
+}  // namespace mayfly

@@ -1,0 +1,66 @@
+#include "file_system_fixture.h"
+#include "metadata/eviction_log.h"
+
+namespace mayfly {
+namespace {
+
+/// `kClient` has written and unlinked a file that it keeps open, and is paused and evicted.
+struct OrphanScenario {
+  explicit OrphanScenario(Holders shard = kMainShard, ClusterOptions options = make_test_options())
+      : cluster(std::move(options)), file(cluster.add_file("", shard)) {
+    cluster.client.unlink_file(file.name).get();
+    cluster.client.write_file(handle, 0, contents).get();
+    cluster.pause_and_evict(kClient);
+    cluster.run_for(3 * kGracePeriod);
+  }
+
+  bool has_contents_after_rejoin() {
+    cluster.rejoin_node(kClient);
+    cluster.run_for(3s);
+    const auto read = cluster.client.read_file(handle);
+    return read.get_code() == 0 && read.get() == contents;
+  }
+
+  bool is_freed_soon() {
+    cluster.run_for(5s);
+    return cluster.observer.call(&FileSystem::get_attributes, file.id).get_code() == ESTALE;
+  }
+
+  TestCluster cluster;
+  const TestFile file;
+  const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+  const std::string contents = make_contents(3 * cluster.get_layout().chunk_size);
+};
+
+TEST(OrphansTest, OutlastsAPauseOfItsUserUntilItIsClosed) {
+  for (const Holders shard : {kMainShard, Holders{kClient, kBackup}}) {
+    OrphanScenario scenario(shard);
+    EXPECT_TRUE(scenario.has_contents_after_rejoin());
+    scenario.cluster.client.close_file(scenario.handle).get();
+    EXPECT_TRUE(scenario.is_freed_soon());
+  }
+  EXPECT_FALSE(run_with_bug("evicted_user_forgotten",
+                            [] { return OrphanScenario().has_contents_after_rejoin(); }));
+}
+
+TEST(OrphansTest, IsFreedOnceItsUserHasRestarted) {
+  OrphanScenario scenario;
+  EXPECT_FALSE(scenario.is_freed_soon());
+  scenario.cluster.crash_node(kClient);
+  scenario.cluster.restart_node(kClient);
+  EXPECT_TRUE(scenario.is_freed_soon());
+}
+
+TEST(OrphansTest, IsFreedWhenSpaceIsShort) {
+  ClusterOptions options = make_test_options();
+  options.budget.store_bytes = 8 * kMiB;
+  OrphanScenario scenario(kMainShard, options);
+  EXPECT_FALSE(scenario.is_freed_soon());
+  const TestClient& writer = scenario.cluster.observer;
+  const std::string data = make_contents(options.chunk_size);
+  while (writer.store_file(scenario.cluster.make_name(), data).get_code() == 0) continue;
+  EXPECT_TRUE(scenario.is_freed_soon());
+}
+
+}  // namespace
+}  // namespace mayfly
