@@ -1,6 +1,7 @@
 #include "staging/checkpoint_scan.h"
 
 #include "base/task_group.h"
+#include "staging/hidden_names.h"
 #include "staging/store_directory.h"
 
 namespace mayfly::staging {
@@ -98,7 +99,8 @@ class Scanner {
                          const DirectoryEntry& listed) {
     std::string path = join_path(parent_path, listed.name);
     const EntryType type = get_entry_type(listed.type);
-    if (type == EntryType::kOther ||
+    // A copy of another checkpoint directory brings its control directory.
+    if (type == EntryType::kOther || is_hidden_name(listed.name) ||
         checkpoint_.filter.is_excluded(path, type == EntryType::kDirectory)) {
       co_return {};
     }

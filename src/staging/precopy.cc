@@ -155,6 +155,7 @@ class Precopier final : public Copier {
     if (updates_.empty()) co_return {};
     const std::string& location = batch.precopy_location;
     std::vector<PrecopyRecord> records;
+    records.reserve(updates_.size());
     for (const Update& update : updates_) {
       records.push_back({location, update.entry.precopy.id, update.name, job_.pass.number,
                          update.copy.attributes, update.copy.checksum, update.copy.sha256,

@@ -174,5 +174,13 @@ TEST_F(RestartTest, ResultWhoseNodeDiedBeforeTheFirstWriteIsNotPublished) {
   EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
 }
 
+TEST_F(RestartTest, ControlDirectoryInTheStoreIsNotCommitted) {
+  const FileId state = *run_on_survivor(resolve_store_path(get_survivor(), "/state"));
+  ASSERT_TRUE(run_on_survivor(get_survivor().make_directory(state, ".mayfly-checkpoint", 0755)));
+  ASSERT_TRUE(write_file("/state/.mayfly-checkpoint/manifest.jsonl", "copied"));
+  commit_step("2");
+  EXPECT_EQ(get_restart_error(), "");
+}
+
 }  // namespace
 }  // namespace mayfly
