@@ -49,6 +49,14 @@ for those as well.
 | 1 of 6 disks shut down at 30%, then writes | `ENOSPC` at 35% | No error up to 60%, 0 evictions |
 | The same, and a crash 30 s later | Unreadable files | 0 of 525 unreadable |
 
+The simulator found one wrong error: a retired node that was still a primary answered `ENOSPC` in an empty
+store. Such writes now wait for the handover.
+
+It also found a shard that stayed unavailable when one of three tiny nodes was retired and another crashed
+4 ms later. I guessed that backfill had taken the space of the merge, and made the retired node refuse it
+meanwhile. That did not help, and was dropped: the merge needed 121 kB, with 297 of the node's 347 kB in
+use. It is the known limit of a full store.
+
 ## Limits
 
 - A disk that is 100 times slower but serves only small reads at a deep queue may stay within 16 times the
