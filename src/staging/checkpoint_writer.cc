@@ -155,7 +155,8 @@ Snapshot CheckpointWriter::select_uncopied_files(const Snapshot& snapshot) const
 Task<Result<bool>> CheckpointWriter::hold_snapshot(const Snapshot& snapshot) {
   const Snapshot files = select_uncopied_files(snapshot);
   CO_ASSIGN_OR_RETURN(const auto missing_paths, co_await held_files_.open_files(files));
-  co_return missing_paths.empty();
+  const bool holds_all_files = missing_paths.empty();
+  co_return holds_all_files;
 }
 
 Task<Status> CheckpointWriter::remove_obsolete_entries(const Snapshot& snapshot) {

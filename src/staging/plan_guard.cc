@@ -227,7 +227,7 @@ Task<Status> PlanGuard::stop_workers_and_run_plan() {
 /// Returns whether the drain has made every closed file recoverable. A signal ends the wait.
 Task<bool> PlanGuard::save_backlog() {
   if (is_bug_planted("plan_ends_job_before_backlog")) co_return true;
-  if (state_.plan->drain_id == 0) co_return state_.plan->transfers.empty();
+  if (state_.plan->drain_id == 0) co_return !has_plan();
   uint64_t progress_count = 0;
   for (size_t stalled_poll_count = 0;
        stalled_poll_count < kMaxStalledPollCount && !get_signal_time() && is_plan_runner();
