@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from support.precopies import kill_job, wait_until_saved
 from support.store import Store
 from support.unprivileged import copy_programs, get_unprivileged_prefix
 
@@ -92,6 +93,19 @@ def test_existing_directories_keep_their_modes(store, tmp_path):
         assert (archive / str(index) / "file").read_text() == "data\n"
 
 
+def test_partial_files_are_private(store, tmp_path):
+    archive = tmp_path / "archive"
+    (archive / "restricted").mkdir(mode=0o700, parents=True)
+    script = """umask 022; cd "$MAYFLY_ROOT"; mkdir restricted
+                exec 3> restricted/scan; echo data >&3; kill -KILL $$"""
+
+    store.run_job(2, "--stage-out", "/", archive, "--", "sh", "-ec", script, expected_code=None)
+
+    (job_directory,) = (archive / ".mayfly-partial").iterdir()
+    assert (job_directory / "restricted/scan").read_text() == "data\n"
+    assert stat.S_IMODE(job_directory.stat().st_mode) == 0o700
+
+
 @pytest.fixture
 def user_store(monkeypatch):
     """A store of the user nobody. The parent of its directory is writable for everybody."""
@@ -149,3 +163,21 @@ def test_checkpoint_is_committed_in_read_only_directories(user_store):
     assert not (archive / "pruned").exists()
     for path in ["new_file/new", "new_directory/sub/new"]:
         assert (archive / path).read_text() == "new\n"
+
+
+@requires_root
+def test_recovery_publishes_into_a_read_only_directory(user_store):
+    directory = user_store.directory.parent
+    archive = directory / "archive"
+    create_read_only_directory(archive / "scan")
+    script = """cd "$MAYFLY_ROOT"; mkdir scan; echo new > scan/new; chmod 555 scan; cd /
+                while kill -0 $PPID; do sleep 0.2; done"""
+    job = user_store.spawn_cli("run", *user_store.get_options(2), "--stage-out", "/", archive,
+                               "--", "sh", "-ec", script, cwd=directory)
+    wait_until_saved(archive, {"scan/new": b"new\n"})
+    kill_job(user_store, job)
+
+    user_store.run_cli("recover", archive, cwd=directory)
+
+    assert (archive / "scan/new").read_text() == "new\n"
+    assert stat.S_IMODE((archive / "scan").stat().st_mode) == 0o555
