@@ -37,3 +37,17 @@ with a dot, so that `*` does not match it.
 "Staged out" was the nodes' count of bytes that staging read, which includes precopies of deleted
 files, retries and the second read for SHA-256. Counting at publication would still count a file twice
 after its node's death. The summary now takes the sum from the report's records.
+
+## Resumed jobs
+
+The report of a requeued night listed only the last attempt's files: in an independent check, `verify`
+passed with 100 of 111 results deleted. A resumed job now carries the earlier `ok` lines.
+
+- Merging every `REPORT.unfinished*` and recovery report at the end was rejected: those of an earlier night
+  with the same path stay there, and their files may have been deleted since.
+- Keeping the lines in the placeholder report was rejected: `recover` replaces only a placeholder without files.
+- Chosen: `REPORT.carried` exists from the first attempt until one succeeds. Each restart merges the
+  reports that are no older than that file, so a restart that fails before the merge loses no line.
+
+The merge keeps a 128-bit hash of each path in memory, and only in a job that has lines to carry. A
+resubmitted job with another `--report` carries nothing.

@@ -6,6 +6,7 @@
 
 #include "cli/exit_codes.h"
 #include "cli/staging_commands.h"
+#include "staging/carried_report.h"
 #include "staging/drain_plan.h"
 #include "staging/job_report.h"
 #include "staging/owner_stage_out.h"
@@ -28,6 +29,14 @@ std::vector<Transfer> select_transfers(std::vector<Transfer> transfers, Directio
 std::string make_job_label(const JobSummary& summary) {
   return fmt::format("{:%Y%m%dT%H%M%SZ}-{:04x}", fmt::gmtime(summary.wall_start_time),
                      static_cast<uint16_t>(make_system_client_runtime().get_random()));
+}
+
+Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
+  const std::string& report_path = plan.report_paths.report;
+  if (is_resumed) return update_carried_lines(report_path);
+  return std::ranges::any_of(plan.transfers, &Transfer::is_checkpoint)
+             ? reset_carried_lines(report_path)
+             : remove_carried_lines(report_path);
 }
 
 }  // namespace
@@ -99,6 +108,7 @@ Result<std::optional<ArchiveMount>> JobStaging::inspect_destination(const std::s
 Status JobStaging::stage_in() {
   std::vector<Transfer> transfers = select_transfers(arguments_.transfers, Direction::kStageIn);
   ASSIGN_OR_RETURN(const std::vector<Transfer> restores, prepare_restores());
+  RETURN_IF_ERROR(prepare_carried_lines(plan_, !restores.empty()));
   transfers.insert(transfers.end(), restores.begin(), restores.end());
   if (transfers.empty()) return {};
   Status status = run_stage_in(std::move(transfers));

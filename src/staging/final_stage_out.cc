@@ -8,6 +8,7 @@
 
 #include "base/planted_bug.h"
 #include "staging/archive_wait.h"
+#include "staging/carried_report.h"
 #include "staging/child_call.h"
 #include "staging/detached_call.h"
 #include "staging/drain_ending.h"
@@ -194,6 +195,7 @@ class FinalStageOut {
   /// Each transfer saves its file in a partial directory of its own.
   Task<Status> save_conflicting_files() {
     std::vector<TransferLedger*> ledgers;
+    ledgers.reserve(states_.size());
     for (TransferState& state : states_) ledgers.push_back(&state.ledger);
     CO_RETURN_IF_ERROR(
         co_await driver_.run_function([&] { return reject_name_conflicts(ledgers); }));
@@ -380,17 +382,19 @@ class FinalStageOut {
         paths.checksum_list.starts_with("/dev/") || paths.checksum_list.starts_with("/proc/");
     const std::string path =
         paths.report.empty() || is_list_a_stream ? paths.checksum_list : paths.report;
+    const bool has_succeeded = plan_.unfinished_cause.empty() && sum_counts().failure_count == 0;
     const Status status = co_await call_file_system(
         path,
-        [paths, mount, label = plan_.policy.job_label,
+        [paths, mount, has_succeeded, label = plan_.policy.job_label,
          lines = get_report_lines()](std::atomic<uint64_t>& step_count) -> Status {
           if (mount) RETURN_IF_ERROR(MountChecker().check_mount(*mount));
-          return write_report_unless_poorer(paths, label, [&](const LineHandler& on_line) {
-            return lines([&](const ReportLine& line) {
+          RETURN_IF_ERROR(write_report_unless_poorer(paths, label, [&](const LineHandler& on_line) {
+            return read_with_carried_lines(paths.report, lines, [&](const ReportLine& line) {
               ++step_count;
               on_line(line);
             });
-          });
+          }));
+          return has_succeeded ? remove_carried_lines(paths.report) : Status();
         });
     if (status.get_code() != EINPROGRESS) co_return status;
     co_return make_error(EINPROGRESS, "cannot write the report {:?}: {}", path,

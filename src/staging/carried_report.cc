@@ -1,0 +1,133 @@
+#include "staging/carried_report.h"
+
+#include <filesystem>
+#include <map>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "staging/paths.h"
+#include "staging/report_reader.h"
+#include "staging/temporary_name.h"
+
+namespace mayfly {
+namespace {
+
+/// Holds 128-bit hashes, because a report may have millions of long paths.
+class PathSet {
+ public:
+  /// Returns whether the path of `line` is new.
+  bool add_path(const ReportLine& line) {
+    const std::string path = join_path(line.archive_directory, line.record.path);
+    return hashes_.emplace(staging::hash_name(path, 1), staging::hash_name(path, 2)).second;
+  }
+
+ private:
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> hashes_;
+};
+
+std::optional<std::string> find_carried_path(const std::string& report_path) {
+  const auto file = report_path.empty() ? std::nullopt : find_replaceable_path(report_path);
+  return file ? std::optional(*file + ".carried") : std::nullopt;
+}
+
+/// A failed line leaves the archive's file, and thus its earlier line, as it was.
+Status read_new_verified_lines(const std::string& path, PathSet& known_paths,
+                               const LineHandler& on_line) {
+  for (ReportReader reader(path);;) {
+    ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader.read_line());
+    if (!line) return {};
+    if (line->record.error || !known_paths.add_path(*line)) continue;
+    on_line({line->archive_directory, line->record});
+  }
+}
+
+/// Adds the paths that match the shell pattern `prefix`*`suffix` to `paths`.
+Status add_matching_paths(const std::filesystem::path& prefix, std::string_view suffix,
+                          std::vector<std::string>& paths) {
+  const std::filesystem::path directory = prefix.parent_path() / ".";
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with(prefix.filename().native()) && name.ends_with(suffix)) {
+      paths.push_back(entry->path());
+    }
+  }
+  return error ? make_system_error(error.value(), "cannot list " + directory.string()) : Status();
+}
+
+/// Returns the reports that are no older than `carried_path`, newest first, and then that path.
+Result<std::vector<std::string>> find_sources(const std::string& report_path,
+                                              const std::string& carried_path) {
+  std::error_code error;
+  const auto start_time = std::filesystem::last_write_time(carried_path, error);
+  if (error.value() == ENOENT) return std::vector<std::string>();
+  const std::string file = find_replaceable_path(report_path).value_or(report_path);
+  std::vector<std::string> candidates = {file + ".previous"};
+  RETURN_IF_ERROR(add_matching_paths(file + ".unfinished", "", candidates));
+  RETURN_IF_ERROR(add_matching_paths(report_path + ".mayfly-", "-recovered.jsonl", candidates));
+  std::multimap<std::filesystem::file_time_type, std::string, std::greater<>> sources_by_time;
+  for (const std::string& candidate : candidates) {
+    const auto time = std::filesystem::last_write_time(candidate, error);
+    if (!error && time >= start_time) sources_by_time.emplace(time, candidate);
+  }
+  std::vector<std::string> sources;
+  for (const auto& [time, source] : sources_by_time) sources.push_back(source);
+  sources.push_back(carried_path);
+  return sources;
+}
+
+Status write_carried_lines(const std::string& path, const std::vector<std::string>& sources) {
+  return write_report_files({path}, [&](const LineHandler& on_line) -> Status {
+    PathSet known_paths;
+    for (const std::string& source : sources) {
+      RETURN_IF_ERROR(read_new_verified_lines(source, known_paths, on_line));
+    }
+    return {};
+  });
+}
+
+}  // namespace
+
+Status reset_carried_lines(const std::string& report_path) {
+  const std::optional<std::string> path = find_carried_path(report_path);
+  return path ? write_carried_lines(*path, {}) : Status();
+}
+
+Status update_carried_lines(const std::string& report_path) {
+  const std::optional<std::string> path = find_carried_path(report_path);
+  if (!path) return {};
+  ASSIGN_OR_RETURN(const std::vector<std::string> sources, find_sources(report_path, *path));
+  return write_carried_lines(*path, sources);
+}
+
+Status remove_carried_lines(const std::string& report_path) {
+  const std::optional<std::string> path = find_carried_path(report_path);
+  std::error_code error;
+  if (!path || !std::filesystem::exists(*path, error)) return {};
+  std::filesystem::remove(*path, error);
+  return error ? make_system_error(error.value(), fmt::format("cannot remove {:?}", *path))
+               : Status();
+}
+
+Status read_with_carried_lines(const std::string& report_path, const LineSource& lines,
+                               const LineHandler& on_line) {
+  const std::optional<std::string> path = find_carried_path(report_path);
+  std::error_code error;
+  if (!path || std::filesystem::file_size(*path, error) == 0 || error.value() == ENOENT) {
+    return lines(on_line);
+  }
+  PathSet known_paths;
+  RETURN_IF_ERROR(lines([&](const ReportLine& line) {
+    known_paths.add_path(line);
+    on_line(line);
+  }));
+  // The job's own lines are kept in any case.
+  if (const Status status = read_new_verified_lines(*path, known_paths, on_line); !status) {
+    on_line({get_parent_path(*path), make_failed_record(std::string(get_last_component(*path)),
+                                                        EntryType::kRegular, status.get_error())});
+  }
+  return {};
+}
+
+}  // namespace mayfly

@@ -1,0 +1,24 @@
+#pragma once
+
+// A job that resumes from a checkpoint does not write the results of its earlier attempts again, so
+// its report has to carry their lines. From the first attempt until one succeeds, those lines are
+// in REPORT.carried. All functions block, and do nothing if `report_path` is empty or a stream.
+
+#include "staging/report_writer.h"
+
+namespace mayfly {
+
+/// Begins the first attempt of a job with a checkpoint, which carries nothing.
+Status reset_carried_lines(const std::string& report_path);
+
+/// Begins a later attempt: adds the verified files of the reports that the previous attempt and
+/// its recovery have left beside `report_path`.
+Status update_carried_lines(const std::string& report_path);
+
+Status remove_carried_lines(const std::string& report_path);
+
+/// Passes on `lines`, and then the carried lines for all other paths.
+Status read_with_carried_lines(const std::string& report_path, const LineSource& lines,
+                               const LineHandler& on_line);
+
+}  // namespace mayfly
