@@ -205,6 +205,7 @@ def check_recovery(night, log):
 
 
 def check_restart(night, recovered_generation):
+    had_finished = night.is_report_verified()
     log = JobLog(night.directory / "restart.log")
     process = night.start_job(log, dataclasses.replace(
         night.settings, part_seconds=0, compute_seconds=0, waiting_generation=0))
@@ -217,8 +218,10 @@ def check_restart(night, recovered_generation):
     assert generation >= night.observed_generation
     assert recovered_generation in (None, generation)
     night.check_completion()
-    # The restart has not computed the results up to `generation`, so its report may lack them.
-    assert set(log.read_values("result")) <= read_report(night.report).keys()
+    # After a finished job, the restart is a new job. Otherwise its report covers both attempts.
+    expected_names = (log.read_values("result") if had_finished
+                      else get_result_names(GENERATION_COUNT))
+    assert set(expected_names) <= read_report(night.report).keys()
     assert night.is_report_verified() or generation == GENERATION_COUNT
     assert not night.find_temporary_files()
 
