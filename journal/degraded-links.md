@@ -58,6 +58,31 @@ two nodes or more, the leader doubts its own link and postpones their expiry, up
 grants nothing on such a notice, so the leases' safety is unchanged. Granting through the voter would hide a
 failed link to the leader for ever, and postponing for a single node would make that failure cost 8 s, not 2.
 
+## A lossy node reported a healthy peer
+
+The references were meant to silence a faulty reporter, since its echoes to everybody are slow. But under
+loss one connection can stall for all 4.5 s while the others average 50 ms, which satisfies any ratio. In 1 of 6
+runs with full logs, rank 0 had rank 1 evicted that way, and a write took 17.7 s.
+
+A reporter is now trusted only if most of its references show no retransmission timeout: 16 echoes at under
+10 ms each. Otherwise it asks a third node to measure the peer. Requiring fast references alone would have
+blinded the rule in a network with a high latency.
+
+## Slow nodes that stay
+
+The daemon of rank 5 was throttled while 1 MiB files were written for 35 s; one run each.
+
+| Throttle | Writers | MiB/s | Longest write | Evicted |
+|---|---|---|---|---|
+| Stopped for 100 ms after each 1 ms | 1 | 6.7, from 28 | 0.9 s | No |
+| The same | 10 | 51 | 1.5 s | No |
+| A cgroup quota of 1% of one core | 1 | 10.6, from 141 | 0.9 s | No |
+| The same | 10 | 19 | 4.2 s | No |
+
+Such a node still moves megabytes a second, so the measurements do not tell it from one under load, and nobody
+waits long. Stopped for 200 ms after each 1 ms, under the promise checker's load, it is evicted. With 30 writers
+and the receiving side of one or all links capped at 100 Mbit/s behind a queue of 150 ms, nobody was evicted.
+
 ## Never a last copy
 
 The link monitor used to revoke one lease a second, whatever the nodes held. Two suspects that shared a

@@ -27,6 +27,11 @@ ChangePlanner::ChangePlanner(MembershipContext& context)
           term_->links.record_degraded_path(reporter, report.peer);
         }
       });
+  context_.endpoint.handle_messages<RelayedRenewal>([this](NodeId, RelayedRenewal renewal) {
+    if (term_ && context_.view.is_member(renewal.node)) {
+      term_->leases.record_relayed_renewal(renewal.node);
+    }
+  });
 }
 
 void ChangePlanner::start_term(Duration min_lease_age) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted_bug.h"
+#include "membership/path_messages.h"
 
 namespace mayfly {
 namespace {
@@ -64,6 +65,9 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
     batch->requests[sender] = std::move(request);
     co_await batch->completed.wait(context_.executor.get_time() + context_.options.lease_duration);
     is_granted = batch->granted.contains(lease);
+  } else if (const std::optional<NodeId> leader = context_.leader_tracker.get_active_leader();
+             leader && context_.log.can_vote() && request.lease_id != LeaseId{}) {
+    context_.endpoint.send(*leader, RelayedRenewal{sender});
   }
   co_return RenewalRequest::Reply{context_.log.get_epoch(), is_granted,
                                   context_.leader_tracker.get_active_leader()};

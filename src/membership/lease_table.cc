@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted_bug.h"
 #include "membership/leader_tracker.h"
 
 namespace mayfly {
@@ -11,6 +12,9 @@ constexpr Duration kMaxTimeStep = 2 * kHeartbeatInterval;
 
 // The leader's clock may run faster than a holder's by one part in this many.
 constexpr int kDriftDivisor = 32;
+
+// In lease durations. Within this time, a leader with a degraded data path is evicted itself.
+constexpr int kMaxPostponedAgeFactor = 4;
 
 }  // namespace
 
@@ -40,7 +44,23 @@ bool LeaseTable::is_renewing(NodeId node) const {
 }
 
 bool LeaseTable::is_expired(NodeId node) const {
-  return get_age(node) >= lease_duration_ + lease_duration_ / kDriftDivisor;
+  return get_age(node) >= lease_duration_ + lease_duration_ / kDriftDivisor &&
+         !is_expiry_postponed(node);
+}
+
+bool LeaseTable::is_expiry_postponed(NodeId node) const {
+  const auto was_relayed_within = [&](const Lease& lease, Duration period) {
+    return lease.relayed_at && service_time_ - *lease.relayed_at < period;
+  };
+  const Duration max_age = kMaxPostponedAgeFactor * lease_duration_;
+  const Lease& lease = leases_[node.value];
+  if (lease.is_revoked || get_age(node) >= max_age || !was_relayed_within(lease, lease_duration_) ||
+      is_bug_planted("relayed_renewals_ignored")) {
+    return false;
+  }
+  return std::ranges::any_of(leases_, [&](const Lease& other) {
+    return &other != &lease && was_relayed_within(other, max_age);
+  });
 }
 
 }  // namespace mayfly

@@ -26,6 +26,10 @@ class LeaseTable {
   /// lease is revoked.
   bool renew_lease(NodeId node);
 
+  /// Records that a renewal of `node` reached another voter. If that is true of several nodes, the
+  /// leader's own link may be losing packets, and their expiry is postponed for a bounded time.
+  void record_relayed_renewal(NodeId node) { leases_[node.value].relayed_at = service_time_; }
+
   /// Refuses further renewals, so that the lease expires.
   void revoke_lease(NodeId node) { leases_[node.value].is_revoked = true; }
   void cancel_revocation(NodeId node) { leases_[node.value].is_revoked = false; }
@@ -49,9 +53,11 @@ class LeaseTable {
   struct Lease {
     Duration renewed_at{};
     std::optional<Duration> requested_at;  ///< Nothing if the renewal is only assumed.
+    std::optional<Duration> relayed_at;
     bool is_revoked = false;
   };
 
+  bool is_expiry_postponed(NodeId node) const;
   Duration get_age(NodeId node) const { return service_time_ - leases_[node.value].renewed_at; }
 
   Duration lease_duration_;

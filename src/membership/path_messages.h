@@ -45,7 +45,17 @@ struct DegradedPathReport {
   LeaseId peer_lease_id;  ///< A report on an earlier lease id is ignored.
 };
 
-/// From the leader to a member: measures the data path to `peer`, which asks to rejoin.
+/// From a voter to the leader: `node` has asked the voter for a lease, so it is alive but has had
+/// no timely answer from the leader.
+struct RelayedRenewal {
+  static constexpr std::string_view kName = "membership.relayed_renewal";
+  static constexpr Channel kChannel = Channel::kControl;
+
+  NodeId node;
+};
+
+/// Asks a member to measure its data path to `peer`: for the leader if `peer` asks to rejoin, or
+/// for a member that cannot trust its own measurement.
 struct PathVerificationRequest {
   static constexpr std::string_view kName = "membership.path_verification";
   static constexpr Channel kChannel = Channel::kControl;

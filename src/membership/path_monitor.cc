@@ -24,6 +24,8 @@ constexpr uint32_t kMinEchoCount = 16;
 constexpr Duration kObservationInterval = 500ms;
 constexpr Duration kReferenceTimeout = 1s;
 constexpr size_t kMinReferenceCount = 3;
+/// One retransmission timeout among `kMinEchoCount` echoes raises their mean above this.
+constexpr Duration kLosslessRoundTrip = 10ms;
 constexpr int kDegradedRatio = 8;
 /// An overflowing queue can drop a connection's retransmissions for several seconds.
 constexpr uint32_t kMaxBlockedUnderLoadCount = 4;
@@ -122,8 +124,11 @@ Task<PathMonitor::Verdict> PathMonitor::judge_path(NodeId peer, LeaseId peer_lea
   spdlog::debug("{} echoes to node {} took {} us each, against {} us to others",
                 measurement.echo_count, peer, measurement.get_mean_round_trip() / 1us,
                 reference / 1us);
-  const bool is_outlier = reference < kReferenceTimeout / 2 &&
-                          measurement.get_mean_round_trip() >= kDegradedRatio * reference;
+  bool is_outlier = measurement.get_mean_round_trip() >= kDegradedRatio * reference;
+  // If this node loses packets itself, any one of its connections can stall for seconds.
+  if (is_outlier && reference > kLosslessRoundTrip && !is_bug_planted("lossy_reporter_trusted")) {
+    is_outlier = co_await confirm_degradation(peer);
+  }
   if (!is_outlier && !is_bug_planted("references_ignored")) co_return Verdict::kNotDegraded;
   co_return observations->peer_load->is_receiving_bulk ? Verdict::kBlockedUnderLoad
                                                        : Verdict::kDegraded;
@@ -135,7 +140,7 @@ Task<> PathMonitor::collect_observations(NodeId peer, std::shared_ptr<Observatio
     next_time = context_.executor.get_time() + kObservationInterval;
     context_.executor.spawn(request_load(peer, observations));
     if (const std::optional<Duration> round_trip =
-            co_await measure_reference(peer, kFastEchoCount)) {
+            co_await measure_reference(peer, kMinEchoCount)) {
       observations->reference_round_trips.push_back(*round_trip);
     }
   }
@@ -146,6 +151,15 @@ Task<> PathMonitor::request_load(NodeId peer, std::shared_ptr<Observations> obse
   if (const auto load = co_await context_.endpoint.call(peer, LoadRequest{}, options)) {
     observations->peer_load = *load;
   }
+}
+
+Task<bool> PathMonitor::confirm_degradation(NodeId peer) {
+  const std::optional<NodeId> reference = select_reference(peer);
+  if (!reference) co_return false;
+  const CallOptions options{.deadline = context_.executor.get_time() + kMeasurementTimeout};
+  const auto reply =
+      co_await context_.endpoint.call(*reference, PathVerificationRequest{peer}, options);
+  co_return reply && !reply->is_healthy;
 }
 
 void PathMonitor::send_report(DegradedPathReport report) {
@@ -188,17 +202,22 @@ Task<PathMonitor::Measurement> PathMonitor::measure_path(
   co_return measurement;
 }
 
-Task<std::optional<Duration>> PathMonitor::measure_reference(NodeId peer, uint32_t echo_count) {
+std::optional<NodeId> PathMonitor::select_reference(NodeId peer) {
   std::vector<NodeId> members = context_.view.get_members();
   std::erase_if(members, [&](NodeId member) {
     return member == context_.self || member == peer || degraded_peers_.contains(member);
   });
-  if (members.empty()) co_return std::nullopt;
-  const NodeId reference = members[context_.executor.get_random() % members.size()];
+  if (members.empty()) return std::nullopt;
+  return members[context_.executor.get_random() % members.size()];
+}
+
+Task<std::optional<Duration>> PathMonitor::measure_reference(NodeId peer, uint32_t echo_count) {
+  const std::optional<NodeId> reference = select_reference(peer);
+  if (!reference) co_return std::nullopt;
   const auto is_complete = [&](const Measurement& measurement) {
     return measurement.echo_count == echo_count;
   };
-  const Measurement measurement = co_await measure_path(reference, kReferenceTimeout, is_complete);
+  const Measurement measurement = co_await measure_path(*reference, kReferenceTimeout, is_complete);
   co_return measurement.get_mean_round_trip();
 }
 

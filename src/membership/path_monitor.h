@@ -20,7 +20,7 @@ namespace mayfly {
 /// for several seconds:
 /// - its echoes are slow;
 /// - those to other members, the references, are many times faster, so the cause is neither this
-///   node nor a load on the whole cluster;
+///   node nor a load on the whole cluster. If they are not fast either, one of them must agree;
 /// - the peer is not busy, so the cause is not its own load.
 class PathMonitor {
  public:
@@ -57,6 +57,8 @@ class PathMonitor {
   Task<Verdict> judge_path(NodeId peer, LeaseId peer_lease_id);
   Task<> collect_observations(NodeId peer, std::shared_ptr<Observations> observations);
   Task<> request_load(NodeId peer, std::shared_ptr<Observations> observations);
+  /// Returns whether another member finds its own path to `peer` unhealthy too.
+  Task<bool> confirm_degradation(NodeId peer);
   void send_report(DegradedPathReport report);
   Task<Result<PathVerificationRequest::Reply>> verify_path(PathVerificationRequest request);
 
@@ -64,7 +66,10 @@ class PathMonitor {
   Task<Measurement> measure_path(NodeId peer, Duration timeout,
                                  std::function<bool(const Measurement&)> is_complete);
 
-  /// Returns the mean round trip to a random member other than `peer`, if there is one.
+  /// Returns a random member other than `peer`, if there is one.
+  std::optional<NodeId> select_reference(NodeId peer);
+
+  /// Returns the mean round trip to a reference, if there is one.
   Task<std::optional<Duration>> measure_reference(NodeId peer, uint32_t echo_count);
 
   MembershipContext& context_;

@@ -27,7 +27,7 @@ Task<> TrafficMeter::run_sampling() {
     const EndpointTraffic start = endpoint_.get_traffic();
     co_await sleep_for(kSamplingInterval);
     const EndpointTraffic& end = endpoint_.get_traffic();
-    const double seconds = (executor_.get_time() - start_time) / 1.0s;
+    const double seconds = std::chrono::duration<double>(executor_.get_time() - start_time).count();
     const uint64_t received_bytes = end.received_bytes - start.received_bytes;
     const uint64_t other_bytes =
         end.sent_bytes - start.sent_bytes +

@@ -4,6 +4,8 @@
 
 #include "membership/link_monitor.h"
 #include "membership/membership_cluster.h"
+#include "membership/messages.h"
+#include "membership/path_messages.h"
 
 namespace mayfly {
 namespace {
@@ -71,7 +73,7 @@ struct NamedFaults {
   LinkFaults faults;
 };
 
-const NamedFaults kReceiveMtu{"receive_mtu", {.max_received_bytes = 1000}};
+constexpr LinkFaults kReceiveMtu{.max_received_bytes = 1000};
 
 class DegradedLinkTest : public testing::TestWithParam<std::tuple<NamedFaults, NodeId>> {};
 
@@ -95,7 +97,8 @@ TEST_P(DegradedLinkTest, NodeIsEvictedOnceAndRejoinsWhenItsLinkRecovers) {
 
 INSTANTIATE_TEST_SUITE_P(
     FaultsAndRanks, DegradedLinkTest,
-    testing::Combine(testing::Values(kReceiveMtu, NamedFaults{"send_mtu", {.max_sent_bytes = 1000}},
+    testing::Combine(testing::Values(NamedFaults{"receive_mtu", kReceiveMtu},
+                                     NamedFaults{"send_mtu", {.max_sent_bytes = 1000}},
                                      NamedFaults{"loss", {.packet_loss_probability = 0.2}},
                                      NamedFaults{"slow_node",
                                                  {.packet_time = 15ms, .extra_latency = 20ms}}),
@@ -118,7 +121,7 @@ TEST(DataPathTest, BadLinkCausesExactlyOneEviction) {
   for (const std::string_view bug : {"data_path_ignored", "rejoin_not_verified"}) {
     check_rule(bug, [](LoadedCluster& cluster) {
       cluster.start_client(kClient, kNonVoter);
-      cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu.faults);
+      cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
       cluster.run_for(40s);
       return cluster.count_evictions() == 1;
     });
@@ -161,11 +164,52 @@ TEST(DataPathTest, NodeThatWasPausedUnderLoadOnAllLinksRejoins) {
 TEST(DataPathTest, ShortDegradationEvictsNobody) {
   LoadedCluster cluster;
   cluster.start_all_clients(kNonVoter);
-  cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu.faults);
+  cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
   cluster.run_for(4s);
   cluster.get_network().clear_link_faults(kNonVoter);
   cluster.run_for(20s);
   EXPECT_EQ(cluster.count_evictions(), 0);
+}
+
+TEST(DataPathTest, LossyNodeWithAStalledConnectionDoesNotGetItsPeerEvicted) {
+  check_rule("lossy_reporter_trusted", [](LoadedCluster& cluster) {
+    cluster.get_network().set_link_faults(kNonVoter, {.packet_loss_probability = 0.05});
+    cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+      const bool is_dropped = frame.message_type == get_message_type<EchoRequest>() &&
+                              frame.source == kNonVoter && frame.destination == kClient;
+      return is_dropped ? FrameAction::kDrop : FrameAction::kDeliver;
+    });
+    cluster.start_client(kNonVoter, kClient);
+    return !cluster.wait_for_eviction(kClient, 40s);
+  });
+}
+
+TEST(DataPathTest, BadLinkIsFoundInANetworkWithAHighLatency) {
+  LoadedCluster cluster;
+  cluster.get_network().set_conditions({.minimum_latency = 10ms, .maximum_latency = 11ms});
+  cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
+  cluster.start_client(kClient, kNonVoter);
+  EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, kMaxStall));
+}
+
+void drop_renewals_to_leader(LoadedCluster& cluster, const std::set<NodeId>& senders) {
+  cluster.get_network().set_frame_filter([senders](const FrameSummary& frame) {
+    const bool is_dropped = frame.message_type == get_message_type<RenewalRequest>() &&
+                            frame.destination == kLeader && senders.contains(frame.source);
+    return is_dropped ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+}
+
+TEST(DataPathTest, LeaderThatLosesTheRenewalsOfSeveralNodesPostponesTheirEviction) {
+  check_rule("relayed_renewals_ignored", [](LoadedCluster& cluster) {
+    drop_renewals_to_leader(cluster, {kClient, kNonVoter});
+    cluster.run_for(1200ms);
+    drop_renewals_to_leader(cluster, {kNonVoter});
+    cluster.run_for(4s);
+    const bool is_member = cluster.count_evictions() == 0;
+    EXPECT_TRUE(cluster.wait_for_eviction(kNonVoter, 4s));
+    return is_member;
+  });
 }
 
 // Nodes 6 and 7 hold the two copies of a shard, and no backfill runs.
@@ -173,7 +217,7 @@ TEST(DataPathTest, SecondSuspectStaysWhileItHoldsALastCopy) {
   for (const std::string_view bug : {"suspects_evicted_together", "last_copy_evicted"}) {
     check_rule(bug, [](LoadedCluster& cluster) {
       for (const NodeId node : {NodeId{6}, kNonVoter}) {
-        cluster.get_network().set_link_faults(node, kReceiveMtu.faults);
+        cluster.get_network().set_link_faults(node, kReceiveMtu);
         cluster.start_client(kClient, node);
       }
       return !cluster.run_until([&] { return cluster.has_waiting_shard(); }, 40s) &&
@@ -185,7 +229,7 @@ TEST(DataPathTest, SecondSuspectStaysWhileItHoldsALastCopy) {
 TEST(DataPathTest, SecondSuspectIsEvictedAfterReprotection) {
   LoadedCluster cluster({.completes_backfills = true});
   for (const NodeId node : {NodeId{6}, kNonVoter}) {
-    cluster.get_network().set_link_faults(node, kReceiveMtu.faults);
+    cluster.get_network().set_link_faults(node, kReceiveMtu);
     cluster.start_client(kClient, node);
   }
   EXPECT_FALSE(cluster.run_until([&] { return cluster.has_waiting_shard(); }, 40s));
@@ -195,7 +239,7 @@ TEST(DataPathTest, SecondSuspectIsEvictedAfterReprotection) {
 
 TEST(DataPathTest, RevocationIsCancelledIfTheOtherHolderCrashes) {
   check_rule("last_copy_evicted", [](LoadedCluster& cluster) {
-    cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu.faults);
+    cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
     cluster.start_client(kClient, kNonVoter);
     const Membership& suspect = cluster.get_membership(kNonVoter);
     EXPECT_TRUE(cluster.run_until(
@@ -220,7 +264,7 @@ TEST(DataPathTest, BackupThatCannotBeFilledOrEvictedIsReplaced) {
       ++shard.value;
     }
     const ShardAssignment stuck = view.get_assignment(shard);
-    cluster.get_network().set_link_faults(stuck.backup.node, kReceiveMtu.faults);
+    cluster.get_network().set_link_faults(stuck.backup.node, kReceiveMtu);
     cluster.start_client(stuck.primary.node, stuck.backup.node);
     cluster.run_for(kMaxStall);
     return cluster.count_evictions() == 1 &&
