@@ -22,7 +22,7 @@ or four kinds of call, because a `stat` refreshes what a `read` might not.
 |---|---:|---|
 | cd7a033 | 6 | 6: it refuses `fallocate` and `link` |
 | cd7a033, without those two calls | 6 | 6, with 887 to 3,544 violations each: directory times, sizes, short reads, mapped contents |
-| c8d2748, before the fixes below | 60 | 18: finding 1 once, and finding 2 in 17 of the 40 runs with FUSE clients |
+| c8d2748, before the fixes below | 60 | 18: finding 1 once, and finding 2 in 17 runs |
 | d58b70c, after them | 120 | 1: finding 4. The 1.27 million observations of the other runs had no violation |
 
 The last row allows what remains of finding 2 on nodes with writable descriptors. The row before did not.
