@@ -52,3 +52,16 @@ minutes. So `--checkpoint-marker` makes it exact, and a refused last state goes 
 
 The same check found that all new directories were renamed in one stage, so a child could precede its parent.
 The simulated layouts had only one level.
+
+## A marker before the closes
+
+Ranks can write their parts, pass a barrier, and close them only after one rank has written the marker and
+pruned. New open files were left out, so the bare marker replaced the last whole generation.
+
+| Option | Verdict |
+|---|---|
+| Wait for every new open file | Not built: a log that stays open would delay the first commit by 30 s |
+| Wait for open siblings of closed files | Not built: a program without pauses has always opened its next part |
+| Wait for those whose ctime precedes the marker's, and for those whose siblings were only removed | Built. The reproducer keeps its five files, with `write` and with `msync` |
+
+A first generation with a single open part still looks like a log, and its marker is committed alone.

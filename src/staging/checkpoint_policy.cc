@@ -200,6 +200,38 @@ std::optional<std::string> CheckpointPolicy::find_unsynced_obstacle(
   return std::nullopt;
 }
 
+/// Ranks can pass a barrier, after which one writes the marker, and only then close their parts.
+std::optional<std::string> CheckpointPolicy::find_open_part_obstacle(
+    std::optional<TimePoint> now) const {
+  if (unsynced_files_.empty() || !(may_end_with_marker_ || is_marker(newest_path_)) ||
+      is_bug_planted("checkpoint_ignores_open_parts")) {
+    return std::nullopt;
+  }
+  std::set<std::string> closed_patterns;
+  for (const auto& [path, entry] : scan_.synced) closed_patterns.insert(get_pattern(path));
+  std::map<std::string, bool> is_pattern_written;  // Otherwise its files were only removed.
+  for (const std::string& path : changes_.changed_paths) {
+    is_pattern_written[get_pattern(path)] |= scan_.synced.contains(path);
+  }
+  std::set<std::string> open_patterns;
+  for (const auto& [path, file] : unsynced_files_) {
+    if (file.contents.sync_count != 0) continue;
+    const std::string pattern = get_pattern(path);
+    const auto changed = is_pattern_written.find(pattern);
+    const bool replaces_removed_part = changed != is_pattern_written.end() && !changed->second;
+    const bool precedes_marker =
+        scan_.unsynced.at(path).ctime_ns < scan_.synced.at(newest_path_).ctime_ns &&
+        now.value_or(state_start_time_) - file.since < kUnsyncedTimeout;
+    const bool has_sibling =
+        closed_patterns.contains(pattern) ||
+        (!open_patterns.insert(pattern).second && changes_.changed_paths.size() == 1);
+    if (replaces_removed_part || (precedes_marker && has_sibling)) {
+      return fmt::format("{:?} has not been closed or synced, but {:?} has", path, newest_path_);
+    }
+  }
+  return std::nullopt;
+}
+
 // The eviction of a writer sets the file's ctime.
 std::optional<std::string> CheckpointPolicy::find_unconfirmed_obstacle() const {
   if (scan_.unconfirmed_paths.empty()) return std::nullopt;
@@ -219,7 +251,9 @@ std::optional<std::string> CheckpointPolicy::find_unconfirmed_obstacle() const {
 std::optional<std::string> CheckpointPolicy::find_marker_obstacle(
     std::optional<TimePoint> now) const {
   if (ends_with_marker() || is_bug_planted("checkpoint_ignores_marker")) return std::nullopt;
-  if (has_declared_marker()) return fmt::format("no marker has followed {:?}", newest_path_);
+  if (has_declared_marker()) {
+    return fmt::format("its newest file {:?} matches no --checkpoint-marker", newest_path_);
+  }
   if (marker_pattern_.empty() || (changes_.destroyed_path.empty() && !has_missed_generation_)) {
     return std::nullopt;
   }
@@ -268,6 +302,7 @@ std::optional<std::string> CheckpointPolicy::find_generation_obstacle(
   }
   if (changes_.changed_paths.empty() && !has_missed_generation_) return std::nullopt;
   if (auto obstacle = find_marker_obstacle(now)) return obstacle;
+  if (auto obstacle = find_open_part_obstacle(now)) return obstacle;
   return find_sibling_obstacle(now);
 }
 

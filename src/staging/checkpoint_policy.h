@@ -68,6 +68,7 @@ class CheckpointPolicy {
 
   // Without `now`, no time will pass.
   std::optional<std::string> find_unsynced_obstacle(std::optional<TimePoint> now) const;
+  std::optional<std::string> find_open_part_obstacle(std::optional<TimePoint> now) const;
   std::optional<std::string> find_unconfirmed_obstacle() const;
   std::optional<std::string> find_marker_obstacle(std::optional<TimePoint> now) const;
   std::optional<std::string> find_sibling_obstacle(std::optional<TimePoint> now) const;

@@ -27,6 +27,23 @@ class ScannedDirectory {
     current_[path] = generation;
   }
 
+  /// Writes a new file without closing it.
+  void open_file(const std::string& path) {
+    scan_.unsynced[path] = {.contents = {FileId{++change_count_}, 0, 0, 100'000},
+                            .ctime_ns = static_cast<int64_t>(change_count_)};
+  }
+
+  void close_file(const std::string& path, int generation) {
+    SnapshotEntry& entry = scan_.synced.insert(scan_.unsynced.extract(path)).position->second;
+    ++entry.contents.sync_count;
+    current_[path] = generation;
+  }
+
+  void remove_file(const std::string& path) {
+    scan_.synced.erase(path);
+    current_.erase(path);
+  }
+
   void write_marker(int generation) { write_file("DONE", generation, 4); }
 
   void append_to_log() {
@@ -177,6 +194,44 @@ TEST(CheckpointPolicyRuleTest, SiblingsWithoutAMarkerAreCommittedTogether) {
     }
     return testing::AssertionResult(directory.get_mixed_states().empty());
   });
+}
+
+testing::AssertionResult close_parts_after_marker(std::string_view declared_marker) {
+  ScannedDirectory directory(declared_marker);
+  for (int generation = 0; generation < 3; ++generation) {
+    const auto get_path = [generation](int age, int index) {
+      return fmt::format("step{}/part{}", generation - age, index);
+    };
+    for (const int index : {0, 1}) directory.open_file(get_path(0, index));
+    directory.write_marker(generation);
+    for (const int index : {0, 1}) directory.remove_file(get_path(1, index));
+    for (const int index : {0, 1}) {
+      directory.pause(5s);
+      if (directory.is_accepted() || directory.is_accepted_after_failure()) {
+        return testing::AssertionFailure() << get_path(0, index) << " is missing";
+      }
+      directory.close_file(get_path(0, index), generation);
+    }
+    directory.pause(5s);
+    EXPECT_TRUE(directory.is_accepted());
+  }
+  return testing::AssertionSuccess();
+}
+
+TEST(CheckpointPolicyRuleTest, MarkerWaitsForThePartsThatPrecedeIt) {
+  expect_rule_is_needed("checkpoint_ignores_open_parts",
+                        [] { return close_parts_after_marker(""); });
+  EXPECT_TRUE(close_parts_after_marker("DONE"));
+}
+
+TEST(CheckpointPolicyTest, MarkerDoesNotWaitForLogsOrTheNextGeneration) {
+  ScannedDirectory directory("DONE");
+  for (const char* path : {"log0", "log1"}) directory.open_file(path);
+  directory.write_file("step0/part", 0);
+  directory.write_marker(0);
+  directory.open_file("step1/part");
+  directory.pause(2 * kScanInterval);
+  EXPECT_TRUE(directory.is_accepted());
 }
 
 TEST(CheckpointPolicyRuleTest, FirstMarkerIsFoundWithoutItsPause) {
