@@ -14,8 +14,18 @@ sizes from the chunks, and the unlock completes in the background if the other n
 A mutation in flight fails when new ones begin to get `EROFS`. Its error is `EIO`, not `EROFS`: the other
 node may be only paused, and then commits it.
 
+The delay was first measured on the executor's clock. A simulator seed showed that the node's own pause
+then used it up, and failed calls just before the other node answered. It now counts running time.
+
 Most of the waiting calls were to the node itself, whose primary waited for the dead backup, so no
 disconnection ended them. A short timeout with repeats was rejected, because a repeat supersedes an
 attempt that is merely slow. The endpoint aborts the marked calls instead.
 
 A writer's close still gives `EROFS` if its size is unpublished: a node that returns would not see it.
+
+## A bug that longer faults found
+
+Faults that outlast the grace period also let a sole survivor serve for longer. It counts its open files
+as synced without storing that. In one of 3,000 seeds the other node returned, a file was overwritten,
+and the stored count reached the very value that the survivor had reported, so a copy of the old
+contents would have counted as current. Counts that are not stored now have their highest bit set.

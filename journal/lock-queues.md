@@ -16,7 +16,8 @@ finish.
 
 In the simulator, 16,384 waiters on 4 nodes need at most 2.1 requests each, the unlock included. Without
 the queues, 400 waiters already need more than 3 each. Through FUSE on a busy machine, 400 waiters took
-1.6 s and 4,000 took 16.9 s. Waiters for different ranges still poll separately.
+1.2 s and 16,384 took 45 s, while creating another file took 9 to 12 ms.
+Waiters for different ranges still poll separately.
 
 A queue can deadlock where polling did not: an owner that converts its shared lock must not wait behind
 a request that this lock blocks, nor a second thread of the new holder. Both pass the queue.

@@ -69,12 +69,17 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
   if (!inode.writers.empty() && !inode.needs_trim) {
     CO_ASSIGN_OR_RETURN(inode.size, co_await measure_size(shard, file, inode, inode.size));
   }
+  // The syncs that are counted below are not stored. If the other node returns, the stored count
+  // must not reach the same value with other contents.
+  constexpr uint32_t kUnstoredSyncBit = 1U << 31;
+  const bool has_writers = !inode.writers.empty();
   while (!inode.writers.empty()) {
     const LeasedNode writer = inode.writers.back();
     // The survivor's own writes have ended too, but it may still close the file.
     if (!is_evicted(shard, writer)) apply_sync_report(inode, writer, {.synced_serial = UINT64_MAX});
     remove_writer(inode, writer, WriterExit::kEvicted);
   }
+  if (has_writers && inode.sync_count > 0) inode.sync_count |= kUnstoredSyncBit;
   if (!inode.entry_writers.empty()) {  // They cannot publish their changes any more.
     inode.mtime_ns = inode.ctime_ns += kDirectoryTimeStepNs;
   }

@@ -193,21 +193,20 @@ bool ShardClient::must_give_up(Deadline deadline) const {
 
 Task<> ShardClient::watch_sole_survival() {
   Membership& membership = context_.membership;
-  const Executor& executor = context_.executor;
   while (true) {
     if (!membership.is_sole_survivor()) {
       co_await membership.get_change_condition().wait();
       continue;
     }
-    TimePoint deadline = executor.get_time() + kReadOnlyDelay;
+    Deadline deadline = make_deadline(kReadOnlyDelay);  // This node's own pause does not count.
     while (membership.is_sole_survivor()) {
-      if (executor.get_time() >= deadline) {
+      if (deadline.has_passed()) {
         is_read_only_ = true;
-        deadline = kNoDeadline;
+        deadline = {};
         context_.endpoint.abort_calls();
         request_cancelled_.notify_all();
       }
-      co_await membership.get_change_condition().wait(deadline);
+      co_await membership.get_change_condition().wait(deadline.get_earliest_time());
     }
     is_read_only_ = false;
   }

@@ -85,6 +85,20 @@ TEST(SoleSurvivorTest, MutationsInFlightFailOnceTheStoreIsReadOnly) {
   EXPECT_GT(run_with_bug("mutation_waits_on_last_node", count_pending_mutations), 0);
 }
 
+TEST(SoleSurvivorTest, OwnPauseDoesNotMakeTheStoreReadOnly) {
+  TestCluster cluster({.node_count = 2});
+  const FileHandle handle = cluster.observer.create_file({kRootDirectory, "file"}).get();
+  cluster.pause_node(kSpare);
+  const auto write = cluster.observer.write_file(handle, 0, "data");
+  cluster.run_for(3s);
+  cluster.pause_node(kObserver);
+  cluster.run_for(1min);
+  cluster.resume_node(kObserver);
+  cluster.run_briefly();
+  cluster.rejoin_node(kSpare);
+  EXPECT_EQ(write.get_code(), 0);
+}
+
 TEST(SoleSurvivorTest, ImportedDirectoryThatItsCopyLacksIsNotEmpty) {
   const auto look_up_name = [] {
     TestCluster cluster({.node_count = 2});

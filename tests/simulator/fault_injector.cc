@@ -282,8 +282,8 @@ void FaultInjector::schedule_repair(std::string description, std::function<void(
     spdlog::info("fault ended: {}", description);
     repair();
   };
-  // The limits lie well below, near and well above the lease duration.
-  const auto limit = duration_factor * simulation_.draw_element<Duration>({20ms, 3s, 8s, 8s});
+  // The limits lie well below, near and well above the lease duration, and above the grace period.
+  const auto limit = duration_factor * simulation_.draw_element<Duration>({20ms, 3s, 8s, 8s, 16s});
   simulation_.schedule_event(simulation_.get_random_duration(limit / 4, limit),
                              [this, repair_id] { run_repair(repair_id); });
 }

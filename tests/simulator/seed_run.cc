@@ -134,10 +134,22 @@ class SeedRun {
       node.get_disk().set_damage_observer(
           std::bind_front(&checker::History::record_damage, &history_));
       if (input_) node.get_stack().get_import_control().set_source(*input_);
+      node.get_executor().spawn(record_sole_survivals(node));
       if (has_clients_) workload_.start_clients(node);
       return nullptr;
     };
     return options;
+  }
+
+  Task<> record_sole_survivals(SimulatedNode& node) {
+    Membership& membership = node.get_membership();
+    while (true) {
+      while (!membership.is_sole_survivor()) co_await membership.get_change_condition().wait();
+      history_.sole_survivals.push_back({node.get_id(), simulation_.get_time()});
+      checker::SoleSurvival& survival = history_.sole_survivals.back();
+      while (membership.is_sole_survivor()) co_await membership.get_change_condition().wait();
+      survival.end = simulation_.get_time();
+    }
   }
 
   void record_view(const View& view) {

@@ -97,7 +97,9 @@ INSTANTIATE_TEST_SUITE_P(RetirementRules, PlantedBugTest, testing::Values("last_
                          [](const auto& info) { return info.param; });
 
 INSTANTIATE_TEST_SUITE_P(LockRules, PlantedBugTest,
-                         testing::Values("delegated_locks_ignored", "locked_file_delegated"),
+                         testing::Values("delegated_locks_ignored", "locked_file_delegated",
+                                         "grace_period_skipped", "session_not_fenced",
+                                         "revocation_not_stored", "evicted_user_forgotten"),
                          [](const auto& info) { return info.param; });
 
 INSTANTIATE_TEST_SUITE_P(LinkRules, PlantedBugTest,

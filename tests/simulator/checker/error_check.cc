@@ -41,6 +41,14 @@ bool had_too_few_nodes(const History& history, const Operation& operation) {
          epoch->value <= operation.end.latest_epoch.value + 1;
 }
 
+/// The last node gives up the mutations in flight once it has been alone for 5 s.
+bool has_met_read_only_store(const History& history, const Operation& operation) {
+  return std::ranges::any_of(history.sole_survivals, [&](const SoleSurvival& survival) {
+    return survival.node == operation.node && operation.start.time <= survival.end &&
+           survival.begin + 5s / kMaxClockRate <= std::min(survival.end, operation.end.time);
+  });
+}
+
 /// A handle keeps a file alive that is unlinked while its node has had a lease since the open.
 /// After an eviction it does so unless space is short.
 bool was_handle_unprotected(const History& history, const Operation& operation) {
@@ -128,7 +136,7 @@ bool is_io_error_justified(const History& history, const Operation& operation) {
   if (operation.end.tick >= history.data_loss_tick) return true;
   if (needs_lost_block(history, operation)) return true;
   if (may_be_fenced(history, operation)) return true;
-  if (operation.end.is_sole_survivor && is_mutation(operation)) return true;
+  if (is_mutation(operation) && has_met_read_only_store(history, operation)) return true;
   if (is_append_cut_after_eviction(history, operation)) return true;
   const auto earliest_timeout = operation.start.time + history.io_timeout / kMaxClockRate;
   return earliest_timeout <= operation.end.time && earliest_timeout <= history.recovery_deadline;

@@ -129,6 +129,13 @@ struct Operation {
   std::string to_string() const;
 };
 
+/// A period of true time during which a node was the sole survivor.
+struct SoleSurvival {
+  NodeId node;
+  TimePoint begin;
+  TimePoint end = TimePoint::max();
+};
+
 /// Everything that the clients of one run did and saw, and the facts that can justify an error.
 struct History {
   std::deque<Operation> operations;  ///< In starting order.
@@ -146,6 +153,7 @@ struct History {
   std::set<std::pair<NodeId, Epoch>> daemon_ends;
   std::map<Epoch, TimePoint> epoch_times;  ///< When the first node learned of each.
   std::set<Epoch> two_member_epochs;
+  std::deque<SoleSurvival> sole_survivals;
   Tick data_loss_tick = kNever;   ///< When the faults first exceeded what two copies tolerate.
   Tick block_loss_tick = kNever;  ///< When a damaged disk first held the only copy of a shard.
   TimePoint recovery_deadline;    ///< No fault justifies a timeout after this.
