@@ -49,6 +49,11 @@ I had expected that "within 1 s" would be harmless. Two existing tests disagreed
   collections share a round, and a round waits 200 us for each registered node.
 - A stage-out right after the last change archived the older mtime, in 2 of the seeded precopy runs. It
   collects in the same way.
+- A node was paused during stage-in with a create in flight, and evicted. Its successor finished the directory
+  and set the mtime. When the node returned, it got the create's reply, found its delegation gone, registered
+  under its new lease, and so published a change 3 s after it had happened (seed 27 of the staging faults). The
+  first guess, a late publication, was wrong: generations already voided those. A change now registers again
+  only under its own lease, and is dropped if that lease and its generation have both ended.
 
 S3 had used the mtime of a directory for a bucket's creation date, an upload's start and a marker's
 `LastModified`. Directories now have a birth time for that. It first went into `Attributes`, which overflowed
@@ -73,4 +78,6 @@ The reads include the first one of each node, which was needed before too. In th
 
 - The eviction of a registered node changes the times even if its only attempt failed, for example with
   `EEXIST`. It stays registered for at most 450 ms after that attempt.
+- A change that takes effect just after a concurrent `utimens` counts as earlier than it if the node is evicted
+  before it has registered again.
 - A mutation that was in flight when its node crashed can take effect just after that eviction has set the times.

@@ -137,12 +137,19 @@ DirectoryChange::~DirectoryChange() {
 }
 
 Task<Status> DirectoryChange::begin_removal(RequestScope scope) {
-  return register_in_directory(client_, *directory_, std::nullopt, scope);
+  return register_node(std::nullopt, scope);
 }
 
 Task<Status> DirectoryChange::begin_create(ShardId shard, RequestScope scope) {
-  CO_RETURN_IF_ERROR(co_await register_in_directory(client_, *directory_, shard, scope));
+  CO_RETURN_IF_ERROR(co_await register_node(shard, scope));
   guard_.emplace(*directory_);
+  co_return {};
+}
+
+Task<Status> DirectoryChange::register_node(std::optional<ShardId> shard, RequestScope scope) {
+  CO_RETURN_IF_ERROR(co_await register_in_directory(client_, *directory_, shard, scope));
+  lease_ = scope.lease;
+  generation_ = directory_->inode.generation;
   co_return {};
 }
 
@@ -166,12 +173,18 @@ Task<> DirectoryChange::finish_after_cancellation(DirectoryChange change, ShardI
 Task<> DirectoryChange::record_change(RequestScope scope) {
   guard_.reset();  // A registration waits for an `rmdir`, which waits for the guard.
   FileState& directory = *directory_;
+  std::optional<LeaseId> lease = lease_;
+  if (is_bug_planted("evicted_change_registers_again")) lease.reset();
   // The mtime may have been set while the request was in flight, so the change counts as later.
   if (!is_registered(directory) && !is_bug_planted("change_keeps_old_generation")) {
     // After a failure, the generation that this node knows is the best that it can use.
-    std::ignore = co_await retry_operation(
-        client_.node, {scope.deadline}, [&](RequestScope retry) { return begin_removal(retry); });
+    std::ignore =
+        co_await retry_operation(client_.node, {scope.deadline, lease},
+                                 [&](RequestScope retry) { return begin_removal(retry); });
   }
+  // The change preceded the end of its lease, so it must not replace an mtime that was set since.
+  if (lease_ != client_.node.membership.get_lease_id() && generation_ != directory.inode.generation)
+    co_return;
   DirectoryActivity& activity = get_directory_activity(directory);
   const int64_t ctime_ns = directory.get_attributes().ctime_ns;
   if (!directory.has_unpublished_entry_changes()) {

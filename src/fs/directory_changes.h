@@ -29,10 +29,13 @@ class DirectoryChange {
 
  private:
   static Task<> finish_after_cancellation(DirectoryChange change, ShardId shard);
+  Task<Status> register_node(std::optional<ShardId> shard, RequestScope scope);
   Task<> record_change(RequestScope scope);
 
   Client& client_;
   FileRef directory_;
+  LeaseId lease_;                       ///< Of the last registration.
+  uint64_t generation_ = 0;             ///< Of the directory's times at the last registration.
   std::optional<MutationGuard> guard_;  ///< Ends before `directory_`.
 };
 

@@ -8,7 +8,8 @@
 // `kDirectoryTimesTimeout`. So the cost depends on the number of nodes, not on that of changes.
 //
 // The eviction of an entry writer counts as a change, because it may have had unpublished ones.
-// Setting the mtime begins a generation, which voids the changes that were completed before.
+// Setting the mtime begins a generation, which voids the changes that were completed before, and
+// those of leases that have ended.
 
 #include "metadata/entry_changes.h"
 #include "metadata/metadata_shard.h"

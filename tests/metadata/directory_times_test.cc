@@ -128,6 +128,27 @@ TEST(DirectoryTimesRuleTest, ChangeThatTakesEffectAfterASetMtimeReplacesIt) {
   EXPECT_EQ(run_with_bug("change_keeps_old_generation", scenario), kChosenMtimeNs);
 }
 
+TEST(DirectoryTimesRuleTest, ReturningNodeKeepsMtimeThatWasSetAfterItsEviction) {
+  const auto scenario = [] {
+    TestCluster cluster;
+    const FileId directory = cluster.add_directory().id;
+    cluster.filter_replies<CreateEntry>(kSpare, kHold);
+    const auto create = cluster.client.make_directory(cluster.make_name(kOtherShard, directory));
+    cluster.run_briefly();
+    cluster.pause_and_evict(kClient);
+    cluster.observer.set_attributes(directory, {.mtime_ns = kChosenMtimeNs}).get();
+    cluster.resume_node(kClient);
+    cluster.run_for(1s);  // The reply arrives after the node has learned of its eviction.
+    cluster.release_frames();
+    create.get();
+    cluster.run_for(2s);
+    EXPECT_EQ(get_mtime(cluster.client, directory), get_mtime(cluster.observer, directory));
+    return get_mtime(cluster.observer, directory);
+  };
+  EXPECT_EQ(scenario(), kChosenMtimeNs);
+  EXPECT_NE(run_with_bug("evicted_change_registers_again", scenario), kChosenMtimeNs);
+}
+
 TEST(DirectoryTimesRuleTest, ChangeOfACrashedNodeShows) {
   const auto scenario = [] {
     TestCluster cluster;
