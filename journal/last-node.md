@@ -29,3 +29,8 @@ Faults that outlast the grace period also let a sole survivor serve for longer. 
 as synced without storing that. In one of 3,000 seeds the other node returned, a file was overwritten,
 and the stored count reached the very value that the survivor had reported, so a copy of the old
 contents would have counted as current. Counts that are not stored now have their highest bit set.
+
+The bit alone left the same bug between two sole survivals: a flush needs no message, so the stored count
+was the same in both, and so was the reported one. A directed test showed it. The count now includes the
+time at which the lease expired. The inode's version would not do, because an unflushed write to another
+chunk does not change it.

@@ -63,15 +63,23 @@ bool is_redundant_truncate(const AttributeChange& change, const Inode& inode) {
          !is_bug_planted("truncates_not_coalesced");
 }
 
+/// Returns a count that no other contents of the file will have if the other node returns. The
+/// highest bit separates it from stored counts, and the lease's expiry from later sole survivals.
+uint32_t make_unstored_sync_count(const MetadataShard& shard, uint32_t sync_count) {
+  constexpr uint32_t kUnstoredSyncBit = 1U << 31;
+  const TimePoint expiry = shard.get_context().membership.get_lease_expiry();
+  if (!is_bug_planted("survivor_repeats_sync_count")) {
+    sync_count += static_cast<uint32_t>(expiry.time_since_epoch().count());
+  }
+  return sync_count | kUnstoredSyncBit;
+}
+
 /// A sole survivor cannot record that the other node's registrations have ended.
 Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId file) {
   CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
   if (!inode.writers.empty() && !inode.needs_trim) {
     CO_ASSIGN_OR_RETURN(inode.size, co_await measure_size(shard, file, inode, inode.size));
   }
-  // The syncs that are counted below are not stored. If the other node returns, the stored count
-  // must not reach the same value with other contents.
-  constexpr uint32_t kUnstoredSyncBit = 1U << 31;
   const bool has_writers = !inode.writers.empty();
   while (!inode.writers.empty()) {
     const LeasedNode writer = inode.writers.back();
@@ -79,7 +87,8 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
     if (!is_evicted(shard, writer)) apply_sync_report(inode, writer, {.synced_serial = UINT64_MAX});
     remove_writer(inode, writer, WriterExit::kEvicted);
   }
-  if (has_writers && inode.sync_count > 0) inode.sync_count |= kUnstoredSyncBit;
+  if (has_writers && inode.sync_count > 0)
+    inode.sync_count = make_unstored_sync_count(shard, inode.sync_count);
   if (!inode.entry_writers.empty()) {  // They cannot publish their changes any more.
     inode.mtime_ns = inode.ctime_ns += kDirectoryTimeStepNs;
   }

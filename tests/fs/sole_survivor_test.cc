@@ -85,6 +85,30 @@ TEST(SoleSurvivorTest, MutationsInFlightFailOnceTheStoreIsReadOnly) {
   EXPECT_GT(run_with_bug("mutation_waits_on_last_node", count_pending_mutations), 0);
 }
 
+TEST(SoleSurvivorTest, FlushedOverwriteBetweenTwoSoleSurvivalsChangesTheSyncCount) {
+  const auto has_changed_sync_count = [] {
+    TestCluster cluster({.node_count = 2});
+    const TestClient& client = cluster.observer;
+    const FileId file = client.store_file({kRootDirectory, "file"}, "old").get();
+    const FileHandle handle = client.open_file(file, kWritable).get();
+    const auto collect_as_survivor = [&] {
+      cluster.pause_node(kSpare);
+      cluster.run_for(10s);
+      const Attributes attributes = client.call(&FileSystem::collect_attributes, file).get();
+      EXPECT_FALSE(attributes.has_unsynced_writes);
+      cluster.rejoin_node(kSpare);
+      cluster.run_for(1s);
+      return attributes.sync_count;
+    };
+    const uint32_t first_count = collect_as_survivor();
+    client.write_file(handle, 0, "new").get();
+    client.call(&FileSystem::flush_file, handle).get();
+    return collect_as_survivor() != first_count;
+  };
+  EXPECT_TRUE(has_changed_sync_count());
+  EXPECT_FALSE(run_with_bug("survivor_repeats_sync_count", has_changed_sync_count));
+}
+
 TEST(SoleSurvivorTest, OwnPauseDoesNotMakeTheStoreReadOnly) {
   TestCluster cluster({.node_count = 2});
   const FileHandle handle = cluster.observer.create_file({kRootDirectory, "file"}).get();
