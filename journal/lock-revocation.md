@@ -55,6 +55,8 @@ during the eviction is therefore still freed under a paused reader, which gets `
 - In another, a fence outlasted the close: the lock file had been freed, so the unlock failed with
   `ESTALE` and left its holder. That seed also showed that an unlink alone could fence a session. A
   stored lock of an evicted node now keeps its file.
+- One of 30,000 seeds was a fault of the checker: it counted the name of a link that had failed with `EEXIST`
+  as a name of the file, and so took the unlink of another file for the one that protects the handle.
 - Reading the code showed that a partial unlock after a revocation would have ended the fence, since the primary
   answers that the owner has no locks. The node now tracks the owner's ranges.
 - `F_GETLK` has to revoke too. SQLite and the reservation of shared-memory files act on its answer, and

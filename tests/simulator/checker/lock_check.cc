@@ -124,14 +124,14 @@ bool was_unnamed_before(const History& history, const Operation& opener, Epoch e
   const std::vector<const Operation*> changes = find_name_changes(history, opener.file);
   const auto is_unlink = [](const Operation* change) { return change->kind == kUnlink; };
   // Only the entry that created a file is certain to be in the shard of its inode.
-  const bool is_created = std::ranges::any_of(history.operations, [&](const Operation& create) {
-    return create.kind == kCreate && create.is_exclusive && create.has_succeeded() &&
-           create.file == opener.file;
+  const auto create = std::ranges::find_if(history.operations, [&](const Operation& operation) {
+    return operation.kind == kCreate && operation.is_exclusive && operation.has_succeeded() &&
+           operation.file == opener.file;
   });
-  return is_created && std::ranges::all_of(changes, is_unlink) &&
+  return create != history.operations.end() && std::ranges::all_of(changes, is_unlink) &&
          std::ranges::any_of(changes, [&](const Operation* unlink) {
-           return unlink->has_succeeded() && unlink->start.tick > opener.end.tick &&
-                  unlink->end.latest_epoch < epoch;
+           return unlink->entry == create->entry && unlink->has_succeeded() &&
+                  unlink->start.tick > opener.end.tick && unlink->end.latest_epoch < epoch;
          });
 }
 
