@@ -22,4 +22,9 @@ if ! NINJA_STATUS='[%f/%t, %e s] ' \
   print_step "Failed: $(paste --serial --delimiters=' ' build/logs/failed)"
   exit 1
 fi
-print_step "Passed: ${*:-all stages}"
+if skips=$(grep --no-filename --extended-regexp '^SKIPPED|\(Skipped\)$' build/logs/*.log); then
+  print_step "Incomplete: nothing failed in ${*:-all stages}, but these tests did not run:"
+  sort --unique <<<"$skips"
+else
+  print_step "Passed: ${*:-all stages}"
+fi
