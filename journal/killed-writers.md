@@ -72,3 +72,32 @@ adds no message.
 
 The returning node's close now changes the inode's version. That hid the planted bug `overwrites_not_fenced` from
 its test, which now reads before the close as well.
+
+## A death after an fsync
+
+The night check (finding 19) synced half of a file, killed its node and let COMMAND succeed. The half got its final
+name in silence. So did the files of killed and unconfirmed writers, and a synced one carried no mark at all.
+
+| Option | Outcome |
+|---|---|
+| Treat it as partial | Not built. A close after an fsync waits for no message, and a FLUSH does not tell the last close from that of a duplicate. So closed files would lose their names, and fail a job that has survived |
+| Make every close wait for the primary | Not built. It costs a round trip for each file |
+| Publish it, with a warning and a `warning` field in the report | **Chosen.** Readers of version 1 ignore the field |
+
+The new state `kAfterSync` affects nothing but the warning. Through the mount, a close after an fsync now reads
+`/proc` like any other close of a writer.
+
+## A partial file that a restart published
+
+A commit saves the results with an unconfirmed close, because the program may rely on them. If COMMAND then failed,
+the final stage-out reported them as partial, and the restart published their precopies (finding 24). The first fix
+left out empty files only, and missed that the last pass also copied them, as open files.
+
+| Option | Outcome |
+|---|---|
+| The final stage-out unlinks the precopy | Not built. Only the node that made it knows it, and that may be dead |
+| The final stage-out publishes what a commit has saved | Not built. A failed job would give half a file its name |
+| The journal marks the precopy, and the final stage-out leaves the file `unfinished` | **Chosen.** Recovery keeps the precopy as unpublished, and names it |
+
+Such a precopy no longer replaces that of the last closed version. The cost: if the file was in fact closed within
+a round trip of the node's death, the resumed job lacks it until the user moves it from the partial directory.

@@ -75,12 +75,12 @@ Slurm together with NFS, and more than a few thousand files.
 | 16 | 4, 6, 8, 10 | The batch host dies under live workers | Teardown precedes the signal. Handlers recreate the mount's path on the local disk and write there; the requeued job exits with 121 | Fixed, in 2 nights |
 | 17 | 3 | The store is full | No memory for the scan, so no commit | Fixed |
 | 18 | 7 | The marker is written before the parts are closed | A bare marker replaces the whole generation | Open |
-| 19 | 1, 11 | A writer starts a subprocess or syncs, its node dies, COMMAND exits with 0 | Half a file is `ok` under its final name | Fixed for the subprocess; open after `fsync` |
+| 19 | 1, 11 | A writer starts a subprocess or syncs, its node dies, COMMAND exits with 0 | Half a file is `ok` under its final name | Fixed for the subprocess. After `fsync` the file keeps its name, with a warning and a marked report line; retested by the author, not the checker |
 | 20 | 10 | The batch host dies after the final stage-out | The job was still active after 240 s; nothing is lost | Seen once |
 | 21 | 1, 7 | A closed result is still mapped, inherited or reopened | As 3; the restart exits with 0 without it | Fixed |
 | 22 | 8 | A node is cut off, but reaches the archive | Its heartbeat makes every restart exit with 122 | Fixed, in 1 night |
 | 23 | 3 | `--checkpoint-marker DONE`, and a `latest` symlink after it | No commit in 22 generations, with a warning | Open; as documented |
-| 24 | 11 | A node dies between a result's open and its first write | It is reported as partial, but the restart publishes it empty | Seen once |
+| 24 | 11 | A node dies between a result's open and its first write | It is reported as partial, but the restart publishes it empty | Fixed, also for files with data; retested in simulation by the author, not the checker |
 | 25 | 8 | The old batch host resumes during the requeued job | All new daemons die, probably because the old `srun` ends a step with the same id | Seen once |
 
 "Fixed" means that the same script passed at 7d05fcf, 997ec2e or 60fa825.
@@ -102,7 +102,7 @@ The changes since cd7a033 to existing tests and fixtures of staging and the job'
 |---|---|
 | `read_report` skips the unfinished line; `assert_report_matches` and `assert_staged_out` of test_lifecycle_run assert whether it is there | Stricter |
 | test_lifecycle_launcher_loss: `--silence-timeout 15s` | As strict: it was the fixed timeout |
-| The same file: "no report" became "no file in the report" | Justified by the initial report. But its `assert_staged_out` asserts nothing about the unfinished line, which it should require |
+| The same file: "no report" became "no file in the report" | Justified by the initial report. But its `assert_staged_out` asserts nothing about the unfinished line, which it should require. It does now |
 | test_staging: waits for a file's line, and expects an unfinished job | Stricter, with the same timeout |
 | test_overlapped_stage_out: `sha256sum --ignore-missing`, and a count of verified files | As strict |
 | The same file and precopy_test: the precopies' new locations | Justified; leftovers are now sought in the whole archive |

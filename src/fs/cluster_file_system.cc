@@ -97,9 +97,10 @@ class ClusterFileSystem final : public FileSystem {
     if (file->has_unpublished_entry_changes() && !change.mtime_ns) {
       CO_RETURN_IF_ERROR(co_await run_operation(publish_entry_changes, std::ref(*file)));
     }
-    if (change.marks_killed_writer) {
-      CO_RETURN_IF_ERROR(
-          co_await translate_errors(mark_killed_writer(client_, id, make_limits().deadline)));
+    if (change.marks_killed_writer || change.marks_killed_synced_writer) {
+      const auto mark_file =
+          change.marks_killed_writer ? mark_killed_writer : mark_killed_synced_writer;
+      CO_RETURN_IF_ERROR(co_await translate_errors(mark_file(client_, id, make_limits().deadline)));
       co_return file->get_attributes();
     }
     if (std::exchange(change.marks_damaged, false)) {

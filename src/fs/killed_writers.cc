@@ -21,18 +21,30 @@ Task<Status> report_kill(Client& client, FileRef file) {
   co_return {};
 }
 
-}  // namespace
+Task<Status> report_kill_after_sync(Client& client, FileRef file) {
+  CO_RETURN_IF_ERROR(co_await send_change(client, *file, {.marks_killed_synced_writer = true}, {}));
+  co_return {};
+}
 
-Task<Status> mark_killed_writer(Client& client, FileId id, Deadline deadline) {
-  FileRef file = client.cache.get_file(id);
-  ++file->get_activity().kill_report_count;
-  Task<Status> report = report_kill(client, std::move(file));
+Task<Status> run_report(Client& client, Task<Status> report, Deadline deadline) {
   if (!client.node.membership.is_sole_survivor()) {
     co_return co_await run_detached(std::move(report), deadline);
   }
   // Until the request gets through, only this node can stage the file out.
   client.node.executor.spawn(discard_status(std::move(report)));
   co_return {};
+}
+
+}  // namespace
+
+Task<Status> mark_killed_writer(Client& client, FileId id, Deadline deadline) {
+  FileRef file = client.cache.get_file(id);
+  ++file->get_activity().kill_report_count;
+  co_return co_await run_report(client, report_kill(client, std::move(file)), deadline);
+}
+
+Task<Status> mark_killed_synced_writer(Client& client, FileId id, Deadline deadline) {
+  return run_report(client, report_kill_after_sync(client, client.cache.get_file(id)), deadline);
 }
 
 Task<Status> wait_for_kill_reports(FileState& file, Deadline deadline) {

@@ -11,6 +11,9 @@ namespace mayfly {
 /// `deadline`. Until it has succeeded, the node remains a writer that has unsynced writes.
 Task<Status> mark_killed_writer(Client& client, FileId id, Deadline deadline);
 
+/// Sets `WriteInterruption::kAfterSync` for file `id`. The request is repeated beyond `deadline`.
+Task<Status> mark_killed_synced_writer(Client& client, FileId id, Deadline deadline);
+
 /// Waits until this node's marks have reached the inode, so that none follows a later open.
 Task<Status> wait_for_kill_reports(FileState& file, Deadline deadline);
 

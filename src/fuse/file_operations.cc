@@ -126,8 +126,13 @@ Task<Status> FileOperations::flush_file(fuse_file_info info, pid_t thread) {
   using enum WriterProcesses::FlushCause;
   const auto cause = co_await writers_.classify_flush({info.fh}, thread);
   if (cause == kKilledWriter) co_await mark_killed_writer(get_file(info).id);
+  if (cause == kKilledSyncedWriter) {
+    std::ignore = co_await file_system_.set_attributes(get_file(info).id,
+                                                       {.marks_killed_synced_writer = true});
+  }
   Status synced;
-  if (cause != kNonWriter) synced = co_await file_system_.flush_file({info.fh});
+  if (cause == kClose || cause == kKilledWriter)
+    synced = co_await file_system_.flush_file({info.fh});
   CO_RETURN_IF_ERROR(co_await locks_.release_process_locks(get_file(info), info.lock_owner));
   co_return synced;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "fs/file_system.h"
 #include "fuse/process_probe.h"
@@ -17,6 +18,7 @@ class WriterProcesses {
   enum class FlushCause : uint8_t {
     kClose,  ///< Or `execve`, or an exit that no signal caused.
     kKilledWriter,
+    kKilledSyncedWriter,  ///< An fsync has followed all its modifications.
     kNonWriter,  ///< It has only inherited the descriptor, and a writer has yet to close it.
   };
 
@@ -39,7 +41,8 @@ class WriterProcesses {
  private:
   struct Handle {
     pid_t opener = 0;
-    absl::flat_hash_map<pid_t, bool> writers;  ///< True until the process's next FLUSH.
+    absl::flat_hash_map<pid_t, bool> writers;   ///< True until the process's next FLUSH.
+    absl::flat_hash_set<pid_t> synced_writers;  ///< The `writers` before the last fsync.
     bool is_unwritten = false;  ///< The open emptied the file, and no write or fsync has followed.
     bool has_killed_holder = false;
   };

@@ -53,28 +53,32 @@ void RequestHandler::record_write(FileHandle handle) {
   const auto own = files_.find(handle);
   if (own == files_.end()) return context_.kernel_files.record_handle_write(handle);
   own->second.is_unsynced = !own->second.is_synchronous;
+  own->second.was_synced |= own->second.is_synchronous;
 }
 
 void RequestHandler::record_sync(FileHandle handle) {
   const auto own = files_.find(handle);
   if (own == files_.end()) return context_.kernel_files.record_handle_sync(handle);
-  own->second.is_unsynced = false;
+  own->second.was_synced |= std::exchange(own->second.is_unsynced, false);
 }
 
-bool RequestHandler::has_unsynced_files() const {
-  return std::ranges::any_of(files_, [](const auto& item) { return item.second.is_unsynced; });
+bool RequestHandler::has_modified_files() const {
+  return std::ranges::any_of(
+      files_, [](const auto& item) { return item.second.is_unsynced || item.second.was_synced; });
 }
 
-Task<> RequestHandler::mark_unsynced_files() {
-  std::vector<FileId> ids;
+Task<> RequestHandler::mark_modified_files() {
+  std::vector<OwnFile> files;
   for (const auto& [handle, file] : files_) {
-    if (file.is_unsynced) ids.push_back(file.id);
+    if (file.is_unsynced || file.was_synced) files.push_back(file);
   }
   std::ignore =
-      co_await run_concurrently(ids.size(), kMarkConcurrency, [&](size_t index) -> Task<Status> {
+      co_await run_concurrently(files.size(), kMarkConcurrency, [&](size_t index) -> Task<Status> {
+        const OwnFile& file = files[index];
+        const AttributeChange change{.marks_killed_writer = file.is_unsynced,
+                                     .marks_killed_synced_writer = !file.is_unsynced};
         // The mark outlasts a timeout, and any other failure means that the file is gone.
-        std::ignore =
-            co_await context_.file_system.set_attributes(ids[index], {.marks_killed_writer = true});
+        std::ignore = co_await context_.file_system.set_attributes(file.id, change);
         co_return {};
       });
 }

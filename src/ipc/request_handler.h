@@ -22,11 +22,11 @@ class RequestHandler {
   /// client's buffer, whose contents may change at any time.
   Task<Reply> handle_request(Request request, std::span<std::byte> buffer);
 
-  /// Returns whether a handle has modifications that no fsync has followed.
-  bool has_unsynced_files() const;
+  /// Returns whether a handle has modified its file.
+  bool has_modified_files() const;
 
   /// Records for the files of those handles that the client has died from a signal.
-  Task<> mark_unsynced_files();
+  Task<> mark_modified_files();
 
   /// Closes all handles and removes all watches. No request may be in progress.
   Task<> release_resources();
@@ -36,6 +36,7 @@ class RequestHandler {
     FileId id;
     bool is_synchronous = false;  ///< O_DSYNC.
     bool is_unsynced = false;
+    bool was_synced = false;  ///< An fsync or O_DSYNC has covered a modification.
   };
 
   void record_write(FileHandle handle);

@@ -115,9 +115,9 @@ Task<> Session::end_session(std::shared_ptr<Session> self) {
   mirror_.remove_pin_table(header_.pins);
   while (busy_slots_ != 0) co_await slot_finished_.wait();
   bool was_killed = false;
-  if (handler_.has_unsynced_files())
+  if (handler_.has_modified_files())
     co_await RunUnlocked([&] { was_killed = was_client_killed(); });
-  if (was_killed) co_await handler_.mark_unsynced_files();
+  if (was_killed) co_await handler_.mark_modified_files();
   co_await handler_.release_resources();
   executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
 }

@@ -26,6 +26,9 @@ enum class FileType : uint8_t { kRegular, kDirectory, kSymlink, kFifo, kSocket }
 /// Whether a file's last modifications ended with a close, an fsync or a normal exit.
 enum class WriteInterruption : uint8_t {
   kNone,
+  /// A writer's process or node died after a sync of all its modifications, and before a known
+  /// close. A truncate to 0 clears it, and so does a write and a close by a later writer.
+  kAfterSync,
   /// A writer's node was evicted, and may have had unsynced writes that it had not announced. It is
   /// cleared like `Attributes::has_lost_writer`.
   kUnknown,
@@ -94,6 +97,7 @@ struct AttributeChange {
   std::optional<std::string> annotation;  ///< For directories only.
   bool marks_killed_writer = false;  ///< See fs/killed_writers.h. It excludes the other fields.
   std::optional<uint32_t> cleared_kill_count;
+  bool marks_killed_synced_writer = false;  ///< Like `marks_killed_writer`.
 };
 
 struct DirectoryEntry {

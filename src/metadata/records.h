@@ -145,6 +145,8 @@ struct Inode {
   std::vector<NodeId> unconfirmed_writers;  ///< See `WriteInterruption::kUnknown`.
   bool has_killed_writer = false;
   uint32_t kill_count = 0;  ///< How often `has_killed_writer` has been set.
+  /// Set for `WriteInterruption::kAfterSync`: the `registration_count` at the writer's death.
+  std::optional<uint32_t> interrupted_registration_count;
 
   // Directories.
   FileId parent;

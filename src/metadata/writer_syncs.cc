@@ -22,6 +22,11 @@ void clear_evictions(Inode& inode) {
   inode.unconfirmed_writers.clear();
 }
 
+void record_death_after_sync(Inode& inode) {
+  if (is_bug_planted("synced_writer_counts_as_closed")) return;
+  inode.interrupted_registration_count = inode.registration_count;
+}
+
 WriterSync get_writer_sync(const Inode& inode, LeasedNode writer) {
   const auto found = std::ranges::find(inode.writer_syncs, writer, &WriterSync::writer);
   return found == inode.writer_syncs.end() ? WriterSync{writer} : *found;
@@ -77,14 +82,18 @@ bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& rep
 
 WriteInterruption get_interruption(const Inode& inode) {
   if (inode.has_killed_writer) return WriteInterruption::kKilled;
-  return inode.unconfirmed_writers.empty() ? WriteInterruption::kNone : WriteInterruption::kUnknown;
+  if (!inode.unconfirmed_writers.empty()) return WriteInterruption::kUnknown;
+  return inode.interrupted_registration_count ? WriteInterruption::kAfterSync
+                                              : WriteInterruption::kNone;
 }
 
 void apply_writer_change(Inode& inode, const AttributeChange& change) {
   if (change.size == 0) {
     clear_evictions(inode);
     inode.has_killed_writer = false;
+    inode.interrupted_registration_count.reset();
   }
+  if (change.marks_killed_synced_writer) record_death_after_sync(inode);
   if (change.cleared_kill_count == inode.kill_count &&
       std::exchange(inode.has_killed_writer, false)) {
     count_sync(inode);
@@ -103,6 +112,10 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
   erase_writer_sync(inode, writer);
   if (exit == WriterExit::kClosed) {
     if (sync.synced_serial > 0) clear_evictions(inode);
+    if (sync.synced_serial > 0 &&
+        inode.interrupted_registration_count != inode.registration_count) {
+      inode.interrupted_registration_count.reset();
+    }
     if (inode.sync_count == 0 && inode.lost_writers.empty()) count_sync(inode);
     return;
   }
@@ -111,7 +124,8 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
                                    exit == WriterExit::kEvictedWithUnpublishedWrites);
   // The node may have overwritten data, and closed the file, without a report.
   if (!is_lost || inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
-  if (!is_lost && (inode.is_synced || is_bug_planted("unannounced_writes_count_as_closed"))) return;
+  if (!is_lost && inode.is_synced) return record_death_after_sync(inode);
+  if (!is_lost && is_bug_planted("unannounced_writes_count_as_closed")) return;
   std::vector<NodeId>& nodes = is_lost ? inode.lost_writers : inode.unconfirmed_writers;
   if (std::ranges::count(nodes, writer.node) == 0) nodes.push_back(writer.node);
 }

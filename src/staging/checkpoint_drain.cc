@@ -19,6 +19,7 @@ constexpr size_t kMaxFailureCount = 3;
 /// After COMMAND's end, its last processes get this many scans to close their files.
 constexpr size_t kMaxFinalScanCount = 40;
 constexpr size_t kMaxUncommittedPathCount = 64;
+constexpr size_t kMaxWarningPathCount = 64;
 constexpr size_t kMaxHoldTryCount = 8;
 /// Two scans, the policy, two manifests and the writer each have an entry.
 constexpr uint64_t kBytesPerEntry = 2 * kKiB;
@@ -325,7 +326,19 @@ Task<Status> CheckpointDrain::commit_final_state(CheckpointWriter& writer) {
   for (const auto& [path, entry] : policy_->get_scan().unsynced) unsynced_paths.push_back(path);
   CO_RETURN_IF_ERROR(co_await commit_snapshot(writer, make_snapshot(writer), false));
   if (unsynced_paths.size() <= kMaxUncommittedPathCount) uncommitted_paths_ = unsynced_paths;
+  warn_about_interrupted_files();
   co_return {};
+}
+
+void CheckpointDrain::warn_about_interrupted_files() {
+  const std::set<std::string>& paths = policy_->get_scan().interrupted_paths;
+  if (paths.empty()) return;
+  const auto end = std::ranges::next(paths.begin(), kMaxWarningPathCount, paths.end());
+  warn("interrupted",
+       fmt::format("warning: {} of the last commit may be incomplete, because a writer died before "
+                   "a confirmed close: {:?}{}",
+                   format_count(paths.size(), "file"), fmt::join(paths.begin(), end, ", "),
+                   end == paths.end() ? "" : ", ..."));
 }
 
 }  // namespace mayfly::staging

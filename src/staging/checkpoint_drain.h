@@ -53,6 +53,7 @@ class CheckpointDrain {
   Task<Status> commit_snapshot(CheckpointWriter& writer, Snapshot snapshot, bool may_omit_files);
   Task<Status> save_results();
   Task<Status> commit_final_state(CheckpointWriter& writer);
+  void warn_about_interrupted_files();
   bool has_final_scan() const;
   std::optional<std::string> get_final_obstacle() const;
   void warn(std::string_view topic, std::string_view text);

@@ -116,6 +116,9 @@ class Scanner {
     if (is_synced(*attributes) && attributes->interruption == WriteInterruption::kUnknown) {
       scan_.unconfirmed_paths.insert(path);
     }
+    if (is_synced(*attributes) && attributes->interruption != WriteInterruption::kNone) {
+      scan_.interrupted_paths.insert(path);
+    }
     (is_synced(*attributes) ? scan_.synced : scan_.unsynced)[std::move(path)] = {
         type,
         get_content_version(*attributes),

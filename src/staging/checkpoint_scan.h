@@ -16,6 +16,7 @@ struct CheckpointScan {
   std::optional<uint32_t> directory_mode;   ///< Absent if the directory does not exist.
   std::set<std::string> abandoned_paths;    ///< The unsynced files whose writer has died.
   std::set<std::string> unconfirmed_paths;  ///< The synced ones with `WriteInterruption::kUnknown`.
+  std::set<std::string> interrupted_paths;  ///< The synced ones with any `WriteInterruption`.
 };
 
 /// Fails with kConflict if a directory vanished during the scan. An entry that cannot be examined

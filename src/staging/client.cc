@@ -89,6 +89,9 @@ class TransferRunner {
 
   void print_line(const ReportLine& line) const {
     if (!archive_directories_.contains(line.archive_directory)) return;
+    if (!line.record.warning.empty()) {
+      std::fprintf(options_.output, "%s\n", describe_warning(line).c_str());
+    }
     if (line.record.error) {
       std::fprintf(options_.output, "%s\n", describe_failure(line).c_str());
     } else if (options_.is_dry_run && line.record.method == CopyMethod::kCopied) {

@@ -115,6 +115,10 @@ Task<Result<Totals>> CoordinatedJob::run_pass() {
 Task<Result<Totals>> CoordinatedJob::stage_out_with_precopies() {
   const std::string& directory = root_.get_job().transfer.precopy_directory;
   std::ignore = co_await root_.call_archive([&](Archive& archive) {
+    if (root_.get_job().transfer.max_interruption < WriteInterruption::kUnknown &&
+        archive.create_file(join_path(directory, kUnfinishedFileName), S_IRUSR)) {
+      std::ignore = archive.sync_directory(directory, {});
+    }
     return archive.create_file(join_path(directory, kPublishingFileName), S_IRUSR).is_ok();
   });
   CO_ASSIGN_OR_RETURN(Totals totals, co_await stage_out_tree());

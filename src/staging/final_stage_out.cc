@@ -78,7 +78,7 @@ class FinalStageOut {
     const Status conflict_status = co_await save_conflicting_files();
     if (has_fallback() && sum_counts().failure_count != 0) co_await copy_to_fallback();
     if (!driver_.is_responsible()) co_return StageOutOutcome{Error{kLeaseEnded}};
-    co_await driver_.run_callback([this] { show_failures(); });
+    co_await driver_.run_callback([this] { show_warnings_and_failures(); });
     const Status report_status = co_await write_reports();
     co_return StageOutOutcome{describe_outcome(report_status ? conflict_status : report_status),
                               sum_counts()};
@@ -359,12 +359,13 @@ class FinalStageOut {
     };
   }
 
-  void show_failures() const {
+  void show_warnings_and_failures() const {
     const RecordCounts counts = sum_counts();
-    if (counts.failure_count == 0) return;
+    if (counts.failure_count == 0 && counts.warning_count == 0) return;
     uint64_t lost_count = 0;
     std::ignore =
         get_report_lines()([&](const ReportLine& line) {  // The report has the same error.
+          if (!line.record.warning.empty()) driver_.show_message(describe_warning(line));
           if (!line.record.error || line.record.marks_unfinished_job) return;
           driver_.show_message(describe_failure(line));
           if (!line.record.saved_copy && line.record.type != EntryType::kDirectory) ++lost_count;
@@ -468,7 +469,8 @@ Task<StageOutOutcome> run_final_stage_out(StageOutPlan plan, StageOutDriver& dri
   if (plan.transfers.empty()) co_return StageOutOutcome();
   // A COMMAND that has succeeded vouches for its files, also for those of processes that it killed.
   if (!plan.unfinished_cause.empty()) {
-    for (Transfer& transfer : plan.transfers) transfer.max_interruption = WriteInterruption::kNone;
+    for (Transfer& transfer : plan.transfers)
+      transfer.max_interruption = WriteInterruption::kAfterSync;
   }
   FinalStageOut stage_out(std::move(plan), driver);
   co_return co_await stage_out.run_phases();

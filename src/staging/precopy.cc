@@ -18,7 +18,8 @@ namespace {
 /// that a file that is rewritten in place is not copied in every pass.
 Duration get_copy_delay(uint32_t copy_count) { return 1s * (1 << (2 * std::min(copy_count, 2U))); }
 
-/// A file's precopy from while it was open has an entry beside that of its last closed version.
+/// A file's precopy from while it was open, or had an unconfirmed close, has an entry beside that
+/// of its last closed version.
 std::string get_open_entry_name(const std::string& name) { return name + '/'; }
 
 /// Returns a `Precopy::store_version` for `contents` that no inode has.
@@ -136,9 +137,6 @@ class Precopier final : public Copier {
       if (attributes && attributes->sync_count == 0) co_return skipped;
     }
     CO_RETURN_IF_ERROR(source);
-    if (source->interruption != WriteInterruption::kNone && source->size == 0) {
-      co_return Error{kFileNotClosed, "the file's writer died before its first write"};
-    }
     const std::string path = attempt_.get_archive_path(join_path(batch.directory_path, entry.name));
     if (published_copies_.find_copy(*source, path, job_.transfer)) co_return skipped;
     if (job_.mode == JobMode::kBacklog) co_return FileRecord{.size = source->size};
@@ -159,7 +157,7 @@ class Precopier final : public Copier {
     for (const Update& update : updates_) {
       records.push_back({location, update.entry.precopy.id, update.name, job_.pass.number,
                          update.copy.attributes, update.copy.checksum, update.copy.sha256,
-                         std::nullopt, update.is_open});
+                         std::nullopt, update.source.has_writer, update.source.interruption});
     }
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
       if (job_.pass.records_replaced_files) add_replaced_files(archive, batch, records);
@@ -169,8 +167,8 @@ class Precopier final : public Copier {
     for (Update& update : std::exchange(updates_, {})) {
       const uint64_t old_id = update.old_id;
       const bool is_new_copy = update.entry.precopy.id != old_id;
-      table_.put_entry(update.file, batch,
-                       update.is_open ? get_open_entry_name(update.name) : update.name,
+      table_.put_entry(update.source.id, batch,
+                       update.uses_open_entry ? get_open_entry_name(update.name) : update.name,
                        std::move(update.entry), old_id);
       if (is_new_copy && old_id != 0) co_await unlink_precopy(location, old_id);
     }
@@ -191,12 +189,12 @@ class Precopier final : public Copier {
  private:
   /// A new precopy, or a new name for one, that the journal lacks.
   struct Update {
-    FileId file;
+    Attributes source;
     std::string name;
     VerifiedCopy copy;
     PrecopyTable::Entry entry;
     uint64_t old_id = 0;
-    bool is_open = false;
+    bool uses_open_entry = false;
   };
 
   std::string get_path(const std::string& location, uint64_t id) const {
@@ -215,7 +213,7 @@ class Precopier final : public Copier {
   }
 
   /// A checkpoint also relies on a result that has been reopened, mapped or inherited since its
-  /// close. Fails with kFileNotClosed if it has been modified again.
+  /// close, or whose close is unconfirmed. Fails with kFileNotClosed if it has unsynced writes.
   Task<Result<FileRecord>> copy_open_file(const BatchWork& batch, const ListedEntry& entry) {
     const FileRecord skipped{.method = CopyMethod::kSkipped};
     Result<Attributes> source = co_await file_system_.collect_attributes({entry.inode});
@@ -226,6 +224,9 @@ class Precopier final : public Copier {
                                   source->size};
     CO_RETURN_IF_ERROR(co_await check_contents(file_system_, contents));
     if (source->is_damaged) co_return Error{kFileNotClosed};
+    if (source->interruption == WriteInterruption::kUnknown && source->size == 0) {
+      co_return Error{kFileNotClosed, "the file's writer died before its first write"};
+    }
     const PrecopyTable::Entry* old =
         table_.mark_found(source->id, batch, get_open_entry_name(entry.name));
     if (old != nullptr && old->precopy.store_version == get_open_version(contents))
@@ -242,7 +243,7 @@ class Precopier final : public Copier {
     if (!copy) co_await unlink_precopy(batch.precopy_location, id);
     CO_RETURN_IF_ERROR(copy);
     copy->store_version = get_open_version(contents);
-    updates_.push_back({source->id, entry.name, *copy, {{id, *copy}}, old_id, true});
+    updates_.push_back({*source, entry.name, *copy, {{id, *copy}}, old_id, true});
     co_return copy->make_record(CopyMethod::kCopied);
   }
 
@@ -256,7 +257,7 @@ class Precopier final : public Copier {
                             return old->precopy.load_copy(archive, get_path(location, old_id));
                           }));
       if (copy) {
-        updates_.push_back({source.id, name, *copy, *old, old_id});
+        updates_.push_back({source, name, *copy, *old, old_id});
         co_return copy->make_record(CopyMethod::kSkipped);
       }
     }
@@ -274,7 +275,7 @@ class Precopier final : public Copier {
     const uint32_t copy_count = old ? old->copy_count : 0;
     const PrecopyTable::Entry entry{
         {id, *copy}, environment_.executor.get_time() + get_copy_delay(copy_count), copy_count + 1};
-    updates_.push_back({source.id, name, *copy, entry, old_id});
+    updates_.push_back({source, name, *copy, entry, old_id});
     co_return copy->make_record(CopyMethod::kCopied);
   }
 

@@ -47,6 +47,9 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
   ASSIGN_OR_RETURN(record.checksum, get_checksum(object, "checksum"));
   ASSIGN_OR_RETURN(record.sha256, get_sha256(object));
   record.is_open = object.value("open", Json()) == true;
+  const Json interruption = object.value("interruption", Json());
+  if (interruption == "after_sync") record.interruption = WriteInterruption::kAfterSync;
+  if (interruption == "unconfirmed") record.interruption = WriteInterruption::kUnknown;
   if (!object.contains("replaced_size")) return {};
   FileIdentity& replaced = record.replaced_file.emplace();
   RETURN_IF_ERROR(read_integer(object, "replaced_size", replaced.size));
@@ -108,6 +111,10 @@ std::string format_record(const PrecopyRecord& record) {
   object["checksum"] = format_checksum(record.checksum);
   if (!record.sha256.empty()) object["sha256"] = record.sha256;
   if (record.is_open) object["open"] = true;
+  if (record.interruption != WriteInterruption::kNone) {
+    object["interruption"] =
+        record.interruption == WriteInterruption::kAfterSync ? "after_sync" : "unconfirmed";
+  }
   if (record.replaced_file) {
     object["replaced_size"] = record.replaced_file->size;
     object["replaced_mtime_ns"] = record.replaced_file->mtime_ns;

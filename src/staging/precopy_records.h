@@ -3,6 +3,7 @@
 // The contents of a precopy directory, which say what the precopies are. docs/archive-formats.md
 // defines them; every version must stay readable. Paths are relative to that directory's parent.
 
+#include "metadata/attributes.h"
 #include "staging/archive.h"
 
 namespace mayfly::staging {
@@ -10,6 +11,8 @@ namespace mayfly::staging {
 inline constexpr std::string_view kJobFileName = "job.jsonl";
 /// Is created when the final stage-out begins.
 inline constexpr std::string_view kPublishingFileName = "publishing";
+/// Is created before that if the final stage-out treats unconfirmed closes as partial.
+inline constexpr std::string_view kUnfinishedFileName = "unfinished";
 inline constexpr std::string_view kUnsavedFileName = "unsaved.jsonl";
 inline constexpr std::string_view kDirectoryJournalPrefix = "directories-";
 inline constexpr std::string_view kFileJournalPrefix = "files-";
@@ -53,6 +56,7 @@ struct PrecopyRecord {
   /// What had the name then, which a restart may replace. Only a job with checkpoints records it.
   std::optional<FileIdentity> replaced_file;
   bool is_open = false;  ///< It has the closed or synced contents of a file that had a writer.
+  WriteInterruption interruption = WriteInterruption::kNone;  ///< Never `kKilled`.
 };
 
 /// The results that had been closed or synced before a commit, and could not be saved with it.

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/planted_bug.h"
 #include "staging/archive_directories.h"
 #include "staging/hidden_names.h"
 #include "staging/paths.h"
@@ -13,6 +14,7 @@
 #include "staging/precopy_records.h"
 #include "staging/progress.h"
 #include "staging/temporary_name.h"
+#include "staging/verified_copy.h"
 
 namespace mayfly::staging {
 namespace {
@@ -51,6 +53,9 @@ class PrecopyRecovery {
         fmt::format("{}/{}/{}unpublished", archive_directory_, kPartialDirectoryName,
                     get_hidden_name_prefix(directory_).substr(1));
     ASSIGN_OR_RETURN(publishing_, find_entry(archive_, join_path(directory_, kPublishingFileName)));
+    ASSIGN_OR_RETURN(const auto unfinished,
+                     find_entry(archive_, join_path(directory_, kUnfinishedFileName)));
+    rejects_unconfirmed_closes_ = unfinished && !is_bug_planted("recovery_publishes_partial_files");
     locations_[""] = {base, base};
     RETURN_IF_ERROR(read_latest_records());
     RETURN_IF_ERROR(publish_directories());
@@ -303,6 +308,12 @@ class PrecopyRecovery {
       if (is_equal) return Outcome::kPublished;
     }
     if (precopy_path.empty()) return Outcome::kMissing;
+    if (record.interruption == WriteInterruption::kUnknown && rejects_unconfirmed_closes_) {
+      RETURN_IF_ERROR(
+          set_aside(precopy_path, path,
+                    "the file is partial: its writer's node failed, and the job did not finish"));
+      return Outcome::kMissing;
+    }
     if (record.is_open && !options_.publishes_open_files) {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "the file was open for writing"));
       return Outcome::kMissing;
@@ -336,7 +347,8 @@ class PrecopyRecovery {
               .type = record.attributes.type,
               .size = record.attributes.size,
               .checksum = record.checksum,
-              .sha256 = record.sha256};
+              .sha256 = record.sha256,
+              .warning = get_interruption_warning(record.interruption)};
     }
     return {};
   }
@@ -349,6 +361,7 @@ class PrecopyRecovery {
   std::vector<PrecopyRecord> records_;
   std::set<std::string> directory_paths_;  ///< Final ones. A file with such a path was deleted.
   std::optional<ArchiveAttributes> publishing_;  ///< Set if the final stage-out had begun.
+  bool rejects_unconfirmed_closes_ = false;      ///< The final stage-out did.
   std::map<std::string, Location> locations_;    ///< By the journals' path.
 };
 

@@ -204,6 +204,7 @@ class Recovery {
     for (const FileRecord& record : records) {
       writer.add_event(record);
       if (record.error) print_line(describe_failure({archive_directory, record}));
+      if (!record.warning.empty()) print_line(describe_warning({archive_directory, record}));
       file_count += record.error ? 0 : 1;
       byte_count += record.size;
     }

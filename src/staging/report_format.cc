@@ -47,6 +47,7 @@ Status parse_outcome(const Json& object, FileRecord& record) {
   ASSIGN_OR_RETURN(record.size, get_size(object, "size"));
   ASSIGN_OR_RETURN(record.checksum, get_checksum(object, "checksum"));
   ASSIGN_OR_RETURN(record.sha256, get_sha256(object));
+  if (object.value("warning", Json()).is_string()) record.warning = object["warning"];
   return {};
 }
 
@@ -81,6 +82,7 @@ std::string format_report_line(const ReportLine& line) {
   set_type(object, record.type);
   set_path(object, "archive", line.archive_directory);
   if (!record.sha256.empty()) object["sha256"] = record.sha256;
+  if (!record.warning.empty()) object["warning"] = record.warning;
   if (const std::optional<SavedCopy>& copy = record.saved_copy) {
     set_path(object, "saved_path", copy->path);
     object["saved_size"] = copy->size;
@@ -120,6 +122,11 @@ Result<ReportLine> parse_report_line(std::string_view text) {
 std::string describe_failure(const ReportLine& line) {
   return fmt::format("failed: {:?}: {}", join_path(line.archive_directory, line.record.path),
                      absl::Utf8SafeCEscape(*line.record.error));
+}
+
+std::string describe_warning(const ReportLine& line) {
+  return fmt::format("warning: {:?}: {}", join_path(line.archive_directory, line.record.path),
+                     absl::Utf8SafeCEscape(line.record.warning));
 }
 
 }  // namespace mayfly

@@ -44,6 +44,7 @@ struct FileRecord {
   int error_code = 0;  ///< Of `error`, if it is known. A report does not store it.
   std::optional<SavedCopy> saved_copy;
   bool marks_unfinished_job = false;
+  std::string warning;  ///< Why a file that has its final name may be incomplete; usually empty.
 
   bool is_valid() const { return type <= EntryType::kOther && method <= CopyMethod::kSkipped; }
   friend bool operator==(const FileRecord&, const FileRecord&) = default;
@@ -78,5 +79,8 @@ Result<ReportLine> parse_report_line(std::string_view text);
 
 /// Returns the archive path and the error of a failed `line`, escaped for a terminal or a log.
 std::string describe_failure(const ReportLine& line);
+
+/// As `describe_failure`, for the `warning` of `line`.
+std::string describe_warning(const ReportLine& line);
 
 }  // namespace mayfly

@@ -87,7 +87,8 @@ void ReportWriter::begin_transfer(std::string archive_directory) {
 
 void ReportWriter::add_event(const ReportEvent& event) {
   const auto* record = std::get_if<FileRecord>(&event);
-  if (collects_all_records_ || record == nullptr || record->error) spool_.add_event(event);
+  if (collects_all_records_ || record == nullptr || record->error || !record->warning.empty())
+    spool_.add_event(event);
 }
 
 Status ReportWriter::write_report(const LineHandler& on_line) {

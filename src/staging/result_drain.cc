@@ -74,10 +74,9 @@ Task<Status> ResultDrain::run_passes() {
   }
 }
 
-// A program that has written a checkpoint since a node's failure relies on that node's results.
 Task<Status> ResultDrain::save_closed_files() {
   for (size_t pass_count = 1;; ++pass_count) {
-    CO_ASSIGN_OR_RETURN(const Totals totals, co_await run_pass(true, WriteInterruption::kUnknown));
+    CO_ASSIGN_OR_RETURN(const Totals totals, co_await run_pass(true));
     if (totals.first_failure) co_return make_pass_error(transfer_, totals);
     if (pass_count < kMinSavingPassCount) continue;
     if (totals.open_file_count == 0 || pass_count == kMaxSavingPassCount) {
@@ -118,8 +117,7 @@ Task<Status> ResultDrain::call_archive(std::function<Status(Archive&)> function)
   co_return {};
 }
 
-Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files,
-                                           WriteInterruption max_interruption) {
+Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   const Credit lock = co_await pass_mutex_.acquire(1);
   if (!context_.is_active()) co_return Error{ECANCELED};
   if (!has_precopy_directory_) CO_RETURN_IF_ERROR(co_await create_precopy_directory());
@@ -130,7 +128,7 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files,
                   .mode = JobMode::kPrecopy,
                   .pass = {static_cast<uint64_t>(context_.get_next_time_ns()), must_copy_all_files,
                            has_checkpoints()}};
-  request.transfer.max_interruption = max_interruption;
+  request.transfer.max_interruption = WriteInterruption::kAfterSync;
   Result<Totals> totals =
       co_await context_.run_job(request, nullptr, [&](const Progress& progress) {
         pass_progress_ = progress;
@@ -184,7 +182,7 @@ Task<Duration> ResultDrain::estimate_remaining_time() {
   const auto copied_bytes = static_cast<double>(pass_progress_.copied_bytes + 1);
   const auto copied_file_count = static_cast<double>(pass_progress_.opened_file_count + 1);
   OpenJob request{.transfer = transfer_, .mode = JobMode::kBacklog};
-  request.transfer.max_interruption = WriteInterruption::kNone;
+  request.transfer.max_interruption = WriteInterruption::kAfterSync;
   request.transfer.is_fallback = true;  // The pass occupies the other pools.
   const Result<Totals> backlog = co_await context_.run_job(
       request, nullptr, [this](const Progress&) { return !context_.has_command_ended(); });

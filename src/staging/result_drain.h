@@ -23,8 +23,7 @@ class ResultDrain {
   Task<Duration> estimate_remaining_time();
 
  private:
-  Task<Result<Totals>> run_pass(bool must_copy_all_files,
-                                WriteInterruption max_interruption = WriteInterruption::kNone);
+  Task<Result<Totals>> run_pass(bool must_copy_all_files);
   Task<Status> create_precopy_directory();
   Task<Status> record_unsaved_files(const Totals& totals);
   Task<Status> call_archive(std::function<Status(Archive&)> function);

@@ -31,28 +31,8 @@ class StageOutCopier final : public Copier {
   Task<Result<FileRecord>> copy_file(const BatchWork& batch, const ListedEntry& entry) override {
     CO_ASSIGN_OR_RETURN(const Attributes source,
                         co_await writer_.get_stable_attributes({entry.inode}));
-    const std::string directory = attempt_.get_archive_path(batch.directory_path);
-    const std::string path = join_path(directory, entry.name);
-    const auto published = context_.published_copies.find_copy(source, path, job_.transfer);
-    if (published && co_await attempt_.call_archive(
-                         [&](Archive& archive) { return is_intact(archive, path, *published); })) {
-      co_return published->make_record(CopyMethod::kSkipped);
-    }
-    if (job_.mode == JobMode::kDryRun)
-      co_return FileRecord{.type = entry.type, .size = source.size};
-    const TemporaryName name{job_.id, attempt_.get_id(), hash_name(entry.name)};
-    const std::string temporary_path = join_path(directory, name.to_string());
-    CO_ASSIGN_OR_RETURN(const std::optional<AdoptedPrecopy> precopy,
-                        co_await adopt_precopy(source, entry.name, temporary_path));
-    Result<FileRecord> record = co_await write_and_publish(source, precopy, temporary_path, path);
-    if (!record) {
-      // A precopy stays recoverable, unless a successor may have removed the other precopies.
-      const bool keeps_precopy = precopy && co_await attempt_.confirm_lease();
-      std::ignore = co_await attempt_.call_archive([&](Archive& archive) {
-        return keeps_precopy ? archive.rename_file(temporary_path, precopy->path)
-                             : archive.unlink_file(temporary_path);
-      });
-    }
+    CO_ASSIGN_OR_RETURN(FileRecord record, co_await publish_file(batch, entry, source));
+    record.warning = get_interruption_warning(source.interruption);
     co_return record;
   }
 
@@ -82,6 +62,33 @@ class StageOutCopier final : public Copier {
     std::string path;
     VerifiedCopy copy;
   };
+
+  Task<Result<FileRecord>> publish_file(const BatchWork& batch, const ListedEntry& entry,
+                                        const Attributes& source) {
+    const std::string directory = attempt_.get_archive_path(batch.directory_path);
+    const std::string path = join_path(directory, entry.name);
+    const auto published = context_.published_copies.find_copy(source, path, job_.transfer);
+    if (published && co_await attempt_.call_archive(
+                         [&](Archive& archive) { return is_intact(archive, path, *published); })) {
+      co_return published->make_record(CopyMethod::kSkipped);
+    }
+    if (job_.mode == JobMode::kDryRun)
+      co_return FileRecord{.type = entry.type, .size = source.size};
+    const TemporaryName name{job_.id, attempt_.get_id(), hash_name(entry.name)};
+    const std::string temporary_path = join_path(directory, name.to_string());
+    CO_ASSIGN_OR_RETURN(const std::optional<AdoptedPrecopy> precopy,
+                        co_await adopt_precopy(source, entry.name, temporary_path));
+    Result<FileRecord> record = co_await write_and_publish(source, precopy, temporary_path, path);
+    if (!record) {
+      // A precopy stays recoverable, unless a successor may have removed the other precopies.
+      const bool keeps_precopy = precopy && co_await attempt_.confirm_lease();
+      std::ignore = co_await attempt_.call_archive([&](Archive& archive) {
+        return keeps_precopy ? archive.rename_file(temporary_path, precopy->path)
+                             : archive.unlink_file(temporary_path);
+      });
+    }
+    co_return record;
+  }
 
   Task<Result<FileRecord>> write_and_publish(const Attributes& source,
                                              const std::optional<AdoptedPrecopy>& precopy,

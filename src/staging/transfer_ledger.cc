@@ -90,6 +90,7 @@ Result<RecordCounts> count_records(const RecordSpool& records) {
 void RecordCounts::add_record(const FileRecord& record) {
   ++(record.error ? failure_count : verified_count);
   if (!record.error) verified_bytes += record.size;
+  if (!record.warning.empty()) ++warning_count;
   if (record.saved_copy) ++(record.saved_copy->is_partial ? partial_count : fallback_count);
   if (record.error && record.error_code == kArchiveFault && archive_fault_count++ == 0) {
     archive_fault = *record.error;
@@ -100,6 +101,7 @@ void RecordCounts::add_counts(const RecordCounts& other) {
   verified_count += other.verified_count;
   verified_bytes += other.verified_bytes;
   failure_count += other.failure_count;
+  warning_count += other.warning_count;
   partial_count += other.partial_count;
   fallback_count += other.fallback_count;
   archive_fault_count += other.archive_fault_count;

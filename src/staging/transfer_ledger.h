@@ -21,6 +21,7 @@ struct RecordCounts {
   uint64_t verified_count = 0;
   uint64_t verified_bytes = 0;
   uint64_t failure_count = 0;  ///< Includes the saved files.
+  uint64_t warning_count = 0;
   uint64_t partial_count = 0;
   uint64_t fallback_count = 0;
   uint64_t archive_fault_count = 0;

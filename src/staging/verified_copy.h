@@ -25,6 +25,9 @@ struct VerifiedCopy {
   FileRecord make_record(CopyMethod method) const;
 };
 
+/// Returns the `FileRecord::warning` for a file that is published despite `interruption`.
+std::string get_interruption_warning(WriteInterruption interruption);
+
 /// Returns how many copies fit into a table that has an eighth of staging's `memory_bytes`.
 constexpr size_t get_copy_table_capacity(uint64_t memory_bytes) { return memory_bytes / 8 / 256; }
 

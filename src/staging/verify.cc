@@ -155,6 +155,7 @@ class Verifier {
       file.status = make_error(EIO, "the checksum is {:016x}, expected {:016x}",
                                file.checksum.get_value(), record.checksum);
     }
+    if (!record.warning.empty()) renderer_.show_message(describe_warning(file.line));
     if (file.status) return;
     ++failure_count_;
     record.error = file.status.get_error().to_string();

@@ -1,11 +1,12 @@
 """The kernel closes the files of a process that dies from a signal. They must not count as
 complete, and the files of processes that end in any other way must."""
 
+import re
 import sys
 
 import pytest
 
-from support.staging import read_failures
+from support.staging import read_failures, read_report
 from support.system import BIN_DIRECTORY
 
 # Each case runs in a process of its own, and writes the result that has its name.
@@ -55,6 +56,12 @@ def write_after_sync():
     os.write(descriptor, b"x")
     die()
 
+def sync_and_close():
+    descriptor = write()
+    os.fsync(descriptor)
+    os.close(descriptor)
+    die()
+
 def write_beside_survivor():
     descriptor = write()
     run_child(lambda: (write(), die()))
@@ -85,6 +92,9 @@ PARTIAL = {
 COMPLETE = {
     "closed": lambda: (os.close(write()), die()),
     "synced": lambda: (os.fsync(write()), die()),
+    "synced_and_closed": sync_and_close,
+    "synced_exit": lambda: (os.fsync(write()), os._exit(1)),
+    "synced_killed_child": lambda: (os.fsync(write()), run_child(die)),
     "synchronous": lambda: (write(os.O_WRONLY | os.O_DSYNC), die()),
     "exit": lambda: (write(), sys.exit(1)),
     "immediate_exit": lambda: (write(), os._exit(1)),
@@ -125,8 +135,9 @@ time.sleep(1.5)
 sys.exit(int(sys.argv[2]))
 """
 
-# Its node dies while it has the result open, and COMMAND succeeds, as `srun` does then.
-WRITER_WITH_CHILD = """
+# Its node dies while it has the result open, and COMMAND succeeds, as `srun` does then. The
+# placeholder is its last step.
+WRITER_ON_LOST_NODE = """
 import json, os, subprocess, sys, time
 
 node = json.loads(subprocess.check_output([*sys.argv[1:], "--json"]))["nodes"][2]
@@ -134,24 +145,33 @@ os.mkdir(node["mount"] + "/out")
 descriptor = os.open(node["mount"] + "/out/half", os.O_WRONLY | os.O_CREAT)
 os.write(descriptor, b"x" * 3000000)
 os.fstat(descriptor)
-subprocess.run(["true"], close_fds=False)
+{}
 time.sleep(2)
 os.kill(node["pid"], 9)
 os._exit(0)
 """
 
+KILLED_AFTER_SYNC = {"complete/synced", "complete/synchronous"}
 INTERFACES = pytest.mark.parametrize("options", [[], ["--no-preload"], ["--write-behind"]],
                                      ids=["preload", "fuse", "write_behind"])
 
 
 def run_cases(store, tmp_path, options, command_code, expected_code):
-    """Returns the paths of all results."""
+    """Returns the job's result, and the paths of all its files."""
     (tmp_path / "cases.py").write_text(CASES)
     result = store.run_job(2, *options, "--stage-out", "/out", tmp_path / "archive", "--report",
                            tmp_path / "report", "--", sys.executable, tmp_path / "cases.py", "all",
                            command_code, expected_code=expected_code)
     assert "Traceback" not in result.stderr
-    return set(result.stdout.split())
+    return result, set(result.stdout.split())
+
+
+def assert_warnings(result, tmp_path, expected_paths):
+    """Asserts that the report and the stderr of `result` warn about exactly `expected_paths`."""
+    lines = read_report(tmp_path / "report")
+    assert {path for path, line in lines.items() if "warning" in line} == expected_paths
+    pattern = r'warning: ".*/archive/(.*)": the file may be incomplete'
+    assert sorted(re.findall(pattern, result.stderr)) == sorted(expected_paths)
 
 
 def find_results(directory):
@@ -160,7 +180,8 @@ def find_results(directory):
 
 @INTERFACES
 def test_failed_job_saves_only_files_of_killed_writers_as_partial(store, tmp_path, options):
-    paths = run_cases(store, tmp_path, options, 3, None)
+    result, paths = run_cases(store, tmp_path, options, 3, None)
+    assert_warnings(result, tmp_path, KILLED_AFTER_SYNC)
     partial_paths = {path for path in paths if path.startswith("partial/")}
     assert find_results(tmp_path / "archive") == paths - partial_paths
     assert read_failures(tmp_path / "report").keys() == partial_paths
@@ -171,17 +192,32 @@ def test_failed_job_saves_only_files_of_killed_writers_as_partial(store, tmp_pat
 
 @INTERFACES
 def test_successful_job_stages_out_files_of_killed_writers(store, tmp_path, options):
-    assert run_cases(store, tmp_path, options, 0, 0) == find_results(tmp_path / "archive")
+    result, paths = run_cases(store, tmp_path, options, 0, 0)
+    assert paths == find_results(tmp_path / "archive")
+    partial_paths = {path for path in paths if path.startswith("partial/")}
+    assert_warnings(result, tmp_path, partial_paths | KILLED_AFTER_SYNC)
     store.run_cli("verify", tmp_path / "report")
 
 
 @INTERFACES
 def test_close_by_a_child_does_not_hide_the_loss_of_the_writer(store, tmp_path, options):
+    script = WRITER_ON_LOST_NODE.format('subprocess.run(["true"], close_fds=False)')
     store.run_job(3, *options, "--stage-out", "/out", tmp_path / "archive", "--", sys.executable,
-                  "-c", WRITER_WITH_CHILD, BIN_DIRECTORY / "mayfly", "status", expected_code=123)
+                  "-c", script, BIN_DIRECTORY / "mayfly", "status", expected_code=123)
     assert not (tmp_path / "archive/half").exists()
     (partial,) = tmp_path.glob("archive/.mayfly-partial/*/half")
     assert partial.stat().st_size == 3000000
+
+
+@INTERFACES
+def test_synced_file_of_a_lost_node_is_published_with_a_warning(store, tmp_path, options):
+    result = store.run_job(3, *options, "--stage-out", "/out", tmp_path / "archive", "--report",
+                           tmp_path / "report", "--", sys.executable, "-c",
+                           WRITER_ON_LOST_NODE.format("os.fsync(descriptor)"),
+                           BIN_DIRECTORY / "mayfly", "status")
+    assert (tmp_path / "archive/half").stat().st_size == 3000000
+    assert_warnings(result, tmp_path, {"half"})
+    assert_warnings(store.run_cli("verify", tmp_path / "report"), tmp_path, {"half"})
 
 
 @INTERFACES

@@ -204,8 +204,27 @@ TEST(InterruptionTest, IsUnknownAfterAnEvictionUnlessThePrimaryKnewOfTheSync) {
     if (is_polled) file.collect_attributes();
     file.cluster.crash_and_evict(kClient);
     EXPECT_EQ(file.collect_attributes().interruption,
-              is_polled ? WriteInterruption::kNone : WriteInterruption::kUnknown);
+              is_polled ? WriteInterruption::kAfterSync : WriteInterruption::kUnknown);
   }
+}
+
+TEST(InterruptionTest, OnlyALaterWriterClearsADeathAfterASync) {
+  NewFile file;
+  const TestClient peer = file.cluster.get_client(kSpare);
+  const auto write_and_close = [&](FileHandle handle) {
+    peer.write_file(handle, 0, "y").get();
+    peer.close_file(handle).get();
+    file.cluster.run_briefly();
+    return file.collect_attributes().interruption;
+  };
+  const FileHandle before_kill = peer.open_file(file.id, kWritable).get();
+  peer.write_file(before_kill, 1, "y").get();
+  file.write_at(0);
+  file.flush_file();
+  file.cluster.client.set_attributes(file.id, {.marks_killed_synced_writer = true}).get();
+  file.cluster.client.close_file(file.handle).get();
+  EXPECT_EQ(write_and_close(before_kill), WriteInterruption::kAfterSync);
+  EXPECT_EQ(write_and_close(peer.open_file(file.id, kWritable).get()), WriteInterruption::kNone);
 }
 
 TEST(InterruptionTest, ResumedNodeConfirmsItsClose) {

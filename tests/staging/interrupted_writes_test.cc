@@ -10,7 +10,11 @@ namespace mayfly {
 namespace {
 
 using Contents = std::map<std::string, std::string>;
+using testing::AllOf;
 using testing::HasSubstr;
+using testing::Not;
+
+constexpr const char* kHalfWarning = "warning: \"/output/half\": the file may be incomplete";
 
 const Transfer checkpoint_transfer{.direction = Direction::kStageOut,
                                    .archive_directory = "/saved",
@@ -41,6 +45,14 @@ class InterruptedJob : public DrainCluster {
                *run_task(open_and_write_file(get_writer(), "/results/half", "ha"), kWriter));
   }
 
+  /// As `interrupt_result`, after an fsync that the inode's primary knows of.
+  void interrupt_synced_file(Death death, const std::string& path) {
+    const FileHandle handle = *run_task(open_and_write_file(get_writer(), path, "ha"), kWriter);
+    EXPECT_TRUE(run_task(get_writer().flush_file(handle), kWriter));
+    EXPECT_TRUE(run_on_survivor(get_survivor().collect_attributes(resolve_path(path))));
+    end_writer(death, path, handle, {.marks_killed_synced_writer = true});
+  }
+
   /// Writes "ne" at `offset` of an existing file, and its writer dies.
   void interrupt_overwrite(Death death, const std::string& path, uint64_t offset = 0) {
     const FileHandle handle =
@@ -64,12 +76,12 @@ class InterruptedJob : public DrainCluster {
     return *run_task(resolve_store_path(get_writer(), path), kWriter);
   }
 
-  void end_writer(Death death, const std::string& path, FileHandle handle) {
+  void end_writer(Death death, const std::string& path, FileHandle handle,
+                  const AttributeChange& mark = {.marks_killed_writer = true}) {
     if (death == Death::kNode) {
       get_nodes().crash_node(kWriter);
     } else {
-      EXPECT_TRUE(run_task(
-          get_writer().set_attributes(resolve_path(path), {.marks_killed_writer = true}), kWriter));
+      EXPECT_TRUE(run_task(get_writer().set_attributes(resolve_path(path), mark), kWriter));
       EXPECT_TRUE(run_task(get_writer().close_file(handle), kWriter));
     }
     get_simulation().run_for(20s);
@@ -112,6 +124,37 @@ TEST_P(InterruptedWritesTest, ResultOfASuccessfulJobGetsItsName) {
   job.interrupt_result(GetParam());
   EXPECT_TRUE(check_success(job.finish_job()));
   EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));
+  EXPECT_THAT(job.get_files().read_log(), HasSubstr(kHalfWarning));
+}
+
+TEST_P(InterruptedWritesTest, SyncedResultGetsItsNameAndAWarning) {
+  const auto run_job = [](bool has_command_succeeded) {
+    InterruptedJob job;
+    job.interrupt_synced_file(GetParam(), "/results/half");
+    EXPECT_TRUE(check_success(job.finish_job(has_command_succeeded)));
+    EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));
+    return job.get_files().read_log();
+  };
+  EXPECT_THAT(run_job(true), AllOf(HasSubstr(kHalfWarning), Not(HasSubstr("/output/whole"))));
+  EXPECT_THAT(run_job(false), HasSubstr(kHalfWarning));
+  planted_bug = "synced_writer_counts_as_closed";
+  EXPECT_THAT(run_job(true), Not(HasSubstr(kHalfWarning)));
+}
+
+TEST_P(InterruptedWritesTest, RecoveryWarnsAboutASyncedResult) {
+  InterruptedJob job;
+  job.interrupt_synced_file(GetParam(), "/results/half");
+  EXPECT_EQ(get_contents(job.recover_copy("/output").get_tree("/output")),
+            (Contents{{"half", "ha"}, {"whole", "whole"}}));
+  EXPECT_THAT(job.get_files().read_log(), HasSubstr(kHalfWarning));
+}
+
+TEST_P(InterruptedWritesTest, SyncedCheckpointFileIsCommittedWithAWarning) {
+  InterruptedJob job;
+  job.interrupt_synced_file(GetParam(), "/state/rank2");
+  EXPECT_TRUE(check_success(job.finish_job()));
+  EXPECT_EQ(job.read_archive("/saved").at("rank2"), "ha");
+  EXPECT_THAT(job.get_files().read_log(), HasSubstr("before a confirmed close: \"rank2\"\n"));
 }
 
 TEST_P(InterruptedWritesTest, TornCheckpointIsNotCommitted) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/planted_bug.h"
 #include "staging/drain_cluster.h"
 #include "staging/paths.h"
 
@@ -172,6 +173,46 @@ TEST_F(RestartTest, ResultWhoseNodeDiedBeforeTheFirstWriteIsNotPublished) {
   commit_step("2");
   EXPECT_EQ(get_restart_error(), "");
   EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
+}
+
+/// A node has died while it was overwriting "total" and writing "half", and a commit has followed.
+class UnconfirmedResultTest : public RestartTest {
+ protected:
+  UnconfirmedResultTest() {
+    const NodeId writer{3};
+    FileSystem& file_system = get_file_system(writer);
+    const FileId total = *run_task(resolve_store_path(file_system, "/results/total"), writer);
+    const FileHandle handle =
+        run_task(file_system.open_file(total, {.is_writable = true}), writer)->handle;
+    EXPECT_TRUE(
+        run_task(file_system.write_file(handle, 0, std::as_bytes(std::span("T", 1))), writer));
+    EXPECT_TRUE(run_task(open_and_write_file(file_system, "/results/half", "ha"), writer));
+    get_nodes().crash_node(writer);
+    get_simulation().run_for(20s);
+    commit_step("2");
+  }
+
+  void TearDown() override { planted_bug = {}; }
+};
+
+TEST_F(UnconfirmedResultTest, RestartAfterAKillPublishesItWithAWarning) {
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"half", "ha"}, {"total", "Tonight"}}));
+  EXPECT_THAT(get_files().read_log(), HasSubstr("warning: \"/night/output/half\""));
+}
+
+TEST_F(UnconfirmedResultTest, RestartDoesNotPublishWhatTheFinalStageOutReportedAsPartial) {
+  ASSERT_FALSE(finish_job(false));
+  EXPECT_THAT(get_files().read_log(), HasSubstr("failed: \"/night/output/half\": partial"));
+  archive_ = get_archive().make_copy();
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
+  EXPECT_THAT(get_files().read_log(), HasSubstr("the precopy of \"/night/output/half\" is kept"));
+
+  planted_bug = "recovery_publishes_partial_files";
+  archive_ = get_archive().make_copy();
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"half", "ha"}, {"total", "Tonight"}}));
 }
 
 TEST_F(RestartTest, ControlDirectoryInTheStoreIsNotCommitted) {
