@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.slurm import SlurmCluster
-from support.staging import read_report
+from support.staging import read_report, read_unfinished_cause
 from support.system import find_processes, signal_processes, wait_until
 
 NODE_COUNT = 4
@@ -62,6 +62,7 @@ def kill_launching_host(store, job):
 
 
 def assert_staged_out(directory):
+    assert read_unfinished_cause(directory / "report") is not None
     records = read_report(directory / "report").values()
     assert [record["status"] for record in records] == ["ok"] * FILE_COUNT
     for index in range(1, FILE_COUNT + 1):
