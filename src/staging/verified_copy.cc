@@ -31,7 +31,7 @@ std::string get_interruption_warning(WriteInterruption interruption) {
     case WriteInterruption::kAfterSync:
       return "the file may be incomplete: its writer died after a sync, and may not have closed it";
     case WriteInterruption::kUnknown:
-      return "the file may be incomplete: its writer's node failed, and may not have closed it";
+      return "the file may be incomplete: the node that wrote it failed before a confirmed close";
     case WriteInterruption::kKilled:
       return "the file may be incomplete: its writer was killed before closing it";
   }
