@@ -62,3 +62,16 @@ it lacks, and no request says that a second part follows. Those kernels refuse i
 `ENODEV`. Using the page cache there would turn that error into appends that interleave silently. So
 the preload library maps the file through a second descriptor. Closing that one would release the
 process's `fcntl` locks, so a child that shares only the memory opens it.
+
+## Parallel direct writes deadlocked with the private opens
+
+Once a write waited for the old last page to be dropped, the checker's `checkpoint` mix hung within 10 s in 8 of 9
+runs. The kernel's stacks showed the daemon in `fuse_file_cached_io_open`: a cached open waits until no parallel
+direct write is in progress, and that write's reply waited for the open. Any wait for the file's update lock could
+close the same cycle, so the new wait had only made it frequent.
+
+| Option | Verdict |
+|---|---|
+| Open the private descriptor with `FOPEN_DIRECT_IO` | Not built: loading a page needs a cached one |
+| Keep a private descriptor open whenever a file has both kinds of handle | Not built: each transition needs its own argument. It would keep the parallel writes |
+| Do not set `FOPEN_PARALLEL_DIRECT_WRITES` | Built; 4 of 4 runs pass. Without the preload library, a node's overwrites of one file now take turns, as its extending writes always did |

@@ -14,9 +14,6 @@ namespace {
 
 static_assert(kRootDirectory.value == FUSE_ROOT_ID);
 
-/// FOPEN_PARALLEL_DIRECT_WRITES (Linux 6.2), for which libfuse 3.14 has no field.
-constexpr uint32_t kOpenParallelDirectWrites = 1 << 6;
-
 constexpr uint64_t kUsageBlockSize = 4 * kKiB;
 
 struct stat make_stat(const Attributes& attributes) {
@@ -97,10 +94,10 @@ void FuseRequest::send_reply(const SymlinkReply& reply) {
 }
 
 void FuseRequest::send_reply(const OpenReply& reply) {
-  const fuse_open_out opened = {
-      .fh = reply.handle,
-      .open_flags =
-          FOPEN_KEEP_CACHE | (reply.is_direct ? FOPEN_DIRECT_IO | kOpenParallelDirectWrites : 0)};
+  // FOPEN_PARALLEL_DIRECT_WRITES would deadlock: an open by `PrivateFiles` waits in the kernel for
+  // such writes, whose replies can wait for that open.
+  fuse_open_out opened = {.fh = reply.handle, .open_flags = FOPEN_KEEP_CACHE};
+  if (reply.is_direct) opened.open_flags |= FOPEN_DIRECT_IO;
   ::fuse_reply_buf(request_.release(), reinterpret_cast<const char*>(&opened), sizeof(opened));
 }
 
