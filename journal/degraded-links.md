@@ -45,6 +45,10 @@ The backoff between evictions ends at 16 s, so a bad link would have stalled the
   a lossy node whose lease merely expired, and a single failed link that only one end has noticed. A new
   leader does not know the reporter, so a single bad link can cost one more stall after an election.
 
+One measurement was not enough. At a load average of 200, a throttled daemon passed one of about ten, rejoined,
+and was evicted again. Probably it ran for longer than planned once, since 64 echoes take only milliseconds.
+A suspect must now pass four in a row, 0.5 s apart.
+
 ## A lossy leader evicted a healthy node
 
 The design assumed that a leader with 20% loss would be deposed or reported before it did harm: seven

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kRetryInterval = 500ms;
+/// One measurement takes milliseconds, so a node that stalls intermittently can pass it by chance.
+constexpr uint32_t kSuspectPassCount = 4;
 
 }  // namespace
 
@@ -16,6 +18,7 @@ RejoinVerifier::RejoinVerifier(MembershipContext& context) : context_(context) {
     for (const JoinedNode& joined : change.joined) {
       clear_witness(joined.node);
       records_[joined.node].verified_until = {};
+      records_[joined.node].pass_count = 0;
     }
   });
 }
@@ -38,7 +41,10 @@ Task<> RejoinVerifier::verify_node(NodeId node) {
   const TimePoint now = context_.executor.get_time();
   Record& record = records_[node];
   record.next_start_time = now + kRetryInterval;
-  if (reply && reply->is_healthy && !context_.view.is_member(node)) {
+  const bool has_passed = reply && reply->is_healthy && !context_.view.is_member(node);
+  record.pass_count = has_passed ? record.pass_count + 1 : 0;
+  const bool needs_repeats = witness && !is_bug_planted("one_verification_suffices");
+  if (record.pass_count >= (needs_repeats ? kSuspectPassCount : 1)) {
     record.verified_until = now + context_.options.lease_duration;
   }
 }

@@ -27,6 +27,7 @@ class RejoinVerifier {
     std::optional<NodeId> witness;
     TimePoint next_start_time;  ///< `kNoDeadline` during a measurement.
     TimePoint verified_until;
+    uint32_t pass_count = 0;  ///< Of consecutive measurements.
   };
 
   Task<> verify_node(NodeId node);

@@ -128,6 +128,19 @@ TEST(DataPathTest, BadLinkCausesExactlyOneEviction) {
   }
 }
 
+TEST(DataPathTest, LinkThatRecoversOnlyBrieflyStaysEvicted) {
+  check_rule("one_verification_suffices", [](LoadedCluster& cluster) {
+    cluster.start_client(kClient, kNonVoter);
+    for (int round = 0; round < 8; ++round) {
+      cluster.get_network().set_link_faults(kNonVoter, kReceiveMtu);
+      cluster.run_for(15s);
+      cluster.get_network().set_link_faults(kNonVoter, {});
+      cluster.run_for(1s);
+    }
+    return cluster.count_evictions() == 1;
+  });
+}
+
 // Each of its 14 connections moves 400 KB/s, and a round trip takes 200 ms.
 TEST(DataPathTest, NodeWithASaturatedLinkIsNotEvicted) {
   check_rule("busy_node_suspected", [](LoadedCluster& cluster) {
