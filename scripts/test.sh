@@ -22,7 +22,9 @@ if ! NINJA_STATUS='[%f/%t, %e s] ' \
   print_step "Failed: $(paste --serial --delimiters=' ' build/logs/failed)"
   exit 1
 fi
-if skips=$(grep --no-filename --extended-regexp '^SKIPPED|\(Skipped\)$' build/logs/*.log); then
+# The unit tests that a sanitizer build skips run in the release build.
+if skips=$(grep --recursive --no-filename --exclude='?san-unit.log' \
+  --extended-regexp '^SKIPPED|\(Skipped\)$' build/logs); then
   print_step "Incomplete: nothing failed in ${*:-all stages}, but these tests did not run:"
   sort --unique <<<"$skips"
 else

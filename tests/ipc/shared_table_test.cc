@@ -44,7 +44,7 @@ TEST(SharedTableTest, KeepsMostFileIdsAtHalfLoad) {
 }
 
 TEST(MirrorHeaderTest, DaemonIsAliveUntilItsThreadExits) {
-  alignas(MirrorHeader) std::array<std::byte, 4 * kKiB> region = {};
+  alignas(MirrorHeader) std::array<std::byte, sizeof(MirrorHeader) + 4 * kKiB> region = {};
   const MirrorHeader& header = *MirrorLayout(region).header;
   std::thread([&] {
     MirrorWriter(region).bind_to_thread();
