@@ -13,6 +13,10 @@ namespace {
 /// interrupted them. The preload library's `kMaxSilentCloseAge` must stay well below it.
 constexpr Duration kAnnouncementDelay = 200ms;
 
+/// The deadline of an announcement is rounded down to a multiple of this. Each distinct deadline
+/// costs a timer interrupt and a wakeup of an I/O thread, also if the file has long been closed.
+constexpr Duration kAnnouncementGranularity = 10ms;
+
 /// Runs `change` while no other `AddWriter` or removal is in flight, since they must not reorder.
 Task<Status> change_registration(FileActivity& activity, Deadline deadline, Task<Status> change) {
   while (activity.is_changing_registration) {
@@ -73,7 +77,9 @@ bool must_report_sync(const Client& client, const FileState& file) {
 }
 
 Task<> announce_if_unsynced(Client& client, FileId id, uint64_t serial) {
-  co_await sleep_for(kAnnouncementDelay);
+  const TimePoint deadline = client.node.executor.get_time() + kAnnouncementDelay;
+  Condition never_notified;
+  co_await never_notified.wait(deadline - deadline.time_since_epoch() % kAnnouncementGranularity);
   const FileRef file = client.cache.get_file(id);
   FileActivity* activity = file->activity.get();
   if (activity == nullptr || activity->writable_handle_count == 0 || activity->may_defer_flushes ||
