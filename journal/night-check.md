@@ -74,12 +74,12 @@ Slurm together with NFS, and more than a few thousand files.
 | 15 | 5, 8 | Read-only directories in the archive, without root | Every restart exits with 122 | Fixed |
 | 16 | 4, 6, 8, 10 | The batch host dies under live workers | Teardown precedes the signal. Handlers recreate the mount's path on the local disk and write there; the requeued job exits with 121 | Fixed, in 2 nights |
 | 17 | 3 | The store is full | No memory for the scan, so no commit | Fixed |
-| 18 | 7 | The marker is written before the parts are closed | A bare marker replaces the whole generation | Open |
+| 18 | 7 | The marker is written before the parts are closed | A bare marker replaces the whole generation | Fixed; retested by the author |
 | 19 | 1, 11 | A writer starts a subprocess or syncs, its node dies, COMMAND exits with 0 | Half a file is `ok` under its final name | Fixed for the subprocess. After `fsync` the file keeps its name, with a warning and a marked report line; retested by the author, not the checker |
 | 20 | 10 | The batch host dies after the final stage-out | The job was still active after 240 s; nothing is lost | Seen once |
 | 21 | 1, 7 | A closed result is still mapped, inherited or reopened | As 3; the restart exits with 0 without it | Fixed |
 | 22 | 8 | A node is cut off, but reaches the archive | Its heartbeat makes every restart exit with 122 | Fixed, in 1 night |
-| 23 | 3 | `--checkpoint-marker DONE`, and a `latest` symlink after it | No commit in 22 generations, with a warning | Open; as documented |
+| 23 | 3 | `--checkpoint-marker DONE`, and a `latest` symlink after it | No commit in 22 generations, with a warning | As documented; the warning now names the file that matches no marker |
 | 24 | 11 | A node dies between a result's open and its first write | It is reported as partial, but the restart publishes it empty | Fixed, also for files with data; retested in simulation by the author, not the checker |
 | 25 | 8 | The old batch host resumes during the requeued job | All new daemons die, probably because the old `srun` ends a step with the same id | Seen once |
 
