@@ -14,13 +14,15 @@ namespace {
 using Operation = SimulatedArchive::Operation;
 using Contents = std::map<std::string, std::string>;
 using testing::HasSubstr;
-using testing::IsEmpty;
 
-const Transfer kCheckpoint{.direction = Direction::kStageOut,
-                           .archive_directory = "/saved",
-                           .store_path = "/state",
-                           .is_checkpoint = true};
-const Transfer kResults{Direction::kStageOut, "/output", "/results"};
+Transfer make_checkpoint_transfer() {
+  return {.direction = Direction::kStageOut,
+          .archive_directory = "/saved",
+          .store_path = "/state",
+          .is_checkpoint = true};
+}
+
+Transfer make_result_transfer() { return {Direction::kStageOut, "/output", "/results"}; }
 
 enum class Layout : uint8_t {
   kDirectories,  ///< A directory for each generation. The previous one is deleted after the marker.
@@ -151,7 +153,8 @@ testing::AssertionResult run_checkpointing_job(uint64_t seed) {
   constexpr int kGenerationCount = 12;
   const bool is_archive_slow = seed / 10 % 2 == 1;
   DrainCluster cluster(4, seed, is_archive_slow ? ArchiveLimits{20 * kKiB} : ArchiveLimits{});
-  EXPECT_TRUE(check_success(cluster.start_job({kResults, kCheckpoint})));
+  EXPECT_TRUE(
+      check_success(cluster.start_job({make_result_transfer(), make_checkpoint_transfer()})));
   CheckpointingProgram program(cluster, static_cast<Layout>(seed / 2 % kLayoutCount),
                                kGenerationCount);
   testing::AssertionResult result = testing::AssertionSuccess();
@@ -221,7 +224,7 @@ class RestoredCluster : public DrainCluster {
     get_archive().add_tree("/saved", {{"rank0", make_file("old0")},
                                       {"rank1", make_file("old1")},
                                       {"excluded", make_file("foreign")}});
-    Transfer checkpoint = kCheckpoint;
+    Transfer checkpoint = make_checkpoint_transfer();
     MAYFLY_CHECK(checkpoint.filter.add_rule(false, "excluded").is_ok());
     MAYFLY_CHECK(run_transfer(make_restore_transfer(checkpoint)).is_ok());
     MAYFLY_CHECK(start_job({checkpoint}).is_ok());
@@ -411,7 +414,7 @@ TEST(CheckpointRuleTest, ResumedLeaderCannotDeleteALaterFile) {
 TEST(CheckpointRuleTest, CommitWaitsForAResultThatWasRewrittenJustBefore) {
   expect_rule_is_needed("checkpoint_skips_results", []() -> testing::AssertionResult {
     DrainCluster cluster;
-    EXPECT_TRUE(cluster.start_job({kResults, kCheckpoint}));
+    EXPECT_TRUE(cluster.start_job({make_result_transfer(), make_checkpoint_transfer()}));
     for (const char* name : {"state", "results"}) {
       EXPECT_TRUE(cluster.run_on_survivor(
           cluster.get_survivor().make_directory(kRootDirectory, name, 0755)));
