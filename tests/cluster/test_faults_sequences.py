@@ -54,7 +54,7 @@ def test_nodes_die_one_after_another_down_to_one(start_cluster):
     for operation in unknown:
         assert operation.writes or operation.publishes or operation.kind == Kind.TRUNCATE
         assert operation.start < read_only_time < operation.end
-        assert operation.end - operation.start > 59, "EIO came before the default I/O timeout"
+        assert 5 <= operation.end - operation.start < 59, "EIO must follow 5 s as the last node"
     writes = [operation for operation in operations if operation.writes]
     assert {write.error for write in writes[-20:]} == {"EROFS"}
     copied_paths, failed_paths = stage_out_files(cluster, fill, fill.check_promises())
