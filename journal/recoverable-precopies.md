@@ -54,3 +54,9 @@ for each inode's version, because a `stat` would take a delegation and evict the
 | A full archive lost a replaced file | Keeping everything after a failure never frees space. Keeping what still has a name leaks beside one open log. **The 4,096 lowest hashes of the failed paths**, reseeded in each pass |
 | Deleted directories returned | **The `rmdir` is repeated, and recovery compares the passes of a file and a directory.** I assumed that a directory's primary always walks it; a test showed otherwise, so other nodes ask the store |
 | A reopened result was not saved | The store cannot tell a `close` from an `fsync`, and FUSE reports a `close` for each inherited descriptor; a further attribute was not tried. **A commit saves synced contents beside the last closed version**; only a restart gives them the name |
+
+## The journals outlive the report
+
+The coordinator removed the journals at the end of its walk, before `mayfly run` wrote the report. The seeded test
+killed a job in between: all 24 results were in the archive, but the restart's report listed only 20 of them. The
+removal is now a job of its own, after the report. If it fails, the job warns and its exit code stays.

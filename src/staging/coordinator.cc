@@ -94,6 +94,10 @@ Task<Result<Totals>> CoordinatedJob::run_phases() {
   const Job& job = root_.get_job();
   if (body_) co_return co_await body_(root_);
   if (job.mode == JobMode::kPrecopy) co_return co_await run_pass();
+  if (job.mode == JobMode::kRemovePrecopies) {
+    CO_RETURN_IF_ERROR(co_await remove_precopies());
+    co_return Totals();
+  }
   if (job.transfer.direction == Direction::kStageIn || job.mode != JobMode::kCopy) {
     co_return co_await worker_.walk_root_directory(root_, selected_paths_);
   }
@@ -123,7 +127,10 @@ Task<Result<Totals>> CoordinatedJob::stage_out_with_precopies() {
   });
   CO_ASSIGN_OR_RETURN(Totals totals, co_await stage_out_tree());
   const bool is_whole_tree = selected_paths_.size() == 1 && selected_paths_.front().empty();
-  if (!is_whole_tree || totals.kept_precopy_count != 0) co_return totals;
+  if (!is_whole_tree || totals.kept_precopy_count != 0 ||
+      root_.get_job().transfer.keeps_precopy_directory) {
+    co_return totals;
+  }
   if (const Status status = co_await remove_precopies(); !status) {
     CO_RETURN_IF_ERROR(root_.check_active());
     events_.emplace_back(make_failed_record("", EntryType::kDirectory,

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <deque>
 #include <filesystem>
+#include <set>
 
 #include "base/planted_bug.h"
 #include "staging/archive_wait.h"
@@ -73,15 +74,17 @@ class FinalStageOut {
     co_await copy_to_archive();
     for (TransferState& state : states_) {
       if (state.needs_listing) co_await list_missing_files(state);
-      co_await remove_precopies(state);
+      co_await confirm_publication(state);
     }
     const Status conflict_status = co_await save_conflicting_files();
     if (has_fallback() && sum_counts().failure_count != 0) co_await copy_to_fallback();
     if (!driver_.is_responsible()) co_return StageOutOutcome{Error{kLeaseEnded}};
     co_await driver_.run_callback([this] { show_warnings_and_failures(); });
     const Status report_status = co_await write_reports();
-    co_return StageOutOutcome{describe_outcome(report_status ? conflict_status : report_status),
-                              sum_counts()};
+    const StageOutOutcome outcome{describe_outcome(report_status ? conflict_status : report_status),
+                                  sum_counts()};
+    for (TransferState& state : states_) co_await remove_precopies(state);
+    co_return outcome;
   }
 
  private:
@@ -102,6 +105,8 @@ class FinalStageOut {
       } else {
         states_.push_back(
             {transfer, TransferLedger(transfer.archive_directory), select_everything()});
+        states_.back().transfer.keeps_precopy_directory =
+            !is_bug_planted("journals_removed_before_report");
       }
     }
     for (const UncommittedFiles& files : uncommitted_files) {
@@ -184,12 +189,28 @@ class FinalStageOut {
     co_return counts;
   }
 
-  /// Only a job for the whole transfer that has no failure removes the precopies.
-  Task<> remove_precopies(TransferState& state) {
+  /// Only a job for the whole transfer shows that no precopy is left unpublished.
+  Task<> confirm_publication(TransferState& state) {
     if (!state.has_retried_paths || state.transfer.precopy_directory.empty() ||
         state.ledger.get_counts().failure_count != 0)
       co_return;
     co_await run_pass(state, PassKind::kArchive, state.transfer, select_everything());
+  }
+
+  /// Until the report is written, the journals are the only list of the published files.
+  Task<> remove_precopies(TransferState& state) {
+    const std::string& directory = state.transfer.precopy_directory;
+    if (directory.empty() || !published_directories_.contains(directory)) co_return;
+    const OpenJob request{.transfer = state.transfer, .mode = JobMode::kRemovePrecopies};
+    Status status;
+    do {
+      status = co_await run_job(nullptr, request);
+    } while (!status && can_run_jobs() && !wait_.is_archive_hung() &&
+             co_await wait_.wait_before_retry(status.get_error().to_string(), has_fallback()));
+    if (status) co_return;
+    driver_.show_message(
+        fmt::format("stage-out: cannot remove {:?}: {}; `mayfly recover` removes it", directory,
+                    status.get_error().to_string()));
   }
 
   /// Each transfer saves its file in a partial directory of its own.
@@ -277,9 +298,9 @@ class FinalStageOut {
     for (std::vector<std::string>& paths : selection.split_into_parts()) {
       ledger.begin_job();
       status = co_await run_job(
-          ledger, {.transfer = transfer,
-                   .mode = kind == PassKind::kListing ? JobMode::kDryRun : JobMode::kCopy,
-                   .selected_paths = std::move(paths)});
+          &ledger, {.transfer = transfer,
+                    .mode = kind == PassKind::kListing ? JobMode::kDryRun : JobMode::kCopy,
+                    .selected_paths = std::move(paths)});
       if (!status) break;
     }
     co_return co_await driver_.run_function([&] {
@@ -293,8 +314,8 @@ class FinalStageOut {
     });
   }
 
-  /// Fails with `kArchiveFault` if the job makes no progress for too long.
-  Task<Status> run_job(TransferLedger& ledger, OpenJob request) {
+  /// Fails with `kArchiveFault` if the job makes no progress for too long. `ledger` may be null.
+  Task<Status> run_job(TransferLedger* ledger, OpenJob request) {
     if (wait_.is_abandoned()) co_return Error{ECANCELED, "staging was interrupted"};
     if (!can_run_jobs()) co_return job_status_;
     const bool uses_archive = !request.transfer.is_fallback;
@@ -304,7 +325,10 @@ class FinalStageOut {
     std::string last_progress;
     bool is_stalled = false;
     const JobWatcher watcher{
-        .on_event = [&](const ReportEvent& event) { ledger.add_event(event); },
+        .on_event =
+            [&](const ReportEvent& event) {
+              if (ledger != nullptr) ledger->add_event(event);
+            },
         .on_progress =
             [&](const Progress& progress) {
               if (std::exchange(last_progress, encode(progress).bytes) != last_progress)
@@ -315,7 +339,11 @@ class FinalStageOut {
               is_stalled = is_stalled || wait_.check_stall();
               return is_stalled || wait_.is_abandoned();
             }};
-    const Result<Totals> totals = co_await driver_.run_job(std::move(request), watcher);
+    const Result<Totals> totals = co_await driver_.run_job(request, watcher);
+    if (totals && totals->kept_precopy_count == 0 &&
+        request.selected_paths == std::vector<std::string>{""}) {
+      published_directories_.insert(request.transfer.precopy_directory);
+    }
     if (!totals && is_stalled) {
       if (uses_archive) wait_.mark_archive_hung();
       co_return make_error(kArchiveFault, "{:?} does not respond", destination);
@@ -457,8 +485,9 @@ class FinalStageOut {
   StageOutDriver& driver_;
   ArchiveWait wait_;
   std::deque<TransferState> states_;
-  size_t job_failure_count_ = 0;  ///< Consecutive ones.
-  Status job_status_;             ///< Of the last job.
+  std::set<std::string> published_directories_;  ///< Precopy directories that may be removed.
+  size_t job_failure_count_ = 0;                 ///< Consecutive ones.
+  Status job_status_;                            ///< Of the last job.
   bool has_fallback_directory_ = false;
   Status fallback_status_;
 };

@@ -33,7 +33,8 @@ enum class JobMode : uint8_t {
   kPrecopy,     ///< A background pass of stage-out (see staging/precopy.h). It reports nothing.
   kBacklog,     ///< Counts what a `kPrecopy` pass would copy.
   kCheckpoint,  ///< Commits generations of a checkpoint (see staging/checkpoint_writer.h).
-  kMeasure,     ///< Lists and counts the source, but copies and reports nothing.
+  kRemovePrecopies,  ///< Removes the precopy directory, and the hidden entries that remain.
+  kMeasure,          ///< Lists and counts the source, but copies and reports nothing.
 };
 
 struct PassOptions {

@@ -58,7 +58,9 @@ class BlockingDriver final : public staging::StageOutDriver {
     const Result<staging::Totals> totals = staging::run_job(
         connector_, request, {.is_interrupted = watcher.should_cancel, .runtime = options_.runtime},
         observer);
-    if (totals && !is_listing) staging::show_totals(renderer, *totals, false, get_time());
+    if (totals && request.mode == staging::JobMode::kCopy) {
+      staging::show_totals(renderer, *totals, false, get_time());
+    }
     // The coordinator creates the top directory, and may be the only node that lacks the archive.
     if (totals && totals->failure_count != 0) {
       connector_.local_node = {(connector_.local_node.value + 1) % connector_.node_count};

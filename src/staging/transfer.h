@@ -34,6 +34,8 @@ struct Transfer {
   PathFilter marker;  ///< Of a checkpoint. It excludes the files that end a generation.
   /// A stage-out treats a file with a greater `Attributes::interruption` like an open one.
   WriteInterruption max_interruption = WriteInterruption::kKilled;
+  /// A stage-out leaves `precopy_directory` to a job with `JobMode::kRemovePrecopies`.
+  bool keeps_precopy_directory = false;
 
   bool is_valid() const { return direction <= Direction::kStageOut; }
 };

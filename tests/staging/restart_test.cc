@@ -1,5 +1,7 @@
 // What a restart finds after a kill of a job with a checkpoint and results.
 
+#include <filesystem>
+
 #include <gmock/gmock.h>
 
 #include "base/planted_bug.h"
@@ -213,6 +215,33 @@ TEST_F(UnconfirmedResultTest, RestartDoesNotPublishWhatTheFinalStageOutReportedA
   archive_ = get_archive().make_copy();
   EXPECT_EQ(get_restart_error(), "");
   EXPECT_EQ(get_results(), (Contents{{"half", "ha"}, {"total", "Tonight"}}));
+}
+
+/// Returns whether the report exists when the first journal is removed.
+bool has_report_before_journal_removal(DrainCluster& cluster) {
+  std::optional<bool> has_report;
+  cluster.get_archive().set_faults(
+      {.before_operation = [&](const SimulatedArchive::Operation& operation) {
+        if (!has_report && operation.name == "unlink" &&
+            get_parent_path(operation.path).ends_with(".precopy")) {
+          has_report = std::filesystem::exists(cluster.get_files().get_report_path());
+        }
+        return Status();
+      }});
+  EXPECT_TRUE(check_success(cluster.finish_job()));
+  cluster.get_archive().set_faults({});
+  EXPECT_TRUE(has_report.has_value());
+  return has_report.value_or(false);
+}
+
+TEST_F(RestartTest, JournalsAreRemovedAfterTheReportIsWritten) {
+  EXPECT_TRUE(has_report_before_journal_removal(*this));
+}
+
+TEST_F(RestartTest, EarlyRemovalOfTheJournalsIsDetected) {
+  planted_bug = "journals_removed_before_report";
+  EXPECT_FALSE(has_report_before_journal_removal(*this));
+  planted_bug = {};
 }
 
 TEST_F(RestartTest, ControlDirectoryInTheStoreIsNotCommitted) {
