@@ -64,3 +64,13 @@ use. It is the known limit of a full store.
 - Slowness was tested only in the simulator.
 - A disk that returns wrong bytes without errors is repaired block by block, and never retired.
 - A reinstated node gets only backups, like one that rejoins.
+
+## Open failures of the simulator
+
+These seeds failed on intermediate builds, so their numbers no longer reproduce them.
+
+| Seeds | Failure |
+|---|---|
+| 14334 | In a tiny store, the rebalancer moves one backup back and forth without end. No node was retired |
+| 2711, 21288 | After a retirement and a crash in a full store, the fallback copy has no space to merge, and its shard stays unavailable |
+| 3103 | `ENOSPC` in an empty store after several retirements; possibly the bug of a retired primary that was fixed since |

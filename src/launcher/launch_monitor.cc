@@ -207,15 +207,19 @@ Status start_monitor_process(const LaunchOptions& options, MessagePipe owner) {
   return {};
 }
 
-/// Without a visible mount, applications would write to a local directory.
+/// Without a visible mount, applications would write to a local directory. A host that stands
+/// for several of the scheduler's nodes may show each of them only its own mount.
 Status check_mount_visibility(const std::filesystem::path& state_directory) {
   ASSIGN_OR_RETURN(const StoreAccess store, load_store(state_directory));
   for (const NodeDescription& node : store.get_local_nodes()) {
     if (is_mount_point(node.mount)) continue;
-    return make_error(ENOENT,
-                      "the mount {} of rank {} is not visible to this process: the launcher has "
-                      "started the daemon in another mount namespace",
-                      node.mount, node.rank);
+    const Error error =
+        make_error(ENOENT,
+                   "the mount {} of rank {} is not visible to this process: the launcher has "
+                   "started the daemon in another mount namespace",
+                   node.mount, node.rank);
+    if (node.rank == store.get_nearest_node().rank) return error;
+    fmt::print(stderr, "mayfly: warning: {}\n", error.to_string());
   }
   return {};
 }

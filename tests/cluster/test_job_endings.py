@@ -11,10 +11,14 @@ import pytest
 from support.store import wait_for_exit
 from support.system import find_processes, signal_processes, wait_until
 
-# Each task gets a mount namespace of its own, as from some Slurm plugins.
+# Each task gets a mount namespace of its own, as from some Slurm plugins, except $SHARED_RANK.
 ISOLATING_SRUN = """#!/bin/bash
 while [[ $1 == --* ]]; do shift; done
-for rank in 0 1; do unshare --mount --propagation private "$@" --rank $rank & done
+for rank in 0 1; do
+  prefix=(unshare --mount --propagation private)
+  [[ $rank != "$SHARED_RANK" ]] || prefix=()
+  "${prefix[@]}" "$@" --rank $rank &
+done
 wait
 """
 
@@ -56,6 +60,11 @@ def test_invisible_mount_prevents_the_command(store, tmp_path):
     store.environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
     result = store.run_job(2, "--launcher", "slurm", "--", "echo", "started", expected_code=121)
     assert result.stdout == "" and "another mount namespace" in result.stderr
+    # A host that stands for two of the scheduler's nodes needs only the mount of MAYFLY_ROOT.
+    store.environment["SHARED_RANK"] = "0"
+    result = store.run_job(2, "--launcher", "slurm", "--", "sh", "-c", 'mountpoint "$MAYFLY_ROOT"')
+    assert "is a mountpoint" in result.stdout
+    assert re.search("warning: the mount .* of rank 1 is not visible", result.stderr)
 
 
 def start_job(store, tmp_path, *options, **spawn_options):
