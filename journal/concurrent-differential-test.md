@@ -60,6 +60,11 @@ Wrong guess: that a preloaded reader never uses the page cache. It does while th
 node. Before I saw that, I blamed outdated attributes for undoing the lowering, and guarded against it.
 That guard is reasoned only.
 
+It recurred once in 36 later runs (`mixed-1`), and **is not fixed**: a `read` returned 68 zeros after the old end,
+on a node that had the file mapped and open with `O_RDWR`. The suspected cause is that such a page is patched in
+place, and that `FUSE_NOTIFY_STORE` raises the size before it copies the bytes. Invalidating that page instead would
+lose what is being written into it while it is pinned; it was not tried.
+
 **4. `link` fails with `ENOENT`; not fixed.** Node A has a file open with `O_RDWR` through FUSE. Node B links
 it, and A unlinks that name. The kernel ignores all attributes of such a file, so it counts down from 1 to 0,
 and then refuses `link` itself until the file is closed. `stat` is right. An untried remedy is a private
