@@ -64,7 +64,9 @@ def test_changes_after_the_precopy_leave_nothing_stale(store, job, archive):
     expected = read_tree(directory)
     del expected["excluded.scratch"]
     job.terminate()
-    assert "published 2 files" in wait_for_exit(job, 128 + signal.SIGTERM).stderr
+    output = wait_for_exit(job, 128 + signal.SIGTERM).stderr
+    # A pass may have copied "rewritten" again before the signal.
+    assert "published 2 files" in output or "published 3 files" in output
     assert_only_results_remain(archive, expected)
 
 
