@@ -26,3 +26,8 @@ def get_status() -> Any:
 
 def count_requests() -> int:
     return sum(node["requests_served"] for node in get_status()["nodes"])
+
+
+def read_processor_seconds(pids: list[int]) -> float:
+    return sum(int(path.read_text().split()[0]) for pid in pids
+               for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9

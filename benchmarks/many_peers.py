@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from tools.fault_cluster.cluster import MIB
-from tools.fault_cluster.node import read_resident_bytes
+from tools.promise_checker.status_samples import read_resident_bytes
 
 from .local_store import count_requests, get_status, run_job
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from tools.fault_cluster.cluster import MIB
 
-from .local_store import get_status
+from .local_store import get_status, read_processor_seconds
 
 IDLE_SECONDS = 5
 BULK_FILE_MIB = 256
@@ -79,11 +79,6 @@ def time_small_files(operation: Callable[[str, bytes], None], node_distance: int
         operation(path, SMALL_DATA)
         latencies.append(time.perf_counter() - start_time)
     return latencies
-
-
-def read_processor_seconds(pids: list[int]) -> float:
-    return sum(int(path.read_text().split()[0]) for pid in pids
-               for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
 
 
 def measure_processor_time(pool: ProcessPoolExecutor, ranks: range) -> None:

@@ -59,3 +59,23 @@ I expected timeouts around the report and the summary to be enough. They were no
 | Updating the plan checked the report's path, and blocked for the whole 120 s of the test | It is checked only at the start |
 | The summary file stayed open, and closing a FUSE file waits for the server, also at exit | It is opened again at the end |
 | A thread that writes to a frozen file system cannot be killed, so its process cannot be reaped | `mayfly run` writes these files in a child process, and a supervisor stops waiting for a killed data process that uses no CPU time |
+
+### A hang and a cancellation together
+
+With `KillWait=30`, a cancelled job on a hung archive saved nothing in its fallback directory and lost 80 closed
+results. I had given each operation its own wait of at least 10 s. The drain's end, each `--stage-out` and each
+checkpoint waited in turn: 43 s with `--archive-timeout 3s`.
+
+| Option | Assessment |
+|---|---|
+| A deadline at half of the time that is left when the stage-out starts | Diverts a healthy stage-out that needs 60% of that time |
+| Skip the archive after a hang, always | Without a fallback, the attempt is the only chance of a second, healthy archive |
+| Count a stall from before COMMAND's end | Not built: the drain's progress counter does not tell an idle drain from a hung one |
+| **With a fallback: sum all waits, skip the archive after the first hang, and lower the minimum to 2 s in the job's last minute** | Built. The default grace period can leave only 10 s. A wrong verdict costs a copy from the fallback, and no file |
+
+The fallback also gets the files that have unpublished precopies, in no particular order. A result set that it cannot
+take within the remaining time can therefore still lose its newest files.
+
+`mayfly run` could not be reaped when lookups hung too, because it tested whether the report is a stream before it
+forked. The child does that now. The earlier tests missed it: `fsfreeze` blocks only writes, and a request that a stopped
+FUSE server has not read can be killed.

@@ -64,6 +64,29 @@ writes, but nothing of the job survives to remove it. So the supervisor kills it
 unmounts, as `mayfly run` kills COMMAND. A node that was cut off does neither; for that case the default
 state directory has the restart count.
 
+That covered only the ending by the daemons. When `mayfly run` itself ended a cancelled job, it killed its own
+process group, which holds `srun` but not the tasks: Slurm refuses to cancel a step of a completing job. The
+teardown request now tells the supervisors to kill them. After an ordinary exit of COMMAND nothing is killed,
+since a script may have started a process that is meant to stay.
+
+## A batch host that returns
+
+The night check once saw every daemon of a requeued job die when the old batch host resumed. A requeue resets
+Slurm's step counter, so the new daemons have the old step's id. My guess was that our own `SIGTERM` to `srun`
+made it cancel that id. That was one of two causes.
+
+| Fault of the old host | Who cancels | Evidence, with Slurm 22.05 | Outcome |
+|---|---|---|---|
+| Partition | `srun`, after the `SIGTERM` of a `mayfly run` that finds the store gone | The new test failed | Fixed: once Slurm has removed the node, COMMAND and the launcher get `SIGKILL`, each with `srun`'s helper process |
+| Pause | `srun` alone, within 0.1 s, on reading the queued notice that its step is complete | 4 of 4 jobs; also 2 of 5 jobs without Mayfly | Stays, as an error |
+
+Giving the daemons another step id was not built. The earlier attempt's workers may have used any id, and the
+new workers' step is cancelled in any case.
+
+The same check once saw a job stay active after its batch host had died just after the stage-out. The plan is
+withdrawn before the teardown, and after the teardown no daemon exists. Keeping the plan longer would only
+shorten that window by milliseconds, so it is a documented limit of `--no-kill`. No result is at risk in it.
+
 ## Results
 
 One run each, on a busy machine, with four nodes in network namespaces.

@@ -53,6 +53,10 @@ minutes. So `--checkpoint-marker` makes it exact, and a refused last state goes 
 The same check found that all new directories were renamed in one stage, so a child could precede its parent.
 The simulated layouts had only one level.
 
+A test then failed in 4% of runs on a busy machine. `echo > DONE` closes a duplicate before it writes, so a scan could
+find the marker closed and empty. It then grew, counted as a log, and the next unmarked state was committed. Growth from
+size 0 is now no append. My first guess, a late change of the other file's ctime, was wrong in 300 of 300 tries.
+
 ## A marker before the closes
 
 Ranks can write their parts, pass a barrier, and close them only after one rank has written the marker and
@@ -63,5 +67,28 @@ pruned. New open files were left out, so the bare marker replaced the last whole
 | Wait for every new open file | Not built: a log that stays open would delay the first commit by 30 s |
 | Wait for open siblings of closed files | Not built: a program without pauses has always opened its next part |
 | Wait for those whose ctime precedes the marker's, and for those whose siblings were only removed | Built. The reproducer keeps its five files, with `write` and with `msync` |
+| Wait for every one that precedes the marker, until it has outlasted a second marker | **Replaced the sibling rule**, under which a first generation with one open part was committed as a bare marker |
 
-A first generation with a single open part still looks like a log, and its marker is committed alone.
+A log and a single part look the same until the second marker, so a log now delays the first commit by up to 30 s.
+That timeout used to run from the file's creation, so a part that took longer to write was never waited for. It now
+runs from the marker, and a marker that is the only change has none.
+
+## A false marker at the end
+
+`state`, then `config.json`, and later `state` alone from a termination handler: the files are those of a program
+that was killed just before its second marker. While the program runs, a pause of 20 s tells them apart.
+
+| Option | Verdict |
+|---|---|
+| Count the end as an unlimited pause | Not built: a kill before the second marker would commit new parts beside the old marker |
+| Accept if COMMAND has called `exit` | Not enough: `srun` does so for killed tasks, and a shell dies while its workers' handlers run |
+| Accept if the last write has followed the termination signal, or COMMAND has exited without one | **Built**, if the marker was seen once and all other files have been replaced |
+
+Both `mayfly run` and the leader's supervisor report the signal's time, because Slurm may signal only the steps.
+
+## Two jobs that start together
+
+Both recoveries found no lock file, and each job then replaced the manifest's owner, as a restart does. In 2 of 9 runs
+neither was refused at its start. A starting job now creates the lock file exclusively and writes its id into it, and is
+refused if it finds another id. An empty file is accepted, since the job's own failed attempt can leave one. So a window
+of one write remains, in which only the check of the manifest's owner stops one of the jobs, at a commit.

@@ -46,7 +46,7 @@ short READ, ignores it as a size if the inode has changed meanwhile, and copies 
 
 The READ now waits until the kernel's size is lower. It holds its pages locked, so neither an invalidation
 nor another short READ can do that, but a private GETATTR can. That drops pinned pages too, so it is not
-done for a file that is open with `O_RDWR`. There the zeros remain, and are documented. Failing the READ
+done for a file that is open with `O_RDWR`. `page-padding.md` removes that exception. Failing the READ
 was only reasoned about: `sendfile` after a finished truncate would get `EIO`.
 
 **3. A follower read zeros in the old last page** while the file grew, in 4 of 46 runs of the mixed and
@@ -60,15 +60,14 @@ Wrong guess: that a preloaded reader never uses the page cache. It does while th
 node. Before I saw that, I blamed outdated attributes for undoing the lowering, and guarded against it.
 That guard is reasoned only.
 
-It recurred once in 36 later runs (`mixed-1`), and **is not fixed**: a `read` returned 68 zeros after the old end,
+It recurred once in 36 later runs (`mixed-1`), and is fixed in `page-padding.md`: a `read` returned 68 zeros after the old end,
 on a node that had the file mapped and open with `O_RDWR`. The suspected cause is that such a page is patched in
 place, and that `FUSE_NOTIFY_STORE` raises the size before it copies the bytes. Invalidating that page instead would
 lose what is being written into it while it is pinned; it was not tried.
 
-**4. `link` fails with `ENOENT`; not fixed.** Node A has a file open with `O_RDWR` through FUSE. Node B links
+**4. `link` fails with `ENOENT`.** Node A has a file open with `O_RDWR` through FUSE. Node B links
 it, and A unlinks that name. The kernel ignores all attributes of such a file, so it counts down from 1 to 0,
-and then refuses `link` itself until the file is closed. `stat` is right. An untried remedy is a private
-GETATTR with the new count and the kernel's own size and mtime, so that no page is dropped.
+and then refuses `link` itself until the file is closed. `stat` is right. `kernel-size.md` has the fix.
 
 ## The caveats
 
@@ -86,6 +85,8 @@ GETATTR with the new count and the kernel's own size and mtime, so that no page 
 Apart from that one table of operations, what is said of NFS is from memory. Lustre was not checked. The
 other caveats were read and not tried. Three of them are silent and have no exact counterpart on NFS: a
 directory's link count of 1, `st_blocks` with holes, and a deadlock of `fcntl` locks that waits for ever.
+
+`caveats.md` has the later comparison with the sources of both, and the fixes that it led to.
 
 ## Changed tests
 

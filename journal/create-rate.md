@@ -37,6 +37,8 @@ The median with `makedirs` is within its limit of 10%.
 
 ## What remains
 
+`cost-of-correctness.md` continues this section with a bisection.
+
 The other 12-13% of `create-empty` are not explained. It is the first phase on a new store and `create-makedirs`
 is the fourth, so a cost of first use (heap growth, page faults, connections) would fit. That was not tested.
 

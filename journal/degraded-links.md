@@ -72,7 +72,40 @@ A reporter is now trusted only if most of its references show no retransmission 
 10 ms each. Otherwise it asks a third node to measure the peer. Requiring fast references alone would have
 blinded the rule in a network with a high latency.
 
-## Slow nodes that stay
+## A lossy node that counted as loaded
+
+On 8 separate machines under a mixed load, a leader with 20% loss was not reported in 2 of 2 runs of 35 s, and
+healthy nodes waited up to 19 s. Its applications still wrote and read 0.3 to 6 MB/s, from 50. With replication
+and the peers' requests that is near the limit of 4 MiB/s, and one sample above it cleared the node. This
+cause was inferred from the counters; the runs had no debug logs.
+
+A higher limit would evict saturated nodes on slow links. The echoes tell the two apart: a backlog delays all of
+them, and loss leaves many as fast as ever. A switch with shallow buffers also drops packets without a
+backlog, but only near the link's rate. So with a quarter of fast echoes the limit is a quarter of the
+node's peak. A link that has been lossy from the start has a low peak, and is judged as before.
+
+That was not enough. Of three further runs on those machines, one evicted the node in time, one after 17 s and one
+never. Two more causes were then found on one machine:
+
+- In a plain TCP exchange of 16 KiB under 20% loss, 69 of 125 and 95 of 137 echoes took under 10 ms, and 21 each over
+  180 ms. The mean of 100 ms comes from a few long stalls, so that of the first 16 echoes is often below 60 ms. The
+  rule now counts the stalls, and compares them with those of the references.
+- The echoes counted as load. A few reporters, at 36 KiB for each, lifted the node above 4 MiB/s and so cleared it.
+  A simulated test showed this only in its debug log.
+
+In six runs on those machines the longest wait, locks aside, was then 4.7 to 6.8 s. Measurements that do not pass
+are now logged with their counts.
+
+## TCP outlasts the fault
+
+After an MTU mismatch of 35 s, a node rejoined 27 to 31 s after the repair, and its applications got `EIO`.
+The echo connection had kept doubling its retransmission timeout, while the small frames of the control connection
+kept the peer reachable. The simulator hid it, because it resets connections when a fault ends. A measurement
+without any echo now closes the connections to an evicted node, and the members close theirs when it returns
+after 5 s or more. The rejoin then took 5 s in one run. After a pause the node's own connections
+still stayed silent for 11 s, because the members' resets were lost, so it closes them at its join too. `TCP_USER_TIMEOUT` was rejected: it also ends a connection whose receiver withholds credit.
+
+## Slow nodes that pass the echoes
 
 The daemon of rank 5 was throttled while 1 MiB files were written for 35 s; one run each.
 
@@ -83,8 +116,8 @@ The daemon of rank 5 was throttled while 1 MiB files were written for 35 s; one 
 | A cgroup quota of 1% of one core | 1 | 10.6, from 141 | 0.9 s | No |
 | The same | 10 | 19 | 4.2 s | No |
 
-Such a node still moves megabytes a second, so the measurements do not tell it from one under load, and nobody
-waits long. Stopped for 200 ms after each 1 ms, under the promise checker's load, it is evicted. With 30 writers
+Such a node still moves megabytes a second, so the measurements do not tell it from one under load. It is
+[retired by another rule](starved-daemons.md). Stopped for 200 ms after each 1 ms, under the promise checker's load, it is evicted. With 30 writers
 and the receiving side of one or all links capped at 100 Mbit/s behind a queue of 150 ms, nobody was evicted.
 
 ## Never a last copy

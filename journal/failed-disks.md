@@ -55,7 +55,7 @@ store. Such writes now wait for the handover.
 It also found a shard that stayed unavailable when one of three tiny nodes was retired and another crashed
 4 ms later. I guessed that backfill had taken the space of the merge, and made the retired node refuse it
 meanwhile. That did not help, and was dropped: the merge needed 121 kB, with 297 of the node's 347 kB in
-use. It is the known limit of a full store.
+use. See "Full stores" below.
 
 ## Limits
 
@@ -65,12 +65,52 @@ use. It is the known limit of a full store.
 - A disk that returns wrong bytes without errors is repaired block by block, and never retired.
 - A reinstated node gets only backups, like one that rejoins.
 
-## Open failures of the simulator
+## Full stores
 
-These seeds failed on intermediate builds, so their numbers no longer reproduce them.
+The simulator had left three failures open, and a check on separate machines added the last row.
 
-| Seeds | Failure |
+| Failure | Cause | Remedy |
+|---|---|---|
+| A backup moved back and forth without end | Partly used disk pages made it take 181 kB, while its offer stated 168 kB. Each node found the other emptier | A node that is short of space keeps a migrated copy until a mutation changes it |
+| The same, without progress | A damaged block aborted one migration five times a second | The interval doubles for each copy |
+| A fallback copy could not merge | The crash made its node the backup of other shards, whose backfill and new writes took the space. With two members there is no reserve | A merging node keeps the reserve of three members, and only the merge may use it. That ends after 10 s without progress. A retired node merges at once, and delays only its report |
+| `ENOSPC` after several retirements | `fallocate` multiplied one node's space by the number of storage members, which was 0. The original seed no longer replays, so it may have had another cause | At least two count |
+| After a full disk and a crash, all writes waited 21.8 s | The full node had the fewest copies, so it ranked first for new backups, and filled up | Each primary asks its new backup, and replaces one whose disk has filled |
+
+9,000 seeds with tiny stores did not show the endless rebalance. A loop over random writes without faults showed it in
+about 1 of 500 stores, always with 5 nodes and 2 shards. A better estimate was only reasoned about: any remaining error
+allows the same cycle between two nodes at their limits.
+
+My earlier guess about backfill and the merge was half right. Refusing backfill was not enough, because new writes took
+the space too.
+
+In seeds that all have three tiny nodes and many retirements and crashes, 2 of 12,000 still end with a waiting
+shard. With any number of nodes and somewhat fewer crashes it was 3 of 6,000 before. In both remaining seeds, the two last
+nodes were nearly full. Two further remedies were only reasoned about:
+
+| Option | Why not |
 |---|---|
-| 14334 | In a tiny store, the rebalancer moves one backup back and forth without end. No node was retired |
-| 2711, 21288 | After a retirement and a crash in a full store, the fallback copy has no space to merge, and its shard stays unavailable |
-| 3103 | `ENOSPC` in an empty store after several retirements; possibly the bug of a retired primary that was fixed since |
+| Keep the reserve in a store of two storage members until re-protection ends | After a single disk failure, the writers of a three-node store that is two thirds full would wait |
+| Drop second copies to make room | The missing primary may only be paused, and one crash could then lose data |
+
+The checker still rejects such a seed.
+
+### An overlay on the merging node
+
+Seed 24189 ended with a waiting shard after one crash. Node 0 had rejoined as the syncing backup of a shard whose
+first fallback copy it held. When the primary crashed, it merged its own overlay like a remote one, so it had to store
+a page of 17,104 bytes twice, with 428,615 of 442,076 bytes in use and a repair limit of 99.5%. The merge's reserve did
+not help: the space was taken before the crash, while the store had two storage members.
+
+Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| Exceed the capacity until the promotion | An overlay can be as large as its shard, so `--memory` would not hold |
+| Erase each page from the overlay once it is merged | A returning primary still counts on that backup. A restarted merge, and a read of the fallback copies, would apply older overlays over the moved data |
+| Drop second copies | Rejected above |
+| **Merge holes, and move the extents at the promotion** | The overlay stays complete for as long as the view names it. The move shares buffers and disk slots, so it is synchronous and needs no disk access |
+
+The merge notes the ranges of a local overlay, and subtracts those of later overlays. It does so on nodes with free
+space too, so that the simulator covers the path. The seed now passes, and fails as before with the planted bug
+`merge_copies_local_overlay`. Records are still copied, and an overlay on another node still needs space.

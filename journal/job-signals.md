@@ -48,5 +48,10 @@ With `proctrack/cgroup`, only the batch script and the tasks get `SIGTERM`. If t
 `mayfly run` lives on without a signal, and workers that exit with 0 would leave a report that verifies.
 So `mayfly run` reads a supervisor's signal count every second, and asks Slurm when it rises.
 
+That came from Slurm's source, and was later tried with a part of the freezer hierarchy for each node. Eight of
+nine signal tests passed unchanged. The ninth runs its worker as an orphan of a script that dies at `SIGTERM`;
+Slurm then kills the whole batch step at once, as it would without Mayfly. The tests of `scancel` and of a requeue
+now run with both trackers.
+
 The plan's end time moves to the signal plus `KillWait` only if `squeue` shows `COMPLETING`. Moving it at
 every `SIGTERM` would make a job that was warned 30 minutes ahead give up on its archive after 30 s.

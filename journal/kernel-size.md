@@ -73,5 +73,13 @@ close the same cycle, so the new wait had only made it frequent.
 | Option | Verdict |
 |---|---|
 | Open the private descriptor with `FOPEN_DIRECT_IO` | Not built: loading a page needs a cached one |
-| Keep a private descriptor open whenever a file has both kinds of handle | Not built: each transition needs its own argument. It would keep the parallel writes |
-| Do not set `FOPEN_PARALLEL_DIRECT_WRITES` | Built; 4 of 4 runs pass. Without the preload library, a node's overwrites of one file now take turns, as its extending writes always did |
+| Do not set `FOPEN_PARALLEL_DIRECT_WRITES` | Built first. Eight processes that overwrite one file through FUSE fell from 1,413 to 430 MiB/s |
+| Set it only while the file has no readers and no pages, and hold a private descriptor from the first reader or shrink on | Built. Until then a write waits for no update, and afterwards no write is parallel |
+
+## The link count of an inode that ignores attributes
+
+Such an inode misses other nodes' links and counts its own unlinks, and `vfs_link` refuses at 0. A lookup now
+checks the count if it is above the last one that was checked, or if the node has removed any name since. It repairs
+it with a private GETATTR that repeats the kernel's own size and mtime. That comes from `SEEK_END`, whose inode lock
+keeps writes from voiding the reply, and other replies for the file wait up to 10 ms. Reporting a huge count instead
+would lose `IN_DELETE_SELF` (reasoned only).

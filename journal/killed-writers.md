@@ -82,10 +82,65 @@ name in silence. So did the files of killed and unconfirmed writers, and a synce
 |---|---|
 | Treat it as partial | Not built. A close after an fsync waits for no message, and a FLUSH does not tell the last close from that of a duplicate. So closed files would lose their names, and fail a job that has survived |
 | Make every close wait for the primary | Not built. It costs a round trip for each file |
-| Publish it, with a warning and a `warning` field in the report | **Chosen.** Readers of version 1 ignore the field |
+| Publish it, with a warning and a `warning` field in the report | Built first, and replaced: half a file kept its name, with exit code 0 |
+| The node announces that the handle is open, and its close waits for the withdrawal | **Chosen.** One message for a handle's first fsync, and one for its close |
 
-The new state `kAfterSync` affects nothing but the warning. Through the mount, a close after an fsync now reads
-`/proc` like any other close of a writer.
+The first option was wrong about the FLUSH: it need not be known to be the last. It withdraws the announcement, and
+if the handle is still there 200 ms later, the node announces it again. That also covers `( step1; step2 ) > result`
+and deferring writers, which never announced anything. A file that is closed within 200 ms without an fsync sends no
+further message, and is the only one left whose close can be unconfirmed.
+
+"A COMMAND that has succeeded vouches for its files" went too: `srun` exits with 0 after a node's death. A job that
+kills its own logger then ended like one that leaves it running, with a partial log and exit code 123.
+
+That was wrong. The independent check found that `with multiprocessing.Pool()` kills idle workers, in a race: 5 of 18
+fault-free jobs with a log failed, and 1 of 18 had its flushed `numpy.memmap` volume called partial. So did
+`prog 2> log | head -1`. The next section has the rule that replaced it.
+
+Unconfirmed closes still get their names after a successful COMMAND. Refusing them would fail a job whose node died
+just after a real close. Removing them takes a round trip in the close of every small file, which was not measured.
+
+## Termination requests and crashes
+
+| After a successful COMMAND, a killed writer's file gets its name | Outcome |
+|---|---|
+| Unless the store has lost a node, which is when `srun` exits with 0 wrongly | Built, and removed. The half file of an OOM-killed worker replaced a whole one with exit code 0, and any earlier node loss failed a job with a `Pool` log |
+| If every signal was `SIGTERM`, `SIGINT`, `SIGHUP` or `SIGPIPE` | **Chosen**, for the final checkpoint commit too. One flag in the inode; `Attributes` has no spare byte, so `WriteInterruption` got more values |
+
+The mark freezes `sync_count`, so an overwrite of equal size would look like the committed version. The final scan
+adds `registration_count` to it.
+
+A FLUSH blocks the dying process, so the mount always knows the signal. The end of a preload session does not:
+
+| Source of the signal | Outcome |
+|---|---|
+| `/proc` | Tried first. The parent may have reaped the process |
+| `SO_PEERPIDFD` and `PIDFD_GET_INFO` | **Chosen** as the second. It needs Linux 6.16, and no descriptor for each session |
+| Signal handlers in the library | Not built. Programs would see them: Python installs its `SIGINT` handler only over the default |
+| Neither works: assume a crash | Not built. Fault-free jobs would fail in a race |
+| Neither works: assume a termination request | **Chosen.** A crashed writer's file can then get its name, but always with the warning |
+
+## One rule for clearing
+
+Any other node's write and close cleared a lost or unconfirmed writer, so the surviving ranks of a shared file hid a
+dead one. Every death now advances the inode's count, and only a handle that was opened after the last one clears
+the marks. This replaced three rules.
+
+That was still silent for successive workers that write slabs of one volume: the next worker's close cleared the mark
+of a torn slab, and so did `h5py.File(f, "a").close()`. The store cannot tell that from a retry that repairs the file.
+Keeping the mark would fail every job that retries a worker, and tracking byte ranges would not show what the dead
+worker had yet to write. So the file counts as closed, and keeps a warning until a truncate to 0.
+
+## Deaths that send no FLUSH
+
+| Case | Outcome |
+|---|---|
+| A dirty mapping without a descriptor | The kernel writes it back before the process can be reaped, so each writeback checks the openers that have closed a descriptor. It reads the link `exe` first: `statm` takes a reference to the memory, and as the last one would make the daemon wait for its own writeback |
+| The same, at the RELEASE | Not built. That request is asynchronous, and races with the parent's `wait`. A closed file whose stores have all been written back counts as complete |
+| The same, just after the process has started threads | Missed in 10 of 10 runs on Linux 7.3 when the kill followed eight new threads at once, and in 0 of 10 after 240 ms. The memory is probably released after the process is gone. `PIDFD_GET_INFO` has the exit code there; not built |
+| A container | Already seen: the kernel translates the ids of descendant PID namespaces |
+| A process outside the daemon's PID namespace | Its requests have thread 0, and nothing else in them shows a signal. Refusing its writes with `EPERM` was built and removed: it broke a daemon in one container that serves programs in another, to detect what no other file system detects. Its file has exactly the acknowledged bytes |
+| `worker \| gzip > f` | Nothing is owed. `gzip` reads an end of file and closes a valid file, and no file system can know that more was meant. The shell can, with `pipefail` |
 
 ## A partial file that a restart published
 
@@ -101,3 +156,30 @@ left out empty files only, and missed that the last pass also copied them, as op
 
 Such a precopy no longer replaces that of the last closed version. The cost: if the file was in fact closed within
 a round trip of the node's death, the resumed job lacks it until the user moves it from the partial directory.
+
+## Which version of an open result is published
+
+A commit saved every open result without unsynced writes. A restart published those, although the final stage-out had
+reported them as partial. `recover` published none, although some had only been reopened. Both now publish exactly
+the versions that a close has followed, which the writers report when they are polled.
+
+A result that is reopened at once is never found without unclosed writes. If those are all appends, the node reports
+the offset of the first, and the commit saves the bytes before it. After any other write the closed version no longer
+exists. Refusing the commit then was rejected: one file that is always being rewritten would block every checkpoint.
+
+## A FLUSH is not the close of a result
+
+"A close has followed" was wrong as the test for publishing. `numpy.memmap`, `for ...; done > out`, `exec 3> out`
+and `subprocess.run(stdout=f)` all close a duplicate and write on. In 20 of 20 runs a restart replaced the archive's
+file with half of one, with exit code 0. A finished result that a child has inherited sends the same requests.
+
+| Option | Outcome |
+|---|---|
+| Publish it with a warning, if the name is free and the final stage-out has not begun | Not built. A resumed program that skips existing results would keep half a file |
+| Distrust every file with a writer | Not built. It would also withhold a closed result that has only been reopened |
+| A poll counts a handle's writes as unclosed until its release | **Chosen.** No new message or field. The first append is now tracked for each handle, because a RELEASE can follow the next handle's append |
+| A failed line in the resumed job's report | Not built. After `program > out.tmp; mv out.tmp out`, no attempt would ever replace that line |
+| A line with a warning for the unpublished file | **Chosen.** A later attempt's line for the result replaces it |
+
+The cost: a finished result that is still mapped or inherited at the last commit does not get its name. The restart
+and the report say where it is. If unsynced writes have followed, nothing is saved, and only the restart names it.

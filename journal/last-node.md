@@ -34,3 +34,41 @@ The bit alone left the same bug between two sole survivals: a flush needs no mes
 was the same in both, and so was the reported one. A directed test showed it. The count now includes the
 time at which the lease expired. The inode's version would not do, because an unflushed write to another
 chunk does not change it.
+
+## Shared locks
+
+HDF5 and SQLite lock before they read, and a lock is a replicated record, so they got `EROFS`. Granting the lock
+without a record is easy. Keeping it valid is not: the other member may be only paused, and may have an
+exclusive request in flight whose record arrives later.
+
+| Option | Why not |
+|---|---|
+| Grant only if the other daemon is known to have exited | A power loss is silent |
+| Store the lock when the other member returns | Its waiting exclusive request races with that, and the reader would be fenced after a mere pause |
+| Withhold the acknowledgement of a conflicting record | One reader would block a whole shard |
+| The primary asks the survivor, as for delegated `flock` locks | The record can still arrive after the answer, and a mutation cannot be aborted |
+| The requester asks before its request, and again afterwards if that was slow | Chosen |
+
+A node answers only with a lease, and grants alone only after 5 s without one. So a request that ends within 2.5 s
+needs no second question. The cost is one more round trip for an exclusive lock while the view has two
+members, and once afterwards.
+
+Such a lock is never stored, so a later eviction of its node revokes it at once and fences the holder.
+
+## Why a silent death among the last two is permanent
+
+Let A and B be the members, and C an evicted node that returns. Two histories look the same to A and C:
+B is dead, or B is cut off. And two look the same to B: it is cut off, or A and C are dead. In the last one B must serve
+reads and the stage-out, without any limit of time, so it also does when it is cut off. If A and C then accepted
+writes, B's reads would be stale. So no protocol has all three of: reads on the last node, no stale reads, and recovery
+from a silent death.
+
+| Remedy | What it gives up |
+|---|---|
+| C stays a voter while it is evicted | If C is dead and B dies, A has no majority and cannot stage out. That is the usual way to reach one node |
+| The last node reads only for a fixed time | The same, for any stage-out that takes longer |
+| One of the two is preferred | The other serves nothing when the preferred one dies |
+| Slurm's removal of B from the job as the proof | Slurm removes a node because it is silent, which proves no more |
+
+Results are worth more than further writes on two nodes, so the store stays read-only. Any real proof of B's exit
+[ends that](membership.md#replacing-one-of-the-last-two).

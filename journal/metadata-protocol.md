@@ -53,9 +53,33 @@ with the old code, three for each variant:
 I had expected no loss of throughput. But new moves, whose backoff is still short, had kept the lock busy, and
 old ones retry only about ten times a second. The run on 256 machines had the limit of 16.
 
-Not solved: refused moves still cost mutations. In the simulator, 512 concurrent moves out of one shard time
-out with and without the queue, probably because the holder's release waits behind the cleanups of refused
-moves. Thousands of concurrent moves would overload the lock's primary in the same way (reasoned only).
+Refused moves still cost mutations. In the simulator, 512 concurrent moves out of one shard timed out with
+and without the queue.
+
+### No lock at all
+
+| Option | Verdict |
+|---|---|
+| Queue for the lock before preparing the entry | Reasoned only. No wasted mutations, but still some 300 moves a second for the whole store: 55 s for 16,384, against a timeout of 60 s |
+| Mark the moving directory, and refuse a move that meets a marked ancestor | Reasoned only. Moves into a directory would starve while one of its ancestors keeps moving |
+| **Store the pending target, and search through both parents** | Built. Only moves that could really form a cycle conflict. The lock and its queue are gone |
+
+The argument is in `src/metadata/directory_moves.h`. Two things were wrong in the first sketch:
+
+- `SetParent` was to erase the pending move. A new primary repeats that step, and would then overwrite the
+  parent that a later move had set. So the record stays until the rename is forgotten.
+- Finding the directory among the ancestors was to mean `EINVAL`. But the search is not atomic: the target can
+  leave a directory that then moves below the searched one. The path is now read twice, with a move count.
+
+| Concurrent moves into one directory | The lock | Pending moves |
+|---|---|---|
+| 1,024 processes on 16 local daemons, busy machine, one run | 3.4 s | 0.8 s |
+| 16,384 processes, the same | 42 s | 17 s |
+| 1,024 in the simulator, 8 nodes | | 11,674 requests |
+| 16,384 in the simulator | | 194,849 requests, 12 ms |
+
+The kernel serializes the moves of one mount, so the daemons saw only 16 at a time; the simulator has all in
+flight. In a ring of 100 moves, exactly one fails with `EINVAL`.
 
 ## Truncate
 

@@ -69,10 +69,35 @@ end. The next request lowers the size, and so does the READ of any access there.
 ## What still drops a pinned page
 
 The kernel does it without asking for a direct write to the page, an `mmap` of a direct descriptor, and
-a truncate that cuts off a mapped page. The server does it for the last page of a shortened file, inside
-a rewritten range, and when its records are full. An NFS client drops all pages at any remote change.
+a truncate that cuts off a mapped page. The server does it for the last page of a shortened file, for a
+`read` that overlaps a truncate, inside a rewritten range, and when its records are full.
+
+Full records used to drop the oldest MiB even if they were full of pages that nobody had mapped: a scan of
+another `O_RDWR` file dropped a mapping of one page. An eviction now tries `POSIX_FADV_DONTNEED` first, and
+forces only once 15/16 of the records are of pages in use.
+
+| Source (Linux 6.12, Lustre 2.18.0) | What it does |
+|---|---|
+| `mm/gup.c` | Calls a pinned write to such a mapping "fundamentally broken" |
+| NFS, `nfs_invalidate_mapping` | `invalidate_inode_pages2`, which ignores pins. It follows another client's change once this one has no writer, and `do_setlk` calls it at every lock of a mapped file without a delegation |
+| NFS, `nfs_file_direct_write`; Lustre, `__generic_file_write_iter` | Invalidate the written range |
+| Lustre, `osc_lock_flush` | Discards the pages of a cancelled lock with `generic_error_remove_folio`, and checks no pin. Another client's write or truncate cancels it, and so does its age (`ldlm_cancel_aged_policy`) |
+| `nfs_vmtruncate`, `vvp_do_vmtruncate` | Keep the pages before the new end, where FUSE's `fuse_do_setattr` drops all |
+
+So two triggers have no counterpart: this node's truncate of a mapped page, and `O_APPEND` or `O_WRONLY` on
+Linux 6.6. In both the kernel drops the page itself. Remedies that I only reasoned about:
+
+| Remedy | Why not |
+|---|---|
+| Fail the call if a mapped page is dirty | A pin looks like a store, so `mmap.resize` and every append to a mapped log would fail |
+| Reply to the truncate with the old size | Dirty pages beyond the end cannot be dropped before the reply, so they would stay readable after it |
+| Keep the dropped page in a pipe, and compare it later | Pipes hold 64 MiB for each user, and nothing tells when a transfer has ended |
+| Patch rewritten ranges too | Both nodes then write the same bytes, and a patch can overwrite the transfer as well |
 
 ## Memory
 
 The copies had a quarter of the mount's buffers, at most 32 MiB. Records now have 1/256 of `--memory`,
 and copies take all of it that the checksums leave: 767 MiB of 192 GiB.
+
+The copies were one queue, so a scan of any `O_RDWR` file evicted the copy that a mapped page needed for its merge,
+and that file became damaged. Each copy is now charged to a file, and the file with the most loses one.

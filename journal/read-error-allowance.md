@@ -19,7 +19,8 @@ disk failed during the read, or since it first held an only copy, or had a store
 
 ## What stays inexact
 
-- A write of fewer than 15 bytes in the read's blocks cannot be identified, and counts as damaged if any page is.
+- An extent below 15 bytes is searched for in the damaged sectors, where 1 or 2 bytes can match by chance: see
+  [checker-allowances.md](checker-allowances.md#short-extents).
 - Small blocks that share a page count as damaged together.
 - The time from which a copy may be the only one is still one for the whole store, not one for each shard.
 

@@ -221,3 +221,46 @@ At 5334412, 4 of 1,000,000 seeds failed, and no earlier cause other than that of
 
 At 4ce43fb, seeds 0 to 499,999 were clean: 185 million operations, 528,000 evictions and 2.6 million migrations.
 At bf6973a, 8d3c8f6 and c603db2, with the shared-file workload, seeds 0 to 99,999 were clean: 37 million operations and 106,000 evictions.
+
+## Partial failures
+
+The sweep now counts the seeds that reach each partial failure. That showed what was missing: no slow node, each
+kind of disk fault in only 1.5% of the seeds, and a fence in 0.4%. Of 30,000 seeds at bd0a576:
+
+| Fault | Seeds | Fault | Seeds |
+|---|---|---|---|
+| Failed disk | 1,315 | MTU mismatch | 4,667 |
+| Hung disk | 1,362 | 20% packet loss | 2,833 |
+| Full disk | 1,333 | Slow link | 2,825 |
+| Read-only disk | 1,356 | Slow node | 7,265 |
+| Slow disk | 2,139 | Eviction with a lock | 3,302 |
+| Intermittent disk errors | 1,322 | Eviction with an unnamed file | 668 |
+| Corrupt reads | 1,299 | Fenced operation | 223 |
+| Corrupt stored block | 1,832 | Read-only store | 1,289 |
+
+Besides the bugs in [checker-allowances.md](checker-allowances.md) and [failed-disks.md](failed-disks.md), the sweeps found:
+
+| Effect | Cause |
+|---|---|
+| **A `link` gave `ENOSPC` and took effect** | Its retry was refused for space while the first attempt's transaction was pending. A retry now runs, and only its own mutation is refused |
+| `EIO` for an intact block | The read shared a larger fetch that failed |
+| Data stayed in an empty store | A new primary imported chunks before it was open, for an inode that a second failover undid. `wait_for_commit` returns at once while nothing is pending |
+| `ENOSPC` in an empty store | All replies to `GrantSpace` were lost for 15 s, and each retry made the backup promise more. After a lost reply the primary now only asks for the total |
+| A cached link count outlived its name | The inode's shard was lost, so nobody recalled the delegation. It now ends with the shard |
+| A writer's unlock succeeded without publishing | The last node released its local lock without a message |
+
+One cause remains. On a retired node with 149 kB for metadata, the overlay grew to 419 kB: it keeps the key
+of every transaction, and a directory move was retried 16 times a second while a shard waited. The merge now gets its
+space first, and moves no longer retry for a lock, but nothing bounds an overlay whose backfill cannot end.
+
+An overwrite that left the sync state unchanged had been fixed in 847dbec. It did not return in 5,000 seeds with two or
+three nodes, many pauses, and mostly writes and collections.
+
+### Directory cycles
+
+Two moves form a cycle only if each goes below the other's source. A profile with many random moves found the planted bug
+in 2 of 1,000 seeds. Making the next client's move the opposite one raised that to 18, with the same 2% of the seeds. One of
+those looped until its CPU limit, so a sweep now ends its other seeds when it has enough failures.
+
+All planted bugs of `simulator_test` were still found, the slowest in 51 s on a busy machine. Their rates before and after
+were not compared.

@@ -42,7 +42,7 @@ They did cut insertion at 8 million files to 2.7-2.8 us, for 38 bytes more a fil
 are outside the noise, at 2 to 5 us, where one mutation costs real daemons over 100. None was
 kept: the time is in system calls and thread switches.
 
-## Not solved: trimming the heap
+## Trimming the heap
 
 `malloc_trim` holds an arena's lock while the kernel frees its pages. It took 0.25 s after 8 million
 files on one node and 0.9 s after a full disk's index, and up to 1.6 s on a busy machine. That is
@@ -64,6 +64,41 @@ chunks, each of which costs a system call in every trim. That exposed a second p
 holes count as excess, and the store trimmed every 10 s for as long as there was any. A heap of 256 MiB
 or more is now trimmed again only after it has shrunk by 1/256 of the memory.
 
-**A single trim is still not bounded.** Refusing to trim a large heap would leave an emptied store
-without capacity. Allocating the free chunks and releasing them one by one reaches, again, one arena.
-The fix is an allocator that purges in steps, which changes every footprint that the budget charges.
+A single trim was still not bounded.
+
+| Option | Verdict |
+|---|---|
+| Refuse to trim a large heap | Reasoned only. An emptied store would have no capacity |
+| Allocate the free chunks, and release them one by one | Reasoned only. It reaches one arena, and `free` itself can return gigabytes under the lock |
+| jemalloc 5.3 or mimalloc 2.0 | Measured below. Neither stalls, but their size classes cost small files up to a quarter more RAM, and they return less |
+| **A heap for stored objects only** | Built: `src/base/store_heap.h`. Best fit and boundary tags as in glibc, so the footprints and the compactor stay as they are |
+
+It lists the free chunks that may have resident pages, so a release visits each of them once, and it calls
+`madvise` outside its mutex. A growing arena releases for 5 ms for each batch of pages. One run each, on a busy machine:
+
+| Files that were freed | `malloc_trim` before | Releasing now | Its longest step | `malloc_trim` now |
+|---|---|---|---|---|
+| 4 million | 0.46 s | 0.40 s | 7 ms | Under 1 ms |
+| 24 million | 1.86 s | 3.1 s | 37 ms | Under 1 ms |
+
+A file still takes 344 resident bytes, and inserting one took 5.4 us against 5.2 us.
+glibc's heap is still trimmed at once. It holds the
+bounded pools and what clients have open, but no longer grows with the stored data.
+
+### The libraries
+
+A test program allocated 2 GiB of buffers of one size, freed three quarters at random, and purged while another thread
+allocated and freed. One run each, at a load average of 140, with default settings.
+
+| | glibc | jemalloc | mimalloc | `StoreHeap` |
+|---|---|---|---|---|
+| Resident for each charged byte: buffers of 2,100, 3,901, 4,096 and 8,192 bytes | 1.00 | 1.21, 1.08, 1.26, 1.26 | 1.23, 1.05, 1.25, 1.25 | 1.00 |
+| Resident after the purge, of the 2 GiB, for the same sizes | 57, 45, 44, 34% | 109, 30, 86, 56% | 123, 105, 125, 125% | 57, 45, 44, 35% |
+| Longest stall of the other thread | 1,229 ms | 10 ms | 2 ms | 46 ms |
+| One allocation and free of 3,901 bytes, with 1 and 8 threads that do nothing else | 56, 119 ns | 26, 60 ns | 21, 61 ns | 68, 553 ns |
+
+Capacity in RAM decided it. The price is the single mutex: it allows 14 million buffers a second, and a daemon
+was not benchmarked with it.
+
+That program also found a mistake. Bins were first in, first out, so the other thread's brief allocations went
+through all released chunks and touched them again, and one purge took 65 s. Resident chunks are now used first.

@@ -10,11 +10,13 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 
+from .application_load import PATTERNS
 from .bring_up import run_bring_up_storm
 from .create import CreateOptions, run_create_storm
 from .hosts import Hosts
 from .node_death import NodeDeathOptions, run_node_death
 from .raw_tcp import measure_raw_tcp
+from .reprotection import ReprotectionOptions, run_reprotection
 from .store import StoreOptions, StormFailure
 
 
@@ -28,7 +30,8 @@ def parse_address(text: str) -> tuple[str, int]:
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python3 -m benchmarks.storms", description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("storm", choices=["bring-up", "create", "node-death", "raw-tcp"])
+    parser.add_argument("storm",
+                        choices=["bring-up", "create", "node-death", "raw-tcp", "reprotection"])
     parser.add_argument("--nodes", type=int, required=True)
     parser.add_argument("--repeats", type=int, default=1, help="runs, each with a new store")
     parser.add_argument("--launcher", choices=["local", "mpi"], default="local",
@@ -41,7 +44,7 @@ def create_parser() -> argparse.ArgumentParser:
     group.add_argument("--host-index", type=int, default=0, help="from 0 to --hosts minus 1")
     group.add_argument("--secret-file", type=Path, help="for `mayfly daemon`")
 
-    group = parser.add_argument_group("create and raw-tcp")
+    group = parser.add_argument_group("create, raw-tcp and reprotection")
     group.add_argument("--processes", type=int, default=64, help="of each node")
     group.add_argument("--suites", default="small,empty,makedirs,checkpoint,large",
                        help="of `mayfly-bench operations`, in order")
@@ -51,12 +54,16 @@ def create_parser() -> argparse.ArgumentParser:
     group.add_argument("--no-preload", action="store_true", help="use FUSE alone")
     group.add_argument("--raw-seconds", type=float, default=5.0, help="for each message size")
 
-    group = parser.add_argument_group("node-death")
+    group = parser.add_argument_group("node-death and reprotection")
     group.add_argument("--victim", type=int, default=0, help="a rank; 0 is the consensus leader")
     group.add_argument("--fill", type=float, default=0.85,
                        help="both copies of the stored data, as a fraction of --memory")
     group.add_argument("--steady-seconds", type=float, default=8.0,
                        help="of warm-up, and again of load before the fault")
+    group.add_argument("--patterns", nargs="+", choices=PATTERNS, default=list(PATTERNS),
+                       help="of the applications; each kills one rank, from --victim on")
+    group.add_argument("--max-load-seconds", type=float, default=240.0,
+                       help="the applications stop this long after the eviction, at the latest")
     group.add_argument("--clock-skew", type=float, default=0.0, metavar="SECONDS",
                        help="the largest difference between the clocks of two machines")
     group.add_argument("--external-fault", action="store_true",
@@ -74,6 +81,12 @@ def check_arguments(parser: argparse.ArgumentParser, arguments: argparse.Namespa
         parser.error("raw-tcp needs --hosts of at least 2")
     if arguments.storm == "node-death" and arguments.hosts not in (1, arguments.nodes):
         parser.error(f"node-death needs --hosts 1 or {arguments.nodes}, not {arguments.hosts}")
+    if arguments.storm == "reprotection":
+        if arguments.hosts != arguments.nodes:
+            parser.error(f"reprotection needs --hosts {arguments.nodes}, not {arguments.hosts}")
+        if arguments.victim + len(arguments.patterns) >= arguments.nodes:
+            parser.error(f"--victim {arguments.victim} is too high for {len(arguments.patterns)} "
+                         f"--patterns on {arguments.nodes} nodes")
     if arguments.hosts > 1 and not (arguments.coordinator and arguments.secret_file):
         parser.error(f"--hosts {arguments.hosts} needs --coordinator and --secret-file")
 
@@ -91,6 +104,10 @@ def run_storm(hosts: Hosts, arguments: argparse.Namespace, store_arguments: list
         run_node_death(hosts, store, NodeDeathOptions(
             arguments.victim, arguments.fill, arguments.steady_seconds, arguments.clock_skew,
             arguments.external_fault))
+    elif arguments.storm == "reprotection":
+        run_reprotection(hosts, store, ReprotectionOptions(
+            arguments.patterns, arguments.victim, arguments.fill, arguments.processes,
+            arguments.steady_seconds, arguments.max_load_seconds))
     else:
         measure_raw_tcp(hosts, arguments.processes, arguments.raw_seconds)
 

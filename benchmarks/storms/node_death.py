@@ -12,8 +12,8 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from tools.fault_cluster.node import ResidentField, read_resident_bytes
 from tools.promise_checker.history import Kind, Operation
+from tools.promise_checker.status_samples import ResidentField, read_resident_bytes
 from tools.promise_checker.workloads.own_files import NewFiles
 
 from .hosts import Hosts

@@ -14,7 +14,7 @@ Buffer::Buffer(std::byte* bytes, size_t size)
 Buffer Buffer::allocate(size_t size) {
   MAYFLY_CHECK(size > 0 && size <= kBlockSize);
   if (size >= kMinPageBufferSize) return {allocate_arena_page(), size};
-  auto* header = new std::byte[kHeapHeaderSize + size];
+  auto* header = static_cast<std::byte*>(allocate_stored_bytes(kHeapHeaderSize + size));
   Buffer buffer(header + kHeapHeaderSize, size);
   track_heap_bytes(static_cast<int64_t>(buffer.get_footprint()));
   return buffer;
@@ -22,7 +22,7 @@ Buffer Buffer::allocate(size_t size) {
 
 void Buffer::free_bytes() {
   if (is_page()) return free_arena_page(data());
-  delete[] (data() - kHeapHeaderSize);
+  free_stored_bytes(data() - kHeapHeaderSize, kHeapHeaderSize + size());
   track_heap_bytes(-static_cast<int64_t>(get_footprint()));
 }
 

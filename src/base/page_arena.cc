@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <deque>
 #include <fstream>
 #include <memory>
@@ -31,6 +32,7 @@ constexpr int64_t kPageBytes = kArenaPageSize;
 constexpr int64_t kMinTrimBytes = kMiB;
 /// A smaller heap is trimmed within 0.1 s.
 constexpr int64_t kLargeHeapBytes = 256 * kMiB;
+constexpr std::chrono::milliseconds kReleaseStepDuration{5};
 constexpr size_t kMinBatchSize = 2;
 constexpr size_t kMaxBatchSize = 64;
 
@@ -72,8 +74,10 @@ class PageArena {
     // The cache pops from the back, and ascending addresses help the hardware prefetcher.
     std::generate(pages.rbegin(), pages.rend(), [this] { return take_page(); });
     if (is_growing && is_over_limit() && has_heap_shrunk_from(heap_peak_bytes_)) {
-      heap_peak_bytes_ = heap_bytes_.load();
       lock.unlock();
+      // Each step frees more than a batch takes.
+      if (!release_store_heap_pages()) return;
+      heap_peak_bytes_ = heap_bytes_.load();
       release_heap_pages();
     }
   }
@@ -239,6 +243,14 @@ uint64_t measure_resident_bytes() {
 
 uint64_t measure_excess_resident_bytes(uint64_t lent_bytes) {
   return kIsSanitized ? 0 : get_arena().measure_excess_bytes(lent_bytes);
+}
+
+bool release_store_heap_pages() {
+  const auto deadline = std::chrono::steady_clock::now() + kReleaseStepDuration;
+  while (get_store_heap().release_chunk()) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+  }
+  return true;
 }
 
 bool trim_heap() { return get_arena().trim_heap(); }

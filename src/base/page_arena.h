@@ -6,7 +6,6 @@
 // the heap can reuse what the other has freed, so when one grows, the other returns free memory to
 // the kernel. All functions are thread-safe.
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -14,6 +13,7 @@
 
 #include <absl/base/config.h>
 
+#include "base/store_heap.h"
 #include "base/units.h"
 
 namespace mayfly {
@@ -54,11 +54,6 @@ inline ReferenceCount& get_page_reference_count(std::byte* page) {
       .reference_counts[ArenaRegion::get_offset(page) / kArenaPageSize - 1];
 }
 
-/// Returns the memory that glibc's allocator uses for an allocation of `size` bytes.
-constexpr uint64_t get_heap_footprint(uint64_t size) {
-  return std::max<uint64_t>(32, divide_rounding_up(size + 8, 16) * 16);
-}
-
 /// Reports a change in the heap memory that holds small buffers or stored metadata.
 void track_heap_bytes(int64_t delta_bytes);
 
@@ -74,9 +69,13 @@ uint64_t measure_resident_bytes();
 /// hold tracked memory for the time being.
 uint64_t measure_excess_resident_bytes(uint64_t lent_bytes);
 
-/// Returns the heap's free pages to the kernel, unless the heap is large and has hardly shrunk
-/// since the last trim. Returns whether it did. A trim blocks all allocation, for a time that grows
-/// with the heap's size, even if it frees nothing.
+/// Returns free pages of the `StoreHeap` to the kernel for a few milliseconds. Returns whether none
+/// are left.
+bool release_store_heap_pages();
+
+/// Returns the free pages of glibc's heap to the kernel, unless the tracked heap is large and has
+/// hardly shrunk since the last trim. Returns whether it did. A trim blocks `malloc`, so that heap
+/// must not grow with the stored data.
 bool trim_heap();
 
 }  // namespace mayfly

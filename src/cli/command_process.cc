@@ -36,13 +36,19 @@ class CommandSupervisor {
       supervise_briefly();
     }
     if (is_terminating()) command_->send_signal(SIGKILL);
-    return CommandOutcome{command_->get_exit_code(), is_terminating()};
+    ending_.has_exited = !command_->was_killed();
+    return CommandOutcome{command_->get_exit_code(), ending_};
   }
 
  private:
   bool is_terminating() const { return kill_time_ != kNoDeadline; }
 
-  void start_grace_period() {
+  static int64_t get_wall_time_ns() {
+    return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+  }
+
+  void start_grace_period(int64_t signal_time_ns) {
+    ending_.record_signal(signal_time_ns);
     kill_time_ = std::min(kill_time_, get_steady_time() + options_.grace_period);
   }
 
@@ -55,15 +61,16 @@ class CommandSupervisor {
     wait_for_input({termination_signals_.get_descriptor(), user_signals_.get_descriptor()},
                    get_steady_time() + kPollInterval);
     if (has_signal()) forward_signals();
-    if (!is_terminating() && options_.should_terminate()) {
-      command_->send_signal(SIGTERM);
-      start_grace_period();
+    if (const int number = is_terminating() ? 0 : options_.get_ending_signal()) {
+      start_grace_period(get_wall_time_ns());
+      command_->send_signal(number);
     }
     if (get_steady_time() >= kill_time_) command_->send_signal(SIGKILL);
   }
 
   /// A second copy of a signal would interrupt a handler, and makes mpirun kill its tasks.
   void forward_signals() {
+    const int64_t arrival_time_ns = get_wall_time_ns();
     std::this_thread::sleep_for(kSignalDeliveryTime);
     const int group_signal = group_probe_.take_signal();
     const int job_signal = job_probe_.take_signal();
@@ -77,8 +84,8 @@ class CommandSupervisor {
       }
     }
     while (const int number = termination_signals_.take_signal()) {
+      start_grace_period(number == delivered_signal ? arrival_time_ns : get_wall_time_ns());
       command_->send_signal(number == delivered_signal ? SIGCONT : number);
-      start_grace_period();
     }
   }
 
@@ -91,6 +98,7 @@ class CommandSupervisor {
   SignalProbe job_probe_{/*has_own_group=*/true};
   std::optional<SpawnedProcess> command_;
   TimePoint kill_time_ = kNoDeadline;
+  CommandEnding ending_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "daemon/spawned_process.h"
 #include "daemon/system.h"
+#include "staging/transfer.h"
 
 namespace mayfly {
 
@@ -28,12 +29,13 @@ class SignalProbe {
 struct CommandOptions {
   Duration grace_period{};  ///< From the first termination signal to SIGKILL.
   std::function<void(pid_t signal_target)> before_exec;  ///< As in `SpawnOptions`.
-  std::function<bool()> should_terminate;  ///< Is polled; true has the effect of SIGTERM.
+  /// Is polled. Returns SIGTERM or SIGKILL to end COMMAND, and otherwise 0.
+  std::function<int()> get_ending_signal;
 };
 
 struct CommandOutcome {
   int exit_code = 0;
-  bool was_terminated = false;  ///< It may have exited with 0 before finishing its work.
+  CommandEnding ending;  ///< After a signal, it may have exited with 0 before finishing its work.
 };
 
 /// Runs COMMAND, and forwards the signals that it would have received in place of this process.

@@ -1,7 +1,6 @@
 #include "cli/drain_monitor.h"
 
-#include <condition_variable>
-#include <mutex>
+#include "base/stoppable_sleep.h"
 
 namespace mayfly {
 namespace {
@@ -9,10 +8,7 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 
 void print_messages(const std::stop_token& stop, DrainClient& client) {
-  std::mutex mutex;
-  std::condition_variable_any stopped;
-  std::unique_lock lock(mutex);
-  while (!stopped.wait_for(lock, stop, kPollInterval, [&] { return stop.stop_requested(); })) {
+  while (sleep_unless_stopped(stop, kPollInterval)) {
     std::ignore = client.advance_drain(staging::DrainPhase::kRunning);
   }
 }

@@ -6,6 +6,7 @@
 
 #include "cli/exit_codes.h"
 #include "cli/staging_commands.h"
+#include "staging/archive_wait.h"
 #include "staging/carried_report.h"
 #include "staging/drain_plan.h"
 #include "staging/job_report.h"
@@ -13,6 +14,7 @@
 #include "staging/paths.h"
 #include "staging/posix_archive.h"
 #include "staging/recovery.h"
+#include "staging/replaced_results.h"
 
 namespace mayfly {
 namespace {
@@ -107,7 +109,13 @@ Result<std::optional<ArchiveMount>> JobStaging::inspect_destination(const std::s
 
 Status JobStaging::stage_in() {
   std::vector<Transfer> transfers = select_transfers(arguments_.transfers, Direction::kStageIn);
-  ASSIGN_OR_RETURN(const std::vector<Transfer> restores, prepare_restores());
+  ASSIGN_OR_RETURN(const std::vector<Transfer> restores, prepare_restores_with_retries());
+  follows_finished_job_ = !restores.empty() && !has_carried_lines(plan_.report_paths.report);
+  for (Transfer& transfer : plan_.transfers) {
+    if (restores.empty() || transfer.is_checkpoint) continue;
+    transfer.replaced_directory =
+        staging::get_replaced_directory(transfer.archive_directory, plan_.policy.job_label);
+  }
   RETURN_IF_ERROR(prepare_carried_lines(plan_, !restores.empty()));
   transfers.insert(transfers.end(), restores.begin(), restores.end());
   if (transfers.empty()) return {};
@@ -136,6 +144,22 @@ Result<std::vector<Transfer>> JobStaging::prepare_restores() const {
     if (*has_files) restores.push_back(make_restore_transfer(transfer));
   }
   return restores;
+}
+
+/// A recovery can be interrupted at any point, so it can also be repeated.
+Result<std::vector<Transfer>> JobStaging::prepare_restores_with_retries() const {
+  const TimePoint deadline = get_steady_time() + Duration(plan_.policy.archive_timeout_ns);
+  for (Duration delay{};;) {
+    Result<std::vector<Transfer>> restores = prepare_restores();
+    const TimePoint now = get_steady_time();
+    if (!is_archive_fault(restores.get_code()) || now >= deadline) return restores;
+    fmt::print(stderr, "mayfly: {}; retrying for up to {} s\n", restores.get_error().to_string(),
+               std::chrono::ceil<std::chrono::seconds>(deadline - now).count());
+    delay = staging::get_next_retry_delay(delay);
+    if (wait_for_input({signals_.get_descriptor()}, std::min(now + delay, deadline)) >= 0) {
+      return restores;
+    }
+  }
 }
 
 Status JobStaging::run_stage_in(std::vector<Transfer> transfers) {
@@ -178,9 +202,10 @@ std::optional<Duration> JobStaging::get_remaining_time() const {
   return Duration(end_time_ns) - std::chrono::system_clock::now().time_since_epoch();
 }
 
-Status JobStaging::stage_out(std::string unfinished_cause) {
+Status JobStaging::stage_out(std::string unfinished_cause, CommandEnding ending) {
   if (plan_.transfers.empty()) return {};
   plan_.unfinished_cause = std::move(unfinished_cause);
+  plan_.command_ending = ending;
   std::ignore = heartbeat_->update_plan(plan_);  // The next steps report a failed store.
   StoreAccess store = store_;
   std::ignore = store.refresh_nodes();
@@ -194,7 +219,9 @@ Status JobStaging::stage_out(std::string unfinished_cause) {
   summary_.stage_out = run_stage_out_as_owner(make_daemon_connector(store), drain_, plan_, options,
                                               [this] { return get_remaining_time(); });
   summary_.end_phase("stage-out");
-  return summary_.stage_out->status;
+  RETURN_IF_ERROR(summary_.stage_out->status);
+  // A job that is requeued just after its end has nothing left to write.
+  return follows_finished_job_ ? reinstate_previous_report(plan_.report_paths) : Status();
 }
 
 Status JobStaging::finish_stage_in() {

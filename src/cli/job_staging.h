@@ -46,7 +46,7 @@ class JobStaging {
 
   /// Runs the final stage-out, and records it in the summary. Unless `unfinished_cause` is empty,
   /// the report does not verify.
-  Status stage_out(std::string unfinished_cause);
+  Status stage_out(std::string unfinished_cause, CommandEnding ending);
 
   /// Fails if an overlapped stage-in has failed. The store must be available.
   Status finish_stage_in();
@@ -54,6 +54,7 @@ class JobStaging {
  private:
   Status run_stage_in(std::vector<Transfer> transfers);
   Result<std::vector<Transfer>> prepare_restores() const;
+  Result<std::vector<Transfer>> prepare_restores_with_retries() const;
   bool can_overlap_stage_in(std::vector<Transfer> inputs) const;
   Result<std::optional<ArchiveMount>> inspect_destination(const std::string& path) const;
   std::optional<ArchiveMount> find_report_mount() const;
@@ -64,6 +65,7 @@ class JobStaging {
   const TerminationSignals& signals_;
   JobSummary& summary_;
   StageOutPlan plan_;
+  bool follows_finished_job_ = false;  ///< It resumes from the checkpoint of a job that succeeded.
   std::optional<StageInMonitor> stage_in_monitor_;
   std::unique_ptr<PlanHeartbeat> heartbeat_;
   DrainClient drain_;

@@ -22,8 +22,9 @@ struct JobSummary {
   NodeTable nodes;  ///< Empty if bring-up failed.
   std::vector<JobPhase> phases;
   Timeline timeline;
-  std::optional<staging::StageOutOutcome> stage_out;    ///< Absent if none ran.
-  std::optional<int> command_exit_code;                 ///< Absent if COMMAND did not run.
+  std::optional<staging::StageOutOutcome> stage_out;  ///< Absent if none ran.
+  std::optional<int> command_exit_code;               ///< Absent if COMMAND did not run.
+  bool was_command_terminated = false;
   Result<DiscardedPaths> discarded = DiscardedPaths();  ///< By the teardown.
   int exit_code = 0;
   std::string error;  ///< The cause of `exit_code`, if that is not COMMAND's.

@@ -15,6 +15,7 @@
 #include "cli/text_output.h"
 #include "daemon/supervisor.h"
 #include "launcher/launch_monitor.h"
+#include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 #include "staging/paths.h"
 #include "staging/posix_archive.h"
@@ -67,6 +68,7 @@ int run_subcommand(const Arguments& arguments) {
     case Subcommand::kRun:
       return run_job(arguments);
     case Subcommand::kExec:
+      enable_srun_wrapper(arguments.get_state_directory());
       return execute_with_preload(arguments.command);
     case Subcommand::kHelp:
       status = print_text(arguments.help_text);
@@ -113,6 +115,11 @@ int main(int argc, char** argv) {
   using namespace mayfly;
   spdlog::set_default_logger(spdlog::stderr_logger_mt("mayfly"));
   std::signal(SIGCHLD, SIG_DFL);  // If it is inherited as ignored, exit statuses are discarded.
+  if (argc > 0 && std::filesystem::path(argv[0]).filename() == "srun") {
+    const Result<CommandLine> command = rewrite_srun_command({argv + 1, argv + argc});
+    if (command) execute_program(*command);
+    return report_error(command.get_error(), kExitFailure);
+  }
   const Result<Arguments> arguments = parse_arguments({argv + 1, argv + argc}, get_variable);
   if (arguments) return run_subcommand(*arguments);
   return report_error(arguments.get_error(), kExitUsage);

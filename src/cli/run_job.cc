@@ -16,7 +16,9 @@
 #include "cli/store_sampler.h"
 #include "cli/summary_file.h"
 #include "daemon/oom_priority.h"
+#include "daemon/slurm_client.h"
 #include "launcher/launch_monitor.h"
+#include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 
 namespace mayfly {
@@ -77,6 +79,7 @@ class Job {
     JobOwnership ownership(store_, heartbeat, arguments_.owner_timeout);
     const CommandOutcome outcome = supervise_command(scheduler, ownership);
     summary_.command_exit_code = outcome.exit_code;
+    summary_.was_command_terminated = outcome.ending.signal_time_ns.has_value();
     summary_.end_phase("command");
 
     std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress lines may have ended with COMMAND.
@@ -89,7 +92,7 @@ class Job {
                             kExitStoreFailed);
     }
     const Status stage_out_status =
-        staging_.stage_out(describe_unfinished_command(outcome, scheduler));
+        staging_.stage_out(describe_unfinished_command(outcome, scheduler), outcome.ending);
     monitor_.set_exit_policy({OwnerExitPolicy::Action::kTearDown});
     return conclude_job(outcome.exit_code, stage_out_status);
   }
@@ -135,6 +138,7 @@ class Job {
     ::setenv("MAYFLY_ROOT", store_.get_nearest_node().mount.c_str(), 1);
     ::setenv("MAYFLY_MOUNTS", fmt::format("{}", fmt::join(mounts, ":")).c_str(), 1);
     ::setenv("MAYFLY_STATE_DIR", arguments_.get_state_directory().c_str(), 1);
+    enable_srun_wrapper(arguments_.get_state_directory());
     if (const Status status = arguments_.disables_preload ? Status() : enable_preload(); !status) {
       report_error({ENOENT, status.get_error().to_string() + "; COMMAND uses FUSE alone"}, 0);
     }
@@ -145,7 +149,7 @@ class Job {
                                                  const SchedulerWatch& scheduler) {
     if (outcome.exit_code != 0)
       return fmt::format("COMMAND exited with code {}", outcome.exit_code);
-    if (outcome.was_terminated) return "COMMAND was ended by a termination signal";
+    if (outcome.ending.signal_time_ns) return "COMMAND was ended by a termination signal";
     return scheduler.query_signal_count() > 0 ? "the job's steps received a termination signal"
                                               : "";
   }
@@ -159,14 +163,13 @@ class Job {
       ::setrlimit(RLIMIT_NOFILE, &descriptor_limit_);
       raise_own_oom_score();
     };
-    const Result<CommandOutcome> outcome = run_command(arguments_.command, signals_,
-                                                       {.grace_period = monitor_.get_grace_period(),
-                                                        .before_exec = prepare_child,
-                                                        .should_terminate = [&] {
-                                                          return staging_.is_input_too_large() ||
-                                                                 scheduler.is_job_terminating() ||
-                                                                 ownership.is_lost();
-                                                        }});
+    const auto get_ending_signal = [&] {
+      if (ownership.is_lost()) return select_srun_signal(policy_.slurm_job);
+      return staging_.is_input_too_large() || scheduler.is_job_terminating() ? SIGTERM : 0;
+    };
+    const Result<CommandOutcome> outcome =
+        run_command(arguments_.command, signals_,
+                    {monitor_.get_grace_period(), prepare_child, get_ending_signal});
     monitor_.set_exit_policy({exit_action});
     if (!outcome) return {report_error(outcome.get_error(), kExitCommandNotExecutable)};
     return *outcome;
@@ -192,7 +195,8 @@ int run_with_store(const Arguments& arguments, JobSummary& summary) {
   if (store) summary.nodes = store->nodes;
   const int exit_code = store ? Job(arguments, *store, *monitor, signals, summary).run_phases()
                               : report_failure(summary, store.get_error(), kExitStoreFailed);
-  const Status status = shut_down_store(arguments.get_state_directory());
+  const Status status = shut_down_store(arguments.get_state_directory(),
+                                        {.should_kill_workers = summary.was_command_terminated});
   summary.end_phase("teardown");
   if (status || status.get_code() == ENOENT) return exit_code;
   return report_failure(summary, status.get_error(), kExitStoreFailed);

@@ -1,10 +1,8 @@
 #include "cli/scheduler_watch.h"
 
-#include <condition_variable>
-#include <mutex>
-
 #include <absl/strings/numbers.h>
 
+#include "base/stoppable_sleep.h"
 #include "daemon/slurm_client.h"
 #include "daemon/system.h"
 
@@ -48,9 +46,6 @@ uint32_t SchedulerWatch::query_signal_count() const {
 }
 
 void SchedulerWatch::poll_slurm(const std::stop_token& stop) {
-  std::mutex mutex;
-  std::condition_variable_any stopped;
-  std::unique_lock lock(mutex);
   uint32_t known_signal_count = 0;
   TimePoint query_time;
   do {
@@ -68,8 +63,7 @@ void SchedulerWatch::poll_slurm(const std::stop_token& stop) {
       return;
     }
     if (state && !has_fixed_end_time_) heartbeat_.set_end_time_ns(state->end_time_ns);
-  } while (
-      !stopped.wait_for(lock, stop, kSignalPollInterval, [&] { return stop.stop_requested(); }));
+  } while (sleep_unless_stopped(stop, kSignalPollInterval));
 }
 
 }  // namespace mayfly

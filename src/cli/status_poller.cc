@@ -10,11 +10,11 @@ StatusPoller::StatusPoller(StoreAccess store, int interrupt_descriptor)
   for (const NodeDescription& node : store_.nodes) connections_.push_back(open_connection(node));
 }
 
-StoreStatus StatusPoller::query_status() {
-  StoreStatus status = query_known_nodes();
+StoreStatus StatusPoller::query_status(GetNodeReport request) {
+  StoreStatus status = query_known_nodes(request);
   const bool has_silent_member = std::ranges::any_of(
       status.nodes, [](const NodeStatus& node) { return node.is_member && !node.has_replied(); });
-  if (has_silent_member && find_restarted_nodes()) return query_known_nodes();
+  if (has_silent_member && find_restarted_nodes()) return query_known_nodes(request);
   return status;
 }
 
@@ -22,13 +22,13 @@ ControlConnection StatusPoller::open_connection(const NodeDescription& node) con
   return {node.get_control_address(), ControlService::kDataProcess, store_.secret};
 }
 
-StoreStatus StatusPoller::query_known_nodes() {
+StoreStatus StatusPoller::query_known_nodes(GetNodeReport request) {
   for (const size_t index : std::exchange(stale_indexes_, {})) {
     connections_[index] = open_connection(store_.nodes[index]);
   }
   std::vector<Result<NodeReport>> reports(connections_.size());
   ControlConnection::exchange_messages(
-      connections_, encode_control_request(GetNodeReport{}).second,
+      connections_, encode_control_request(request).second,
       {.interrupt_descriptor = interrupt_descriptor_}, [&](size_t index, Result<Encoded> reply) {
         reports[index] = decode_control_reply<NodeReport>(std::move(reply));
         if (!reports[index]) stale_indexes_.push_back(index);

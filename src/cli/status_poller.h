@@ -13,11 +13,11 @@ class StatusPoller {
   StatusPoller(const StatusPoller&) = delete;  // The connections refer to the secret in `store_`.
 
   /// As `query_store_status`.
-  StoreStatus query_status();
+  StoreStatus query_status(GetNodeReport request = {});
 
  private:
   ControlConnection open_connection(const NodeDescription& node) const;
-  StoreStatus query_known_nodes();
+  StoreStatus query_known_nodes(GetNodeReport request);
   bool find_restarted_nodes();
 
   StoreAccess store_;

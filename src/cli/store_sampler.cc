@@ -32,7 +32,7 @@ StoreSampler::StoreSampler(const StoreAccess& store, Timeline& timeline, TimePoi
 StoreStatus StoreSampler::take_final_sample() {
   stop_thread();
   const Duration elapsed = get_steady_time() - start_time_;
-  StoreStatus status = poller_.query_status();
+  StoreStatus status = poller_.query_status({.lists_damaged_files = true});
   timeline_.add_status(elapsed, status);
   return status;
 }

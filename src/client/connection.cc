@@ -44,7 +44,8 @@ void Call::submit_request(const ipc::Request& request) {
   ipc::Slot& slot = header.slots[get_slot_index()];
   slot.request = request;
   slot.state.store(SlotState::kSubmitted, std::memory_order_relaxed);
-  if (header.submitted_slots.fetch_or(SlotMask{1} << get_slot_index()) == 0 && !header.is_polled) {
+  if (header.submitted_slots.fetch_or(SlotMask{1} << get_slot_index()) == 0 &&
+      header.is_polled == 0) {
     connection_->ring_doorbell();
   }
 }

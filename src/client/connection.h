@@ -60,7 +60,7 @@ class Connection {
   FileOwner get_visible_owner() const { return visible_owner_; }
 
   /// Lets the daemon count the end of the session as a close of its files.
-  void announce_exit() { header_.is_exiting = true; }
+  void announce_exit() { header_.is_exiting = 1; }
 
   const MirrorReader& get_mirror() const { return mirror_; }
   const BlockTable& get_blocks() const { return blocks_; }

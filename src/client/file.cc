@@ -72,8 +72,8 @@ int File::open(Location location, int flags, mode_t mode) {
   }
   for (Operation operation = may_pin ? Operation::kOpenForPin : Operation::kOpen;;
        operation = Operation::kOpen) {
-    const ipc::Reply reply =
-        get_connection().send_request({operation, flags, mode}, {location.path});
+    const ipc::Reply reply = get_connection().send_request(
+        {operation, static_cast<uint16_t>(mode), flags}, {location.path});
     if (reply.error != 0) return -reply.error;
     id_ = reply.attributes.id;
     directory_ = reply.directory;
@@ -104,9 +104,11 @@ int File::fetch_handle(int descriptor) {
 }
 
 void File::transfer_modifications(int descriptor) {
-  if (modification_ == Modification::kNone || fetch_handle(descriptor) != 0) return;
+  const bool is_unsynced = modification_ != Modification::kNone;
+  if ((!is_unsynced && !has_synced_modifications_) || fetch_handle(descriptor) != 0) return;
   ipc::Request request = make_request(Operation::kAdoptChanges);
   request.flags = modification_ == Modification::kEmptied ? O_TRUNC : 0;
+  if (!is_unsynced) request.flags = O_SYNC;
   get_connection().send_request(request);
 }
 
@@ -224,14 +226,16 @@ int File::truncate(int64_t size) {
 }
 
 bool File::has_visible_close() const {
-  return has_unpublished_writes_ || has_shared_lock_ ||
+  return has_unpublished_writes_ || has_shared_lock_ || has_synced_modifications_ ||
          ((flags_ & O_ACCMODE) != O_RDONLY && get_time() - open_time_ > kMaxSilentCloseAge);
 }
 
 int File::send_flush(int flags) {
   if (handle_ == 0) return find_mirrored_attributes() ? 0 : kUseMount;
   has_unpublished_writes_ = false;
-  if (flags != 0) modification_ = Modification::kNone;
+  if (flags != 0 && modification_.exchange(Modification::kNone) != Modification::kNone) {
+    has_synced_modifications_ = true;
+  }
   ipc::Request request = make_request(Operation::kFlush);
   request.flags = flags;
   const int error = get_connection().send_request(request).error;
@@ -268,11 +272,12 @@ bool File::try_pin(const Attributes& file) {
 }
 
 int64_t File::finish_write(const TransferResult& result) {
-  const bool is_synchronous = (flags_ & O_DSYNC) != 0;
-  modification_ = is_synchronous ? Modification::kNone : Modification::kWritten;
-  if (result.has_unpublished_writes) {
-    has_unpublished_writes_ = true;
-    if (const int error = is_synchronous ? flush() : 0) return error;
+  modification_ = Modification::kWritten;
+  if (result.has_unpublished_writes) has_unpublished_writes_ = true;
+  if ((flags_ & O_DSYNC) != 0) {
+    const bool needs_flush = result.has_unpublished_writes || !has_synced_modifications_;
+    if (const int error = needs_flush ? send_flush(O_DSYNC) : 0) return error;
+    modification_ = Modification::kNone;
   }
   return result.to_return_value();
 }

@@ -104,6 +104,7 @@ class File {
   std::optional<LeaseId> lock_lease_;
   std::atomic<bool> has_unpublished_writes_ = false;
   std::atomic<Modification> modification_ = Modification::kNone;
+  std::atomic<bool> has_synced_modifications_ = false;  ///< The daemon has announced the handle.
 };
 
 }  // namespace mayfly::client

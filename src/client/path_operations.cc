@@ -11,8 +11,9 @@ ipc::Reply look_up_path(Location location, bool follows_symlink) {
   Connection& connection = *location.mount.connection;
   const std::optional<Attributes> file = connection.get_mirror().resolve_path(location.path);
   if (file && !(follows_symlink && file->type == FileType::kSymlink)) return {.attributes = *file};
-  return connection.send_request({Operation::kLookUp, follows_symlink ? 0 : O_NOFOLLOW},
-                                 {location.path});
+  return connection.send_request(
+      {.operation = Operation::kLookUp, .flags = follows_symlink ? 0 : O_NOFOLLOW},
+      {location.path});
 }
 
 int change_entry(int directory, const char* path, const ipc::Request& request) {
@@ -43,7 +44,9 @@ int check_path_access(int directory, const char* path, bool follows_symlink, int
 }
 
 int make_directory(int directory, const char* path, mode_t mode) {
-  return change_entry(directory, path, {.operation = Operation::kMakeDirectory, .mode = mode});
+  return change_entry(
+      directory, path,
+      {.operation = Operation::kMakeDirectory, .mode = static_cast<uint16_t>(mode)});
 }
 
 int remove_directory(int directory, const char* path) {
@@ -66,7 +69,7 @@ int rename_entry(int directory, const char* path, int new_directory, const char*
   // The daemon would leave a directory to the kernel too.
   if (file && file->type == FileType::kDirectory) return kUseMount;
   connection.get_mirror().resolve_path(target->path);
-  const ipc::Request request{Operation::kRename, static_cast<int32_t>(flags)};
+  const ipc::Request request{.operation = Operation::kRename, .flags = static_cast<int32_t>(flags)};
   return -connection.send_request(request, {source->path, target->path}).error;
 }
 

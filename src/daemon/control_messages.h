@@ -62,6 +62,9 @@ struct AnnounceNode {
 /// Is answered after the node's teardown.
 struct TearDownNode {
   using Reply = Empty;
+
+  /// For workers whose grace period is over: without the mount they would write to the local disk.
+  bool should_kill_workers = false;
 };
 
 /// As `TearDownNode`, from a new daemon of `rank`. Fails with EEXIST if the data process is alive.
@@ -105,6 +108,8 @@ struct NodeReport {
 
 struct GetNodeReport {
   using Reply = NodeReport;
+
+  bool lists_damaged_files = false;  ///< That searches each of the node's copies.
 };
 
 /// Carries a request to the connection's `StagingSession`.

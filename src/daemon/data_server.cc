@@ -2,9 +2,12 @@
 
 #include <malloc.h>
 
+#include <ctime>
+
 #include "daemon/control_server.h"
 #include "daemon/node_checks.h"
 #include "daemon/store_access.h"
+#include "fs/handle_charges.h"
 #include "fs/write_behind.h"
 #include "fuse/server.h"
 #include "ipc/server.h"
@@ -24,6 +27,8 @@ namespace {
 constexpr uint64_t kMemoryPerMallocArena = kGiB;
 /// A node whose disk is silent for this long, and that could not be retired, gives up its lease.
 constexpr Duration kDiskTimeout = 30s;
+
+Duration get_processor_time() { return std::clock() * (Duration(1s) / CLOCKS_PER_SEC); }
 
 uint32_t count_protected_copies(const View& view, NodeId node) {
   uint32_t count = 0;
@@ -57,11 +62,13 @@ class DataServer {
                      ipc::SharedMemory::create("mayfly-blocks", get_budget().block_cache_bytes,
                                                ipc::ClientAccess::kReadOnly));
     executor_->run_callback([this] { create_protocol_stack(); });
-    FileSystem& file_system = write_behind_ ? *write_behind_ : node_->get_file_system();
-    ASSIGN_OR_RETURN(
-        fuse_server_,
-        FuseServer::create(*executor_, file_system, node_->get_file_cache(), std::move(fuse_device),
-                           mount.get_directory(), get_budget()));
+    charging_file_system_ = create_charging_file_system(
+        write_behind_ ? *write_behind_ : node_->get_file_system(), node_->get_client_memory());
+    FileSystem& file_system = *charging_file_system_;
+    ASSIGN_OR_RETURN(fuse_server_,
+                     FuseServer::create(*executor_, file_system, node_->get_file_cache(),
+                                        node_->get_client_memory(), std::move(fuse_device),
+                                        mount.get_directory(), get_budget()));
     const ipc::Context context{file_system,
                                node_->get_file_cache(),
                                *membership_,
@@ -97,6 +104,7 @@ class DataServer {
         .addresses = options_.roster.addresses,
         .request_bytes = get_budget().request_bytes,
         .replication_bytes = get_budget().replication_bytes,
+        .backfill_bytes = get_budget().backfill_receive_bytes,
         .data_connection_count = options_.resources.connection_count,
         .replication_connection_count = options_.resources.connection_count};
     RETURN_IF_ERROR(reserve_descriptors(options_.settings.node_count, options_.resources));
@@ -120,10 +128,12 @@ class DataServer {
                                      .address = options_.transport_listener.address.to_string(),
                                      .exited_predecessor = options_.exited_predecessor,
                                      .startup_grace = options_.settings.deadline,
-                                     .is_healthy = [this] {
-                                       return !store_->is_disk_hung(kDiskTimeout) ||
-                                              membership_->get_view().is_retired(options_.rank);
-                                     }});
+                                     .is_healthy =
+                                         [this] {
+                                           return !store_->is_disk_hung(kDiskTimeout) ||
+                                                  membership_->get_view().is_retired(options_.rank);
+                                         },
+                                     .get_processor_time = get_processor_time});
     membership_->add_observer([this](const auto&...) { count_reprotected_shards(); });
     MemoryBudget budget = get_budget();
     const uint64_t write_behind_bytes =
@@ -177,10 +187,10 @@ class DataServer {
   Status create_s3_server() {
     ASSIGN_OR_RETURN(Listener listener, open_s3_listener(options_.settings));
     s3_address_ = listener.address;
-    ASSIGN_OR_RETURN(
-        s3_server_,
-        s3::Server::create(*executor_, node_->get_file_system(), std::move(listener.socket),
-                           s3::derive_credentials(secret_), get_budget().s3_bytes));
+    ASSIGN_OR_RETURN(s3_server_,
+                     s3::Server::create(*executor_, node_->get_file_system(),
+                                        node_->get_client_memory(), std::move(listener.socket),
+                                        s3::derive_credentials(secret_), get_budget().s3_bytes));
     return {};
   }
 
@@ -201,8 +211,8 @@ class DataServer {
     co_await RunUnlocked([&] { respond(encode(reply)); });
   }
 
-  Task<> serve_request(GetNodeReport, StagingSlot, ControlServer::Responder respond) {
-    const Result<NodeReport> reply = co_await make_report();
+  Task<> serve_request(GetNodeReport request, StagingSlot, ControlServer::Responder respond) {
+    const Result<NodeReport> reply = co_await make_report(request);
     co_await RunUnlocked([&] { respond(encode(reply)); });
   }
 
@@ -228,32 +238,32 @@ class DataServer {
     syncing_shard_count_ = count;
   }
 
-  Task<Result<NodeReport>> make_report() {
+  Task<Result<NodeReport>> make_report(GetNodeReport request) {
     constexpr size_t kMaxDamagedFileCount = 4;
-    CO_ASSIGN_OR_RETURN(const FileSystemUsage space, co_await node_->get_file_system().get_usage());
+    const FileSystemUsage space = node_->get_own_usage();
     const View& view = membership_->get_view();
     const StoreUsage usage = store_->get_usage();
     const bool is_retired = view.is_retired(options_.rank);
-    const uint64_t share_count = std::max(view.get_storage_member_count(), 1U);
-    NodeReport report{
-        .memory_used_bytes = usage.memory_used_bytes,
-        .disk_used_bytes = usage.disk_used_bytes,
-        .capacity_bytes = is_retired ? 0 : space.capacity_bytes / share_count,
-        .used_bytes = is_retired ? 0 : (space.capacity_bytes - space.available_bytes) / share_count,
-        .has_lease = membership_->has_lease(),
-        .is_retired = is_retired,
-        .has_failed_disk = store_->get_disk_health().state >= DiskState::kStalled,
-        .is_sole_survivor = membership_->is_sole_survivor(),
-        .has_stage_out_plan = staging_->has_stage_out_plan(),
-        .has_job = staging_->has_job(),
-        .epoch = view.get_epoch(),
-        .eviction_count = view.get_eviction_count(),
-        .syncing_shard_count = view.count_shards(ShardState::kSyncing),
-        .reprotected_shard_count = reprotected_shard_count_,
-        .unavailable_shard_count =
-            view.count_shards(ShardState::kWaiting) + view.count_shards(ShardState::kLost),
-        .counters = node_->get_counters(),
-        .damaged_files = node_->list_damaged_files(kMaxDamagedFileCount)};
+    NodeReport report{.memory_used_bytes = usage.memory_used_bytes,
+                      .disk_used_bytes = usage.disk_used_bytes,
+                      .capacity_bytes = is_retired ? 0 : space.capacity_bytes,
+                      .used_bytes = is_retired ? 0 : space.capacity_bytes - space.available_bytes,
+                      .has_lease = membership_->has_lease(),
+                      .is_retired = is_retired,
+                      .has_failed_disk = store_->get_disk_health().state >= DiskState::kStalled,
+                      .is_sole_survivor = membership_->is_sole_survivor(),
+                      .has_stage_out_plan = staging_->has_stage_out_plan(),
+                      .has_job = staging_->has_job(),
+                      .epoch = view.get_epoch(),
+                      .eviction_count = view.get_eviction_count(),
+                      .syncing_shard_count = view.count_shards(ShardState::kSyncing),
+                      .reprotected_shard_count = reprotected_shard_count_,
+                      .unavailable_shard_count = view.count_shards(ShardState::kWaiting) +
+                                                 view.count_shards(ShardState::kLost),
+                      .counters = node_->get_counters()};
+    if (request.lists_damaged_files) {
+      report.damaged_files = node_->list_damaged_files(kMaxDamagedFileCount);
+    }
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {
       if (!view.is_member(node)) report.evicted_nodes.push_back(node);
     }
@@ -279,6 +289,7 @@ class DataServer {
   ipc::SharedMemory block_memory_;
   std::optional<Node> node_;
   std::unique_ptr<FileSystem> write_behind_;
+  std::unique_ptr<FileSystem> charging_file_system_;
   std::optional<ArchiveThrottle> archive_throttle_;
   std::optional<StagingService> staging_;
   std::unique_ptr<FuseServer> fuse_server_;

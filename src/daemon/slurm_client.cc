@@ -101,6 +101,15 @@ bool is_owner_node_removed(const SlurmJob& job) {
   return job_on_any_node && !job_on_any_node->empty();
 }
 
+int select_srun_signal(const SlurmJob& job) {
+  return is_owner_node_removed(job) ? SIGKILL : SIGTERM;
+}
+
+/// The options differ between versions, so srun is asked. Without a command it starts nothing.
+bool does_srun_option_need_value(const std::string& srun, const std::string& option) {
+  return !run_client({srun, option, "--usage"});
+}
+
 Status cancel_job(const std::string& job_id) {
   RETURN_IF_ERROR(run_client({"scancel", job_id}));
   return {};

@@ -27,6 +27,14 @@ Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop
 /// Returns true only if Slurm knows the job, and `job.owner_node` is no longer one of its nodes.
 bool is_owner_node_removed(const SlurmJob& job);
 
+/// Returns the signal with which to end a process group that may contain an srun of `job`. That is
+/// SIGKILL once the owner's node is removed: srun answers SIGTERM by cancelling its step's id,
+/// which a requeued job uses again.
+int select_srun_signal(const SlurmJob& job);
+
+/// Returns whether the program `srun` takes the word after `option` as that option's value.
+bool does_srun_option_need_value(const std::string& srun, const std::string& option);
+
 Status cancel_job(const std::string& job_id);
 
 /// Fails for a job with --no-requeue, and for one that is no batch job.

@@ -50,7 +50,8 @@ bool SpawnedProcess::has_exited() { return reap_process(WNOHANG); }
 bool SpawnedProcess::reap_process(int wait_flags) {
   int status = 0;
   if (!exit_code_ && TEMP_FAILURE_RETRY(::waitpid(pid_, &status, wait_flags)) == pid_) {
-    exit_code_ = WIFSIGNALED(status) ? get_signal_exit_code(WTERMSIG(status)) : WEXITSTATUS(status);
+    was_killed_ = WIFSIGNALED(status);
+    exit_code_ = was_killed_ ? get_signal_exit_code(WTERMSIG(status)) : WEXITSTATUS(status);
   }
   return exit_code_.has_value();
 }

@@ -38,6 +38,9 @@ class SpawnedProcess {
   /// Returns the exit status, or 128 plus the number of the fatal signal. Needs `has_exited()`.
   int get_exit_code() const { return *exit_code_; }
 
+  /// Returns whether a signal has ended the process. Needs `has_exited()`.
+  bool was_killed() const { return was_killed_; }
+
   /// Sends SIGKILL unless the process has exited, and returns its exit code.
   int kill_and_wait();
 
@@ -58,6 +61,7 @@ class SpawnedProcess {
   pid_t pid_;
   pid_t signal_target_;
   std::optional<int> exit_code_;
+  bool was_killed_ = false;
 };
 
 /// Returns the exit code by which a shell reports the signal `number`.

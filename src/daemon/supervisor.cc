@@ -102,6 +102,7 @@ class Supervisor {
   }
 
   void tear_down_node() {
+    if (should_kill_workers_) kill_workers(self_.mount);
     std::unique_lock lock(mutex_);
     has_data_process_ = false;
     std::unique_ptr<LocalNode> node = std::move(node_);
@@ -126,8 +127,7 @@ class Supervisor {
         const Result<DataProcessMessage> message = node_->data_process->receive_message();
         if (!message) return true;
         if (std::holds_alternative<TearDownNode>(*message)) {
-          // Their grace period is over, and without the mount they would write to the local disk.
-          if (signal_count_ > 0) kill_workers(self_.mount);
+          if (signal_count_ > 0) should_kill_workers_ = true;
           return false;
         }
         handle_notice(std::get<SupervisorNotice>(*message), self_, copy_store().secret);
@@ -179,7 +179,8 @@ class Supervisor {
     respond(encode(has_changed ? node_->state->save_store(node_->store) : Status()));
   }
 
-  void serve_request(const TearDownNode&, const Responder& respond) {
+  void serve_request(const TearDownNode& request, const Responder& respond) {
+    if (request.should_kill_workers) should_kill_workers_ = true;
     teardown_responders_.push_back(respond);
     is_teardown_requested_ = true;
     ::kill(::getpid(), SIGTERM);
@@ -200,6 +201,7 @@ class Supervisor {
   const NodeDescription self_;
   std::atomic<bool> has_data_process_ = true;
   std::atomic<bool> is_teardown_requested_ = false;
+  std::atomic<bool> should_kill_workers_ = false;
   std::atomic<uint32_t> signal_count_ = 0;
   TimePoint grace_deadline_;  ///< In the past until the first termination signal.
   PlanScope plan_scope_ = PlanScope::kResults;

@@ -92,6 +92,12 @@ Task<Result<uint64_t>> BlockCache::read_from_fetch(const Reader& reader, uint64_
   if (!fetch->blocks) co_return Error{ETIMEDOUT};
   // The fetch may have had the earlier deadline of another read.
   if (fetch->blocks->get_code() == ETIMEDOUT) co_return Error{kConflict};
+  // Or it may have failed for a block that this read does not need.
+  const bool has_other_blocks =
+      fetch->range.begin < first || fetch->range.end > reader.round_up(end);
+  if (!*fetch->blocks && has_other_blocks && !is_bug_planted("shared_fetch_spreads_error")) {
+    co_return Error{kConflict};
+  }
   CO_RETURN_IF_ERROR(*fetch->blocks);
 
   const BlockList& fetched = **fetch->blocks;

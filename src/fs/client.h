@@ -5,6 +5,8 @@
 #include "fs/import_prefetcher.h"
 #include "fs/listing_cache.h"
 #include "fs/locality_options.h"
+#include "fs/lock_deadlocks.h"
+#include "fs/survivor_locks.h"
 #include "fs/transfer_memory.h"
 #include "metadata/lock_queues.h"
 #include "replication/request_coalescer.h"
@@ -25,20 +27,24 @@ struct Client {
   ShardClient& shards;
   FileCache& cache;
   BlockCache& blocks;
-  const SpaceLedger& ledger;
+  SpaceLedger& ledger;
   LocalityOptions locality;
   TransferMemory memory{node.budget.client_bytes};
   RequestCoalescer coalescer{node};
-  ListingCache listings{node.budget.metadata_cache_bytes / 8};
+  ClientMemory client_memory{node, ledger};
+  ListingCache listings{node, client_memory};
   const Importer* importer = nullptr;  ///< Is set, with its source, before any import begins.
   ArrivedChunks arrived_chunks;
   ImportPrefetcher prefetcher;
   std::vector<FileId> unreported_damage;  ///< See `mark_damaged`.
   LockQueues lock_queues;
+  SurvivorLocks survivor_locks{node, shards, cache};
+  LockWait::Table lock_waits;
   /// The files that may have unconfirmed or revoked locks. See fs/lock_fence.h.
   absl::btree_map<FileId, const FileState*> files_with_stale_locks;
   LeaseId last_lease = node.membership.get_lease_id();  ///< As of the previous view.
   uint64_t handle_count = 0;
+  AnnouncementQueue announcements;
   uint64_t modification_count = 0;  ///< See `SyncTracker`.
   uint32_t local_range_count = 0;
   uint32_t directory_publisher_count = 0;

@@ -37,6 +37,7 @@ Task<> restore_holds_after_sole_survival(Client& client) {
 
 void start_client(Client& client) {
   handle_entry_change_flushes(client);
+  LockWait::handle_probes(client);
   client.node.endpoint.handle_calls<AwaitUnlock>(
       [&client](CallContext&, AwaitUnlock request) { return serve_await_unlock(client, request); });
   client.node.endpoint.handle_calls<ReportProgress>(

@@ -98,9 +98,8 @@ class ClusterFileSystem final : public FileSystem {
       CO_RETURN_IF_ERROR(co_await run_operation(publish_entry_changes, std::ref(*file)));
     }
     if (change.marks_killed_writer || change.marks_killed_synced_writer) {
-      const auto mark_file =
-          change.marks_killed_writer ? mark_killed_writer : mark_killed_synced_writer;
-      CO_RETURN_IF_ERROR(co_await translate_errors(mark_file(client_, id, make_limits().deadline)));
+      CO_RETURN_IF_ERROR(co_await translate_errors(
+          mark_killed_writer(client_, id, std::move(change), make_limits().deadline)));
       co_return file->get_attributes();
     }
     if (std::exchange(change.marks_damaged, false)) {
@@ -292,6 +291,10 @@ class ClusterFileSystem final : public FileSystem {
     return call_handle<Empty>(handle, &OpenFile::flush);
   }
 
+  Task<Status> sync_file(FileHandle handle) override {
+    return call_handle<Empty>(handle, &OpenFile::sync);
+  }
+
   Task<Status> close_file(FileHandle handle) override {
     const auto removed = handles_.extract(handle);
     if (removed.empty()) co_return Error{EBADF};
@@ -309,7 +312,9 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<FileSystemUsage>> get_usage() override {
     const auto [limit_bytes, unused_bytes] = co_await client_.ledger.sample_application_space();
-    const uint64_t node_count = client_.node.get_view().get_storage_member_count();
+    // Retired nodes take the copies for which there is no storage member.
+    const uint64_t node_count =
+        std::max(client_.node.get_view().get_storage_member_count(), kMinMemberCount);
     co_return FileSystemUsage{limit_bytes * node_count / 2, unused_bytes * node_count / 2};
   }
 

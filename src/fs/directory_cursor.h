@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,31 +8,31 @@
 
 namespace mayfly {
 
-struct ShardPosition {
-  ShardId shard;
-  std::string last_name;
+/// What an entry counts for in `DirectoryCursor::max_bytes`, besides its name.
+inline constexpr size_t kListedEntryBytes = 32;
+
+/// Shards whose entries are listed together, in the order of their names.
+struct ListingRange {
+  std::vector<ShardId> shards;
+  /// The shards of a spread directory form as many groups as there are nodes. If this is set, it
+  /// replaces `shards`: the range has the next few groups, and the later ones follow it.
+  std::optional<uint32_t> first_group;
+  std::string last_name;  ///< The names up to this one have been returned.
 };
 
-/// The result of one round of a listing. The first round reads only the directory's entry shards.
-struct ListingPage {
-  std::vector<DirectoryEntry> entries;
-  std::vector<ShardPosition> unfinished;
-  bool is_spread = false;  ///< Set in the first round if any shard may hold entries.
-};
-
-/// The position of a listing. A new cursor has only `directory` set.
+/// The position of a listing. It holds no entries, so its size does not depend on the directory. A
+/// new cursor has at most the first three fields set.
 struct DirectoryCursor {
   FileId directory;
   /// Makes consecutive entries come from many nodes, at the cost of more messages.
   bool interleaves_nodes = false;
+  size_t max_bytes = SIZE_MAX;  ///< Bounds the result of a call, which has at least one entry.
   bool has_started = false;
-  uint64_t serial = 0;  ///< See `ListingCache`.
-  std::vector<ShardPosition> remaining;
-  /// The shards form as many groups as there are nodes. This group and the later ones are not yet
-  /// in `remaining`.
-  std::optional<uint32_t> next_group;
-  std::shared_ptr<const ListingPage> page;
-  size_t returned_count = 0;  ///< Of the entries of `page`.
+  bool is_within_page = false;
+  /// Is set once a page was evicted before its end, and then doubles with each finished page.
+  std::optional<uint32_t> page_entry_limit;
+  uint64_t serial = 0;                  ///< See `ListingCache`.
+  std::vector<ListingRange> remaining;  ///< The last is the current one.
 };
 
 }  // namespace mayfly

@@ -205,6 +205,7 @@ std::optional<EntryLease> FileCache::begin_entry_lease(const EntryName& name, Fi
 
 FileRef FileCache::add_reference(FileState& file) {
   if (file.reference_count++ == 0) {
+    MAYFLY_CHECK(unused_text_bytes_ >= count_text_bytes(file));
     unused_text_bytes_ -= count_text_bytes(file);
     file.unlink();
     files_in_use_.push_back(file);
@@ -213,10 +214,14 @@ FileRef FileCache::add_reference(FileState& file) {
 }
 
 void FileCache::remove_reference(FileState& file) {
+  MAYFLY_CHECK(file.reference_count > 0);
   if (--file.reference_count > 0) return;
+  // A draining recall would not wait for that mutation.
+  MAYFLY_CHECK(!file.activity || file.activity->mutation_count == 0);
   file.activity.reset();
   file.unlink();
   if (file.hold == Hold::kNone && !file.name) {
+    MAYFLY_CHECK(!file.is_exported);  // No recall could withdraw the observer's copy.
     files_.erase(file.get_id());
     return;
   }
@@ -235,7 +240,8 @@ void FileCache::remove_reference(FileState& file) {
 void FileCache::drop_name(FileState& file) {
   if (!file.name) return;
   if (observer_ != nullptr) observer_->withdraw_name(file.name->directory, file.name->name);
-  names_.erase({file.name->directory, file.name->name});
+  const size_t erased_count = names_.erase({file.name->directory, file.name->name});
+  MAYFLY_CHECK(erased_count == 1);
   file.name.reset();
 }
 
@@ -263,8 +269,11 @@ void FileCache::apply_view_change(std::span<const ShardId> changed) {
   const LeaseId lease = context_.membership.get_lease_id();
   const bool has_lease_changed = std::exchange(lease_, lease) != lease;
   const auto has_moved = [&](ShardId shard) {
-    return has_lease_changed ||
-           context_.get_view().get_assignment(shard).primary_since == context_.get_epoch();
+    const ShardAssignment& assignment = context_.get_view().get_assignment(shard);
+    // Nobody recalls the delegations of a lost shard, although its files can still lose names.
+    const bool is_lost =
+        assignment.state == ShardState::kLost && !is_bug_planted("lost_shard_stays_cached");
+    return has_lease_changed || assignment.primary_since == context_.get_epoch() || is_lost;
   };
   if (!has_lease_changed && std::ranges::none_of(changed, has_moved)) return;
   if (is_bug_planted("moved_delegations_kept")) return;

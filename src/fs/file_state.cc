@@ -19,6 +19,8 @@ Attributes FileState::get_attributes() const {
   Attributes attributes = inode.attributes;
   if (activity && activity->kill_report_count > 0)
     attributes.interruption = WriteInterruption::kKilled;
+  // A sole survivor's primary counts the node's files as closed.
+  attributes.has_unclosed_writes |= activity && activity->syncs.closes.has_modified_handles();
   attributes.is_damaged = is_damaged();
   if (activity && activity->unpublished && activity->unpublished->generation == inode.generation) {
     attributes.size = std::max(attributes.size, activity->unpublished->end);

@@ -20,8 +20,10 @@ struct FileActivity {
     std::optional<Epoch> lease_end;  ///< The epoch that ended `lease`, for a delegated lock.
     std::optional<int> session;      ///< Of the process that locked.
     std::vector<LockRange> ranges;   ///< Those that the owner was granted and has not unlocked.
+    std::shared_ptr<const Empty> local_grant;  ///< Set if some may be local; see survivor_locks.h.
     TimePoint flush_time;
     bool is_closing = false;    ///< The release of `handle` is in progress.
+    bool is_unlocking = false;  ///< An unlock is in progress, which its caller may have left.
     bool is_delegated = false;  ///< It has a shared `flock` lock that only this node knows of.
     bool is_sent = false;       ///< The primary may have a lock of the owner.
     bool may_exclude_readers = false;  ///< That may be an exclusive `flock` lock.

@@ -123,6 +123,7 @@ class ForwardingFileSystem : public FileSystem {
     return target_.allocate_range(handle, allocation);
   }
   Task<Status> flush_file(FileHandle handle) override { return target_.flush_file(handle); }
+  Task<Status> sync_file(FileHandle handle) override { return target_.sync_file(handle); }
   Task<Status> close_file(FileHandle handle) override { return target_.close_file(handle); }
   Task<Status> set_lock(FileHandle handle, FileLock lock, std::stop_token wait) override {
     return target_.set_lock(handle, lock, std::move(wait));

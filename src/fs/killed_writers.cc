@@ -12,39 +12,27 @@ Task<Result<Attributes>> send_change(Client& client, FileState& file, AttributeC
   });
 }
 
-Task<Status> report_kill(Client& client, FileRef file) {
-  const Result<Attributes> marked =
-      co_await send_change(client, *file, {.marks_killed_writer = true}, {});
+Task<Status> report_kill(Client& client, FileRef file, AttributeChange mark) {
+  const Result<Attributes> marked = co_await send_change(client, *file, std::move(mark), {});
   --file->activity->kill_report_count;
   file->activity->changed.notify_all();
   CO_RETURN_IF_ERROR(marked);
   co_return {};
 }
 
-Task<Status> report_kill_after_sync(Client& client, FileRef file) {
-  CO_RETURN_IF_ERROR(co_await send_change(client, *file, {.marks_killed_synced_writer = true}, {}));
-  co_return {};
-}
+}  // namespace
 
-Task<Status> run_report(Client& client, Task<Status> report, Deadline deadline) {
+Task<Status> mark_killed_writer(Client& client, FileId id, AttributeChange mark,
+                                Deadline deadline) {
+  FileRef file = client.cache.get_file(id);
+  ++file->get_activity().kill_report_count;
+  Task<Status> report = report_kill(client, std::move(file), std::move(mark));
   if (!client.node.membership.is_sole_survivor()) {
     co_return co_await run_detached(std::move(report), deadline);
   }
   // Until the request gets through, only this node can stage the file out.
   client.node.executor.spawn(discard_status(std::move(report)));
   co_return {};
-}
-
-}  // namespace
-
-Task<Status> mark_killed_writer(Client& client, FileId id, Deadline deadline) {
-  FileRef file = client.cache.get_file(id);
-  ++file->get_activity().kill_report_count;
-  co_return co_await run_report(client, report_kill(client, std::move(file)), deadline);
-}
-
-Task<Status> mark_killed_synced_writer(Client& client, FileId id, Deadline deadline) {
-  return run_report(client, report_kill_after_sync(client, client.cache.get_file(id)), deadline);
 }
 
 Task<Status> wait_for_kill_reports(FileState& file, Deadline deadline) {

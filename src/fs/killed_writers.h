@@ -7,17 +7,16 @@
 
 namespace mayfly {
 
-/// Sets `WriteInterruption::kKilled` for file `id`. The request to the inode is repeated beyond
-/// `deadline`. Until it has succeeded, the node remains a writer that has unsynced writes.
-Task<Status> mark_killed_writer(Client& client, FileId id, Deadline deadline);
-
-/// Sets `WriteInterruption::kAfterSync` for file `id`. The request is repeated beyond `deadline`.
-Task<Status> mark_killed_synced_writer(Client& client, FileId id, Deadline deadline);
+/// Applies `mark`, which reports a killed writer, to file `id`. The request to the inode is
+/// repeated beyond `deadline`. Until it has succeeded, the node remains a writer that has unsynced
+/// writes.
+Task<Status> mark_killed_writer(Client& client, FileId id, AttributeChange mark, Deadline deadline);
 
 /// Waits until this node's marks have reached the inode, so that none follows a later open.
 Task<Status> wait_for_kill_reports(FileState& file, Deadline deadline);
 
-/// Clears the mark unless the inode's `kill_count` has changed. After a failure the mark stays.
+/// Clears the marks of all dead writers, unless the inode's `kill_count` has changed. After a
+/// failure they stay.
 Task<> clear_killed_writer(Client& client, FileState& file, uint32_t kill_count,
                            RetryLimits limits);
 

@@ -5,7 +5,7 @@
 namespace mayfly {
 
 /// See `FileSystem::read_directory`. An unchanged directory gives every listing the same sequence
-/// of rounds, so that concurrent listings share their requests and return the same order.
+/// of pages, so that concurrent listings share their requests and return the same order.
 Task<Result<std::vector<DirectoryEntry>>> list_entries(Client& client, DirectoryCursor& cursor,
                                                        RequestScope scope);
 

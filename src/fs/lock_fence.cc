@@ -55,6 +55,10 @@ Task<Status> confirm_holder(Client& client, FileState& file, LockHolder expected
     co_return {};
   }
   if (!is_held || !*is_held) {
+    // The owner's own unlock may have ended the lock, and its reply will settle that.
+    if ((holder->is_unlocking || holder->is_closing) && !is_bug_planted("own_unlock_fences")) {
+      co_return Error{kConflict};
+    }
     revoke_holder(file, *holder);
   } else if (holder->is_observed) {
     holders.erase(holder);
@@ -103,6 +107,8 @@ void confirm_all_locks(Client& client) {
     if (!file->activity || file->activity->lock_holders.empty()) continue;
     for (LockHolder& holder : file->activity->lock_holders) {
       if (holder.lease == client.last_lease) holder.lease_end = client.node.get_epoch();
+      // No primary knows of it, and nobody asks an evicted node for it.
+      if (holder.local_grant) revoke_holder(*file, holder);
     }
     confirm_locks(client, *file);
   }

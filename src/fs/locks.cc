@@ -15,6 +15,12 @@ using LockHolder = FileActivity::LockHolder;
 /// No flush announces the close of a directory, so every conflict waits this long for a release.
 constexpr Duration kDirectoryReleaseTimeout = 100ms;
 
+/// How soon a lock request that waits for an unlock notices a read-only store.
+constexpr Duration kUnlockPollInterval = 100ms;
+
+/// The release of a local lock wakes no waiter.
+constexpr Duration kLocalLockPollInterval = 20ms;
+
 std::span<LockHolder> get_holders(const FileState& file) {
   return file.activity ? file.activity->lock_holders : std::span<LockHolder>();
 }
@@ -103,6 +109,29 @@ void record_reply(Client& client, FileState& file, LockHolder& holder, const Fil
 
 bool is_file_gone(int code) { return code == ESTALE || code == ENODATA; }
 
+bool is_refused(const Client& client, const RequestScope& scope) {
+  return scope.is_refusable && client.shards.is_store_read_only();
+}
+
+/// An unlock goes on after its call has returned in a read-only store, or with EIO. It must not
+/// release a lock that `owner` takes later.
+Task<Status> wait_for_unlock(Client& client, FileState& file, LockOwner owner, RequestScope scope) {
+  for (const LockHolder* holder; (holder = find_holder(file, owner)) && holder->is_unlocking;) {
+    if (is_refused(client, scope)) co_return Error{EROFS};
+    if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
+    co_await file.get_activity().changed.wait(client.node.executor.get_time() +
+                                              kUnlockPollInterval);
+  }
+  co_return {};
+}
+
+void set_unlocking(FileState& file, LockOwner owner, bool is_unlocking) {
+  LockHolder* holder = find_holder(file, owner);
+  if (holder == nullptr || is_bug_planted("lock_overtakes_unlock")) return;
+  holder->is_unlocking = is_unlocking;
+  if (!is_unlocking) file.get_activity().changed.notify_all();
+}
+
 Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHandle handle,
                                        SetLock request, RequestScope scope) {
   const LockOwner owner = request.lock.owner;
@@ -123,8 +152,9 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
   }
   // A lock request that has timed out must not take effect after this one: nobody would unlock it.
   if (is_known_owner && !is_bug_planted("timed_out_lock_forgotten")) {
-    CO_RETURN_IF_ERROR(
-        co_await client.shards.wait_for_cancellations(file.get_shard(), scope.deadline));
+    const Status status =
+        co_await client.shards.wait_for_cancellations(file.get_shard(), scope.deadline);
+    if (!status) co_return is_refused(client, scope) ? Error{EROFS} : status.get_error();
   }
   Result<SetLock::Reply> reply = co_await client.shards.call(file.get_shard(), request, scope);
   if (reply.get_code() == EROFS && !is_known_owner) remove_holder(file, owner);
@@ -143,6 +173,79 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
     if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
   }
   co_return reply;
+}
+
+Task<Result<SetLock::Reply>> send_unlock(Client& client, FileState& file, FileHandle handle,
+                                         SetLock request, RequestScope scope) {
+  LockHolder* holder = find_holder(file, request.lock.owner);
+  if (holder != nullptr && holder->local_grant && !holder->is_sent &&
+      !file.get_activity().unpublished && client.node.membership.is_sole_survivor()) {
+    holder->ranges = overlay_lock_range(holder->ranges, request.lock.range);
+    if (holder->ranges.empty()) remove_holder(file, request.lock.owner);
+    co_return SetLock::Reply{};
+  }
+  set_unlocking(file, request.lock.owner, true);
+  Result<SetLock::Reply> reply = co_await send_lock(client, file, handle, request, scope);
+  const bool is_retried = reply.get_code() == kLeaseEnded || reply.get_code() == kConflict;
+  set_unlocking(file, request.lock.owner, is_retried);
+  co_return reply;
+}
+
+/// In a read-only store, it takes a local lock unless a stored one conflicts.
+Task<Result<SetLock::Reply>> send_shared_lock(Client& client, FileState& file, FileHandle handle,
+                                              SetLock request, RequestScope scope) {
+  const FileLock& lock = request.lock;
+  Result<SetLock::Reply> reply = Error{EROFS};
+  if (!client.shards.is_store_read_only()) {
+    reply = co_await send_lock(client, file, handle, request, scope);
+    const bool is_unanswered = reply.get_code() == EROFS || reply.get_code() == ETIMEDOUT;
+    if (!is_unanswered || !client.shards.is_store_read_only()) co_return reply;
+  }
+  const CallingProcess process = co_await CurrentProcess();
+  const auto conflict = co_await client.survivor_locks.test_as_survivor(request.file, lock, scope);
+  if (conflict.get_code() == kConflict) co_return conflict.get_error();
+  // An unlock that has begun meanwhile would release the new lock later.
+  const LockHolder* known = find_holder(file, lock.owner);
+  if (!conflict || *conflict || (known != nullptr && known->is_unlocking)) co_return reply;
+  if (known != nullptr && known->is_delegated) co_return SetLock::Reply{};
+  LockHolder& holder = add_holder(file, lock.owner, handle, process);
+  holder.lease = scope.lease;
+  holder.ranges = overlay_lock_range(holder.ranges, lock.range);
+  client.survivor_locks.mark_local(holder);
+  co_return SetLock::Reply{};
+}
+
+Task<Result<SetLock::Reply>> send_exclusive_lock(Client& client, FileState& file, FileHandle handle,
+                                                 SetLock request, RequestScope scope) {
+  if (is_refused(client, scope)) co_return Error{EROFS};
+  const TimePoint query_time = client.node.executor.get_time();
+  const Epoch query_epoch = client.node.get_epoch();
+  SurvivorLocks& survivors = client.survivor_locks;
+  CO_ASSIGN_OR_RETURN(const auto conflict,
+                      co_await survivors.find_conflict(request.file, request.lock, scope));
+  if (conflict) {
+    if (request.mode == LockMode::kWait) co_await sleep_for(kLocalLockPollInterval);
+    co_return SetLock::Reply{conflict};
+  }
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await send_lock(client, file, handle, request, scope));
+  if (reply.conflict) co_return reply;
+  CO_RETURN_IF_ERROR(co_await survivors.confirm_exclusive_lock(request.file, request.lock,
+                                                               query_time, query_epoch, scope));
+  co_return reply;
+}
+
+Task<Result<SetLock::Reply>> send_test(Client& client, SetLock request, RequestScope scope) {
+  SurvivorLocks& survivors = client.survivor_locks;
+  SetLock::Reply reply;
+  if (client.node.membership.is_sole_survivor()) {
+    CO_ASSIGN_OR_RETURN(reply.conflict,
+                        co_await survivors.test_as_survivor(request.file, request.lock, scope));
+  } else if (request.lock.range.type == LockType::kExclusive) {
+    CO_ASSIGN_OR_RETURN(reply.conflict,
+                        co_await survivors.find_conflict(request.file, request.lock, scope));
+  }
+  if (reply.conflict || client.shards.is_store_read_only()) co_return reply;
+  co_return co_await client.shards.call(get_inode_shard(request.file), request, scope);
 }
 
 }  // namespace
@@ -165,11 +268,11 @@ Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& fi
       is_posix && known != nullptr && known->handle != handle) {
     CO_RETURN_IF_ERROR(co_await wait_for_previous_owner(file, handle, lock.owner, scope));
   }
+  const bool is_unlock = lock.range.type == LockType::kUnlocked;
   if (mode != LockMode::kTest) {
+    if (!is_unlock) CO_RETURN_IF_ERROR(co_await wait_for_unlock(client, file, lock.owner, scope));
     const LockHolder* holder = find_holder(file, lock.owner);
-    if (holder != nullptr && lock.range.type != LockType::kUnlocked) {
-      CO_RETURN_IF_ERROR(check_holder(client, file, *holder));
-    }
+    if (holder != nullptr && !is_unlock) CO_RETURN_IF_ERROR(check_holder(client, file, *holder));
     const CallingProcess process = co_await CurrentProcess();
     if (try_delegated_lock(client, file, handle, lock, process)) co_return std::nullopt;
     if (lock.is_flock(LockType::kUnlocked) && holder != nullptr && !holder->is_sent &&
@@ -180,8 +283,11 @@ Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& fi
   }
   const SetLock request{file.get_id(), lock, mode};
   const auto send_request = [&] {
-    return mode == LockMode::kTest ? client.shards.call(file.get_shard(), request, scope)
-                                   : send_lock(client, file, handle, request, scope);
+    if (mode == LockMode::kTest) return send_test(client, request, scope);
+    if (is_unlock) return send_unlock(client, file, handle, request, scope);
+    const bool is_shared = lock.range.type == LockType::kShared;
+    return (is_shared ? send_shared_lock : send_exclusive_lock)(client, file, handle, request,
+                                                                scope);
   };
   CO_ASSIGN_OR_RETURN(SetLock::Reply reply, co_await send_request());
   while (reply.conflict && mode != LockMode::kWait) {

@@ -64,17 +64,36 @@ auto OpenFile::retry_with_locks(RetryLimits limits, Attempt attempt) {
   });
 }
 
+void OpenFile::mark_modified() {
+  has_unsynced_modifications_ = true;
+  file_->get_activity().syncs.closes.set_state(state_, HandleState::kUnclosed);
+}
+
+void OpenFile::record_append(uint64_t offset) {
+  SyncTracker& syncs = file_->get_activity().syncs;
+  syncs.closes.record_append(state_, offset, file_->inode.generation,
+                             syncs.has_pending_write(client_.modification_count));
+}
+
 template <typename T>
 Task<T> OpenFile::run_write(Task<T> write) {
-  has_unsynced_modifications_ = true;
+  constexpr bool kIsAppend = std::is_same_v<T, Result<uint64_t>>;
+  mark_modified();
+  if constexpr (!kIsAppend) record_append(0);
   T result = co_await track_write(client_, *file_, std::move(write));
-  has_unsynced_modifications_ = true;
+  mark_modified();
+  if constexpr (kIsAppend) {
+    record_append(result ? *result : 0);
+  } else {
+    record_append(0);
+  }
   co_return result;
 }
 
 void OpenFile::record_emptying() {
   record_modification(client_, *file_);
-  has_unsynced_modifications_ = true;
+  mark_modified();
+  record_append(0);
 }
 
 Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits) {
@@ -99,9 +118,7 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
     co_return co_await get_attributes(client_, *file_, scope);
   };
   Result<Attributes> attributes = co_await retry_unless_fenced(client_, limits, attempt);
-  if (attributes && attributes->interruption == WriteInterruption::kKilled) {
-    kill_count_ = file_->inode.kill_count;
-  }
+  if (attributes && attributes->has_dead_writer()) kill_count_ = file_->inode.kill_count;
   co_return attributes;
 }
 
@@ -164,6 +181,7 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
   if (std::exchange(is_writable_, false)) {
     --file_->get_activity().writable_handle_count;
     ++file_->read_only_handle_count;
+    record_handle_close(client_, *file_, state_, HandleState::kUnmodified);
   }
   request.file = file_->get_id();
   co_return co_await retry_unless_fenced(client_, limits, [&](RequestScope scope) {
@@ -174,6 +192,18 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
 }
 
 Task<Status> OpenFile::flush(RetryLimits limits) {
+  record_handle_close(client_, *file_, state_, HandleState::kClosed);
+  return sync_modifications(limits);
+}
+
+Task<Status> OpenFile::sync(RetryLimits limits) {
+  if (state_ != HandleState::kUnmodified) {
+    file_->get_activity().syncs.closes.announce_open_handles(++client_.modification_count);
+  }
+  return sync_modifications(limits);
+}
+
+Task<Status> OpenFile::sync_modifications(RetryLimits limits) {
   record_flush(client_, *file_, handle_, LockKind::kFlock);
   if (!is_writable_ || !std::exchange(has_unsynced_modifications_, false))
     return publish_sync(limits);
@@ -224,6 +254,10 @@ Task<Status> OpenFile::set_lock(FileLock lock, std::stop_token wait, RetryLimits
     return request_lock(client_, *file_, handle_, lock, mode, scope);
   };
   std::optional<LockQueues::Waiter> waiter;
+  std::optional<LockWait> probed_wait;
+  if (mode == LockMode::kWait && lock.owner.kind == LockKind::kPosix) {
+    probed_wait.emplace(client_, file_->get_id(), lock);
+  }
   while (!wait.stop_requested()) {
     // A lock that the owner already has may be what blocks the waiters ahead of it.
     if (mode == LockMode::kTry || has_overlapping_lock(*file_, lock)) {
@@ -245,6 +279,10 @@ Task<Status> OpenFile::set_lock(FileLock lock, std::stop_token wait, RetryLimits
       co_return {};
     }
     if (mode == LockMode::kTry) co_return Error{EAGAIN};
+    if (probed_wait) {
+      if (probed_wait->is_aborted()) co_return Error{EDEADLK};
+      probed_wait->poll_probe();
+    }
     // As in Linux, a conversion waits without the old lock. Two of them would otherwise deadlock.
     if (lock.owner.kind == LockKind::kFlock) {
       CO_RETURN_IF_ERROR(co_await set_lock({lock.owner}, {}, limits));
@@ -272,6 +310,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
       (--activity.writable_handle_count == 0 || (has_unsynced_modifications_ && !is_opening_))) {
     activity.syncs.record_sync();
   }
+  record_handle_close(client_, *file_, state_, HandleState::kUnmodified);
   record_close(client_, *file_, handle_);
   const bool has_visible_effect = has_locks || (!is_opening_ && must_publish_sync(client_, *file_));
   Task<Status> release = release_handle(client_, std::move(file_), handle_, is_writable_);

@@ -26,6 +26,7 @@ class OpenFile {
   Task<Status> allocate(Allocation allocation, FileSystemUsage usage, RetryLimits limits);
   Task<Status> link(LinkFile request, RetryLimits limits);
   Task<Status> flush(RetryLimits limits);
+  Task<Status> sync(RetryLimits limits);
   Task<Status> set_lock(FileLock lock, std::stop_token wait, RetryLimits limits);
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock, RetryLimits limits);
   Task<Status> close(RetryLimits limits);
@@ -40,6 +41,9 @@ class OpenFile {
   template <typename T>
   Task<T> run_write(Task<T> write);
 
+  void mark_modified();
+  void record_append(uint64_t offset);
+  Task<Status> sync_modifications(RetryLimits limits);
   Task<Status> clear_mark_and_flush(uint32_t kill_count, RetryLimits limits);
   Task<Status> publish_sync(RetryLimits limits);
 
@@ -53,7 +57,8 @@ class OpenFile {
   bool is_opening_ = false;      ///< Stays set if `open` fails, so that `close` does not wait.
   /// Only the flush of such a handle counts as a sync: another one may be in the middle of writing.
   bool has_unsynced_modifications_ = false;
-  /// The inode's `kill_count` if it had a killed writer at the open, until the mark is cleared.
+  HandleState state_ = HandleState::kUnmodified;
+  /// The inode's `kill_count` if it had a dead writer at the open, until the mark is cleared.
   std::optional<uint32_t> kill_count_;
 };
 

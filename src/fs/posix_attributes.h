@@ -43,7 +43,8 @@ inline struct stat make_stat(const Attributes& attributes, FileOwner owner) {
   status.st_blocks = static_cast<blkcnt_t>(divide_rounding_up(attributes.size, S_BLKSIZE));
   status.st_mtim = make_timespec(Duration(attributes.mtime_ns));
   status.st_ctim = make_timespec(Duration(attributes.ctime_ns));
-  status.st_atim = status.st_mtim;
+  status.st_atim =
+      attributes.has_atime ? make_timespec(Duration(attributes.atime_ns)) : status.st_mtim;
   return status;
 }
 

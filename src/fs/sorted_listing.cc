@@ -11,7 +11,7 @@ constexpr size_t kShardsPerRound = 8 * RequestBatch::kMaxSize;
 
 /// Returns a count that one shard's part of `max_count` names, a Poisson variable, rarely reaches.
 uint32_t compute_shard_limit(uint32_t max_count, size_t shard_count) {
-  const double mean = max_count / static_cast<double>(shard_count);
+  const double mean = max_count / static_cast<double>(std::max<size_t>(shard_count, 1));
   return std::min(static_cast<uint32_t>(mean + 4 * std::sqrt(mean)) + 3, max_count + 1);
 }
 
@@ -32,6 +32,22 @@ void merge_pages(DirectoryPage& page, std::vector<DirectoryPage> shard_pages, ui
 
 }  // namespace
 
+Task<Result<DirectoryPage>> fetch_sorted_entries(Client& client, std::span<const ShardId> shards,
+                                                 ListEntries request, RequestScope scope) {
+  const uint32_t max_count = *request.max_count;
+  request.max_count = compute_shard_limit(max_count, shards.size());
+  const auto make_request = [&](size_t) { return request; };
+  DirectoryPage page;
+  while (!shards.empty()) {
+    const auto round = shards.first(std::min(shards.size(), kShardsPerRound));
+    shards = shards.subspan(round.size());
+    CO_ASSIGN_OR_RETURN(auto pages, co_await client.shards.call_many(round, make_request, scope));
+    merge_pages(page, std::move(pages), max_count);
+  }
+  page.entries.shrink_to_fit();
+  co_return page;
+}
+
 Task<Result<DirectoryPage>> list_sorted_entries(Client& client, FileId directory,
                                                 const std::string& after_name, uint32_t max_count,
                                                 RequestScope scope) {
@@ -40,20 +56,8 @@ Task<Result<DirectoryPage>> list_sorted_entries(Client& client, FileId directory
       const GetDirectory::Reply inode,
       co_await client.shards.call(get_inode_shard(directory), GetDirectory{directory}, scope));
   const std::vector<ShardId> shards = inode.entry_shards.to_list(client.node.layout.shard_count);
-  const auto make_request = [&](size_t) {
-    return ListEntries{.directory = directory,
-                       .after_name = after_name,
-                       .max_count = compute_shard_limit(max_count, shards.size())};
-  };
-  DirectoryPage page;
-  for (std::span<const ShardId> remaining = shards; !remaining.empty();) {
-    const auto round = remaining.first(std::min(remaining.size(), kShardsPerRound));
-    remaining = remaining.subspan(round.size());
-    CO_ASSIGN_OR_RETURN(auto pages, co_await client.shards.call_many(round, make_request, scope));
-    merge_pages(page, std::move(pages), max_count);
-  }
-  page.entries.shrink_to_fit();
-  co_return page;
+  co_return co_await fetch_sorted_entries(client, shards, {directory, after_name, max_count},
+                                          scope);
 }
 
 }  // namespace mayfly

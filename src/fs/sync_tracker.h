@@ -4,7 +4,8 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "metadata/sync_report.h"
+#include "fs/announcement_queue.h"
+#include "fs/close_tracker.h"
 
 namespace mayfly {
 
@@ -48,15 +49,22 @@ class SyncTracker {
   bool has_open_announcement() const { return announced_serial_ > reported_serial_; }
 
   SyncReport make_report() const {
-    return {has_unreported_sync() ? synced_serial_ : 0,
-            announced_serial_ > synced_serial_ ? announced_serial_ : 0,
-            modified_serial_ > synced_serial_ || !pending_serials_.empty()};
+    SyncReport report{has_unreported_sync() ? synced_serial_ : 0,
+                      announced_serial_ > synced_serial_ ? announced_serial_ : 0,
+                      modified_serial_ > synced_serial_ || !pending_serials_.empty()};
+    closes.add_to_report(report);
+    return report;
   }
 
   /// The primary has applied `report`.
   void confirm_report(const SyncReport& report) {
     if (report.synced_serial > reported_serial_) reported_serial_ = report.synced_serial;
+    closes.confirm_report(report);
   }
+
+  CloseTracker closes;
+  PendingAnnouncement modification_announcement;
+  PendingAnnouncement close_announcement;
 
  private:
   uint64_t modified_serial_ = 0;

@@ -94,9 +94,11 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Status> flush_file(FileHandle handle) override {
-    const Status flushed = co_await call_handle(&FileSystem::flush_file, handle);
-    CO_RETURN_IF_ERROR(queues_.get_status(handle));
-    co_return flushed;
+    return flush_queue(&FileSystem::flush_file, handle);
+  }
+
+  Task<Status> sync_file(FileHandle handle) override {
+    return flush_queue(&FileSystem::sync_file, handle);
   }
 
   Task<Status> close_file(FileHandle handle) override {
@@ -123,6 +125,12 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
   std::invoke_result_t<Method, FileSystem&, FileHandle, Arguments...> call_handle(
       Method method, FileHandle handle, Arguments... arguments) {
     return call_after_writes(queues_.get_file(handle), method, handle, std::move(arguments)...);
+  }
+
+  Task<Status> flush_queue(Task<Status> (FileSystem::*method)(FileHandle), FileHandle handle) {
+    const Status flushed = co_await call_handle(method, handle);
+    CO_RETURN_IF_ERROR(queues_.get_status(handle));
+    co_return flushed;
   }
 
   /// Writes may also have ended during `lookup`, so every file with a queue is queried again.

@@ -2,6 +2,7 @@
 
 #include "base/planted_bug.h"
 #include "base/task_group.h"
+#include "base/verify.h"
 #include "fs/local_placement.h"
 #include "metadata/growth_messages.h"
 
@@ -12,10 +13,6 @@ namespace {
 /// does once they have been unsynced for this long, so that an eviction is known to have
 /// interrupted them. The preload library's `kMaxSilentCloseAge` must stay well below it.
 constexpr Duration kAnnouncementDelay = 200ms;
-
-/// The deadline of an announcement is rounded down to a multiple of this. Each distinct deadline
-/// costs a timer interrupt and a wakeup of an I/O thread, also if the file has long been closed.
-constexpr Duration kAnnouncementGranularity = 10ms;
 
 /// Runs `change` while no other `AddWriter` or removal is in flight, since they must not reorder.
 Task<Status> change_registration(FileActivity& activity, Deadline deadline, Task<Status> change) {
@@ -68,29 +65,70 @@ Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, R
   co_return {};
 }
 
-bool must_report_sync(const Client& client, const FileState& file) {
-  const SyncTracker& syncs = file.activity->syncs;
-  // A sole survivor accepts no report, and counts its own files as synced.
-  return syncs.has_unreported_sync() && !client.node.membership.is_sole_survivor() &&
-         !is_bug_planted("announced_sync_not_reported") &&
-         (syncs.has_open_announcement() || file.inode.attributes.has_lost_writer);
+// A sole survivor accepts no report, and counts its own files as synced and closed.
+
+bool must_report_open_state(const Client& client, const FileState& file) {
+  return file.activity->syncs.closes.has_unreported_change() &&
+         !client.node.membership.is_sole_survivor() && !is_bug_planted("open_state_not_reported");
 }
 
-Task<> announce_if_unsynced(Client& client, FileId id, uint64_t serial) {
-  const TimePoint deadline = client.node.executor.get_time() + kAnnouncementDelay;
-  Condition never_notified;
-  co_await never_notified.wait(deadline - deadline.time_since_epoch() % kAnnouncementGranularity);
+bool must_report_sync(const Client& client, const FileState& file) {
+  const SyncTracker& syncs = file.activity->syncs;
+  return must_report_open_state(client, file) ||
+         (syncs.has_unreported_sync() && !client.node.membership.is_sole_survivor() &&
+          !is_bug_planted("announced_sync_not_reported") &&
+          (syncs.has_open_announcement() || file.inode.attributes.has_lost_writer));
+}
+
+/// Announces what is still unsynced or open after the modification or the close `serial`.
+Task<> send_announcement(Client& client, FileId id, uint64_t serial, bool is_close) {
   const FileRef file = client.cache.get_file(id);
   FileActivity* activity = file->activity.get();
-  if (activity == nullptr || activity->writable_handle_count == 0 || activity->may_defer_flushes ||
-      !activity->syncs.needs_announcement(serial) || !file->inode.attributes.is_linked) {
+  if (activity == nullptr || activity->writable_handle_count == 0 ||
+      !file->inode.attributes.is_linked) {
     co_return;
   }
-  activity->syncs.announce_modifications();
-  const PublishWrites request{.file = id, .sync = activity->syncs.make_report()};
+  SyncTracker& syncs = activity->syncs;
+  if (is_close ? !syncs.closes.is_last_close(serial) : !syncs.needs_announcement(serial)) co_return;
+  // A deferring writer does not report its syncs.
+  if (!is_close && !activity->may_defer_flushes) {
+    syncs.announce_modifications();
+  } else if (!syncs.closes.announce_open_handles(++client.modification_count)) {
+    co_return;
+  }
+  const PublishWrites request{.file = id, .sync = syncs.make_report()};
   auto reply = co_await client.shards.call(file->get_shard(), request,
                                            {client.node.membership.get_lease_id()});
   if (reply) file->update_inode(std::move(reply->state));
+}
+
+Task<> serve_announcements(Client& client) {
+  Executor& executor = client.node.executor;
+  IntrusiveList<PendingAnnouncement>& entries = client.announcements.entries;
+  while (!entries.empty()) {
+    PendingAnnouncement& entry = entries.front();
+    if (const Duration delay = entry.due_time - executor.get_time(); delay > 0s) {
+      co_await sleep_for(delay);
+      continue;
+    }
+    entry.unlink();
+    executor.spawn(send_announcement(client, entry.file, entry.serial, entry.is_close));
+  }
+  client.announcements.has_task = false;
+}
+
+/// Replaces the file's pending announcement of the same kind, which `serial` has made obsolete.
+void schedule_announcement(Client& client, FileState& file, uint64_t serial, bool is_close) {
+  SyncTracker& syncs = file.get_activity().syncs;
+  PendingAnnouncement& entry =
+      is_close ? syncs.close_announcement : syncs.modification_announcement;
+  entry.unlink();
+  entry = {
+      {}, file.get_id(), serial, is_close, client.node.executor.get_time() + kAnnouncementDelay};
+  client.announcements.entries.push_back(entry);
+  if (!std::exchange(client.announcements.has_task, true)) {
+    client.node.executor.spawn(serve_announcements(client));
+  }
 }
 
 enum class PublishMode : uint8_t { kImmediate, kFlush, kClose };
@@ -113,7 +151,8 @@ Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, Req
   } else if (mode == PublishMode::kImmediate) {
     if (!request.progress) co_return {};
   } else {
-    if (activity.may_defer_flushes && client.cache.has_hold(file, Hold::kHeld)) {
+    if (activity.may_defer_flushes && client.cache.has_hold(file, Hold::kHeld) &&
+        !must_report_open_state(client, file)) {
       if (activity.unpublished) activity.unpublished->is_deferred = true;
       co_return {};
     }
@@ -162,6 +201,7 @@ Task<> hold_until_cancelled(Client& client, FileRef file, ShardId shard) {
 Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
                          std::span<const std::byte> bytes, const ByteMask* mask,
                          RequestScope scope) {
+  MAYFLY_CHECK(file.activity->mutation_count > 0);  // A truncate must wait for this write.
   const uint64_t offset = piece.begin;
   const ShardId shard = piece.shard;
   progress.end = piece.end;
@@ -213,6 +253,10 @@ Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, 
 /// Registers this node as a writer of `range`, and fixes the placement of the chunks up to its end.
 Task<Status> prepare_write(Client& client, FileState& file, FileRange range, RequestScope scope) {
   CO_RETURN_IF_ERROR(co_await register_writer(client, file, range, scope));
+  // A truncate, a delete or a rebuild of the size would miss the data.
+  CO_RETURN_IF_ERROR(MAYFLY_VERIFY(file.activity->is_writer &&
+                                   divide_rounding_up(range.end, client.node.layout.chunk_size) <=
+                                       file.inode.chunk_limit));
   file.activity->written_end = std::max(file.activity->written_end, range.end);
   co_return {};
 }
@@ -255,7 +299,18 @@ Task<Status> erase_chunks(Client& client, FileState& file, FileRange range, Writ
 void record_modification(Client& client, FileState& file) {
   const uint64_t serial = ++client.modification_count;
   if (file.get_activity().syncs.record_modification(serial)) {
-    client.node.executor.spawn(announce_if_unsynced(client, file.get_id(), serial));
+    schedule_announcement(client, file, serial, /*is_close=*/false);
+  }
+}
+
+void record_handle_close(Client& client, FileState& file, HandleState& state, HandleState next) {
+  if (state == HandleState::kUnmodified) return;
+  CloseTracker& closes = file.get_activity().syncs.closes;
+  const uint64_t serial = ++client.modification_count;
+  closes.set_state(state, next);
+  closes.record_close(serial);
+  if (closes.has_modified_handles()) {
+    schedule_announcement(client, file, serial, /*is_close=*/true);
   }
 }
 
@@ -363,7 +418,7 @@ Task<Status> unregister_writer(Client& client, FileState& file, RequestScope sco
 Task<Status> truncate_to_zero(Client& client, FileState& file, RequestScope scope) {
   const auto send_request = [&]() -> Task<Status> {
     if (has_shared_registration(client, file) && file.inode.chunk_limit == 0 &&
-        !file.is_damaged() && file.inode.attributes.interruption == WriteInterruption::kNone) {
+        !file.is_damaged() && !file.inode.attributes.has_dead_writer()) {
       record_unpublished_write(client, file.get_activity(),
                                {.generation = file.inode.generation,
                                 .mtime_ns = client.node.executor.get_wall_time_ns()});

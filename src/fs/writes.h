@@ -15,6 +15,10 @@ struct AppendReservation {
 /// Records a create, an O_TRUNC open, or the begin or end of a write, as unsynced.
 void record_modification(Client& client, FileState& file);
 
+/// Records the close of a descriptor (`HandleState::kClosed`) or the release of the handle with
+/// `state`. Handles that remain open for long afterwards are announced.
+void record_handle_close(Client& client, FileState& file, HandleState& state, HandleState next);
+
 /// Awaits `write`, which counts as unsynced until a sync that begins after it has ended.
 template <typename T>
 Task<T> track_write(Client& client, FileState& file, Task<T> write) {

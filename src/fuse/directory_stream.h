@@ -1,36 +1,46 @@
 #pragma once
 
-#include <deque>
-
+#include "fs/client_memory.h"
 #include "fs/file_system.h"
 #include "fuse/reply.h"
 
 namespace mayfly {
 
-/// An open directory. An entry's offset is its index in the listing, which starts with "." and
-/// "..". The stream holds one page of the listing and the previous reply, of which the kernel asks
-/// again for whatever did not fit the caller's buffer. Seeking further back lists anew.
+/// An open directory. Its listing starts with "." and "..". The stream holds a cursor and the
+/// previous reply, of which the kernel asks again for whatever did not fit the caller's buffer.
+/// Seeking further back lists anew, and fails with EINVAL if the entries before the offset differ.
 class DirectoryStream {
  public:
-  DirectoryStream(FileSystem& file_system, FileId directory, FileId parent)
-      : file_system_(file_system), directory_(directory), parent_(parent) {}
+  /// The size of replies while the node's clients hold much memory.
+  static constexpr size_t kSmallReplyBytes = kKiB;
+  /// What a stream with such a reply takes, with its entries in the mount's tables.
+  static constexpr uint64_t kMinChargeBytes = 2 * kKiB;
 
-  /// Returns the entries from `offset` that fit into `max_size` bytes; none at the end. The kernel
+  /// `charge` has `kMinChargeBytes`.
+  DirectoryStream(FileSystem& file_system, FileId directory, FileId parent, ClientCharge charge)
+      : file_system_(file_system),
+        parent_(parent),
+        cursor_{directory},
+        charge_(std::move(charge)) {}
+
+  /// Returns entries from `offset` that fit into `max_size` bytes; none at the end. The kernel
   /// serializes the calls for one stream.
   Task<Result<ListingReply>> read_entries(uint64_t offset, size_t max_size);
 
-  FileId get_directory() const { return directory_; }
+  FileId get_directory() const { return cursor_.directory; }
 
  private:
-  void restart_listing();
+  /// Makes `entries`, which begin at `first_offset_`, begin at the index of `offset` and be empty
+  /// only at the end of the listing.
+  Task<Status> seek_entries(std::vector<DirectoryEntry>& entries, uint64_t offset);
+  void retain_entries(const std::vector<DirectoryEntry>& entries);
 
   FileSystem& file_system_;
-  const FileId directory_;
   const FileId parent_;
-  std::optional<DirectoryCursor> cursor_;  ///< Empty before the first read.
-  bool is_at_end_ = false;
-  uint64_t first_offset_ = 0;  ///< The offset of the first of `entries_`.
-  std::deque<DirectoryEntry> entries_;
+  DirectoryCursor cursor_;
+  ClientCharge charge_;
+  uint64_t first_offset_ = 0;  ///< The offset of the first of the retained entries.
+  std::string retained_;       ///< Encoded entries. Is empty before the first read.
 };
 
 }  // namespace mayfly

@@ -17,6 +17,7 @@ struct Dispatcher {
   FuseChannel& channel;
   EntryCache& entry_cache;
   DirectoryNodes& nodes;
+  ClientMemory& client_memory;
   const Notifier& notifier;
   std::tuple<FileSystem&, PageCache&, PathResolver&, NamespaceOperations&, FileOperations&,
              DirectReads&>

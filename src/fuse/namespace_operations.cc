@@ -61,12 +61,15 @@ Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, File
     if (!has_handle) CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, file, W_OK));
     change.size = values.st_size;
   }
-  if (is_set(FUSE_SET_ATTR_MTIME_NOW)) {
-    change.mtime_ns = executor_.get_wall_time_ns();
-  } else if (is_set(FUSE_SET_ATTR_MTIME)) {
-    change.mtime_ns = absl::ToUnixNanos(absl::TimeFromTimespec(values.st_mtim));  // Saturates.
-  }
-  if (!change.mode && !change.size && !change.mtime_ns) {
+  const int64_t now_ns = executor_.get_wall_time_ns();
+  const auto get_time = [&](int field, int now_field, timespec time) -> std::optional<int64_t> {
+    if (is_set(now_field)) return now_ns;
+    if (!is_set(field)) return std::nullopt;
+    return absl::ToUnixNanos(absl::TimeFromTimespec(time));  // Saturates.
+  };
+  change.mtime_ns = get_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim);
+  change.atime_ns = get_time(FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW, values.st_atim);
+  if (!change.mode && !change.size && !change.mtime_ns && !change.atime_ns) {
     co_return co_await resolver_.get_attributes(caller, file);
   }
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
@@ -145,9 +148,12 @@ Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileI
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await file_system_.collect_attributes(directory));
   CO_RETURN_IF_ERROR(check_permission(caller, attributes, R_OK));
+  CO_ASSIGN_OR_RETURN(
+      ClientCharge charge,
+      client_memory_.try_charge(DirectoryStream::kMinChargeBytes, ENFILE, "opening a directory"));
   resolver_.get_retained_attributes().add_open_directory(attributes);
   const uint64_t handle = next_stream_handle_++;
-  streams_.try_emplace(handle, file_system_, directory, parent);
+  streams_.try_emplace(handle, file_system_, directory, parent, std::move(charge));
   co_return OpenReply{handle};
 }
 

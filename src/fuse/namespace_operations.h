@@ -16,11 +16,12 @@ namespace mayfly {
 class NamespaceOperations {
  public:
   NamespaceOperations(Executor& executor, FileSystem& file_system, PathResolver& resolver,
-                      EntryCache& entry_cache)
+                      EntryCache& entry_cache, ClientMemory& client_memory)
       : executor_(executor),
         file_system_(file_system),
         resolver_(resolver),
-        entry_cache_(entry_cache) {}
+        entry_cache_(entry_cache),
+        client_memory_(client_memory) {}
 
   Task<Result<EntryReply>> look_up(Caller caller, FileId directory, std::string name);
   Task<Result<SymlinkReply>> read_symlink(Caller caller, FileId file);
@@ -58,6 +59,7 @@ class NamespaceOperations {
   FileSystem& file_system_;
   PathResolver& resolver_;
   EntryCache& entry_cache_;
+  ClientMemory& client_memory_;
   absl::node_hash_map<uint64_t, DirectoryStream> streams_;
   absl::flat_hash_map<uint64_t, FileHandle> lock_handles_;  ///< By the handle of a stream.
   uint64_t next_stream_handle_ = 1;

@@ -24,7 +24,7 @@ constexpr uint64_t kSectorSize = 512;
 struct MappedPages::ChangedPage {
   uint64_t offset = 0;
   Page stored;
-  size_t stored_size = 0;  ///< The rest of the page lies beyond the end of the file.
+  size_t stored_size = 0;  ///< The rest of the page lies beyond the file or the range.
   std::optional<Page> base;
   bool is_modified = false;         ///< By this node, since the last writeback.
   bool needs_verification = false;  ///< The retrieved contents matter, and may be arbitrary.
@@ -58,6 +58,12 @@ Task<Result<std::vector<FileRange>>> MappedPages::drop_unused_pages(FileRange ra
   if (!mapped) co_return std::vector<FileRange>();
   // A READ that began earlier may return outdated pages, so its records must exist first.
   co_await mapped->lock_exclusively();
+  co_return co_await probe_pages(mapped, range);
+}
+
+Task<Result<std::vector<FileRange>>> MappedPages::probe_pages(std::shared_ptr<MappedFile> mapped,
+                                                              FileRange range) {
+  const Credit lock = co_await mapped->probe_mutex.acquire(1);
   const std::vector<FileRange> resident = served_pages_.list_resident_ranges(range);
   served_pages_.begin_probe(resident);
   CO_ASSIGN_OR_RETURN(const std::vector<FileRange> uncached,
@@ -66,10 +72,12 @@ Task<Result<std::vector<FileRange>>> MappedPages::drop_unused_pages(FileRange ra
   co_return served_pages_.list_resident_ranges(range);
 }
 
-Task<Result<uint64_t>> MappedPages::refresh_pages(FileRange range) {
+Task<Result<MappedPages::RefreshResult>> MappedPages::refresh_pages(FileRange range,
+                                                                    uint64_t max_size) {
   const std::shared_ptr<MappedFile> mapped = find_file(range.file);
   uint64_t patched_end = 0;
-  if (!mapped) co_return patched_end;
+  if (!mapped) co_return RefreshResult();
+  mapped->max_patch_end = max_size;
   CO_ASSIGN_OR_RETURN(const std::vector<FileRange> used, co_await drop_unused_pages(range));
   for (const auto& [file, begin, end] : used) {
     for (uint64_t offset = begin; offset < end; offset += kBatchSize) {
@@ -78,7 +86,12 @@ Task<Result<uint64_t>> MappedPages::refresh_pages(FileRange range) {
       patched_end = std::max(patched_end, batch_end);
     }
   }
-  co_return patched_end;
+  co_return RefreshResult{patched_end, mapped->max_patch_end};
+}
+
+void MappedPages::limit_refresh(FileId file, uint64_t size) {
+  const std::shared_ptr<MappedFile> mapped = find_file(file);
+  if (mapped) mapped->max_patch_end = std::min(mapped->max_patch_end, size);
 }
 
 Task<Result<uint64_t>> MappedPages::refresh_batch(std::shared_ptr<MappedFile> mapped,
@@ -130,12 +143,14 @@ Task<Status> MappedPages::apply_plan(std::shared_ptr<MappedFile> mapped, FileId 
 }
 
 Task<Result<std::vector<MappedPages::ChangedPage>>> MappedPages::find_changed_pages(
-    KernelFile file, FileRange range) {
+    MappedFile& mapped, FileRange range) {
+  const KernelFile file = mapped.handles.front();
   const size_t page_size = get_page_size();
-  CO_ASSIGN_OR_RETURN(
-      const ReadResult data,
-      co_await file_system_.read_file(file.handle, range.begin, range.end - range.begin));
-  const uint64_t end = range.begin + data.length;
+  const uint64_t length = divide_rounding_up(range.end - range.begin, page_size) * page_size;
+  CO_ASSIGN_OR_RETURN(const ReadResult data,
+                      co_await file_system_.read_file(file.handle, range.begin, length));
+  const uint64_t end = std::min(range.end, range.begin + data.length);
+  if (end < range.end) mapped.max_patch_end = std::min(mapped.max_patch_end, end);
   std::vector<ChangedPage> changed;
   for (uint64_t offset = range.begin; offset < end; offset += page_size) {
     Page stored = copy_page(data, offset);
@@ -180,9 +195,9 @@ Task<Result<MappedPages::RefreshPlan>> MappedPages::plan_refresh(MappedFile& map
                                                                  const VerifiedPages& verified) {
   const Credit lock = co_await mapped.lock_exclusively();
   RefreshPlan plan;
-  if (mapped.handles.empty()) co_return plan;
-  CO_ASSIGN_OR_RETURN(std::vector<ChangedPage> changed,
-                      co_await find_changed_pages(mapped.handles.front(), range));
+  range.end = std::min(range.end, mapped.max_patch_end);
+  if (mapped.handles.empty() || range.end <= range.begin) co_return plan;
+  CO_ASSIGN_OR_RETURN(std::vector<ChangedPage> changed, co_await find_changed_pages(mapped, range));
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       changed.size(), kRetrievalConcurrency,
       [&](size_t index) { return compare_page(range.file, changed[index], verified); }));
@@ -212,6 +227,7 @@ Task<Result<MappedPages::RefreshPlan>> MappedPages::plan_refresh(MappedFile& map
     }
     Page new_base = *page.base;
     std::copy_n(page.stored.begin(), page.stored_size, new_base.begin());
+    if (new_base == *page.base) continue;
     // The first call keeps a copy of the old base for `replay_patches`.
     served_pages_.update_page(range.file, page.offset, *page.base);
     served_pages_.update_page(range.file, page.offset, new_base);

@@ -15,12 +15,22 @@ namespace mayfly {
 enum class ThreadState : uint8_t {
   kUnknown,  ///< /proc does not have the thread.
   kRunning,
-  kExited,  ///< It is exiting or has exited, not because of a signal.
-  kKilled,  ///< The same, because of a signal.
+  kExited,      ///< It is exiting or has exited, not because of a signal.
+  kTerminated,  ///< The same, because of SIGTERM, SIGINT, SIGHUP or SIGPIPE.
+  kCrashed,     ///< The same, because of any other signal. It is the maximum of several deaths.
 };
+
+constexpr bool is_killed(ThreadState state) { return state >= ThreadState::kTerminated; }
 
 /// Reads the state of `thread` from /proc. Call it outside the executor.
 ThreadState read_thread_state(pid_t thread);
+
+/// Unlike the above, it may be called for a running process that has mappings of the mount.
+ThreadState read_mapper_state(pid_t process);
+
+/// Returns how the peer of the Unix `socket` has ended, if its parent has reaped it. Before Linux
+/// 6.16 the result is `kUnknown`.
+ThreadState read_reaped_peer_state(int socket);
 
 /// Answers questions about the callers of FUSE requests from /proc. For a thread that it has seen
 /// recently, `get_process_id` makes no system call and `get_state` makes one. Methods run on the

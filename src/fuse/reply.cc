@@ -7,12 +7,16 @@
 #include <climits>
 
 #include "fs/posix_attributes.h"
+#include "fuse/listing_offset.h"
 #include "fuse/lock_conversion.h"
 
 namespace mayfly {
 namespace {
 
 static_assert(kRootDirectory.value == FUSE_ROOT_ID);
+
+/// FOPEN_PARALLEL_DIRECT_WRITES (Linux 6.2), for which libfuse 3.14 has no field.
+constexpr uint32_t kOpenParallelDirectWrites = 1 << 6;
 
 constexpr uint64_t kUsageBlockSize = 4 * kKiB;
 
@@ -94,10 +98,9 @@ void FuseRequest::send_reply(const SymlinkReply& reply) {
 }
 
 void FuseRequest::send_reply(const OpenReply& reply) {
-  // FOPEN_PARALLEL_DIRECT_WRITES would deadlock: an open by `PrivateFiles` waits in the kernel for
-  // such writes, whose replies can wait for that open.
   fuse_open_out opened = {.fh = reply.handle, .open_flags = FOPEN_KEEP_CACHE};
   if (reply.is_direct) opened.open_flags |= FOPEN_DIRECT_IO;
+  if (reply.has_parallel_writes) opened.open_flags |= kOpenParallelDirectWrites;
   ::fuse_reply_buf(request_.release(), reinterpret_cast<const char*>(&opened), sizeof(opened));
 }
 
@@ -125,15 +128,16 @@ void FuseRequest::send_reply(const ReadReply& reply) {
 
 void FuseRequest::send_reply(const ListingReply& reply) {
   std::vector<char> buffer;
-  auto next_offset = static_cast<off_t>(reply.offset);
+  uint64_t next_offset = reply.offset;
   for (const DirectoryEntry& entry : reply.entries) {
     struct stat status = {};
     status.st_ino = entry.id.value;
     status.st_mode = get_type_bits(entry.type);
     const size_t start = buffer.size();
     buffer.resize(start + get_encoded_size(entry));
+    next_offset = advance_listing_offset(next_offset, entry.name);
     ::fuse_add_direntry(request_.get(), &buffer[start], buffer.size() - start, entry.name.c_str(),
-                        &status, ++next_offset);
+                        &status, static_cast<off_t>(next_offset));
   }
   ::fuse_reply_buf(request_.release(), buffer.data(), buffer.size());
 }

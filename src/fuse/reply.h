@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "fs/file_system.h"
+#include "fuse/reading_threads.h"
 
 namespace mayfly {
 
@@ -24,7 +25,8 @@ struct SymlinkReply {
 
 struct OpenReply {
   uint64_t handle = 0;
-  bool is_direct = false;  ///< `read` and `write` bypass the page cache.
+  bool is_direct = false;            ///< `read` and `write` bypass the page cache.
+  bool has_parallel_writes = false;  ///< Overwrites share the kernel's inode lock.
 };
 
 struct CreateReply : EntryReply {
@@ -37,10 +39,11 @@ struct IoctlReply {};
 struct ReadReply {
   uint64_t offset = 0;
   ReadResult data;
+  ReplyToken token;
 };
 
 struct ListingReply {
-  uint64_t offset = 0;  ///< The index of the first entry in the listing.
+  uint64_t offset = 0;  ///< Of the first entry. See fuse/listing_offset.h.
   std::vector<DirectoryEntry> entries;
 };
 

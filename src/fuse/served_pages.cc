@@ -29,7 +29,7 @@ void ServedPages::add_page(FileId file, uint64_t offset, PageView contents) {
   if (segment.resident_pages.none()) resident_segments_.insert(key);
   segment.resident_pages.set(get_page_index(offset));
   segment.probed_pages.reset(get_page_index(offset));
-  segment.unlink();
+  unlink_segment(segment);
   segment_order_.push_back(segment);
   update_page(file, offset, contents);
 }
@@ -38,13 +38,7 @@ void ServedPages::update_page(FileId file, uint64_t offset, PageView contents) {
   Segment* segment = find_segment(file, offset);
   if (!segment) return;
   const uint64_t checksum = segment->checksums[get_page_index(offset)] = hash_page(contents);
-  if (checksum != zero_checksum_) {
-    Copy& copy = copies_[checksum];
-    copy.checksum = checksum;
-    if (copy.contents.empty()) copy.contents.assign(contents.begin(), contents.end());
-    copy.unlink();
-    copy_order_.push_back(copy);
-  }
+  if (checksum != zero_checksum_) copies_.add_copy(file, checksum, contents);
   remove_excess_copies();
 }
 
@@ -59,7 +53,9 @@ void ServedPages::remove_file(FileId file) {
   const auto end = segments_.upper_bound(last);
   retired_count_ -=
       std::count_if(begin, end, [](const auto& row) { return row.second.is_retired(); });
+  used_count_ -= std::count_if(begin, end, [](const auto& row) { return row.second.is_in_use; });
   segments_.erase(begin, end);
+  copies_.release_file(file);
   resident_segments_.erase(resident_segments_.lower_bound(first),
                            resident_segments_.upper_bound(last));
 }
@@ -72,9 +68,8 @@ std::optional<uint64_t> ServedPages::find_checksum(FileId file, uint64_t offset)
 
 std::optional<Page> ServedPages::find_contents(uint64_t checksum) const {
   if (checksum == zero_checksum_) return Page(get_page_size());
-  const auto copy = copies_.find(checksum);
-  if (copy == copies_.end()) return std::nullopt;
-  return copy->second.contents;
+  const Page* contents = copies_.find_contents(checksum);
+  return contents ? std::optional(*contents) : std::nullopt;
 }
 
 std::vector<FileRange> ServedPages::list_resident_ranges(FileRange range) const {
@@ -119,9 +114,19 @@ void ServedPages::end_probe(std::span<const FileRange> uncached) {
 }
 
 FileRange ServedPages::begin_eviction() {
-  Segment& segment = segment_order_.front();
+  Segment& segment = (is_mostly_in_use() ? used_order_ : segment_order_).front();
   segment.state = Segment::State::kEvicting;
   return {segment.key.first, segment.key.second, segment.key.second + get_segment_size()};
+}
+
+void ServedPages::postpone_eviction(const FileRange& range) {
+  Segment* segment = find_segment(range.file, range.begin);
+  if (segment == nullptr || segment->state != Segment::State::kEvicting) return;
+  unlink_segment(*segment);
+  segment->state = Segment::State::kActive;
+  segment->is_in_use = true;
+  used_order_.push_back(*segment);
+  ++used_count_;
 }
 
 void ServedPages::finish_eviction(const FileRange& range) {
@@ -129,7 +134,7 @@ void ServedPages::finish_eviction(const FileRange& range) {
   if (segment == nullptr || segment->state != Segment::State::kEvicting) return;
   segment->state = Segment::State::kRetired;
   segment->resident_pages.reset();
-  segment->unlink();
+  unlink_segment(*segment);
   resident_segments_.erase(segment->key);
   ++retired_count_;
 }
@@ -158,11 +163,17 @@ ServedPages::Segment* ServedPages::find_segment(FileId file, uint64_t offset) {
   return segment == segments_.end() ? nullptr : &segment->second;
 }
 
+void ServedPages::unlink_segment(Segment& segment) {
+  segment.unlink();
+  if (std::exchange(segment.is_in_use, false)) --used_count_;
+}
+
 void ServedPages::remove_excess_copies() {
   const uint64_t checksum_bytes = segments_.size() * (sizeof(Segment) + kEntryOverhead);
-  while (!copies_.empty() &&
-         checksum_bytes + copies_.size() * (get_page_size() + kEntryOverhead) > memory_bytes_) {
-    copies_.erase(uint64_t{copy_order_.front().checksum});
+  while (copies_.get_count() > 0 &&
+         checksum_bytes + copies_.get_count() * (get_page_size() + kEntryOverhead) >
+             memory_bytes_) {
+    copies_.evict_copy();
   }
 }
 

@@ -6,16 +6,15 @@
 #include <optional>
 
 #include <absl/container/btree_set.h>
-#include <absl/container/node_hash_map.h>
 
 #include "base/executor.h"
-#include "fuse/page_merge.h"
+#include "fuse/page_copies.h"
 #include "storage/store.h"
 
 namespace mayfly {
 
 /// Remembers the base (see page_merge.h) of each kernel page that a process could modify. Every
-/// page has a checksum, 0.2% of its size; only the most recent non-zero contents have a copy.
+/// page has a checksum, 0.2% of its size; only some recent non-zero contents have a copy.
 /// Offsets are multiples of the page size.
 class ServedPages {
  public:
@@ -51,6 +50,14 @@ class ServedPages {
   /// Returns whether the caller should evict a segment before it adds pages.
   bool is_full() const { return segments_.size() - retired_count_ >= max_segment_count_; }
 
+  /// Returns whether the next eviction is of a segment that `postpone_eviction` has kept.
+  bool is_mostly_in_use() const {
+    return segment_order_.empty() || used_count_ > max_segment_count_ * 15 / 16;
+  }
+
+  /// Ends an eviction that has found pages in use, and gives the other segments precedence.
+  void postpone_eviction(const FileRange& range);
+
   /// Returns the range of the least recently served segment. Once the kernel has dropped its pages,
   /// `finish_eviction` retires it, unless a page has been added to it in between.
   FileRange begin_eviction();
@@ -77,18 +84,15 @@ class ServedPages {
 
     SegmentKey key;
     State state = State::kActive;
+    bool is_in_use = false;                                  ///< It is in `used_order_`.
     std::array<uint64_t, kSegmentPageCount> checksums = {};  ///< 0 for a page without a record.
     PageSet resident_pages;
     PageSet probed_pages;
   };
 
-  struct Copy : ListHook {
-    uint64_t checksum = 0;
-    Page contents;
-  };
-
   static SegmentKey get_segment_key(FileId file, uint64_t offset);
   Segment* find_segment(FileId file, uint64_t offset);
+  void unlink_segment(Segment& segment);
   void remove_excess_copies();
 
   /// Calls `function(segment, pages)` for the part of `ranges` in each recorded segment.
@@ -97,12 +101,13 @@ class ServedPages {
   const uint64_t memory_bytes_;
   const size_t max_segment_count_;
   const uint64_t zero_checksum_ = hash_page(Page(get_page_size()));
-  IntrusiveList<Segment> segment_order_;  ///< Without the retired ones.
+  IntrusiveList<Segment> segment_order_;  ///< Without the retired ones and those in use.
+  IntrusiveList<Segment> used_order_;
+  size_t used_count_ = 0;
   size_t retired_count_ = 0;
   std::map<SegmentKey, Segment> segments_;
   absl::btree_set<SegmentKey> resident_segments_;
-  IntrusiveList<Copy> copy_order_;
-  absl::node_hash_map<uint64_t, Copy> copies_;  ///< By checksum.
+  PageCopies copies_;
 };
 
 }  // namespace mayfly

@@ -11,6 +11,7 @@
 
 namespace mayfly {
 
+class ClientMemory;
 class FileCache;
 
 /// Serves a `Mount` from a `FileSystem`. The executor's I/O threads read each request, run it as a
@@ -24,6 +25,7 @@ class FuseServer {
   /// `mapped_page_bytes` of `budget`. Call it outside the executor.
   static Result<std::unique_ptr<FuseServer>> create(ThreadedExecutor& executor,
                                                     FileSystem& file_system, FileCache& file_cache,
+                                                    ClientMemory& client_memory,
                                                     FileDescriptor device,
                                                     const std::filesystem::path& directory,
                                                     const MemoryBudget& budget);

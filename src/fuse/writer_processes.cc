@@ -1,5 +1,7 @@
 #include "fuse/writer_processes.h"
 
+#include "base/executor.h"
+
 namespace mayfly {
 
 WriterProcesses::Handle* WriterProcesses::find_handle(FileHandle handle) {
@@ -17,14 +19,16 @@ void WriterProcesses::record_emptying(FileHandle handle) {
   if (Handle* const found = find_handle(handle)) found->is_unwritten = true;
 }
 
-bool WriterProcesses::remove_handle(FileHandle handle) {
+ThreadState WriterProcesses::remove_handle(FileId file, FileHandle handle) {
+  mappers_.erase({file, handle});
   const auto removed = handles_.extract(handle);
-  return removed && removed.mapped().is_unwritten && removed.mapped().has_killed_holder;
+  return removed && removed.mapped().is_unwritten ? removed.mapped().holder_state
+                                                  : ThreadState::kUnknown;
 }
 
 void WriterProcesses::add_writer(FileHandle handle, pid_t process) {
   if (Handle* const found = find_handle(handle)) {
-    found->writers[process == 0 ? found->opener : process] = true;
+    found->writers[process == 0 ? found->opener : process] = {};
     found->is_unwritten = false;
   }
 }
@@ -38,32 +42,52 @@ void WriterProcesses::record_write_of_opener(FileHandle handle) { add_writer(han
 void WriterProcesses::record_sync(FileHandle handle) {
   Handle* const found = find_handle(handle);
   if (found == nullptr) return;
-  for (const auto& [process, is_active] : found->writers) found->synced_writers.insert(process);
-  *found = {.opener = found->opener, .synced_writers = std::move(found->synced_writers)};
+  for (auto& [process, writer] : found->writers) writer.is_synced = true;
+  found->is_unwritten = false;
 }
 
-auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<FlushCause> {
+auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Flush> {
   Handle* found = find_handle(handle);
-  if (found == nullptr || (found->writers.empty() && found->synced_writers.empty()))
-    co_return FlushCause::kClose;
+  if (found == nullptr || found->writers.empty()) co_return {};
   const ThreadState state = co_await probe_.get_state(thread);
   const pid_t process = co_await probe_.get_process_id(thread);
-  if (state == ThreadState::kUnknown) co_return FlushCause::kClose;
+  if (state == ThreadState::kUnknown) co_return {};
   found = find_handle(handle);  // The kernel releases a handle only after its flushes.
-  const bool is_killed = state == ThreadState::kKilled;
   const auto writer = found->writers.find(process);
-  const bool has_synced =
-      state != ThreadState::kRunning && found->synced_writers.erase(process) > 0;
   if (writer == found->writers.end()) {
-    if (is_killed && has_synced) co_return FlushCause::kKilledSyncedWriter;
-    found->has_killed_holder |= is_killed;
-    const bool has_active_writer =
-        std::ranges::any_of(found->writers, [](const auto& item) { return item.second; });
-    co_return has_active_writer ? FlushCause::kNonWriter : FlushCause::kClose;
+    found->holder_state = std::max(found->holder_state, state);
+    const bool has_open_writer =
+        std::ranges::any_of(found->writers, [](const auto& item) { return item.second.is_open; });
+    co_return {has_open_writer ? FlushCause::kNonWriter : FlushCause::kClose};
   }
-  writer->second = false;
+  const bool is_synced = writer->second.is_synced;
+  writer->second.is_open = false;
   if (state != ThreadState::kRunning) found->writers.erase(writer);
-  co_return is_killed ? FlushCause::kKilledWriter : FlushCause::kClose;
+  if (!is_killed(state)) co_return {};
+  co_return {is_synced ? FlushCause::kKilledSyncedWriter : FlushCause::kKilledWriter, state};
+}
+
+void WriterProcesses::record_mappable_flush(FileId file, FileHandle handle) {
+  if (const Handle* const found = find_handle(handle)) mappers_[{file, handle}] = found->opener;
+}
+
+Task<ThreadState> WriterProcesses::take_killed_mapper(FileId file) {
+  std::vector<std::pair<FileHandle, pid_t>> candidates;
+  for (auto mapper = mappers_.lower_bound({file, FileHandle()});
+       mapper != mappers_.end() && mapper->first.first == file; ++mapper) {
+    candidates.emplace_back(mapper->first.second, mapper->second);
+  }
+  ThreadState worst_state = ThreadState::kUnknown;
+  if (candidates.empty()) co_return worst_state;
+  co_await RunUnlocked([&] {
+    std::erase_if(candidates, [&](const auto& item) {
+      const ThreadState state = read_mapper_state(item.second);
+      worst_state = std::max(worst_state, state);
+      return !is_killed(state);
+    });
+  });
+  for (const auto& [handle, process] : candidates) mappers_.erase({file, handle});
+  co_return worst_state;
 }
 
 }  // namespace mayfly

@@ -22,7 +22,7 @@
 namespace mayfly::ipc {
 
 /// Increase it with every change of a shared layout. A client of another version uses the mount.
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 
 /// The error code of a request that had no effect, and that the client must repeat on the mount.
 inline constexpr int kUseMount = EREMOTE;
@@ -110,8 +110,8 @@ struct PathArgument {
 /// Every bit pattern is a value of this type, since the daemon copies it from a client's memory.
 struct Request {
   Operation operation = Operation::kLookUp;
+  uint16_t mode = 0;
   int32_t flags = 0;
-  uint32_t mode = 0;
   std::array<PathArgument, 2> paths;
   FileId file;
   uint64_t handle = 0;  ///< From kOpen, or that of a descriptor of the mount.
@@ -167,8 +167,9 @@ class PinTable {
 struct alignas(4 * kKiB) SessionHeader {
   /// The client that makes it non-zero sends a doorbell byte, unless it then finds `is_polled` set.
   std::atomic<SlotMask> submitted_slots;
-  std::atomic<bool> is_polled;
-  std::atomic<bool> is_exiting;  ///< The client has called `exit` or `_exit`.
+  std::atomic<uint8_t> is_polled;
+  /// The client has called `exit` or `_exit`. It is no `bool`, since a client can store any byte.
+  std::atomic<uint8_t> is_exiting;
   std::array<Slot, kSlotCount> slots;
   PinTable pins;
 };

@@ -67,7 +67,7 @@ bool RequestHandler::has_modified_files() const {
       files_, [](const auto& item) { return item.second.is_unsynced || item.second.was_synced; });
 }
 
-Task<> RequestHandler::mark_modified_files() {
+Task<> RequestHandler::mark_modified_files(bool was_terminated) {
   std::vector<OwnFile> files;
   for (const auto& [handle, file] : files_) {
     if (file.is_unsynced || file.was_synced) files.push_back(file);
@@ -76,7 +76,8 @@ Task<> RequestHandler::mark_modified_files() {
       co_await run_concurrently(files.size(), kMarkConcurrency, [&](size_t index) -> Task<Status> {
         const OwnFile& file = files[index];
         const AttributeChange change{.marks_killed_writer = file.is_unsynced,
-                                     .marks_killed_synced_writer = !file.is_unsynced};
+                                     .marks_killed_synced_writer = !file.is_unsynced,
+                                     .was_writer_terminated = was_terminated};
         // The mark outlasts a timeout, and any other failure means that the file is gone.
         std::ignore = co_await context_.file_system.set_attributes(file.id, change);
         co_return {};
@@ -252,11 +253,12 @@ Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
           co_await file_system.set_attributes(request.file, {.size = request.length}));
     case Operation::kFlush:
       // fsync covers the file's mappings, which only the kernel can write back without dropping.
-      if (has_flag(request, O_SYNC) && kernel_files.may_be_mapped(request.file)) {
+      if (request.flags == O_SYNC && kernel_files.may_be_mapped(request.file)) {
         co_return Error{kUseMount};
       }
-      if (has_flag(request, O_SYNC)) record_sync(handle);
-      co_return make_reply(co_await file_system.flush_file(handle));
+      if (!has_flag(request, O_SYNC)) co_return make_reply(co_await file_system.flush_file(handle));
+      record_sync(handle);
+      co_return make_reply(co_await file_system.sync_file(handle));
     case Operation::kSetSharedLock: {
       const LockType type = request.flags == LOCK_SH ? LockType::kShared : LockType::kUnlocked;
       const FileLock lock{{LockKind::kFlock, handle.value}, {type}};
@@ -268,7 +270,10 @@ Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
       record_write(handle);
       if (has_flag(request, O_TRUNC)) kernel_files.record_handle_emptying(handle);
       // The close of the client's own handle has counted as a sync.
-      co_return make_reply(co_await file_system.write_file(handle, 0, {}));
+      CO_RETURN_IF_ERROR(co_await file_system.write_file(handle, 0, {}));
+      if (!has_flag(request, O_SYNC)) co_return Reply();
+      record_sync(handle);
+      co_return make_reply(co_await file_system.sync_file(handle));
     case Operation::kClose:
       if (!is_own) co_return Error{EBADF};
       files_.erase(own);
@@ -280,8 +285,8 @@ Task<Result<Reply>> RequestHandler::handle_file_request(const Request& request,
 
 Task<Result<Reply>> RequestHandler::read_pinned_file(const Request& request,
                                                      std::span<std::byte> output) {
-  CO_ASSIGN_OR_RETURN(const OpenedFile file,
-                      co_await context_.file_system.open_file(request.file, {}));
+  CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await context_.file_system.open_file(
+                                                 request.file, {.is_transient = true}));
   Result<Reply> reply = co_await read_file(request, file.handle, output);
   std::ignore = co_await context_.file_system.close_file(file.handle);  // It has no writes to lose.
   co_return reply;

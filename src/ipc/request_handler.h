@@ -26,7 +26,7 @@ class RequestHandler {
   bool has_modified_files() const;
 
   /// Records for the files of those handles that the client has died from a signal.
-  Task<> mark_modified_files();
+  Task<> mark_modified_files(bool was_terminated);
 
   /// Closes all handles and removes all watches. No request may be in progress.
   Task<> release_resources();

@@ -11,6 +11,15 @@ namespace {
 /// Returns 0 for a process outside this PID namespace.
 pid_t get_peer_process_id(int socket) { return get_peer_credentials(socket).value_or(ucred()).pid; }
 
+/// For a client that has not announced its exit: it has been killed, has called `execve`, or has
+/// bypassed the library.
+ThreadState read_client_state(int socket) {
+  ThreadState state = read_thread_state(get_peer_process_id(socket));
+  if (state == ThreadState::kUnknown) state = read_reaped_peer_state(socket);
+  // Assuming a crash would fail jobs that terminate their own workers, depending on a race.
+  return state == ThreadState::kUnknown ? ThreadState::kTerminated : state;
+}
+
 Request copy_request(const Slot& slot) {
   Request request = slot.request;
   // Keeps the compiler from reading a field from the slot again after it has been validated.
@@ -50,7 +59,7 @@ void Session::receive_doorbell() {
     return;
   }
   if (!std::exchange(is_polled_, true)) {
-    header_.is_polled = true;
+    header_.is_polled = 1;
     IoThread::get_current()->poll_until_idle(shared_from_this());
   }
   poll_events();
@@ -65,7 +74,7 @@ bool Session::poll_events() {
 }
 
 void Session::end_polling() {
-  header_.is_polled = false;
+  header_.is_polled = 0;
   poll_events();
   is_polled_ = false;
 }
@@ -100,24 +109,15 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
   }
 }
 
-// /proc recognizes an `execve`, and an exit that has bypassed the library unless the process has
-// been reaped already.
-bool Session::was_client_killed() const {
-  if (header_.is_exiting) return false;
-  const ThreadState state =
-      read_thread_state(get_peer_credentials(socket_->get()).value_or(ucred()).pid);
-  return state == ThreadState::kKilled || state == ThreadState::kUnknown;
-}
-
 Task<> Session::end_session(std::shared_ptr<Session> self) {
   start_requests(
       header_.submitted_slots.exchange(0));  // A close may not have waited for its reply.
   mirror_.remove_pin_table(header_.pins);
   while (busy_slots_ != 0) co_await slot_finished_.wait();
-  bool was_killed = false;
-  if (handler_.has_modified_files())
-    co_await RunUnlocked([&] { was_killed = was_client_killed(); });
-  if (was_killed) co_await handler_.mark_modified_files();
+  ThreadState state = ThreadState::kExited;
+  if (header_.is_exiting == 0 && handler_.has_modified_files())
+    co_await RunUnlocked([&] { state = read_client_state(socket_->get()); });
+  if (is_killed(state)) co_await handler_.mark_modified_files(state == ThreadState::kTerminated);
   co_await handler_.release_resources();
   executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
 }

@@ -32,7 +32,6 @@ class Session final : public PolledSource, public std::enable_shared_from_this<S
   void start_requests(SlotMask slots);
   void publish_lease();
   Task<> serve_slot(std::shared_ptr<Session> self, size_t index);
-  bool was_client_killed() const;
   Task<> end_session(std::shared_ptr<Session> self);
 
   Executor& executor_;

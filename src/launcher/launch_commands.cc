@@ -125,8 +125,10 @@ Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_des
     // Otherwise one OOM kill ends the daemons of all nodes. srun has the option only since 24.11.
     ::setenv("SLURM_OOM_KILL_STEP", "0", 1);
   };
-  return SpawnedProcess::start(
-      command, {.output_descriptor = output_descriptor, .before_exec = set_environment});
+  // srun has a helper process, which cancels the step if it outlives srun.
+  return SpawnedProcess::start(command, {.output_descriptor = output_descriptor,
+                                         .has_own_group = command.front() == "srun",
+                                         .before_exec = set_environment});
 }
 
 }  // namespace mayfly

@@ -11,6 +11,7 @@
 #include "daemon/slurm_client.h"
 #include "fuse/mount_watchdog.h"
 #include "launcher/bring_up_tracker.h"
+#include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 #include "runtime/socket.h"
 #include "staging/paths.h"
@@ -43,10 +44,7 @@ class MonitorProcess {
       tear_down_store(*state_, options_.settings.state_directory);
       wait_for_launchers();
     }
-    for (const int signal_number : {SIGTERM, SIGKILL}) {
-      for (const SpawnedProcess& launcher : launchers_) launcher.send_signal(signal_number);
-      wait_for_launchers();
-    }
+    stop_launchers();
     if (!status) tear_down_store(*state_, options_.settings.state_directory);
   }
 
@@ -66,6 +64,8 @@ class MonitorProcess {
   Status bring_up_store() {
     const TimePoint deadline = get_steady_time() + options_.settings.deadline;
     RETURN_IF_ERROR(raise_descriptor_limit(options_.settings.node_count));
+    RETURN_IF_ERROR(
+        install_srun_wrapper(state_->get_cleanup_list(), options_.settings.state_directory));
     const Secret secret = Secret::generate();
     secret.export_to_environment(kSecretVariable);
     ASSIGN_OR_RETURN(log_, state_->open_log(options_.settings.log_directory, "launcher.log"));
@@ -173,6 +173,14 @@ class MonitorProcess {
 
   bool have_launchers_exited() {
     return std::ranges::count_if(launchers_, &SpawnedProcess::has_exited) == std::ssize(launchers_);
+  }
+
+  void stop_launchers() {
+    if (have_launchers_exited()) return;
+    for (const int signal_number : {select_srun_signal(find_slurm_job()), SIGKILL}) {
+      for (const SpawnedProcess& launcher : launchers_) launcher.send_signal(signal_number);
+      wait_for_launchers();
+    }
   }
 
   void wait_for_launchers() {

@@ -28,11 +28,12 @@ std::vector<pid_t> signal_slot_holders(const StateDirectory& state, int signal_n
 }
 
 /// Returns those of `ranks` that are on other hosts and did not answer.
-std::vector<size_t> request_teardown(const StoreAccess& store, const std::vector<size_t>& ranks) {
+std::vector<size_t> request_teardown(const StoreAccess& store, const std::vector<size_t>& ranks,
+                                     TearDownNode request) {
   std::vector<Address> addresses(ranks.size());
   std::ranges::transform(ranks, addresses.begin(),
                          [&](size_t rank) { return store.nodes[rank].supervisor; });
-  const auto replies = call_servers(addresses, store.secret, TearDownNode{}, kTeardownTimeouts);
+  const auto replies = call_servers(addresses, store.secret, request, kTeardownTimeouts);
   std::vector<size_t> silent_ranks;
   for (size_t index = 0; index < ranks.size(); ++index) {
     if (replies[index] || is_process_gone(replies[index].get_error())) continue;
@@ -42,12 +43,12 @@ std::vector<size_t> request_teardown(const StoreAccess& store, const std::vector
   return silent_ranks;
 }
 
-std::vector<size_t> tear_down_nodes(StoreAccess& store) {
+std::vector<size_t> tear_down_nodes(StoreAccess& store, TearDownNode request) {
   std::ignore = store.refresh_nodes();  // Supervisors without data processes need teardown too.
   std::vector<size_t> ranks(store.nodes.size());
   std::iota(ranks.begin(), ranks.end(), 0);
   for (int attempt = 0; attempt < kTeardownAttemptCount && !ranks.empty(); ++attempt) {
-    ranks = request_teardown(store, ranks);
+    ranks = request_teardown(store, ranks, request);
   }
   return ranks;
 }
@@ -55,11 +56,12 @@ std::vector<size_t> tear_down_nodes(StoreAccess& store) {
 }  // namespace
 
 std::vector<size_t> tear_down_store(const StateDirectory& state,
-                                    const std::filesystem::path& state_directory) {
+                                    const std::filesystem::path& state_directory,
+                                    TearDownNode request) {
   std::vector<pid_t> processes = signal_slot_holders(state, SIGCONT);
   std::vector<size_t> silent_ranks;
   if (Result<StoreAccess> store = load_store(state_directory)) {
-    silent_ranks = tear_down_nodes(*store);
+    silent_ranks = tear_down_nodes(*store, request);
     state.forget_store();
   }
   const auto have_all_exited = [&] {
@@ -73,9 +75,9 @@ std::vector<size_t> tear_down_store(const StateDirectory& state,
   return silent_ranks;
 }
 
-Status shut_down_store(const std::filesystem::path& state_directory) {
+Status shut_down_store(const std::filesystem::path& state_directory, TearDownNode request) {
   ASSIGN_OR_RETURN(const auto state, StateDirectory::open(state_directory));
-  const std::vector<size_t> silent_ranks = tear_down_store(*state, state_directory);
+  const std::vector<size_t> silent_ranks = tear_down_store(*state, state_directory, request);
   if (!silent_ranks.empty()) {
     fmt::print(stderr, "mayfly: {} did not confirm the teardown\n", format_ranks(silent_ranks));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/control_messages.h"
 #include "daemon/state_directory.h"
 
 namespace mayfly {
@@ -8,9 +9,10 @@ namespace mayfly {
 /// processes that hold a slot of `state`, which is that directory. Stopped processes and an
 /// unfinished bring-up are included. Returns the ranks on other hosts that did not answer.
 std::vector<size_t> tear_down_store(const StateDirectory& state,
-                                    const std::filesystem::path& state_directory);
+                                    const std::filesystem::path& state_directory,
+                                    TearDownNode request = {});
 
 /// Implements `mayfly down`. Fails with ENOENT if there is no store.
-Status shut_down_store(const std::filesystem::path& state_directory);
+Status shut_down_store(const std::filesystem::path& state_directory, TearDownNode request = {});
 
 }  // namespace mayfly

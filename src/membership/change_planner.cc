@@ -13,7 +13,8 @@ ChangePlanner::Term::Term(const MembershipContext& context, RejoinVerifier& veri
              context.executor.get_time()),
       links(context.view, leases),
       suspects(context, leases, links, verifier),
-      disks(context.view) {}
+      disks(context.view),
+      processors(context.view) {}
 
 ChangePlanner::ChangePlanner(MembershipContext& context)
     : context_(context),
@@ -108,6 +109,7 @@ void ChangePlanner::record_change(const ViewChange& change) {
     term_->leases.reset_lease(joined.node);
     term_->links.record_report(joined.node, {});
     term_->disks.record_health(joined.node, {});
+    term_->processors.record_health(joined.node, {});
   }
   // The last members cannot be evicted, so a revocation would never end.
   if (context_.view.get_member_count() == kMinMemberCount) {
@@ -127,11 +129,14 @@ void ChangePlanner::plan_retirements(ViewChange& change, const RenewalRequests& 
   for (const auto& [node, request] : requests) {
     if (!view.is_member(node) || request.lease_id != view.get_lease_id(node)) continue;
     term_->disks.record_health(node, request.disk_health);
+    term_->processors.record_health(node, request.processor_health);
     if (view.is_retired(node) && has_caught_up(node, request) &&
-        request.disk_health.state == DiskState::kHealthy)
+        request.disk_health.state == DiskState::kHealthy && !request.processor_health.is_starved)
       change.reinstated.push_back(node);
   }
-  if (const auto node = term_->disks.select_node_to_retire()) change.retired.push_back(*node);
+  std::optional<NodeId> node = term_->disks.select_node_to_retire();
+  if (!node) node = term_->processors.select_node_to_retire();
+  if (node) change.retired.push_back(*node);
 }
 
 std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {
@@ -181,6 +186,11 @@ bool ChangePlanner::can_join(NodeId node, const RenewalRequest& request) {
   });
   if (view.is_awaited(node)) return true;
   if (has_failed_link || !backoff_.can_rejoin(node, context_.executor.get_time())) return false;
+  // It would pass the measurement while it is idle, and lose its lease again under load.
+  if (term_->processors.is_outlier(request.processor_health) &&
+      !is_bug_planted("starved_node_rejoins")) {
+    return false;
+  }
   // The members learn the address of a new incarnation only from its join.
   return request.incarnation != view.get_incarnation(node) || verifier_.poll_verification(node);
 }

@@ -4,6 +4,7 @@
 #include "membership/disk_table.h"
 #include "membership/link_monitor.h"
 #include "membership/messages.h"
+#include "membership/processor_table.h"
 #include "membership/rejoin_backoff.h"
 #include "membership/suspect_evictor.h"
 
@@ -44,6 +45,7 @@ class ChangePlanner {
     LinkMonitor links;
     SuspectEvictor suspects;
     DiskTable disks;
+    ProcessorTable processors;
   };
 
   void record_change(const ViewChange& change);

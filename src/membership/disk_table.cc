@@ -13,9 +13,12 @@ constexpr uint32_t kMinSlowServiceTimeUs = 1000;
 
 }  // namespace
 
+bool may_retire_outlier(const View& view) {
+  const uint32_t retired_count = view.get_member_count() - view.get_storage_member_count();
+  return retired_count < std::max(1U, view.get_member_count() / 4);
+}
+
 std::optional<NodeId> DiskTable::select_node_to_retire() const {
-  const uint32_t retired_count = view_.get_member_count() - view_.get_storage_member_count();
-  const bool may_retire_outlier = retired_count < std::max(1U, view_.get_member_count() / 4);
   std::optional<std::pair<NodeId, DiskHealth>> worst;
   for (const auto& [node, health] : disks_) {
     if (health.state == DiskState::kHealthy || !view_.can_retire(node)) continue;
@@ -27,7 +30,7 @@ std::optional<NodeId> DiskTable::select_node_to_retire() const {
   if (!worst) return std::nullopt;
   const auto [node, health] = *worst;
   if (health.state == DiskState::kFailed || is_bug_planted("loaded_disk_retired")) return node;
-  return may_retire_outlier && is_outlier(node, health) ? std::optional(node) : std::nullopt;
+  return may_retire_outlier(view_) && is_outlier(node, health) ? std::optional(node) : std::nullopt;
 }
 
 bool DiskTable::is_outlier(NodeId node, DiskHealth health) const {

@@ -7,6 +7,9 @@
 
 namespace mayfly {
 
+/// Returns whether one more node may be retired for slowness: a quarter of the members, or one.
+bool may_retire_outlier(const View& view);
+
 /// The leader's record of the members' disks, and its policy for retiring nodes.
 ///
 /// A failed disk retires its node at once. Load can also stall or saturate a disk, so that counts

@@ -62,7 +62,8 @@ class MembershipService final : public Membership {
   MembershipContext context_;
   Consensus consensus_{context_};
   Leader leader_{context_, consensus_};
-  LeaseHolder holder_{context_};
+  ProcessorMonitor processor_monitor_{context_};
+  LeaseHolder holder_{context_, processor_monitor_};
   PathMonitor path_monitor_{context_};
 };
 

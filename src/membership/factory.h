@@ -40,6 +40,9 @@ struct MembershipOptions {
   /// Called on the executor before each renewal. While it returns false, the node neither renews
   /// its lease nor rejoins.
   std::function<bool()> is_healthy = [] { return true; };
+
+  /// Returns the processor time that all threads of the daemon have used. See `ProcessorMonitor`.
+  std::function<Duration()> get_processor_time;
 };
 
 /// Registers the handlers with `endpoint` and starts the protocol. Call it on the executor; the

@@ -18,10 +18,12 @@ void log_change(const ViewChange& change, Epoch epoch) {
     spdlog::info("node {} is evicted in epoch {}", node, epoch);
   }
   for (const NodeId node : change.retired) {
-    spdlog::warn("node {} is retired in epoch {}: its disk has failed or is slow", node, epoch);
+    spdlog::warn(
+        "node {} is retired in epoch {}: its disk has failed or is slow, or its daemon is starved",
+        node, epoch);
   }
   for (const NodeId node : change.reinstated) {
-    spdlog::info("node {} is reinstated in epoch {}: its disk has recovered", node, epoch);
+    spdlog::info("node {} is reinstated in epoch {}: it has recovered", node, epoch);
   }
   for (const JoinedNode& joined : change.joined) {
     spdlog::info("node {} joins in epoch {}", joined.node, epoch);

@@ -19,8 +19,8 @@ constexpr uint32_t kVoterOnlyAttempts = 8;
 
 }  // namespace
 
-LeaseHolder::LeaseHolder(MembershipContext& context)
-    : context_(context), search_rank_(context.self.value) {
+LeaseHolder::LeaseHolder(MembershipContext& context, const ProcessorMonitor& processor)
+    : context_(context), processor_(processor), search_rank_(context.self.value) {
   context_.endpoint.handle_messages<LeaderUpdate>(
       [this](NodeId sender, const LeaderUpdate& update) { receive_update(sender, update); });
   context_.endpoint.handle_calls<LinkProbe>(
@@ -135,7 +135,8 @@ void LeaseHolder::send_requests() {
                                .merged = prune_reports(merged_),
                                .replaced = replaced_,
                                .migration_steps = migration_steps_,
-                               .disk_health = disk_health_};
+                               .disk_health = disk_health_,
+                               .processor_health = processor_.get_health()};
   const NodeId leader = context_.leader_tracker.get_leader();
   context_.executor.spawn(request_lease(leader, request));
   if (attempt_count_ <= 1) return;

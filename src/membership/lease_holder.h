@@ -2,6 +2,7 @@
 
 #include "membership/context.h"
 #include "membership/messages.h"
+#include "membership/processor_monitor.h"
 
 namespace mayfly {
 
@@ -12,7 +13,7 @@ namespace mayfly {
 /// of it. It is used only after the log has reached the epoch in which it was granted.
 class LeaseHolder {
  public:
-  explicit LeaseHolder(MembershipContext& context);
+  LeaseHolder(MembershipContext& context, const ProcessorMonitor& processor);
 
   /// See `Membership`.
   bool has_lease() const { return context_.executor.get_time() < get_lease_expiry(); }
@@ -41,6 +42,7 @@ class LeaseHolder {
   void extend_lease(LeaseId lease_id, TimePoint request_time);
 
   MembershipContext& context_;
+  const ProcessorMonitor& processor_;
   LeaseId granted_lease_id_;
   TimePoint expiry_;
   TimePoint periodic_request_time_;

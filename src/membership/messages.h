@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/disk_health.h"
+#include "membership/processor_health.h"
 #include "placement/view.h"
 #include "rpc/transport.h"
 
@@ -89,6 +90,7 @@ struct RenewalRequest {
   std::vector<BackupReplacement> replaced;
   std::vector<MigrationStep> migration_steps;
   DiskHealth disk_health;
+  ProcessorHealth processor_health;
 
   bool is_valid() const { return address.size() <= kMaxAddressSize; }
 };

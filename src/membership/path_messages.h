@@ -19,6 +19,7 @@ struct EchoRequest {
   struct Reply {
     std::string padding;
     bool is_busy = false;  ///< See `TrafficMeter`.
+    bool is_near_peak = false;
   };
 
   std::string padding;

@@ -26,6 +26,14 @@ constexpr Duration kReferenceTimeout = 1s;
 constexpr size_t kMinReferenceCount = 3;
 /// One retransmission timeout among `kMinEchoCount` echoes raises their mean above this.
 constexpr Duration kLosslessRoundTrip = 10ms;
+/// Such an echo has met neither a retransmission timeout nor the backlog of a saturated link.
+constexpr Duration kUnqueuedRoundTrip = kSlowRoundTrip / 2;
+constexpr uint32_t kLosslessEchoDivisor = 4;
+/// TCP repairs most losses within a few round trips, and the others after at least 200 ms.
+constexpr Duration kStalledRoundTrip = 180ms;
+constexpr uint32_t kStalledEchoDivisor = 32;
+constexpr uint32_t kMinStallCount = 4;
+constexpr int kStalledReferenceDivisor = 4;
 constexpr int kDegradedRatio = 8;
 /// An overflowing queue can drop a connection's retransmissions for several seconds.
 constexpr uint32_t kMaxBlockedUnderLoadCount = 4;
@@ -39,11 +47,27 @@ std::string make_padding() { return std::string(EchoRequest::kPaddingSize, '\0')
 
 }  // namespace
 
+bool PathMonitor::Measurement::indicates_loss() const {
+  return lossless_count >= std::max(kFastEchoCount, echo_count) / kLosslessEchoDivisor &&
+         !is_bug_planted("busy_node_may_lose_packets");
+}
+
+bool PathMonitor::Measurement::indicates_load() const {
+  return 2 * near_peak_count > echo_count ||
+         (is_peer_busy && echo_count >= kFastEchoCount && !indicates_loss());
+}
+
+bool PathMonitor::Measurement::has_frequent_timeouts() const {
+  return indicates_loss() && stall_count * kStalledEchoDivisor > echo_count &&
+         !is_bug_planted("only_mean_round_trip_counts");
+}
+
 PathMonitor::PathMonitor(MembershipContext& context) : context_(context) {
   Endpoint& endpoint = context_.endpoint;
   endpoint.handle_calls<EchoRequest>(
       [this](CallContext&, EchoRequest) -> Task<Result<EchoRequest::Reply>> {
-        co_return EchoRequest::Reply{make_padding(), meter_.is_busy()};
+        meter_.exclude_echo(EchoRequest::kPaddingSize);
+        co_return EchoRequest::Reply{make_padding(), meter_.is_busy(), meter_.is_near_peak()};
       });
   endpoint.handle_calls<LoadRequest>(
       [this](CallContext&, LoadRequest) -> Task<Result<LoadRequest::Reply>> {
@@ -102,10 +126,11 @@ Task<> PathMonitor::investigate_peer(NodeId peer) {
 Task<PathMonitor::Verdict> PathMonitor::judge_path(NodeId peer, LeaseId peer_lease_id) {
   const auto is_cleared = [&](const Measurement& measurement) {
     const Duration round_trip = measurement.get_mean_round_trip();
-    return measurement.is_peer_busy || context_.view.get_lease_id(peer) != peer_lease_id ||
+    return measurement.indicates_load() || context_.view.get_lease_id(peer) != peer_lease_id ||
            context_.log.get_lease_id() == LeaseId{} ||
            (measurement.echo_count >= kFastEchoCount && round_trip <= kFastRoundTrip) ||
-           (measurement.echo_count >= kMinEchoCount && round_trip <= kSlowRoundTrip);
+           (measurement.echo_count >= kMinEchoCount && round_trip <= kSlowRoundTrip &&
+            !measurement.has_frequent_timeouts());
   };
   const auto observations = std::make_shared<Observations>();
   context_.executor.spawn(collect_observations(peer, observations));
@@ -113,25 +138,46 @@ Task<PathMonitor::Verdict> PathMonitor::judge_path(NodeId peer, LeaseId peer_lea
   observations->is_finished = true;
   observations->finished.notify_all();
 
+  const std::vector<Measurement>& references = observations->references;
+  if (measurement.has_frequent_timeouts() || !is_cleared(measurement)) {
+    spdlog::info("{} echoes to node {} in {} ms: {} fast, {} stalled, {} near its peak; busy: {}",
+                 measurement.echo_count, peer, measurement.elapsed / 1ms,
+                 measurement.lossless_count, measurement.stall_count, measurement.near_peak_count,
+                 measurement.is_peer_busy);
+  }
+  const bool has_backlog = measurement.is_peer_busy && !measurement.indicates_loss();
   // A node that was paused itself lacks references. A silent peer is left to `LinkMonitor`.
-  std::vector<Duration>& references = observations->reference_round_trips;
-  if (is_cleared(measurement) || references.size() < kMinReferenceCount ||
+  if (is_cleared(measurement) || has_backlog || references.size() < kMinReferenceCount ||
       !observations->peer_load) {
     co_return Verdict::kNotDegraded;
   }
-  std::ranges::sort(references);
-  const Duration reference = references[references.size() / 2];
-  spdlog::debug("{} echoes to node {} took {} us each, against {} us to others",
-                measurement.echo_count, peer, measurement.get_mean_round_trip() / 1us,
-                reference / 1us);
-  bool is_outlier = measurement.get_mean_round_trip() >= kDegradedRatio * reference;
-  // If this node loses packets itself, any one of its connections can stall for seconds.
-  if (is_outlier && reference > kLosslessRoundTrip && !is_bug_planted("lossy_reporter_trusted")) {
-    is_outlier = co_await confirm_degradation(peer);
+  const bool is_worse = co_await is_outlier(peer, measurement, references);
+  if (!is_worse && !is_bug_planted("references_ignored")) co_return Verdict::kNotDegraded;
+  const bool may_be_saturated =
+      observations->peer_load->is_receiving_bulk && !measurement.indicates_loss();
+  co_return may_be_saturated ? Verdict::kBlockedUnderLoad : Verdict::kDegraded;
+}
+
+Task<bool> PathMonitor::is_outlier(NodeId peer, Measurement measurement,
+                                   std::vector<Measurement> references) {
+  std::ranges::sort(references, {}, &Measurement::get_mean_round_trip);
+  const Duration reference = references[references.size() / 2].get_mean_round_trip();
+  const auto stalled_count = std::ranges::count_if(references, [](const Measurement& other) {
+    return other.stall_count > 0 || other.echo_count < kMinEchoCount;
+  });
+  spdlog::info("echoes to other nodes than {} took {} us; {} of {} series stalled", peer,
+               reference / 1us, stalled_count, references.size());
+  // A node that loses packets itself has timeouts with most of its references too.
+  if (measurement.has_frequent_timeouts() && measurement.stall_count >= kMinStallCount &&
+      kStalledReferenceDivisor * stalled_count < std::ssize(references)) {
+    co_return true;
   }
-  if (!is_outlier && !is_bug_planted("references_ignored")) co_return Verdict::kNotDegraded;
-  co_return observations->peer_load->is_receiving_bulk ? Verdict::kBlockedUnderLoad
-                                                       : Verdict::kDegraded;
+  if (measurement.get_mean_round_trip() < std::max(kSlowRoundTrip, kDegradedRatio * reference)) {
+    co_return false;
+  }
+  if (reference <= kLosslessRoundTrip || is_bug_planted("lossy_reporter_trusted")) co_return true;
+  // If this node loses packets, any one of its connections can stall for seconds.
+  co_return co_await confirm_degradation(peer);
 }
 
 Task<> PathMonitor::collect_observations(NodeId peer, std::shared_ptr<Observations> observations) {
@@ -139,9 +185,8 @@ Task<> PathMonitor::collect_observations(NodeId peer, std::shared_ptr<Observatio
   while (!observations->is_finished && !co_await observations->finished.wait(next_time)) {
     next_time = context_.executor.get_time() + kObservationInterval;
     context_.executor.spawn(request_load(peer, observations));
-    if (const std::optional<Duration> round_trip =
-            co_await measure_reference(peer, kMinEchoCount)) {
-      observations->reference_round_trips.push_back(*round_trip);
+    if (const auto reference = co_await measure_reference(peer, kMinEchoCount)) {
+      observations->references.push_back(*reference);
     }
   }
 }
@@ -174,12 +219,16 @@ Task<Result<PathVerificationRequest::Reply>> PathMonitor::verify_path(
   };
   const Measurement measurement =
       co_await measure_path(request.peer, kVerificationTimeout, is_complete);
+  // The next measurement must not wait for TCP's retransmission timeout, which has kept doubling.
+  if (measurement.echo_count == 0 && !context_.view.is_member(request.peer)) {
+    context_.endpoint.disconnect_peer(request.peer);
+  }
   const Duration round_trip = measurement.get_mean_round_trip();
   bool is_healthy =
       is_complete(measurement) && (!request.was_suspect || round_trip <= kFastRoundTrip);
   if (!is_healthy && measurement.echo_count > 0) {
     const auto reference = co_await measure_reference(request.peer, kVerificationEchoCount);
-    is_healthy = !reference || round_trip <= kRecoveredRatio * *reference;
+    is_healthy = !reference || round_trip <= kRecoveredRatio * reference->get_mean_round_trip();
   }
   co_return PathVerificationRequest::Reply{is_healthy};
 }
@@ -193,7 +242,12 @@ Task<PathMonitor::Measurement> PathMonitor::measure_path(
     const CallOptions options{.deadline = start_time + timeout};
     if (const auto reply = co_await context_.endpoint.call(peer, request, options)) {
       ++measurement.echo_count;
+      meter_.exclude_echo(EchoRequest::kPaddingSize);
+      const Duration round_trip = context_.executor.get_time() - start_time - measurement.elapsed;
+      if (round_trip <= kUnqueuedRoundTrip) ++measurement.lossless_count;
       measurement.is_peer_busy = reply->is_busy;
+      if (round_trip >= kStalledRoundTrip) ++measurement.stall_count;
+      if (reply->is_near_peak) ++measurement.near_peak_count;
     } else if (context_.executor.get_time() < options.deadline) {
       co_await sleep_for(kEchoRetryInterval);
     }
@@ -211,14 +265,14 @@ std::optional<NodeId> PathMonitor::select_reference(NodeId peer) {
   return members[context_.executor.get_random() % members.size()];
 }
 
-Task<std::optional<Duration>> PathMonitor::measure_reference(NodeId peer, uint32_t echo_count) {
+Task<std::optional<PathMonitor::Measurement>> PathMonitor::measure_reference(NodeId peer,
+                                                                             uint32_t echo_count) {
   const std::optional<NodeId> reference = select_reference(peer);
   if (!reference) co_return std::nullopt;
   const auto is_complete = [&](const Measurement& measurement) {
     return measurement.echo_count == echo_count;
   };
-  const Measurement measurement = co_await measure_path(*reference, kReferenceTimeout, is_complete);
-  co_return measurement.get_mean_round_trip();
+  co_return co_await measure_path(*reference, kReferenceTimeout, is_complete);
 }
 
 }  // namespace mayfly

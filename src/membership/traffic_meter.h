@@ -11,8 +11,14 @@ class TrafficMeter {
   /// Samples the counters of `endpoint` until `executor` stops.
   TrafficMeter(Executor& executor, const Endpoint& endpoint);
 
+  /// Leaves an echo of `byte_count` in each direction out. Many of them would excuse a faulty node.
+  void exclude_echo(uint64_t byte_count) { echo_bytes_ += byte_count; }
+
   /// Returns whether the node has just sent or received much data, or served many calls.
   bool is_busy() const { return is_busy_; }
+
+  /// As `is_busy`, with a quarter of the peak receive rate in one direction.
+  bool is_near_peak() const { return is_near_peak_; }
 
   /// Returns whether the node has just received much data, which proves that large packets arrive.
   bool is_receiving_bulk() const { return is_receiving_bulk_; }
@@ -22,7 +28,9 @@ class TrafficMeter {
 
   Executor& executor_;
   const Endpoint& endpoint_;
+  uint64_t echo_bytes_ = 0;  ///< Since the last sample.
   bool is_busy_ = false;
+  bool is_near_peak_ = false;
   bool is_receiving_bulk_ = false;
 };
 

@@ -14,6 +14,9 @@ constexpr size_t kPageBytes = 64 * kKiB;
 constexpr size_t kMaxConcurrentFetches = 4;
 constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kFetchRetryInterval = 100ms;
+/// TCP doubles its retransmission timeout throughout a link's fault, so a connection from that time
+/// can stay silent for as long again.
+constexpr Duration kLongAbsence = 5s;
 
 }  // namespace
 
@@ -113,11 +116,23 @@ Task<> ViewLog::fetch_changes(NodeId source) {
 }
 
 void ViewLog::update_connections(const ViewChange& change) {
-  for (const NodeId node : change.evicted) endpoint_.disconnect_peer(node);
-  for (const auto& [node, incarnation, address] : change.joined) {
-    if (node == endpoint_.get_self() || incarnation == view_.get_incarnation(node)) continue;
+  const TimePoint now = executor_.get_time();
+  for (const NodeId node : change.evicted) {
     endpoint_.disconnect_peer(node);
-    endpoint_.set_address(node, address);
+    eviction_times_[node.value] = now;
+  }
+  for (const auto& [node, incarnation, address] : change.joined) {
+    const bool has_restarted = incarnation != view_.get_incarnation(node);
+    if (node == endpoint_.get_self()) {
+      // The peers' resets may have been lost, and a pause hides how long this node was away.
+      if (has_restarted || incarnation != incarnation_) continue;
+      for (const NodeId member : view_.get_members()) endpoint_.disconnect_peer(member);
+      continue;
+    }
+    if (has_restarted || now - eviction_times_[node.value] >= kLongAbsence) {
+      endpoint_.disconnect_peer(node);
+    }
+    if (has_restarted) endpoint_.set_address(node, address);
   }
 }
 

@@ -64,6 +64,7 @@ class ViewLog {
   bool is_last_change_withheld_ = false;
   std::vector<Membership::ViewObserver> observers_;
   absl::btree_set<NodeId> fetch_sources_;
+  std::vector<TimePoint> eviction_times_ = std::vector<TimePoint>(view_.get_node_count());
   Condition changed_;
 };
 

@@ -23,28 +23,39 @@ inline constexpr uint64_t kMaxIoSize = kMiB;
 
 enum class FileType : uint8_t { kRegular, kDirectory, kSymlink, kFifo, kSocket };
 
-/// Whether a file's last modifications ended with a close, an fsync or a normal exit.
+/// How a writer has died. A truncate to 0 clears that mark, and so does the close of a node that
+/// has returned.
 enum class WriteInterruption : uint8_t {
   kNone,
-  /// A writer's process or node died after a sync of all its modifications, and before a known
-  /// close. A truncate to 0 clears it, and so does a write and a close by a later writer.
+  /// Its process or node died with the file open, after a sync of all its modifications.
   kAfterSync,
-  /// A writer's node was evicted, and may have had unsynced writes that it had not announced. It is
-  /// cleared like `Attributes::has_lost_writer`.
+  /// Its node was evicted, and may have had unsynced writes that it had not announced.
   kUnknown,
-  /// A process with unsynced modifications died from a signal. A truncate to 0 clears it, and so
-  /// does a write and a close or fsync through a handle that was opened afterwards. Until then
+  /// A process with unsynced modifications died from a signal. While this mark lasts,
   /// `Attributes::sync_count` does not change.
   kKilled,
+  /// As `kKilled` and `kAfterSync`, if every dead writer had got a termination request: SIGTERM,
+  /// SIGINT, SIGHUP or SIGPIPE.
+  kTerminated,
+  kTerminatedAfterSync,
+  /// A write and a close or fsync, through a handle that was opened after the last death, have
+  /// replaced one of the other marks. The file counts as closed, but may not have been repaired.
+  kSuperseded,
 };
 
 struct Attributes {
   FileId id;
   FileType type = FileType::kRegular;
-  uint32_t mode = 0;  ///< Permission bits, within `kModeMask`.
+  /// As `has_unsynced_writes` for modifications that no close has followed, also those of a writer
+  /// that is known to have died with the file open. It fills padding: IPC slots have no spare byte.
+  bool has_unclosed_writes = false;
+  bool has_atime = false;          ///< An `AttributeChange` has set it; reads do not.
+  bool began_with_append = false;  ///< An append wrote its first byte, before any truncate.
+  uint32_t mode = 0;               ///< Permission bits, within `kModeMask`.
   uint64_t size = 0;
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;
+  int64_t atime_ns = 0;  ///< With `has_atime`. An optional would not fit into an `ipc::Slot`.
   /// Increases with every change of the inode. If two readings are equal and have no writer, the
   /// file's contents did not change between them.
   uint64_t version = 0;
@@ -63,14 +74,22 @@ struct Attributes {
   /// for any file with a writer. If two such results do not have it, and have equal `sync_count`,
   /// `truncate_count` and `size`, the contents did not change between them.
   bool has_unsynced_writes = false;
-  /// A node was evicted while it was known to have unsynced writes. Its own later sync, another
-  /// writer's close after a write, or a truncate to 0 clears it.
+  /// A node was evicted while it was known to have unsynced writes. It is cleared like
+  /// `interruption`.
   bool has_lost_writer = false;
   WriteInterruption interruption = WriteInterruption::kNone;
   bool is_damaged = false;  ///< A writeback of mapped pages failed; truncating to 0 clears it.
   /// Some data or entries are still only in the archive. It is cleared without a recall or a new
   /// version, and is never set again.
   bool is_importing = false;
+  /// If all unclosed writes are appends, the size before them, and otherwise 0. It is current only
+  /// in the result of `collect_attributes`.
+  uint64_t closed_size = 0;
+
+  bool has_dead_writer() const {
+    return has_lost_writer || (interruption != WriteInterruption::kNone &&
+                               interruption != WriteInterruption::kSuperseded);
+  }
 };
 
 /// An annotation is an opaque description of a file's contents, such as a checksum. It is stored in
@@ -93,11 +112,13 @@ struct AttributeChange {
   std::optional<uint32_t> mode;
   std::optional<uint64_t> size;
   std::optional<int64_t> mtime_ns;
+  std::optional<int64_t> atime_ns;
   bool marks_damaged = false;
   std::optional<std::string> annotation;  ///< For directories only.
   bool marks_killed_writer = false;  ///< See fs/killed_writers.h. It excludes the other fields.
   std::optional<uint32_t> cleared_kill_count;
   bool marks_killed_synced_writer = false;  ///< Like `marks_killed_writer`.
+  bool was_writer_terminated = false;  ///< With either mark. See `WriteInterruption::kTerminated`.
 };
 
 struct DirectoryEntry {

@@ -48,7 +48,7 @@ Task<Result<GetDirectory::Reply>> serve_request(MetadataOperation operation,
                                                 const GetDirectory& request) {
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.directory));
   if (inode.type != FileType::kDirectory) co_return Error{ENOTDIR};
-  co_return GetDirectory::Reply{inode.parent, std::move(inode.entry_shards)};
+  co_return GetDirectory::Reply{std::move(inode.entry_shards)};
 }
 
 Task<Result<AddEntryShard::Reply>> serve_request(MetadataOperation operation,
@@ -66,15 +66,6 @@ Task<Result<AddEntryShard::Reply>> serve_request(MetadataOperation operation,
   co_return AddEntryShard::Reply{
       {make_inode_state(directory, inode), grant_hold(operation, directory, inode)},
       inode.entry_shards.is_all};
-}
-
-Task<Status> serve_request(MetadataOperation operation, const SetParent& request) {
-  Result<Inode> inode = operation.shard.load_inode(request.directory);
-  if (!inode) co_return {};  // It has already been removed under its new name.
-  inode->parent = request.parent;
-  Mutation mutation;
-  put_inode(mutation, request.directory, *inode);
-  co_return operation.attempt.submit_mutation(std::move(mutation));
 }
 
 Task<Status> serve_request(MetadataOperation operation, const CheckEmpty& request) {

@@ -15,7 +15,6 @@ Task<Result<GetDirectory::Reply>> serve_request(MetadataOperation operation,
                                                 const GetDirectory& request);
 Task<Result<AddEntryShard::Reply>> serve_request(MetadataOperation operation,
                                                  const AddEntryShard& request);
-Task<Status> serve_request(MetadataOperation operation, const SetParent& request);
 Task<Status> serve_request(MetadataOperation operation, const CheckEmpty& request);
 Task<Status> serve_request(MetadataOperation operation, const FreeDirectory& request);
 

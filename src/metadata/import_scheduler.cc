@@ -134,7 +134,10 @@ Task<> ImportScheduler::run_step(ImportPart part, std::shared_ptr<Step> step,
 }
 
 Task<Status> ImportScheduler::import_part(const ImportPart& part, Step& step) {
-  if (shard_.get_primary().is_deposed()) co_return Error{kNotServing};
+  // Until the shard is open, its records may include some that only this copy has.
+  if (!is_bug_planted("import_precedes_opening")) {
+    CO_RETURN_IF_ERROR(co_await shard_.get_primary().wait_until_open());
+  }
   CO_ASSIGN_OR_RETURN(const bool has_arrived, has_part_arrived(part));
   if (has_arrived) co_return {};
   const Import import = *load_import(shard_.get_store(), part.file);

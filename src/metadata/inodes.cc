@@ -44,7 +44,8 @@ void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size
 }
 
 bool only_empties_file(const AttributeChange& change) {
-  return change.size == 0 && !change.mode && !change.mtime_ns && !change.marks_damaged;
+  return change.size == 0 && !change.mode && !change.mtime_ns && !change.atime_ns &&
+         !change.marks_damaged;
 }
 
 /// Returns whether `change` only empties the file, and another request did so while it waited. Both
@@ -52,7 +53,7 @@ bool only_empties_file(const AttributeChange& change) {
 bool can_share_truncate(const AttributeChange& change, const Inode& on_arrival,
                         const Inode& inode) {
   return only_empties_file(change) && inode.generation > on_arrival.generation && inode.size == 0 &&
-         !inode.is_damaged && !inode.has_killed_writer;
+         !inode.is_damaged && !has_dead_writer(inode);
 }
 
 /// Returns whether `change` has no data to erase and no write to wait for, like the `O_TRUNC` opens
@@ -84,7 +85,9 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
   while (!inode.writers.empty()) {
     const LeasedNode writer = inode.writers.back();
     // The survivor's own writes have ended too, but it may still close the file.
-    if (!is_evicted(shard, writer)) apply_sync_report(inode, writer, {.synced_serial = UINT64_MAX});
+    if (!is_evicted(shard, writer)) {
+      apply_sync_report(inode, writer, {.synced_serial = UINT64_MAX, .open_serial = UINT64_MAX});
+    }
     remove_writer(inode, writer, WriterExit::kEvicted);
   }
   if (has_writers && inode.sync_count > 0)
@@ -99,25 +102,31 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
 }  // namespace
 
 InodeState make_inode_state(FileId file, const Inode& inode) {
-  const Attributes attributes{.id = file,
-                              .type = inode.type,
-                              .mode = inode.mode,
-                              .size = inode.size,
-                              .mtime_ns = inode.mtime_ns,
-                              .ctime_ns = inode.ctime_ns,
-                              .version = inode.version,
-                              .truncate_count = static_cast<uint32_t>(inode.generation),
-                              .registration_count = inode.registration_count,
-                              .sync_count = inode.sync_count,
-                              .link_count = inode.count_links(),
-                              .is_linked = inode.count_links() > 0,
-                              .has_writer = !inode.writers.empty(),
-                              .has_several_writers = inode.writers.size() > 1,
-                              .has_unsynced_writes = !inode.writers.empty() && !inode.is_synced,
-                              .has_lost_writer = !inode.lost_writers.empty(),
-                              .interruption = get_interruption(inode),
-                              .is_damaged = inode.is_damaged,
-                              .is_importing = inode.is_importing};
+  const Attributes attributes{
+      .id = file,
+      .type = inode.type,
+      .has_unclosed_writes = has_unclosed_writes(inode),
+      .has_atime = inode.atime_ns.has_value(),
+      .began_with_append = inode.began_with_append,
+      .mode = inode.mode,
+      .size = inode.size,
+      .mtime_ns = inode.mtime_ns,
+      .ctime_ns = inode.ctime_ns,
+      .atime_ns = inode.atime_ns.value_or(0),
+      .version = inode.version,
+      .truncate_count = static_cast<uint32_t>(inode.generation),
+      .registration_count = inode.registration_count,
+      .sync_count = inode.sync_count,
+      .link_count = inode.count_links(),
+      .is_linked = inode.count_links() > 0,
+      .has_writer = !inode.writers.empty(),
+      .has_several_writers = inode.writers.size() > 1,
+      .has_unsynced_writes = !inode.writers.empty() && !inode.is_synced,
+      .has_lost_writer = !inode.lost_writers.empty(),
+      .interruption = get_interruption(inode),
+      .is_damaged = inode.is_damaged,
+      .is_importing = inode.is_importing,
+      .closed_size = inode.writers.empty() || has_dead_writer(inode) ? 0 : inode.closed_size};
   // A limit of 0 makes a registered node ask again before its first write.
   const uint64_t chunk_limit = inode.is_unwritten ? 0 : inode.chunk_limit;
   return {attributes,          inode.generation,         inode.emptied_generation, chunk_limit,
@@ -218,6 +227,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   }
   inode.mode = change.mode.value_or(inode.mode) & kModeMask;
   inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);
+  if (change.atime_ns) inode.atime_ns = change.atime_ns;
   inode.is_damaged = inode.is_damaged || change.marks_damaged;
   update_damage_index(mutation, file, was_damaged, inode.is_damaged);
   if (change.annotation) inode.annotation = *change.annotation;

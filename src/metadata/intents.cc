@@ -11,6 +11,7 @@ namespace {
 Task<> run_stages(std::shared_ptr<MetadataShard> shard, TransactionId transaction) {
   PrimaryShard& primary = shard->get_primary();
   Backoff backoff(shard->get_context(), 1s);
+  std::optional<OrphanPolling> polling;
   while (co_await primary.wait_until_open() && co_await primary.wait_for_commit()) {
     const std::optional<Intent> intent =
         load_record(shard->get_store(), make_intent_key(transaction));
@@ -21,6 +22,10 @@ Task<> run_stages(std::shared_ptr<MetadataShard> shard, TransactionId transactio
     if (co_await std::visit(run_stage, *intent)) {
       shard->get_release_condition().notify_all();
     } else {
+      if (std::holds_alternative<OrphanIntent>(*intent)) {
+        if (!polling) polling.emplace(*shard);
+        co_await polling->wait_for_poll();
+      }
       co_await backoff.wait();
     }
   }

@@ -44,15 +44,6 @@ struct FreeDirectory {
   TransactionId transaction;
 };
 
-/// Takes the lock that serializes moves of directories, or fails with kConflict.
-struct LockRenames {
-  MAYFLY_SHARD_REQUEST("metadata.lock_renames", kMetadata, kMutate);
-  using Reply = Empty;
-
-  TransactionId transaction;
-  FileId directory;  ///< Identifies the move across its transactions.
-};
-
 /// Decides a rename: creates or replaces its target entry, or returns the earlier decision.
 struct LinkEntry {
   MAYFLY_SHARD_REQUEST("metadata.link_entry", kMetadata, kMutate);
@@ -74,20 +65,13 @@ struct IsRenameCommitted {
   EntryName target;
 };
 
-struct SetParent {
-  MAYFLY_SHARD_REQUEST("metadata.set_parent", kMetadata, kMutate);
-  using Reply = Empty;
-
-  FileId directory;
-  FileId parent;
-};
-
-/// Erases the decision of `transaction`, and releases the rename lock if it holds it.
+/// Erases the decision of `transaction`, and its pending move of `moved_directory`.
 struct ForgetRename {
   MAYFLY_SHARD_REQUEST("metadata.forget_rename", kMetadata, kMutate);
   using Reply = Empty;
 
   TransactionId transaction;
+  std::optional<FileId> moved_directory;
 };
 
 }  // namespace mayfly

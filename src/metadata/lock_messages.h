@@ -16,4 +16,14 @@ struct ConfirmLocks {
   std::optional<Epoch> delegation_end;
 };
 
+/// Returns a stored lock that conflicts with `lock`. Unlike `LockMode::kTest` it revokes nothing,
+/// so a sole survivor can serve it.
+struct TestLock {
+  MAYFLY_SHARD_REQUEST("metadata.test_lock", kMetadata, kReadRecords);
+  using Reply = std::optional<SetLock::Conflict>;
+
+  FileId file;
+  FileLock lock;
+};
+
 }  // namespace mayfly

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/planted_bug.h"
+#include "base/verify.h"
 
 namespace mayfly {
 namespace {
@@ -36,6 +37,15 @@ RecordKey<OwnerLocks> make_owner_key(FileId file, NodeId node, LockOwner owner,
 RecordKey<Epoch> make_exclusive_epoch_key(FileId file) { return {make_lock_prefix(file) + 'x'}; }
 
 bool is_exclusive(const LockRange& range) { return range.type == LockType::kExclusive; }
+
+/// Returns whether `ranges` are locked, disjoint and ascending, as `overlay_lock_range` requires.
+bool are_ranges_ordered(std::span<const LockRange> ranges) {
+  uint64_t previous_end = 0;
+  return std::ranges::all_of(ranges, [&](const LockRange& range) {
+    return range.type != LockType::kUnlocked && range.is_valid() &&
+           std::exchange(previous_end, range.end) <= range.begin;
+  });
+}
 
 /// Returns a lock that conflicts with `request`. With `revocations`, it skips the revocable locks
 /// and makes that mutation erase them.
@@ -164,6 +174,11 @@ Task<Result<SetLock::Reply>> serve_request(MetadataOperation operation, const Se
   reply.epoch = context.get_epoch();
   if (!takes_effect) co_return reply;
   if (locks.ranges.size() > kMaxRangesPerOwner) co_return Error{ENOLCK};
+  CO_RETURN_IF_ERROR(MAYFLY_VERIFY(are_ranges_ordered(locks.ranges)));
+  if (request.lock.owner.kind != LockKind::kPosix) {  // These cover the file, so the scan is short.
+    Mutation revocations;
+    CO_RETURN_IF_ERROR(MAYFLY_VERIFY(!find_conflict(operation, request, &revocations)));
+  }
   if (reply.owner_has_locks) {
     const bool has_exclusive = std::ranges::any_of(locks.ranges, is_exclusive);
     put_record(mutation,
@@ -200,6 +215,11 @@ Task<Result<bool>> serve_request(MetadataOperation operation, const ConfirmLocks
         shard.get_store(), make_owner_key(request.file, sender.node, request.owner, has_exclusive));
     return locks && !shard.get_evictions().is_dead(locks->holder);
   });
+}
+
+Task<Result<TestLock::Reply>> serve_request(MetadataOperation operation, const TestLock& request) {
+  CO_RETURN_IF_ERROR(operation.shard.load_inode(request.file));
+  co_return find_conflict(operation, {request.file, request.lock}, nullptr);
 }
 
 bool is_locked_by_other_node(MetadataOperation operation, FileId file) {

@@ -11,6 +11,7 @@ namespace mayfly {
 
 Task<Result<SetLock::Reply>> serve_request(MetadataOperation operation, const SetLock& request);
 Task<Result<bool>> serve_request(MetadataOperation operation, const ConfirmLocks& request);
+Task<Result<TestLock::Reply>> serve_request(MetadataOperation operation, const TestLock& request);
 
 /// Returns the disjoint, ascending `ranges` of one owner after it locks or unlocks `change`.
 std::vector<LockRange> overlay_lock_range(std::span<const LockRange> ranges, LockRange change);

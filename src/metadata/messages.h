@@ -121,7 +121,6 @@ struct ListEntries {
 struct GetDirectory {
   MAYFLY_SHARD_REQUEST("metadata.get_directory", kMetadata, kReadRecords);
   struct Reply {
-    FileId parent;
     EntryShards entry_shards;
   };
 

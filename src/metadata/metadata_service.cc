@@ -4,6 +4,7 @@
 #include "metadata/chunks.h"
 #include "metadata/data_search.h"
 #include "metadata/directories.h"
+#include "metadata/directory_moves.h"
 #include "metadata/directory_times.h"
 #include "metadata/entries.h"
 #include "metadata/growth.h"
@@ -12,6 +13,7 @@
 #include "metadata/intents.h"
 #include "metadata/links.h"
 #include "metadata/locks.h"
+#include "metadata/record_invariants.h"
 #include "metadata/rename.h"
 #include "metadata/unnamed_files.h"
 #include "metadata/whole_files.h"
@@ -36,9 +38,11 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
     : context_(context), client_(client) {
   handle_requests<LookUp, CreateEntry, RemoveEntry, ListEntries>(server);
   handle_requests<CreateUnnamedFile, LinkFile, CreateWholeFile>(server);
-  handle_requests<RenameEntry, LockRenames, LinkEntry, ForgetRename, IsRenameCommitted>(server);
-  handle_requests<GetDirectory, AddEntryShard, SetParent, CheckEmpty, FreeDirectory>(server);
-  handle_requests<GetInode, SetAttributes, PublishEntryChanges, SetLock, ConfirmLocks>(server);
+  handle_requests<RenameEntry, LinkEntry, ForgetRename, IsRenameCommitted>(server);
+  handle_requests<BeginMove, GetParents, SetParent>(server);
+  handle_requests<GetDirectory, AddEntryShard, CheckEmpty, FreeDirectory>(server);
+  handle_requests<GetInode, SetAttributes, PublishEntryChanges>(server);
+  handle_requests<SetLock, TestLock, ConfirmLocks>(server);
   handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
   handle_requests<AddWriter, PublishWrites, ReserveAppend, CancelAppend>(server);
   handle_requests<ExtendFile, AwaitWrites>(server);
@@ -65,6 +69,7 @@ std::shared_ptr<MetadataShard> MetadataService::get_shard(const ShardOperation& 
 void MetadataService::begin_term(const std::shared_ptr<PrimaryShard>& primary) {
   const std::shared_ptr<MetadataShard> shard = create_shard(primary);
   shards_[primary->get_id()] = shard;
+  primary->set_verifier(verify_record_changes);
   Mutation discarded;
   context_.executor.spawn(shard->get_holders().recover_holders({shard->allocate_id(discarded)}));
   if (!is_bug_planted("intents_not_resumed")) resume_intents(*shard);

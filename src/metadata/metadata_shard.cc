@@ -11,7 +11,8 @@ constexpr uint64_t kSkippedIdsPerEpoch = 1 << 16;
 }  // namespace
 
 void FileLatch::Releaser::operator()(MetadataShard* shard) const {
-  shard->latched_files_.erase(file);
+  const size_t erased_count = shard->latched_files_.erase(file);
+  MAYFLY_CHECK(erased_count == 1);
   shard->released_.notify_all();
 }
 

@@ -17,6 +17,12 @@ using Users = std::vector<LeasedNode>;
 /// Space is short if less than this part of the application limit is unused.
 constexpr double kShortSpaceFraction = 0.2;
 
+/// Beyond this many orphans, a shard polls its old ones once in `kShardPollInterval`.
+constexpr size_t kFewOrphansCount = 8;
+constexpr Duration kShardPollInterval = 200ms;
+/// How often a waiting orphan checks the count and its primary's term.
+constexpr Duration kDelayCheckInterval = 1s;
+
 RecordKey<Users> make_users_key(FileId file) { return {make_key('U', file.value)}; }
 
 bool is_space_short(const MetadataShard& shard) {
@@ -95,14 +101,35 @@ std::optional<TransactionId> free_or_orphan_inode(MetadataShard& shard, Mutation
   return add_intent(shard, mutation, *intent);
 }
 
+OrphanPolling::OrphanPolling(MetadataShard& shard)
+    : shard_(shard), start_time_(shard.get_context().executor.get_time()) {
+  ++shard.get_polled_orphan_count();
+}
+
+Task<> OrphanPolling::wait_for_poll() const {
+  if (is_bug_planted("orphan_polls_not_spaced")) co_return;
+  const Duration age = shard_.get_context().executor.get_time() - start_time_;
+  for (Duration delay{}; !shard_.get_primary().is_deposed(); delay += kDelayCheckInterval) {
+    const size_t count = shard_.get_polled_orphan_count();
+    const Duration max_delay = static_cast<int64_t>(count) * kShardPollInterval;
+    if (count <= kFewOrphansCount || delay > std::min(age, max_delay)) co_return;
+    co_await sleep_for(kDelayCheckInterval);
+  }
+}
+
 Task<Status> run_intent(MetadataShard& shard, TransactionId id, const OrphanIntent& intent) {
   const FileLatch latch = co_await shard.latch_file(intent.file);
   if (!load_record(shard.get_store(), make_intent_key(id))) co_return {};  // See `LinkFile`.
-  CO_RETURN_IF_ERROR(co_await poll_writers(shard, intent.file));
   const std::optional<Users> stored = load_record(shard.get_store(), make_users_key(intent.file));
-  CO_ASSIGN_OR_RETURN(Users users,
-                      co_await recall_users(shard, intent.file, stored.value_or(Users())));
-  CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(intent.file));
+  Users users = stored.value_or(Users());
+  CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(intent.file));
+  // A node may have opened the file since the last poll, and be evicted during this one.
+  if (stored && !is_bug_planted("late_user_forgotten")) {
+    users = collect_users(shard, intent.file, inode, std::move(users));
+  }
+  CO_RETURN_IF_ERROR(co_await poll_writers(shard, intent.file));
+  CO_ASSIGN_OR_RETURN(users, co_await recall_users(shard, intent.file, std::move(users)));
+  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(intent.file));
   MAYFLY_CHECK(inode.count_links() == 0);
   if (stored) users = collect_users(shard, intent.file, inode, std::move(users));
   Mutation mutation;

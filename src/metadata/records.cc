@@ -70,8 +70,6 @@ RecordKey<Status> make_decision_key(TransactionId transaction) {
   return {make_key('D', transaction.value)};
 }
 
-RecordKey<TransactionId> make_rename_lock_key() { return {make_key('R', 0)}; }
-
 RecordKey<uint64_t> make_serial_key() { return {make_key('N', 0)}; }
 
 std::string make_lock_prefix(FileId file) { return make_key('L', file.value); }

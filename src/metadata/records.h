@@ -10,7 +10,7 @@
 //   U file                   nodes        the users of an orphan, beside the inode
 //   T transaction            Intent       in the shard that began the transaction
 //   D transaction            Status       a rename's decision, beside its target entry
-//   R 0                      transaction  the holder of the directory rename lock, in shard 0
+//   R directory              PendingMove  beside the inode; see directory_moves.h
 //   N 0                      uint64_t     the last serial number of a file or transaction
 //   X file                   FileId       beside the inode, while that is damaged
 //   M ...                    imports      see import_records.h
@@ -105,6 +105,8 @@ struct WriterSync {
   uint64_t synced_serial = 0;
   uint64_t announced_serial = 0;
   uint64_t progress_serial = 0;
+  uint64_t open_serial = 0;
+  bool is_open = false;
   bool needs_polling = false;  ///< See `AddWriter`.
 };
 
@@ -114,6 +116,7 @@ struct Inode {
   uint64_t size = 0;
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;
+  std::optional<int64_t> atime_ns;
   uint64_t version = 0;
   bool has_original_link = true;
   uint32_t added_link_count = 0;
@@ -130,6 +133,7 @@ struct Inode {
   uint64_t emptied_generation = 0;  ///< The generation that the last truncate to size 0 began.
   uint64_t chunk_limit = 1;  ///< No chunk from this index on holds data. Writers raise it first.
   uint64_t append_end = 0;   ///< The end of the last range that was assigned to an append.
+  bool began_with_append = false;  ///< See `Attributes`.
   std::optional<LocalRange> local_range;
   /// Until this is set, only the creator has written, and it may extend `local_range`.
   bool is_placement_final = false;
@@ -140,16 +144,21 @@ struct Inode {
   uint32_t sync_count = 1;          ///< See `Attributes`.
   /// A poll found no unsynced writes, and no node has been allowed to write since.
   bool is_synced = false;
+  bool is_closed = false;    ///< With `is_synced`: that poll found no unclosed writes either.
+  uint64_t closed_size = 0;  ///< Of the last poll. See `Attributes`.
   std::vector<WriterSync> writer_syncs;
   std::vector<NodeId> lost_writers;
   std::vector<NodeId> unconfirmed_writers;  ///< See `WriteInterruption::kUnknown`.
+  std::vector<NodeId> unclosed_writers;     ///< Evicted with `WriterSync::is_open`.
   bool has_killed_writer = false;
-  uint32_t kill_count = 0;  ///< How often `has_killed_writer` has been set.
-  /// Set for `WriteInterruption::kAfterSync`: the `registration_count` at the writer's death.
-  std::optional<uint32_t> interrupted_registration_count;
+  bool has_killed_synced_writer = false;
+  uint32_t kill_count = 0;            ///< How often one of these five has recorded a death.
+  bool has_crashed_writer = false;    ///< The signal of a killed writer was no termination request.
+  bool has_superseded_death = false;  ///< See `WriteInterruption::kSuperseded`.
 
   // Directories.
   FileId parent;
+  uint32_t move_count = 0;  ///< Increases whenever `parent` is set.
   EntryShards entry_shards;
   std::vector<EntryWriter> entry_writers;
   int64_t birth_time_ns = 0;
@@ -198,7 +207,8 @@ struct RenameIntent {
 
 /// Erases a finished rename's records in other shards.
 struct ForgetRenameIntent {
-  std::vector<ShardId> shards;
+  ShardId target_shard;
+  std::optional<FileId> moved_directory;
 };
 
 /// Frees the directory, or drops the link, of the prepared entry `name`: either for a `RemoveEntry`
@@ -227,7 +237,6 @@ RecordKey<Inode> make_inode_key(FileId file);
 RecordKey<Empty> make_link_key(Link link);
 RecordKey<Intent> make_intent_key(TransactionId transaction);
 RecordKey<Status> make_decision_key(TransactionId transaction);
-RecordKey<TransactionId> make_rename_lock_key();
 RecordKey<uint64_t> make_serial_key();
 std::string make_lock_prefix(FileId file);
 

@@ -1,6 +1,7 @@
 #include "metadata/rename.h"
 
 #include "base/planted_bug.h"
+#include "metadata/directory_moves.h"
 #include "metadata/entries.h"
 #include "metadata/entry_removal.h"
 #include "metadata/intents.h"
@@ -8,24 +9,6 @@
 
 namespace mayfly {
 namespace {
-
-constexpr ShardId kRenameLockShard{0};
-
-/// Takes the rename lock, and returns EINVAL if `directory` is `new_parent` or an ancestor of it.
-Task<Status> check_directory_move(MetadataShard& shard, TransactionId id, FileId directory,
-                                  FileId new_parent) {
-  if (!is_bug_planted("directory_renames_not_serialized")) {
-    CO_RETURN_IF_ERROR(co_await shard.call_shard(kRenameLockShard, LockRenames{id, directory}));
-  }
-  for (FileId ancestor = new_parent; ancestor != kRootDirectory;) {
-    if (ancestor == directory) co_return Error{EINVAL};
-    CO_ASSIGN_OR_RETURN(
-        const GetDirectory::Reply reply,
-        co_await shard.call_shard(get_inode_shard(ancestor), GetDirectory{ancestor}));
-    ancestor = reply.parent;
-  }
-  co_return {};
-}
 
 /// Returns the transaction that an earlier attempt of the request has begun, or `kNoTransaction`.
 TransactionId find_own_transaction(MetadataOperation operation, const EntryName& source) {
@@ -63,15 +46,15 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const RenameInte
   const bool moves_directory =
       entry.type == FileType::kDirectory && intent.source.directory != new_parent;
   const ShardId target_shard = get_entry_shard(shard.get_context().layout, intent.target);
-  ForgetRenameIntent next_stage{{target_shard}};
+  ForgetRenameIntent next_stage{target_shard};
   LinkEntry link{.transaction = id,
                  .requester = {intent.request.node, intent.request.lease},
                  .target = intent.target,
                  .entry = {entry.file, entry.type, entry.link_id},
                  .may_replace = intent.may_replace};
   if (moves_directory) {
-    next_stage.shards.insert(next_stage.shards.begin(), kRenameLockShard);
-    link.vote = co_await check_directory_move(shard, id, entry.file, new_parent);
+    next_stage.moved_directory = entry.file;
+    link.vote = co_await begin_directory_move(shard, entry.file, {id, new_parent});
   }
 
   // The target is asked even after a negative vote: an earlier primary may have had it decide.
@@ -122,24 +105,13 @@ Task<Status> serve_request(MetadataOperation operation, const LinkEntry& request
   co_return {};
 }
 
-Task<Status> serve_request(MetadataOperation operation, const LockRenames& request) {
-  MetadataShard& shard = operation.shard;
-  const auto holder = load_record(shard.get_store(), make_rename_lock_key());
-  if (holder == request.transaction) co_return {};
-  RenameQueue& queue = shard.get_rename_queue();
-  const bool is_eligible =
-      queue.record_attempt(request.directory, shard.get_context().executor.get_time()) ||
-      is_bug_planted("directory_moves_not_queued");
-  if (holder || !is_eligible) co_return Error{kConflict};
-  queue.remove_move(request.directory);
-  Mutation mutation;
-  put_record(mutation, make_rename_lock_key(), request.transaction);
-  co_return operation.attempt.submit_mutation(std::move(mutation));
-}
-
 Task<Status> run_intent(MetadataShard& shard, TransactionId id, const ForgetRenameIntent& intent) {
-  for (const ShardId participant : intent.shards) {
-    CO_RETURN_IF_ERROR(co_await shard.update_shard(participant, ForgetRename{id}));
+  const ForgetRename request{id, intent.moved_directory};
+  const ShardId inode_shard =
+      intent.moved_directory ? get_inode_shard(*intent.moved_directory) : intent.target_shard;
+  CO_RETURN_IF_ERROR(co_await shard.update_shard(inode_shard, request));
+  if (intent.target_shard != inode_shard) {
+    CO_RETURN_IF_ERROR(co_await shard.update_shard(intent.target_shard, request));
   }
   co_return erase_intent(shard, id);
 }
@@ -147,8 +119,8 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const ForgetRena
 Task<Status> serve_request(MetadataOperation operation, const ForgetRename& request) {
   Mutation mutation;
   erase_record(mutation, make_decision_key(request.transaction));
-  if (load_record(operation.shard.get_store(), make_rename_lock_key()) == request.transaction) {
-    erase_record(mutation, make_rename_lock_key());
+  if (request.moved_directory) {
+    erase_pending_move(operation.shard, mutation, *request.moved_directory, request.transaction);
   }
   co_return operation.attempt.submit_mutation(std::move(mutation));
 }

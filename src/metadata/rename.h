@@ -7,7 +7,7 @@
 // 3. The source removes or restores its entry, stores the reply, and has the decision erased.
 //
 // Requests for the source entry wait from 1 to 3, so the rename is atomic at step 2. A directory
-// that changes its parent also takes a store-wide lock and checks the target's ancestors. If step 2
+// that changes its parent checks the target's ancestors first (directory_moves.h). If step 2
 // replaces a directory, or a file whose inode is in a third shard, it is a transaction itself.
 
 #include "metadata/metadata_shard.h"
@@ -15,7 +15,6 @@
 namespace mayfly {
 
 Task<Status> serve_request(MetadataOperation operation, const RenameEntry& request);
-Task<Status> serve_request(MetadataOperation operation, const LockRenames& request);
 Task<Status> serve_request(MetadataOperation operation, const LinkEntry& request);
 Task<Status> serve_request(MetadataOperation operation, const ForgetRename& request);
 Task<Result<bool>> serve_request(MetadataOperation operation, const IsRenameCommitted& request);

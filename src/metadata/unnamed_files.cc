@@ -5,6 +5,7 @@
 #include "metadata/inodes.h"
 #include "metadata/intents.h"
 #include "metadata/links.h"
+#include "metadata/writer_syncs.h"
 #include "metadata/writers.h"
 
 namespace mayfly {
@@ -72,8 +73,7 @@ Task<Status> serve_request(MetadataOperation operation, const LinkFile& request)
   if (request.progress) apply_write_progress(operation, inode, *request.progress);
   inode.writers.clear();
   inode.writer_syncs.clear();
-  inode.lost_writers.clear();
-  inode.unconfirmed_writers.clear();
+  clear_dead_writers(inode);
   ++inode.sync_count;
   inode.has_original_link = true;
   inode.annotation = request.annotation;

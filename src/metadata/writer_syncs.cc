@@ -17,14 +17,23 @@ bool erase_eviction(Inode& inode, NodeId node) {
   return std::erase(inode.lost_writers, node) + std::erase(inode.unconfirmed_writers, node) > 0;
 }
 
-void clear_evictions(Inode& inode) {
-  inode.lost_writers.clear();
-  inode.unconfirmed_writers.clear();
+/// Applies the report of a node that has returned. Returns whether that has cleared a record.
+bool confirm_close(Inode& inode, NodeId node, const SyncReport& report) {
+  if (report.open_serial == 0 || report.is_open) return false;
+  const bool was_unclosed = std::erase(inode.unclosed_writers, node) > 0;
+  if (report.has_unsynced_writes || !erase_eviction(inode, node)) return was_unclosed;
+  count_sync(inode);
+  return true;
 }
 
-void record_death_after_sync(Inode& inode) {
-  if (is_bug_planted("synced_writer_counts_as_closed")) return;
-  inode.interrupted_registration_count = inode.registration_count;
+void record_eviction(Inode& inode, std::vector<NodeId>& nodes, NodeId node) {
+  if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  ++inode.kill_count;
+}
+
+bool has_death_after_sync(const Inode& inode) {
+  return (inode.has_killed_synced_writer || !inode.unclosed_writers.empty()) &&
+         !is_bug_planted("synced_writer_counts_as_closed");
 }
 
 WriterSync get_writer_sync(const Inode& inode, LeasedNode writer) {
@@ -46,7 +55,15 @@ void put_writer_sync(Inode& inode, const WriterSync& sync) {
 bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report) {
   WriterSync sync = get_writer_sync(inode, writer);
   const bool has_new_sync = report.synced_serial > sync.synced_serial;
-  if (!has_new_sync && report.announced_serial <= sync.announced_serial) return false;
+  const bool has_new_open_state = report.open_serial > sync.open_serial;
+  if (!has_new_sync && !has_new_open_state && report.announced_serial <= sync.announced_serial) {
+    return false;
+  }
+  if (has_new_open_state) {
+    sync.open_serial = report.open_serial;
+    sync.is_open = report.is_open;
+    confirm_close(inode, writer.node, report);
+  }
   if (has_new_sync) {
     count_sync(inode);
     if (report.announced_serial == 0) erase_eviction(inode, writer.node);
@@ -73,33 +90,55 @@ bool require_polling(Inode& inode, LeasedNode writer) {
 }
 
 bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& report) {
-  if (report.synced_serial == 0 || report.announced_serial > 0) return false;
+  const bool has_closed = confirm_close(inode, node, report);
+  if (report.synced_serial == 0 || report.announced_serial > 0) return has_closed;
   // Any other removal of the registration has counted as a sync.
-  if (!erase_eviction(inode, node)) return false;
+  if (!erase_eviction(inode, node)) return has_closed;
   count_sync(inode);
+  if (report.is_open) record_eviction(inode, inode.unclosed_writers, node);
   return true;
 }
 
 WriteInterruption get_interruption(const Inode& inode) {
-  if (inode.has_killed_writer) return WriteInterruption::kKilled;
-  if (!inode.unconfirmed_writers.empty()) return WriteInterruption::kUnknown;
-  return inode.interrupted_registration_count ? WriteInterruption::kAfterSync
-                                              : WriteInterruption::kNone;
+  using enum WriteInterruption;
+  const bool has_crash =
+      inode.has_crashed_writer || !inode.lost_writers.empty() || !inode.unclosed_writers.empty();
+  if (inode.has_killed_writer) return has_crash ? kKilled : kTerminated;
+  if (!inode.unconfirmed_writers.empty()) return kUnknown;
+  if (has_death_after_sync(inode)) return has_crash ? kAfterSync : kTerminatedAfterSync;
+  return inode.has_superseded_death ? kSuperseded : kNone;
+}
+
+bool has_dead_writer(const Inode& inode) {
+  return inode.has_killed_writer || !inode.lost_writers.empty() ||
+         !inode.unconfirmed_writers.empty() || has_death_after_sync(inode);
+}
+
+bool has_unclosed_writes(const Inode& inode) {
+  return (!inode.writers.empty() && !(inode.is_synced && inode.is_closed)) ||
+         inode.has_killed_writer || !inode.lost_writers.empty() || has_death_after_sync(inode);
+}
+
+void clear_dead_writers(Inode& inode) {
+  inode.lost_writers.clear();
+  inode.unconfirmed_writers.clear();
+  inode.unclosed_writers.clear();
+  inode.has_killed_writer = inode.has_killed_synced_writer = false;
+  inode.has_crashed_writer = inode.has_superseded_death = false;
 }
 
 void apply_writer_change(Inode& inode, const AttributeChange& change) {
-  if (change.size == 0) {
-    clear_evictions(inode);
-    inode.has_killed_writer = false;
-    inode.interrupted_registration_count.reset();
-  }
-  if (change.marks_killed_synced_writer) record_death_after_sync(inode);
-  if (change.cleared_kill_count == inode.kill_count &&
-      std::exchange(inode.has_killed_writer, false)) {
+  if (change.size == 0) clear_dead_writers(inode);
+  if (change.cleared_kill_count == inode.kill_count && has_dead_writer(inode)) {
+    clear_dead_writers(inode);
+    inode.has_superseded_death = !is_bug_planted("later_write_hides_dead_writer");
     count_sync(inode);
   }
-  if (change.marks_killed_writer && !is_bug_planted("killed_writer_counts_as_closed")) {
-    inode.has_killed_writer = true;
+  inode.has_killed_synced_writer |= change.marks_killed_synced_writer;
+  inode.has_killed_writer |=
+      change.marks_killed_writer && !is_bug_planted("killed_writer_counts_as_closed");
+  if (change.marks_killed_writer || change.marks_killed_synced_writer) {
+    inode.has_crashed_writer |= !change.was_writer_terminated;
     ++inode.kill_count;
   }
 }
@@ -111,11 +150,8 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
   std::erase(inode.writers, writer);
   erase_writer_sync(inode, writer);
   if (exit == WriterExit::kClosed) {
-    if (sync.synced_serial > 0) clear_evictions(inode);
-    if (sync.synced_serial > 0 &&
-        inode.interrupted_registration_count != inode.registration_count) {
-      inode.interrupted_registration_count.reset();
-    }
+    if (sync.synced_serial > 0 && is_bug_planted("any_close_clears_dead_writers"))
+      clear_dead_writers(inode);
     if (inode.sync_count == 0 && inode.lost_writers.empty()) count_sync(inode);
     return;
   }
@@ -124,10 +160,9 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
                                    exit == WriterExit::kEvictedWithUnpublishedWrites);
   // The node may have overwritten data, and closed the file, without a report.
   if (!is_lost || inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
-  if (!is_lost && inode.is_synced) return record_death_after_sync(inode);
-  if (!is_lost && is_bug_planted("unannounced_writes_count_as_closed")) return;
-  std::vector<NodeId>& nodes = is_lost ? inode.lost_writers : inode.unconfirmed_writers;
-  if (std::ranges::count(nodes, writer.node) == 0) nodes.push_back(writer.node);
+  if (sync.is_open) record_eviction(inode, inode.unclosed_writers, writer.node);
+  if (!is_lost && (inode.is_synced || is_bug_planted("unannounced_writes_count_as_closed"))) return;
+  record_eviction(inode, is_lost ? inode.lost_writers : inode.unconfirmed_writers, writer.node);
 }
 
 }  // namespace mayfly

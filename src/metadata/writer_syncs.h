@@ -22,8 +22,12 @@ bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial);
 bool require_polling(Inode& inode, LeasedNode writer);
 
 WriteInterruption get_interruption(const Inode& inode);
+bool has_dead_writer(const Inode& inode);
+bool has_unclosed_writes(const Inode& inode);
 
-/// Applies the effect of `change` on the records of lost and killed writers.
+void clear_dead_writers(Inode& inode);
+
+/// Applies the effect of `change` on the records of dead writers.
 void apply_writer_change(Inode& inode, const AttributeChange& change);
 
 enum class WriterExit : uint8_t {

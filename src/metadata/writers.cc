@@ -94,12 +94,12 @@ Task<Result<bool>> extend_over_chunks(MetadataShard& shard, FileId file, Inode& 
   co_return true;
 }
 
-/// Keeps only the writers in `kept`, and stores `is_synced`. The requests that measure the size
-/// carry this node's epoch, so they also make the chunks' shards commit the pending writes of
-/// evicted nodes and reject later ones. Overwrites need that too: without a writer, the file's data
-/// is cached by version.
+/// Keeps only the writers in `kept`, and stores the result of a `poll`. The requests that measure
+/// the size carry this node's epoch, so they also make the chunks' shards commit the pending writes
+/// of evicted nodes and reject later ones. Overwrites need that too: without a writer, the file's
+/// data is cached by version.
 Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
-                          std::span<const LeasedNode> kept, std::optional<bool> is_synced = {}) {
+                          std::span<const LeasedNode> kept, std::optional<SyncReport> poll = {}) {
   const auto is_removed = [&](LeasedNode writer) { return !contains_node(kept, writer); };
   const bool asks_all_shards =
       std::ranges::any_of(inode.writers, is_removed) && !is_bug_planted("overwrites_not_fenced");
@@ -116,7 +116,11 @@ Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
     if (contains_node(inode.deferring_writers, writer)) inode.mtime_ns = inode.ctime_ns;
     remove_writer(inode, writer, is_evicted(shard, writer) ? eviction : WriterExit::kClosed);
   }
-  inode.is_synced = is_synced.value_or(inode.is_synced);
+  if (poll) {
+    inode.is_synced = !poll->has_unsynced_writes;
+    inode.is_closed = !poll->has_unclosed_writes;
+    inode.closed_size = poll->closed_size;
+  }
   Mutation mutation;
   put_inode(mutation, file, inode);
   co_return shard.get_primary().submit_mutation(std::move(mutation));
@@ -228,6 +232,7 @@ Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveA
   const uint64_t offset = std::max({inode.size, inode.append_end, request.minimum_offset});
   if (offset > kMaxFileSize || request.length > kMaxFileSize - offset) co_return Error{EFBIG};
   inode.append_end = offset + request.length;
+  inode.began_with_append |= offset == 0 && inode.generation == 0;
   const uint64_t chunk_size = operation.shard.get_context().layout.chunk_size;
   raise_chunk_limit(inode, divide_rounding_up(inode.append_end, chunk_size));
   Mutation mutation;
@@ -289,12 +294,18 @@ Task<Status> poll_writers(MetadataShard& shard, FileId file) {
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   std::vector<LeasedNode> active_writers;
   bool has_new_report = false;
-  bool is_synced = true;
+  SyncReport poll;
   for (const auto& [node, reply] : replies) {
     if (!contains_node(inode.writers, node)) continue;
     has_new_report |= apply_sync_report(inode, node, reply.sync);
     if (reply.may_be_writing) active_writers.push_back(node);
-    is_synced &= !reply.sync.has_unsynced_writes || is_bug_planted("unsynced_writes_not_polled");
+    poll.has_unsynced_writes |=
+        reply.sync.has_unsynced_writes && !is_bug_planted("unsynced_writes_not_polled");
+    if (!reply.sync.has_unclosed_writes) continue;
+    const uint64_t closed_size =
+        reply.sync.generation == inode.generation ? reply.sync.closed_size : 0;
+    const bool is_first = !std::exchange(poll.has_unclosed_writes, true);
+    poll.closed_size = is_first ? closed_size : std::min(poll.closed_size, closed_size);
   }
   if (has_new_report) {
     Mutation mutation;
@@ -302,9 +313,8 @@ Task<Status> poll_writers(MetadataShard& shard, FileId file) {
     CO_RETURN_IF_ERROR(shard.get_primary().submit_mutation(std::move(mutation)));
   }
   // The creator cannot report a create whose reply is on its way.
-  co_return co_await rebuild_size(
-      shard, file, inode, active_writers,
-      is_synced && (inode.sync_count > 0 || !inode.lost_writers.empty()));
+  poll.has_unsynced_writes |= inode.sync_count == 0 && inode.lost_writers.empty();
+  co_return co_await rebuild_size(shard, file, inode, active_writers, poll);
 }
 
 }  // namespace mayfly

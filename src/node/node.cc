@@ -10,6 +10,7 @@
 #include "metadata/records.h"
 #include "replication/backup_reads.h"
 #include "replication/disk_reporting.h"
+#include "replication/fallback_pruner.h"
 #include "replication/rebalancer.h"
 #include "replication/scrubber.h"
 
@@ -25,6 +26,7 @@ struct Node::Components {
   ReplicaSet replicas{context, ledger};
   Rebalancer rebalancer{context, ledger, replicas};
   Scrubber scrubber{context, ledger, replicas};
+  FallbackPruner fallback_pruner{context, ledger, replicas};
   ShardServer shard_server{context, replicas, ledger};
   MetadataService metadata{context, replicas, shard_server, shard_client};
   BlockCache blocks{block_cache_region, context.budget.readahead_bytes};
@@ -43,6 +45,7 @@ Node::Node(Executor& executor, Endpoint& endpoint, Membership& membership, Store
   serve_backup_reads(components_->context, components_->replicas);
   start_client(components_->client);
   executor.spawn(lend_cache_memory(components_->client));
+  executor.spawn(components_->fallback_pruner.run_passes());
   if (!options.rebalances) return;
   executor.spawn(components_->rebalancer.run_rounds());
   executor.spawn(components_->scrubber.run_passes());
@@ -54,6 +57,14 @@ Node::~Node() = default;
 FileSystem& Node::get_file_system() { return *components_->file_system; }
 
 FileCache& Node::get_file_cache() { return components_->cache; }
+
+FileSystemUsage Node::get_own_usage() const {
+  const SpaceLedger& ledger = components_->ledger;
+  return {ledger.get_application_limit().total_bytes / 2,
+          ledger.get_unused_space().total_bytes / 2};
+}
+
+ClientMemory& Node::get_client_memory() { return components_->client.client_memory; }
 
 ImportControl& Node::get_import_control() { return components_->import_control; }
 

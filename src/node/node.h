@@ -14,6 +14,7 @@
 
 namespace mayfly {
 
+class ClientMemory;
 class FileCache;
 class ImportControl;
 
@@ -42,8 +43,11 @@ class Node {
 
   FileSystem& get_file_system();
   FileCache& get_file_cache();
+  ClientMemory& get_client_memory();
   ImportControl& get_import_control();
   TrafficCounters get_counters() const;
+  /// Returns this node's part of the space, as applications count it: one copy.
+  FileSystemUsage get_own_usage() const;
 
   /// Returns up to `max_count` damaged files: of the shard copies on this node, and those that it
   /// has yet to report to their inode.

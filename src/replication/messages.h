@@ -55,6 +55,9 @@ struct CheckRepairSpace {
   using Reply = Empty;
 
   Space amount;
+  /// The shard has a backup that could take it. Only a node with an intact disk accepts, and only
+  /// within its limit for applications.
+  bool is_optional = false;
 };
 
 /// A mutation's position in the stream from a primary to one backup copy.
@@ -82,8 +85,10 @@ struct Replicate {
 /// Carries a page of a shard's older contents to a syncing backup, which may refuse it with ENOSPC.
 struct Backfill {
   static constexpr std::string_view kName = "replication.backfill";
-  static constexpr Channel kChannel = Channel::kReplication;
-  using Reply = Empty;
+  static constexpr Channel kChannel = Channel::kBackfill;
+  struct Reply {
+    uint64_t traffic_rate = 0;  ///< The receiver's `BackfillPacer::measure_traffic_rate`.
+  };
 
   CopyAddress copy;
   Mutation page;

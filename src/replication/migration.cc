@@ -31,11 +31,8 @@ Task<> Migration::copy_to_target(Reprotector& reprotector, std::stop_token stop)
 Task<Status> Migration::backfill_and_seal(Reprotector& reprotector, std::stop_token stop) {
   // A damaged copy stays where it is: on another node the damage would count as a second fault.
   const auto reject_range = [](FileRange) -> Task<Result<BlockList>> { co_return Error{EIO}; };
-  for (std::optional cursor = ExportCursor{}; cursor;) {
-    CO_ASSIGN_OR_RETURN(
-        cursor, co_await reprotector.send_page(backup_->get_store(), reject_range, target_.node,
-                                               target_address_, *cursor, stop));
-  }
+  CO_RETURN_IF_ERROR(co_await reprotector.backfill_target(backup_->get_store(), reject_range,
+                                                          target_.node, target_address_, stop));
   // The pages may hold parts of mutations that the target has yet to receive.
   const SealMigration seal{target_address_, start_sequence_, backup_->get_applied_sequence(),
                            backup_->get_uncertain_changes().to_footprint()};

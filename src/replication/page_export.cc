@@ -1,6 +1,7 @@
 #include "replication/page_export.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/task_group.h"
 
@@ -32,15 +33,28 @@ void collect_records(const ShardStore& store, const ChangeSet* changes, ExportCu
   while (key != changes->get_keys().end() && add_record(*key, store.get_record(*key))) ++key;
 }
 
+/// As `ShardStore::find_next_range`, but the result does not overlap `excluded`, which may be null.
+std::optional<FileRange> find_included_range(const ShardStore& store, const ChangeSet* excluded,
+                                             const ExportCursor& cursor, uint64_t max_length) {
+  std::optional<FileRange> range = store.find_next_range(cursor.file, cursor.offset, max_length);
+  while (range && excluded != nullptr) {
+    const std::optional<FileRange> gap = excluded->find_next_range(range->file, range->begin);
+    if (!gap || !gap->overlaps(*range)) break;
+    if (gap->begin > range->begin) return FileRange{range->file, range->begin, gap->begin};
+    range = store.find_next_range(gap->file, gap->end, max_length);
+  }
+  return range;
+}
+
 /// Adds ranges without their blocks.
-void collect_ranges(const ShardStore& store, const ChangeSet* changes, ExportCursor& cursor,
-                    Mutation& page) {
+void collect_ranges(const ShardStore& store, const ChangeSet* changes, const ChangeSet* excluded,
+                    ExportCursor& cursor, Mutation& page) {
   uint64_t remaining_bytes = kMaxPageBytes;
   while (remaining_bytes >= kBlockSize && page.data.size() < kMaxRangeCount) {
     const uint64_t max_length = remaining_bytes / kBlockSize * kBlockSize;
-    std::optional<FileRange> range =
-        changes != nullptr ? changes->find_next_range(cursor.file, cursor.offset)
-                           : store.find_next_range(cursor.file, cursor.offset, max_length);
+    std::optional<FileRange> range = changes != nullptr
+                                         ? changes->find_next_range(cursor.file, cursor.offset)
+                                         : find_included_range(store, excluded, cursor, max_length);
     if (!range) return;
     const std::optional<FileRange> stored =
         changes != nullptr ? store.find_next_range(range->file, range->begin, max_length) : range;
@@ -54,13 +68,27 @@ void collect_ranges(const ShardStore& store, const ChangeSet* changes, ExportCur
   }
 }
 
+/// Returns the page at `cursor` without its blocks, and advances `cursor`.
+Mutation collect_page(const ShardStore& store, const ChangeSet* changes, const ChangeSet* excluded,
+                      ExportCursor& cursor) {
+  Mutation page;
+  if (cursor.next_key) collect_records(store, changes, cursor, page);
+  if (!cursor.next_key) collect_ranges(store, changes, excluded, cursor, page);
+  return page;
+}
+
 /// A block that stays corrupt is exported as it is: its readers get EIO, and the rest of the shard
 /// still regains its second copy.
-Task<Status> load_blocks(ShardStore& store, DataUpdate& update, const RangeReader& reread_range) {
+Task<Status> load_blocks(ShardStore& store, DataUpdate& update, const RangeReader& reread_range,
+                         bool has_disk_priority) {
+  const auto read_range = [&](int attempt) {
+    if (attempt > 0 && reread_range) return reread_range(update.range);
+    return has_disk_priority ? store.read_blocks_with_priority(update.range)
+                             : store.read_blocks(update.range);
+  };
   bool is_intact = false;
   for (int attempt = 0; attempt < kReadAttemptCount && !is_intact; ++attempt) {
-    Result<BlockList> blocks = co_await (
-        attempt > 0 && reread_range ? reread_range(update.range) : store.read_blocks(update.range));
+    Result<BlockList> blocks = co_await read_range(attempt);
     if (!blocks && attempt == 0) continue;
     CO_ASSIGN_OR_RETURN(update.blocks, std::move(blocks));
     co_await RunUnlocked([&] { is_intact = verify_blocks(update.blocks); });
@@ -86,15 +114,24 @@ void limit_block_count(Mutation& page, ExportCursor& cursor) {
 
 }  // namespace
 
+bool ExportCursor::is_before(const ExportCursor& other) const {
+  if (next_key) return !other.next_key || *next_key < *other.next_key;
+  return !other.next_key && std::tie(file, offset) < std::tie(other.file, other.offset);
+}
+
+bool skip_page(const ShardStore& store, const ChangeSet* excluded, ExportCursor& cursor) {
+  return !collect_page(store, nullptr, excluded, cursor).is_empty();
+}
+
 Task<Result<Mutation>> export_page(ShardStore& store, const ChangeSet* changes,
-                                   ExportCursor& cursor, RangeReader reread_range) {
-  Mutation page;
+                                   ExportCursor& cursor, RangeReader reread_range,
+                                   ExportOptions options) {
   ExportCursor next = cursor;
-  if (next.next_key) collect_records(store, changes, next, page);
-  if (!next.next_key) collect_ranges(store, changes, next, page);
-  CO_RETURN_IF_ERROR(co_await run_concurrently(
-      page.data.size(), kReadConcurrency,
-      [&](size_t index) { return load_blocks(store, page.data[index], reread_range); }));
+  Mutation page = collect_page(store, changes, options.excluded, next);
+  CO_RETURN_IF_ERROR(
+      co_await run_concurrently(page.data.size(), kReadConcurrency, [&](size_t index) {
+        return load_blocks(store, page.data[index], reread_range, options.has_disk_priority);
+      }));
   limit_block_count(page, next);
   cursor = std::move(next);
   co_return page;

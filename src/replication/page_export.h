@@ -18,6 +18,13 @@ struct ExportCursor {
   uint64_t offset = 0;
 
   bool is_at_start() const { return next_key && next_key->empty(); }
+  bool is_before(const ExportCursor& other) const;
+};
+
+struct ExportOptions {
+  const ChangeSet* excluded =
+      nullptr;                     ///< Ranges to leave out. Only for an export without changes.
+  bool has_disk_priority = false;  ///< See `ShardStore::read_blocks_with_priority`.
 };
 
 using RangeReader = std::function<Task<Result<BlockList>>(FileRange)>;
@@ -27,6 +34,11 @@ using RangeReader = std::function<Task<Result<BlockList>>(FileRange)>;
 /// `cursor` is unchanged. `reread_range`, if set, repeats the reads of corrupt or unreadable
 /// ranges.
 Task<Result<Mutation>> export_page(ShardStore& store, const ChangeSet* changes,
-                                   ExportCursor& cursor, RangeReader reread_range = {});
+                                   ExportCursor& cursor, RangeReader reread_range = {},
+                                   ExportOptions options = {});
+
+/// Advances `cursor` over one page without reading its file data, and returns false at the end.
+/// `export_page` may need several pages for the same distance.
+bool skip_page(const ShardStore& store, const ChangeSet* excluded, ExportCursor& cursor);
 
 }  // namespace mayfly

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/planted_bug.h"
+#include "base/verify.h"
 
 namespace mayfly {
 namespace {
@@ -86,6 +87,7 @@ Task<std::vector<Mutation>> PrimaryShard::export_uncertain_changes(
 }
 
 void PrimaryShard::depose() {
+  MAYFLY_CHECK(!is_deposed_);
   is_deposed_ = true;
   get_store().set_primary(false);
   for (const PendingMutation& pending : std::views::reverse(pending_)) {
@@ -121,7 +123,10 @@ Task<Status> PrimaryShard::wait_until_open() {
 
 Status PrimaryShard::submit_mutation(Mutation mutation, Reservation reservation) {
   if (is_deposed_) return Error{kNotServing};
+  // The prefix of a term repeats the state that this copy already has.
+  if (is_open_) RETURN_IF_ERROR(verify_mutation(mutation));
   replica_->record_mutation(mutation);
+  if (const auto streamed = streamed_ranges_.lock()) streamed->record_mutation(mutation);
   PendingMutation& pending = pending_.emplace_back();
   pending.previous_records.reserve(mutation.records.size());
   for (const RecordUpdate& update : mutation.records) {
@@ -134,6 +139,13 @@ Status PrimaryShard::submit_mutation(Mutation mutation, Reservation reservation)
   pending.reservation = std::move(reservation);
   send_pending_mutations();
   return {};
+}
+
+Status PrimaryShard::verify_mutation(const Mutation& mutation) {
+  // The backup could not decode it, and would never acknowledge the rest of the stream.
+  RETURN_IF_ERROR(MAYFLY_VERIFY(std::ranges::all_of(mutation.data, &DataUpdate::is_valid)));
+  RETURN_IF_ERROR(MAYFLY_VERIFY(backup_.node != context_.get_self()));
+  return verifier_ == nullptr ? Status() : verifier_(get_store(), mutation);
 }
 
 Task<Status> PrimaryShard::wait_for_commit() { return wait_for_sequence(get_last_sequence()); }
@@ -173,6 +185,12 @@ void PrimaryShard::repair_data(const DataUpdate& update) {
   }
 }
 
+std::shared_ptr<const StreamedRanges> PrimaryShard::track_streamed_ranges() {
+  auto streamed = std::make_shared<StreamedRanges>(context_.store);
+  streamed_ranges_ = streamed;
+  return streamed;
+}
+
 void PrimaryShard::send_pending_mutations() {
   if (!has_prefix_ || is_backing_off_) return;
   sent_ = std::max(sent_, committed_);
@@ -191,6 +209,8 @@ Task<> PrimaryShard::send_mutation(uint64_t sequence) {
   const auto self = shared_from_this();
   const CopyId backup = backup_;
   uint64_t round = round_;
+  MAYFLY_CHECK(committed_ < sequence && sequence <= get_last_sequence());
+  MAYFLY_CHECK(has_prefix_ && prefix_end_ <= get_last_sequence());
   Replicate& message = pending_[sequence - committed_ - 1].message;
   message.copy = get_backup_address();
   message.position = {sequence, committed_, prefix_end_};

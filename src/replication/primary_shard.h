@@ -7,6 +7,7 @@
 #include "replication/replica.h"
 #include "replication/retry_slots.h"
 #include "replication/space_ledger.h"
+#include "replication/streamed_ranges.h"
 
 namespace mayfly {
 
@@ -18,12 +19,17 @@ namespace mayfly {
 /// therefore await `wait_for_records`. File data changes only at commit, so reads need not wait.
 class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
  public:
+  using MutationVerifier = Status (*)(const ShardStore&, const Mutation&);
+
   PrimaryShard(const NodeContext& context, SpaceLedger& ledger, ShardId id,
                std::shared_ptr<Replica> replica);
 
   /// Replicates the copy's uncertain changes, with memory from `memory`, and then opens the shard.
   /// A shard that is never activated can only be read, by a sole survivor.
   Task<> activate(CreditPool& memory);
+
+  /// Makes the open shard refuse each mutation for which `verifier` returns an error.
+  void set_verifier(MutationVerifier verifier) { verifier_ = verifier; }
 
   /// Ends the term, and reverts the mutations that are not committed.
   void depose();
@@ -63,6 +69,10 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   /// Replaces corrupt data in this copy alone, if the store has room for it.
   void repair_data(const DataUpdate& update);
 
+  /// Collects the ranges that later mutations write, until the result is destroyed or the next
+  /// call.
+  std::shared_ptr<const StreamedRanges> track_streamed_ranges();
+
   RetrySlots& get_retry_slots() { return retry_slots_; }
 
  private:
@@ -78,6 +88,7 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   Task<> fence_predecessor();
   /// Leaves out the ranges that the disk keeps failing to read, and adds them to `skipped_ranges`.
   Task<std::vector<Mutation>> export_uncertain_changes(std::vector<FileRange>& skipped_ranges);
+  Status verify_mutation(const Mutation& mutation);
   Task<Status> wait_for_sequence(uint64_t sequence);
   void send_pending_mutations();
   /// Keeps small mutations from queueing behind the data of other shards.
@@ -89,6 +100,7 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   SpaceLedger& ledger_;
   const ShardId id_;
   const std::shared_ptr<Replica> replica_;
+  MutationVerifier verifier_ = nullptr;
   bool is_open_ = false;
   bool is_deposed_ = false;
   Condition progressed_;
@@ -105,6 +117,7 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   bool has_prefix_ = false;
   bool is_backing_off_ = false;
   Backoff backoff_;
+  std::weak_ptr<StreamedRanges> streamed_ranges_;
 
   RetrySlots retry_slots_;
 };

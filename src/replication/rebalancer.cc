@@ -14,6 +14,8 @@ constexpr Duration kIdleInterval = 500ms;
 /// An accepted offer normally appears in the view within this time.
 constexpr Duration kProposalTimeout = 200ms;
 constexpr size_t kMaxOfferCount = 8;
+/// A copy whose migrations fail is offered again after at most 14 minutes.
+constexpr int kMaxRetryExponent = 12;
 
 /// Doubles the delay after each round that starts no migration, unless the node keeps filling.
 class RoundSchedule {
@@ -91,6 +93,7 @@ Task<bool> Rebalancer::propose_migrations() {
                           !is_bug_planted("full_disk_keeps_primaries");
   const auto copy = hands_over ? &ShardAssignment::primary : &ShardAssignment::backup;
   std::vector<ShardId> shards = list_shards(copy);
+  std::erase_if(shards, [&](ShardId shard) { return !is_movable(shard, copy); });
   shards.resize(std::min<size_t>(shards.size(), kMaxMigrationsPerNode));
   std::vector<NodeId> targets;
   uint64_t leaving_bytes = 0;
@@ -109,6 +112,7 @@ Task<bool> Rebalancer::propose_migrations() {
     leaving_bytes += offer.space.total_bytes;
     step.target.node = *target;
     context_.membership.propose_migration_step(step);
+    record_proposal(shard);
   }
   co_return !targets.empty();
 }
@@ -172,6 +176,32 @@ std::vector<ShardId> Rebalancer::list_shards(CopyId ShardAssignment::* copy) con
   }
   shuffle_elements(context_.executor, shards);
   return shards;
+}
+
+bool Rebalancer::is_movable(ShardId shard, CopyId ShardAssignment::* copy) const {
+  const ShardAssignment& assignment = context_.get_view().get_assignment(shard);
+  const auto attempts = move_attempts_.find(shard);
+  if (attempts != move_attempts_.end() && attempts->second.backup == assignment.backup &&
+      context_.executor.get_time() < attempts->second.retry_time &&
+      !is_bug_planted("aborted_migration_repeated")) {
+    return false;
+  }
+  // A copy can take more space than its offer stated, so two nodes could trade it without end.
+  const auto replica = replicas_.find_replica(shard, (assignment.*copy).created);
+  return copy == &ShardAssignment::primary || !is_short_of_space() || !replica ||
+         !replica->is_unchanged_since_migration() || is_bug_planted("migrated_copy_offered_again");
+}
+
+void Rebalancer::record_proposal(ShardId shard) {
+  const View& view = context_.get_view();
+  absl::erase_if(move_attempts_, [&](const auto& element) {
+    return view.get_assignment(element.first).backup != element.second.backup;
+  });
+  MoveAttempts& attempts =
+      move_attempts_.try_emplace(shard, MoveAttempts{view.get_assignment(shard).backup})
+          .first->second;
+  attempts.retry_time = context_.executor.get_time() + kProposalTimeout * (1 << attempts.count);
+  attempts.count = std::min(attempts.count + 1, kMaxRetryExponent);
 }
 
 double Rebalancer::get_copy_surplus(NodeId node) const {

@@ -21,6 +21,13 @@ class Rebalancer {
   Task<> run_rounds();
 
  private:
+  /// The proposals to move one copy. A damaged block, for example, aborts each of them.
+  struct MoveAttempts {
+    CopyId backup;
+    int count = 0;
+    TimePoint retry_time;
+  };
+
   /// Proposes a batch of migrations, and returns whether there was any.
   Task<bool> propose_migrations();
   /// Returns a node that has accepted `offer`, as the target of `step`.
@@ -30,6 +37,9 @@ class Rebalancer {
 
   /// Returns the shards whose `copy`, the primary or the backup, is on this node, in random order.
   std::vector<ShardId> list_shards(CopyId ShardAssignment::* copy) const;
+  /// Returns whether the `copy` of `shard` may be offered now.
+  bool is_movable(ShardId shard, CopyId ShardAssignment::* copy) const;
+  void record_proposal(ShardId shard);
   /// Returns the copies that `node` will hold after the migrations in the view, minus the mean.
   double get_copy_surplus(NodeId node) const;
   uint64_t get_free_bytes() const;
@@ -40,6 +50,7 @@ class Rebalancer {
   const ReplicaSet& replicas_;
   Space accepted_space_;  ///< Of the offers whose migrations may not have ended yet.
   TimePoint acceptance_time_;
+  absl::btree_map<ShardId, MoveAttempts> move_attempts_;
 };
 
 }  // namespace mayfly

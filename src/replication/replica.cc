@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
+#include "storage/data_move.h"
 
 namespace mayfly {
 
@@ -60,6 +61,7 @@ bool Replica::seal_migration(SealMigration seal) {
   if (applied_sequence_ < seal.end_sequence) return false;
   // Forwarded mutations state `start_sequence` as committed, which `end_sequence` may equal.
   uncertain_.push_back({seal.end_sequence + 1, std::move(seal.uncertain)});
+  sealed_sequence_ = applied_sequence_;
   return true;
 }
 
@@ -104,7 +106,27 @@ Mutation Replica::make_invalidation(std::span<const FileRange> skipped_ranges) c
 
 void Replica::apply_invalidation(Mutation invalidation) {
   invalidated_.add_footprint(get_footprint(invalidation));
-  apply_mutation(*store_, std::move(invalidation));
+  apply_merged_page(std::move(invalidation));
+}
+
+void Replica::apply_merged_page(Mutation page) {
+  if (!deferred_.empty()) {
+    const Footprint footprint{.ranges = get_footprint(page).ranges};
+    for (auto& [source, deferred] : deferred_) deferred.superseded.add_footprint(footprint);
+  }
+  apply_mutation(*store_, std::move(page));
+}
+
+void Replica::defer_ranges(Epoch source, std::span<const FileRange> ranges) {
+  for (const FileRange& range : ranges) deferred_[source].holes.data.push_back({range});
+}
+
+void Replica::move_deferred_data(const std::map<Epoch, std::shared_ptr<Replica>>& replicas) {
+  for (auto& [source, deferred] : std::exchange(deferred_, {})) {
+    const Mutation holes = deferred.superseded.subtract_from(std::move(deferred.holes));
+    for (const DataUpdate& hole : holes.data)
+      move_data(replicas.at(source)->get_store(), *store_, hole.range);
+  }
 }
 
 }  // namespace mayfly

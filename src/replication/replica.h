@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -36,8 +37,12 @@ class Replica {
   /// replace. Returns false if some forwarded mutations are still missing.
   bool seal_migration(SealMigration seal);
 
+  /// Returns whether a migration has made this copy, and no mutation has reached it since.
+  bool is_unchanged_since_migration() const { return sealed_sequence_ == applied_sequence_; }
+
   void mark_in_sync();
   void mark_promoted() { was_primary_ = true; }
+  bool was_primary() const { return was_primary_; }
 
   /// Returns null unless the overlay includes the stream's whole prefix. Until then it may be
   /// older than the previous copy, and the primary has committed nothing on its account.
@@ -62,6 +67,18 @@ class Replica {
   Mutation make_invalidation(std::span<const FileRange> skipped_ranges) const;
   void apply_invalidation(Mutation invalidation);
 
+  /// Applies a page of a later copy's overlay to this fallback copy.
+  void apply_merged_page(Mutation page);
+
+  /// Notes that `ranges`, which are holes here, get their data from this node's copy that was
+  /// created in epoch `source`. That copy must stay complete while the shard's primary can return,
+  /// so the data moves only at the promotion. Pages that are merged later supersede it.
+  void defer_ranges(Epoch source, std::span<const FileRange> ranges);
+  void clear_deferred_ranges() { deferred_.clear(); }
+
+  /// Moves the deferred data out of `replicas`, this node's copies of the shard by creation epoch.
+  void move_deferred_data(const std::map<Epoch, std::shared_ptr<Replica>>& replicas);
+
   /// Returns whether a part of `range` was invalidated. It may have been overwritten since.
   bool was_invalidated(FileRange range) const {
     return !invalidated_.intersect_range(range).empty();
@@ -78,13 +95,20 @@ class Replica {
     Footprint footprint;
   };
 
+  struct DeferredRanges {
+    Mutation holes;
+    ChangeSet superseded;
+  };
+
   std::unique_ptr<ShardStore> store_;
   uint64_t applied_sequence_ = 0;
+  std::optional<uint64_t> sealed_sequence_;
   bool has_prefix_ = false;
   bool was_primary_ = false;
   std::vector<SequencedFootprint> uncertain_;
   std::vector<FileRange> skipped_ranges_;
   ChangeSet invalidated_;
+  std::map<Epoch, DeferredRanges> deferred_;
   std::optional<FileRange> watched_range_;
   std::optional<ChangeSet> overlay_;
   MetadataCharge overlay_charge_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
+#include "base/verify.h"
 
 namespace mayfly {
 
@@ -76,6 +77,11 @@ void ReplicaSet::update_shard(ShardId id) {
   const auto found = shards_.find(id);
   if (found == shards_.end()) return;
   LocalShard& shard = found->second;
+  // A merged copy takes its deferred data before `update_replicas` frees the sources.
+  if (assignment.primary.node == context_.get_self()) {
+    if (const auto replica = find_replica(id, assignment.primary.created))
+      replica->move_deferred_data(shard.replicas);
+  }
   update_replicas(id, shard);
   update_primary(id, shard);
   restart_reprotection(id, shard);
@@ -172,6 +178,8 @@ Task<Result<std::shared_ptr<Replica>>> ReplicaSet::find_backup(NodeId sender, Co
 Task<Result<Replicate::Reply>> ReplicaSet::serve(CallContext& call, Replicate request) {
   CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
   record_application_request();
+  // Each backup is a new copy. A former primary's may have changes that the stream lacks.
+  CO_RETURN_IF_ERROR(MAYFLY_VERIFY(!replica->was_primary()));
   const bool has_blocks = request.mutation.has_blocks();
   // Nobody has secured space on a target, but it may refuse, since the shard does not need it.
   if (is_migration_target(request.copy) &&
@@ -191,11 +199,16 @@ Task<Result<Replicate::Reply>> ReplicaSet::serve(CallContext& call, Replicate re
   co_return reply;
 }
 
-Task<Status> ReplicaSet::serve(CallContext& call, Backfill request) {
-  CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(call.sender, request.copy));
+Task<Result<Backfill::Reply>> ReplicaSet::serve(CallContext& call, Backfill request) {
+  co_return co_await reprotector_.receive_page(
+      request, [&] { return store_backfill(call.sender, std::move(request)); });
+}
+
+Task<Status> ReplicaSet::store_backfill(NodeId sender, Backfill request) {
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(sender, request.copy));
   const Space space = estimate_mutation_space(request.page);
   const bool has_space = is_migration_target(request.copy) ? ledger_.has_application_space(space)
-                                                           : ledger_.has_repair_space(space);
+                                                           : ledger_.has_backfill_space(space);
   if (!has_space) {
     ledger_.recall_grants();
     co_return Error{ENOSPC};

@@ -49,7 +49,8 @@ class ReplicaSet {
   /// Returns `copy` if `sender` feeds it: as the shard's primary, or as a migrating backup.
   Task<Result<std::shared_ptr<Replica>>> find_backup(NodeId sender, CopyAddress copy);
   Task<Result<Replicate::Reply>> serve(CallContext& call, Replicate request);
-  Task<Status> serve(CallContext& call, Backfill request);
+  Task<Result<Backfill::Reply>> serve(CallContext& call, Backfill request);
+  Task<Status> store_backfill(NodeId sender, Backfill request);
   Task<Status> serve(CallContext& call, SealMigration request);
   Task<Result<ExportChanges::Reply>> serve(CallContext& call, ExportChanges request);
   Task<Result<DataUpdate>> serve(CallContext& call, ReadBackup request);

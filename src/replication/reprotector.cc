@@ -10,11 +10,10 @@ namespace {
 /// An evicted primary that returns within this time is preferred to a copy on a failed disk.
 constexpr Duration kRetiredMergeDelay = 10s;
 
-// While applications are active, a node sends one page at a time and then idles for a multiple of
-// the time that the page took. That adapts to any network and disk, and guarantees progress.
-constexpr int kIdleFactor = 4;
-constexpr Duration kMaxIdleTime = 250ms;
-constexpr Duration kActivityWindow = 50ms;
+// The shares of a busy node's traffic (journal/reprotection-share.md). A disk that serves both
+// leaves more than 80% to applications. The receiver's is larger, since it may have two senders.
+constexpr double kSendShare = 1.0 / 12;
+constexpr double kReceiveShare = 1.0 / 9;
 
 constexpr Duration kSpaceCheckTimeout = 1s;
 
@@ -40,32 +39,50 @@ class SearchTimer {
 
 }  // namespace
 
-Reprotector::Reprotector(const NodeContext& context, const SpaceLedger& ledger)
-    : context_(context), ledger_(ledger), window_(context.budget.backfill_bytes) {
+Reprotector::Reprotector(const NodeContext& context, SpaceLedger& ledger)
+    : context_(context),
+      ledger_(ledger),
+      window_(context.budget.backfill_bytes),
+      send_pacer_(context, kSendShare),
+      receive_pacer_(context, kReceiveShare) {
   context.endpoint.handle_calls<CheckRepairSpace>(
       [this](CallContext&, CheckRepairSpace request) -> Task<Status> {
-        co_return ledger_.has_repair_space(request.amount) ? Status() : Error{ENOSPC};
+        const bool has_space = request.is_optional
+                                   ? !context_.store.get_usage().is_disk_capacity_reduced &&
+                                         ledger_.has_application_space(request.amount)
+                                   : ledger_.has_backfill_space(request.amount);
+        co_return has_space ? Status() : Error{ENOSPC};
       });
 }
 
 Task<> Reprotector::backfill_shard(std::shared_ptr<PrimaryShard> shard, std::stop_token stop) {
   const ShardReport report{shard->get_id(), context_.get_epoch()};
+  const std::shared_ptr<const StreamedRanges> streamed = shard->track_streamed_ranges();
   if (!co_await shard->wait_until_open()) co_return;
-  SearchTimer timer;
+  context_.executor.spawn(avoid_full_disk(shard, report));
   const auto reread_range = [&](FileRange range) {
     return read_with_repair(context_, *shard, range, /*keeps_corrupt_blocks=*/true);
   };
-  const auto transfer_page = [&](ExportCursor cursor) -> Task<NextCursor> {
-    NextCursor next = co_await send_page(shard->get_store(), reread_range, shard->get_backup().node,
-                                         shard->get_backup_address(), std::move(cursor), stop);
-    if (next.get_code() == ENOSPC && timer.record_refusal(context_.executor.get_time()) &&
+  BackfillStream stream(
+      context_, window_, send_pacer_,
+      {.store = shard->get_store(),
+       .excluded = is_bug_planted("backfill_repeats_stream") ? nullptr : &streamed->get_ranges(),
+       .reread_range = reread_range,
+       .node = shard->get_backup().node,
+       .copy = shard->get_backup_address(),
+       .stop = stop});
+  SearchTimer timer;
+  for (Backoff backoff(context_, 1s); !is_bug_planted("synced_without_backfill");
+       co_await backoff.wait()) {
+    const uint64_t old_page_count = stream.get_sent_page_count();
+    const Status status = co_await stream.send_pages();
+    if (stop.stop_requested()) co_return;
+    if (status) break;
+    if (stream.get_sent_page_count() > old_page_count) backoff.reset();
+    if (status.get_code() == ENOSPC && timer.record_refusal(context_.executor.get_time()) &&
         !is_bug_planted("full_backup_kept")) {
-      co_await replace_full_backup(*shard, report);
+      co_await replace_backup(*shard, report, /*is_optional=*/false);
     }
-    co_return next;
-  };
-  if (!is_bug_planted("synced_without_backfill") && !co_await transfer_pages(transfer_page, stop)) {
-    co_return;
   }
   // Pages hold uncommitted records, so the backup is consistent only once those are committed.
   if (co_await shard->wait_for_commit()) context_.membership.report_synced(report);
@@ -77,16 +94,15 @@ Task<> Reprotector::merge_overlays(ShardId shard, std::shared_ptr<Replica> repli
   const View& view = context_.get_view();
   const std::vector<CopyId> copies = view.get_fallback_copies(shard);
   const TimePoint merge_time = context_.executor.get_time() + kRetiredMergeDelay;
+  ledger_.record_merge_progress();
+  replica->clear_deferred_ranges();
+  for (size_t index = 1; index < copies.size() && !is_bug_planted("merge_skips_overlays");
+       ++index) {
+    if (!co_await merge_overlay(shard, copies[index], *replica, stop)) co_return;
+  }
   while (view.is_retired(context_.get_self()) && !stop.stop_requested() &&
          !view.is_destroyed(view.get_assignment(shard).primary)) {
     if (!co_await context_.membership.get_change_condition().wait(merge_time)) break;
-  }
-  for (size_t index = 1; index < copies.size() && !is_bug_planted("merge_skips_overlays");
-       ++index) {
-    const auto transfer_page = [&](ExportCursor cursor) {
-      return merge_page(shard, copies[index], *replica, std::move(cursor), stop);
-    };
-    if (!co_await transfer_pages(transfer_page, stop)) co_return;
   }
   while (context_.membership.get_lease_id() == LeaseId{}) {
     co_await context_.membership.get_change_condition().wait();
@@ -94,11 +110,11 @@ Task<> Reprotector::merge_overlays(ShardId shard, std::shared_ptr<Replica> repli
   context_.membership.report_merged(report);
 }
 
-Task<bool> Reprotector::transfer_pages(std::function<Task<NextCursor>(ExportCursor)> transfer_page,
-                                       std::stop_token stop) {
+Task<bool> Reprotector::merge_overlay(ShardId shard, CopyId source, Replica& replica,
+                                      std::stop_token stop) {
   Backoff backoff(context_, 1s);
   for (std::optional cursor = ExportCursor{}; cursor && !stop.stop_requested();) {
-    if (NextCursor next = co_await transfer_page(*cursor)) {
+    if (NextCursor next = co_await merge_page(shard, source, replica, *cursor, stop)) {
       cursor = *std::move(next);
       backoff.reset();
     } else {
@@ -108,39 +124,56 @@ Task<bool> Reprotector::transfer_pages(std::function<Task<NextCursor>(ExportCurs
   co_return !stop.stop_requested();
 }
 
-Task<Reprotector::NextCursor> Reprotector::send_page(ShardStore& store, RangeReader reread_range,
-                                                     NodeId node, CopyAddress copy,
-                                                     ExportCursor cursor, std::stop_token stop) {
-  // On a nearly full node, applications gain more from the space that a migration frees.
-  const bool is_urgent =
-      context_.get_view().find_migration_target(copy.shard) &&
-      ledger_.get_unused_space().total_bytes < ledger_.get_application_limit().total_bytes / 4;
-  const bool yields =
-      is_application_active() && !is_urgent && !is_bug_planted("backfill_never_yields");
-  const Credit credit = co_await window_.acquire(yields ? window_.get_capacity() : kMaxPageBytes);
-  const TimePoint start_time = context_.executor.get_time();
-  CO_ASSIGN_OR_RETURN(Mutation page, co_await export_page(store, nullptr, cursor, reread_range));
-  if (page.is_empty() || stop.stop_requested()) co_return std::nullopt;
-  const uint64_t page_bytes = estimate_mutation_space(page).total_bytes;
-  CO_RETURN_IF_ERROR(co_await context_.endpoint.call(node, Backfill{copy, std::move(page)}));
-  context_.counters.reprotection_sent_bytes += page_bytes;
-  if (yields) {
-    const Duration elapsed = context_.executor.get_time() - start_time;
-    co_await sleep_for(std::min(kIdleFactor * elapsed, kMaxIdleTime));
-  }
-  co_return cursor;
+Task<Status> Reprotector::backfill_target(ShardStore& store, RangeReader reread_range, NodeId node,
+                                          CopyAddress copy, std::stop_token stop) {
+  BackfillStream stream(context_, window_, send_pacer_,
+                        {.store = store,
+                         .reread_range = std::move(reread_range),
+                         .node = node,
+                         .copy = copy,
+                         .stop = std::move(stop),
+                         .is_urgent = [this] { return is_short_of_space(); },
+                         .max_depth = 1});
+  co_return co_await stream.send_pages();
 }
 
-Task<> Reprotector::replace_full_backup(PrimaryShard& shard, ShardReport report) {
+Task<Result<Backfill::Reply>> Reprotector::receive_page(const Backfill& request,
+                                                        std::function<Task<Status>()> store_page) {
+  const uint64_t cost_bytes = estimate_page_cost(request.page);
+  // The source of a migration has one page in flight, and knows whether it is urgent.
+  const bool is_migration = request.copy.shard.value < context_.layout.shard_count &&
+                            context_.get_view().find_migration_target(request.copy.shard);
+  BackfillPacer::Permit permit;
+  if (!is_migration && !is_bug_planted("backfill_receiver_never_yields"))
+    permit = co_await receive_pacer_.acquire_permit();
+  const Status status = co_await store_page();
+  receive_pacer_.release_permit(permit, status ? cost_bytes : 0);
+  CO_RETURN_IF_ERROR(status);
+  co_return Backfill::Reply{receive_pacer_.measure_traffic_rate()};
+}
+
+Task<Status> Reprotector::check_space(NodeId node, CheckRepairSpace request) {
+  const TimePoint deadline = context_.executor.get_time() + kSpaceCheckTimeout;
+  co_return co_await context_.endpoint.call(node, request, {.deadline = deadline});
+}
+
+Task<> Reprotector::avoid_full_disk(std::shared_ptr<PrimaryShard> shard, ShardReport report) {
+  if (context_.get_view().get_storage_member_count() <= kMinMemberCount ||
+      is_bug_planted("full_disk_takes_backups"))
+    co_return;
+  const Status status = co_await check_space(shard->get_backup().node, {.is_optional = true});
+  if (status.get_code() == ENOSPC) co_await replace_backup(*shard, report, /*is_optional=*/true);
+}
+
+Task<> Reprotector::replace_backup(PrimaryShard& shard, ShardReport report, bool is_optional) {
   const View& view = context_.get_view();
-  const CheckRepairSpace request{shard.get_store().estimate_copy_space()};
+  const CheckRepairSpace request{shard.get_store().estimate_copy_space(), is_optional};
   const std::vector<NodeId> candidates = BackupSelector(view, 1).rank_nodes(
       context_.get_self(), view.get_fallback_copies(report.shard));
   for (const NodeId node : candidates) {
     const BackupReplacement replacement{report, node};
     if (!view.can_apply_replaced(replacement)) continue;
-    const TimePoint deadline = context_.executor.get_time() + kSpaceCheckTimeout;
-    if (co_await context_.endpoint.call(node, request, {.deadline = deadline})) {
+    if (co_await check_space(node, request)) {
       context_.membership.replace_backup(replacement);
       break;
     }
@@ -166,20 +199,29 @@ Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId sour
   }
   // The overlay supersedes this data in any case, and a full node may need its space.
   for (const DataUpdate& update : reply.page.data) replica.get_store().erase_range(update.range);
+  // A full node cannot store the data of its own overlay twice, so the promotion moves it.
+  const bool is_deferred =
+      source.node == context_.get_self() && !is_bug_planted("merge_copies_local_overlay");
+  std::vector<FileRange> deferred_ranges;
+  if (is_deferred) {
+    deferred_ranges = get_footprint(reply.page).ranges;
+    for (DataUpdate& update : reply.page.data) update.blocks.clear();
+  }
   const Space space = estimate_mutation_space(reply.page);
-  if (!ledger_.has_repair_space(space)) co_return Error{ENOSPC};
+  if (!ledger_.has_repair_space(space)) {
+    ledger_.recall_grants();
+    co_return Error{ENOSPC};
+  }
+  ledger_.record_merge_progress();
   context_.counters.reprotection_received_bytes += space.total_bytes;
-  apply_mutation(replica.get_store(), std::move(reply.page));
+  replica.apply_merged_page(std::move(reply.page));
+  replica.defer_ranges(source.created, deferred_ranges);
   co_await context_.store.wait_for_memory();
   co_return std::move(reply.cursor);
 }
 
-bool Reprotector::is_application_active() {
-  const TimePoint now = context_.executor.get_time();
-  if (std::exchange(has_application_request_, false)) {
-    application_active_until_ = now + kActivityWindow;
-  }
-  return now < application_active_until_;
+bool Reprotector::is_short_of_space() const {
+  return ledger_.get_unused_space().total_bytes < ledger_.get_application_limit().total_bytes / 4;
 }
 
 }  // namespace mayfly

@@ -2,6 +2,8 @@
 
 #include <stop_token>
 
+#include "replication/backfill_pacer.h"
+#include "replication/backfill_stream.h"
 #include "replication/primary_shard.h"
 
 namespace mayfly {
@@ -10,10 +12,7 @@ namespace mayfly {
 /// requests `stop` when the shard changes in the view.
 class Reprotector {
  public:
-  /// The position after a transferred page, or nothing after the last.
-  using NextCursor = Result<std::optional<ExportCursor>>;
-
-  Reprotector(const NodeContext& context, const SpaceLedger& ledger);
+  Reprotector(const NodeContext& context, SpaceLedger& ledger);
 
   /// Copies the shard's contents to its syncing backup, and reports the backup in sync. If the
   /// backup stays full, it proposes another.
@@ -23,29 +22,44 @@ class Reprotector {
   /// the later ones, and proposes it as the primary.
   Task<> merge_overlays(ShardId shard, std::shared_ptr<Replica> replica, std::stop_token stop);
 
-  /// Sends the page of `store` at `cursor` to `copy` on `node`, at the pace of backfill. See
+  /// Sends the contents of `store` to the target of a migration, or returns the first error. See
   /// `export_page` for `reread_range`.
-  Task<NextCursor> send_page(ShardStore& store, RangeReader reread_range, NodeId node,
-                             CopyAddress copy, ExportCursor cursor, std::stop_token stop);
+  Task<Status> backfill_target(ShardStore& store, RangeReader reread_range, NodeId node,
+                               CopyAddress copy, std::stop_token stop);
+
+  /// Calls `store_page` for `request` at the pace of backfill, and returns the reply.
+  Task<Result<Backfill::Reply>> receive_page(const Backfill& request,
+                                             std::function<Task<Status>()> store_page);
 
   /// Makes backfill yield to application requests for a short while.
-  void record_application_request() { has_application_request_ = true; }
+  void record_application_request() {
+    send_pacer_.record_application_request();
+    receive_pacer_.record_application_request();
+  }
 
  private:
-  /// Calls `transfer_page` until the last page, repeating failed ones. Returns false if stopped.
-  Task<bool> transfer_pages(std::function<Task<NextCursor>(ExportCursor)> transfer_page,
-                            std::stop_token stop);
-  /// Proposes the most preferred member that has space for the whole shard, if there is one.
-  Task<> replace_full_backup(PrimaryShard& shard, ShardReport report);
+  /// The position after a transferred page, or nothing after the last.
+  using NextCursor = Result<std::optional<ExportCursor>>;
+
+  /// Merges all pages of `source`, repeating failed ones. Returns false if stopped.
+  Task<bool> merge_overlay(ShardId shard, CopyId source, Replica& replica, std::stop_token stop);
+  /// Proposes the most preferred member that has space for the whole shard, if there is one. See
+  /// `CheckRepairSpace` for `is_optional`.
+  Task<> replace_backup(PrimaryShard& shard, ShardReport report, bool is_optional);
+  /// Backfill would fill a node whose disk has filled early, and stall the writes to all its
+  /// shards.
+  Task<> avoid_full_disk(std::shared_ptr<PrimaryShard> shard, ShardReport report);
+  Task<Status> check_space(NodeId node, CheckRepairSpace request);
   Task<NextCursor> merge_page(ShardId shard, CopyId source, Replica& replica, ExportCursor cursor,
                               std::stop_token stop);
-  bool is_application_active();
+  /// Returns whether this node is so full that applications gain from a migration at full speed.
+  bool is_short_of_space() const;
 
   const NodeContext& context_;
-  const SpaceLedger& ledger_;
+  SpaceLedger& ledger_;
   CreditPool window_;
-  bool has_application_request_ = false;
-  TimePoint application_active_until_;
+  BackfillPacer send_pacer_;
+  BackfillPacer receive_pacer_;
 };
 
 }  // namespace mayfly

@@ -8,9 +8,6 @@
 namespace mayfly {
 namespace {
 
-/// How long the last node waits for the other one before it refuses mutations.
-constexpr Duration kReadOnlyDelay = 5s;
-
 /// A local read may wait for a peer that has died and left this node the sole survivor. No eviction
 /// ends that wait, so the read is repeated.
 constexpr Duration kLocalReadTimeout = 2s;
@@ -80,6 +77,8 @@ Task<Result<Encoded>> ShardClient::call_encoded(
     if (const std::optional<NodeId> server = find_server(shard, traits.access)) {
       header.epoch = context_.get_epoch();
       if (is_mutation) {
+        // Primaries would erase the result of an unfinished request, and execute it again.
+        MAYFLY_CHECK(pending_mutations_.front().order <= pending.order);
         std::tie(header.oldest_lease, header.oldest_serial) = pending_mutations_.front().order;
       }
       CallOptions options{scope.deadline.get_earliest_time(), get_flow(shard, traits.data_bytes)};

@@ -11,6 +11,9 @@
 
 namespace mayfly {
 
+/// How long the last node waits for the other one before it refuses mutations.
+inline constexpr Duration kReadOnlyDelay = 5s;
+
 /// The conditions under which a request is sent.
 struct RequestScope {
   LeaseId lease;  ///< A mutation takes effect only under this lease id of the sender.

@@ -3,12 +3,18 @@
 #include <limits>
 
 #include "base/planted_bug.h"
+#include "base/verify.h"
+#include "replication/page_export.h"
 #include "replication/read_repair.h"
+#include "replication/space.h"
 
 namespace mayfly {
 namespace {
 
 constexpr Duration kLeaseWaitTimeout = 1s;
+constexpr Duration kBackupSpaceCheckTimeout = 1s;
+/// The space of one backfill page, with a margin for the overhead of its entries.
+constexpr Space kMaxPageSpace = {2 * kMaxPageBytes, 2 * kMaxPageBytes};
 
 /// Checks that a stored reply may acknowledge its write to `range`. Returns kNotServing while only
 /// a failed disk may hold the data, and EIO if the data was lost with that disk.
@@ -20,6 +26,35 @@ Task<Status> check_written_data(const NodeContext& context, PrimaryShard& shard,
   co_return {};
 }
 
+/// Returns whether `shard` must leave this retired node, but its syncing backup may have no space
+/// for the next backfill page.
+Task<bool> is_handover_blocked(const NodeContext& context, PrimaryShard& shard) {
+  const View& view = context.get_view();
+  if (!view.is_retired(context.get_self()) || shard.is_deposed() ||
+      view.get_assignment(shard.get_id()).state != ShardState::kSyncing ||
+      is_bug_planted("write_awaits_blocked_handover")) {
+    co_return false;
+  }
+  // The node's usage bounds the size of the shard, whose exact value would take a scan.
+  const CheckRepairSpace request{get_minimum(context.store.get_usage().used, kMaxPageSpace)};
+  const CallOptions options{context.executor.get_time() + kBackupSpaceCheckTimeout};
+  const Status status = co_await context.endpoint.call(shard.get_backup().node, request, options);
+  co_return status.get_code() == ENOSPC;
+}
+
+/// Reserves `space` on both holders of `shard`. A full retired primary returns kNotServing, which
+/// the sender retries until the I/O timeout. If the handover itself lacks space, the error is
+/// kSpacePending instead, which the sender turns into ENOSPC after a shorter timeout.
+Task<Result<Reservation>> reserve_shard_space(const NodeContext& context, SpaceLedger& ledger,
+                                              PrimaryShard& shard, Space space,
+                                              bool is_overwrite = false) {
+  Result<Reservation> reservation =
+      co_await ledger.reserve_space(shard.get_backup().node, space, is_overwrite);
+  if (reservation.get_code() != kNotServing) co_return reservation;
+  const bool is_blocked = co_await is_handover_blocked(context, shard);
+  co_return Error{is_blocked ? kSpacePending : kNotServing};
+}
+
 }  // namespace
 
 Task<> ShardOperation::acquire_reply_memory(uint64_t bytes) {
@@ -28,7 +63,7 @@ Task<> ShardOperation::acquire_reply_memory(uint64_t bytes) {
 
 Task<Status> ShardOperation::reserve_space(Space space) {
   CO_ASSIGN_OR_RETURN(reservation_,
-                      co_await ledger_.reserve_space(shard_->get_backup().node, space));
+                      co_await reserve_shard_space(context_, ledger_, *shard_, space));
   co_return {};
 }
 
@@ -39,6 +74,8 @@ Task<Status> ShardOperation::check_space(Space space) {
 }
 
 Status ShardOperation::submit_mutation(Mutation mutation) {
+  // A sole survivor has no backup, and an older view than the sender's may show an ended lease.
+  RETURN_IF_ERROR(MAYFLY_VERIFY(!is_read_only_ && header_.epoch <= context_.get_epoch()));
   const RequestId& id = header_.id;
   if (!shard_->get_retry_slots().is_latest_attempt(id, header_.attempt) || find_stored_reply()) {
     return Error{kNotServing};
@@ -49,6 +86,7 @@ Status ShardOperation::submit_mutation(Mutation mutation) {
   if (!context_.is_term_current(header_.sender_term) && !is_bug_planted("ended_term_accepted")) {
     return Error{kLeaseEnded};
   }
+  RETURN_IF_ERROR(admission_);
   has_written_blocks_ = mutation.has_blocks();
   return shard_->submit_mutation(std::move(mutation), std::exchange(reservation_, {}));
 }
@@ -153,7 +191,17 @@ Task<Result<Encoded>> ShardServer::execute_once(ShardOperation& operation, Space
     }
   }
   if (space.total_bytes > 0 && !is_bug_planted("space_not_secured")) {
-    CO_ASSIGN_OR_RETURN(operation.reservation_, co_await reserve_space(operation, space));
+    Result<Reservation> reservation = co_await reserve_space(operation, space);
+    // An earlier attempt may have begun a transaction, whose outcome the handler waits for.
+    const bool may_be_in_progress = header.attempt > 0 && !operation.written_range_ &&
+                                    !is_bug_planted("pending_transaction_refused");
+    if (reservation) {
+      operation.reservation_ = *std::move(reservation);
+    } else if (may_be_in_progress) {
+      operation.admission_ = reservation.get_error();
+    } else {
+      co_return reservation.get_error();
+    }
   }
   Result<Encoded> result = co_await execute();
   operation.reservation_ = {};
@@ -172,12 +220,12 @@ void ShardServer::expire_retry_slots(PrimaryShard& shard) const {
 
 Task<Result<Reservation>> ShardServer::reserve_space(const ShardOperation& operation, Space space) {
   PrimaryShard& shard = *operation.shard_;
-  Result<Reservation> reservation = co_await ledger_.reserve_space(shard.get_backup().node, space);
+  Result<Reservation> reservation = co_await reserve_shard_space(context_, ledger_, shard, space);
   // A failed node's copies can fill the survivors, although the application stores no more.
   const bool is_full = reservation.get_code() == ENOSPC || reservation.get_code() == kSpacePending;
   if (is_full && operation.written_range_ &&
       shard.get_store().has_whole_blocks(*operation.written_range_)) {
-    co_return co_await ledger_.reserve_space(shard.get_backup().node, space, /*is_overwrite=*/true);
+    co_return co_await reserve_shard_space(context_, ledger_, shard, space, /*is_overwrite=*/true);
   }
   co_return reservation;
 }

@@ -55,6 +55,7 @@ class ShardOperation {
   std::shared_ptr<PrimaryShard> shard_;
   std::optional<FileRange> written_range_;
   Reservation reservation_;
+  Status admission_;  ///< An error refuses any mutation.
   bool is_read_only_ = false;
   bool has_stored_reply_ = false;
   bool has_written_blocks_ = false;

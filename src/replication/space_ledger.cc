@@ -15,6 +15,8 @@ constexpr double kRepairFraction = 0.995;
 constexpr double kGrantFraction = 0.125;
 constexpr Space kMaxGrant = {64 * kMiB, kMiB};
 constexpr Duration kRecallInterval = 1s;
+/// A stalled merge may need backfill to end, since that frees the fallback copies of other shards.
+constexpr Duration kMergeStallTimeout = 10s;
 constexpr Duration kSampleTimeout = 500ms;
 constexpr uint64_t kMaxOverwriteExcessBytes = 2 * kMiB;
 
@@ -23,13 +25,13 @@ constexpr double kShardSizeDeviations = 3;
 
 /// Returns the fraction of `capacity_bytes` that a node needs for its part of a failed node's
 /// copies when all nodes are full.
-double get_reprotection_fraction(const View& view, uint64_t capacity_bytes, uint64_t chunk_size) {
-  const uint32_t member_count = view.get_storage_member_count();
+double get_reprotection_fraction(const Layout& layout, uint32_t member_count,
+                                 uint64_t capacity_bytes) {
   if (member_count <= 2 || is_bug_planted("no_reprotection_reserve")) return 0;
-  const double held_copies = 2.0 * view.get_shard_count() / member_count;
+  const double held_copies = 2.0 * layout.shard_count / member_count;
   // The number of chunks in a set of copies has a Poisson distribution.
   const double chunk_fraction =
-      static_cast<double>(chunk_size) / static_cast<double>(capacity_bytes + 1);
+      static_cast<double>(layout.chunk_size) / static_cast<double>(capacity_bytes + 1);
   const auto add_margin = [&](double mean) {
     return mean + kShardSizeDeviations * std::sqrt(mean * chunk_fraction);
   };
@@ -54,6 +56,7 @@ AccountedSpace Reservation::spend_on(NodeId backup) {
 }
 
 void Reservation::Holding::operator()(SpaceLedger* ledger) const {
+  MAYFLY_CHECK(fits_in(local, ledger->promised_));
   ledger->promised_ -= local;
   if (SpaceLedger::Account* account = ledger->find_account(backup, remote.account)) {
     account->available_on_peer += remote.amount;
@@ -61,7 +64,8 @@ void Reservation::Holding::operator()(SpaceLedger* ledger) const {
   }
 }
 
-SpaceLedger::SpaceLedger(const NodeContext& context) : context_(context) {
+SpaceLedger::SpaceLedger(const NodeContext& context)
+    : context_(context), last_sample_(measure_application_space()) {
   context.membership.add_observer([this](const auto&, auto) { close_ended_accounts(); });
   context.endpoint.handle_calls<GrantSpace>(
       [this](CallContext& call, GrantSpace request) -> Task<Result<GrantSpace::Reply>> {
@@ -69,8 +73,7 @@ SpaceLedger::SpaceLedger(const NodeContext& context) : context_(context) {
       });
   context.endpoint.handle_calls<GetApplicationSpace>(
       [this](CallContext&, GetApplicationSpace) -> Task<Result<GetApplicationSpace::Reply>> {
-        co_return GetApplicationSpace::Reply{get_application_limit().total_bytes,
-                                             get_unused_space().total_bytes};
+        co_return measure_application_space();
       });
   context.endpoint.handle_calls<RecallGrant>(
       [this](CallContext& call, RecallGrant request) -> Task<Result<Space>> {
@@ -106,9 +109,13 @@ Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount
     }
     if (backup_error) co_return *backup_error;
     if (is_overwrite) account->requested_for_overwrites += amount;
-    const auto reply =
-        co_await context_.endpoint.call(backup, GrantSpace{{id, amount}, is_overwrite});
+    // Each retry would otherwise make the backup promise `amount` again.
+    const bool reads_total =
+        account->may_have_missed_grant && !is_bug_planted("lost_grant_requested_again");
+    const auto reply = co_await context_.endpoint.call(
+        backup, GrantSpace{{id, reads_total ? Space() : amount}, is_overwrite});
     account = find_account(backup, id);
+    if (account != nullptr) account->may_have_missed_grant = !reply;
     if (is_overwrite && account != nullptr) account->requested_for_overwrites -= amount;
     if (!reply || reply->granted.account != id) co_return Error{kNotServing};
     record_grant(backup, reply->granted);
@@ -127,6 +134,8 @@ void SpaceLedger::record_grant(NodeId backup, const AccountedSpace& granted) {
 AccountedSpace SpaceLedger::record_spending(NodeId primary, const AccountedSpace& spent) {
   Account* account = find_account(primary, spent.account);
   if (account == nullptr) return {};
+  MAYFLY_CHECK(fits_in(account->unspent_by_peer, promised_));
+  MAYFLY_CHECK(fits_in(account->unspent_by_peer, account->granted_to_peer));
   promised_ -= get_minimum(spent.amount, account->unspent_by_peer);
   account->unspent_by_peer -= spent.amount;
   const uint32_t peer_count = std::min(context_.get_view().get_member_count() - 1, kShardsPerNode);
@@ -156,7 +165,7 @@ void SpaceLedger::recall_grants() {
 
 bool SpaceLedger::reclaim_space(bool is_overwrite) {
   recall_grants();
-  if (is_space_pending_ || running_recall_count_ > 0) return true;
+  if (is_space_pending_ || running_recall_count_ > 0 || is_merging()) return true;
   // Other nodes are about to take over the copies that the disk can no longer hold.
   if (context_.store.get_usage().is_disk_capacity_reduced &&
       context_.get_view().get_member_count() > kMinMemberCount &&
@@ -191,8 +200,23 @@ void SpaceLedger::extend_grant(Account& account, Space amount) {
 
 Space SpaceLedger::get_application_limit() const {
   const Space limit = context_.store.get_usage().capacity * kRepairFraction;
-  return limit * (1 - get_reprotection_fraction(context_.get_view(), limit.total_bytes,
-                                                context_.layout.chunk_size));
+  // Two members keep no reserve, unless one of them needs it for a merge.
+  const uint32_t member_count = std::max(context_.get_view().get_storage_member_count(),
+                                         is_merging() ? kMinMemberCount + 1 : 0);
+  return limit * (1 - get_reprotection_fraction(context_.layout, member_count, limit.total_bytes));
+}
+
+void SpaceLedger::record_merge_progress() {
+  merge_deadline_ = context_.executor.get_time() + kMergeStallTimeout;
+}
+
+bool SpaceLedger::is_merging() const {
+  return context_.get_view().count_shards(ShardState::kWaiting) > 0 &&
+         context_.executor.get_time() < merge_deadline_ && !is_bug_planted("merge_has_no_reserve");
+}
+
+bool SpaceLedger::has_backfill_space(Space amount) const {
+  return is_merging() ? has_application_space(amount) : has_repair_space(amount);
 }
 
 bool SpaceLedger::has_application_space(Space amount) const {
@@ -208,19 +232,26 @@ Space SpaceLedger::get_unused_space() const {
   return get_application_limit() - context_.store.get_usage().used;
 }
 
-Task<GetApplicationSpace::Reply> SpaceLedger::sample_application_space() const {
+Task<GetApplicationSpace::Reply> SpaceLedger::sample_application_space() {
   const View& view = context_.get_view();
-  if (view.is_retired(context_.get_self())) {
-    const ShardId shard{
-        static_cast<uint32_t>(context_.executor.get_random() % view.get_shard_count())};
-    const CallOptions options{context_.executor.get_time() + kSampleTimeout};
-    const NodeId node = view.get_assignment(shard).primary.node;
-    if (const auto reply = co_await context_.endpoint.call(node, GetApplicationSpace{}, options)) {
-      co_return *reply;
-    }
+  const NodeId self = context_.get_self();
+  const bool is_representative =
+      (view.get_storage_member_count() <= kMinMemberCount && view.is_storage_member(self)) ||
+      (!view.is_retired(self) && !context_.store.get_usage().is_disk_capacity_reduced);
+  if (is_representative) co_return last_sample_ = measure_application_space();
+  const ShardAssignment& assignment = view.get_assignment(
+      {static_cast<uint32_t>(context_.executor.get_random() % view.get_shard_count())});
+  const NodeId node =
+      (assignment.primary.node == self ? assignment.backup : assignment.primary).node;
+  const CallOptions options{context_.executor.get_time() + kSampleTimeout};
+  if (const auto reply = co_await context_.endpoint.call(node, GetApplicationSpace{}, options)) {
+    last_sample_ = *reply;
   }
-  co_return GetApplicationSpace::Reply{get_application_limit().total_bytes,
-                                       get_unused_space().total_bytes};
+  co_return last_sample_;
+}
+
+GetApplicationSpace::Reply SpaceLedger::measure_application_space() const {
+  return {get_application_limit().total_bytes, get_unused_space().total_bytes};
 }
 
 Space SpaceLedger::get_free_space() const { return get_unused_space() - promised_; }

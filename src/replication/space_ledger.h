@@ -65,11 +65,17 @@ class SpaceLedger {
   /// Returns the part of that limit that holds nothing yet. Some of it may be promised.
   Space get_unused_space() const;
 
-  /// Returns the limit and the unused space of this node or, if it is retired, of a storage member.
-  Task<GetApplicationSpace::Reply> sample_application_space() const;
+  /// Returns the limit and the unused space of this node or, if it is retired or its disk has
+  /// failed or filled, of another node with copies.
+  Task<GetApplicationSpace::Reply> sample_application_space();
 
-  /// Return whether applications, and re-protection, may add `amount` to this node's store.
+  /// Notes that a merge into a copy on this node has begun or progressed. Its shard is unavailable,
+  /// so backfill and applications leave the re-protection reserve to it until it ends or stalls.
+  void record_merge_progress();
+
+  /// Return whether applications, backfill, and a merge or repair may add `amount` to this store.
   bool has_application_space(Space amount) const;
+  bool has_backfill_space(Space amount) const;
   bool has_repair_space(Space amount) const;
 
  private:
@@ -79,15 +85,18 @@ class SpaceLedger {
     LeaseId id;
     Space granted_to_peer;  ///< Running total.
     Space unspent_by_peer;
-    Space granted_by_peer;           ///< Running total.
-    Space available_on_peer;         ///< Neither spent nor reserved.
-    Space held_on_peer;              ///< By reservations, also those that were spent.
-    Space requested_for_overwrites;  ///< Other mutations must leave this much available.
+    Space granted_by_peer;               ///< Running total.
+    Space available_on_peer;             ///< Neither spent nor reserved.
+    Space held_on_peer;                  ///< By reservations, also those that were spent.
+    Space requested_for_overwrites;      ///< Other mutations must leave this much available.
+    bool may_have_missed_grant = false;  ///< The last `GrantSpace` got no reply.
   };
 
   LeaseId get_account_id(NodeId peer) const;
   Account* find_account(NodeId peer, LeaseId id);
   void close_ended_accounts();
+  bool is_merging() const;
+  GetApplicationSpace::Reply measure_application_space() const;
   Space get_free_space() const;
   bool has_space(Space amount, bool is_overwrite) const;
   void extend_grant(Account& account, Space amount);
@@ -100,6 +109,9 @@ class SpaceLedger {
   Space promised_;  ///< Local reservations and unspent grants.
   bool is_space_pending_ = false;
   TimePoint next_recall_time_;
+  TimePoint merge_deadline_;
+  /// Repeated while the sampled node does not answer.
+  GetApplicationSpace::Reply last_sample_;
   size_t running_recall_count_ = 0;
   absl::btree_map<NodeId, Account> accounts_;
 };

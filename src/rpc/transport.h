@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -18,8 +19,16 @@ enum class Channel : uint8_t {
   kData,         ///< Reads and writes of file data.
   kReplication,  ///< From a primary to its backup.
   kEcho,         ///< Measurements of the data path, which a bad link may block. No payload.
+  kBackfill,     ///< The older contents of a shard, for a new copy.
 };
-inline constexpr size_t kChannelCount = 5;
+inline constexpr size_t kChannelCount = 6;
+
+/// Returns the number of connections on `Channel::kBackfill` to one peer. TCP divides a saturated
+/// link evenly among connections, so their number determines the share of backfill. A node sends to
+/// about 128 / `node_count` peers after a failure, and thus gets about 16 connections in all.
+constexpr uint32_t count_backfill_connections(size_t node_count) {
+  return static_cast<uint32_t>(std::clamp<size_t>(node_count / 8, 1, 16));
+}
 
 /// Transfers of at least this size set `kBulkFlow` in their flow. A transport keeps them off the
 /// connections and threads that serve small requests.

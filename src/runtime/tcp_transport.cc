@@ -27,6 +27,7 @@ class TcpTransport final : public Transport, private ConnectionOwner {
         options_(std::move(options)),
         request_pool_(options_.request_bytes),
         replication_pool_(options_.replication_bytes),
+        backfill_pool_(options_.backfill_bytes),
         acceptor_(executor.get_thread(0), std::move(listener)) {
     for (const std::string& address : options_.addresses) peers_.push_back({address});
   }
@@ -86,11 +87,15 @@ class TcpTransport final : public Transport, private ConnectionOwner {
 
   CreditPool* find_credit_pool(Channel channel) override {
     if (channel == Channel::kData) return &request_pool_;
+    if (channel == Channel::kBackfill) {
+      return options_.backfill_bytes > 0 ? &backfill_pool_ : &replication_pool_;
+    }
     return channel == Channel::kReplication ? &replication_pool_ : nullptr;
   }
 
   uint32_t count_connections(Channel channel) const {
     if (channel == Channel::kData) return options_.data_connection_count;
+    if (channel == Channel::kBackfill) return count_backfill_connections(peers_.size());
     return channel == Channel::kReplication ? options_.replication_connection_count : 1;
   }
 
@@ -161,6 +166,7 @@ class TcpTransport final : public Transport, private ConnectionOwner {
   const TcpTransportOptions options_;
   CreditPool request_pool_;
   CreditPool replication_pool_;
+  CreditPool backfill_pool_;
   Acceptor acceptor_;
 
   // These belong to the executor.

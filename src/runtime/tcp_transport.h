@@ -15,6 +15,7 @@ struct TcpTransportOptions {
   std::vector<std::string> addresses;         ///< The numeric HOST:PORT of each rank.
   uint64_t request_bytes = 16 * kMiB;         ///< `MemoryBudget::request_bytes`.
   uint64_t replication_bytes = 16 * kMiB;     ///< `MemoryBudget::replication_bytes`.
+  uint64_t backfill_bytes = 0;                ///< `MemoryBudget::backfill_receive_bytes`.
   uint32_t data_connection_count = 1;         ///< To each peer, 1 to 16, and as many for bulk.
   uint32_t replication_connection_count = 1;  ///< To each peer, 1 to 16, and as many for bulk.
   Duration handshake_timeout = 10s;
@@ -22,7 +23,8 @@ struct TcpTransportOptions {
   /// reply, loses the connection, because the frame holds credit that other peers need.
   Duration stall_timeout = 2500ms;
 
-  /// Returns the number of sockets when all connections to and from all peers are open.
+  /// Returns the number of sockets when all connections to and from all peers are open, apart from
+  /// those for backfill, which lead to few peers.
   uint64_t count_sockets() const {
     return 2 * addresses.size() * (3 + 2 * (data_connection_count + replication_connection_count));
   }

@@ -13,9 +13,11 @@ struct Call {
   const FieldMap& headers;
   const Target& target;
   ChunkVerifier verifier;
-  FileId bucket;        ///< Set if the operation needs an existing bucket.
-  XmlRecords document;  ///< Set if the operation has an XML body.
-  Credit document_credit;
+  FileId bucket;           ///< Set if the operation needs an existing bucket.
+  XmlRecords document;     ///< Set if the operation has an XML body.
+  Credit document_credit;  ///< For parsing or building a document, which waits for no client.
+  /// For a document that the client is sending or reading.
+  ClientCharge document_charge{context.client_memory};
 };
 
 /// Streams the request's body into `writer`, verifies it, and returns its ETag and checksum. See
@@ -29,5 +31,9 @@ Task<Result<std::string>> receive_text(Call& call, const FieldMap& headers, size
 
 /// Sets `call.document` and its credit.
 Task<Status> receive_document(Call& call, const XmlSchema& schema);
+
+/// Replaces the memory of the operation with a charge for `response`, so that a client that does
+/// not read it blocks nobody. If clients hold too much memory, it keeps the credit as backpressure.
+void hold_response(Call& call, const Response& response);
 
 }  // namespace mayfly::s3

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "fs/client_memory.h"
 #include "fs/file_system.h"
 
 namespace mayfly::s3 {
@@ -14,6 +15,7 @@ namespace mayfly::s3 {
 struct Context {
   Executor& executor;
   FileSystem& file_system;
+  ClientMemory& client_memory;  ///< Connections, and documents while they wait for a client.
   uint64_t memory_bytes = 0;
 
   CreditPool buffer_memory{memory_bytes * 3 / 4};  ///< Object data in flight.

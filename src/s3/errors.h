@@ -40,6 +40,7 @@ namespace mayfly::s3 {
   ERROR(RequestTimeTooSkewed, 403)         \
   ERROR(ServiceUnavailable, 503)           \
   ERROR(SignatureDoesNotMatch, 403)        \
+  ERROR(SlowDown, 503)                     \
   ERROR(XAmzContentSHA256Mismatch, 400)
 
 /// Values of `Error::code` above the errno values and the protocol error codes.

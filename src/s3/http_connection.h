@@ -16,6 +16,8 @@ inline constexpr Duration kReceiveTimeout = 60s;
 inline constexpr Duration kIdleTimeout = 300s;
 /// How long a connection keeps a buffer of the shared pool while it waits for its client.
 inline constexpr Duration kBufferHoldTime = 100ms;
+/// How long a client may pause while it has a buffer for which other requests wait.
+inline constexpr Duration kContendedPauseTime = 5ms;
 
 /// The server's side of an HTTP/1.1 connection. One method runs at a time, on the executor.
 class HttpConnection {

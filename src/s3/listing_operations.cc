@@ -16,7 +16,6 @@ constexpr uint64_t kBytesPerLine = kKiB;
 struct ListingDocument : XmlBuilder {
   size_t max_count = 0;
   bool encodes_keys = false;
-  Credit credit;
   Status status;
 
   /// Returns `key` in the requested encoding.
@@ -35,11 +34,9 @@ struct ListingDocument : XmlBuilder {
     add_element("CommonPrefixes", XmlBuilder().add_text("Prefix", encode_key(prefix)));
   }
 
-  Result<Response> make_response(std::string_view root_name) {
+  Result<Response> make_response(std::string_view root_name) const {
     RETURN_IF_ERROR(status);
-    Response response = make_xml_response(root_name, *this);
-    response.document_credit = std::move(credit);
-    return response;
+    return make_xml_response(root_name, *this);
   }
 };
 
@@ -56,7 +53,7 @@ Task<Result<ListingDocument>> begin_listing(Call& call, std::string_view count_p
     document.encodes_keys = true;
     document.add_text("EncodingType", *encoding);
   }
-  document.credit = co_await call.context.document_memory.acquire(
+  call.document_credit = co_await call.context.document_memory.acquire(
       std::min<uint64_t>(document.max_count, kMaxPageSize) * kBytesPerLine);
   co_return document;
 }

@@ -29,6 +29,8 @@ class ObjectReader {
   const ByteRange& get_range() const { return range_; }
   bool is_complete() const { return range_.begin == range_.end; }
 
+  bool is_memory_contended() const { return context_->buffer_memory.has_waiters(); }
+
   /// Discards what has been read ahead.
   void select_range(ByteRange range);
 

@@ -31,11 +31,14 @@ void append_segments(std::vector<iovec>& segments, const Piece& piece) {
 /// Sends `header` and `piece`. If the client does not take them soon, it returns the memory of the
 /// piece and of the readahead, so that a client that reads slowly cannot block other requests.
 Task<Status> send_piece(HttpConnection& connection, std::string header, Piece piece,
-                        ObjectReader& reader) {
+                        ObjectReader& reader, bool& has_resumed) {
   std::vector<iovec> segments{{header.data(), header.size()}};
   append_segments(segments, piece);
+  // A client that has resumed before is merely slow, and each discarded piece is read again.
+  const Duration timeout =
+      reader.is_memory_contended() && !has_resumed ? kContendedPauseTime : kBufferHoldTime;
   CO_ASSIGN_OR_RETURN(const uint64_t sent_length,
-                      co_await connection.send_segments(std::move(segments), kBufferHoldTime));
+                      co_await connection.send_segments(std::move(segments), timeout));
   const uint64_t header_length = std::min<uint64_t>(sent_length, header.size());
   const uint64_t sent_end = piece.range.begin + sent_length - header_length;
   if (sent_end == piece.range.end) co_return {};
@@ -44,6 +47,7 @@ Task<Status> send_piece(HttpConnection& connection, std::string header, Piece pi
   if (!co_await connection.wait_until_ready(Direction::kSend, kIdleTimeout)) {
     co_return Error{ETIMEDOUT};
   }
+  has_resumed = true;
   co_return co_await connection.send_text(header.substr(header_length));
 }
 
@@ -75,13 +79,14 @@ Response make_error_response(const Error& error) {
 }
 
 Task<Status> send_response(HttpConnection& connection, Response response, bool omits_body) {
-  const std::string text =
-      response.document.empty() ? "" : std::string(kXmlDeclaration) + response.document;
+  std::string text = std::move(response.document);
+  if (!text.empty()) text.insert(0, kXmlDeclaration);
   const ByteRange range = response.range;
   std::string header =
       connection.format_header(response.status, response.headers, text.size() + range.get_length());
   if (omits_body) co_return co_await connection.send_text(std::move(header));
-  if (range.begin == range.end) co_return co_await connection.send_text(std::move(header) + text);
+  if (range.begin == range.end) co_return co_await connection.send_text(header + std::move(text));
+  bool has_resumed = false;
   for (ObjectReader& reader = *response.content; !reader.is_complete();) {
     Result<Piece> piece = co_await reader.read_piece();
     if (!piece && !header.empty()) {
@@ -89,8 +94,8 @@ Task<Status> send_response(HttpConnection& connection, Response response, bool o
       co_return co_await send_response(connection, make_error_response(piece.get_error()));
     }
     CO_RETURN_IF_ERROR(piece);
-    CO_RETURN_IF_ERROR(
-        co_await send_piece(connection, std::exchange(header, {}), *std::move(piece), reader));
+    CO_RETURN_IF_ERROR(co_await send_piece(connection, std::exchange(header, {}), *std::move(piece),
+                                           reader, has_resumed));
   }
   co_return {};
 }

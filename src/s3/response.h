@@ -9,8 +9,7 @@ namespace mayfly::s3 {
 struct Response {
   unsigned status = kStatusOk;
   HeaderList headers;
-  std::string document;  ///< The root element of an XML body.
-  Credit document_credit;
+  std::string document;                 ///< The root element of an XML body.
   ByteRange range;                      ///< The part of an object that is the body.
   std::optional<ObjectReader> content;  ///< Reads `range`, unless the body is omitted.
 };

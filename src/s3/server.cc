@@ -30,21 +30,21 @@ void refuse_connection(const FileDescriptor& socket) {
 }  // namespace
 
 Result<std::unique_ptr<Server>> Server::create(ThreadedExecutor& executor, FileSystem& file_system,
-                                               FileDescriptor listener, Credentials credentials,
-                                               uint64_t memory_bytes) {
+                                               ClientMemory& client_memory, FileDescriptor listener,
+                                               Credentials credentials, uint64_t memory_bytes) {
   ASSIGN_OR_RETURN(auto polled,
                    PolledDescriptor::create(executor.get_thread(0), std::move(listener)));
-  std::unique_ptr<Server> server(
-      new Server(executor, file_system, std::move(polled), std::move(credentials), memory_bytes));
+  std::unique_ptr<Server> server(new Server(executor, file_system, client_memory, std::move(polled),
+                                            std::move(credentials), memory_bytes));
   server->acceptor_.start(std::bind_front(&Server::accept_socket, server.get()));
   return server;
 }
 
-Server::Server(ThreadedExecutor& executor, FileSystem& file_system,
+Server::Server(ThreadedExecutor& executor, FileSystem& file_system, ClientMemory& client_memory,
                std::unique_ptr<PolledDescriptor> listener, Credentials credentials,
                uint64_t memory_bytes)
     : executor_(executor),
-      service_(executor, file_system, std::move(credentials), memory_bytes),
+      service_(executor, file_system, client_memory, std::move(credentials), memory_bytes),
       acceptor_(executor.get_thread(0), std::move(listener)),
       max_connection_count_(compute_connection_limit(memory_bytes)) {}
 

@@ -11,11 +11,12 @@ namespace mayfly::s3 {
 class Server {
  public:
   static Result<std::unique_ptr<Server>> create(ThreadedExecutor& executor, FileSystem& file_system,
+                                                ClientMemory& client_memory,
                                                 FileDescriptor listener, Credentials credentials,
                                                 uint64_t memory_bytes);
 
  private:
-  Server(ThreadedExecutor& executor, FileSystem& file_system,
+  Server(ThreadedExecutor& executor, FileSystem& file_system, ClientMemory& client_memory,
          std::unique_ptr<PolledDescriptor> listener, Credentials credentials,
          uint64_t memory_bytes);
 

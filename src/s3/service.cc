@@ -7,6 +7,9 @@
 namespace mayfly::s3 {
 namespace {
 
+/// An upper bound of the headers, the coroutine frames and the file handle of a request.
+constexpr uint64_t kConnectionBytes = 32 * kKiB;
+
 /// Authenticates and routes `request`, and sets the remaining fields of `call`.
 Task<Result<const Route*>> prepare_call(Call& call, const Request& request,
                                         Authenticator& authenticator) {
@@ -35,8 +38,10 @@ Task<Result<const Route*>> prepare_call(Call& call, const Request& request,
 }
 
 Task<Response> run_operation(const Route& route, Call& call) {
-  Result<Response> response = co_await route.operation(call);
-  co_return response ? *std::move(response) : make_error_response(response.get_error());
+  Result<Response> result = co_await route.operation(call);
+  Response response = result ? *std::move(result) : make_error_response(result.get_error());
+  hold_response(call, response);
+  co_return response;
 }
 
 /// Fails if the connection is no longer usable.
@@ -55,12 +60,15 @@ Task<Status> serve_request(Context& context, HttpConnection& connection,
   }
   Response response =
       route ? co_await run_operation(**route, call) : make_error_response(route.get_error());
+  if (!route) hold_response(call, response);
   co_return co_await send_response(connection, std::move(response), omits_body);
 }
 
 }  // namespace
 
 Task<> Service::serve_connection(Stream& stream) {
+  ClientCharge charge(context_.client_memory);
+  charge.set_bytes(kConnectionBytes);
   HttpConnection connection(context_.executor, stream);
   Authenticator authenticator(credentials_);
   while (connection.is_persistent()) {

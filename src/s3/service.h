@@ -10,9 +10,10 @@ namespace mayfly::s3 {
 /// serves a connection, and must outlive the executor's tasks.
 class Service {
  public:
-  Service(Executor& executor, FileSystem& file_system, Credentials credentials,
-          uint64_t memory_bytes)
-      : context_{executor, file_system, memory_bytes}, credentials_(std::move(credentials)) {}
+  Service(Executor& executor, FileSystem& file_system, ClientMemory& client_memory,
+          Credentials credentials, uint64_t memory_bytes)
+      : context_{executor, file_system, client_memory, memory_bytes},
+        credentials_(std::move(credentials)) {}
 
   /// Serves requests until the connection ends. Runs on the executor.
   Task<> serve_connection(Stream& stream);

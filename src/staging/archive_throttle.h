@@ -47,12 +47,21 @@ class ArchiveThrottle {
     co_return std::move(*result);
   }
 
-  /// Gives precopies and checkpoints the priority of a staging command for the next `duration`.
-  void promote_drain(Duration duration) { drain_promoted_until_ = executor_.get_time() + duration; }
+  /// As `run_function`, for an operation of a precopy or a checkpoint.
+  template <typename Function>
+  auto run_drain_function(uint64_t byte_count, Function function) {
+    if (executor_.get_time() < drain_promoted_until_) {
+      return run_function({ArchivePriority::kForeground, byte_count}, std::move(function));
+    }
+    return run_function({ArchivePriority::kBackground, byte_count}, std::move(function),
+                        drain_promotion_.get_token());
+  }
 
-  ArchivePriority get_drain_priority() const {
-    return executor_.get_time() < drain_promoted_until_ ? ArchivePriority::kForeground
-                                                        : ArchivePriority::kBackground;
+  /// Gives such operations the priority of a staging command for the next `duration`, and promotes
+  /// those that are waiting.
+  void promote_drain(Duration duration) {
+    drain_promoted_until_ = executor_.get_time() + duration;
+    std::exchange(drain_promotion_, {}).request_stop();
   }
 
  private:
@@ -87,6 +96,7 @@ class ArchiveThrottle {
   TimePoint application_active_until_ = TimePoint::min();
   TimePoint demand_active_until_ = TimePoint::min();
   TimePoint drain_promoted_until_ = TimePoint::min();
+  std::stop_source drain_promotion_;
 };
 
 }  // namespace mayfly

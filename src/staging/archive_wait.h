@@ -4,6 +4,10 @@
 
 namespace mayfly::staging {
 
+/// Returns the delay before the next retry of a call to the archive. The first follows a delay of
+/// 0.
+Duration get_next_retry_delay(Duration previous_delay);
+
 /// Decides how long the final stage-out waits for a file system that fails or does not respond.
 class ArchiveWait {
  public:
@@ -30,14 +34,20 @@ class ArchiveWait {
   /// Returns whether the operation has made no progress for too long. Shows messages meanwhile.
   bool check_stall();
 
-  /// Makes later operations on the archive wait only briefly.
+  /// Makes later operations on the archive wait only briefly, unless they are skipped.
   void mark_archive_hung() { is_archive_hung_ = true; }
   bool is_archive_hung() const { return is_archive_hung_; }
+
+  /// Returns whether further jobs on the archive would only delay the fallback.
+  bool should_skip_archive() const { return is_archive_hung_ && has_fallback_directory(); }
 
   /// Exempts the current operation, which does not use the archive, from `mark_archive_hung`.
   void use_full_timeout() { uses_full_timeout_ = true; }
 
  private:
+  bool has_fallback_directory() const { return !policy_.fallback_directory.empty(); }
+  bool is_job_end_near();
+  Duration get_min_stall_timeout();
   Duration get_time_left(Duration start_time, bool has_fallback);
 
   const StageOutPolicy& policy_;
@@ -46,6 +56,7 @@ class ArchiveWait {
   Duration running_time_{};
   bool is_abandoned_ = false;
   bool is_archive_hung_ = false;
+  Duration total_wait_time_{};  ///< Of all retry delays and stalls, including the current one.
 
   std::optional<Duration> fault_time_;
   Duration retry_delay_{};
@@ -54,7 +65,8 @@ class ArchiveWait {
   bool operation_has_fallback_ = false;
   bool uses_full_timeout_ = false;
   Duration progress_time_{};
-  Duration next_stall_message_{};
+  Duration counted_stall_{};  ///< The part of the current stall that `total_wait_time_` includes.
+  std::optional<Duration> next_stall_message_;
 };
 
 }  // namespace mayfly::staging

@@ -12,6 +12,23 @@ namespace {
 
 Error make_change_error() { return {kFileNotClosed, "the file changed during the copy"}; }
 
+Status check_closed(const Attributes& file, const Transfer& transfer) {
+  if (file.has_writer) return Error{kFileNotClosed, "the file is open for writing"};
+  if (file.has_lost_writer && is_bug_planted("staging_ignores_lost_writer")) return {};
+  // A COMMAND that has succeeded has terminated the writer itself, as `multiprocessing.Pool` does.
+  if (transfer.accepts_unconfirmed_closes &&
+      (file.interruption == WriteInterruption::kTerminated ||
+       file.interruption == WriteInterruption::kTerminatedAfterSync))
+    return {};
+  if (file.has_unclosed_writes || file.interruption == WriteInterruption::kKilled) {
+    return Error{kFileNotClosed, "the process or node that wrote the file died before closing it"};
+  }
+  if (file.interruption == WriteInterruption::kUnknown && !transfer.accepts_unconfirmed_closes) {
+    return Error{kFileNotClosed, "the node that wrote the file failed, and may not have closed it"};
+  }
+  return {};
+}
+
 /// Returns the maximal ranges that `blocks` cover.
 std::vector<ByteRange> find_extents(const BlockList& blocks) {
   std::vector<ByteRange> extents;
@@ -74,18 +91,8 @@ Task<Result<Attributes>> ArchiveWriter::get_stable_attributes(FileId file) {
     co_return Error{ENOENT, "the file was removed or replaced during the stage-out"};
   }
   CO_RETURN_IF_ERROR(result);
-  const bool is_partial = attempt_.get_job().transfer.is_partial;
-  if (result->has_writer && !is_partial)
-    co_return Error{kFileNotClosed, "the file is open for writing"};
-  if (result->has_lost_writer && !is_partial && !is_bug_planted("staging_ignores_lost_writer")) {
-    co_return Error{kFileNotClosed, "the node that wrote the file failed before closing it"};
-  }
-  if (result->interruption > attempt_.get_job().transfer.max_interruption && !is_partial) {
-    co_return Error{kFileNotClosed,
-                    result->interruption == WriteInterruption::kKilled
-                        ? "the process that wrote the file was killed before closing it"
-                        : "the node that wrote the file failed, and may not have closed it"};
-  }
+  const Transfer& transfer = attempt_.get_job().transfer;
+  if (!transfer.is_partial) CO_RETURN_IF_ERROR(check_closed(*result, transfer));
   if (result->is_damaged) co_return Error{EIO, "a writeback of mapped pages of the file failed"};
   co_return result;
 }

@@ -61,10 +61,10 @@ class Attempt : public ListHook {
     if (job_.transfer.is_fallback)
       return environment_.fallback_runner.run_function(std::move(call));
     ArchiveThrottle& throttle = environment_.throttle;
-    const bool is_drain = job_.mode == JobMode::kPrecopy || job_.mode == JobMode::kCheckpoint;
-    return throttle.run_function(
-        {is_drain ? throttle.get_drain_priority() : ArchivePriority::kForeground, byte_count},
-        std::move(call));
+    if (job_.mode == JobMode::kPrecopy || job_.mode == JobMode::kCheckpoint) {
+      return throttle.run_drain_function(byte_count, std::move(call));
+    }
+    return throttle.run_function({ArchivePriority::kForeground, byte_count}, std::move(call));
   }
 
   /// Fails if the transfer's mount is missing on this node. It blocks.

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "staging/paths.h"
+#include "staging/precopy_recovery.h"
 #include "staging/report_reader.h"
 #include "staging/temporary_name.h"
 
@@ -17,11 +18,16 @@ class PathSet {
  public:
   /// Returns whether the path of `line` is new.
   bool add_path(const ReportLine& line) {
-    const std::string path = join_path(line.archive_directory, line.record.path);
-    return hashes_.emplace(staging::hash_name(path, 1), staging::hash_name(path, 2)).second;
+    return hashes_.insert(hash_path(join_path(line.archive_directory, line.record.path))).second;
   }
 
+  bool contains_path(const std::string& path) const { return hashes_.contains(hash_path(path)); }
+
  private:
+  static std::pair<uint64_t, uint64_t> hash_path(const std::string& path) {
+    return {staging::hash_name(path, 1), staging::hash_name(path, 2)};
+  }
+
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> hashes_;
 };
 
@@ -30,13 +36,18 @@ std::optional<std::string> find_carried_path(const std::string& report_path) {
   return file ? std::optional(*file + ".carried") : std::nullopt;
 }
 
-/// A failed line leaves the archive's file, and thus its earlier line, as it was.
+/// A failed line leaves the archive's file, and thus its earlier line, as it was. The line of an
+/// unpublished precopy precedes that of its own attempt's file, and a later attempt's replaces it.
 Status read_new_verified_lines(const std::string& path, PathSet& known_paths,
                                const LineHandler& on_line) {
   for (ReportReader reader(path);;) {
     ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader.read_line());
     if (!line) return {};
     if (line->record.error || !known_paths.add_path(*line)) continue;
+    const auto final_path = staging::find_unpublished_path(line->record.path);
+    if (final_path && known_paths.contains_path(join_path(line->archive_directory, *final_path))) {
+      continue;
+    }
     on_line({line->archive_directory, line->record});
   }
 }
@@ -99,6 +110,12 @@ Status update_carried_lines(const std::string& report_path) {
   if (!path) return {};
   ASSIGN_OR_RETURN(const std::vector<std::string> sources, find_sources(report_path, *path));
   return write_carried_lines(*path, sources);
+}
+
+bool has_carried_lines(const std::string& report_path) {
+  const std::optional<std::string> path = find_carried_path(report_path);
+  std::error_code error;
+  return path && std::filesystem::exists(*path, error);
 }
 
 Status remove_carried_lines(const std::string& report_path) {

@@ -15,6 +15,9 @@ Status reset_carried_lines(const std::string& report_path);
 /// its recovery have left beside `report_path`.
 Status update_carried_lines(const std::string& report_path);
 
+/// Returns whether the last job with this report has left carried lines, as a failed attempt does.
+bool has_carried_lines(const std::string& report_path);
+
 Status remove_carried_lines(const std::string& report_path);
 
 /// Passes on `lines`, and then the carried lines for all other paths.

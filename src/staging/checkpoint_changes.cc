@@ -105,6 +105,8 @@ void VersionTracker::add_scan(const Snapshot& earlier, const Snapshot& later) {
     const bool is_appended = old != earlier.end() &&
                              is_same_inode_without_truncate(old->second.contents, entry.contents) &&
                              entry.contents.size > old->second.contents.size;
+    // A shell closes a duplicate before it writes, so a scan can find a new file closed and empty.
+    if (is_appended && old->second.contents.size == 0) continue;
     // A counter that is overwritten in place grows once in a while.
     const auto [score, is_new] = append_scores_.try_emplace(path, 0);
     if (!is_new) score->second = std::clamp(score->second + (is_appended ? 1 : -1), -1, 1);

@@ -92,7 +92,8 @@ Task<Status> CheckpointDrain::scan_repeatedly() {
 
 Task<Status> CheckpointDrain::scan_once() {
   Result<CheckpointScan> scan =
-      co_await scan_checkpoint(context_.environment.file_system, checkpoint_);
+      co_await scan_checkpoint(context_.environment.file_system, checkpoint_,
+                               context_.get_phase() == DrainPhase::kCommandSucceeded);
   Status status =
       scan ? charge_.set_bytes((scan->synced.size() + scan->unsynced.size()) * kBytesPerEntry)
            : scan.get_error();
@@ -306,7 +307,9 @@ bool CheckpointDrain::has_final_scan() const {
 }
 
 std::optional<std::string> CheckpointDrain::get_final_obstacle() const {
-  return policy_->get_final_obstacle(context_.get_phase() == DrainPhase::kCommandSucceeded);
+  const bool has_succeeded = context_.get_phase() == DrainPhase::kCommandSucceeded;
+  return policy_->get_final_obstacle(has_succeeded ? std::nullopt
+                                                   : std::optional(context_.plan.command_ending));
 }
 
 Task<Status> CheckpointDrain::commit_final_state(CheckpointWriter& writer) {

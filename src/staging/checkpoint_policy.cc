@@ -48,6 +48,7 @@ void CheckpointPolicy::add_scan(CheckpointScan scan, TimePoint now) {
   is_stable_ = std::exchange(has_scan_, true) && scan.synced == scan_.synced;
   if (!is_stable_) begin_state(scan, now);
   scan_ = std::move(scan);
+  last_scan_time_ = now;
   track_unsynced_files(now);
   obstacle_ = find_obstacle(now);
   if (obstacle_) return;
@@ -140,9 +141,23 @@ void CheckpointPolicy::track_unsynced_files(TimePoint now) {
     contents.size = 0;
     const auto known = unsynced_files_.find(path);
     const bool is_known = known != unsynced_files_.end() && known->second.contents == contents;
-    files[path] = {contents, is_known ? known->second.since : now};
+    UnsyncedFile& file = files[path] = is_known ? known->second : UnsyncedFile{contents, now};
+    if (!precedes_marker(path)) continue;
+    const int64_t marker_ctime_ns = scan_.synced.at(newest_path_).ctime_ns;
+    if (file.marker_pattern != get_pattern(newest_path_)) {
+      file.marker_pattern = get_pattern(newest_path_);
+      file.marker_ctime_ns = marker_ctime_ns;
+      file.marker_time = now;
+    }
+    file.is_log |= file.marker_ctime_ns != marker_ctime_ns;
   }
   unsynced_files_ = std::move(files);
+}
+
+/// Returns whether the newest file may be a marker, and has followed the unsynced file `path`.
+bool CheckpointPolicy::precedes_marker(const std::string& path) const {
+  return (may_end_with_marker_ || is_marker(newest_path_)) &&
+         scan_.unsynced.at(path).ctime_ns < scan_.synced.at(newest_path_).ctime_ns;
 }
 
 bool CheckpointPolicy::has_new_unsynced_file(TimePoint min_time) const {
@@ -207,25 +222,19 @@ std::optional<std::string> CheckpointPolicy::find_open_part_obstacle(
       is_bug_planted("checkpoint_ignores_open_parts")) {
     return std::nullopt;
   }
-  std::set<std::string> closed_patterns;
-  for (const auto& [path, entry] : scan_.synced) closed_patterns.insert(get_pattern(path));
   std::map<std::string, bool> is_pattern_written;  // Otherwise its files were only removed.
   for (const std::string& path : changes_.changed_paths) {
     is_pattern_written[get_pattern(path)] |= scan_.synced.contains(path);
   }
-  std::set<std::string> open_patterns;
+  const bool is_marker_alone = changes_.changed_paths.size() == 1;
   for (const auto& [path, file] : unsynced_files_) {
     if (file.contents.sync_count != 0) continue;
-    const std::string pattern = get_pattern(path);
-    const auto changed = is_pattern_written.find(pattern);
+    const auto changed = is_pattern_written.find(get_pattern(path));
     const bool replaces_removed_part = changed != is_pattern_written.end() && !changed->second;
-    const bool precedes_marker =
-        scan_.unsynced.at(path).ctime_ns < scan_.synced.at(newest_path_).ctime_ns &&
-        now.value_or(state_start_time_) - file.since < kUnsyncedTimeout;
-    const bool has_sibling =
-        closed_patterns.contains(pattern) ||
-        (!open_patterns.insert(pattern).second && changes_.changed_paths.size() == 1);
-    if (replaces_removed_part || (precedes_marker && has_sibling)) {
+    const bool may_be_part =
+        precedes_marker(path) && !file.is_log &&
+        (is_marker_alone || now.value_or(last_scan_time_) - file.marker_time < kUnsyncedTimeout);
+    if (replaces_removed_part || may_be_part) {
       return fmt::format("{:?} has not been closed or synced, but {:?} has", path, newest_path_);
     }
   }
@@ -294,14 +303,14 @@ std::optional<std::string> CheckpointPolicy::find_sibling_obstacle(
   return fmt::format("{:?} has been overwritten, but files like it have not", newest_path_);
 }
 
-std::optional<std::string> CheckpointPolicy::find_generation_obstacle(
-    std::optional<TimePoint> now) const {
+std::optional<std::string> CheckpointPolicy::find_generation_obstacle(std::optional<TimePoint> now,
+                                                                      bool needs_marker) const {
   if (auto obstacle = find_unconfirmed_obstacle()) return obstacle;
   if (find_newest_path(scan_.synced).empty() && !find_newest_path(accepted_).empty()) {
     return "all its files have been removed";
   }
   if (changes_.changed_paths.empty() && !has_missed_generation_) return std::nullopt;
-  if (auto obstacle = find_marker_obstacle(now)) return obstacle;
+  if (auto obstacle = needs_marker ? find_marker_obstacle(now) : std::nullopt) return obstacle;
   if (auto obstacle = find_open_part_obstacle(now)) return obstacle;
   return find_sibling_obstacle(now);
 }
@@ -317,11 +326,27 @@ std::optional<std::string> CheckpointPolicy::find_obstacle(TimePoint now) const 
   return describe_change(newest_path_);
 }
 
-std::optional<std::string> CheckpointPolicy::get_final_obstacle(bool has_program_succeeded) const {
+bool CheckpointPolicy::has_replaced_all_but_marker() const {
+  const std::set<std::string> changed(changes_.changed_paths.begin(), changes_.changed_paths.end());
+  return std::ranges::all_of(accepted_, [&](const auto& item) {
+    const auto& [path, entry] = item;
+    return entry.type == EntryType::kDirectory || changed.contains(path) || is_marker(path) ||
+           versions_.get_logs().contains(path);
+  });
+}
+
+std::optional<std::string> CheckpointPolicy::get_final_obstacle(
+    std::optional<CommandEnding> failure) const {
   if (!is_stable_) return obstacle_;
   if (auto obstacle = find_unsynced_obstacle(std::nullopt)) return obstacle;
-  if (has_program_succeeded || is_accepted_) return std::nullopt;
-  return find_generation_obstacle(std::nullopt);
+  if (is_accepted_) return std::nullopt;
+  if (!failure) return find_open_part_obstacle(std::nullopt);
+  // A program that was not interrupted would have written a real marker.
+  const bool is_marker_disproved =
+      !has_declared_marker() && !is_marker_confirmed_ && !has_missed_generation_ &&
+      !newest_path_.empty() && has_replaced_all_but_marker() &&
+      failure->is_voluntary_after(scan_.synced.at(newest_path_).ctime_ns);
+  return find_generation_obstacle(std::nullopt, !is_marker_disproved);
 }
 
 bool CheckpointPolicy::accepts_any_instant(TimePoint now) const {

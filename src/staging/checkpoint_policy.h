@@ -36,8 +36,9 @@ class CheckpointPolicy {
   /// An unsynced file then keeps its committed version, if it has one.
   const std::optional<std::string>& get_obstacle() const { return obstacle_; }
 
-  /// As `get_obstacle`, for the state after which the program has ended.
-  std::optional<std::string> get_final_obstacle(bool has_program_succeeded) const;
+  /// As `get_obstacle`, for the state after which the program has ended. `failure` is absent if it
+  /// has succeeded.
+  std::optional<std::string> get_final_obstacle(std::optional<CommandEnding> failure) const;
 
   /// Returns whether the program never pauses, and its files evidently belong to no common
   /// generation or are all new. A state of any instant may then be committed.
@@ -53,6 +54,11 @@ class CheckpointPolicy {
   struct UnsyncedFile {
     ContentVersion contents;
     TimePoint since;
+    /// The first version of a marker that has followed the file's writes, and when it was seen.
+    std::string marker_pattern;
+    int64_t marker_ctime_ns = 0;
+    TimePoint marker_time;
+    bool is_log = false;  ///< It has stayed open until another version of that marker.
   };
 
   bool has_declared_marker() const { return !declared_marker_.rules.empty(); }
@@ -61,10 +67,12 @@ class CheckpointPolicy {
   void begin_state(const CheckpointScan& next, TimePoint now);
   void infer_missed_marker(const Snapshot& next);
   void track_unsynced_files(TimePoint now);
+  bool precedes_marker(const std::string& path) const;
   bool has_new_unsynced_file(TimePoint min_time) const;
   bool has_paused(TimePoint now, Duration initial_pause, Duration half_life) const;
   void learn_marker(TimePoint now);
   void accept_state();
+  bool has_replaced_all_but_marker() const;
 
   // Without `now`, no time will pass.
   std::optional<std::string> find_unsynced_obstacle(std::optional<TimePoint> now) const;
@@ -72,7 +80,8 @@ class CheckpointPolicy {
   std::optional<std::string> find_unconfirmed_obstacle() const;
   std::optional<std::string> find_marker_obstacle(std::optional<TimePoint> now) const;
   std::optional<std::string> find_sibling_obstacle(std::optional<TimePoint> now) const;
-  std::optional<std::string> find_generation_obstacle(std::optional<TimePoint> now) const;
+  std::optional<std::string> find_generation_obstacle(std::optional<TimePoint> now,
+                                                      bool needs_marker = true) const;
   std::optional<std::string> find_obstacle(TimePoint now) const;
 
   const PathFilter declared_marker_;
@@ -84,6 +93,7 @@ class CheckpointPolicy {
   CheckpointScan scan_;
   Snapshot last_synced_;  ///< The last synced version of each file of `scan_`.
   std::map<std::string, UnsyncedFile> unsynced_files_;
+  TimePoint last_scan_time_;
   bool has_scan_ = false;
   bool is_stable_ = false;
   std::optional<std::string> obstacle_ = "it has not been scanned";

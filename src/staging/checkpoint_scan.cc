@@ -16,11 +16,22 @@ ContentVersion get_content_version(const Attributes& attributes) {
 }
 
 bool is_abandoned(const Attributes& attributes) {
-  return attributes.has_lost_writer || attributes.interruption == WriteInterruption::kKilled;
+  return attributes.has_lost_writer || attributes.interruption == WriteInterruption::kKilled ||
+         attributes.interruption == WriteInterruption::kTerminated;
 }
 
 bool is_synced(const Attributes& attributes) {
   return !attributes.has_unsynced_writes && !is_abandoned(attributes);
+}
+
+/// Returns the attributes as if a terminated writer had closed the file. Its mark freezes
+/// `sync_count`, but the contents of a file without writers change only with a new registration.
+Attributes accept_terminated_writer(Attributes attributes) {
+  if (attributes.interruption == WriteInterruption::kTerminated && !attributes.has_writer) {
+    attributes.interruption = WriteInterruption::kTerminatedAfterSync;
+    attributes.sync_count += 1 + attributes.registration_count;
+  }
+  return attributes;
 }
 
 /// Collecting interrupts the writers, and cannot be answered from the cache.
@@ -32,8 +43,10 @@ Task<Result<Attributes>> get_exact_attributes(FileSystem& file_system, FileId fi
 
 class Scanner {
  public:
-  Scanner(FileSystem& file_system, const Transfer& checkpoint)
-      : file_system_(file_system), checkpoint_(checkpoint) {}
+  Scanner(FileSystem& file_system, const Transfer& checkpoint, bool accepts_terminated_writers)
+      : file_system_(file_system),
+        checkpoint_(checkpoint),
+        accepts_terminated_writers_(accepts_terminated_writers) {}
 
   Task<Result<CheckpointScan>> scan_tree() {
     const Result<Attributes> root = co_await look_up_root();
@@ -105,13 +118,14 @@ class Scanner {
       co_return {};
     }
     if (path.size() >= PATH_MAX) co_return classify_error(Status(Error{ENAMETOOLONG}), path);
-    const Result<Attributes> attributes = co_await examine_entry(directory, listed);
+    Result<Attributes> attributes = co_await examine_entry(directory, listed);
     if (attributes.get_code() == ENOENT) co_return {};
     CO_RETURN_IF_ERROR(classify_error(attributes, path));
     if (attributes->is_damaged) {
       co_return classify_error(Status(Error{EIO, "a writeback of the file failed"}), path);
     }
     if (type == EntryType::kDirectory) next_level_.emplace_back(path, attributes->id);
+    if (accepts_terminated_writers_) attributes = accept_terminated_writer(*attributes);
     if (is_abandoned(*attributes)) scan_.abandoned_paths.insert(path);
     if (is_synced(*attributes) && attributes->interruption == WriteInterruption::kUnknown) {
       scan_.unconfirmed_paths.insert(path);
@@ -129,14 +143,16 @@ class Scanner {
 
   FileSystem& file_system_;
   const Transfer& checkpoint_;
+  const bool accepts_terminated_writers_;
   CheckpointScan scan_;
   std::vector<std::pair<std::string, FileId>> next_level_;
 };
 
 }  // namespace
 
-Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint) {
-  Scanner scanner(file_system, checkpoint);
+Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint,
+                                             bool accepts_terminated_writers) {
+  Scanner scanner(file_system, checkpoint, accepts_terminated_writers);
   co_return co_await scanner.scan_tree();
 }
 
@@ -144,7 +160,11 @@ Task<Status> check_contents(FileSystem& file_system, ContentVersion expected) {
   const Result<Attributes> current =
       co_await call_store("stat", get_exact_attributes(file_system, expected.file));
   if (current.get_code() != ESTALE) CO_RETURN_IF_ERROR(current);
-  if (current && is_synced(*current) && get_content_version(*current) == expected) co_return {};
+  if (current) {
+    // Only a scan that has accepted the terminated writer yields the resulting `sync_count`.
+    const Attributes accepted = accept_terminated_writer(*current);
+    if (is_synced(accepted) && get_content_version(accepted) == expected) co_return {};
+  }
   co_return Error{kFileNotClosed, "the file changed during the copy"};
 }
 

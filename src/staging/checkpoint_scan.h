@@ -20,8 +20,10 @@ struct CheckpointScan {
 };
 
 /// Fails with kConflict if a directory vanished during the scan. An entry that cannot be examined
-/// fails the scan, so that it is never taken for a deleted one.
-Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint);
+/// fails the scan, so that it is never taken for a deleted one. With `accepts_terminated_writers`,
+/// a file with `WriteInterruption::kTerminated` that has no writer left counts as closed.
+Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint,
+                                             bool accepts_terminated_writers = false);
 
 /// Fails with kFileNotClosed unless the file still has the contents `expected`. It need not have
 /// its name any more.

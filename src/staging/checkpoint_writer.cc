@@ -17,9 +17,11 @@ constexpr size_t kStoreConcurrency = 64;
 
 Error make_change_error() { return {kFileNotClosed, "the checkpoint changed during the copy"}; }
 
-/// Returns whether `path` had to be created.
+/// Returns whether `path` had to be created. A job that starts passes its id as `new_owner`. Its
+/// recovery has removed the lock file, so a new one is of a job that has started at the same time.
 Result<bool> ensure_control_directory(Archive& archive, const std::string& path,
-                                      const std::string& control_directory) {
+                                      const std::string& control_directory,
+                                      std::optional<uint64_t> new_owner) {
   ASSIGN_OR_RETURN(const auto existing, find_entry(archive, path));
   if (!existing) {
     RETURN_IF_ERROR(create_ancestors(archive, path));
@@ -27,7 +29,8 @@ Result<bool> ensure_control_directory(Archive& archive, const std::string& path,
     RETURN_IF_ERROR(archive.sync_directory(get_parent_path(path), {}));
   }
   RETURN_IF_ERROR(ignore_error(archive.make_directory(control_directory, S_IRWXU), EEXIST));
-  RETURN_IF_ERROR(create_lock_file(archive, control_directory));
+  RETURN_IF_ERROR(new_owner ? claim_lock_file(archive, control_directory, *new_owner)
+                            : create_lock_file(archive, control_directory));
   RETURN_IF_ERROR(archive.sync_directory(path, {}));
   return !existing;
 }
@@ -51,8 +54,10 @@ Task<Result<std::optional<Manifest>>> CheckpointWriter::take_over(uint64_t owner
   };
   CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
   CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) -> Status {
-    ASSIGN_OR_RETURN(has_created_directory_,
-                     ensure_control_directory(archive, path_, directory_.get_control_directory()));
+    ASSIGN_OR_RETURN(
+        has_created_directory_,
+        ensure_control_directory(archive, path_, directory_.get_control_directory(),
+                                 may_replace_owner ? std::optional(owner) : std::nullopt));
     RETURN_IF_ERROR(load_manifest(archive));
     return directory_.create_fence(archive);
   }));

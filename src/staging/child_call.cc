@@ -30,15 +30,19 @@ void close_shared_descriptors(int kept_descriptor) {
   }
 }
 
-[[noreturn]] void run_child(const std::function<Status()>& function, pid_t parent, int output) {
+/// Writes the result of `function` to `output`, or an empty optional if `path` is a stream.
+[[noreturn]] void run_child(const std::string& path, const std::function<Status()>& function,
+                            pid_t parent, int output) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) ::_exit(EXIT_FAILURE);
   ::prctl(PR_SET_NAME, "mayfly-report");
   close_shared_descriptors(output);
-  Status status = function();
+  // The lookup of `path` can hang too.
+  std::optional<Status> status;
+  if (find_replaceable_path(path)) status = function();
   // One write that is at most this long needs no reader.
-  if (!status)
-    status = Error{status.get_code(), status.get_error().to_string().substr(0, PIPE_BUF / 2)};
+  if (status && !status->is_ok())
+    status = Error{status->get_code(), status->get_error().to_string().substr(0, PIPE_BUF / 2)};
   const std::string bytes = encode(status).bytes;
   ::_exit(::write(output, bytes.data(), bytes.size()) < 0 ? EXIT_FAILURE : EXIT_SUCCESS);
 }
@@ -47,20 +51,20 @@ void close_shared_descriptors(int kept_descriptor) {
 
 Status call_in_child_process(const std::string& path, const std::function<Status()>& function) {
   std::array<int, 2> ends{};
-  if (!find_replaceable_path(path) || ::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0)
-    return function();
+  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return function();
   const FileDescriptor input(ends[0]);
   const FileDescriptor output(ends[1]);
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child < 0) return function();
-  if (child == 0) run_child(function, parent, output.get());
+  if (child == 0) run_child(path, function, parent, output.get());
   TEMP_FAILURE_RETRY(::waitpid(child, nullptr, 0));
   std::array<char, PIPE_BUF> bytes{};
   const ssize_t length = ::read(input.get(), bytes.data(), bytes.size());
   if (length <= 0) return make_error(ESRCH, "the process that wrote {:?} was killed", path);
-  ASSIGN_OR_RETURN(Status status, decode<Status>(std::string(bytes.data(), length)));
-  return status;
+  ASSIGN_OR_RETURN(const std::optional<Status> status,
+                   decode<std::optional<Status>>(std::string(bytes.data(), length)));
+  return status ? *status : function();
 }
 
 std::shared_ptr<std::atomic<uint64_t>> create_shared_counter() {

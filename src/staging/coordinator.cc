@@ -115,30 +115,17 @@ Task<Result<Totals>> CoordinatedJob::run_pass() {
   co_return totals;
 }
 
-/// Precopies that a failure has left unpublished stay in the archive, for a retry or a recovery.
+/// The journals and the unpublished precopies stay until a job with `JobMode::kRemovePrecopies`.
 Task<Result<Totals>> CoordinatedJob::stage_out_with_precopies() {
   const std::string& directory = root_.get_job().transfer.precopy_directory;
   std::ignore = co_await root_.call_archive([&](Archive& archive) {
-    if (root_.get_job().transfer.max_interruption < WriteInterruption::kUnknown &&
+    if (!root_.get_job().transfer.accepts_unconfirmed_closes &&
         archive.create_file(join_path(directory, kUnfinishedFileName), S_IRUSR)) {
       std::ignore = archive.sync_directory(directory, {});
     }
     return archive.create_file(join_path(directory, kPublishingFileName), S_IRUSR).is_ok();
   });
-  CO_ASSIGN_OR_RETURN(Totals totals, co_await stage_out_tree());
-  const bool is_whole_tree = selected_paths_.size() == 1 && selected_paths_.front().empty();
-  if (!is_whole_tree || totals.kept_precopy_count != 0 ||
-      root_.get_job().transfer.keeps_precopy_directory) {
-    co_return totals;
-  }
-  if (const Status status = co_await remove_precopies(); !status) {
-    CO_RETURN_IF_ERROR(root_.check_active());
-    events_.emplace_back(make_failed_record("", EntryType::kDirectory,
-                                            make_error(status.get_code(), "cannot remove {:?}: {}",
-                                                       directory, status.get_error().to_string())));
-    ++totals.failure_count;
-  }
-  co_return totals;
+  co_return co_await stage_out_tree();
 }
 
 Task<Status> CoordinatedJob::remove_precopies() {

@@ -245,6 +245,10 @@ Task<Result<DrainState>> Drain::serve_request(AdvanceDrain request) {
   co_return co_await leader->wait_for_state(request);
 }
 
+void Drain::record_termination_signal() {
+  if (!signal_time_ns_) signal_time_ns_ = environment_.executor.get_wall_time_ns();
+}
+
 void Drain::set_phase(DrainPhase phase) {
   if (phase <= phase_) return;
   if (std::exchange(phase_, phase) == DrainPhase::kIdle) {
@@ -254,7 +258,12 @@ void Drain::set_phase(DrainPhase phase) {
 }
 
 void Drain::update_leader() {
-  if (leader_ && plan_) leader_->get_context().plan.end_time_ns = plan_->end_time_ns;
+  if (leader_ && plan_) {
+    StageOutPlan& plan = leader_->get_context().plan;
+    plan.end_time_ns = plan_->end_time_ns;
+    plan.command_ending = plan_->command_ending;
+    if (signal_time_ns_) plan.command_ending.record_signal(*signal_time_ns_);
+  }
   // A predecessor on this node has ended first, so that the two do not write the same files.
   if (leader_ && leader_->has_ended() && !leader_->get_context().is_active()) leader_.reset();
   if (leader_ || phase_ == DrainPhase::kIdle || phase_ == DrainPhase::kAbandoned ||

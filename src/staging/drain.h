@@ -20,6 +20,9 @@ class Drain {
   /// Passes `request` to all holders, and returns the leader's answer.
   Task<Result<DrainState>> advance_drain(AdvanceDrain request);
 
+  /// A scheduler may signal the steps, this node's among them, long before `mayfly run`.
+  void record_termination_signal();
+
  private:
   class Leader;
 
@@ -37,6 +40,7 @@ class Drain {
   const std::optional<StageOutPlan>& plan_;
   MountHandover handover_{environment_, worker_.get_locks()};
   DrainPhase phase_ = DrainPhase::kIdle;
+  std::optional<int64_t> signal_time_ns_;
   std::shared_ptr<Leader> leader_;
 };
 

@@ -43,7 +43,7 @@ class DrainContext {
 
   const StagingEnvironment& environment;
   Worker& worker;
-  StageOutPlan plan;  ///< Only its end time changes.
+  StageOutPlan plan;  ///< Only its end time and `command_ending` change.
   Condition changed;  ///< The phase, or the state that `mayfly run` waits for.
   uint64_t progress_count = 0;
 

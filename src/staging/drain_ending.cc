@@ -46,6 +46,7 @@ Task<std::vector<UncommittedFiles>> end_drain(const StageOutPlan& plan, StageOut
       break;
     }
     if (state->error.empty() && wait.check_stall()) {
+      driver.show_message("stage-out: the archive does not respond; ending the drain");
       wait.mark_archive_hung();
       break;
     }

@@ -5,7 +5,6 @@
 #include <atomic>
 #include <deque>
 #include <filesystem>
-#include <set>
 
 #include "base/planted_bug.h"
 #include "staging/archive_wait.h"
@@ -51,7 +50,7 @@ Transfer redirect_transfer(const Transfer& transfer, std::string destination) {
           .store_path = transfer.store_path,
           .filter = transfer.filter,
           .mount = transfer.mount,
-          .max_interruption = transfer.max_interruption};
+          .accepts_unconfirmed_closes = transfer.accepts_unconfirmed_closes};
 }
 
 /// Other users may have access to the parent, but not to the archive.
@@ -80,6 +79,7 @@ class FinalStageOut {
     if (has_fallback() && sum_counts().failure_count != 0) co_await copy_to_fallback();
     if (!driver_.is_responsible()) co_return StageOutOutcome{Error{kLeaseEnded}};
     co_await driver_.run_callback([this] { show_warnings_and_failures(); });
+    if (is_bug_planted("journals_removed_before_report")) co_await remove_precopies(states_[0]);
     const Status report_status = co_await write_reports();
     const StageOutOutcome outcome{describe_outcome(report_status ? conflict_status : report_status),
                                   sum_counts()};
@@ -95,6 +95,7 @@ class FinalStageOut {
     bool needs_listing = false;      ///< No pass has covered the whole tree.
     bool has_retried_paths = false;  ///< The last pass to the archive covered only some paths.
     bool is_saved = false;           ///< For a partial transfer: a pass has saved all of it.
+    bool is_published = false;  ///< A job for the whole tree has left no precopy that is needed.
   };
 
   void add_states(const std::vector<UncommittedFiles>& uncommitted_files) {
@@ -105,8 +106,6 @@ class FinalStageOut {
       } else {
         states_.push_back(
             {transfer, TransferLedger(transfer.archive_directory), select_everything()});
-        states_.back().transfer.keeps_precopy_directory =
-            !is_bug_planted("journals_removed_before_report");
       }
     }
     for (const UncommittedFiles& files : uncommitted_files) {
@@ -192,7 +191,7 @@ class FinalStageOut {
   /// Only a job for the whole transfer shows that no precopy is left unpublished.
   Task<> confirm_publication(TransferState& state) {
     if (!state.has_retried_paths || state.transfer.precopy_directory.empty() ||
-        state.ledger.get_counts().failure_count != 0)
+        state.ledger.get_counts().failure_count != 0 || wait_.should_skip_archive())
       co_return;
     co_await run_pass(state, PassKind::kArchive, state.transfer, select_everything());
   }
@@ -200,17 +199,17 @@ class FinalStageOut {
   /// Until the report is written, the journals are the only list of the published files.
   Task<> remove_precopies(TransferState& state) {
     const std::string& directory = state.transfer.precopy_directory;
-    if (directory.empty() || !published_directories_.contains(directory)) co_return;
+    if (directory.empty() || !state.is_published) co_return;
     const OpenJob request{.transfer = state.transfer, .mode = JobMode::kRemovePrecopies};
-    Status status;
+    Result<Totals> result = Totals();
     do {
-      status = co_await run_job(nullptr, request);
-    } while (!status && can_run_jobs() && !wait_.is_archive_hung() &&
-             co_await wait_.wait_before_retry(status.get_error().to_string(), has_fallback()));
-    if (status) co_return;
+      result = co_await run_job(nullptr, request);
+    } while (!result && can_run_jobs() && !wait_.is_archive_hung() &&
+             co_await wait_.wait_before_retry(result.get_error().to_string(), has_fallback()));
+    if (result) co_return;
     driver_.show_message(
         fmt::format("stage-out: cannot remove {:?}: {}; `mayfly recover` removes it", directory,
-                    status.get_error().to_string()));
+                    result.get_error().to_string()));
   }
 
   /// Each transfer saves its file in a partial directory of its own.
@@ -297,11 +296,16 @@ class FinalStageOut {
     Status status;
     for (std::vector<std::string>& paths : selection.split_into_parts()) {
       ledger.begin_job();
-      status = co_await run_job(
+      const Result<Totals> totals = co_await run_job(
           &ledger, {.transfer = transfer,
                     .mode = kind == PassKind::kListing ? JobMode::kDryRun : JobMode::kCopy,
                     .selected_paths = std::move(paths)});
-      if (!status) break;
+      if (!totals) {
+        status = totals.get_error();
+        break;
+      }
+      state.is_published |= kind == PassKind::kArchive && selection.contains_path("") &&
+                            totals->kept_precopy_count == 0;
     }
     co_return co_await driver_.run_function([&] {
       if (status) return ledger.end_pass(selection);
@@ -315,11 +319,13 @@ class FinalStageOut {
   }
 
   /// Fails with `kArchiveFault` if the job makes no progress for too long. `ledger` may be null.
-  Task<Status> run_job(TransferLedger* ledger, OpenJob request) {
+  Task<Result<Totals>> run_job(TransferLedger* ledger, OpenJob request) {
     if (wait_.is_abandoned()) co_return Error{ECANCELED, "staging was interrupted"};
-    if (!can_run_jobs()) co_return job_status_;
+    if (!can_run_jobs()) co_return job_status_.get_error();
     const bool uses_archive = !request.transfer.is_fallback;
     const std::string destination = request.transfer.archive_directory;
+    const Error hang_error = make_error(kArchiveFault, "{:?} does not respond", destination);
+    if (uses_archive && wait_.should_skip_archive()) co_return hang_error;
     wait_.begin_operation(destination, uses_archive && has_fallback());
     if (!uses_archive) wait_.use_full_timeout();
     std::string last_progress;
@@ -339,18 +345,14 @@ class FinalStageOut {
               is_stalled = is_stalled || wait_.check_stall();
               return is_stalled || wait_.is_abandoned();
             }};
-    const Result<Totals> totals = co_await driver_.run_job(request, watcher);
-    if (totals && totals->kept_precopy_count == 0 &&
-        request.selected_paths == std::vector<std::string>{""}) {
-      published_directories_.insert(request.transfer.precopy_directory);
-    }
+    Result<Totals> totals = co_await driver_.run_job(request, watcher);
     if (!totals && is_stalled) {
       if (uses_archive) wait_.mark_archive_hung();
-      co_return make_error(kArchiveFault, "{:?} does not respond", destination);
+      co_return hang_error;
     }
     job_failure_count_ = totals ? 0 : job_failure_count_ + 1;
     job_status_ = totals ? Status() : totals.get_error();
-    co_return job_status_;
+    co_return totals;
   }
 
   /// Runs `function`, which writes `path` and may hang, as the current operation of `wait_`. It
@@ -485,9 +487,8 @@ class FinalStageOut {
   StageOutDriver& driver_;
   ArchiveWait wait_;
   std::deque<TransferState> states_;
-  std::set<std::string> published_directories_;  ///< Precopy directories that may be removed.
-  size_t job_failure_count_ = 0;                 ///< Consecutive ones.
-  Status job_status_;                            ///< Of the last job.
+  size_t job_failure_count_ = 0;  ///< Consecutive ones.
+  Status job_status_;             ///< Of the last job.
   bool has_fallback_directory_ = false;
   Status fallback_status_;
 };
@@ -496,11 +497,9 @@ class FinalStageOut {
 
 Task<StageOutOutcome> run_final_stage_out(StageOutPlan plan, StageOutDriver& driver) {
   if (plan.transfers.empty()) co_return StageOutOutcome();
-  // A COMMAND that has succeeded vouches for its files, also for those of processes that it killed.
-  if (!plan.unfinished_cause.empty()) {
-    for (Transfer& transfer : plan.transfers)
-      transfer.max_interruption = WriteInterruption::kAfterSync;
-  }
+  // A COMMAND that has survived a node's death may have seen the close succeed.
+  for (Transfer& transfer : plan.transfers)
+    transfer.accepts_unconfirmed_closes = plan.unfinished_cause.empty();
   FinalStageOut stage_out(std::move(plan), driver);
   co_return co_await stage_out.run_phases();
 }

@@ -29,6 +29,10 @@ struct ReleaseJobLock {
   std::string control_directory;
 };
 
+Error make_busy_error(const std::string& control_directory) {
+  return make_error(EBUSY, "{:?} belongs to a job that is running", control_directory);
+}
+
 /// Opening the file bypasses the attribute cache of NFS.
 Result<int64_t> read_heartbeat(Archive& archive, const std::string& path) {
   ASSIGN_OR_RETURN(const auto file, archive.open_file(path, OpenMode::kRead));
@@ -112,6 +116,20 @@ Status create_lock_file(Archive& archive, const std::string& control_directory) 
   return (*file)->sync_data();
 }
 
+Status claim_lock_file(Archive& archive, const std::string& control_directory, uint64_t owner) {
+  const std::string path = join_path(control_directory, kLockFileName);
+  const std::string owner_line = fmt::format("{:016x}", owner);
+  Status status = write_text(archive, path, 0, owner_line + "\n");
+  if (status.get_code() != EEXIST) return status;
+  // An empty file may be left by a failed attempt of `owner`. The manifest then decides.
+  bool has_other_owner = false;
+  RETURN_IF_ERROR(read_lines(archive, path, [&](std::string_view line) {
+    has_other_owner = line != owner_line;
+    return Status();
+  }));
+  return has_other_owner ? make_busy_error(control_directory) : Status();
+}
+
 Status remove_lock_file(Archive& archive, const std::string& control_directory) {
   return ignore_error(archive.unlink_file(join_path(control_directory, kLockFileName)), ENOENT);
 }
@@ -124,7 +142,6 @@ Result<std::unique_ptr<ArchiveFile>> lock_abandoned_directory(Archive& archive,
   Result<std::unique_ptr<ArchiveFile>> file = archive.open_file(path, OpenMode::kUpdate);
   if (file.get_code() == ENOENT) return std::unique_ptr<ArchiveFile>();
   RETURN_IF_ERROR(file);
-  const Error busy = make_error(EBUSY, "{:?} belongs to a job that is running", control_directory);
   ASSIGN_OR_RETURN(const int64_t heartbeat_ns, read_heartbeat(archive, path));
   const bool is_recent = Duration(runtime.get_wall_time_ns() - heartbeat_ns) < kMaxHeartbeatAge;
   const TimePoint start_time = runtime.get_time();
@@ -141,7 +158,7 @@ Result<std::unique_ptr<ArchiveFile>> lock_abandoned_directory(Archive& archive,
     }
     runtime.sleep_for(kHeartbeatInterval / 4);
     ASSIGN_OR_RETURN(const int64_t current_ns, read_heartbeat(archive, path));
-    if (current_ns != heartbeat_ns) return busy;
+    if (current_ns != heartbeat_ns) return make_busy_error(control_directory);
     if (!lock) lock = (*file)->try_lock(ArchiveLock::kExclusive);
   }
 }

@@ -45,6 +45,8 @@ class JobLocks {
 /// Creates the file that the functions here use in `control_directory`, unless it exists. It
 /// blocks.
 Status create_lock_file(Archive& archive, const std::string& control_directory);
+/// As `create_lock_file`, and records `owner` in the file. Fails with EBUSY if it has another.
+Status claim_lock_file(Archive& archive, const std::string& control_directory, uint64_t owner);
 Status remove_lock_file(Archive& archive, const std::string& control_directory);
 
 /// Excludes other callers for as long as the result lives, which is null if no job has a lock file

@@ -73,6 +73,7 @@ Task<Status> PlanGuard::renew_plan(RenewPlan request) {
 }
 
 void PlanGuard::record_event(JobEvent event) {
+  if (event == JobEvent::kTerminationSignal) drain_.record_termination_signal();
   detector_.record_event(event, environment_.executor.get_time(), state_.ending_policy);
 }
 

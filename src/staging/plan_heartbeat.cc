@@ -1,10 +1,10 @@
 #include "staging/plan_heartbeat.h"
 
 #include <atomic>
-#include <condition_variable>
 #include <mutex>
 #include <thread>
 
+#include "base/stoppable_sleep.h"
 #include "staging/paths.h"
 #include "staging/session_messages.h"
 
@@ -85,11 +85,8 @@ class HeartbeatThread final : public PlanHeartbeat {
   }
 
   void send_until_stopped(const std::stop_token& stop) {
-    std::mutex mutex;
-    std::condition_variable_any stopped;
-    std::unique_lock lock(mutex);
     Duration delay = kHeartbeatInterval;
-    while (!stopped.wait_for(lock, stop, delay, [&] { return stop.stop_requested(); })) {
+    while (sleep_unless_stopped(stop, delay)) {
       delay = send_heartbeat() || is_taken_over_ ? kHeartbeatInterval : kRetryDelay;
     }
   }

@@ -18,7 +18,7 @@ namespace {
 /// that a file that is rewritten in place is not copied in every pass.
 Duration get_copy_delay(uint32_t copy_count) { return 1s * (1 << (2 * std::min(copy_count, 2U))); }
 
-/// A file's precopy from while it was open, or had an unconfirmed close, has an entry beside that
+/// A file's precopy with unclosed writes, or an unconfirmed close, has an entry beside that
 /// of its last closed version.
 std::string get_open_entry_name(const std::string& name) { return name + '/'; }
 
@@ -155,9 +155,13 @@ class Precopier final : public Copier {
     std::vector<PrecopyRecord> records;
     records.reserve(updates_.size());
     for (const Update& update : updates_) {
-      records.push_back({location, update.entry.precopy.id, update.name, job_.pass.number,
-                         update.copy.attributes, update.copy.checksum, update.copy.sha256,
-                         std::nullopt, update.source.has_writer, update.source.interruption});
+      records.push_back(
+          {location, update.entry.precopy.id, update.name, job_.pass.number, update.copy.attributes,
+           update.copy.checksum, update.copy.sha256, std::nullopt,
+           update.source.has_unclosed_writes,
+           update.source.interruption == WriteInterruption::kUnknown,
+           update.source.began_with_append && !job_.transfer.replaced_directory.empty(),
+           update.source.interruption == WriteInterruption::kSuperseded});
     }
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
       if (job_.pass.records_replaced_files) add_replaced_files(archive, batch, records);
@@ -212,38 +216,65 @@ class Precopier final : public Copier {
     }
   }
 
-  /// A checkpoint also relies on a result that has been reopened, mapped or inherited since its
-  /// close, or whose close is unconfirmed. Fails with kFileNotClosed if it has unsynced writes.
+  /// A checkpoint also relies on a result that has been reopened or appended to since its close, or
+  /// whose close is unconfirmed. The contents of an unreleased handle are saved too, but never
+  /// published. Fails with kFileNotClosed if unsynced writes have destroyed the closed contents.
   Task<Result<FileRecord>> copy_open_file(const BatchWork& batch, const ListedEntry& entry) {
     const FileRecord skipped{.method = CopyMethod::kSkipped};
     Result<Attributes> source = co_await file_system_.collect_attributes({entry.inode});
     if (source.get_code() == ESTALE) co_return skipped;
     CO_RETURN_IF_ERROR(source);
     if (!source->is_linked || source->sync_count == 0) co_return skipped;
-    const ContentVersion contents{source->id, source->sync_count, source->truncate_count,
-                                  source->size};
-    CO_RETURN_IF_ERROR(co_await check_contents(file_system_, contents));
     if (source->is_damaged) co_return Error{kFileNotClosed};
     if (source->interruption == WriteInterruption::kUnknown && source->size == 0) {
       co_return Error{kFileNotClosed, "the file's writer died before its first write"};
     }
-    const PrecopyTable::Entry* old =
-        table_.mark_found(source->id, batch, get_open_entry_name(entry.name));
+    if (source->closed_size == 0) co_return co_await copy_contents(batch, entry, *source, false);
+    Attributes closed = *source;
+    closed.size = source->closed_size;
+    closed.has_unclosed_writes = false;
+    CO_ASSIGN_OR_RETURN(FileRecord record, co_await copy_contents(batch, entry, closed, true));
+    if (!source->has_unsynced_writes) {
+      const Result<FileRecord> synced = co_await copy_contents(batch, entry, *source, false);
+      CO_RETURN_IF_ERROR(ignore_error(synced ? Status() : synced.get_error(), kFileNotClosed));
+    }
+    co_return record;
+  }
+
+  /// As `check_contents`. With `is_prefix`, unclosed appends may follow the contents.
+  Task<Status> check_source(ContentVersion expected, bool is_prefix) {
+    if (!is_prefix) co_return co_await check_contents(file_system_, expected);
+    const Result<Attributes> current = co_await file_system_.collect_attributes(expected.file);
+    if (current.get_code() != ESTALE) CO_RETURN_IF_ERROR(current);
+    if (current && expected == ContentVersion{current->id, current->sync_count,
+                                              current->truncate_count, current->closed_size}) {
+      co_return {};
+    }
+    co_return Error{kFileNotClosed, "the file changed during the copy"};
+  }
+
+  Task<Result<FileRecord>> copy_contents(const BatchWork& batch, const ListedEntry& entry,
+                                         Attributes source, bool is_prefix) {
+    const ContentVersion contents{source.id, source.sync_count, source.truncate_count, source.size};
+    CO_RETURN_IF_ERROR(co_await check_source(contents, is_prefix));
+    const bool uses_open_entry = source.has_unclosed_writes || source.has_dead_writer();
+    const PrecopyTable::Entry* old = table_.mark_found(
+        source.id, batch, uses_open_entry ? get_open_entry_name(entry.name) : entry.name);
     if (old != nullptr && old->precopy.store_version == get_open_version(contents))
-      co_return skipped;
+      co_return FileRecord{.method = CopyMethod::kSkipped};
     const uint64_t old_id = old != nullptr ? old->precopy.id : 0;
     CO_RETURN_IF_ERROR(table_.reserve_entries());
     const uint64_t id = environment_.executor.get_random();
     const std::string path = get_path(batch.precopy_location, id);
-    source->version = UINT64_MAX;  // Only `contents` tell whether the file has changed.
-    Result<VerifiedCopy> copy = co_await writer_.write_copy(*source, path);
-    if (const Status status = co_await check_contents(file_system_, contents); !status) {
+    source.version = UINT64_MAX;  // Only `contents` tell whether the file has changed.
+    Result<VerifiedCopy> copy = co_await writer_.write_copy(source, path);
+    if (const Status status = co_await check_source(contents, is_prefix); !status) {
       copy = status.get_error();
     }
     if (!copy) co_await unlink_precopy(batch.precopy_location, id);
     CO_RETURN_IF_ERROR(copy);
     copy->store_version = get_open_version(contents);
-    updates_.push_back({*source, entry.name, *copy, {{id, *copy}}, old_id, true});
+    updates_.push_back({source, entry.name, *copy, {{id, *copy}}, old_id, uses_open_entry});
     co_return copy->make_record(CopyMethod::kCopied);
   }
 

@@ -47,9 +47,9 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
   ASSIGN_OR_RETURN(record.checksum, get_checksum(object, "checksum"));
   ASSIGN_OR_RETURN(record.sha256, get_sha256(object));
   record.is_open = object.value("open", Json()) == true;
-  const Json interruption = object.value("interruption", Json());
-  if (interruption == "after_sync") record.interruption = WriteInterruption::kAfterSync;
-  if (interruption == "unconfirmed") record.interruption = WriteInterruption::kUnknown;
+  record.is_unconfirmed = object.value("interruption", Json()) == "unconfirmed";
+  record.has_superseded_death = object.value("interruption", Json()) == "superseded";
+  record.keeps_replaced_file = object.value("appended", Json()) == true;
   if (!object.contains("replaced_size")) return {};
   FileIdentity& replaced = record.replaced_file.emplace();
   RETURN_IF_ERROR(read_integer(object, "replaced_size", replaced.size));
@@ -111,10 +111,9 @@ std::string format_record(const PrecopyRecord& record) {
   object["checksum"] = format_checksum(record.checksum);
   if (!record.sha256.empty()) object["sha256"] = record.sha256;
   if (record.is_open) object["open"] = true;
-  if (record.interruption != WriteInterruption::kNone) {
-    object["interruption"] =
-        record.interruption == WriteInterruption::kAfterSync ? "after_sync" : "unconfirmed";
-  }
+  if (record.is_unconfirmed) object["interruption"] = "unconfirmed";
+  if (record.has_superseded_death) object["interruption"] = "superseded";
+  if (record.keeps_replaced_file) object["appended"] = true;
   if (record.replaced_file) {
     object["replaced_size"] = record.replaced_file->size;
     object["replaced_mtime_ns"] = record.replaced_file->mtime_ns;

@@ -3,7 +3,6 @@
 // The contents of a precopy directory, which say what the precopies are. docs/archive-formats.md
 // defines them; every version must stay readable. Paths are relative to that directory's parent.
 
-#include "metadata/attributes.h"
 #include "staging/archive.h"
 
 namespace mayfly::staging {
@@ -55,8 +54,10 @@ struct PrecopyRecord {
   std::string sha256;
   /// What had the name then, which a restart may replace. Only a job with checkpoints records it.
   std::optional<FileIdentity> replaced_file;
-  bool is_open = false;  ///< It has the closed or synced contents of a file that had a writer.
-  WriteInterruption interruption = WriteInterruption::kNone;  ///< Never `kKilled`.
+  bool is_open = false;               ///< A handle that had modified the file was unreleased.
+  bool is_unconfirmed = false;        ///< See `WriteInterruption::kUnknown`.
+  bool keeps_replaced_file = false;   ///< See staging/replaced_results.h.
+  bool has_superseded_death = false;  ///< See `WriteInterruption::kSuperseded`.
 };
 
 /// The results that had been closed or synced before a commit, and could not be saved with it.

@@ -8,16 +8,21 @@
 
 #include "base/planted_bug.h"
 #include "staging/archive_directories.h"
+#include "staging/archive_mount.h"
 #include "staging/hidden_names.h"
 #include "staging/paths.h"
 #include "staging/precopy_cleanup.h"
 #include "staging/precopy_records.h"
 #include "staging/progress.h"
+#include "staging/replaced_results.h"
 #include "staging/temporary_name.h"
 #include "staging/verified_copy.h"
 
 namespace mayfly::staging {
 namespace {
+
+constexpr std::string_view kOpenFileWarning =
+    "not published: the file was still open or mapped, and may be incomplete";
 
 /// A directory with precopies. The paths are absolute.
 struct Location {
@@ -73,6 +78,8 @@ class PrecopyRecovery {
     };
     RETURN_IF_ERROR(run_archive_step(archive_, {groups.size(), publish_group}, options_));
     std::erase_if(results, [](const FileRecord& record) { return record.path.empty(); });
+    ASSIGN_OR_RETURN(const std::vector<FileRecord> open_files, list_open_files(candidates));
+    results.insert(results.begin(), open_files.begin(), open_files.end());
     RETURN_IF_ERROR(for_each_location([this](const Location& location) {
       return location.status
                  ? archive_.sync_directory(location.final_path, {location.original_mode})
@@ -228,8 +235,8 @@ class PrecopyRecovery {
       candidates.push_back({&found->second, &record});
     }
     std::ranges::sort(candidates, [](const Candidate& left, const Candidate& right) {
-      return std::pair(left.get_key(), right.record->pass) <
-             std::pair(right.get_key(), left.record->pass);
+      return std::tuple(left.get_key(), right.record->pass, right.record->is_open) <
+             std::tuple(right.get_key(), left.record->pass, left.record->is_open);
     });
     return candidates;
   }
@@ -261,7 +268,8 @@ class PrecopyRecovery {
       if (!attributes) continue;
       ASSIGN_OR_RETURN(const bool is_intact, has_contents(path, *attributes, *record));
       if (is_intact) return path;
-      if (path == hidden_path) return make_error(EIO, "the precopy {:?} has been modified", path);
+      if (path == hidden_path)
+        return make_error(EBADMSG, "the precopy {:?} has been modified", path);
     }
     return "";
   }
@@ -293,7 +301,8 @@ class PrecopyRecovery {
     return archive_.sync_directory(get_parent_path(kept_path), {});
   }
 
-  Result<Outcome> publish_candidate(const Candidate& candidate, const std::string& path) const {
+  Result<Outcome> publish_candidate(const Candidate& candidate, const std::string& path,
+                                    std::string& warning) const {
     const PrecopyRecord& record = *candidate.record;
     ASSIGN_OR_RETURN(const std::string precopy_path, find_precopy(candidate));
     if (!precopy_path.empty()) RETURN_IF_ERROR(candidate.location->status);
@@ -308,14 +317,14 @@ class PrecopyRecovery {
       if (is_equal) return Outcome::kPublished;
     }
     if (precopy_path.empty()) return Outcome::kMissing;
-    if (record.interruption == WriteInterruption::kUnknown && rejects_unconfirmed_closes_) {
+    if (record.is_unconfirmed && rejects_unconfirmed_closes_) {
       RETURN_IF_ERROR(
           set_aside(precopy_path, path,
                     "the file is partial: its writer's node failed, and the job did not finish"));
       return Outcome::kMissing;
     }
-    if (record.is_open && !options_.publishes_open_files) {
-      RETURN_IF_ERROR(set_aside(precopy_path, path, "the file was open for writing"));
+    if (record.is_open) {
+      RETURN_IF_ERROR(set_aside(precopy_path, path, "the file was still open or mapped"));
       return Outcome::kMissing;
     }
     if (existing && is_superseded(record, *existing)) {
@@ -324,6 +333,13 @@ class PrecopyRecovery {
     }
     if (existing && options_.replace_policy == ReplacePolicy::kNone) {
       return Error{EEXIST, "another file has this name; --replace replaces it with the precopy"};
+    }
+    if (record.keeps_replaced_file) {
+      std::string label = get_hidden_name_prefix(directory_).substr(1);
+      label.pop_back();
+      ASSIGN_OR_RETURN(warning,
+                       keep_replaced_result(archive_, archive_directory_, path,
+                                            get_replaced_directory(archive_directory_, label)));
     }
     RETURN_IF_ERROR(archive_.rename_file(precopy_path, path));
     return Outcome::kPublished;
@@ -336,7 +352,10 @@ class PrecopyRecovery {
     if (directory_paths_.contains(path)) return {};
     for (const Candidate& candidate : candidates) {
       const PrecopyRecord& record = *candidate.record;
-      const Result<Outcome> outcome = publish_candidate(candidate, path);
+      std::string warning;
+      const Result<Outcome> outcome = publish_candidate(candidate, path, warning);
+      if (record.is_unconfirmed) warning = kUnconfirmedCloseWarning;
+      if (record.has_superseded_death) warning = kSupersededDeathWarning;
       if (outcome && *outcome == Outcome::kMissing) continue;
       if (outcome && *outcome == Outcome::kSuperseded) break;
       std::string relative_path = strip_directory(path, archive_directory_);
@@ -348,9 +367,31 @@ class PrecopyRecovery {
               .size = record.attributes.size,
               .checksum = record.checksum,
               .sha256 = record.sha256,
-              .warning = get_interruption_warning(record.interruption)};
+              .warning = std::move(warning)};
     }
     return {};
+  }
+
+  /// Returns the records of the precopies of open files that have been set aside. The program may
+  /// have closed such a file, so the report must not omit it.
+  Result<std::vector<FileRecord>> list_open_files(std::span<const Candidate> candidates) const {
+    std::vector<FileRecord> records;
+    for (const auto& [location, record] : candidates) {
+      if (!record->is_open) continue;
+      const std::string path = join_path(location->final_path, record->name);
+      const std::string kept_path = get_superseded_path(path);
+      ASSIGN_OR_RETURN(const auto kept, find_entry(archive_, kept_path));
+      if (!kept) continue;
+      ASSIGN_OR_RETURN(const bool is_equal, has_contents(kept_path, *kept, *record));
+      std::string relative_path = strip_directory(kept_path, archive_directory_);
+      if (!is_equal || (!records.empty() && records.back().path == relative_path)) continue;
+      records.push_back({.path = std::move(relative_path),
+                         .size = record->attributes.size,
+                         .checksum = record->checksum,
+                         .sha256 = record->sha256,
+                         .warning = std::string(kOpenFileWarning)});
+    }
+    return records;
   }
 
   Archive& archive_;
@@ -367,6 +408,13 @@ class PrecopyRecovery {
 
 }  // namespace
 
+std::optional<std::string> find_unpublished_path(std::string_view path) {
+  const std::string prefix = fmt::format("{}/", kPartialDirectoryName);
+  const size_t separator = path.find('/', prefix.size());
+  if (!path.starts_with(prefix) || separator == std::string_view::npos) return std::nullopt;
+  return std::string(path.substr(separator + 1));
+}
+
 Status recover_precopies(Archive& archive, const std::string& precopy_directory,
                          const RecoveryOptions& options,
                          absl::FunctionRef<Status(const std::vector<FileRecord>&)> write_report) {
@@ -376,7 +424,10 @@ Status recover_precopies(Archive& archive, const std::string& precopy_directory,
   const size_t failure_count = std::ranges::count_if(
       records, [](const FileRecord& record) { return record.error.has_value(); });
   if (failure_count == 0) return recovery.remove_hidden_files();
-  return make_error(EEXIST, "recovery failed for {}; their precopies stay in the archive",
+  // A caller may repeat the recovery after a fault of the archive.
+  const auto fault = std::ranges::find_if(records, is_archive_fault, &FileRecord::error_code);
+  return make_error(fault != records.end() ? fault->error_code : EEXIST,
+                    "recovery failed for {}; their precopies stay in the archive",
                     format_count(failure_count, "file"));
 }
 

@@ -205,6 +205,7 @@ class Recovery {
       writer.add_event(record);
       if (record.error) print_line(describe_failure({archive_directory, record}));
       if (!record.warning.empty()) print_line(describe_warning({archive_directory, record}));
+      if (find_unpublished_path(record.path)) continue;
       file_count += record.error ? 0 : 1;
       byte_count += record.size;
     }
@@ -245,7 +246,6 @@ Result<bool> prepare_checkpoint_restore(Archive& archive, const std::string& che
   // The killed job would have replaced what was there before it, but not a later job's files.
   options.replace_policy = ReplacePolicy::kOlder;
   options.precedes_restart = true;
-  options.publishes_open_files = true;
   Recovery recovery(archive, options);
   RETURN_IF_ERROR(recovery.recover_checkpoint(checkpoint_directory));
   RETURN_IF_ERROR(recovery.recover_stage_outs());

@@ -18,8 +18,6 @@ struct RecoveryOptions {
   std::string report_path;     ///< If empty, a report goes to its job's path or to ARCHIVE_DIR.
   /// The job's report path is the restarted job's now, and a job without a report needs none.
   bool precedes_restart = false;
-  /// A job that resumes relies on the results that were still open at the commit.
-  bool publishes_open_files = false;
   size_t thread_count = 32;  ///< They mostly wait for the archive.
   std::FILE* output = stderr;
   ClientRuntime runtime = make_system_client_runtime();

@@ -50,7 +50,7 @@ Error make_pass_error(const Transfer& transfer, const Totals& totals) {
 Task<Status> ResultDrain::run_passes() {
   Duration delay = get_pass_delay({});
   for (size_t failure_count = 0;;) {
-    co_await context_.sleep_within_phase(delay);
+    if (!context_.has_command_ended()) co_await context_.sleep_within_phase(delay);
     if (!context_.is_active()) co_return {};
     if (context_.has_command_ended()) {
       // The last results do not wait for the last checkpoint, which may take the remaining time.
@@ -128,7 +128,7 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
                   .mode = JobMode::kPrecopy,
                   .pass = {static_cast<uint64_t>(context_.get_next_time_ns()), must_copy_all_files,
                            has_checkpoints()}};
-  request.transfer.max_interruption = WriteInterruption::kAfterSync;
+  request.transfer.accepts_unconfirmed_closes = false;
   Result<Totals> totals =
       co_await context_.run_job(request, nullptr, [&](const Progress& progress) {
         pass_progress_ = progress;
@@ -182,7 +182,7 @@ Task<Duration> ResultDrain::estimate_remaining_time() {
   const auto copied_bytes = static_cast<double>(pass_progress_.copied_bytes + 1);
   const auto copied_file_count = static_cast<double>(pass_progress_.opened_file_count + 1);
   OpenJob request{.transfer = transfer_, .mode = JobMode::kBacklog};
-  request.transfer.max_interruption = WriteInterruption::kAfterSync;
+  request.transfer.accepts_unconfirmed_closes = false;
   request.transfer.is_fallback = true;  // The pass occupies the other pools.
   const Result<Totals> backlog = co_await context_.run_job(
       request, nullptr, [this](const Progress&) { return !context_.has_command_ended(); });

@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "staging/archive_writer.h"
 #include "staging/hidden_names.h"
+#include "staging/replaced_results.h"
 #include "staging/stage_out_directory.h"
 #include "staging/temporary_name.h"
 
@@ -32,7 +33,13 @@ class StageOutCopier final : public Copier {
     CO_ASSIGN_OR_RETURN(const Attributes source,
                         co_await writer_.get_stable_attributes({entry.inode}));
     CO_ASSIGN_OR_RETURN(FileRecord record, co_await publish_file(batch, entry, source));
-    record.warning = get_interruption_warning(source.interruption);
+    if (source.interruption == WriteInterruption::kUnknown) {
+      record.warning = kUnconfirmedCloseWarning;
+    } else if (source.interruption == WriteInterruption::kSuperseded) {
+      record.warning = kSupersededDeathWarning;
+    } else if (source.interruption != WriteInterruption::kNone) {
+      record.warning = "the file may be incomplete: its writer was killed before closing it";
+    }
     co_return record;
   }
 
@@ -101,14 +108,22 @@ class StageOutCopier final : public Copier {
     }
     CO_RETURN_IF_ERROR(co_await writer_.check_unchanged(source));
     CO_RETURN_IF_ERROR(co_await writer_.confirm_no_successor());
+    const Transfer& transfer = job_.transfer;
+    std::string warning;
     const Status status = co_await attempt_.call_archive([&](Archive& archive) -> Status {
+      if (source.began_with_append && !transfer.replaced_directory.empty()) {
+        ASSIGN_OR_RETURN(warning, keep_replaced_result(archive, transfer.archive_directory, path,
+                                                       transfer.replaced_directory));
+      }
       RETURN_IF_ERROR(archive.rename_file(temporary_path, path));
       return copy->update_ctime(archive, path);
     });
     if (status.get_code() == ENOENT) co_return Error{kConflict, "the temporary file was removed"};
     CO_RETURN_IF_ERROR(status);
     renamed_copies_.push_back({source.id, path, *copy});
-    co_return copy->make_record(method);
+    FileRecord record = copy->make_record(method);
+    record.warning = std::move(warning);
+    co_return record;
   }
 
   /// Renames a current and unmodified precopy of `source` to `temporary_path`, where a successor

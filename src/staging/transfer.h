@@ -1,11 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
 
 #include "base/units.h"
-#include "metadata/attributes.h"
 #include "staging/archive_mount.h"
 #include "staging/path_filter.h"
 
@@ -32,10 +32,10 @@ struct Transfer {
   /// A stage-out with this flag is committed by the drain, and a stage-in restores it.
   bool is_checkpoint = false;
   PathFilter marker;  ///< Of a checkpoint. It excludes the files that end a generation.
-  /// A stage-out treats a file with a greater `Attributes::interruption` like an open one.
-  WriteInterruption max_interruption = WriteInterruption::kKilled;
-  /// A stage-out leaves `precopy_directory` to a job with `JobMode::kRemovePrecopies`.
-  bool keeps_precopy_directory = false;
+  /// A stage-out publishes a file with `WriteInterruption::kUnknown`, with a warning.
+  bool accepts_unconfirmed_closes = true;
+  /// Is set for the stage-outs of a resumed job. See staging/replaced_results.h.
+  std::string replaced_directory;
 
   bool is_valid() const { return direction <= Direction::kStageOut; }
 };
@@ -59,6 +59,22 @@ struct StageOutPolicy {
   std::string job_label = "job";             ///< Names the job's partial and fallback directories.
 };
 
+/// How COMMAND has ended, if it has not succeeded.
+struct CommandEnding {
+  std::optional<int64_t> signal_time_ns;  ///< Of the first termination signal.
+  bool has_exited = false;                ///< It has called `exit`, with any code.
+
+  void record_signal(int64_t time_ns) {
+    signal_time_ns = std::min(signal_time_ns.value_or(time_ns), time_ns);
+  }
+
+  /// Returns whether the program chose to end after a write at `time_ns`: it wrote in a termination
+  /// handler, or exited without any signal.
+  bool is_voluntary_after(int64_t time_ns) const {
+    return signal_time_ns ? time_ns > *signal_time_ns : has_exited;
+  }
+};
+
 /// What the daemons do if the process that owns the store disappears.
 struct StageOutPlan {
   std::vector<Transfer> transfers;
@@ -68,6 +84,7 @@ struct StageOutPlan {
   std::string unfinished_cause;  ///< Why the report must not verify; empty once COMMAND succeeded.
   int64_t end_time_ns =
       0;  ///< When the scheduler ends the job, since the Unix epoch; 0 if unknown.
+  CommandEnding command_ending;
 };
 
 }  // namespace mayfly

@@ -24,20 +24,6 @@ FileRecord VerifiedCopy::make_record(CopyMethod method) const {
           .method = method};
 }
 
-std::string get_interruption_warning(WriteInterruption interruption) {
-  switch (interruption) {
-    case WriteInterruption::kNone:
-      break;
-    case WriteInterruption::kAfterSync:
-      return "the file may be incomplete: its writer died after a sync, and may not have closed it";
-    case WriteInterruption::kUnknown:
-      return "the file may be incomplete: the node that wrote it failed before a confirmed close";
-    case WriteInterruption::kKilled:
-      return "the file may be incomplete: its writer was killed before closing it";
-  }
-  return "";
-}
-
 std::optional<VerifiedCopy> PublishedCopies::find_copy(const Attributes& source,
                                                        std::string_view path,
                                                        const Transfer& transfer) const {

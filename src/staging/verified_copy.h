@@ -25,8 +25,14 @@ struct VerifiedCopy {
   FileRecord make_record(CopyMethod method) const;
 };
 
-/// Returns the `FileRecord::warning` for a file that is published despite `interruption`.
-std::string get_interruption_warning(WriteInterruption interruption);
+/// The `FileRecord::warning` for a file that is published despite `WriteInterruption::kUnknown`.
+inline constexpr std::string_view kUnconfirmedCloseWarning =
+    "the file may be incomplete: the node that wrote it failed before a confirmed close";
+
+/// The same for `WriteInterruption::kSuperseded`.
+inline constexpr std::string_view kSupersededDeathWarning =
+    "the file may be incomplete: a writer died before closing it, and a later one did not truncate "
+    "it";
 
 /// Returns how many copies fit into a table that has an eighth of staging's `memory_bytes`.
 constexpr size_t get_copy_table_capacity(uint64_t memory_bytes) { return memory_bytes / 8 / 256; }

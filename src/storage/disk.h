@@ -16,6 +16,10 @@ inline constexpr uint64_t kDiskAlignment = 4096;
 /// Returns whether a write that failed with `code` only lacked space.
 inline bool is_space_error(int code) { return code == ENOSPC || code == EDQUOT || code == EFBIG; }
 
+/// The most operations that a `Disk` passes to its device at a time. See journal/storage-tiers.md
+/// for the comparison with Linux AIO.
+inline constexpr size_t kDiskQueueDepth = 32;
+
 /// The file of the SSD tier. Methods run on the executor, and many calls may be in flight.
 class Disk {
  public:
@@ -26,6 +30,11 @@ class Disk {
   /// Transfer all of `segments`, starting at `offset`, or return the disk's error.
   virtual Task<Status> read(uint64_t offset, Segments segments) = 0;
   virtual Task<Status> write(uint64_t offset, Segments segments) = 0;
+
+  /// As `read`, but ahead of the operations that have not reached the device yet.
+  virtual Task<Status> read_with_priority(uint64_t offset, Segments segments) {
+    return read(offset, std::move(segments));
+  }
 };
 
 }  // namespace mayfly

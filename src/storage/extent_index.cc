@@ -66,6 +66,22 @@ void ExtentIndex::erase_range(FileRange range) {
   }
 }
 
+void ExtentIndex::move_range_from(ExtentIndex& source, FileRange range) {
+  MAYFLY_CHECK(&source != this && &source.tiers_ == &tiers_);
+  auto position = source.segments_.lower_bound(SegmentKey::from_offset(range.file, range.begin));
+  for (; source.is_segment_in_range(position, range); ++position) {
+    if ((*position)->find_extents(range.begin, range.end).empty()) continue;
+    QueuedSegment& segment = find_or_create_segment((*position)->get_key());
+    segment.share_range(tiers_, **position, range.begin, range.end);
+    // A whole block's size also queues the segment as one that may have dirty or clean blocks.
+    spill_queue_.record_write(segment, is_primary_, kBlockSize);
+  }
+  const uint64_t old_source_bytes = source.data_bytes_;
+  source.erase_range(range);
+  const uint64_t data_bytes = data_bytes_ + old_source_bytes - source.data_bytes_;
+  tiers_.resize_data(is_primary_, std::exchange(data_bytes_, data_bytes), data_bytes);
+}
+
 void ExtentIndex::replace_range(Segment& segment, uint64_t begin, uint64_t end,
                                 std::span<Block> blocks) {
   uint64_t data_bytes = data_bytes_ + count_visible_bytes(blocks);

@@ -30,6 +30,9 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   Space estimate_copy_space() const;
   void set_primary(bool is_primary);
 
+  /// See `move_data`.
+  void move_range_from(ExtentIndex& source, FileRange range);
+
   /// Returns the blocks in `range`, narrowed to it, and marks them as recently used.
   Snapshot take_snapshot(FileRange range);
 
@@ -64,7 +67,8 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
       return get_key(left) < get_key(right);
     }
   };
-  using SegmentSet = absl::btree_set<std::unique_ptr<QueuedSegment>, KeyOrder>;
+  using SegmentSet = absl::btree_set<std::unique_ptr<QueuedSegment>, KeyOrder,
+                                     StoreAllocator<std::unique_ptr<QueuedSegment>>>;
 
   QueuedSegment& find_or_create_segment(SegmentKey key);
   void replace_range(Segment& segment, uint64_t begin, uint64_t end, std::span<Block> blocks);

@@ -18,8 +18,6 @@
 namespace mayfly {
 namespace {
 
-/// The queue depth. See journal/storage-tiers.md for the comparison with Linux AIO.
-constexpr size_t kMaxThreadCount = 32;
 constexpr uint64_t kGrowthBytes = 256 * kMiB;
 
 using TransferFunction = ssize_t (*)(int, const iovec*, int, off_t);
@@ -74,18 +72,27 @@ class FileDisk final : public Disk {
   }
 
   Task<Status> read(uint64_t offset, Segments segments) override {
-    co_return co_await Operation(*this, preadv, offset, segments);
+    co_return co_await Operation(*this, queue_, preadv, offset, segments);
   }
 
   Task<Status> write(uint64_t offset, Segments segments) override {
-    co_return co_await Operation(*this, pwritev, offset, segments);
+    co_return co_await Operation(*this, queue_, pwritev, offset, segments);
+  }
+
+  Task<Status> read_with_priority(uint64_t offset, Segments segments) override {
+    co_return co_await Operation(*this, priority_queue_, preadv, offset, segments);
   }
 
  private:
   /// An awaiter. If its task is destroyed, it waits until the kernel no longer uses the segments.
   struct Operation : ListHook, std::suspend_always {
-    Operation(FileDisk& disk, TransferFunction function, uint64_t offset, Segments& segments)
-        : disk(disk), function(function), offset(static_cast<off_t>(offset)), segments(segments) {}
+    Operation(FileDisk& disk, IntrusiveList<Operation>& queue, TransferFunction function,
+              uint64_t offset, Segments& segments)
+        : disk(disk),
+          queue(queue),
+          function(function),
+          offset(static_cast<off_t>(offset)),
+          segments(segments) {}
 
     ~Operation() {
       std::unique_lock lock(disk.mutex_);
@@ -100,6 +107,7 @@ class FileDisk final : public Disk {
     Status await_resume() { return std::move(status); }
 
     FileDisk& disk;
+    IntrusiveList<Operation>& queue;
     TransferFunction function;
     off_t offset;
     Segments& segments;
@@ -111,20 +119,22 @@ class FileDisk final : public Disk {
   void enqueue_operation(Operation& operation) {
     {
       const std::lock_guard lock(mutex_);
-      queue_.push_back(operation);
+      operation.queue.push_back(operation);
     }
     executor_.post_unlocked([this] { wake_worker(); });
   }
 
+  bool has_queued_operation() const { return !queue_.empty() || !priority_queue_.empty(); }
+
   void wake_worker() {
     std::unique_lock lock(mutex_);
-    if (queue_.empty()) return;
+    if (!has_queued_operation()) return;
     if (idle_thread_count_ > 0) {
       --idle_thread_count_;
       ++wakeup_count_;
       lock.unlock();
       operation_queued_.notify_one();
-    } else if (threads_.size() < kMaxThreadCount) {
+    } else if (threads_.size() < kDiskQueueDepth) {
       try {
         threads_.emplace_back([this] { run_worker(); });
       } catch (const std::system_error& error) {
@@ -157,14 +167,14 @@ class FileDisk final : public Disk {
   /// Returns null when the disk is being destroyed.
   Operation* wait_for_operation() {
     std::unique_lock lock(mutex_);
-    while (queue_.empty()) {
+    while (!has_queued_operation()) {
       ++idle_thread_count_;
       operation_queued_.wait(lock, [this] { return wakeup_count_ > 0 || is_stopping_; });
       if (is_stopping_) return nullptr;
       --wakeup_count_;
     }
-    Operation& operation = queue_.front();
-    queue_.pop_front();
+    Operation& operation = (priority_queue_.empty() ? queue_ : priority_queue_).front();
+    operation.queue.pop_front();
     operation.is_running = true;
     return &operation;
   }
@@ -203,6 +213,7 @@ class FileDisk final : public Disk {
   std::condition_variable operation_queued_;
   std::condition_variable operation_finished_;
   IntrusiveList<Operation> queue_;
+  IntrusiveList<Operation> priority_queue_;
   std::vector<std::thread> threads_;
   size_t idle_thread_count_ = 0;  ///< Waiting threads for which no wake-up is pending.
   size_t wakeup_count_ = 0;

@@ -45,7 +45,8 @@ uint64_t compute_mapped_page_bytes(uint64_t memory_bytes) {
 /// Returns the total of the pools that hold `Buffer` objects.
 uint64_t sum_buffer_pools(const MemoryBudget& budget) {
   return budget.client_bytes + budget.readahead_bytes + budget.request_bytes +
-         budget.replication_bytes + budget.reply_bytes + budget.backfill_bytes;
+         budget.replication_bytes + budget.reply_bytes + budget.backfill_bytes +
+         budget.backfill_receive_bytes;
 }
 
 uint64_t sum_untracked_bytes(const MemoryBudget& budget) {
@@ -62,7 +63,8 @@ MemoryBudget compute_budget(uint64_t memory_bytes, uint32_t node_count) {
                       .request_bytes = pool_bytes,
                       .replication_bytes = pool_bytes,
                       .reply_bytes = pool_bytes,
-                      .backfill_bytes = std::max(kMinPoolBytes, pool_bytes / 4),
+                      .backfill_bytes = pool_bytes,
+                      .backfill_receive_bytes = pool_bytes > kMinPoolBytes ? pool_bytes : 0,
                       .front_end_bytes = std::max(2 * kMinPoolBytes, pool_bytes) / 4 * 3,
                       .mapped_page_bytes = compute_mapped_page_bytes(memory_bytes),
                       .ipc_bytes = compute_ipc_bytes(memory_bytes),

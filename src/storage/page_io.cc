@@ -29,7 +29,7 @@ Duration PageIo::get_oldest_operation_age() const {
 }
 
 Task<Status> PageIo::transfer_run(Direction direction, std::span<const PageTransfer> run) {
-  const bool is_read = direction == Direction::kRead;
+  const bool is_read = direction != Direction::kWrite;
   const auto is_abandoned = [&] { return is_read && monitor_.is_stalled(); };
   const auto operation = std::make_shared<Operation>();
   operation->run.assign(run.begin(), run.end());
@@ -60,8 +60,11 @@ Task<> PageIo::execute_operation(Direction direction, std::shared_ptr<Operation>
     operation->status = co_await disk_->write(offset, std::move(segments));
   } else {
     last_read_time_ = operation->start_time;
-    operation->status = co_await disk_->read(offset, std::move(segments));
+    operation->status = co_await (direction == Direction::kRead
+                                      ? disk_->read(offset, std::move(segments))
+                                      : disk_->read_with_priority(offset, std::move(segments)));
   }
+  transferred_bytes_ += run.size() * kBlockSize;
   monitor_.record_completion(executor_.get_time(), run.size() * kBlockSize, *operation->status);
   operation->unlink();
   operation->status_changed.notify_all();

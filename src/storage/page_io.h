@@ -23,7 +23,7 @@ struct PageTransfer {
 /// Transfers pages with one vectored disk operation for each run of consecutive pages.
 class PageIo {
  public:
-  enum class Direction : uint8_t { kRead, kWrite };
+  enum class Direction : uint8_t { kRead, kPriorityRead, kWrite };
 
   PageIo(Executor& executor, Disk* disk) : executor_(executor), disk_(disk) {}
 
@@ -36,6 +36,7 @@ class PageIo {
 
   DiskMonitor& get_monitor() { return monitor_; }
   TimePoint get_last_read_time() const { return last_read_time_; }
+  uint64_t get_transferred_bytes() const { return transferred_bytes_; }
 
  private:
   struct Operation : ListHook {
@@ -54,6 +55,7 @@ class PageIo {
   IntrusiveList<Operation> operations_;
   DiskMonitor monitor_;
   bool has_tick_task_ = false;
+  uint64_t transferred_bytes_ = 0;
   TimePoint last_read_time_ = TimePoint::min();
 };
 

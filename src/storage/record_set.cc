@@ -7,24 +7,29 @@
 namespace mayfly {
 
 RecordSet::Record::Record(std::string_view key, std::string_view value)
-    : bytes_(std::make_unique_for_overwrite<char[]>(sizeof(Header) + key.size() + value.size())) {
+    : bytes_(StoreAllocator<char>().allocate(sizeof(Header) + key.size() + value.size())) {
   const Header header{static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
   std::memcpy(bytes_.get(), &header, sizeof(header));
   std::ranges::copy(value, std::ranges::copy(key, bytes_.get() + sizeof(header)).out);
 }
 
-RecordSet::Record::Header RecordSet::Record::get_header() const {
+void RecordSet::Record::Deleter::operator()(char* bytes) const {
+  const Header header = read_header(bytes);
+  free_stored_bytes(bytes, sizeof(Header) + header.key_size + header.value_size);
+}
+
+RecordSet::Record::Header RecordSet::Record::read_header(const char* bytes) {
   Header header;
-  std::memcpy(&header, bytes_.get(), sizeof(header));
+  std::memcpy(&header, bytes, sizeof(header));
   return header;
 }
 
 std::string_view RecordSet::Record::get_key() const {
-  return {bytes_.get() + sizeof(Header), get_header().key_size};
+  return {bytes_.get() + sizeof(Header), read_header(bytes_.get()).key_size};
 }
 
 std::string_view RecordSet::Record::get_value() const {
-  const Header header = get_header();
+  const Header header = read_header(bytes_.get());
   return {bytes_.get() + sizeof(Header) + header.key_size, header.value_size};
 }
 

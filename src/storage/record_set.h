@@ -51,9 +51,13 @@ class RecordSet {
     void set_value(std::string_view value) const { bytes_ = Record(get_key(), value).bytes_; }
 
    private:
-    Header get_header() const;
+    struct Deleter {
+      void operator()(char* bytes) const;
+    };
 
-    mutable std::unique_ptr<char[]> bytes_;
+    static Header read_header(const char* bytes);
+
+    mutable std::unique_ptr<char, Deleter> bytes_;
   };
 
   struct KeyOrder {
@@ -67,7 +71,7 @@ class RecordSet {
   };
 
   Tiers& tiers_;
-  absl::btree_set<Record, KeyOrder> records_;
+  absl::btree_set<Record, KeyOrder, StoreAllocator<Record>> records_;
 };
 
 }  // namespace mayfly

@@ -89,7 +89,21 @@ void Segment::replace_range(Tiers& tiers, uint64_t begin, uint64_t end, std::spa
   if (!old_extents.empty() && old_extents.back().get_end() > to_segment_offset(end)) {
     new_extents.push_back(narrow_extent(old_extents.back(), to_segment_offset(end), kSegmentSize));
   }
+  replace_extents(tiers, begin, end, new_extents);
+}
 
+void Segment::share_range(Tiers& tiers, const Segment& source, uint64_t begin, uint64_t end) {
+  MAYFLY_CHECK(source.key_ == key_ && find_extents(begin, end).empty());
+  std::vector<Extent> new_extents;
+  for (const Extent& extent : source.find_extents(begin, end)) {
+    new_extents.push_back(narrow_extent(extent, to_segment_offset(begin), to_segment_offset(end)));
+  }
+  replace_extents(tiers, begin, end, new_extents);
+}
+
+void Segment::replace_extents(Tiers& tiers, uint64_t begin, uint64_t end,
+                              std::span<Extent> new_extents) {
+  const std::span<const Extent> old_extents = find_extents(begin, end);
   for (const Extent& extent : new_extents) {
     if (extent.has_slot()) tiers.get_disk_allocator().retain_slot(extent.slot);
   }
@@ -189,7 +203,7 @@ void Segment::splice_extents(std::span<const Extent> old_extents, std::span<Exte
   extents_.erase(extents_.begin() + index, extents_.begin() + index + std::ssize(old_extents));
   const size_t count = extents_.size() + new_extents.size();
   if (extents_.capacity() < count || extents_.capacity() > compute_max_capacity(count)) {
-    std::vector<Extent> resized;
+    decltype(extents_) resized;
     resized.reserve(compute_capacity(count) + compute_max_spare_count(count) / 2);
     std::ranges::move(extents_, std::back_inserter(resized));
     extents_ = std::move(resized);

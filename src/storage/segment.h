@@ -66,6 +66,10 @@ class Segment {
   /// Erases the range from `begin` to `end`, and moves `blocks`, which lie in it, to the segment.
   void replace_range(Tiers& tiers, uint64_t begin, uint64_t end, std::span<Block> blocks);
 
+  /// Copies the extents of `source` from `begin` to `end` to that range, which must be a hole. They
+  /// share their buffers and slots with `source`, which must have the same key.
+  void share_range(Tiers& tiers, const Segment& source, uint64_t begin, uint64_t end);
+
   /// Replaces `buffer` with `slot` in the extents of the aligned block that contains `offset`.
   void move_to_disk(Tiers& tiers, uint64_t offset, const Buffer& buffer, const DiskSlot& slot);
 
@@ -83,10 +87,12 @@ class Segment {
   uint32_t to_segment_offset(uint64_t offset) const;
   uint64_t get_array_footprint() const;
   uint64_t get_buffer_footprint(uint64_t begin, uint64_t end) const;
+  /// Replaces the extents that overlap the range from `begin` to `end`, and updates the charges.
+  void replace_extents(Tiers& tiers, uint64_t begin, uint64_t end, std::span<Extent> new_extents);
   void splice_extents(std::span<const Extent> old_extents, std::span<Extent> new_extents);
 
   SegmentKey key_;
-  std::vector<Extent> extents_;
+  std::vector<Extent, StoreAllocator<Extent>> extents_;
 };
 
 }  // namespace mayfly

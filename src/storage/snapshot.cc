@@ -18,9 +18,9 @@ class ReadPlan {
 
   size_t get_packed_page_count() const { return packed_page_count_; }
 
-  Task<Status> read_pages(PageIo& page_io) {
+  Task<Status> read_pages(PageIo& page_io, PageIo::Direction direction) {
     for (PageTransfer& transfer : pages_) transfer.buffer = Buffer::allocate(kBlockSize);
-    return page_io.transfer_pages(PageIo::Direction::kRead, pages_);
+    return page_io.transfer_pages(direction, pages_);
   }
 
   Buffer extract_buffer(const DiskSlot& slot) {
@@ -76,7 +76,7 @@ bool Snapshot::is_unchanged_in(const Snapshot& later) const {
          std::ranges::equal(blocks_, later.blocks_, is_same_block);
 }
 
-Task<Status> SnapshotLoader::load_blocks(Snapshot& snapshot) {
+Task<Status> SnapshotLoader::load_blocks(Snapshot& snapshot, PageIo::Direction direction) {
   constexpr size_t kMaxPagesPerSlot = 2;
   for (auto remaining = snapshot.get_disk_blocks(); !remaining.empty();) {
     ReadPlan plan;
@@ -87,7 +87,7 @@ Task<Status> SnapshotLoader::load_blocks(Snapshot& snapshot) {
              plan.get_packed_page_count() + kMaxPagesPerSlot <= packed_page_pool_.get_capacity());
 
     const Credit credit = co_await packed_page_pool_.acquire(plan.get_packed_page_count());
-    if (const Status status = co_await plan.read_pages(page_io_); !status) {
+    if (const Status status = co_await plan.read_pages(page_io_, direction); !status) {
       if (status.get_code() == kNotServing) co_return status;
       co_return make_error(EIO, "cannot read the disk file: {}", status.get_error().to_string());
     }

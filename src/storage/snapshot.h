@@ -48,7 +48,8 @@ class SnapshotLoader {
       : page_io_(page_io), packed_page_pool_(max_packed_pages) {}
 
   /// Gives every block of `snapshot` its buffer, or returns EIO or kNotServing.
-  Task<Status> load_blocks(Snapshot& snapshot);
+  Task<Status> load_blocks(Snapshot& snapshot,
+                           PageIo::Direction direction = PageIo::Direction::kRead);
 
  private:
   PageIo& page_io_;

@@ -15,6 +15,9 @@ using WriteAheadHook =
 struct QueuedSegment : Segment, ListHook, WriteAheadHook {
   QueuedSegment(SegmentKey key, ExtentIndex& owner) : Segment(key), index(owner) {}
 
+  static void* operator new(size_t size) { return allocate_stored_bytes(size); }
+  static void operator delete(void* bytes) { free_stored_bytes(bytes, sizeof(QueuedSegment)); }
+
   using ListHook::is_linked;
   using ListHook::unlink;
 

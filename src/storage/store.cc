@@ -5,6 +5,7 @@
 
 #include "storage/compactor.h"
 #include "storage/copy_reclaimer.h"
+#include "storage/data_move.h"
 #include "storage/disk_retirement.h"
 #include "storage/extent_index.h"
 #include "storage/extent_merger.h"
@@ -38,9 +39,10 @@ struct StoreComponents {
   DiskRetirement retirement;
 };
 
-Task<Result<BlockList>> read_snapshot(SnapshotLoader& loader, Snapshot snapshot) {
+Task<Result<BlockList>> read_snapshot(SnapshotLoader& loader, Snapshot snapshot,
+                                      PageIo::Direction direction = PageIo::Direction::kRead) {
   if (!snapshot.get_disk_blocks().empty())
-    CO_RETURN_IF_ERROR(co_await loader.load_blocks(snapshot));
+    CO_RETURN_IF_ERROR(co_await loader.load_blocks(snapshot, direction));
   co_return std::move(snapshot.get_blocks());
 }
 
@@ -90,6 +92,11 @@ class TieredShardStore final : public ShardStore {
     return read_snapshot(components_.loader, index_->take_snapshot(range));
   }
 
+  Task<Result<BlockList>> read_blocks_with_priority(FileRange range) override {
+    return read_snapshot(components_.loader, index_->take_snapshot(range),
+                         PageIo::Direction::kPriorityRead);
+  }
+
   Task<Result<BlockList>> read_disk_blocks(FileRange range) override {
     return read_snapshot(components_.loader, index_->take_disk_snapshot(range));
   }
@@ -119,6 +126,11 @@ class TieredShardStore final : public ShardStore {
   }
 
   void set_primary(bool is_primary) override { index_->set_primary(is_primary); }
+
+  void move_data_from(TieredShardStore& source, FileRange range) {
+    index_->move_range_from(*source.index_, range);
+    components_.spiller.start_batches();
+  }
 
  private:
   StoreComponents& components_;
@@ -154,6 +166,10 @@ class TieredStore final : public Store {
 
   Task<> wait_for_memory() override { return components_.spiller.wait_for_memory(); }
 
+  uint64_t get_disk_traffic_bytes() const override {
+    return components_.page_io.get_transferred_bytes();
+  }
+
   bool is_disk_hung(Duration timeout) const override {
     return components_.page_io.get_oldest_operation_age() > timeout;
   }
@@ -177,6 +193,11 @@ Space estimate_block_space(std::span<const Block> blocks) {
   Space space{index_bytes, index_bytes};
   for (const Block& block : blocks) space.total_bytes += block.buffer.get_footprint();
   return space;
+}
+
+void move_data(ShardStore& source, ShardStore& target, FileRange range) {
+  dynamic_cast<TieredShardStore&>(target).move_data_from(dynamic_cast<TieredShardStore&>(source),
+                                                         range);
 }
 
 std::unique_ptr<Store> create_store(Executor& executor, Disk* disk, const StoreOptions& options) {

@@ -63,8 +63,11 @@ class ShardStore {
   /// disk fails, and kNotServing while it is stalled. The caller verifies the checksums.
   virtual Task<Result<BlockList>> read_blocks(FileRange range) = 0;
 
-  /// As above, but returns only the blocks that the disk has, and reads them from the disk even if
-  /// RAM has them too. It does not count as a use of the blocks.
+  /// As above, but its disk reads overtake queued operations. The caller must limit their rate.
+  virtual Task<Result<BlockList>> read_blocks_with_priority(FileRange range) = 0;
+
+  /// As `read_blocks`, but returns only the blocks that the disk has, and reads them from the disk
+  /// even if RAM has them too. It does not count as a use of the blocks.
   virtual Task<Result<BlockList>> read_disk_blocks(FileRange range) = 0;
 
   /// Returns a range of at most `max_length` bytes that starts at the first stored byte at or
@@ -130,6 +133,9 @@ class Store {
   /// Waits until the RAM tier has room for what was written before the call, or no more data can
   /// move to the disk. A writer awaits it before releasing the credit of the written buffers.
   virtual Task<> wait_for_memory() = 0;
+
+  /// Returns the total size of the disk pages that were read or written.
+  virtual uint64_t get_disk_traffic_bytes() const = 0;
 
   /// Returns whether a disk operation has been outstanding for longer than `timeout`.
   virtual bool is_disk_hung(Duration timeout) const = 0;

@@ -117,6 +117,7 @@ void Tiers::measure_excess() {
     measurement_timer_.reset();
     measure_excess();
   });
+  executor_.post_unlocked(release_store_heap_pages);
   if (now < next_trim_time_) return;
   next_trim_time_ = now + kHeapTrimInterval;
   executor_.post_unlocked(trim_heap);

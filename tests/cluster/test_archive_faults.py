@@ -5,7 +5,9 @@ import json
 import os
 import signal
 import stat
+import struct
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
@@ -214,6 +216,46 @@ def test_hung_archive_blocks_neither_fallback_nor_exit(
         store.assert_nothing_left()
 
 
+@contextlib.contextmanager
+def mount_unresponsive_server(path):
+    """Mounts a FUSE server that reads requests without replying, so SIGKILL ends no lookup."""
+    def read_requests():
+        with contextlib.suppress(OSError):  # The unmount aborts the connection.
+            while os.read(device, MIB):
+                pass
+
+    device = os.open("/dev/fuse", os.O_RDWR)
+    options = f"fd={device},rootmode=40000,user_id=0,group_id=0"
+    subprocess.run(["mount", "-i", "-t", "fuse", "-o", options, "unresponsive", path],
+                   pass_fds=[device], check=True, timeout=60)
+    (request_id,) = struct.unpack_from("Q", os.read(device, MIB), 8)
+    os.write(device, struct.pack("IiQII16x", 40, 0, request_id, 7, 22))  # FUSE_INIT, version 7.22.
+    reader = threading.Thread(target=read_requests)
+    reader.start()
+    try:
+        yield
+    finally:
+        run_tool("umount", "--force", "--lazy", "--no-canonicalize", path)
+        reader.join()
+        os.close(device)
+
+
+def test_hung_lookups_block_neither_fallback_nor_exit_before_the_job_end(store, tmp_path, archive):
+    (archive / "job").mkdir()
+    job = Job(store, tmp_path, archive / "job", "--checkpoint", "/state", archive / "job/state",
+              "--report", archive / "job/report", "--summary", archive / "job/summary.json",
+              "--time-left", "20s", "--fallback-dir", tmp_path / "fallback")
+    with mount_unresponsive_server(archive):
+        expected = job.write_results()
+        write_files(job.directory.parent / "state", {"weights": 7})
+        job.end_command()
+        job.wait_for_exit(123)
+    (job_directory,) = (tmp_path / "fallback").iterdir()
+    assert read_tree(job_directory / "files/out") == expected
+    assert (job_directory / "partial/state/weights").stat().st_size == 7
+    assert f'failed: "{archive}/job/results/volume"' in job.log.read_text()
+
+
 @pytest.mark.parametrize("is_writer_node_killed", [False, True])
 def test_unclosed_file_is_saved_as_partial(store, tmp_path, is_writer_node_killed):
     job = Job(store, tmp_path, tmp_path, "--report", tmp_path / "report")
@@ -247,3 +289,17 @@ def test_fallback_directory_inside_the_store_is_refused(store, tmp_path):
     result = store.run_job(2, "--stage-out", "/", tmp_path / "results", "--fallback-dir",
                            store.state_directory / "mnt/1/x", "--", "true", expected_code=2)
     assert "inside the store's mount" in result.stderr
+
+
+@pytest.mark.parametrize("timeout, expected_code", [("10m", 0), ("2s", 122)])
+def test_restore_waits_for_a_full_archive(store, tmp_path, archive, timeout, expected_code):
+    options = ["--checkpoint", "/state", archive / "state", "--archive-timeout", timeout, "--"]
+    store.run_job(2, *options, "sh", "-c", "cd $MAYFLY_ROOT; mkdir state; echo saved > state/file")
+    usage = os.statvfs(archive)
+    run_tool("mount", "-o", f"remount,nr_inodes={usage.f_files - usage.f_ffree}", archive)
+    job = store.spawn_cli("run", *store.get_options(2), *options,
+                          "sh", "-c", "cat $MAYFLY_ROOT/state/file")
+    assert "No space left on device; retrying" in job.stderr.readline()
+    if expected_code == 0:
+        run_tool("mount", "-o", "remount,nr_inodes=1000", archive)
+    assert wait_for_exit(job, expected_code).stdout == ("" if expected_code else "saved\n")

@@ -50,11 +50,15 @@ def test_nodes_die_one_after_another_down_to_one(start_cluster):
                   if operation.node == last_rank]
     # Only a mutation that was in flight at the last death has an unknown outcome.
     unknown = [operation for operation in operations if operation.error == "EIO"]
+    # If that was the writeback of a mapping, the file is damaged, and its later reads fail too.
+    for writeback in [operation for operation in unknown if operation.kind == Kind.WRITE_MAPPED]:
+        unknown = [operation for operation in unknown if operation.start < writeback.end
+                   or (operation.kind, operation.target) != (Kind.READ, writeback.target)]
     assert len(unknown) <= 1
     for operation in unknown:
         assert operation.writes or operation.publishes or operation.kind == Kind.TRUNCATE
         assert operation.start < read_only_time < operation.end
-        assert 5 <= operation.end - operation.start < 59, "EIO must follow 5 s as the last node"
+        assert 5 <= operation.end - operation.start < 15, "EIO must follow 5 s as the last node"
     writes = [operation for operation in operations if operation.writes]
     assert {write.error for write in writes[-20:]} == {"EROFS"}
     copied_paths, failed_paths = stage_out_files(cluster, fill, fill.check_promises())

@@ -116,6 +116,23 @@ def test_only_a_resumable_job_is_requeued(start_slurm, options, sbatch_option, e
     assert_closed_files_archived(slurm)
 
 
+def test_returning_batch_host_does_not_cancel_the_steps_of_the_requeued_job(start_slurm):
+    slurm = start_slurm(4, KillWait=10, MessageTimeout=3)
+    job = slurm.submit_job("--nodes=3-4", "--no-kill", "--requeue", "--exclusive", script="""
+        exec mayfly run --interface eth0 --memory 128M --disk 0 --grace-period 2s \\
+          --silence-timeout 10s --checkpoint /checkpoint checkpoint -- srun --overlap bash -c '
+            echo attempt ${SLURM_RESTART_COUNT:-0}; until [ -e proceed ]; do sleep 0.1; done'""")
+    job.wait_for_output("attempt 0", count=4)
+    slurm.isolate_node("node0")
+    slurm.remove_node("node0")
+    job.wait_for_output("attempt 1", count=3)
+    slurm.heal_partitions()
+    job.wait_for_output("the daemons have ended the job while this process was silent")
+    wait_until(lambda: "mayfly-monitor" not in slurm.hosts["node0"].find_processes().values(), 120)
+    (slurm.shared_directory / "proceed").touch()
+    assert job.wait_for_end() == "COMPLETED"
+
+
 def test_killed_run_leaves_nothing_although_a_node_never_answers(start_slurm):
     slurm = start_slurm(4)
     (slurm.shared_directory / "stop").touch()

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from support.slurm import FREEZER_DIRECTORY
 from support.staging import read_unfinished_cause
 from support.store import wait_for_exit
 from support.system import find_processes, signal_processes, wait_until
@@ -32,6 +33,12 @@ while :; do sleep 0.1; done
 
 SLURM_OPTIONS = "--interface eth0 --memory 128M --disk 256M --disk-dir /media"
 RUN_IN_SLURM = f"mayfly run {SLURM_OPTIONS} --stage-out /results results --report report"
+
+# proctrack/cgroup signals only the batch script and the tasks, and kills what they leave behind.
+needs_freezer = pytest.mark.skipif(
+    not FREEZER_DIRECTORY.is_dir(), reason="proctrack/cgroup needs the freezer of cgroup v1")
+each_process_tracker = pytest.mark.parametrize("process_tracker", [
+    "proctrack/linuxproc", pytest.param("proctrack/cgroup", marks=needs_freezer)])
 
 
 def find_descendants(pid):
@@ -122,10 +129,11 @@ def submit_workers(slurm, script):
     return job
 
 
+@each_process_tracker
 @pytest.mark.parametrize("scancel_options", [
     [], ["--signal=USR1"], ["--batch", "--signal=USR1"], ["--signal=TERM"]], ids=" ".join)
-def test_checkpoints_are_published_after_scancel(start_slurm, scancel_options):
-    slurm = start_slurm(3, KillWait=30)
+def test_checkpoints_are_published_after_scancel(start_slurm, scancel_options, process_tracker):
+    slurm = start_slurm(3, KillWait=30, ProctrackType=process_tracker)
     job = submit_workers(slurm, f"exec {RUN_IN_SLURM} -- srun --overlap bash worker")
     job.cancel(*scancel_options)
     assert job.wait_for_end() == ("COMPLETED" if scancel_options else "CANCELLED")
@@ -147,6 +155,36 @@ def test_run_that_gets_no_signal_learns_of_the_cancellation(start_slurm):
     assert_results(slurm.shared_directory / "results", [0])
 
 
+@needs_freezer
+@pytest.mark.parametrize("command", ["bash worker", "srun --overlap bash worker"])
+def test_script_with_a_trap_does_not_hide_the_cancellation(start_slurm, command):
+    slurm = start_slurm(2, KillWait=60, ProctrackType="proctrack/cgroup")
+    (slurm.shared_directory / "worker").write_text(WORKER)
+    job = slurm.submit_job("--nodes=2", "--no-kill",
+                           script=f"trap true TERM; {RUN_IN_SLURM} -- {command}; true")
+    worker_count = 2 if "srun" in command else 1
+    job.wait_for_output("started", count=worker_count)
+    job.cancel()
+    job.wait_for_end()
+    assert_results(slurm.shared_directory / "results", range(worker_count))
+    assert read_unfinished_cause(slurm.shared_directory / "report") is not None
+
+
+def test_handler_that_outlasts_the_grace_period_does_not_outlive_the_store(start_slurm):
+    slurm = start_slurm(2, KillWait=60)
+    (slurm.shared_directory / "worker").write_text("""
+        trap 'while [ -e $MAYFLY_ROOT/results ]; do sleep 0.1; done; touch outlived; exit' TERM
+        mkdir -p $MAYFLY_ROOT/results && echo started
+        while :; do sleep 0.1; done""")
+    job = slurm.submit_job("--nodes=2", "--no-kill", script=f"""
+        exec {RUN_IN_SLURM} --grace-period 2s -- srun --overlap bash worker""")
+    job.wait_for_output("started", count=2)
+    job.cancel()
+    job.wait_for_end()
+    assert "mayfly: exit code" in job.read_output()
+    assert not (slurm.shared_directory / "outlived").exists()
+
+
 def test_checkpoints_are_published_at_the_time_limit(start_slurm):
     slurm = start_slurm(3, KillWait=30)
     job = submit_workers(slurm, f"exec {RUN_IN_SLURM} -- srun --overlap bash worker")
@@ -155,8 +193,9 @@ def test_checkpoints_are_published_at_the_time_limit(start_slurm):
     assert_results(slurm.shared_directory / "results", range(3))
 
 
-def test_checkpoints_are_published_after_a_requeue_of_a_script(start_slurm):
-    slurm = start_slurm(3, KillWait=30)
+@each_process_tracker
+def test_checkpoints_are_published_after_a_requeue_of_a_script(start_slurm, process_tracker):
+    slurm = start_slurm(3, KillWait=30, ProctrackType=process_tracker)
     job = submit_workers(slurm, f"{RUN_IN_SLURM} -- sh -c 'srun --overlap bash worker; true'; true")
     job.requeue()
     wait_until(lambda: job.get_field("JobState") == "PENDING", 60)

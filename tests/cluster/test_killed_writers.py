@@ -1,17 +1,22 @@
 """The kernel closes the files of a process that dies from a signal. They must not count as
 complete, and the files of processes that end in any other way must."""
 
+import os
 import re
+import signal
 import sys
+from pathlib import Path
 
 import pytest
 
+from support.precopies import kill_job, wait_until_saved
 from support.staging import read_failures, read_report
+from support.store import wait_for_exit
 from support.system import BIN_DIRECTORY
 
 # Each case runs in a process of its own, and writes the result that has its name.
 CASES = """
-import mmap, os, signal, subprocess, sys, threading, time
+import ctypes, mmap, os, subprocess, sys, threading, time
 
 def create(flags=os.O_WRONLY):
     return os.open(path, flags | os.O_CREAT)
@@ -21,8 +26,8 @@ def write(flags=os.O_WRONLY):
     os.pwrite(descriptor, b"data", 0)
     return descriptor
 
-def die(number=signal.SIGKILL):
-    os.kill(os.getpid(), number)
+def die():
+    os.kill(os.getpid(), int(os.environ["KILL_SIGNAL"]))
     time.sleep(60)
 
 def run_child(function):
@@ -50,6 +55,16 @@ def store_in_mapping():
     mapping[:2] = b"xx"
     die()
 
+def store_without_descriptor():
+    # Python's mmap would keep a duplicate of the descriptor.
+    descriptor = write(os.O_RDWR)
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    address = libc.mmap(None, 4, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0)
+    os.close(descriptor)
+    ctypes.memmove(address, b"xx", 2)
+    return lambda: libc.munmap(ctypes.c_void_p(address), 4)
+
 def write_after_sync():
     descriptor = write()
     os.fsync(descriptor)
@@ -75,8 +90,8 @@ def write_beside_killed_child():
     os.close(descriptor)
 
 PARTIAL = {
-    "sigkill": lambda: (write(), die()),
-    "sigterm": lambda: (write(os.O_RDWR), die(signal.SIGTERM)),
+    "write_only": lambda: (write(), die()),
+    "read_write": lambda: (write(os.O_RDWR), die()),
     "append": lambda: (write(os.O_WRONLY | os.O_APPEND), die()),
     "unwritten": lambda: (create(), die()),
     "ended_thread": lambda: (run_thread(write), start_idle_threads(), die()),
@@ -84,18 +99,23 @@ PARTIAL = {
     "after_fork": lambda: (write(), run_child(lambda: None), die()),
     "after_sync": write_after_sync,
     "mapping": store_in_mapping,
+    "mapping_only": lambda: (store_without_descriptor(), die()),
+    "synced": lambda: (os.fsync(write()), die()),
+    "synced_before_fork": lambda: (os.fsync(write()), run_child(lambda: None), die()),
+    "synchronous": lambda: (write(os.O_WRONLY | os.O_DSYNC), die()),
     "survivor": write_beside_survivor,
-    "redirection": lambda: run_shell('''{ sh -c 'echo data; kill -9 $$'; :; } > "$0"; :'''),
-    "empty_redirection": lambda: run_shell('''sh -c 'kill -9 $$' > "$0"; :'''),
+    "redirection": lambda: run_shell(
+        '''{ sh -c 'echo data; kill -$KILL_SIGNAL $$'; :; } > "$0"; :'''),
+    "empty_redirection": lambda: run_shell('''sh -c 'kill -$KILL_SIGNAL $$' > "$0"; :'''),
     "reopened": lambda: (run_child(lambda: (write(), die())), os.close(create())),
 }
 COMPLETE = {
     "closed": lambda: (os.close(write()), die()),
-    "synced": lambda: (os.fsync(write()), die()),
+    "unmapped": lambda: (store_without_descriptor()(), die()),
+    "mapping_at_exit": lambda: (store_without_descriptor(), os._exit(1)),
     "synced_and_closed": sync_and_close,
     "synced_exit": lambda: (os.fsync(write()), os._exit(1)),
     "synced_killed_child": lambda: (os.fsync(write()), run_child(die)),
-    "synchronous": lambda: (write(os.O_WRONLY | os.O_DSYNC), die()),
     "exit": lambda: (write(), sys.exit(1)),
     "immediate_exit": lambda: (write(), os._exit(1)),
     "threaded_exit": lambda: (write(), start_idle_threads(), run_thread(lambda: os._exit(0))),
@@ -135,89 +155,166 @@ time.sleep(1.5)
 sys.exit(int(sys.argv[2]))
 """
 
-# Its node dies while it has the result open, and COMMAND succeeds, as `srun` does then. The
-# placeholder is its last step.
+# Its node dies after the steps in the placeholder, and COMMAND succeeds, as `srun` does then.
 WRITER_ON_LOST_NODE = """
 import json, os, subprocess, sys, time
 
 node = json.loads(subprocess.check_output([*sys.argv[1:], "--json"]))["nodes"][2]
 os.mkdir(node["mount"] + "/out")
 descriptor = os.open(node["mount"] + "/out/half", os.O_WRONLY | os.O_CREAT)
-os.write(descriptor, b"x" * 3000000)
+os.write(descriptor, b"x" * {size})
 os.fstat(descriptor)
-{}
-time.sleep(2)
+{steps}
 os.kill(node["pid"], 9)
 os._exit(0)
 """
 
-KILLED_AFTER_SYNC = {"complete/synced", "complete/synchronous"}
+SUPERSEDED_PATHS = {"complete/rewritten"}
+NEW_PID_NAMESPACE = ["unshare", "--pid", "--fork", "--kill-child"]
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="PID namespaces need root")
 INTERFACES = pytest.mark.parametrize("options", [[], ["--no-preload"], ["--write-behind"]],
                                      ids=["preload", "fuse", "write_behind"])
-
-
-def run_cases(store, tmp_path, options, command_code, expected_code):
-    """Returns the job's result, and the paths of all its files."""
-    (tmp_path / "cases.py").write_text(CASES)
-    result = store.run_job(2, *options, "--stage-out", "/out", tmp_path / "archive", "--report",
-                           tmp_path / "report", "--", sys.executable, tmp_path / "cases.py", "all",
-                           command_code, expected_code=expected_code)
-    assert "Traceback" not in result.stderr
-    return result, set(result.stdout.split())
-
-
-def assert_warnings(result, tmp_path, expected_paths):
-    """Asserts that the report and the stderr of `result` warn about exactly `expected_paths`."""
-    lines = read_report(tmp_path / "report")
-    assert {path for path, line in lines.items() if "warning" in line} == expected_paths
-    pattern = r'warning: ".*/archive/(.*)": the file may be incomplete'
-    assert sorted(re.findall(pattern, result.stderr)) == sorted(expected_paths)
 
 
 def find_results(directory):
     return {str(path.relative_to(directory)) for path in directory.glob("[!.]*/*")}
 
 
+def run_cases(store, tmp_path, options, number, command_code, expected_code):
+    """Returns the result, all paths, and those whose writers got the signal `number`."""
+    (tmp_path / "cases.py").write_text(CASES)
+    result = store.run_job(2, *options, "--stage-out", "/out", tmp_path / "archive", "--report",
+                           tmp_path / "report", "--", "env", f"KILL_SIGNAL={number.value}",
+                           sys.executable, tmp_path / "cases.py", "all", command_code,
+                           expected_code=expected_code)
+    assert "Traceback" not in result.stderr
+    paths = set(result.stdout.split())
+    return result, paths, {path for path in paths if path.startswith("partial/")}
+
+
+def skip_if_signal_may_be_unknown(options):
+    version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+    if "--no-preload" not in options and version < (6, 16):
+        pytest.skip("the exit status of a reaped process needs Linux 6.16")
+
+
 @INTERFACES
-def test_failed_job_saves_only_files_of_killed_writers_as_partial(store, tmp_path, options):
-    result, paths = run_cases(store, tmp_path, options, 3, None)
-    assert_warnings(result, tmp_path, KILLED_AFTER_SYNC)
-    partial_paths = {path for path in paths if path.startswith("partial/")}
+def test_successful_job_publishes_files_of_terminated_writers(store, tmp_path, options):
+    result, paths, killed_paths = run_cases(store, tmp_path, options, signal.SIGTERM, 0, 0)
+    assert find_results(tmp_path / "archive") == paths
+    report = read_report(tmp_path / "report")
+    assert {path for path in paths if "warning" in report[path]} == killed_paths | SUPERSEDED_PATHS
+    pattern = r'warning: ".*/archive/(.*)": the file may be incomplete: its writer was killed'
+    for output in [result.stderr, store.run_cli("verify", tmp_path / "report").stderr]:
+        assert sorted(re.findall(pattern, output)) == sorted(killed_paths)
+
+
+@INTERFACES
+def test_only_termination_requests_replace_a_result(store, tmp_path, options):
+    skip_if_signal_may_be_unknown(options)
+    requests, crashes = ["TERM", "INT", "HUP", "PIPE"], ["KILL", "SEGV", "ABRT", "BUS", "USR1"]
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    for name in requests + crashes:
+        (archive / name).write_text("old\n")
+    script = """cd $MAYFLY_ROOT; mkdir out; ulimit -c 0
+                for name; do
+                  env --default-signal sh -c 'exec > out/$0; echo half; kill -s $0 $$' $name
+                done; true"""
+    store.run_job(2, *options, "--stage-out", "/out", archive, "--", "sh", "-c", script, "sh",
+                  *requests, *crashes, expected_code=123)
+    assert {path.name: path.read_text() for path in archive.glob("[!.]*")} == (
+        dict.fromkeys(requests, "half\n") | dict.fromkeys(crashes, "old\n"))
+
+
+@INTERFACES
+@pytest.mark.parametrize("number, command_code", [
+    (signal.SIGKILL, 0), (signal.SIGKILL, 3), (signal.SIGTERM, 3)])
+def test_only_files_of_killed_writers_are_partial(store, tmp_path, options, number, command_code):
+    if command_code == 0:
+        skip_if_signal_may_be_unknown(options)
+    result, paths, partial_paths = run_cases(store, tmp_path, options, number, command_code, 123)
+    assert set(re.findall(r'warning: ".*/archive/(.*)": ', result.stderr)) == SUPERSEDED_PATHS
+    assert result.stderr.count("warning") == len(SUPERSEDED_PATHS)
     assert find_results(tmp_path / "archive") == paths - partial_paths
     assert read_failures(tmp_path / "report").keys() == partial_paths
     (directory,) = (tmp_path / "archive/.mayfly-partial").iterdir()
     assert find_results(directory) == partial_paths
-    assert (directory / "partial/sigkill").read_bytes() == b"data"
+    assert (directory / "partial/write_only").read_bytes() == b"data"
+
+
+def test_recovery_warns_about_a_file_that_a_later_writer_has_closed(store, tmp_path):
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    script = """cd $MAYFLY_ROOT; mkdir out; sh -c 'exec > out/slabs; printf ha; kill -9 $$'
+                echo whole >> out/slabs; echo written; while kill -0 $PPID; do sleep 0.2; done"""
+    job = store.spawn_cli("run", *store.get_options(2), "--no-preload", "--stage-out", "/out",
+                          archive, "--", "sh", "-c", script)
+    assert job.stdout.readline() == "written\n"
+    wait_until_saved(archive, {"slabs": b"hawhole\n"})
+    kill_job(store, job)
+    result = store.run_cli("recover", archive)
+    assert (archive / "slabs").read_text() == "hawhole\n"
+    assert 'slabs": the file may be incomplete: a writer died' in result.stderr
+
+
+def run_writer_on_lost_node(store, tmp_path, options, size, steps, expected_code):
+    store.run_job(3, *options, "--stage-out", "/out", tmp_path / "archive", "--report",
+                  tmp_path / "report", "--", sys.executable, "-c",
+                  WRITER_ON_LOST_NODE.format(size=size, steps=steps), BIN_DIRECTORY / "mayfly",
+                  "status", expected_code=expected_code)
+
+
+RUN_CHILD = 'subprocess.run(["true"], close_fds=False)'
 
 
 @INTERFACES
-def test_successful_job_stages_out_files_of_killed_writers(store, tmp_path, options):
-    result, paths = run_cases(store, tmp_path, options, 0, 0)
-    assert paths == find_results(tmp_path / "archive")
-    partial_paths = {path for path in paths if path.startswith("partial/")}
-    assert_warnings(result, tmp_path, partial_paths | KILLED_AFTER_SYNC)
-    store.run_cli("verify", tmp_path / "report")
-
-
-@INTERFACES
-def test_close_by_a_child_does_not_hide_the_loss_of_the_writer(store, tmp_path, options):
-    script = WRITER_ON_LOST_NODE.format('subprocess.run(["true"], close_fds=False)')
-    store.run_job(3, *options, "--stage-out", "/out", tmp_path / "archive", "--", sys.executable,
-                  "-c", script, BIN_DIRECTORY / "mayfly", "status", expected_code=123)
+@pytest.mark.parametrize("size, steps", [
+    (3000000, f"{RUN_CHILD}; time.sleep(2)"),
+    (3000000, "os.fsync(descriptor); time.sleep(2)"),
+    (100, "os.fsync(descriptor)"),
+    (100, f"os.fsync(descriptor); {RUN_CHILD}"),
+    (100, "os.close(os.dup(descriptor)); time.sleep(2)"),
+], ids=["child", "sync", "immediate", "sync_and_child", "duplicate"])
+def test_open_file_of_a_lost_node_is_partial(store, tmp_path, options, size, steps):
+    run_writer_on_lost_node(store, tmp_path, options, size, steps, 123)
     assert not (tmp_path / "archive/half").exists()
     (partial,) = tmp_path.glob("archive/.mayfly-partial/*/half")
-    assert partial.stat().st_size == 3000000
+    assert partial.stat().st_size == size
 
 
 @INTERFACES
-def test_synced_file_of_a_lost_node_is_published_with_a_warning(store, tmp_path, options):
-    result = store.run_job(3, *options, "--stage-out", "/out", tmp_path / "archive", "--report",
-                           tmp_path / "report", "--", sys.executable, "-c",
-                           WRITER_ON_LOST_NODE.format("os.fsync(descriptor)"),
-                           BIN_DIRECTORY / "mayfly", "status")
-    assert (tmp_path / "archive/half").stat().st_size == 3000000
-    assert_warnings(result, tmp_path, {"half"})
-    assert_warnings(store.run_cli("verify", tmp_path / "report"), tmp_path, {"half"})
+def test_close_after_a_sync_survives_the_immediate_loss_of_its_node(store, tmp_path, options):
+    run_writer_on_lost_node(store, tmp_path, options, 100,
+                            "os.fsync(descriptor); os.close(descriptor)", 0)
+    assert (tmp_path / "archive/half").stat().st_size == 100
+    assert read_report(tmp_path / "report")["half"]["status"] == "ok"
+
+
+@requires_root
+@INTERFACES
+def test_killed_writer_in_a_container_is_detected(store, tmp_path, options):
+    # The first process of a PID namespace ignores its own SIGKILL.
+    script = """cd $MAYFLY_ROOT; mkdir out; echo whole > out/whole
+                sh -c 'exec > out/half; echo half; kill -9 $$'; exit 3"""
+    store.run_job(2, *options, "--stage-out", "/out", tmp_path / "archive", "--",
+                  *NEW_PID_NAMESPACE, "sh", "-c", script, expected_code=123)
+    assert [path.name for path in tmp_path.glob("archive/[!.]*")] == ["whole"]
+
+
+@requires_root
+def test_process_outside_the_pid_namespace_of_the_daemon_can_write(store, tmp_path):
+    script = 'cd $MAYFLY_ROOT; echo data > file; pwd; until [ -e "$0" ]; do sleep 0.05; done'
+    job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/", tmp_path / "archive",
+                          "--", "sh", "-c", script, tmp_path / "done",
+                          command_prefix=[*NEW_PID_NAMESPACE, "--mount-proc"])
+    root = Path(f"/proc/{job.pid}/root{job.stdout.readline().strip()}")
+    for name in ["file", "new"]:
+        (root / name).write_text("other")
+    (tmp_path / "done").touch()
+    wait_for_exit(job)
+    assert {path.name: path.read_text() for path in tmp_path.glob("archive/[!.]*")} == {
+        "file": "other", "new": "other"}
 
 
 @INTERFACES

@@ -8,19 +8,31 @@ import pytest
 
 from support.guest import run_pytest_in_guest
 
-SELECTED_TESTS = {
+PAGE_CACHE_TESTS = {
     "test_posix_locks.py": ["locked_counter_in_a_mapping and whole_file"],
     "test_posix_mixed_access.py": ["mixed_access and page_cache-0"],
     "test_posix_mmap.py": ["preloaded_append_descriptor", "refresh_an_existing_mapping"],
     "test_posix_pinned_pages.py": ["read_directly and (shrink_file or write_same_page)"],
     "test_posix_sizes.py": ["locked_append and flock", "another_nodes_truncate"],
+    "test_posix_links.py": ["remote_name_is_removed and unlink-read_write"],
+    "test_page_padding.py": ["beyond_the_cached_size"],
+    "test_page_records.py": ["scan_drops_no_mapped_page"],
     "test_lifecycle_mappings.py": ["killed_daemon"],
     "test_application_databases.py": ["lmdb and fuse"],
 }
 
+# In a guest of their own, so that neither group nears the guest's timeout.
+VISIBILITY_TESTS = {
+    "test_growing_files.py": ["each_unflushed_write and fuse"],
+    "test_posix_directory_times.py": ["every_change_of_an_entry"],
+    "test_posix_sizes.py": ["lock_brings_the_latest_size and read_write"],
+}
+
 
 @pytest.mark.parametrize("kernel", ["5.10", "6.1"])
-def test_page_cache_on_an_old_kernel(kernel):
-    selection = " or ".join(f"({name})" for names in SELECTED_TESTS.values() for name in names)
-    modules = [f"tests/cluster/{module}" for module in SELECTED_TESTS]
+@pytest.mark.parametrize("tests", [PAGE_CACHE_TESTS, VISIBILITY_TESTS],
+                         ids=["page_cache", "visibility"])
+def test_mount_on_an_old_kernel(kernel, tests):
+    selection = " or ".join(f"({name})" for names in tests.values() for name in names)
+    modules = [f"tests/cluster/{module}" for module in tests]
     run_pytest_in_guest(*modules, "-k", f"not direct_reads and ({selection})", kernel=kernel)

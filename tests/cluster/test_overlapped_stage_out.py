@@ -157,6 +157,8 @@ def test_promise_checker_finds_every_acknowledged_write_in_the_archive(
         for recorder in recorders:
             recorder.terminate()
             recorder.wait(60)
+    # Opening the directories makes their times include the last changes of the other node.
+    assert list(os.walk(store.mounts[2] / "out"))
     expected = read_tree(store.mounts[2] / "out")
     job.terminate()
     assert "copied in the background" in wait_for_exit(job, 128 + signal.SIGTERM).stderr

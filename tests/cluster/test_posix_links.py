@@ -1,5 +1,6 @@
 """Hard links, FIFOs and sockets, and descriptors of removed entries."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -11,7 +12,7 @@ import sys
 
 import pytest
 
-from support.posix import expect_errno, open_descriptor, run_in_parallel
+from support.posix import expect_errno, open_descriptor, repeat_in_background, run_in_parallel
 
 pytest_plugins = ["posix_fixtures"]
 pytestmark = pytest.mark.sanitizer
@@ -32,6 +33,31 @@ def test_names_of_a_file_share_its_inode_on_all_nodes(directories, paths):
         assert (status.st_nlink, stat.S_IMODE(status.st_mode)) == (link_count, 0o604)
         assert (directories[0] / name).read_text() == "second"
         (directories[2] / name).unlink()
+
+
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY], ids=["read_write", "write"])
+@pytest.mark.parametrize("removes_by_rename", [False, True], ids=["unlink", "rename"])
+def test_open_file_can_be_linked_after_a_remote_name_is_removed(
+    directories, paths, flags, removes_by_rename
+):
+    """The kernel refuses `link` if its own count, which it lowers at each removal, is 0."""
+    local_link, remote_link = (directory / "link" for directory in directories[:2])
+    with contextlib.ExitStack() as stack:
+        descriptor = stack.enter_context(open_descriptor(paths[0], flags | os.O_CREAT))
+        stack.enter_context(repeat_in_background(lambda: os.write(descriptor, b"x")))
+        for _ in range(3):
+            stack.enter_context(repeat_in_background(paths[0].stat))
+        for _ in range(10):
+            os.link(paths[1], remote_link)
+            if removes_by_rename:
+                (directories[0] / "other").touch()
+                (directories[0] / "other").rename(local_link)
+            local_link.unlink()
+            os.link(paths[0], local_link)
+            assert paths[2].stat().st_nlink == 2
+            remote_link.unlink()
+            os.link(paths[1], remote_link)
+            local_link.unlink()
 
 
 def test_link_and_unlink_change_the_ctime_and_keep_the_mtime(directories, paths):

@@ -168,3 +168,27 @@ def test_killed_process_releases_its_lock(paths, descriptors, function):
             getattr(fcntl, function)(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
         holder.kill()
     getattr(fcntl, function)(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("nodes", [(0, 0), (0, 1, 2)], ids=["one_node", "three_nodes"])
+def test_one_process_of_a_deadlock_gets_edeadlk(directories, nodes):
+    """Each process locks its own file and then waits for that of the next."""
+    script = ("fcntl.lockf(file, fcntl.LOCK_EX); print(flush=True)\n"
+              "try: fcntl.lockf(open(input(), 'r+'), fcntl.LOCK_EX)\n"
+              "except OSError as error: sys.exit(error.errno)")
+    processes = []
+    try:
+        for index, node in enumerate(nodes):
+            (directories[node] / str(index)).touch()
+            processes.append(start_python(script, directories[node] / str(index)))
+            processes[-1].stdout.readline()
+        for index, (node, process) in enumerate(zip(nodes, processes)):
+            with process.stdin:
+                process.stdin.write(bytes(directories[node] / str((index + 1) % len(nodes))))
+        exit_codes = sorted(process.wait(timeout=60) for process in processes)
+        assert exit_codes == [0] * (len(nodes) - 1) + [errno.EDEADLK]
+    finally:
+        for process in processes:
+            with process:
+                process.kill()

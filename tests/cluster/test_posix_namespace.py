@@ -7,6 +7,7 @@ import stat
 import struct
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -140,6 +141,31 @@ def test_rewinddir_shows_new_entries(directories):
         assert os.listdir(directory) == ["new"]
 
 
+def test_seekdir_resumes_a_listing_or_fails(directories):
+    libc = ctypes.CDLL(None, use_errno=True)
+    libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p
+    libc.telldir.restype = ctypes.c_long
+    name_offset = 19  # Of `d_name` in `struct dirent`.
+
+    def read_names():
+        ctypes.set_errno(0)
+        while entry := libc.readdir(stream):
+            yield ctypes.string_at(entry + name_offset).decode()
+
+    for index in range(300):
+        (directories[0] / f"{index:0200}").touch()
+    stream = ctypes.c_void_p(libc.opendir(bytes(directories[1])))
+    try:
+        names, positions = zip(*((name, libc.telldir(stream)) for name in read_names()))
+        libc.seekdir(stream, ctypes.c_long(positions[9]))
+        assert tuple(read_names()) == names[10:]
+        (directories[0] / names[5]).unlink()
+        libc.seekdir(stream, ctypes.c_long(positions[9]))
+        assert (tuple(read_names()), ctypes.get_errno()) == ((), errno.EINVAL)
+    finally:
+        libc.closedir(stream)
+
+
 def test_mode_and_mtime_reach_other_nodes(paths):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT, 0o400) as writer:
         os.write(writer, b"data")
@@ -152,6 +178,23 @@ def test_mode_and_mtime_reach_other_nodes(paths):
     os.utime(paths[2])
     assert stat.S_IMODE(paths[1].stat().st_mode) == 0o751
     assert paths[1].stat().st_mtime == pytest.approx(time.time(), abs=600)
+
+
+@pytest.mark.parametrize("create_entry", [Path.touch, Path.mkdir])
+def test_atime_and_mtime_are_set_separately(paths, create_entry):
+    def get_times(path):
+        status = path.stat()
+        return status.st_atime_ns, status.st_mtime_ns
+
+    create_entry(paths[0])
+    os.utime(paths[0], ns=(0, 2_000_000_002))
+    assert get_times(paths[1]) == (0, 2_000_000_002)
+    subprocess.run(["touch", "-a", "--date=@3", paths[2]], check=True)
+    assert get_times(paths[1]) == (3 * 10**9, 2_000_000_002)
+    subprocess.run(["touch", "-m", "--date=@4", paths[2]], check=True)
+    assert get_times(paths[1]) == (3 * 10**9, 4 * 10**9)
+    subprocess.run(["touch", "-a", paths[0]], check=True)
+    assert get_times(paths[1]) == (pytest.approx(time.time_ns(), abs=600 * 10**9), 4 * 10**9)
 
 
 def test_only_the_stores_user_can_own_a_file(paths):

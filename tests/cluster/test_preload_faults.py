@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import random
+import re
 import signal
 import socket
 import struct
@@ -91,7 +92,13 @@ def test_killed_client_leaves_no_session_lock_or_writer(live_store, start_client
             fcntl.flock(file, fcntl.LOCK_EX)
     daemon_pid = live_store.get_node(0)["pid"]
     wait_until(lambda: count_sessions(daemon_pid) == 1)
-    live_store.run_cli("stage-out", "/", tmp_path / "archive")  # Fails a file that has a writer.
+    # A file that still had a writer would fail with another message. Before Linux 6.16, a killed
+    # client may count as terminated, which yields the warning.
+    result = live_store.run_cli("stage-out", "/", tmp_path / "archive", expected_code=None)
+    pattern = r'/archive/(\w+)": .*(?:died|was killed) before closing it'
+    assert sorted(re.findall(pattern, result.stderr)) == [f"victim{index}" for index in range(4)]
+    assert result.stderr.count("/archive/") == 4
+    assert all((tmp_path / f"archive/file{index}").exists() for index in range(4))
 
 
 def test_garbage_requests_harm_nobody(live_store, start_client):

@@ -7,7 +7,7 @@ import pytest
 from tools.fault_cluster.cluster import FIRST_LEADER_RANK, Cluster
 from tools.fault_cluster.polling import wait_until
 from tools.fault_cluster.recording import Recording
-from tools.promise_checker.history import Kind
+from tools.promise_checker.history import NON_POSIX_MIX_KINDS, Kind
 
 pytest_plugins = ["fault_fixtures"]
 
@@ -23,7 +23,8 @@ def test_no_fault_means_no_error_and_no_eviction(start_cluster, is_mixed):
     recording = Recording(cluster, is_preloaded=is_mixed, shares_nodes=is_mixed)
     recording.wait_for_progress(operation_count=1000)
     history = recording.check_promises()
-    assert {operation.kind for operation in history if operation.is_acknowledged} == set(Kind)
+    kinds = {operation.kind for operation in history if operation.is_acknowledged}
+    assert kinds == set(Kind) - NON_POSIX_MIX_KINDS
     assert cluster.read_evicted_ranks() == []
 
 

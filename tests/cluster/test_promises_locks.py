@@ -5,7 +5,7 @@ import time
 import pytest
 
 from tools.fault_cluster.recording import Recording
-from tools.promise_checker.checks.outcomes import GRACE_PERIOD_SECONDS
+from tools.promise_checker.checks.lock_tenures import GRACE_PERIOD_SECONDS
 
 pytest_plugins = ["fault_fixtures"]
 

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 from contextlib import ExitStack
 
 
@@ -49,6 +50,7 @@ def test_shared_file_costs_no_request_for_each_open_and_fsync(start_store):
             file = files.enter_context(open(path, "wb"))
         os.pwrite(file.fileno(), b"x", 0)
         assert paths[2].stat().st_size == 1
+        time.sleep(1)  # The nodes announce these open files after 200 ms.
         previous_count = count_served_requests(store)
         for index in range(64):
             descriptor = os.open(paths[1], os.O_WRONLY | os.O_CREAT)

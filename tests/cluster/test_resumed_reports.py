@@ -1,9 +1,13 @@
 """The report of a job that resumes from a checkpoint has the results of its earlier attempts."""
 
+import sys
+
 import pytest
 
 from support.precopies import kill_job, wait_until_saved, write_contents
 from support.staging import read_report
+from support.store import wait_for_exit
+from support.system import wait_until
 
 
 def get_job_options(directory):
@@ -67,3 +71,78 @@ def test_report_has_the_files_that_the_restart_recovers(store, run_attempt, repo
     run_attempt("b", 0)
     assert list_verified_files(report) == ["a", "b", "killed"]
     store.run_cli("verify", report)
+
+
+# Each result stays open after a close of one of its descriptors. "inherited" is complete.
+OPEN_WRITERS = """
+import mmap, os, subprocess, time
+os.chdir(os.environ["MAYFLY_ROOT"])
+os.mkdir("results")
+os.mkdir("state")
+redirected = open("results/redirected", "w")
+subprocess.run(["echo", "half"], stdout=redirected)
+with open("results/inherited", "w") as file:
+    file.write("whole")
+    holder = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
+with open("results/mapped", "w+b") as file:
+    os.pwrite(file.fileno(), b"0000", 0)
+    mapping = mmap.mmap(file.fileno(), 4)
+mapping[:2] = b"11"
+with open("state/done", "w") as file:
+    file.write("1")
+print("started", flush=True)
+time.sleep(300)
+"""
+
+
+def test_restart_does_not_publish_open_results(store, run_attempt, report, tmp_path):
+    results = tmp_path / "results"
+    write_contents(results, {"mapped": b"yesterday", "redirected": b"yesterday"})
+    job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path), "--",
+                          sys.executable, "-c", OPEN_WRITERS)
+    assert job.stdout.readline() == "started\n"
+    wait_until((tmp_path / "state/done").exists)
+    kill_job(store, job)
+
+    run_attempt("redirected", 0)
+
+    assert (results / "mapped").read_bytes() == b"yesterday"
+    assert not (results / "inherited").exists()
+    [directory] = results.glob(".mayfly-partial/*-unpublished")
+    assert (directory / "inherited").read_bytes() == b"whole"
+    assert (directory / "redirected").read_bytes() == b"half\n"
+    warnings = store.run_cli("verify", report).stderr
+    assert f'"{directory}/mapped": not published' in warnings
+    assert f'"{directory}/inherited": not published' in warnings
+    assert "redirected" not in warnings
+
+
+def test_finished_job_that_runs_again_keeps_its_report(store, run_attempt, report):
+    run_attempt("a", 0)
+    run_attempt("", 0)
+    assert list_verified_files(report) == ["a"]
+    store.run_cli("verify", report)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_resumed_job_that_appends_keeps_the_earlier_rows(store, run_attempt, report, tmp_path,
+                                                         is_killed):
+    results = tmp_path / "results"
+    run_attempt("table other", 1)
+    job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path), "--", "sh",
+                          "-ec", f"""cd $MAYFLY_ROOT; mkdir results; echo again > results/other
+                          echo row >> results/table; echo new >> results/log; echo written
+                          {"while kill -0 $PPID; do sleep 0.2; done" if is_killed else ""}""")
+    assert job.stdout.readline() == "written\n"
+    if is_killed:
+        wait_until_saved(results, {"table": b"row\n", "other": b"again\n", "log": b"new\n"})
+        kill_job(store, job)
+        run_attempt("", 0)
+    else:
+        wait_for_exit(job)
+    [kept] = results.glob(".mayfly-partial/*-replaced/*")
+    assert (kept.name, kept.read_text()) == ("table", "table other\n")
+    assert (results / "table").read_text() == "row\n"
+    lines = read_report(report)
+    assert {path for path, line in lines.items() if "warning" in line} == {"table"}
+    assert str(kept) in lines["table"]["warning"]

@@ -1,9 +1,15 @@
-"""Small runs of the benchmarks for many files and many peers. They check counts, not times."""
+"""Small runs of the benchmarks for many files, many peers and one node. They check no times."""
 
 import json
+import re
 import subprocess
 import sys
 
+import pytest
+
+from benchmarks.node_limit.store import Build, start_store
+from benchmarks.node_limit.workloads import WORKLOADS, FileSet, Load
+from support.system import BIN_DIRECTORY
 from tools.fault_cluster.cluster import REPOSITORY_ROOT
 
 
@@ -29,3 +35,29 @@ def test_daemon_that_talks_to_all_peers_stays_within_its_limits():
     assert report["highest_peak_resident_mib"] <= 64
     added_count = report["after_calling_all"]["descriptors"] - report["idle"]["descriptors"]
     assert node_count <= added_count <= 12 * node_count
+
+
+def test_node_limit_reports_each_workload():
+    output = subprocess.check_output(
+        [sys.executable, "-m", "benchmarks.node_limit", f"--bin-dir={BIN_DIRECTORY}", "--repeats=1",
+         "--processes=2", "--file-mib=8", "--call-kib=128", "--creates=20", "--busy-workers=1",
+         "--workloads", *WORKLOADS], cwd=REPOSITORY_ROOT, text=True, timeout=400)
+    values = {name: float(value) for name, value in re.findall(r"\| (.+) \| ([\d.]+) \(", output)}
+    for label in ["write, fresh", "write, reused", "shared write, reused", "read"]:
+        assert values[f"{label}, 128 KiB: daemon CPU s/GB"] > 0
+    assert {"create-empty, k/s", "cores of the busy workers"} <= values.keys()
+
+
+def test_node_limit_fails_on_a_wrong_byte():
+    load = Load(process_count=2, call_sizes=[], max_file_bytes=2**20, creates_per_process=0,
+                uses_preload=True)
+    with start_store(Build(BIN_DIRECTORY, None), 2, 2**28) as store:
+        mounts = store.get_node_values("mount")
+        files = FileSet(store, load, 2**17)
+        files.transfer("write", mounts)
+        files.transfer("read", mounts)
+        with open(f"{mounts[0]}/1", "r+b") as file:
+            file.seek(2**19 + 4)
+            file.write(b"\xff")
+        with pytest.raises(subprocess.CalledProcessError):
+            files.transfer("read", mounts)

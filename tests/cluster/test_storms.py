@@ -46,3 +46,15 @@ def test_node_death_with_one_command_for_each_node(tmp_path):
     measurements = [read_measurements(host) for host in hosts][0]
     assert measurements["re-protection-received"]["nodes"] == 4
     assert measurements["promises-fill"]["operations"] > 0
+
+
+def test_reprotection_under_reads_and_small_files(tmp_path):
+    (tmp_path / "secret").write_text(secrets.token_hex())
+    hosts = [start_storm(f"reprotection --nodes 5 --hosts 5 --host-index {index} --victim 2 "
+                         "--patterns read small --processes 1 --fill 1.5 --steady-seconds 0.5 "
+                         f"--coordinator 127.0.0.1:23010 --secret-file {tmp_path}/secret",
+                         "--memory=96M", "--disk=512M") for index in range(5)]
+    measurements = [read_measurements(host) for host in hosts][0]
+    for pattern in ("read", "small"):
+        assert measurements[f"re-protection-{pattern}"]["is_protected"]
+        assert measurements[f"re-protection-{pattern}"]["operations_per_second_before"] > 0

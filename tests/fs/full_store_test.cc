@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
+#include "metadata/links.h"
 #include "replication/messages.h"
 
 namespace mayfly {
@@ -189,6 +190,29 @@ TEST(FullStoreTest, OverwriteWaitsForSpaceOnlyWhileReprotectionProgresses) {
   };
   EXPECT_EQ(overwrite_file(FrameAction::kDeliver), 0);
   EXPECT_EQ(overwrite_file(FrameAction::kDrop), ENOSPC);
+}
+
+TEST(FullStoreRuleTest, RetryOfALinkInProgressIsNotRefused) {
+  const auto link_while_filling = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("data", kOtherShard);
+    const EntryName name = cluster.make_name();
+    for (const NodeId node : {kPrimary, kBackup}) {
+      cluster.filter_requests<AddLink>(node, FrameAction::kDrop);
+    }
+    const auto link =
+        cluster.client.call(&FileSystem::make_link, name.directory, name.name, file.id);
+    cluster.run_briefly();
+    cluster.get_node(kBackup).get_store().charge_metadata(64 * kMiB);
+    cluster.crash_and_evict(kPrimary);
+    cluster.run_for(15s);
+    cluster.clear_filters();
+    const int code = link.get_code();
+    EXPECT_EQ(cluster.observer.look_up(name).get_code(), 0);
+    return code;
+  };
+  EXPECT_EQ(link_while_filling(), 0);
+  EXPECT_EQ(run_with_bug("pending_transaction_refused", link_while_filling), ENOSPC);
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include "fixture/test_cluster.h"
 #include "fs/import_control.h"
 #include "fs/import_prefetcher.h"
+#include "metadata/import_records.h"
+#include "replication/messages.h"
 
 namespace mayfly {
 namespace {
@@ -173,6 +175,33 @@ TEST(ImportTest, DelegationFromDuringTheImportDoesNotReadBackups) {
   };
   EXPECT_EQ(count_primary_reads(), 1U);
   EXPECT_EQ(run_with_bug("importing_grant_reads_backups", count_primary_reads), 0U);
+}
+
+// A second failover could undo the inode's creation, and nobody would then erase its chunks.
+TEST(ImportTest, NewPrimaryImportsNothingBeforeItHasReplicatedItsUncertainChanges) {
+  const auto count_chunk_requests = [] {
+    ImportingCluster test;
+    TestCluster& cluster = test.cluster;
+    test.source.file_count = 40;
+    test.begin_import();
+    cluster.run_for(1s);
+    cluster.filter_requests<FencePrimary>(kBackup, FrameAction::kDrop);
+    const ShardId shard = cluster.find_shard(kMainShard);
+    EXPECT_TRUE(find_pending_import(
+        *cluster.get_node(kBackup).get_stack().find_copy(shard, {kBackup, Epoch{1}}),
+        FileType::kRegular, {}));
+    cluster.take_requests();
+    Membership& membership = cluster.get_node(kObserver).get_membership();
+    cluster.get_node(kObserver).get_executor().post([&] {
+      membership.propose_migration_step({MigrationAction::kHandOver, shard, {kSpare, Epoch{1}}});
+    });
+    cluster.run_for(1s);
+    std::vector<FrameSummary> requests = cluster.take_requests();
+    std::erase_if(requests, [](const FrameSummary& frame) { return frame.source != kBackup; });
+    return count_requests<ImportChunk>(requests);
+  };
+  EXPECT_EQ(count_chunk_requests(), 0U);
+  EXPECT_GT(run_with_bug("import_precedes_opening", count_chunk_requests), 0U);
 }
 
 TEST(ImportTest, HungSourceGivesEioAfterTheTimeoutAndRecovers) {

@@ -210,5 +210,26 @@ TEST(LockFenceTest, FenceLastsUntilTheLastRangeIsUnlocked) {
   EXPECT_EQ(scenario.write_data(), 0);
 }
 
+TEST(OwnUnlockTest, FencesNothingIfOnlyItsReplyWasLostBeforeAnEviction) {
+  const auto read_after_rejoin = [] {
+    TestCluster cluster;
+    const FileHandle handle = cluster.client.open_file(cluster.add_file().id).get();
+    cluster.client.set_lock(handle, {.range = {LockType::kExclusive}}).get();
+    cluster.filter_replies<SetLock>(kPrimary, FrameAction::kDrop);
+    const auto unlock = cluster.client.set_lock(handle, {});
+    cluster.run_briefly();
+    cluster.pause_and_evict(kClient);
+    cluster.resume_node(kClient);
+    cluster.run_for(3s);
+    const auto read = cluster.client.read_file(handle);
+    cluster.run_briefly();
+    cluster.clear_filters();
+    unlock.get();
+    return read.get_code();
+  };
+  EXPECT_EQ(read_after_rejoin(), 0);
+  EXPECT_EQ(run_with_bug("own_unlock_fences", read_after_rejoin), EIO);
+}
+
 }  // namespace
 }  // namespace mayfly

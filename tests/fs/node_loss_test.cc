@@ -203,5 +203,19 @@ TEST_P(LostShardTest, FailedRenameLeavesSourceReachable) {
 INSTANTIATE_TEST_SUITE_P(, LostShardTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Lost" : "Waiting"; });
 
+TEST(LostShardRuleTest, CachedAttributesEndWithTheShard) {
+  const auto stat_after_loss = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file();
+    cluster.observer.look_up(file.name).get();
+    for (const NodeId node : {kPrimary, kBackup}) cluster.crash_node(node);
+    for (const NodeId node : {kPrimary, kBackup}) cluster.restart_node(node);
+    cluster.run_for(10s);
+    return cluster.observer.call(&FileSystem::get_attributes, file.id).get_code();
+  };
+  EXPECT_EQ(stat_after_loss(), EIO);
+  EXPECT_EQ(run_with_bug("lost_shard_stays_cached", stat_after_loss), 0);
+}
+
 }  // namespace
 }  // namespace mayfly

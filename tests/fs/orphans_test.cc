@@ -1,5 +1,6 @@
 #include "file_system_fixture.h"
 #include "metadata/eviction_log.h"
+#include "metadata/messages.h"
 
 namespace mayfly {
 namespace {
@@ -32,6 +33,30 @@ struct OrphanScenario {
   const std::string contents = make_contents(3 * cluster.get_layout().chunk_size);
 };
 
+TEST(OrphansTest, ManyOrphansArePolledAtABoundedRateAndFreedAfterTheirClose) {
+  const auto count_polls = [] {
+    TestCluster cluster;
+    std::vector<std::pair<FileId, FileHandle>> orphans;
+    while (orphans.size() < 200) {
+      const TestFile file = cluster.add_file();
+      orphans.emplace_back(file.id, cluster.client.open_file(file.id).get());
+      cluster.client.unlink_file(file.name).get();
+    }
+    cluster.run_for(1min);
+    cluster.take_requests();
+    cluster.run_for(80s);
+    const size_t poll_count = count_requests<Recall>(cluster.take_requests());
+    for (const auto& [file, handle] : orphans) cluster.client.close_file(handle).get();
+    cluster.run_for(45s);
+    for (const auto& [file, handle] : orphans) {
+      EXPECT_EQ(cluster.observer.call(&FileSystem::get_attributes, file).get_code(), ESTALE);
+    }
+    return poll_count;
+  };
+  EXPECT_LE(count_polls(), 5 * 80);
+  EXPECT_GE(run_with_bug("orphan_polls_not_spaced", count_polls), 200 * 80);
+}
+
 TEST(OrphansTest, OutlastsAPauseOfItsUserUntilItIsClosed) {
   for (const Holders shard : {kMainShard, Holders{kClient, kBackup}}) {
     OrphanScenario scenario(shard);
@@ -41,6 +66,24 @@ TEST(OrphansTest, OutlastsAPauseOfItsUserUntilItIsClosed) {
   }
   EXPECT_FALSE(run_with_bug("evicted_user_forgotten",
                             [] { return OrphanScenario().has_contents_after_rejoin(); }));
+}
+
+TEST(OrphansTest, OutlastsAPauseOfAUserThatOpenedItAfterTheUnlink) {
+  const auto read_after_pause = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file();
+    const FileHandle first_handle = cluster.observer.open_file(file.id).get();
+    cluster.observer.unlink_file(file.name).get();
+    cluster.run_for(5s);
+    const FileHandle handle = cluster.client.open_file(file.id).get();
+    cluster.pause_and_evict(kClient);
+    cluster.observer.close_file(first_handle).get();
+    cluster.run_for(5s);
+    cluster.rejoin_node(kClient);
+    return cluster.client.read_file(handle).get_code();
+  };
+  EXPECT_EQ(read_after_pause(), 0);
+  EXPECT_EQ(run_with_bug("late_user_forgotten", read_after_pause), EIO);
 }
 
 TEST(OrphansTest, IsFreedOnceItsUserHasRestarted) {

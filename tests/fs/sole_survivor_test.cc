@@ -1,5 +1,6 @@
 #include "file_system_fixture.h"
 #include "metadata/import_messages.h"
+#include "metadata/lock_messages.h"
 #include "replication/messages.h"
 
 namespace mayfly {
@@ -85,6 +86,61 @@ TEST(SoleSurvivorTest, MutationsInFlightFailOnceTheStoreIsReadOnly) {
   EXPECT_GT(run_with_bug("mutation_waits_on_last_node", count_pending_mutations), 0);
 }
 
+/// Two nodes. The observer has a file open for reading whose primary is the other node.
+class SoleSurvivorLockTest : public testing::Test {
+ protected:
+  static constexpr FileLock kLock{.range = {LockType::kExclusive}};
+
+  struct LockingCluster : TestCluster {
+    LockingCluster() : TestCluster({.node_count = 2}) { observer.set_lock(handle, kLock).get(); }
+
+    const FileId file = add_file("data", {kSpare, kObserver}).id;
+    const FileHandle handle = observer.open_file(file).get();
+  };
+};
+
+TEST_F(SoleSurvivorLockTest, LockAfterAnAbandonedMutationGivesErofs) {
+  LockingCluster cluster;
+  cluster.pause_node(kSpare);
+  EXPECT_EQ(cluster.observer.set_attributes(cluster.file, {.mode = 0600}).get_code(), EIO);
+  EXPECT_EQ(cluster.observer.set_lock(cluster.handle, kLock).get_code(), EROFS);
+}
+
+TEST_F(SoleSurvivorLockTest, DeferredUnlockDoesNotReleaseALaterLock) {
+  const auto contend_for_lock = [] {
+    LockingCluster cluster;
+    cluster.pause_node(kSpare);
+    cluster.run_for(10s);
+    cluster.observer.set_lock(cluster.handle, {}).get();
+    cluster.filter_requests<SetLock>(kObserver, FrameAction::kHold);
+    cluster.resume_node(kSpare);
+    Membership& membership = cluster.get_node(kObserver).get_membership();
+    EXPECT_TRUE(cluster.get_simulation().run_until([&] { return membership.has_lease(); }, 10s));
+    cluster.run_briefly();
+    cluster.clear_filters();
+    const auto lock = cluster.observer.set_lock(cluster.handle, kLock);
+    cluster.run_briefly();
+    cluster.release_frames();
+    lock.get();
+    cluster.run_for(5s);
+    const TestClient other = cluster.get_client(kSpare);
+    return other.set_lock(other.open_file(cluster.file).get(), kLock).get_code();
+  };
+  EXPECT_EQ(contend_for_lock(), EAGAIN);
+  EXPECT_EQ(run_with_bug("lock_overtakes_unlock", contend_for_lock), 0);
+}
+
+TEST(SoleSurvivorTest, UnlockOfAWriterFailsIfItCannotPublishTheWrites) {
+  TestCluster cluster({.node_count = 2});
+  const TestClient& client = cluster.observer;
+  const FileHandle handle = client.create_file({kRootDirectory, "file"}).get();
+  client.write_file(handle, cluster.get_layout().chunk_size, "data").get();
+  cluster.pause_node(kSpare);
+  cluster.run_for(10s);
+  client.set_lock(handle, {.range = {LockType::kShared}}).get();
+  EXPECT_EQ(client.set_lock(handle, {}).get_code(), EIO);
+}
+
 TEST(SoleSurvivorTest, FlushedOverwriteBetweenTwoSoleSurvivalsChangesTheSyncCount) {
   const auto has_changed_sync_count = [] {
     TestCluster cluster({.node_count = 2});
@@ -100,9 +156,13 @@ TEST(SoleSurvivorTest, FlushedOverwriteBetweenTwoSoleSurvivalsChangesTheSyncCoun
       cluster.run_for(1s);
       return attributes.sync_count;
     };
+    const auto overwrite_file = [&](const std::string& contents) {
+      client.write_file(handle, 0, contents).get();
+      client.call(&FileSystem::sync_file, handle).get();
+    };
+    overwrite_file("old");  // Only the first fsync of a handle is reported.
     const uint32_t first_count = collect_as_survivor();
-    client.write_file(handle, 0, "new").get();
-    client.call(&FileSystem::flush_file, handle).get();
+    overwrite_file("new");
     return collect_as_survivor() != first_count;
   };
   EXPECT_TRUE(has_changed_sync_count());

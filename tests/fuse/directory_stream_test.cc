@@ -1,9 +1,17 @@
 #include "fuse/directory_stream.h"
 
+#include <numeric>
+
+#include "fuse/listing_offset.h"
 #include "fuse/simulated_store.h"
 
 namespace mayfly {
 namespace {
+
+/// Returns the offset after `names`, which begin at `offset`.
+uint64_t skip_names(std::span<const std::string> names, uint64_t offset = 0) {
+  return std::accumulate(names.begin(), names.end(), offset, advance_listing_offset);
+}
 
 class DirectoryStreamTest : public SimulatedStoreTest {
  protected:
@@ -18,7 +26,7 @@ class DirectoryStreamTest : public SimulatedStoreTest {
     std::vector<std::string> listed;
     while (true) {
       const ListingReply reply =
-          *local.run_task(stream.read_entries(offset + listed.size(), kMaxSize));
+          *local.run_task(stream.read_entries(skip_names(listed, offset), kMaxSize));
       if (reply.entries.empty()) return listed;
       size_t size = 0;
       for (size_t index = 0; index < reply.entries.size(); ++index) {
@@ -30,7 +38,8 @@ class DirectoryStreamTest : public SimulatedStoreTest {
   }
 
   std::vector<std::string> names = {".", ".."};
-  DirectoryStream stream{local_files, kRootDirectory, kRootDirectory};
+  DirectoryStream stream{local_files, kRootDirectory, kRootDirectory,
+                         ClientCharge(local.get_stack().get_client_memory())};
 };
 
 TEST_F(DirectoryStreamTest, RepeatsEntriesThatTheKernelDidNotUse) {
@@ -39,10 +48,21 @@ TEST_F(DirectoryStreamTest, RepeatsEntriesThatTheKernelDidNotUse) {
 
 TEST_F(DirectoryStreamTest, SeeksInBothDirections) {
   const std::vector<std::string> listed = list_names(0, SIZE_MAX);
-  for (const int offset : {50, 1, 101, 102}) {
-    EXPECT_EQ(list_names(offset, SIZE_MAX), std::vector(listed.begin() + offset, listed.end()));
+  for (const int index : {50, 1, 101, 102}) {
+    EXPECT_EQ(list_names(skip_names(std::span(listed).first(index)), SIZE_MAX),
+              std::vector(listed.begin() + index, listed.end()));
   }
-  EXPECT_THAT(list_names(1000, SIZE_MAX), testing::IsEmpty());
+  EXPECT_EQ(local.run_task(stream.read_entries(1000, kKiB)).get_code(), EINVAL);
+}
+
+TEST_F(DirectoryStreamTest, SeekFailsOnlyIfEarlierEntriesHaveChanged) {
+  const std::vector<std::string> listed = list_names(0, SIZE_MAX);
+  const uint64_t offset = skip_names(std::span(listed).first(50));
+  ASSERT_TRUE(local.run_task(local_files.unlink_file(kRootDirectory, listed[50])));
+  EXPECT_EQ(list_names(offset, SIZE_MAX), std::vector(listed.begin() + 51, listed.end()));
+  ASSERT_TRUE(local.run_task(local_files.unlink_file(kRootDirectory, listed[10])));
+  EXPECT_EQ(local.run_task(stream.read_entries(offset, kKiB)).get_code(), EINVAL);
+  EXPECT_EQ(list_names(0, SIZE_MAX).size(), listed.size() - 2);
 }
 
 }  // namespace

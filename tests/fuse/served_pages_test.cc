@@ -51,6 +51,33 @@ TEST_F(ServedPagesTest, KeepsASegmentThatIsServedDuringItsEviction) {
   EXPECT_EQ(pages.find_checksum(kFile, 0), hash_page(make_page(2)));
 }
 
+TEST_F(ServedPagesTest, EvictsTheCopiesOfAClosedFileAndThenThoseOfTheLargestOne) {
+  const auto add_pages = [&](FileId file, size_t first_value, size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      pages.add_page(file, index * get_page_size(), make_page(first_value + index));
+    }
+  };
+  add_pages(kFile, 1, 2);
+  add_pages({8}, 10, 100);
+  pages.remove_file({8});
+  add_pages({9}, 200, 10);
+  for (const size_t value : {1, 2, 200, 209}) {
+    EXPECT_EQ(pages.find_contents(hash_page(make_page(value))), make_page(value));
+  }
+}
+
+TEST_F(ServedPagesTest, EvictsASegmentInUseOnlyIfNearlyAllAre) {
+  for (uint64_t offset = 0; !pages.is_full(); offset += segment_size) {
+    pages.add_page(kFile, offset, make_page(1));
+  }
+  for (uint64_t offset = 0; !pages.is_mostly_in_use(); offset += segment_size) {
+    const FileRange range = pages.begin_eviction();
+    ASSERT_EQ(range.begin, offset);
+    pages.postpone_eviction(range);
+  }
+  EXPECT_EQ(pages.begin_eviction().begin, 0);
+}
+
 TEST_F(ServedPagesTest, RemovesOnlyTheGivenFile) {
   for (const uint64_t id : {6, 7, 8}) pages.add_page({id}, segment_size, make_page(1));
   pages.remove_file({7});

@@ -5,6 +5,7 @@
 
 #include "membership/messages.h"
 #include "metadata/data_search.h"
+#include "metadata/directory_moves.h"
 #include "metadata/directory_times.h"
 #include "metadata/growth_messages.h"
 #include "metadata/internal_messages.h"
@@ -27,9 +28,9 @@ using MessageTypes = boost::mp11::mp_list<
     RenameEntry, ListEntries, GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter,
     PublishWrites, ReserveAppend, CancelAppend, ExtendFile, AwaitWrites, ReportProgress, WriteData,
     ReadData, Recall, EndDeferral, ReportHolds, SetLock, GetDataEnd, FindDataChunks, TrimData,
-    DropLink, CheckEmpty, FreeDirectory, LockRenames, LinkEntry, IsRenameCommitted, SetParent,
-    ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink, HasLink,
-    PublishEntryChanges, FlushEntryChanges>;
+    DropLink, CheckEmpty, FreeDirectory, BeginMove, GetParents, LinkEntry, IsRenameCommitted,
+    SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink,
+    HasLink, PublishEntryChanges, FlushEntryChanges>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

@@ -151,6 +151,38 @@ TEST(DataPathTest, NodeWithASaturatedLinkIsNotEvicted) {
   });
 }
 
+/// Returns whether the leader is evicted for losing packets while it exchanges data with all nodes.
+bool is_busy_lossy_leader_evicted(LoadedCluster& cluster, Duration lossless_duration) {
+  cluster.start_all_clients(kLeader, 2);
+  for (uint32_t index = 2; index < 16; ++index) cluster.start_client(kLeader, {index / 2}, index);
+  if (lossless_duration > 0s) cluster.run_for(lossless_duration);
+  cluster.get_network().set_link_faults(kLeader, {.packet_loss_probability = 0.1});
+  return cluster.wait_for_eviction(kLeader, kMaxStall);
+}
+
+TEST(DataPathTest, LossyNodeIsEvictedAlthoughItStillMovesMegabytes) {
+  check_rule("busy_node_may_lose_packets",
+             [](LoadedCluster& cluster) { return is_busy_lossy_leader_evicted(cluster, 2s); });
+}
+
+// Its link has never carried more, so its own traffic may cause the losses.
+TEST(DataPathTest, LossyNodeNearItsPeakRateIsNotEvicted) {
+  check_rule("saturation_counts_as_loss",
+             [](LoadedCluster& cluster) { return !is_busy_lossy_leader_evicted(cluster, 0s); });
+}
+
+// As with 20% loss in Linux, about one echo in six has a retransmission timeout.
+TEST(DataPathTest, LossyNodeIsEvictedAlthoughItsMeanRoundTripIsLow) {
+  for (const std::string_view bug : {"only_mean_round_trip_counts", "echoes_count_as_load"}) {
+    check_rule(bug, [](LoadedCluster& cluster) {
+      for (const NodeId client : {NodeId{3}, NodeId{4}, kClient})
+        cluster.start_client(client, kNonVoter);
+      cluster.get_network().set_link_faults(kNonVoter, {.packet_loss_probability = 0.03});
+      return cluster.wait_for_eviction(kNonVoter, kMaxStall);
+    });
+  }
+}
+
 // A call takes about 30 s.
 TEST(DataPathTest, LoadOnAllLinksEvictsNobody) {
   check_rule("references_ignored", [](LoadedCluster& cluster) {

@@ -61,19 +61,25 @@ Membership& MembershipCluster::find_latest_membership() {
                                          [&](NodeId node) { return get_view(node).get_epoch(); }));
 }
 
+Duration MembershipCluster::get_processor_time(NodeId node) {
+  return options_.are_daemons_busy ? simulation_.get_time().time_since_epoch()
+                                   : get_executor(node).get_processor_time();
+}
+
 void MembershipCluster::start_node(NodeId node, bool knows_predecessor_exit) {
   crash_node(node);
   NodeState& state = nodes_[node.value];
   std::optional<Incarnation> exited_predecessor;
   if (knows_predecessor_exit) exited_predecessor = {state.start_count - 1};
   state.process = std::make_unique<Process>(*this, node, TransportRole::kDaemon);
-  state.process->membership =
-      create_membership(get_executor(node), get_endpoint(node),
-                        {.host_indexes = std::vector<uint32_t>(nodes_.size()),
-                         .shard_count = 4 * options_.node_count,
-                         .incarnation = {state.start_count++},
-                         .exited_predecessor = exited_predecessor,
-                         .is_healthy = [&state] { return state.is_healthy; }});
+  state.process->membership = create_membership(
+      get_executor(node), get_endpoint(node),
+      {.host_indexes = std::vector<uint32_t>(nodes_.size()),
+       .shard_count = 4 * options_.node_count,
+       .incarnation = {state.start_count++},
+       .exited_predecessor = exited_predecessor,
+       .is_healthy = [&state] { return state.is_healthy; },
+       .get_processor_time = std::bind_front(&MembershipCluster::get_processor_time, this, node)});
   get_membership(node).add_observer([this, node](const ViewChange& change, auto shards) {
     record_change(get_view(node), change);
     if (options_.completes_backfills) report_backfills(node, shards);

@@ -16,6 +16,7 @@ struct MembershipClusterOptions {
   std::vector<NodeId> unstarted_nodes;
   std::string_view planted_bug;
   bool completes_backfills = false;  ///< Each primary reports a syncing shard as synced at once.
+  bool are_daemons_busy = false;     ///< Each reports that it uses a whole core.
 };
 
 /// Simulated nodes that run only membership. After every event it checks that:
@@ -91,6 +92,7 @@ class MembershipCluster {
     bool may_be_unilateral = false;  ///< One of two members may have decided it alone.
   };
 
+  Duration get_processor_time(NodeId node);
   void record_change(const View& view, const ViewChange& change);
   void report_backfills(NodeId node, std::span<const ShardId> shards);
   void check_leases();

@@ -18,6 +18,7 @@ struct NewFile {
   }
   void write_at(uint64_t offset) const { cluster.client.write_file(handle, offset, "x").get(); }
   void flush_file() const { cluster.client.call(&FileSystem::flush_file, handle).get(); }
+  void sync_file() const { cluster.client.call(&FileSystem::sync_file, handle).get(); }
 
   TestCluster cluster;
   const EntryName name = cluster.make_name();
@@ -196,16 +197,105 @@ TEST(UnsyncedWritesTest, CloseOfAnotherHandleDoesNotSyncThem) {
   EXPECT_TRUE(file.collect_attributes().has_unsynced_writes);
 }
 
-TEST(InterruptionTest, IsUnknownAfterAnEvictionUnlessThePrimaryKnewOfTheSync) {
+TEST(InterruptionTest, IsUnknownAfterAnEvictionUnlessThePrimaryKnewOfTheClose) {
   for (const bool is_polled : {false, true}) {
     NewFile file;
     file.write_at(0);
     file.flush_file();
     if (is_polled) file.collect_attributes();
     file.cluster.crash_and_evict(kClient);
-    EXPECT_EQ(file.collect_attributes().interruption,
-              is_polled ? WriteInterruption::kAfterSync : WriteInterruption::kUnknown);
+    const Attributes attributes = file.collect_attributes();
+    EXPECT_EQ(attributes.interruption,
+              is_polled ? WriteInterruption::kNone : WriteInterruption::kUnknown);
+    EXPECT_FALSE(attributes.has_unclosed_writes);
   }
+}
+
+/// Returns whether the file is unclosed after `steps` and the immediate death of the client.
+bool is_unclosed_after_crash(bool is_shared, const std::function<void(NewFile&)>& steps) {
+  NewFile file;
+  if (is_shared) {
+    for (const NodeId node : {kSpare, kBackup, kClient}) {
+      file.cluster.get_client(node).open_file(file.id, kWritable).get();
+    }
+    file.write_at(file.remote_offset);
+    file.flush_file();  // The client defers its later flushes.
+  }
+  file.write_at(0);
+  steps(file);
+  file.cluster.crash_and_evict(kClient);
+  return file.collect_attributes().has_unclosed_writes;
+}
+
+TEST(UnclosedWritesTest, EvictionTellsASyncFromAClose) {
+  for (const bool is_shared : {false, true}) {
+    const auto is_unclosed_after_sync = [&] {
+      return is_unclosed_after_crash(is_shared, &NewFile::sync_file);
+    };
+    EXPECT_TRUE(is_unclosed_after_sync());
+    EXPECT_FALSE(run_with_bug("open_state_not_reported", is_unclosed_after_sync));
+    EXPECT_FALSE(is_unclosed_after_crash(is_shared, [](NewFile& file) {
+      file.sync_file();
+      file.flush_file();
+    }));
+    EXPECT_FALSE(is_unclosed_after_crash(is_shared, [](NewFile& file) {
+      file.sync_file();
+      file.cluster.client.close_file(file.handle).get();
+    }));
+  }
+}
+
+TEST(UnclosedWritesTest, DuplicateDescriptorKeepsTheFileOpen) {
+  for (const bool is_shared : {false, true}) {
+    for (const bool is_closed_again : {false, true}) {
+      const auto steps = [&](NewFile& file) {
+        file.flush_file();
+        file.cluster.run_for(1s);
+        if (is_closed_again) file.flush_file();
+      };
+      EXPECT_EQ(is_unclosed_after_crash(is_shared, steps), !is_closed_again);
+    }
+  }
+}
+
+TEST(UnclosedWritesTest, ResumedNodeClearsThemOnlyByItsClose) {
+  for (const bool is_synced_before_eviction : {false, true}) {
+    NewFile file;
+    file.write_at(file.remote_offset);
+    if (is_synced_before_eviction) file.sync_file();
+    file.cluster.pause_and_evict(kClient);
+    file.cluster.rejoin_node(kClient);
+    file.sync_file();
+    EXPECT_TRUE(file.collect_attributes().has_unclosed_writes);
+    file.cluster.client.close_file(file.handle).get();
+    EXPECT_FALSE(file.collect_attributes().has_unclosed_writes);
+    EXPECT_FALSE(file.collect_attributes().has_dead_writer());
+  }
+}
+
+TEST(InterruptionTest, SurvivingRankDoesNotClearAnEviction) {
+  const auto scenario = [](Duration open_time, bool is_synced) {
+    NewFile file;
+    const TestClient peer = file.cluster.get_client(kSpare);
+    const auto is_marked_after_close = [&](FileHandle handle) {
+      peer.write_file(handle, 1, "y").get();
+      peer.close_file(handle).get();
+      file.cluster.run_briefly();
+      return file.collect_attributes().has_dead_writer();
+    };
+    const FileHandle before_eviction = peer.open_file(file.id, kWritable).get();
+    file.write_at(0);
+    if (is_synced) file.sync_file();
+    file.cluster.run_for(open_time);
+    file.cluster.crash_and_evict(kClient);
+    const bool is_marked = is_marked_after_close(before_eviction);
+    EXPECT_FALSE(is_marked_after_close(peer.open_file(file.id, kWritable).get()));
+    return is_marked;
+  };
+  EXPECT_TRUE(scenario(0s, false));
+  EXPECT_TRUE(scenario(1s, false));
+  EXPECT_TRUE(scenario(0s, true));
+  EXPECT_FALSE(run_with_bug("any_close_clears_dead_writers", [&] { return scenario(0s, false); }));
 }
 
 TEST(InterruptionTest, OnlyALaterWriterClearsADeathAfterASync) {
@@ -224,7 +314,8 @@ TEST(InterruptionTest, OnlyALaterWriterClearsADeathAfterASync) {
   file.cluster.client.set_attributes(file.id, {.marks_killed_synced_writer = true}).get();
   file.cluster.client.close_file(file.handle).get();
   EXPECT_EQ(write_and_close(before_kill), WriteInterruption::kAfterSync);
-  EXPECT_EQ(write_and_close(peer.open_file(file.id, kWritable).get()), WriteInterruption::kNone);
+  EXPECT_EQ(write_and_close(peer.open_file(file.id, kWritable).get()),
+            WriteInterruption::kSuperseded);
 }
 
 TEST(InterruptionTest, ResumedNodeConfirmsItsClose) {
@@ -259,8 +350,10 @@ TEST(InterruptionTest, OnlyAWriterThatOpensAfterTheLastKillClearsIt) {
     EXPECT_EQ(attributes.sync_count, 0);
   }
   const Attributes attributes = write_and_close(peer.open_file(file.id, kWritable).get());
-  EXPECT_EQ(attributes.interruption, WriteInterruption::kNone);
+  EXPECT_EQ(attributes.interruption, WriteInterruption::kSuperseded);
+  EXPECT_FALSE(attributes.has_dead_writer() || attributes.has_unclosed_writes);
   EXPECT_NE(attributes.sync_count, 0);
+  EXPECT_EQ(peer.set_attributes(file.id, {.size = 0}).get().interruption, WriteInterruption::kNone);
 }
 
 }  // namespace

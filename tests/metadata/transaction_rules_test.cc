@@ -5,7 +5,6 @@
 #include "fixture/test_cluster.h"
 #include "metadata/internal_messages.h"
 #include "metadata/messages.h"
-#include "metadata/rename_queue.h"
 #include "replication/messages.h"
 
 namespace mayfly {
@@ -100,68 +99,6 @@ TEST(TransactionRuleTest, NewPrimaryFinishesRename) {
   };
   EXPECT_EQ(scenario(), std::pair(0, ENOENT));
   EXPECT_EQ(run_with_bug("intents_not_resumed", scenario), std::pair(EIO, EIO));
-}
-
-TEST(TransactionRuleTest, DirectoryMovesFormNoCycle) {
-  const auto scenario = [] {
-    TestCluster cluster;
-    const TestFile first = cluster.add_directory();
-    const TestFile second = cluster.add_directory();
-    cluster.filter_requests<LinkEntry>(kPrimary, kHold);
-    const auto first_move =
-        cluster.client.rename_entry(first.name, cluster.make_name(kOtherShard, second.id));
-    cluster.run_briefly();
-    const auto second_move =
-        cluster.observer.rename_entry(second.name, cluster.make_name(kOtherShard, first.id));
-    cluster.run_briefly();
-    cluster.release_frames();
-    first_move.get();
-    return second_move.get_code();
-  };
-  EXPECT_EQ(scenario(), EINVAL);
-  EXPECT_EQ(run_with_bug("directory_renames_not_serialized", scenario), 0);
-}
-
-TEST(TransactionRuleTest, LaterDirectoryMovesDoNotOvertakeEarlierOnes) {
-  constexpr size_t kMoveCount = 2 * RenameQueue::kEligibleCount;
-  const auto count_overtaken_moves = [] {
-    TestCluster cluster;
-    const FileId parent = cluster.add_directory().id;
-    const auto start_moves = [&](size_t count, Holders source_shard) {
-      std::vector<Future<Empty>> moves;
-      for (size_t index = 0; index < count; ++index) {
-        const EntryName source = cluster.add_directory(source_shard).name;
-        moves.push_back(
-            cluster.client.rename_entry(source, cluster.make_name(kOtherShard, parent)));
-      }
-      cluster.run_for(200ms);
-      return moves;
-    };
-    cluster.filter_requests<LinkEntry>(kPrimary, kDrop);  // The first move keeps the lock.
-    start_moves(1, kMainShard);
-    const auto earlier_moves = start_moves(kMoveCount, kOtherShard);
-    const auto later_moves = start_moves(kMoveCount / 4, kOtherShard);
-    cluster.clear_filters();
-    EXPECT_TRUE(cluster.get_simulation().run_until(
-        [&] { return std::ranges::any_of(later_moves, &Future<Empty>::is_ready); }, 1min));
-    const size_t finished_count = std::ranges::count_if(earlier_moves, &Future<Empty>::is_ready);
-    for (const auto& move : earlier_moves) move.get();
-    for (const auto& move : later_moves) move.get();
-    return kMoveCount - finished_count;
-  };
-  EXPECT_LE(count_overtaken_moves(), RenameQueue::kEligibleCount);
-  EXPECT_GT(run_with_bug("directory_moves_not_queued", count_overtaken_moves), kMoveCount / 2);
-}
-
-TEST(TransactionTest, AbandonedDirectoryMovesLeaveTheQueue) {
-  RenameQueue queue;
-  const TimePoint start_time;
-  for (uint64_t index = 0; index < RenameQueue::kEligibleCount; ++index) {
-    EXPECT_TRUE(queue.record_attempt({index}, start_time));
-  }
-  const FileId last_directory{RenameQueue::kEligibleCount};
-  EXPECT_FALSE(queue.record_attempt(last_directory, start_time + 1s));
-  EXPECT_TRUE(queue.record_attempt(last_directory, start_time + 4s));
 }
 
 TEST(TransactionRuleTest, RenameOfEvictedNodeLinksNothingIntoRemovedDirectory) {

@@ -52,7 +52,7 @@ void wait_for_idle_session() {
   while (line.find("mayfly-session") == std::string::npos) ASSERT_TRUE(std::getline(maps, line));
   void* address = nullptr;
   std::istringstream(line) >> address;
-  while (static_cast<ipc::SessionHeader*>(address)->is_polled) ::usleep(1000);
+  while (static_cast<ipc::SessionHeader*>(address)->is_polled != 0) ::usleep(1000);
 }
 
 TEST_F(PlaceholderTest, OpensDelegatedFileWithoutRequest) {

@@ -112,6 +112,37 @@ TEST(DiskFaultRuleTest, FullDiskCausesNoErrorWhileOtherNodesHaveSpace) {
   }
 }
 
+TEST(DiskFaultRuleTest, NodeWithAFullDiskAllocatesFromTheSpaceOfTheWholeStore) {
+  SpilledStore store;
+  store.set_faults(kFaultyNode, {.available_bytes = 0});
+  ASSERT_EQ(store.add_files(60), 0);
+  const TestClient client = store.cluster.get_client(kFaultyNode);
+  const FileHandle handle = client.create_file({kRootDirectory, "allocated"}).get();
+  EXPECT_EQ(client.call(&FileSystem::allocate_range, handle, Allocation{0, 25 * kMiB}).get_code(),
+            0);
+}
+
+TEST(DiskFaultRuleTest, NodeWithAFullDiskTakesNoBackupsAfterACrash) {
+  const auto count_new_copies = [] {
+    SpilledStore store;
+    store.set_faults(kFaultyNode, {.available_bytes = 0});
+    EXPECT_EQ(store.add_files(60), 0);
+    store.cluster.run_for(30s);
+    const int64_t old_count = store.get_view().count_copies(kFaultyNode);
+    for (const NodeId node : store.cluster.get_live_nodes()) {
+      store.cluster.filter_requests<Backfill>(node, FrameAction::kDrop);
+    }
+    store.cluster.crash_and_evict(kBackup);
+    store.cluster.run_for(1s);
+    const int64_t new_count = store.get_view().count_copies(kFaultyNode) - old_count;
+    store.cluster.restore_protection();
+    EXPECT_EQ(store.count_unreadable_files(kClient), 0);
+    return new_count;
+  };
+  EXPECT_EQ(count_new_copies(), 0);
+  EXPECT_GT(run_with_bug("full_disk_takes_backups", count_new_copies), 0);
+}
+
 TEST(DiskFaultRuleTest, IdleFailedDiskIsFoundAndIsUsedAgainAfterItsRecovery) {
   SpilledStore store;
   store.set_faults(kFaultyNode, {.read_error_probability = 1});

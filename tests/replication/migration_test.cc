@@ -188,5 +188,34 @@ TEST(MigrationTest, UnreachableTargetAbortsTheMigrationAndIsFreed) {
   EXPECT_EQ(cluster.get_node(kSpare).get_stack().find_copy(scenario.shard, target), nullptr);
 }
 
+TEST(MigrationTest, CopyComparisonSucceedsIfTheCommitDestroysTheBackupDuringADiskRead) {
+  for (const NodeId slow_node : {kBackup, kPrimary}) {
+    ClusterOptions options = make_test_options();
+    options.budget.store_bytes = 2 * kMiB;
+    options.disk_bytes = 40 * kMiB;
+    MigrationScenario scenario(options);
+    TestCluster& cluster = scenario.cluster;
+    const auto find_store = [&](NodeId node) {
+      return cluster.get_node(node).get_stack().find_copy(scenario.shard, {node, Epoch{1}});
+    };
+    // The data exceeds `store_bytes`, so the comparison reads from the disks.
+    const std::vector<std::byte> data(4 * kMiB, std::byte{1});
+    for (const NodeId node : {kPrimary, kBackup}) {
+      find_store(node)->write_blocks(scenario.file.id, make_blocks(kMiB, data));
+    }
+    cluster.run_briefly();
+    scenario.begin_migration();
+    ASSERT_TRUE(cluster.get_simulation().run_until(
+        [&] { return cluster.get_network().get_held_frame_count() > 0; }, 10s));
+    cluster.get_node(slow_node).get_disk().set_faults({.min_latency = 100ms, .max_latency = 100ms});
+    cluster.release_frames();
+    ASSERT_EQ(scenario.get_backup_node(), kBackup);
+    const Status status = cluster.compare_copies();
+    EXPECT_TRUE(status) << status.get_error().to_string();
+    EXPECT_EQ(scenario.get_backup_node(), kSpare);
+    EXPECT_EQ(find_store(kBackup), nullptr);
+  }
+}
+
 }  // namespace
 }  // namespace mayfly

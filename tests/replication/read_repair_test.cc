@@ -67,6 +67,21 @@ TEST(ReadRepairTest, FailsIfBothCopiesAreCorrupt) {
   EXPECT_EQ(cluster.client.load_file(file.name).get_code(), EIO);
 }
 
+TEST(ReadRepairTest, ReadOfAnIntactBlockSucceedsBesideAReadOfADamagedOne) {
+  const auto read_intact_block = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file(make_contents(2 * kBlockSize));
+    for (const NodeId node : {kPrimary, kBackup}) corrupt_data(cluster, node, file.id, kBlockSize);
+    const FileHandle handle = cluster.client.open_file(file.id).get();
+    const auto whole_read = cluster.client.read_file(handle, 0, 2 * kBlockSize);
+    const auto partial_read = cluster.client.read_file(handle, 0, kBlockSize);
+    EXPECT_EQ(whole_read.get_code(), EIO);
+    return partial_read.get_code();
+  };
+  EXPECT_EQ(read_intact_block(), 0);
+  EXPECT_EQ(run_with_bug("shared_fetch_spreads_error", read_intact_block), EIO);
+}
+
 TEST(ReadRepairTest, CorruptLastCopyStaysAnErrorAfterBackfill) {
   TestCluster cluster;
   const TestFile corrupt_file = cluster.add_file();
@@ -162,11 +177,14 @@ int fail_over_and_store_file(TestCluster& cluster) {
   return cluster.observer.store_file(name, "other").get_code();
 }
 
-/// Leaves the write as the shard's last mutation: without the flush, its announcement would follow.
+/// Leaves a write as the shard's last mutation. Only the first fsync sends an announcement, and
+/// without the second one, another would follow.
 void write_new_file(const TestCluster& cluster, const EntryName& name) {
   const FileHandle handle = cluster.client.create_file(name).get();
-  cluster.client.write_file(handle, 0, "data").get();
-  cluster.client.call(&FileSystem::flush_file, handle).get();
+  for (const char* content : {"old!", "data"}) {
+    cluster.client.write_file(handle, 0, content).get();
+    cluster.client.call(&FileSystem::sync_file, handle).get();
+  }
 }
 
 TEST(ReadRepairTest, PromotionOpensTheShardAlthoughItsLastWriteIsUnreadable) {

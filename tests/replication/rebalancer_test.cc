@@ -79,5 +79,62 @@ TEST(RebalancerTest, FullStoreComesToRestAndStillReprotectsANode) {
   expect_files(cluster, file_count);
 }
 
+TEST(RebalancerTest, MigrationThatADamagedBlockAbortsIsSeldomRepeated) {
+  const auto count_views = [] {
+    TestCluster cluster({.node_count = 3, .shard_count = 6, .rebalances = true});
+    std::array<FileId, 40> files;
+    for (uint64_t index = 0; index < files.size(); ++index) {
+      files[index] = cluster.observer.store_file(make_file_name(index), "data").get();
+    }
+    cluster.crash_and_evict(kPrimary);
+    cluster.restore_protection();
+    for (const FileId file : files) {
+      const ShardId shard = get_inode_shard(file);
+      const CopyId backup = cluster.get_latest_view().get_assignment(shard).backup;
+      BlockList blocks = make_blocks(0, std::as_bytes(std::span(std::string_view("data"))));
+      ++blocks.front().checksum;
+      cluster.get_node(backup.node)
+          .get_stack()
+          .find_copy(shard, backup)
+          ->write_blocks(file, std::move(blocks));
+    }
+    cluster.restart_node(kPrimary);
+    cluster.run_for(1min);
+    const Epoch epoch = cluster.get_latest_view().get_epoch();
+    cluster.run_for(1min);
+    return cluster.get_latest_view().get_epoch().value - epoch.value;
+  };
+  // One more attempt for each shard, which begins and is aborted.
+  EXPECT_LE(count_views(), 2 * 6);
+  EXPECT_GT(run_with_bug("aborted_migration_repeated", count_views), 100);
+}
+
+// Small blocks fill only a part of their disk pages, which the estimate of a copy leaves out.
+TEST(RebalancerTest, CopyThatFillsEveryNodeComesToRest) {
+  const auto count_unstable_stores = [] {
+    int count = 0;
+    for (uint64_t block_count = 10; block_count < 30; ++block_count) {
+      ClusterOptions options{.node_count = 5,
+                             .shard_count = 1,
+                             .chunk_size = kMiB,
+                             .disk_bytes = 256 * kKiB,
+                             .rebalances = true};
+      options.budget.store_bytes = 266 * kKiB;
+      TestCluster cluster(options);
+      const FileHandle handle = cluster.observer.create_file(make_file_name(0)).get();
+      for (uint64_t index = 0; index < block_count; ++index) {
+        cluster.observer.write_file(handle, index * kBlockSize, make_contents(9000)).get_code();
+      }
+      cluster.run_for(10s);
+      const Epoch epoch = cluster.get_latest_view().get_epoch();
+      cluster.run_for(10s);
+      if (cluster.get_latest_view().get_epoch() > epoch) ++count;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_unstable_stores(), 0);
+  EXPECT_GT(run_with_bug("migrated_copy_offered_again", count_unstable_stores), 0);
+}
+
 }  // namespace
 }  // namespace mayfly

@@ -177,6 +177,52 @@ TEST(ReprotectionRuleTest, MergeTakesTheSpaceOfAnUnfinishedBackfill) {
   EXPECT_FALSE(run_with_bug("merge_keeps_backfill", is_readable));
 }
 
+/// The former primary has rejoined as the syncing backup, so it holds the first fallback copy and
+/// an overlay with `contents`.
+struct LocalOverlayCluster : SyncingCluster {
+  LocalOverlayCluster() {
+    for (const NodeId node : {kObserver, kSpare, kClient}) fill_store(node);
+    resume_node(kPrimary);
+    clear_filters();
+    EXPECT_TRUE(get_simulation().run_until([&] { return get_backup_node() == kPrimary; }, 60s));
+    filter_requests<Backfill>(kBackup, kDrop);
+    EXPECT_EQ(client.store_file(file.name, contents).get_code(), 0);
+  }
+
+  const std::string contents = make_contents(get_layout().chunk_size);
+};
+
+TEST(ReprotectionRuleTest, MergeOfALocalOverlayNeedsNoSpaceForItsData) {
+  const auto is_readable = [] {
+    LocalOverlayCluster cluster;
+    cluster.crash_node(kBackup);
+    // Less than `contents` fits.
+    Store& store = cluster.get_node(kPrimary).get_store();
+    const StoreUsage usage = store.get_usage();
+    store.charge_metadata(static_cast<int64_t>(usage.capacity.total_bytes / 1000 * 995 -
+                                               usage.used.total_bytes - 2 * kBlockSize));
+    const auto read = cluster.observer.load_file(cluster.file.name);
+    return read.get_code() == 0 && read.get() == cluster.contents;
+  };
+  EXPECT_TRUE(is_readable());
+  EXPECT_FALSE(run_with_bug("merge_copies_local_overlay", is_readable));
+}
+
+TEST(ReprotectionTest, LaterOverlaySupersedesALocalOverlay) {
+  LocalOverlayCluster cluster;
+  // The backup's eviction gives the shard another backup, whose overlay follows the local one.
+  cluster.pause_and_evict(kPrimary);
+  for (const NodeId node : {kObserver, kSpare, kClient}) {
+    cluster.get_node(node).get_store().charge_metadata(
+        -static_cast<int64_t>(cluster.get_options().budget.store_bytes));
+  }
+  ASSERT_EQ(cluster.client.store_file(cluster.file.name, "new").get_code(), 0);
+  cluster.crash_and_evict(kBackup);
+  cluster.resume_node(kPrimary);
+  EXPECT_TRUE(cluster.observer.load_file(cluster.file.name).get() ==
+              "new" + cluster.contents.substr(3));
+}
+
 TEST(ReprotectionTest, ShardRecoversAfterBothHoldersPause) {
   TestCluster cluster;
   const TestFile file = cluster.add_file();

@@ -55,6 +55,79 @@ TEST(RetirementRuleTest, WithdrawnCopySurvivesTheCrashOfItsSuccessor) {
   EXPECT_EQ(cluster.observer.load_file(file.name).get(), "new old");
 }
 
+TEST(RetirementRuleTest, MergePrecedesTheBackfillOfOtherShardsInAFullStore) {
+  const auto is_readable = [] {
+    ClusterOptions options{.node_count = 3,
+                           .shard_count = 6,
+                           .chunk_size = kMiB,
+                           .locality = {.places_locally = false}};
+    options.budget.store_bytes = 2 * kMiB;
+    TestCluster cluster(options);
+    const TestFile file = cluster.add_file("", {kPrimary, kSpare});
+    const TestFile other_file = cluster.add_file("", {kObserver, kPrimary});
+    const TestFile third_file = cluster.add_file("", {kPrimary, kObserver});
+    cluster.filter_requests<Backfill>(kPrimary, FrameAction::kDrop);
+    retire_node(cluster, kSpare);
+    const std::string contents = make_contents(640 * kKiB);
+    for (const TestFile& written : {file, other_file, third_file})
+      cluster.observer.store_file(written.name, contents).get();
+    // Other data leaves space for two of the three files on the retired node.
+    cluster.get_node(kSpare).get_store().charge_metadata(512 * kKiB);
+    cluster.filter_requests<ExportChanges>(kSpare, FrameAction::kDrop);
+    cluster.crash_and_evict(kPrimary);
+    cluster.run_for(1s);
+    cluster.clear_filters();
+    const auto read = cluster.observer.load_file(file.name);
+    return read.get_code() == 0 && read.get() == contents;
+  };
+  EXPECT_TRUE(is_readable());
+  EXPECT_FALSE(run_with_bug("merge_has_no_reserve", is_readable));
+}
+
+/// Leaves kPrimary retired, with the only complete copy of the returned file. Its backfill requests
+/// are dropped until the caller clears the filters.
+TestFile retire_last_holder(TestCluster& cluster) {
+  const TestFile file = cluster.add_file("data");
+  cluster.filter_requests<Backfill>(kPrimary, FrameAction::kDrop);
+  cluster.crash_and_evict(kBackup);
+  retire_node(cluster, kPrimary);
+  return file;
+}
+
+void fill_store(TestCluster& cluster, NodeId node) {
+  auto& store = cluster.get_node(node).get_store();
+  const StoreUsage usage = store.get_usage();
+  store.charge_metadata(static_cast<int64_t>((usage.capacity - usage.used).total_bytes));
+}
+
+TEST(RetirementRuleTest, WriteFailsWithEnospcIfNoNodeHasSpaceForTheHandover) {
+  const auto get_write_error = [] {
+    TestCluster cluster;
+    const TestFile file = retire_last_holder(cluster);
+    const FileHandle writer = cluster.client.open_file(file.id, kWritable).get();
+    for (const NodeId node : {kPrimary, kObserver, kSpare, kClient}) fill_store(cluster, node);
+    cluster.clear_filters();
+    const auto write = cluster.client.write_file(writer, 4, "more");
+    cluster.run_for(15s);
+    return write.is_ready() ? write.get_code() : EINPROGRESS;
+  };
+  EXPECT_EQ(get_write_error(), ENOSPC);
+  EXPECT_EQ(run_with_bug("write_awaits_blocked_handover", get_write_error), EINPROGRESS);
+}
+
+TEST(RetirementRuleTest, WriteWaitsForASlowHandoverToABackupWithSpace) {
+  TestCluster cluster;
+  const TestFile file = retire_last_holder(cluster);
+  const FileHandle writer = cluster.client.open_file(file.id, kWritable).get();
+  fill_store(cluster, kPrimary);
+  const auto write = cluster.client.write_file(writer, 4, "more");
+  cluster.run_for(30s);
+  EXPECT_FALSE(write.is_ready());
+  cluster.clear_filters();
+  EXPECT_EQ(write.get_code(), 0);
+  EXPECT_EQ(cluster.client.load_file(file.name).get(), "datamore");
+}
+
 TEST(RetirementRuleTest, TwoStorageMembersRemain) {
   TestCluster cluster;
   for (const NodeId node : {kPrimary, kBackup, kClient}) retire_node(cluster, node);
@@ -63,6 +136,20 @@ TEST(RetirementRuleTest, TwoStorageMembersRemain) {
       [&] { membership.report_disk_health({DiskState::kFailed}); });
   cluster.run_for(5s);
   EXPECT_EQ(cluster.get_latest_view().get_storage_member_count(), 2);
+}
+
+TEST(RetirementRuleTest, EmptyStoreHasSpaceAfterItsLastStorageMembersAreEvicted) {
+  TestCluster cluster;
+  for (const NodeId node : {kObserver, kSpare, kClient}) retire_node(cluster, node);
+  for (const NodeId node : {kPrimary, kBackup}) {
+    cluster.restore_protection();
+    cluster.crash_and_evict(node);
+  }
+  ASSERT_EQ(cluster.get_latest_view().get_storage_member_count(), 0);
+  const FileHandle handle = cluster.observer.create_file({kRootDirectory, "file"}).get();
+  EXPECT_EQ(
+      cluster.observer.call(&FileSystem::allocate_range, handle, Allocation{0, kMiB}).get_code(),
+      0);
 }
 
 TEST(RetirementRuleTest, NewPrimaryWaitsUntilItsPredecessorHasTheView) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/planted_bug.h"
 #include "membership/factory.h"
 #include "replication/space.h"
 #include "support/simulated_network.h"
@@ -64,6 +65,24 @@ class SpaceLedgerTest : public testing::Test {
 TEST_F(SpaceLedgerTest, ReservationsEndAtApplicationLimitAndReturnWhenDestroyed) {
   EXPECT_NEAR(primary.reserve_all_space().size(), get_reservation_limit(), 1);
   EXPECT_NEAR(primary.reserve_all_space().size(), get_reservation_limit(), 1);
+}
+
+TEST_F(SpaceLedgerTest, LostRepliesDoNotMultiplyAGrant) {
+  network.set_frame_filter([](const FrameSummary& frame) {
+    const bool is_grant = frame.is_reply && frame.message_type == get_message_type<GrantSpace>();
+    return is_grant ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  const Space half = backup.ledger.get_application_limit() * 0.5;
+  const auto has_space_after_retries = [&] {
+    for (int attempt = 0; attempt < 5; ++attempt) {
+      EXPECT_FALSE(primary.executor.run_task(primary.ledger.reserve_space(kBackup, half * 0.25)));
+    }
+    return backup.ledger.has_application_space(half);
+  };
+  EXPECT_TRUE(has_space_after_retries());
+  planted_bug = "lost_grant_requested_again";
+  EXPECT_FALSE(has_space_after_retries());
+  planted_bug = {};
 }
 
 TEST_F(SpaceLedgerTest, FullNodeHasRoomForItsPartOfOneFailedNode) {

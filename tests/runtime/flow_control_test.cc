@@ -68,6 +68,19 @@ TEST_F(FlowControlTest, CreditBoundsReceivedPayloadAndBlocksTheSender) {
   EXPECT_TRUE(wait_until([&] { return !is_tracked_frame_queued(); }));
 }
 
+TEST_F(FlowControlTest, BackfillIsReceivedWhileTheReplicationPoolIsFull) {
+  cluster.options.backfill_bytes = 3 * kMiB;
+  start_nodes();
+  for (uint64_t id = 0; id < 8; ++id) {
+    client->send_frame(0, Channel::kReplication, make_bulk_frame(id, kBlocksPerMiB));
+  }
+  expect_steady_delivery_count(3);
+  for (uint64_t id = 0; id < 8; ++id) {
+    client->send_frame(0, Channel::kBackfill, make_bulk_frame(id, kBlocksPerMiB));
+  }
+  expect_steady_delivery_count(3 + 2);
+}
+
 TEST_F(FlowControlTest, SmallBuffersAreChargedTheirOverhead) {
   start_nodes();
   for (uint64_t id = 0; id < 3; ++id) {

@@ -111,7 +111,8 @@ TEST_P(RandomFaultsTest, ConditionalWritesAreAtomicAndLeakNothing) {
   ClusterOptions options = make_test_options();
   if (GetParam() % 3 == 0) options.io_timeout = 1s;
   options.attach_services = [](SimulatedNode& node) {
-    return std::make_shared<Context>(node.get_executor(), node.get_file_system(), kMiB);
+    return std::make_shared<Context>(node.get_executor(), node.get_file_system(),
+                                     node.get_stack().get_client_memory(), kMiB);
   };
   TestCluster cluster(options);
   for (const NodeId node : cluster.get_live_nodes()) {

@@ -11,6 +11,10 @@ namespace {
 /// A burst of operations, and a failover with its backfill, each take a few milliseconds.
 constexpr Duration kMaxInjectionDelay = 5ms;
 
+/// Lengthens the faults whose detection and eviction take about 8 s.
+constexpr int kSlowDetectionFactor = 3;
+constexpr int kLongPauseFactor = 10;
+
 bool is_protected(const View& view) {
   return view.count_shards(ShardState::kProtected) == view.get_shard_count();
 }
@@ -56,8 +60,9 @@ void FaultInjector::schedule_faults(Duration period) {
 void FaultInjector::handle_new_view() {
   record_excess_faults();
   const View& view = cluster_.get_latest_view();
-  // Only a lack of other members gives copies to a retired node, which has no disk space.
-  if (view.get_storage_member_count() < kMinMemberCount) history_.is_space_limited = true;
+  for (const NodeId node : view.get_members()) {
+    if (view.is_retired(node)) coverage_.mark_point(CoveragePoint::kRetirement);
+  }
   if (remaining_view_faults_ == 0 || simulation_.draw_bool(0.6)) return;
   --remaining_view_faults_;
   // The primary of a syncing shard holds its only complete copy.
@@ -109,6 +114,10 @@ void FaultInjector::inject_fault(Fault fault, std::optional<NodeId> victim) {
     case Fault::kPause:
       std::for_each(nodes.begin(), split, [this](NodeId node) { pause_node(node); });
       return;
+    case Fault::kLongPause:
+      return pause_node(nodes[0], kLongPauseFactor);
+    case Fault::kSlowNode:
+      return slow_down_node(nodes[0]);
     case Fault::kCrash:
       return crash_node(nodes[0]);
     case Fault::kRetirement:
@@ -138,16 +147,17 @@ void FaultInjector::drop_message_kind() {
 }
 
 void FaultInjector::degrade_link(NodeId node) {
-  const auto [name, faults] = simulation_.draw_element<std::pair<std::string_view, LinkFaults>>(
-      {{"small MTU for sending", {.max_sent_bytes = 1000}},
-       {"small MTU for receiving", {.max_received_bytes = 1000}},
-       {"packet loss", {.packet_loss_probability = 0.2}},
-       {"slowness", {.packet_time = 15ms, .extra_latency = 20ms}}});
+  using enum CoveragePoint;
+  const auto [point, faults] = simulation_.draw_element<std::pair<CoveragePoint, LinkFaults>>(
+      {{kMtuMismatch, {.max_sent_bytes = 1000}},
+       {kMtuMismatch, {.max_received_bytes = 1000}},
+       {kPacketLoss, {.packet_loss_probability = 0.2}},
+       {kSlowLink, {.packet_time = 15ms, .extra_latency = 20ms}}});
   cluster_.get_network().set_link_faults(node, faults);
-  // The detection and the eviction take about 8 s.
+  if (cluster_.is_alive(node)) coverage_.mark_point(point);
   schedule_repair(
-      fmt::format("{} on node {}", name, node),
-      [this, node] { cluster_.get_network().clear_link_faults(node); }, /*duration_factor=*/3);
+      fmt::format("{} on node {}", get_name(point), node),
+      [this, node] { cluster_.get_network().clear_link_faults(node); }, kSlowDetectionFactor);
 }
 
 void FaultInjector::block_links(const std::vector<NodeId>& sources,
@@ -169,12 +179,28 @@ void FaultInjector::block_links(const std::vector<NodeId>& sources,
       [set_blocked] { set_blocked(false); });
 }
 
-void FaultInjector::pause_node(NodeId node) {
+void FaultInjector::pause_node(NodeId node, int duration_factor) {
   if (!cluster_.is_alive(node)) return;
-  cluster_.pause_node(node);
-  schedule_repair(fmt::format("pause of node {}", node), [this, node] {
-    if (cluster_.is_alive(node)) cluster_.resume_node(node);
-  });
+  add_pauses(node, 1);
+  schedule_repair(
+      fmt::format("pause of node {}", node), [this, node] { add_pauses(node, -1); },
+      duration_factor);
+}
+
+void FaultInjector::slow_down_node(NodeId node) {
+  if (!cluster_.is_alive(node)) return;
+  coverage_.mark_point(CoveragePoint::kSlowNode);
+  const auto set_throttle_period = [this, node](Duration period) {
+    if (cluster_.is_alive(node)) cluster_.get_node(node).get_executor().set_throttle_period(period);
+  };
+  set_throttle_period(100ms);
+  schedule_repair(
+      fmt::format("slow node {}", node), [=] { set_throttle_period(0s); }, kSlowDetectionFactor);
+}
+
+void FaultInjector::add_pauses(NodeId node, int count) {
+  const bool is_paused = (pause_counts_[node] += count) > 0;
+  if (cluster_.is_alive(node)) cluster_.get_node(node).get_executor().set_paused(is_paused);
 }
 
 void FaultInjector::crash_node(NodeId node) {
@@ -199,28 +225,31 @@ void FaultInjector::damage_disk() {
   const NodeId node = faulty_disk_node_;
   if (scenario_.cluster.disk_bytes == 0 || !cluster_.is_alive(node)) return;
   const auto draw_probability = [this] { return simulation_.draw_element({0.0, 0.1, 1.0}); };
-  const DiskFaults faults = simulation_.draw_element<DiskFaults>(
-      {{.max_latency = simulation_.draw_element<Duration>({2ms, 200ms}),
-        .read_error_probability = draw_probability(),
-        .write_error_probability = draw_probability(),
-        .read_bit_flip_probability = draw_probability()},
-       {.read_error_probability = 1, .write_error_probability = 1},
-       {.read_bit_flip_probability = draw_probability()},
-       {.write_error_probability = 1},
-       {.min_latency = 200ms, .max_latency = 2s},
-       {.available_bytes = 0},
-       {.is_hung = true}});
-  // A store stops using such a disk, and only its small memory remains.
-  if (faults.write_error_probability > 0 || faults.available_bytes == 0)
-    history_.is_space_limited = true;
-  cluster_.get_node(node).get_disk().set_faults(faults);
-  if (simulation_.draw_bool(0.3)) {
-    cluster_.get_node(node).get_disk().flip_stored_bit();
+  using enum CoveragePoint;
+  const auto [point, faults] = simulation_.draw_element<std::pair<CoveragePoint, DiskFaults>>(
+      {{kIntermittentDiskErrors,
+        {.max_latency = simulation_.draw_element<Duration>({2ms, 200ms}),
+         .read_error_probability = draw_probability(),
+         .write_error_probability = draw_probability(),
+         .read_bit_flip_probability = draw_probability()}},
+       {kFailedDisk, {.read_error_probability = 1, .write_error_probability = 1}},
+       {kCorruptReads, {.read_bit_flip_probability = simulation_.draw_element({0.1, 1.0})}},
+       {kReadOnlyDisk, {.write_error_probability = 1}},
+       {kSlowDisk, {.min_latency = 5ms, .max_latency = 200ms}},
+       {kSlowDisk, {.min_latency = 200ms, .max_latency = 2s}},
+       {kFullDisk, {.available_bytes = 0}},
+       {kHungDisk, {.is_hung = true}}});
+  SimulatedDisk& disk = cluster_.get_node(node).get_disk();
+  disk.set_faults(faults);
+  coverage_.mark_point(point);
+  if (simulation_.draw_bool(0.3) && disk.get_statistics().write_count > 0) {
+    disk.flip_stored_bit();
+    coverage_.mark_point(kCorruptStoredBlock);
     history_.may_have_corrupt_blocks = true;
   }
   is_disk_failing_ = true;
   record_excess_faults();
-  schedule_repair(fmt::format("disk errors on node {}", node), [this, node] {
+  schedule_repair(fmt::format("{} on node {}", get_name(point), node), [this, node] {
     is_disk_failing_ = false;
     if (cluster_.is_alive(node)) cluster_.get_node(node).get_disk().set_faults({});
   });

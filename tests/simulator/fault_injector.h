@@ -5,6 +5,7 @@
 #include <set>
 
 #include "simulator/checker/history.h"
+#include "simulator/coverage.h"
 #include "simulator/scenario.h"
 
 namespace mayfly {
@@ -26,6 +27,8 @@ class FaultInjector {
   /// Ends all faults, and injects no more.
   void heal_faults();
 
+  const Coverage& get_coverage() const { return coverage_; }
+
  private:
   using MessageKind = std::pair<uint32_t, bool>;  ///< A message type, and whether it is a reply.
 
@@ -35,7 +38,10 @@ class FaultInjector {
   void drop_message_kind();
   void degrade_link(NodeId node);
   void block_links(const std::vector<NodeId>& sources, const std::vector<NodeId>& destinations);
-  void pause_node(NodeId node);
+  void pause_node(NodeId node, int duration_factor = 1);
+  void slow_down_node(NodeId node);
+  /// Pauses overlap, and a node runs while it has none.
+  void add_pauses(NodeId node, int count);
   void crash_node(NodeId node);
   void damage_disk();
   /// Most stores never use their disk, so this skips the detection.
@@ -66,6 +72,8 @@ class FaultInjector {
   uint32_t remaining_view_faults_;
   uint64_t next_repair_id_ = 0;
   std::map<uint64_t, std::function<void()>> repairs_;
+  std::map<NodeId, int> pause_counts_;
+  Coverage coverage_;
   std::set<MessageKind> seen_messages_;
   std::set<MessageKind> dropped_messages_;
 };

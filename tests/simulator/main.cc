@@ -23,6 +23,10 @@ bool run_sweep(const SweepOptions& options) {
   const SweepResult result = sweep_seeds(options);
   for (const auto& [seed, failure] : result.failures) fmt::print("seed {}: {}\n", seed, failure);
   const RunStatistics& totals = result.statistics;
+  for (uint8_t index = 0; index < static_cast<uint8_t>(CoveragePoint::kCount); ++index) {
+    const CoveragePoint point{index};
+    fmt::print("{:8} seeds with {}\n", totals.coverage.get_seed_count(point), get_name(point));
+  }
   fmt::print(
       "{} operations ({} successful, {} indeterminate, {} ENOSPC), {} evictions, {} migrations, {} "
       "disk reads, "

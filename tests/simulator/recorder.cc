@@ -142,6 +142,8 @@ Task<Status> Recorder::call_on_handle(Operation& operation) {
     case kUnlock:
       co_return co_await set_lock(operation, handle);
     case kFlush:
+      // The checks treat an fsync and the close of a duplicate alike.
+      if (operation.start.tick % 2 == 0) co_return co_await files.sync_file(handle);
       co_return co_await files.flush_file(handle);
     default:
       MAYFLY_CHECK(operation.kind == kClose);
@@ -163,11 +165,14 @@ Task<Status> Recorder::set_lock(Operation& operation, FileHandle handle) {
 }
 
 Task<Status> Recorder::list_directory(Operation& operation) {
-  DirectoryCursor cursor{.directory = operation.file};
+  // Other listings of the node replace the page while a slow one is within it.
+  const bool is_slow = operation.start.tick % 4 == 0;
+  DirectoryCursor cursor{.directory = operation.file, .max_bytes = is_slow ? 1 : SIZE_MAX};
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto page, co_await node_.get_file_system().read_directory(cursor));
     if (page.empty()) co_return {};
     operation.entries.insert(operation.entries.end(), page.begin(), page.end());
+    if (is_slow) co_await sleep_for(1ms);
   }
 }
 

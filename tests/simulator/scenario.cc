@@ -44,6 +44,9 @@ void draw_storage(Simulation& simulation, Scenario& scenario) {
       scenario.is_space_limited ? simulation.draw_element({0, 0, 256}) * kKiB : 64 * kMiB;
   scenario.file_span = 4 * scenario.cluster.chunk_size;
   scenario.has_only_large_writes = true;
+  if (scenario.cluster.disk_bytes > 0 && simulation.draw_bool(0.6)) {
+    scenario.faults.insert(scenario.faults.end(), scenario.faults.size() + 1, Fault::kDiskFault);
+  }
   for (const Action action : {Action::kWrite, Action::kRead}) {
     scenario.actions.insert(scenario.actions.end(), scenario.actions.size() / 3, action);
   }
@@ -80,6 +83,34 @@ void draw_shared_file(Simulation& simulation, Scenario& scenario) {
   }
 }
 
+/// Two moves form a cycle only if they are concurrent, and each goes below the other's source.
+void draw_directory_moves(Simulation& simulation, Scenario& scenario) {
+  if (!simulation.draw_bool(0.02)) return;
+  scenario.shares_one_file = false;
+  scenario.name_count = 5;
+  scenario.actions = {Action::kMakeDirectory, Action::kLookUp, Action::kRenameDirectory};
+  scenario.actions.insert(scenario.actions.end(), 5, Action::kMoveDirectory);
+}
+
+/// A link count can disagree with the names only while a link or unlink spans two shards.
+void draw_links(Simulation& simulation, Scenario& scenario) {
+  if (!simulation.draw_bool(0.02)) return;
+  scenario.name_count = 5;
+  scenario.actions = {Action::kCreate, Action::kLookUp};
+  for (const Action action : {Action::kMakeLink, Action::kUnlink, Action::kStat}) {
+    scenario.actions.insert(scenario.actions.end(), 3, action);
+  }
+}
+
+/// A lock is revoked only if its node is silent for about 10 s, and another node wants it then.
+void draw_lock_contention(Simulation& simulation, Scenario& scenario) {
+  if (scenario.cluster.node_count < 3 || !simulation.draw_bool(0.04)) return;
+  scenario.name_count = 2;
+  scenario.actions = {Action::kCreate, Action::kCreateTemporary, Action::kRead, Action::kWrite};
+  scenario.actions.insert(scenario.actions.end(), 6, Action::kToggleLock);
+  scenario.faults.insert(scenario.faults.end(), scenario.faults.size() + 1, Fault::kLongPause);
+}
+
 }  // namespace
 
 std::string Scenario::to_string() const {
@@ -95,8 +126,11 @@ Scenario draw_scenario(Simulation& simulation) {
   Scenario scenario{.cluster = draw_cluster_options(simulation)};
   draw_workload(simulation, scenario);
   draw_shared_file(simulation, scenario);
-  draw_storage(simulation, scenario);
+  draw_directory_moves(simulation, scenario);
+  draw_links(simulation, scenario);
   add_weighted_subset(simulation, 0.5, scenario.faults);
+  draw_lock_contention(simulation, scenario);
+  draw_storage(simulation, scenario);
   scenario.fault_count = scenario.faults.empty() ? 0 : simulation.draw_between(0, 10);
   scenario.allows_excess_crashes = simulation.draw_bool(0.15);
   return scenario;

@@ -11,6 +11,7 @@ namespace mayfly {
 enum class Action : uint8_t {
   kCreate,
   kCreateTruncating,
+  kCreateTemporary,  ///< Create, unlink and write.
   kOpen,
   kLookUp,
   kStat,
@@ -29,6 +30,7 @@ enum class Action : uint8_t {
   kRename,
   kMakeDirectory,
   kRenameDirectory,
+  kMoveDirectory,  ///< Into another directory, which the next client then moves into this one.
   kRemoveDirectory,
   kMakeSymlink,
   kMakeLink,
@@ -46,6 +48,8 @@ enum class Fault : uint8_t {
   kDegradedLink,  ///< One node passes heartbeats, but its data is lost or slow.
   kPartition,
   kPause,
+  kLongPause,  ///< Of one node, mostly until all faults heal.
+  kSlowNode,   ///< One node runs for 1 ms in every 100 ms.
   kCrash,
   kDiskFault,   ///< Errors, wrong bytes, slowness, a lack of space or a hang.
   kRetirement,  ///< A node reports a failed disk, although its copies stay readable.

@@ -30,6 +30,11 @@ constexpr int kMaxFinalOperationCount = 20;
 /// Time for delayed frames to arrive, and for abandoned operations to be completed or undone.
 constexpr Duration kSettlingTime = 10s;
 
+/// A view that has lasted this long counts as stable.
+constexpr Duration kQuietTime = 3s;
+
+constexpr Duration kPollInterval = 100ms;
+
 /// Prefixes log lines with the simulated time while it exists.
 class ScopedLogClock {
  public:
@@ -76,7 +81,6 @@ class SeedRun {
         scenario_(draw_scenario(simulation_)),
         history_{.chunk_size = scenario_.cluster.chunk_size,
                  .io_timeout = scenario_.cluster.io_timeout,
-                 .is_space_limited = scenario_.is_space_limited,
                  .is_fault_free = scenario_.fault_count == 0,
                  .recovery_deadline = TimePoint(kWorkloadDuration + kRecoveryTimeout)},
         input_(draw_input(simulation_, scenario_, history_)),
@@ -85,6 +89,8 @@ class SeedRun {
         injector_(cluster_, scenario_, history_, [this] { workload_.start_burst(); }) {
     spdlog::info("seed {}: {}", seed, scenario_.to_string());
     record_view(cluster_.get_latest_view());
+    history_.has_slow_source = input_ != nullptr;
+    poll_space();
   }
 
   SeedResult run_scenario() {
@@ -121,6 +127,9 @@ class SeedRun {
     ClusterOptions options = scenario_.cluster;
     options.attach_services = [this](SimulatedNode& node) {
       node.get_membership().add_observer([this, &node](const ViewChange& change, auto /*changed*/) {
+        history_.epoch_times[node.get_view().get_epoch()].push_back(simulation_.get_time());
+        // A view can begin and end a shortage between two polls.
+        simulation_.schedule_event(0s, [this] { record_space_shortage(); });
         if (node.get_view().get_epoch() <= history_.latest_epoch) return;
         record_view(node.get_view());
         for (const NodeId exited : change.exited) {
@@ -147,16 +156,48 @@ class SeedRun {
       while (!membership.is_sole_survivor()) co_await membership.get_change_condition().wait();
       history_.sole_survivals.push_back({node.get_id(), simulation_.get_time()});
       checker::SoleSurvival& survival = history_.sole_survivals.back();
-      while (membership.is_sole_survivor()) co_await membership.get_change_condition().wait();
+      Executor& executor = node.get_executor();
+      // A pause of the node counts as one interval at most.
+      for (Duration running_time = 0s; membership.is_sole_survivor();) {
+        if (running_time > checker::kReadOnlyDelay) {
+          survival.read_only_time = std::min(survival.read_only_time, simulation_.get_time());
+        }
+        const TimePoint start_time = executor.get_time();
+        co_await membership.get_change_condition().wait(start_time + kPollInterval);
+        running_time += std::min(executor.get_time() - start_time, kPollInterval);
+      }
       survival.end = simulation_.get_time();
     }
+  }
+
+  bool is_space_short() const {
+    return scenario_.is_space_limited ||
+           std::ranges::any_of(cluster_.get_live_nodes(), [&](NodeId id) {
+             SimulatedNode& node = cluster_.get_node(id);
+             return node.get_store().get_usage().is_disk_capacity_reduced &&
+                    node.get_view().count_copies(id) > 0;
+           });
+  }
+
+  void poll_space() {
+    record_space_shortage();
+    simulation_.schedule_event(kPollInterval, [this] { poll_space(); });
+  }
+
+  void record_space_shortage() {
+    if (!is_space_short()) return;
+    const TimePoint now = simulation_.get_time();
+    std::vector<checker::Period>& shortages = history_.space_shortages;
+    if (shortages.empty() || shortages.back().end < now) shortages.push_back({now - kPollInterval});
+    shortages.back().end = now + kPollInterval;
   }
 
   void record_view(const View& view) {
     spdlog::info("{}", describe_view(view));
     history_.latest_epoch = view.get_epoch();
-    history_.epoch_times[view.get_epoch()] = simulation_.get_time();
-    if (view.get_member_count() == 2) history_.two_member_epochs.insert(history_.latest_epoch);
+    for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+      history_.shard_primaries[view.get_epoch()].push_back(view.get_assignment(shard).primary.node);
+    }
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {
       if (view.is_destroyed({node, {view.get_epoch().value - 1}}) && view.get_epoch() > Epoch{1}) {
         history_.daemon_ends.emplace(node, history_.latest_epoch);
@@ -164,6 +205,9 @@ class SeedRun {
       const LeaseId previous = std::exchange(lease_ids_[node], view.get_lease_id(node));
       if (previous != LeaseId{} && previous != lease_ids_[node]) {
         history_.lease_ends.emplace(node, history_.latest_epoch);
+      }
+      if (view.is_member(node) && previous != lease_ids_[node]) {
+        history_.lease_starts.emplace(node, history_.latest_epoch);
       }
     }
   }
@@ -192,7 +236,7 @@ class SeedRun {
   /// In a tiny, full store, a shard may stay syncing if it fits on no other node.
   Status wait_for_availability() {
     Status protection = wait_for_protection();
-    if (protection || !history_.is_space_limited || !cluster_.is_stable()) return protection;
+    if (protection || !is_space_short() || !cluster_.is_stable()) return protection;
     const View& view = cluster_.get_latest_view();
     for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
       const ShardState state = view.get_assignment(shard).state;
@@ -216,13 +260,44 @@ class SeedRun {
 
   /// A node that has crashed silently keeps the unlinked files that it had open until its restart.
   Status restart_users_of_orphans() {
-    if (cluster_.get_live_nodes().size() == scenario_.cluster.node_count || !has_orphan())
-      return {};
+    std::vector<NodeId> silent_nodes;
     for (NodeId node; node.value < scenario_.cluster.node_count; ++node.value) {
-      if (!cluster_.is_alive(node)) cluster_.restart_node(node);
+      if (cluster_.is_alive(node)) continue;
+      const auto eviction =
+          std::prev(history_.lease_ends.upper_bound({node, history_.latest_epoch}));
+      if (!history_.daemon_ends.contains(*eviction)) silent_nodes.push_back(node);
     }
+    if (silent_nodes.empty() || !has_orphan()) return {};
+    for (const NodeId node : silent_nodes) cluster_.restart_node(node);
     RETURN_IF_ERROR(wait_for_availability());
     simulation_.run_for(kSettlingTime);
+    return {};
+  }
+
+  void record_lost_entries() {
+    for (const checker::Operation& rename : history_.operations) {
+      if (rename.kind != checker::OperationKind::kRename) continue;
+      const checker::EntryKey entry = rename.new_entry;
+      const ShardId shard = get_entry_shard(cluster_.get_layout(), {entry.directory, {entry.name}});
+      if (cluster_.get_latest_view().get_assignment(shard).state == ShardState::kLost) {
+        history_.lost_entries.insert(entry);
+      }
+    }
+  }
+
+  /// Without clients and faults, the rebalancer must stop proposing migrations.
+  Status wait_for_stable_view() {
+    const TimePoint deadline = simulation_.get_time() + kRecoveryTimeout;
+    const auto get_quiet_time = [&] {
+      return history_.epoch_times[history_.latest_epoch].front() + kQuietTime;
+    };
+    while (history_.latest_epoch > Epoch{1} && simulation_.get_time() < get_quiet_time()) {
+      if (simulation_.get_time() >= deadline) {
+        return make_error(ETIMEDOUT, "recovery: the view keeps changing; it is now {}",
+                          describe_view(cluster_.get_latest_view()));
+      }
+      simulation_.run_for(get_quiet_time() - simulation_.get_time());
+    }
     return {};
   }
 
@@ -230,7 +305,7 @@ class SeedRun {
     if (input_) {
       input_->end_delays();
       if (!input_->run_until_imported(cluster_, kRecoveryTimeout) &&
-          history_.data_loss_tick == checker::kNever && !history_.is_space_limited) {
+          history_.data_loss_tick == checker::kNever && !is_space_short()) {
         return make_error(ETIMEDOUT, "recovery: the import or the re-protection does not end");
       }
     }
@@ -242,10 +317,13 @@ class SeedRun {
     }
     if (!availability) {
       has_lost_data_ = true;
+      record_lost_entries();
       return check_remaining_files(cluster_, history_);
     }
+    history_.data_loss_tick = checker::kNever;  // Any excess crashes have lost nothing.
     simulation_.run_for(kSettlingTime);
     RETURN_IF_ERROR(restart_users_of_orphans());
+    RETURN_IF_ERROR(wait_for_stable_view());
     RETURN_IF_ERROR(wait_for_availability());
     history_.quiescent_tick = history_.next_tick;
     RETURN_IF_ERROR(check_final_state(cluster_, history_));
@@ -256,7 +334,9 @@ class SeedRun {
     RunStatistics statistics{.operation_count = history_.operations.size(),
                              .eviction_count = history_.lease_ends.size(),
                              .migration_count = migration_count_,
-                             .data_loss_count = has_lost_data_ ? 1U : 0U};
+                             .data_loss_count = has_lost_data_ ? 1U : 0U,
+                             .coverage = injector_.get_coverage()};
+    statistics.coverage.mark_history(history_);
     for (const checker::Operation& operation : history_.operations) {
       if (operation.has_succeeded()) ++statistics.success_count;
       if (operation.is_indeterminate()) ++statistics.indeterminate_count;
@@ -303,6 +383,7 @@ RunStatistics& RunStatistics::operator+=(const RunStatistics& other) {
   migration_count += other.migration_count;
   disk_read_count += other.disk_read_count;
   data_loss_count += other.data_loss_count;
+  coverage += other.coverage;
   return *this;
 }
 

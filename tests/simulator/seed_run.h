@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/result.h"
+#include "simulator/coverage.h"
 
 namespace mayfly {
 
@@ -16,6 +17,7 @@ struct RunStatistics {
   uint64_t migration_count = 0;  ///< Committed ones.
   uint64_t disk_read_count = 0;
   uint64_t data_loss_count = 0;  ///< Runs in which excess crashes lost a shard or the quorum.
+  Coverage coverage;
 
   RunStatistics& operator+=(const RunStatistics& other);
 };

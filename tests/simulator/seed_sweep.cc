@@ -6,6 +6,7 @@
 
 #include <array>
 #include <climits>
+#include <csignal>
 #include <cstring>
 
 #include "base/file_descriptor.h"
@@ -82,7 +83,11 @@ SweepResult sweep_seeds(const SweepOptions& options,
     int wait_status = 0;
     const auto child = children.extract(wait(&wait_status));
     MAYFLY_CHECK(!child.empty());
+    if (result.failures.size() >= options.max_failure_count) continue;
     collect_report(child.mapped(), wait_status, result);
+    if (result.failures.size() < options.max_failure_count) continue;
+    // One of them may loop until its CPU limit.
+    for (const auto& [pid, remaining] : children) kill(pid, SIGKILL);
   }
 }
 

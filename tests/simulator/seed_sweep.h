@@ -12,7 +12,7 @@ struct SweepOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1000;
   uint32_t job_count = 1;
-  uint64_t max_failure_count = 20;  ///< No further seed starts after this many have failed.
+  uint64_t max_failure_count = 20;  ///< The sweep ends once this many seeds have failed.
 };
 
 struct SweepResult {

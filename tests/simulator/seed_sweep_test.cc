@@ -31,6 +31,12 @@ TEST_F(SimulatorTest, SeedsAreCleanAndExerciseFaults) {
   EXPECT_GT(totals.eviction_count, 0U);
   EXPECT_GT(totals.migration_count, 0U);
   EXPECT_GT(totals.disk_read_count, 0U);
+  for (uint8_t index = 0; index < static_cast<uint8_t>(CoveragePoint::kCount); ++index) {
+    const CoveragePoint point{index};
+    // Under 1% of the seeds have a fence. The searches for the planted bugs of locks require one.
+    if (point == CoveragePoint::kFencedOperation) continue;
+    EXPECT_GT(totals.coverage.get_seed_count(point), 0U) << get_name(point);
+  }
 }
 
 // The second run has other heap addresses, and therefore other hash table orders.
@@ -75,14 +81,14 @@ INSTANTIATE_TEST_SUITE_P(
     Rules, PlantedBugTest,
     testing::Values("backfill_overwrites_stream", "backup_accepts_deposed_primary",
                     "backup_accepts_gaps", "cache_skips_lease_check", "delayed_duplicates_accepted",
-                    "directory_renames_not_serialized", "ended_lease_accepted",
-                    "evicted_copy_freed", "intents_not_resumed", "lost_lock_ignored",
-                    "merge_skips_overlays", "migration_skips_forwarding", "moved_delegations_kept",
-                    "mutation_skips_recall", "new_primary_skips_recovery",
-                    "old_generation_published", "open_file_freed", "overtaken_grant_used",
-                    "primary_skips_lease_check", "reader_skips_checksums", "reply_before_backup",
-                    "retry_executes_again", "rmdir_skips_drain", "size_not_rebuilt",
-                    "synced_without_backfill", "truncate_skips_drain", "unlock_skips_flush"),
+                    "pending_moves_ignored", "ended_lease_accepted", "evicted_copy_freed",
+                    "intents_not_resumed", "lost_lock_ignored", "merge_skips_overlays",
+                    "migration_skips_forwarding", "moved_delegations_kept", "mutation_skips_recall",
+                    "new_primary_skips_recovery", "old_generation_published", "open_file_freed",
+                    "overtaken_grant_used", "primary_skips_lease_check", "reader_skips_checksums",
+                    "reply_before_backup", "retry_executes_again", "rmdir_skips_drain",
+                    "size_not_rebuilt", "synced_without_backfill", "truncate_skips_drain",
+                    "unlock_skips_flush"),
     [](const auto& info) { return info.param; });
 
 INSTANTIATE_TEST_SUITE_P(GrowthRules, PlantedBugTest,

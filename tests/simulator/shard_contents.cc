@@ -1,11 +1,17 @@
 #include "simulator/shard_contents.h"
 
 #include <algorithm>
+#include <vector>
 
 #include <fmt/ranges.h>
 
 namespace mayfly {
 namespace {
+
+struct PendingRead {
+  FileRange range;
+  Task<Result<BlockList>> task;
+};
 
 void append_block(ShardContents& contents, FileId file, const Block& block) {
   std::pair key(file, block.offset);
@@ -17,6 +23,19 @@ void append_block(ShardContents& contents, FileId file, const Block& block) {
   }
   contents.extents[key].append(reinterpret_cast<const char*>(block.get_bytes().data()),
                                block.length);
+}
+
+Task<Result<ShardContents>> load_extents(ShardContents contents, std::vector<PendingRead> reads) {
+  for (PendingRead& read : reads) {
+    const FileRange range = read.range;
+    CO_ASSIGN_OR_RETURN(const BlockList blocks, co_await std::move(read.task));
+    if (!verify_blocks(blocks)) {
+      co_return make_error(EIO, "file {:x} has a wrong checksum between offsets {} and {}",
+                           range.file, range.begin, range.end);
+    }
+    for (const Block& block : blocks) append_block(contents, range.file, block);
+  }
+  co_return contents;
 }
 
 /// Returns the lowest key that has different values in the two maps, or is in only one.
@@ -42,16 +61,12 @@ Task<Result<ShardContents>> read_shard_contents(ShardStore& store) {
     contents.records.emplace(key, value);
     return true;
   });
+  std::vector<PendingRead> reads;
   for (auto range = store.find_next_range({}, 0, kMiB); range;
        range = store.find_next_range(range->file, range->end, kMiB)) {
-    CO_ASSIGN_OR_RETURN(const BlockList blocks, co_await store.read_blocks(*range));
-    if (!verify_blocks(blocks)) {
-      co_return make_error(EIO, "file {:x} has a wrong checksum between offsets {} and {}",
-                           range->file, range->begin, range->end);
-    }
-    for (const Block& block : blocks) append_block(contents, range->file, block);
+    reads.push_back({*range, store.read_blocks(*range)});
   }
-  co_return contents;
+  return load_extents(std::move(contents), std::move(reads));
 }
 
 Status compare_shard_contents(const ShardContents& primary, const ShardContents& backup) {

@@ -14,6 +14,7 @@ struct ShardContents {
   std::map<std::pair<FileId, uint64_t>, std::string> extents;
 };
 
+/// Takes a snapshot of `store` during the call, so `store` may be destroyed before the task ends.
 /// Returns EIO if the disk fails or a block does not match its checksum.
 Task<Result<ShardContents>> read_shard_contents(ShardStore& store);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/verify.h"
 #include "membership/exit_notice.h"
 #include "membership/factory.h"
 #include "simulator/shard_contents.h"
@@ -16,8 +17,8 @@ int64_t draw_drift_ppm(Simulation& simulation, int64_t limit) {
   return static_cast<int64_t>(simulation.get_random_below(2 * limit + 1)) - limit;
 }
 
-MembershipOptions make_membership_options(Simulation& simulation, const ClusterOptions& options,
-                                          Incarnation incarnation) {
+MembershipOptions make_membership_options(Simulation& simulation, const SimulatedExecutor& executor,
+                                          const ClusterOptions& options, Incarnation incarnation) {
   std::vector<uint32_t> host_indexes(options.node_count);
   std::iota(host_indexes.begin(), host_indexes.end(), 0);
   std::optional<Incarnation> exited_predecessor;
@@ -27,22 +28,29 @@ MembershipOptions make_membership_options(Simulation& simulation, const ClusterO
           .shard_count = options.shard_count,
           .incarnation = incarnation,
           .exited_predecessor = exited_predecessor,
-          .lease_duration = options.lease_duration};
-}
-
-Result<ShardContents> read_copy(SimulatedCluster& cluster, ShardId shard, CopyId copy) {
-  SimulatedNode& node = cluster.get_node(copy.node);
-  ShardStore* store = node.get_stack().find_copy(shard, copy);
-  if (!store) return make_error(ENOENT, "node {} lacks its copy", copy.node);
-  return node.run_task(read_shard_contents(*store));
+          .lease_duration = options.lease_duration,
+          .get_processor_time = [&executor] { return executor.get_processor_time(); }};
 }
 
 Status compare_shard(SimulatedCluster& cluster, ShardId shard) {
   const ShardAssignment assignment = cluster.get_latest_view().get_assignment(shard);
   if (assignment.state != ShardState::kProtected) return {};
-  ASSIGN_OR_RETURN(const ShardContents primary, read_copy(cluster, shard, assignment.primary));
-  ASSIGN_OR_RETURN(const ShardContents backup, read_copy(cluster, shard, assignment.backup));
-  return compare_shard_contents(primary, backup);
+  SimulatedNode& primary_node = cluster.get_node(assignment.primary.node);
+  SimulatedNode& backup_node = cluster.get_node(assignment.backup.node);
+  ShardStore* primary_store = primary_node.get_stack().find_copy(shard, assignment.primary);
+  ShardStore* backup_store = backup_node.get_stack().find_copy(shard, assignment.backup);
+  if (!primary_store || !backup_store) {
+    return make_error(ENOENT, "node {} lacks its copy",
+                      (primary_store ? backup_node : primary_node).get_id());
+  }
+  // Both snapshots precede `run_task`, during which a migration may commit and destroy a copy.
+  auto primary_read = read_shard_contents(*primary_store);
+  auto backup_read = read_shard_contents(*backup_store);
+  const Result<ShardContents> primary = primary_node.run_task(std::move(primary_read));
+  const Result<ShardContents> backup = backup_node.run_task(std::move(backup_read));
+  if (!primary) return primary.get_error();
+  if (!backup) return backup.get_error();
+  return compare_shard_contents(*primary, *backup);
 }
 
 }  // namespace
@@ -53,8 +61,9 @@ SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedNetwork& network,
       executor_(simulation, draw_drift_ppm(simulation, options.max_drift_ppm)),
       transport_(network.create_transport(id, executor_)),
       endpoint_(executor_, *transport_, id),
-      membership_(create_membership(executor_, endpoint_,
-                                    make_membership_options(simulation, options, incarnation))),
+      membership_(
+          create_membership(executor_, endpoint_,
+                            make_membership_options(simulation, executor_, options, incarnation))),
       disk_(simulation),
       store_(create_store(executor_, &disk_, {options.budget.store_bytes, options.disk_bytes})),
       block_cache_region_(options.budget.block_cache_bytes),
@@ -96,6 +105,7 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, ClusterOptions option
       options_(std::move(options)),
       network_(simulation),
       slots_(options_.node_count) {
+  is_violation_fatal = true;
   for (uint32_t rank = 0; rank < options_.node_count; ++rank) {
     slots_[rank].node = std::make_unique<SimulatedNode>(simulation_, network_, options_,
                                                         NodeId{rank}, Incarnation{});

@@ -76,6 +76,11 @@ class Workload::Client {
         operation = co_await execute_operation(draw_handle_operation(step, operation->opener));
       }
     }
+    if (action == Action::kCreateTemporary && operation->kind == Kind::kCreate &&
+        operation->has_succeeded()) {
+      co_await execute_operation({.kind = Kind::kUnlink, .entry = operation->entry});
+      co_await execute_operation(draw_handle_operation(Action::kWrite, operation));
+    }
     // After a failed lock or unlock, only closing the handle brings its lock into a known state.
     if (operation->kind >= Kind::kLock && operation->error == EIO) {
       co_await execute_operation({.kind = Kind::kClose, .opener = operation->opener});
@@ -114,6 +119,11 @@ class Workload::Client {
       case Action::kCreateTruncating:
         return {
             .kind = Kind::kCreate, .entry = draw_entry(), .is_writable = true, .truncates = true};
+      case Action::kCreateTemporary:
+        return {.kind = Kind::kCreate,
+                .entry = draw_entry(),
+                .is_exclusive = true,
+                .is_writable = true};
       case Action::kLookUp:
         return {.kind = Kind::kLookUp, .entry = draw_entry()};
       case Action::kUnlink:
@@ -124,6 +134,8 @@ class Workload::Client {
                 .entry = action == Action::kRename ? draw_entry() : draw_directory_entry(),
                 .new_entry = draw_entry(),
                 .is_exclusive = random_.draw_bool(0.25)};
+      case Action::kMoveDirectory:
+        return draw_directory_move();
       case Action::kMakeDirectory:
         return {.kind = Kind::kMakeDirectory, .entry = draw_entry()};
       case Action::kRemoveDirectory:
@@ -151,6 +163,26 @@ class Workload::Client {
         if (openers_.empty()) return draw_operation(Action::kOpen);
         return draw_handle_operation(action, random_.draw_element(openers_));
     }
+  }
+
+  /// Moves a directory from the root into another one, or back. The next move of any client is the
+  /// opposite one, so the two would form a cycle if both succeeded.
+  Operation draw_directory_move() {
+    const std::map<FileId, EntryKey>& entries = workload_.directory_entries_;
+    if (entries.empty()) return draw_operation(Action::kMakeDirectory);
+    auto move = std::exchange(workload_.opposite_move_, std::nullopt);
+    if (!move) {
+      const auto [directory, entry] = random_.draw_element(entries);
+      move = {directory, kRootDirectory};
+      if (entry.directory == kRootDirectory) {
+        move->second = random_.draw_element(entries).first;
+        workload_.opposite_move_ = {move->second, directory};
+      }
+    }
+    return {.kind = Kind::kRename,
+            .entry = entries.at(move->first),
+            .new_entry = {move->second, draw_entry().name},
+            .is_exclusive = true};
   }
 
   Operation draw_file_operation(Action action, FileId file) {
@@ -288,6 +320,11 @@ void Workload::remember_result(const Operation& operation) {
   if (operation.kind == Kind::kRename && operation.has_succeeded() && was_directory) {
     add_recent(recent_directory_entries_, operation.new_entry);
   }
+  if (operation.kind == Kind::kRename && operation.has_succeeded()) {
+    for (auto& [directory, entry] : directory_entries_) {
+      if (entry == operation.entry) entry = operation.new_entry;
+    }
+  }
   if (operation.error == ENOENT || operation.error == ESTALE) {
     std::erase(recent_directory_entries_, operation.entry);
     if (operation.kind == Kind::kCreate) std::erase(recent_directories_, operation.entry.directory);
@@ -296,6 +333,9 @@ void Workload::remember_result(const Operation& operation) {
   if (operation.attributes->type == FileType::kRegular) add_recent(recent_files_, operation.file);
   if (operation.attributes->type == FileType::kDirectory) {
     add_recent(recent_directories_, operation.file);
+    if (directory_entries_.size() < kRecentCount || directory_entries_.contains(operation.file)) {
+      directory_entries_[operation.file] = operation.entry;
+    }
     add_recent(recent_directory_entries_, operation.entry);
   }
 }

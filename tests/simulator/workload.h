@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <optional>
+
 #include "simulator/checker/history.h"
 #include "simulator/scenario.h"
 
@@ -44,6 +47,8 @@ class Workload {
   std::vector<FileId> recent_directories_;
   std::vector<checker::EntryKey> recent_directory_entries_;
   std::vector<FileId> recent_files_;
+  std::map<FileId, checker::EntryKey> directory_entries_;   ///< Of the first few directories.
+  std::optional<std::pair<FileId, FileId>> opposite_move_;  ///< A directory and its new parent.
 };
 
 }  // namespace mayfly

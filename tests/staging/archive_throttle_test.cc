@@ -155,6 +155,26 @@ TEST(ArchiveThrottleTest, BackgroundOperationsRunOneAtATimeAfterADemandedRead) {
   EXPECT_EQ(cluster.measure_load().max_concurrency, 6U);
 }
 
+TEST(ArchiveThrottleTest, PromotionOfTheDrainReachesItsWaitingOperations) {
+  ThrottledCluster cluster(3, {});
+  cluster.time_operation(ArchivePriority::kDemand);
+  SimulatedNode& node = cluster.get_nodes().get_node({1});
+  auto& throttle = node.get_services<ArchiveThrottle>();
+  uint32_t finished_count = 0;
+  const auto run_operation = [&]() -> Task<> {
+    co_await throttle.run_drain_function(kOperationBytes, [&] { return ++finished_count; });
+  };
+  node.get_executor().post([&] {
+    for (uint32_t index = 0; index < kThreadCount; ++index)
+      node.get_executor().spawn(run_operation());
+  });
+  cluster.get_simulation().run_for(kOperationDuration * 5 / 2);
+  EXPECT_EQ(finished_count, 2U);
+  node.get_executor().post([&] { throttle.promote_drain(1s); });
+  cluster.get_simulation().run_for(kOperationDuration * 3 / 2);
+  EXPECT_EQ(finished_count, kThreadCount);
+}
+
 TEST(ArchiveThrottleTest, OnlyTheFirstDemandWithoutBytesLimitsBackgroundOperations) {
   ThrottledCluster cluster(3, {});
   cluster.start_load({1}, ArchivePriority::kBackground);

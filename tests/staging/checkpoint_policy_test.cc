@@ -46,8 +46,8 @@ class ScannedDirectory {
 
   void write_marker(int generation) { write_file("DONE", generation, 4); }
 
-  void append_to_log() {
-    SnapshotEntry& entry = scan_.synced["log"];
+  void append_to_log(const std::string& path = "log") {
+    SnapshotEntry& entry = scan_.synced[path];
     ++entry.contents.size;
     ++entry.contents.sync_count;
     entry.ctime_ns = static_cast<int64_t>(++change_count_);
@@ -63,7 +63,13 @@ class ScannedDirectory {
   }
 
   bool is_accepted() const { return !accepted_.empty() && accepted_.back() == current_; }
-  bool is_accepted_after_failure() const { return !policy_.get_final_obstacle(false); }
+  bool is_accepted_after_failure(CommandEnding ending = {}) const {
+    return !policy_.get_final_obstacle(ending);
+  }
+  bool is_accepted_after_success() const { return !policy_.get_final_obstacle(std::nullopt); }
+
+  /// Returns the ending of a program that gets a termination signal now.
+  CommandEnding make_signal() const { return {static_cast<int64_t>(change_count_), true}; }
 
   /// Returns the accepted states whose files are of more than one generation.
   std::vector<Generations> get_mixed_states() const {
@@ -172,6 +178,27 @@ TEST(CheckpointPolicyTest, FileThatIsWrittenOnceDelaysOnlyTheNextGeneration) {
   EXPECT_TRUE(directory.is_accepted());
 }
 
+TEST(CheckpointPolicyTest, VoluntaryEndDisprovesAMarkerThatWasSeenOnce) {
+  for (const int marker_count : {1, 2}) {
+    ScannedDirectory directory;
+    for (int generation = 0; generation < marker_count; ++generation) {
+      for (const char* path : {"model", "optimizer"}) directory.write_file(path, generation);
+      directory.write_file("config.json", generation, 10);
+      directory.pause(5s);
+    }
+    const CommandEnding early_signal = directory.make_signal();
+    directory.write_file("model", 2);
+    directory.pause(2 * kScanInterval);
+    EXPECT_FALSE(directory.is_accepted_after_failure(early_signal));
+    directory.write_file("optimizer", 2);
+    directory.pause(2 * kScanInterval);
+    EXPECT_EQ(directory.is_accepted_after_failure(early_signal), marker_count == 1);
+    EXPECT_EQ(directory.is_accepted_after_failure({.has_exited = true}), marker_count == 1);
+    EXPECT_FALSE(directory.is_accepted_after_failure(directory.make_signal()));
+    EXPECT_FALSE(directory.is_accepted_after_failure({.has_exited = false}));
+  }
+}
+
 TEST(CheckpointPolicyTest, IndependentWorkersAreCommittedAfterOneHasFinished) {
   ScannedDirectory directory;
   for (int generation = 0; generation < 6; ++generation) {
@@ -224,14 +251,49 @@ TEST(CheckpointPolicyRuleTest, MarkerWaitsForThePartsThatPrecedeIt) {
   EXPECT_TRUE(close_parts_after_marker("DONE"));
 }
 
-TEST(CheckpointPolicyTest, MarkerDoesNotWaitForLogsOrTheNextGeneration) {
-  ScannedDirectory directory("DONE");
-  for (const char* path : {"log0", "log1"}) directory.open_file(path);
-  directory.write_file("step0/part", 0);
-  directory.write_marker(0);
-  directory.open_file("step1/part");
-  directory.pause(2 * kScanInterval);
-  EXPECT_TRUE(directory.is_accepted());
+TEST(CheckpointPolicyTest, FirstMarkerIsNeverCommittedWithoutItsOnlyPart) {
+  for (const std::string_view declared_marker : {"", "DONE"}) {
+    ScannedDirectory directory(declared_marker);
+    directory.open_file("state");
+    directory.pause(1min);
+    directory.write_marker(0);
+    directory.pause(1min);
+    EXPECT_FALSE(directory.is_accepted());
+    EXPECT_FALSE(directory.is_accepted_after_failure({.has_exited = true}));
+    EXPECT_FALSE(directory.is_accepted_after_success());
+    directory.close_file("state", 0);
+    directory.pause(1s);
+    EXPECT_TRUE(directory.is_accepted());
+  }
+}
+
+TEST(CheckpointPolicyTest, OnlyTheFirstMarkerWaitsForALogAndNoneForTheNextGeneration) {
+  for (const Duration first_pause : {1s, 31s}) {
+    ScannedDirectory directory("DONE");
+    for (const char* path : {"log0", "log1"}) directory.open_file(path);
+    directory.write_file("step0/part", 0);
+    directory.write_marker(0);
+    directory.pause(first_pause);
+    EXPECT_EQ(directory.is_accepted(), first_pause > 30s);
+    directory.write_file("step1/part", 1);
+    directory.write_marker(1);
+    directory.open_file("step2/part");
+    directory.pause(2 * kScanInterval);
+    EXPECT_TRUE(directory.is_accepted());
+  }
+}
+
+TEST(CheckpointPolicyTest, MarkerThatIsSeenBeforeItsWriteIsNoLog) {
+  ScannedDirectory directory;
+  directory.write_file("model", 0);
+  directory.write_file("DONE", 0, 0);
+  directory.pause(kScanInterval);
+  directory.append_to_log("DONE");
+  directory.pause(1s);
+  ASSERT_TRUE(directory.is_accepted());
+  directory.write_file("model", 1);
+  directory.pause(5s);
+  EXPECT_FALSE(directory.is_accepted());
 }
 
 TEST(CheckpointPolicyRuleTest, FirstMarkerIsFoundWithoutItsPause) {

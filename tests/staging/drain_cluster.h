@@ -23,6 +23,8 @@ class DrainCluster : public StagingCluster {
   /// Ends the drain, and runs the final stage-out.
   Status finish_job(bool has_command_succeeded = true);
 
+  DrainClient& get_client() { return *client_; }
+
   /// Prints the drain's messages, and returns the whole output.
   std::string read_output();
 

@@ -329,6 +329,19 @@ TEST_P(FinalStageOutTest, HungArchiveDoesNotBlockTheFallback) {
   EXPECT_TRUE(has_time_left());
 }
 
+TEST_P(FinalStageOutTest, TransfersShareOneWaitForAHungArchive) {
+  use_fallback();
+  for (const char* destination : {"/output/second", "/output/third"})
+    get_plan().transfers.push_back({Direction::kStageOut, destination, "/data"});
+  const Duration takeover_delay(GetParam() == Driver::kOwner ? 0 : EndingPolicy().owner_timeout_ns);
+  set_remaining_time(takeover_delay + 15s);
+  hang_after_operations(0);
+  run_stage_out();
+  EXPECT_TRUE(has_time_left());
+  EXPECT_EQ(select_files(get_archive().get_tree(get_fallback_path("files/data"))),
+            select_files(get_input()));
+}
+
 TEST_P(FinalStageOutTest, HungArchiveEndsWithEveryFileNamed) {
   hang_after_operations(400);
   run_stage_out();

@@ -10,9 +10,7 @@ namespace mayfly {
 namespace {
 
 using Contents = std::map<std::string, std::string>;
-using testing::AllOf;
 using testing::HasSubstr;
-using testing::Not;
 
 constexpr const char* kHalfWarning = "warning: \"/output/half\": the file may be incomplete";
 
@@ -23,7 +21,7 @@ const Transfer checkpoint_transfer{.direction = Direction::kStageOut,
 const Transfer results_transfer{Direction::kStageOut, "/output", "/results"};
 const Contents old_generation = {{"rank0", "old0"}, {"rank1", "old1"}};
 
-enum class Death : uint8_t { kProcess, kNode };
+enum class Death : uint8_t { kCrash, kTermination, kNode };
 
 /// A job that has restored `old_generation`, and has closed the result "whole".
 class InterruptedJob : public DrainCluster {
@@ -48,7 +46,7 @@ class InterruptedJob : public DrainCluster {
   /// As `interrupt_result`, after an fsync that the inode's primary knows of.
   void interrupt_synced_file(Death death, const std::string& path) {
     const FileHandle handle = *run_task(open_and_write_file(get_writer(), path, "ha"), kWriter);
-    EXPECT_TRUE(run_task(get_writer().flush_file(handle), kWriter));
+    EXPECT_TRUE(run_task(get_writer().sync_file(handle), kWriter));
     EXPECT_TRUE(run_on_survivor(get_survivor().collect_attributes(resolve_path(path))));
     end_writer(death, path, handle, {.marks_killed_synced_writer = true});
   }
@@ -63,8 +61,31 @@ class InterruptedJob : public DrainCluster {
     end_writer(death, path, handle);
   }
 
+  void mark_file(const std::string& path, Death death,
+                 AttributeChange mark = {.marks_killed_writer = true}) {
+    mark.was_writer_terminated = death == Death::kTermination;
+    EXPECT_TRUE(run_task(get_writer().set_attributes(resolve_path(path), mark), kWriter));
+  }
+
+  /// Opens the file without a truncate, appends `text` and closes it.
+  void extend_file(const std::string& path, std::string_view text) {
+    const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), path));
+    const FileHandle handle =
+        run_on_survivor(get_survivor().open_file(file, {.is_writable = true}))->handle;
+    EXPECT_TRUE(
+        run_on_survivor(get_survivor().append_file(handle, std::as_bytes(std::span(text)))));
+    EXPECT_TRUE(run_on_survivor(get_survivor().close_file(handle)));
+    get_simulation().run_for(20s);
+  }
+
   Contents read_archive(const std::string& directory) {
     return get_contents(get_archive().get_tree(directory));
+  }
+
+  /// Returns whether "half" is only in the partial directory, and "whole" has its name.
+  bool has_partial_result() {
+    return read_archive("/output") == Contents{{"whole", "whole"}} &&
+           read_archive("/output/.mayfly-partial/job") == Contents{{"half", "ha"}};
   }
 
  private:
@@ -77,11 +98,11 @@ class InterruptedJob : public DrainCluster {
   }
 
   void end_writer(Death death, const std::string& path, FileHandle handle,
-                  const AttributeChange& mark = {.marks_killed_writer = true}) {
+                  AttributeChange mark = {.marks_killed_writer = true}) {
     if (death == Death::kNode) {
       get_nodes().crash_node(kWriter);
     } else {
-      EXPECT_TRUE(run_task(get_writer().set_attributes(resolve_path(path), mark), kWriter));
+      mark_file(path, death, std::move(mark));
       EXPECT_TRUE(run_task(get_writer().close_file(handle), kWriter));
     }
     get_simulation().run_for(20s);
@@ -95,8 +116,8 @@ class InterruptedWritesTest : public testing::TestWithParam<Death> {
   /// Expects `scenario` to return true only with the rule for the parameter.
   static void expect_rule_is_needed(const std::function<bool()>& scenario) {
     EXPECT_TRUE(scenario());
-    planted_bug = GetParam() == Death::kProcess ? "killed_writer_counts_as_closed"
-                                                : "unannounced_writes_count_as_closed";
+    planted_bug = GetParam() != Death::kNode ? "killed_writer_counts_as_closed"
+                                             : "unannounced_writes_count_as_closed";
     EXPECT_FALSE(scenario());
   }
 };
@@ -114,38 +135,91 @@ TEST_P(InterruptedWritesTest, ResultOfAFailedJobIsPartial) {
   expect_rule_is_needed([] {
     InterruptedJob job;
     job.interrupt_result(GetParam());
-    return !job.finish_job(false) && job.read_archive("/output") == Contents{{"whole", "whole"}} &&
-           job.read_archive("/output/.mayfly-partial/job") == Contents{{"half", "ha"}};
+    return !job.finish_job(false) && job.has_partial_result();
   });
 }
 
-TEST_P(InterruptedWritesTest, ResultOfASuccessfulJobGetsItsName) {
+TEST(KilledWriterTest, ResultOfATerminatedWriterGetsItsNameAfterTheLossOfANode) {
+  InterruptedJob job;
+  job.interrupt_result(Death::kTermination);
+  job.get_nodes().crash_node({2});
+  job.get_simulation().run_for(10s);
+  EXPECT_TRUE(check_success(job.finish_job()));
+  EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));
+}
+
+TEST(KilledWriterTest, CrashOutweighsATerminationInEitherOrder) {
+  for (const auto& [first, second] : {std::pair(Death::kCrash, Death::kTermination),
+                                      std::pair(Death::kTermination, Death::kCrash)}) {
+    InterruptedJob job;
+    job.interrupt_result(first);
+    job.mark_file("/results/half", second);
+    EXPECT_FALSE(job.finish_job());
+    EXPECT_TRUE(job.has_partial_result());
+  }
+}
+
+TEST_P(InterruptedWritesTest, ResultOfASuccessfulJobGetsItsNameUnlessItsWriterCrashed) {
   InterruptedJob job;
   job.interrupt_result(GetParam());
+  if (GetParam() == Death::kCrash) {
+    EXPECT_FALSE(job.finish_job());
+    EXPECT_TRUE(job.has_partial_result());
+    return;
+  }
   EXPECT_TRUE(check_success(job.finish_job()));
   EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));
   EXPECT_THAT(job.get_files().read_log(), HasSubstr(kHalfWarning));
 }
 
-TEST_P(InterruptedWritesTest, SyncedResultGetsItsNameAndAWarning) {
-  const auto run_job = [](bool has_command_succeeded) {
+TEST_P(InterruptedWritesTest, LaterWriteWithoutATruncateLeavesAWarning) {
+  const auto has_warning = [] {
     InterruptedJob job;
-    job.interrupt_synced_file(GetParam(), "/results/half");
-    EXPECT_TRUE(check_success(job.finish_job(has_command_succeeded)));
-    EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));
-    return job.get_files().read_log();
+    job.interrupt_result(GetParam());
+    job.extend_file("/results/half", "lf");
+    EXPECT_TRUE(check_success(job.finish_job()));
+    EXPECT_EQ(job.read_archive("/output").at("half"), "half");
+    return job.get_files().read_log().find(kHalfWarning) != std::string::npos;
   };
-  EXPECT_THAT(run_job(true), AllOf(HasSubstr(kHalfWarning), Not(HasSubstr("/output/whole"))));
-  EXPECT_THAT(run_job(false), HasSubstr(kHalfWarning));
-  planted_bug = "synced_writer_counts_as_closed";
-  EXPECT_THAT(run_job(true), Not(HasSubstr(kHalfWarning)));
+  EXPECT_TRUE(has_warning());
+  planted_bug = "later_write_hides_dead_writer";
+  EXPECT_FALSE(has_warning());
 }
 
-TEST_P(InterruptedWritesTest, RecoveryWarnsAboutASyncedResult) {
+TEST(KilledCheckpointWriterTest, OverwriteIsCommittedOnlyAfterATerminationAndASuccess) {
   InterruptedJob job;
-  job.interrupt_synced_file(GetParam(), "/results/half");
-  EXPECT_EQ(get_contents(job.recover_copy("/output").get_tree("/output")),
-            (Contents{{"half", "ha"}, {"whole", "whole"}}));
+  job.interrupt_overwrite(Death::kTermination, "/state/rank1");
+  EXPECT_EQ(job.read_archive("/saved"), old_generation);
+  EXPECT_TRUE(check_success(job.finish_job()));
+  EXPECT_EQ(job.read_archive("/saved"), (Contents{{"rank0", "old0"}, {"rank1", "ned1"}}));
+  EXPECT_THAT(job.get_files().read_log(), HasSubstr("before a confirmed close: \"rank1\"\n"));
+}
+
+TEST(KilledCheckpointWriterTest, OverwriteIsNotCommittedAfterACrashAndASuccess) {
+  InterruptedJob job;
+  job.interrupt_overwrite(Death::kCrash, "/state/rank1");
+  EXPECT_FALSE(job.finish_job());
+  EXPECT_EQ(job.read_archive("/saved"), old_generation);
+}
+
+TEST_P(InterruptedWritesTest, SyncedResultIsPartialAndNotRecovered) {
+  const auto is_partial = [](bool has_command_succeeded) {
+    InterruptedJob job;
+    job.interrupt_synced_file(GetParam(), "/results/half");
+    return !job.recover_copy("/output").get_tree("/output").contains("half") &&
+           !job.finish_job(has_command_succeeded) && job.has_partial_result();
+  };
+  EXPECT_EQ(is_partial(true), GetParam() != Death::kTermination);
+  EXPECT_TRUE(is_partial(false));
+  planted_bug = "synced_writer_counts_as_closed";
+  EXPECT_FALSE(is_partial(GetParam() != Death::kTermination));
+}
+
+TEST(KilledWriterTest, SyncedResultOfASuccessfulJobGetsItsNameAndAWarning) {
+  InterruptedJob job;
+  job.interrupt_synced_file(Death::kTermination, "/results/half");
+  EXPECT_TRUE(check_success(job.finish_job()));
+  EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));
   EXPECT_THAT(job.get_files().read_log(), HasSubstr(kHalfWarning));
 }
 
@@ -175,12 +249,12 @@ TEST_P(InterruptedWritesTest, RewrittenFileIsCommitted) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Deaths, InterruptedWritesTest,
-                         testing::Values(Death::kProcess, Death::kNode));
+                         testing::Values(Death::kCrash, Death::kTermination, Death::kNode));
 
 TEST(KilledCheckpointWriterTest, OtherRanksFilesAreNotMixedWithItsOldOne) {
   const auto scenario = [] {
     InterruptedJob job;
-    job.interrupt_overwrite(Death::kProcess, "/state/rank1");
+    job.interrupt_overwrite(Death::kCrash, "/state/rank1");
     EXPECT_TRUE(job.write_file("/state/rank0", "new0"));
     job.get_simulation().run_for(70s);
     return std::pair(job.read_archive("/saved"), job.read_output());
@@ -195,7 +269,7 @@ TEST(KilledCheckpointWriterTest, OtherRanksFilesAreNotMixedWithItsOldOne) {
 
 TEST(KilledCheckpointWriterTest, LogDoesNotBlockCommits) {
   InterruptedJob job;
-  job.interrupt_overwrite(Death::kProcess, "/state/rank1", 4);
+  job.interrupt_overwrite(Death::kCrash, "/state/rank1", 4);
   ASSERT_TRUE(job.write_file("/state/rank0", "new0"));
   job.get_simulation().run_for(40s);
   EXPECT_EQ(job.read_archive("/saved"), (Contents{{"rank0", "new0"}, {"rank1", "old1"}}));

@@ -1,4 +1,10 @@
+#include "staging/job_lock.h"
+
+#include <gmock/gmock.h>
+
 #include "staging/drain_cluster.h"
+#include "staging/hidden_names.h"
+#include "staging/paths.h"
 
 namespace mayfly {
 namespace {
@@ -18,6 +24,23 @@ TEST(JobLockTest, NodeThatIsCutOffFromAnEndedJobDoesNotKeepItAlive) {
   for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{2}}) cluster.get_nodes().crash_node(node);
   EXPECT_TRUE(check_success(recover()));
   EXPECT_EQ(cluster.get_output().at("result").contents, "contents");
+}
+
+TEST(JobLockTest, JobIsRefusedIfAnotherHasClaimedTheCheckpointSinceItsRecovery) {
+  DrainCluster cluster;
+  Archive& archive = cluster.get_archive();
+  const std::string control_directory = join_path("/state", staging::kCheckpointControlName);
+  ASSERT_TRUE(archive.make_directory("/state", std::nullopt));
+  ASSERT_TRUE(archive.make_directory(control_directory, std::nullopt));
+  constexpr uint64_t kOtherOwner = 2;
+  ASSERT_TRUE(staging::claim_lock_file(archive, control_directory, kOtherOwner));
+  const Status status = cluster.start_job({{.direction = Direction::kStageOut,
+                                            .archive_directory = "/state",
+                                            .store_path = "/state",
+                                            .is_checkpoint = true}});
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().to_string(), testing::HasSubstr("a job that is running"));
+  EXPECT_TRUE(staging::claim_lock_file(archive, control_directory, kOtherOwner));
 }
 
 }  // namespace

@@ -35,6 +35,9 @@ class PrecopyCluster : public StagingCluster {
   /// Runs the final stage-out, and checks P3 against the store as `node` reads it.
   testing::AssertionResult finish_stage_out(NodeId node = {}) {
     if (!run_transfer(transfer_)) return testing::AssertionFailure() << get_files().read_log();
+    EXPECT_TRUE(staging::run_job(
+        make_connector(), {.transfer = transfer_, .mode = staging::JobMode::kRemovePrecopies},
+        make_client_options()));
     const Tree expected = read_store(node);
     if (auto result = compare_trees(get_output(), expected); !result) return result;
     if (const auto paths = get_hidden_paths(get_archive(), ""); !paths.empty())
@@ -150,15 +153,6 @@ TEST_F(PrecopyTest, PrecopyThatReadsBackWrongIsDiscarded) {
   for (const auto& [path, file] : get_precopies()) {
     if (file.type == EntryType::kRegular) EXPECT_THAT(file.contents, IsEmpty());
   }
-}
-
-TEST_F(PrecopyTest, PrecopyDirectoryThatCannotBeRemovedIsReported) {
-  get_archive().set_faults({.before_operation = [](const Operation& operation) {
-    return operation.name == "rmdir" ? Error{EACCES} : Status();
-  }});
-  EXPECT_FALSE(finish_stage_out());
-  EXPECT_THAT(get_failures(),
-              testing::ElementsAre(testing::Pair("", testing::HasSubstr(kPrecopyDirectory))));
 }
 
 TEST(PrecopyRuleTest, ModifiedPrecopyIsNotPublished) {

@@ -106,6 +106,21 @@ TEST_F(RecoveryTest, PublishesEveryClosedFileAndReportsAnUnfinishedJob) {
   EXPECT_EQ(report.size(), get_contents(get_input()).size() + 1);
 }
 
+TEST(DrainEndingTest, EndOfCommandDuringAPassDoesNotWaitForTheNextOne) {
+  DrainCluster cluster(8);  // Its passes are 260 ms apart.
+  cluster.get_archive().add_tree("/output", {});
+  ASSERT_TRUE(cluster.start_job({{Direction::kStageOut, "/output", "/"}}));
+  Simulation& simulation = cluster.get_simulation();
+  simulation.run_for(2s);
+  const size_t entry_count = cluster.get_archive().get_tree("/output").size();
+  ASSERT_TRUE(cluster.write_file("/result", "result"));
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return cluster.get_archive().get_tree("/output").size() > entry_count; }, 2s));
+  // The reply waits for at most 200 ms.
+  EXPECT_TRUE(
+      cluster.get_client().advance_drain(staging::DrainPhase::kCommandSucceeded)->is_complete);
+}
+
 TEST_F(RecoveryTest, RefusesARunningJobEvenWhileItIsSuspended) {
   EXPECT_EQ(recover_archive_directory(get_archive(), "/output", make_recovery_options()).get_code(),
             EBUSY);
@@ -127,12 +142,18 @@ TEST_F(RecoveryTest, FollowsRenamesRewritesAndDeletions) {
   EXPECT_EQ(recover_contents(), read_store_contents());
 }
 
-TEST_F(RecoveryTest, FileThatIsRewrittenForAnHourIsNeverAMinuteOld) {
+// The tree has no other entry, because each of the hour's 20,000 passes lists all of it.
+TEST(RecoveryAgeTest, FileThatIsRewrittenForAnHourIsNeverAMinuteOld) {
+  DrainCluster cluster;
+  ASSERT_TRUE(
+      cluster.run_on_survivor(cluster.get_survivor().make_directory(kRootDirectory, "data", 0755)));
+  ASSERT_TRUE(cluster.start_job({{Direction::kStageOut, "/output", "/data"}}));
   for (int index = 0; index < 720; ++index) {
-    ASSERT_TRUE(write_file("/data/small", std::to_string(index)));
-    get_simulation().run_for(5s);
-    if (index % 100 != 99) continue;
-    EXPECT_GT(std::stoi(recover_contents().at("small")), index - kRecoveryDeadline / 5s);
+    ASSERT_TRUE(cluster.write_file("/data/small", std::to_string(index)));
+    cluster.get_simulation().run_for(5s);
+    if (index % 10 != 9) continue;
+    const Tree recovered = cluster.recover_copy("/output").get_tree("/output");
+    EXPECT_GT(std::stoi(recovered.at("small").contents), index - kRecoveryDeadline / 5s);
   }
 }
 

@@ -136,20 +136,111 @@ TEST_F(RestartTest, JobStartsAfreshIfAllFilesAreGone) {
   EXPECT_FALSE(*has_files);
 }
 
-TEST_F(RestartTest, ReopenedResultIsSavedAndOnlyARestartPublishesIt) {
-  const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), "/results/total"));
-  const FileHandle handle =
-      run_on_survivor(get_survivor().open_file(file, {.is_writable = true}))->handle;
-  ASSERT_TRUE(
-      run_on_survivor(get_survivor().write_file(handle, 7, std::as_bytes(std::span("!", 1)))));
-  ASSERT_TRUE(run_on_survivor(get_survivor().flush_file(handle)));
+TEST_F(RestartTest, ReopenedResultIsPublishedInItsLastClosedVersion) {
+  FileSystem& file_system = get_survivor();
+  const FileId file = *run_on_survivor(resolve_store_path(file_system, "/results/total"));
+  const auto open_file = [&] {
+    return run_on_survivor(file_system.open_file(file, {.is_writable = true}))->handle;
+  };
+  const auto append_byte = [&](FileHandle handle) {
+    EXPECT_TRUE(run_on_survivor(file_system.append_file(handle, std::as_bytes(std::span("!", 1)))));
+  };
+  const auto expect_results = [&](const Contents& expected) {
+    EXPECT_EQ(get_contents(recover_copy("/night/saved").get_tree("/night/output")), expected);
+    EXPECT_EQ(get_restart_error(), "");
+    EXPECT_EQ(get_results(), expected);
+  };
+  const FileHandle first = open_file();
+  append_byte(first);
+  const FileHandle second = open_file();  // No pass finds the file without a writer.
+  ASSERT_TRUE(run_on_survivor(file_system.close_file(first)));
   commit_step("2");
-  const SimulatedArchive recovered = recover_copy("/night/saved");
-  EXPECT_EQ(get_contents(recovered.get_tree("/night/output")), (Contents{{"total", "tonight"}}));
-  EXPECT_THAT(get_contents(recovered.get_tree("/night/output/.mayfly-partial")),
-              testing::ElementsAre(testing::Pair(testing::EndsWith("/total"), "tonight!")));
+  expect_results({{"total", "tonight!"}});
+
+  append_byte(second);
+  ASSERT_TRUE(run_on_survivor(file_system.sync_file(second)));
+  commit_step("3");
+  expect_results({{"total", "tonight!"}});
+  EXPECT_THAT(get_contents(archive_.get_tree("/night/output/.mayfly-partial")),
+              testing::ElementsAre(testing::Pair(testing::EndsWith("/total"), "tonight!!")));
+}
+
+TEST_F(RestartTest, ResultThatIsAlwaysBeingAppendedToIsPublishedUpToItsLastClose) {
+  FileSystem& file_system = get_survivor();
+  const FileId file = *run_on_survivor(resolve_store_path(file_system, "/results/total"));
+  const auto open_file = [&] {
+    return run_on_survivor(file_system.open_file(file, {.is_writable = true}))->handle;
+  };
+  FileHandle handle = open_file();
+  const auto bytes = std::as_bytes(std::span("!?", 2));
+  const auto close_and_append = [&] {
+    // The kernel's release is asynchronous, and may follow the next handle's append.
+    const FileHandle previous = std::exchange(handle, open_file());
+    EXPECT_TRUE(run_on_survivor(file_system.flush_file(previous)));
+    EXPECT_TRUE(run_on_survivor(file_system.append_file(handle, bytes)));
+    EXPECT_TRUE(run_on_survivor(file_system.close_file(previous)));
+  };
+  close_and_append();
+  close_and_append();
+  commit_step("2");
   EXPECT_EQ(get_restart_error(), "");
-  EXPECT_EQ(get_results(), (Contents{{"total", "tonight!"}}));
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight!?"}}));
+  EXPECT_THAT(get_files().read_log(), testing::Not(HasSubstr("lacks the latest")));
+
+  // Neither an overwrite nor a truncate may reach the archive as a part of the closed contents.
+  close_and_append();
+  ASSERT_TRUE(run_on_survivor(file_system.write_file(handle, 0, bytes)));
+  commit_step("3");
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight!?"}}));
+  close_and_append();
+  ASSERT_TRUE(run_on_survivor(file_system.set_attributes(file, {.size = 1})));
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_TRUE(run_on_survivor(file_system.append_file(handle, bytes)));
+  }
+  commit_step("4");
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight!?"}}));
+}
+
+TEST_F(RestartTest, CloseOfADuplicateDescriptorPublishesNothing) {
+  FileSystem& file_system = get_survivor();
+  const FileId file = *run_on_survivor(resolve_store_path(file_system, "/results/total"));
+  const FileHandle handle =
+      run_on_survivor(file_system.open_file(file, {.is_writable = true}))->handle;
+  const auto bytes = std::as_bytes(std::span("!", 1));
+  const auto expect_closed_version = [&] {
+    EXPECT_EQ(get_restart_error(), "");
+    EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
+    EXPECT_THAT(get_contents(archive_.get_tree("/night/output/.mayfly-partial")),
+                testing::ElementsAre(testing::Pair(testing::EndsWith("/total"), "tonight!")));
+  };
+  ASSERT_TRUE(run_on_survivor(file_system.append_file(handle, bytes)));
+  ASSERT_TRUE(run_on_survivor(file_system.flush_file(handle)));
+  commit_step("2");
+  expect_closed_version();
+  EXPECT_THAT(get_files().read_log(), HasSubstr("unpublished/total\": not published"));
+
+  ASSERT_TRUE(run_on_survivor(file_system.append_file(handle, bytes)));
+  commit_step("3");
+  expect_closed_version();
+
+  ASSERT_FALSE(finish_job(false));
+  archive_ = get_archive().make_copy();
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
+}
+
+TEST_F(RestartTest, SyncedResultThatWasReportedAsPartialIsNotPublished) {
+  const FileHandle handle =
+      *run_on_survivor(open_and_write_file(get_survivor(), "/results/half", "ha"));
+  ASSERT_TRUE(run_on_survivor(get_survivor().sync_file(handle)));
+  commit_step("2");
+  ASSERT_FALSE(finish_job(false));
+  EXPECT_THAT(get_files().read_log(), HasSubstr("failed: \"/night/output/half\": partial"));
+  archive_ = get_archive().make_copy();
+  EXPECT_EQ(get_restart_error(), "");
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
 }
 
 TEST_F(RestartTest, RestartNamesAResultThatTheCommitLacks) {
@@ -242,6 +333,18 @@ TEST_F(RestartTest, EarlyRemovalOfTheJournalsIsDetected) {
   planted_bug = "journals_removed_before_report";
   EXPECT_FALSE(has_report_before_journal_removal(*this));
   planted_bug = {};
+}
+
+TEST_F(RestartTest, PrecopyDirectoryThatCannotBeRemovedIsReported) {
+  get_archive().set_faults({.before_operation = [](const SimulatedArchive::Operation& operation) {
+    return operation.name == "rmdir" && operation.path.ends_with(".precopy") ? Error{EACCES}
+                                                                             : Status();
+  }});
+  EXPECT_TRUE(check_success(finish_job()));
+  EXPECT_THAT(get_files().read_log(), HasSubstr("cannot remove \"/night/output/.mayfly-"));
+  get_archive().set_faults({});
+  EXPECT_EQ(get_contents(recover_copy("/night/output").get_tree("/night/output")),
+            (Contents{{"total", "tonight"}}));
 }
 
 TEST_F(RestartTest, ControlDirectoryInTheStoreIsNotCommitted) {

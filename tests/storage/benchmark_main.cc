@@ -79,7 +79,17 @@ class StoreBenchmark {
     }
     fmt::print("dropping all copies: {:.3f} s at once, then steps of up to {:.3f} s\n",
                first_seconds, longest_seconds);
-    fmt::print("trimming the heap: {:.3f} s\n", measure_seconds(trim_heap));
+    double total_seconds = 0;
+    longest_seconds = 0;
+    for (bool is_released = false; !is_released;) {
+      const double seconds = measure_seconds([&] { is_released = release_store_heap_pages(); });
+      total_seconds += seconds;
+      longest_seconds = std::max(longest_seconds, seconds);
+    }
+    fmt::print("releasing the store's heap: {:.3f} s in steps of up to {:.3f} s\n", total_seconds,
+               longest_seconds);
+    fmt::print("trimming glibc's heap: {:.3f} s; {} B are still resident\n",
+               measure_seconds(trim_heap), measure_growth());
   }
 
  private:

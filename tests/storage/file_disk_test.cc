@@ -26,7 +26,8 @@ Task<Status> write_and_read_back(Disk& disk, uint64_t offset) {
   const BlockList source = make_blocks(0, expected);
   const BlockList target = make_blocks(0, Bytes(kRunSize));
   CO_RETURN_IF_ERROR(co_await disk.write(offset, get_segments(source)));
-  CO_RETURN_IF_ERROR(co_await disk.read(offset, get_segments(target)));
+  const auto read = offset / kRunSize % 3 == 1 ? &Disk::read_with_priority : &Disk::read;
+  CO_RETURN_IF_ERROR(co_await (disk.*read)(offset, get_segments(target)));
   Bytes actual(kRunSize);
   copy_blocks(target, 0, actual);
   EXPECT_TRUE(actual == expected) << "offset " << offset;

@@ -15,7 +15,8 @@ TEST(MemoryBudgetTest, PartsAddUpToTheLimit) {
     const MemoryBudget budget = *divide_memory(memory_bytes, 1000);
     uint64_t total_bytes = budget.store_bytes + budget.ipc_bytes + budget.block_cache_bytes +
                            budget.readahead_bytes + budget.metadata_cache_bytes + budget.s3_bytes +
-                           budget.mapped_page_bytes + budget.overhead_bytes;
+                           budget.mapped_page_bytes + budget.backfill_receive_bytes +
+                           budget.overhead_bytes;
     for (const uint64_t pool_bytes :
          {budget.client_bytes, budget.request_bytes, budget.replication_bytes, budget.reply_bytes,
           budget.backfill_bytes, budget.front_end_bytes, budget.staging_bytes}) {
@@ -116,14 +117,17 @@ TEST_F(ResidentMemoryTest, SmallFilesAreChargedWhatTheAllocatorReports) {
   constexpr uint64_t kFileCount = 50'000;
   constexpr uint64_t kFileSize = 100;
   StoreFixture fixture({kStoreBytes, 0});
-  const uint64_t initial_heap_bytes = mallinfo2().uordblks;
+  const auto measure_heap_bytes = [] {
+    return get_store_heap().get_used_bytes() + mallinfo2().uordblks;
+  };
+  const uint64_t initial_heap_bytes = measure_heap_bytes();
   for (uint64_t index = 0; index < kFileCount; ++index) {
     fixture.shard->put_record(fmt::format("{:025}", fixture.simulation.get_random()),
                               std::string(10, 'e'));
     fixture.shard->put_record(fmt::format("i{:08}", index), std::string(35, 'i'));
     fixture.shard->write_blocks(FileId{index}, make_blocks(0, Bytes(kFileSize)));
   }
-  const uint64_t heap_bytes = mallinfo2().uordblks - initial_heap_bytes;
+  const uint64_t heap_bytes = measure_heap_bytes() - initial_heap_bytes;
   const uint64_t charged_bytes = fixture.get_usage().used.total_bytes;
   EXPECT_GE(charged_bytes, heap_bytes);
   EXPECT_LE(charged_bytes, heap_bytes * 110 / 100);

@@ -1,3 +1,4 @@
+#include "storage/data_move.h"
 #include "storage/store_fixture.h"
 #include "storage/tiers.h"
 
@@ -25,6 +26,25 @@ TEST(StoreTest, FileDataFillsTheCapacity) {
     fixture.shard.reset();
     EXPECT_EQ(fixture.get_usage().used.total_bytes, 0);
   }
+}
+
+TEST(StoreTest, DataMovesBetweenCopiesOfAFullStore) {
+  StoreFixture fixture(kSmallOptions);
+  std::unique_ptr<ShardStore> source = fixture.store->create_shard_store();
+  const uint64_t size = fixture.write_file(*source, kFile, 20 * kMiB);
+  const uint64_t data_bytes = fixture.get_usage().backup_data_bytes;
+  // The boundary lies within a block.
+  move_data(*source, *fixture.shard, {kFile, kMiB + 7, UINT64_MAX});
+  EXPECT_EQ(source->get_data_end(kFile), kMiB + 7);
+  move_data(*source, *fixture.shard, {kFile, 0, kMiB + 7});
+  EXPECT_EQ(source->get_data_end(kFile), 0);
+  source.reset();
+  fixture.finish_background_work();
+  EXPECT_EQ(fixture.get_usage().backup_data_bytes, data_bytes);
+  fixture.expect_file_contents(kFile, size);
+  fixture.erase_file(kFile);
+  fixture.finish_background_work();
+  EXPECT_EQ(fixture.get_usage().used.total_bytes, 0);
 }
 
 TEST(StoreTest, BorrowedMemoryHoldsDataUntilItIsReturned) {

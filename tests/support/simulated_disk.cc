@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/buffer.h"
+#include "support/shared_link.h"
 
 namespace mayfly {
 namespace {
@@ -22,12 +23,13 @@ Disk::Segments split_into_sectors(uint64_t offset, const Disk::Segments& segment
 
 }  // namespace
 
-Task<Status> SimulatedDisk::read(uint64_t offset, Segments segments) {
+Task<Status> SimulatedDisk::read_sectors(uint64_t offset, Segments segments, bool has_priority) {
   const Segments targets = split_into_sectors(offset, segments);
   ++statistics_.read_count;
   statistics_.read_bytes += targets.size() * kDiskAlignment;
-  co_await wait_for_completion();
   const uint64_t length = targets.size() * kDiskAlignment;
+  co_await wait_for_transfer(length, has_priority);
+  co_await wait_for_completion();
   if (simulation_.draw_bool(faults_.read_error_probability)) {
     report_damage(offset, length, /*is_permanent=*/false);
     co_return Error{EIO};
@@ -49,6 +51,7 @@ Task<Status> SimulatedDisk::write(uint64_t offset, Segments segments) {
   const Segments sources = split_into_sectors(offset, segments);
   ++statistics_.write_count;
   statistics_.written_bytes += sources.size() * kDiskAlignment;
+  co_await wait_for_transfer(sources.size() * kDiskAlignment, /*has_priority=*/false);
   co_await wait_for_completion();
   const bool has_failed = simulation_.draw_bool(faults_.write_error_probability);
   for (const std::span<std::byte> source : sources) {
@@ -84,6 +87,21 @@ void SimulatedDisk::report_damage(uint64_t offset, uint64_t length, bool is_perm
        ++sector) {
     damage_observer_(sector->second, is_permanent);
   }
+}
+
+Task<> SimulatedDisk::wait_for_transfer(uint64_t byte_count, bool has_priority) {
+  if (faults_.bytes_per_second == 0) co_return;
+  const Duration transfer_time = compute_transfer_time(byte_count, faults_.bytes_per_second);
+  if (device_operation_count_ < kDiskQueueDepth) {
+    ++device_operation_count_;
+  } else {
+    co_await (has_priority ? priority_queue_ : normal_queue_).wait();  // Inherits a slot.
+  }
+  device_idle_time_ = std::max(device_idle_time_, simulation_.get_time()) + transfer_time;
+  co_await sleep_for(device_idle_time_ - simulation_.get_time());
+  Condition& queue = priority_queue_.has_waiters() ? priority_queue_ : normal_queue_;
+  if (!queue.has_waiters()) --device_operation_count_;
+  queue.notify_one();
 }
 
 Task<> SimulatedDisk::wait_for_completion() {

@@ -22,6 +22,8 @@ struct DiskFaults {
   /// Writes that would store more than this in total fail with ENOSPC. Overwrites succeed.
   uint64_t available_bytes = std::numeric_limits<uint64_t>::max();
   bool is_hung = false;  ///< No operation completes while this is set.
+  /// Of reads and writes together, which then pass the device one at a time. 0 means no limit.
+  uint64_t bytes_per_second = 0;
 };
 
 struct DiskStatistics {
@@ -38,7 +40,12 @@ class SimulatedDisk final : public Disk {
   explicit SimulatedDisk(Simulation& simulation, const DiskFaults& faults = {})
       : simulation_(simulation), faults_(faults) {}
 
-  Task<Status> read(uint64_t offset, Segments segments) override;
+  Task<Status> read(uint64_t offset, Segments segments) override {
+    return read_sectors(offset, std::move(segments), false);
+  }
+  Task<Status> read_with_priority(uint64_t offset, Segments segments) override {
+    return read_sectors(offset, std::move(segments), true);
+  }
   Task<Status> write(uint64_t offset, Segments segments) override;
 
   /// Also affects the operations in flight.
@@ -57,6 +64,8 @@ class SimulatedDisk final : public Disk {
  private:
   using Sector = std::array<std::byte, kDiskAlignment>;
 
+  Task<Status> read_sectors(uint64_t offset, Segments segments, bool has_priority);
+  Task<> wait_for_transfer(uint64_t byte_count, bool has_priority);
   Task<> wait_for_completion();
   void report_damage(uint64_t offset, uint64_t length, bool is_permanent);
   void flip_random_bit(std::span<std::byte> bytes);
@@ -64,6 +73,10 @@ class SimulatedDisk final : public Disk {
   Simulation& simulation_;
   DiskFaults faults_;
   Condition faults_changed_;
+  size_t device_operation_count_ = 0;
+  TimePoint device_idle_time_;
+  Condition normal_queue_;
+  Condition priority_queue_;
   DiskStatistics statistics_;
   DamageObserver damage_observer_;
   std::map<uint64_t, Sector> sectors_;  ///< By offset.

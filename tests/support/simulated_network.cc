@@ -1,6 +1,15 @@
 #include "support/simulated_network.h"
 
 namespace mayfly {
+namespace {
+
+uint64_t count_frame_bytes(const Frame& frame) {
+  uint64_t byte_count = frame.body.bytes.size();
+  for (const Buffer& buffer : frame.body.payload) byte_count += buffer.size();
+  return byte_count;
+}
+
+}  // namespace
 
 class SimulatedNetwork::NodeTransport final : public Transport {
  public:
@@ -14,7 +23,9 @@ class SimulatedNetwork::NodeTransport final : public Transport {
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
 
   void send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) override {
-    const uint32_t lane = self_.value * kConnectionCount + flow % kConnectionCount;
+    const uint32_t connection_count =
+        channel == Channel::kBackfill ? count_backfill_connections(network_.transports_.size()) : 2;
+    const uint32_t lane = self_.value * kMaxConnectionCount + flow % connection_count;
     network_.filter_frame({self_, peer, frame.header.message_type},
                           lane * kChannelCount + static_cast<uint32_t>(channel), frame);
   }
@@ -31,7 +42,7 @@ class SimulatedNetwork::NodeTransport final : public Transport {
   void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
 
   void deliver_frame(Origin origin, Frame frame) {
-    const bool is_reply = origin.connection_id / kChannelCount / kConnectionCount == self_.value;
+    const bool is_reply = origin.connection_id / kChannelCount / kMaxConnectionCount == self_.value;
     if (role_ == TransportRole::kClientOnly && !is_reply) return;
     // A reply's header has no message type, so the origin carries the request's to the filter.
     origin.connection_id |= uint64_t{frame.header.message_type} << 32;
@@ -41,7 +52,7 @@ class SimulatedNetwork::NodeTransport final : public Transport {
   }
 
  private:
-  static constexpr uint32_t kConnectionCount = 2;
+  static constexpr uint32_t kMaxConnectionCount = 16;
 
   SimulatedNetwork& network_;
   const NodeId self_;
@@ -88,10 +99,28 @@ void SimulatedNetwork::filter_frame(const FrameSummary& summary, uint32_t connec
                                     const Frame& frame) {
   const Link link{summary.source, summary.destination};
   const FrameAction action = filter_ ? filter_(summary) : FrameAction::kDeliver;
-  if (action == FrameAction::kDeliver) transmit_frame(link, connection_id, frame);
+  if (action == FrameAction::kDeliver) enqueue_frame(link, connection_id, frame);
   if (action == FrameAction::kHold) {
     held_frames_.push_back({link, connection_id, {frame.header, frame.body}});
   }
+}
+
+void SimulatedNetwork::enqueue_frame(Link link, uint32_t connection_id, const Frame& frame) {
+  if (link_bytes_per_second_ == 0) return transmit_frame(link, connection_id, frame);
+  const uint64_t byte_count = count_frame_bytes(frame);
+  // Both links carry the frame at the same time, so it arrives when the slower one has finished.
+  const auto finish_link = [this, link, connection_id,
+                            copy = std::make_shared<Frame>(frame.header, frame.body),
+                            remaining_count = std::make_shared<int>(2)] {
+    if (--*remaining_count == 0) transmit_frame(link, connection_id, *copy);
+  };
+  const auto transfer_frame = [&](std::map<NodeId, SharedLink>& links, NodeId node, NodeId peer) {
+    links.try_emplace(node, simulation_, link_bytes_per_second_)
+        .first->second.transfer_frame(uint64_t{peer.value} << 32 | connection_id, byte_count,
+                                      finish_link);
+  };
+  transfer_frame(outgoing_links_, link.first, link.second);
+  transfer_frame(incoming_links_, link.second, link.first);
 }
 
 void SimulatedNetwork::transmit_frame(Link link, uint32_t connection_id, const Frame& frame) {
@@ -121,8 +150,7 @@ void SimulatedNetwork::transmit_frame(Link link, uint32_t connection_id, const F
 
 std::optional<std::pair<Duration, Duration>> SimulatedNetwork::draw_fault_delays(
     Link link, const Frame& frame) {
-  uint64_t byte_count = frame.body.bytes.size();
-  for (const Buffer& buffer : frame.body.payload) byte_count += buffer.size();
+  const uint64_t byte_count = count_frame_bytes(frame);
   const auto full_packet_count = static_cast<int64_t>(byte_count / LinkFaults::kPacketBytes);
   Duration transmission_time{};
   Duration latency{};

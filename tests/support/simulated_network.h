@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "rpc/transport.h"
+#include "support/shared_link.h"
 #include "support/simulation.h"
 
 namespace mayfly {
@@ -65,6 +66,9 @@ class SimulatedNetwork {
 
   void set_link_faults(NodeId node, const LinkFaults& faults) { link_faults_[node] = faults; }
 
+  /// Limits each direction of every node's link from now on. Call it at most once.
+  void limit_links(uint64_t bytes_per_second) { link_bytes_per_second_ = bytes_per_second; }
+
   /// Also resets the connections of `node`, whose queued frames would keep their delays.
   void clear_link_faults(NodeId node);
 
@@ -99,6 +103,8 @@ class SimulatedNetwork {
   };
 
   void filter_frame(const FrameSummary& summary, uint32_t connection_id, const Frame& frame);
+  /// Passes `frame` through the limited links of both nodes, and then transmits it.
+  void enqueue_frame(Link link, uint32_t connection_id, const Frame& frame);
   void transmit_frame(Link link, uint32_t connection_id, const Frame& frame);
   /// Returns the faults' transmission time and latency, or nothing if they drop the frame.
   std::optional<std::pair<Duration, Duration>> draw_fault_delays(Link link, const Frame& frame);
@@ -112,6 +118,9 @@ class SimulatedNetwork {
   uint64_t frame_count_ = 0;
   std::map<NodeId, NodeTransport*> transports_;
   std::map<NodeId, LinkFaults> link_faults_;
+  uint64_t link_bytes_per_second_ = 0;  ///< 0 means no limit.
+  std::map<NodeId, SharedLink> outgoing_links_;
+  std::map<NodeId, SharedLink> incoming_links_;
   std::set<Link> blocked_links_;
   std::map<Link, uint64_t> reset_counts_;
   std::map<NodeId, uint64_t> first_valid_frames_;

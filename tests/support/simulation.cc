@@ -8,6 +8,7 @@ namespace {
 constexpr int64_t kMillion = 1'000'000;
 constexpr Duration kWallTimeAtStart = 1'800'000'000s;
 constexpr Duration kMaxUnlockedDelay = 100us;
+constexpr Duration kThrottledTimeSlice = 1ms;
 
 Duration scale_duration(Duration duration, int64_t numerator, int64_t denominator) {
   return Duration(static_cast<int64_t>(__int128{duration.count()} * numerator / denominator));
@@ -69,7 +70,9 @@ void SimulatedExecutor::post(Callback callback) {
 
 void SimulatedExecutor::post_unlocked(Callback callback) {
   // The delay lets other events run meanwhile, as other threads do in the daemon.
-  start_timer(get_time() + get_random_duration(0us, kMaxUnlockedDelay), std::move(callback));
+  const Duration delay = get_random_duration(0us, kMaxUnlockedDelay);
+  processor_time_ += delay;
+  start_timer(get_time() + delay, std::move(callback));
 }
 
 TimerId SimulatedExecutor::start_timer(TimePoint deadline, Callback callback) {
@@ -82,6 +85,11 @@ TimerId SimulatedExecutor::start_timer(TimePoint deadline, Callback callback) {
 
 void SimulatedExecutor::set_paused(bool is_paused) {
   is_paused_ = is_paused;
+  schedule_wakeup();
+}
+
+void SimulatedExecutor::set_throttle_period(Duration period) {
+  throttle_period_ = period;
   schedule_wakeup();
 }
 
@@ -107,6 +115,10 @@ void SimulatedExecutor::schedule_wakeup() {
     const Duration local_delay =
         std::min<Duration>(timers_.begin()->first.deadline - get_time(), 1h);
     delay = std::max(1ns, scale_duration(local_delay, kMillion, kMillion + drift_ppm_));
+  }
+  if (throttle_period_ > 0s) {
+    const Duration phase = (simulation_.get_time() + delay).time_since_epoch() % throttle_period_;
+    if (phase >= kThrottledTimeSlice) delay += throttle_period_ - phase;
   }
   if (wakeup_) {
     if (wakeup_->deadline <= simulation_.get_time() + delay) return;

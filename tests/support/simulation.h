@@ -71,6 +71,13 @@ class SimulatedExecutor final : public Executor {
   void set_paused(bool is_paused);
   bool is_paused() const { return is_paused_; }
 
+  /// Runs callbacks only in the first millisecond of each `period`, as under a processor quota.
+  /// A period of 0 ends that.
+  void set_throttle_period(Duration period);
+
+  /// Returns the total duration of the unlocked callbacks. All others take no time.
+  Duration get_processor_time() const { return processor_time_; }
+
   /// Crashes the process: drops all callbacks and destroys all tasks. Call it from outside the
   /// executor, before destroying the objects that run on it.
   void stop();
@@ -105,6 +112,8 @@ class SimulatedExecutor final : public Executor {
   bool is_paused_ = false;
   bool is_stopped_ = false;
   bool is_running_ = false;
+  Duration throttle_period_{};
+  Duration processor_time_{};
   uint64_t next_sequence_ = 0;
   std::optional<TimerId> wakeup_;
   std::deque<Callback> ready_;

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .cgroup import MemoryCgroup
+from .cgroup import IoCgroup, MemoryCgroup
 from .disk import Disk
 from .network import INTERFACE, Network, get_address
 from .node import REPOSITORY_ROOT, Node
@@ -32,7 +32,7 @@ class ClusterOptions:
     disk_bytes: int = 512 * MIB
     uses_cgroups: bool = False  # Limits each node's supervisor and daemon to `memory_bytes`.
     daemon_options: tuple[str, ...] = ()
-    separate_disk_ranks: tuple[int, ...] = ()  # Each gets a `Disk`, for disk faults.
+    separate_disk_ranks: tuple[int, ...] = ()  # Each gets a `Disk` and an `IoCgroup`.
 
 
 class Cluster:
@@ -45,6 +45,7 @@ class Cluster:
         self.disconnected_ranks: set[int] = set()  # Were paused or partitioned at some time.
         self.cgroups: list[MemoryCgroup] = []
         self.disks: dict[int, Disk] = {}
+        self.io_cgroups: dict[int, IoCgroup] = {}
         self.network = Network(options.node_count)
         cleanup.callback(self.network.close)
         self._secret_path = directory / "secret"
@@ -128,9 +129,14 @@ class Cluster:
             prefix += self.cgroups[rank].get_command_prefix()
         disk = None
         if rank in self.options.separate_disk_ranks:
-            disk = Disk(self.directory / f"disk{rank}", 2 * self.options.disk_bytes)
+            # A daemon takes at most the free space divided by the number of daemons on the host.
+            disk = Disk(self.directory / f"disk{rank}",
+                        2 * self.options.node_count * self.options.disk_bytes)
             self.disks[rank] = disk
             cleanup.callback(disk.close)
+            self.io_cgroups[rank] = IoCgroup(disk.directory)
+            cleanup.callback(self.io_cgroups[rank].close)
+            prefix += self.io_cgroups[rank].get_command_prefix()
         node = Node(self.directory / f"node{rank}", [
             *prefix, EXECUTABLE, "daemon", f"--rendezvous={get_address(0)}:{RENDEZVOUS_PORT}",
             f"--secret-file={self._secret_path}", f"--interface={INTERFACE}", f"--rank={rank}",
@@ -141,6 +147,7 @@ class Cluster:
         cleanup.callback(node.tear_down)
         if disk:
             cleanup.callback(disk.unblock_writes)
+            cleanup.callback(self.io_cgroups[rank].remove_limits)
         return node
 
     def _attach_daemons(self, ranks: Sequence[int]) -> None:

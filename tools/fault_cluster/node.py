@@ -1,7 +1,6 @@
 """The processes of one node: `mayfly daemon` is the supervisor, and forks the daemon."""
 
 import os
-import re
 import select
 import signal
 import subprocess
@@ -11,21 +10,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
-from typing import Literal
 
+from ..promise_checker.status_samples import ResidentField, read_resident_bytes
 from .polling import TIMEOUT_SECONDS
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 
 # Ends a command when this process dies, even by SIGKILL.
 CHILD_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
-
-ResidentField = Literal["VmRSS", "VmHWM"]
-
-
-def read_resident_bytes(pid: int, field: ResidentField) -> int:
-    status = Path(f"/proc/{pid}/status").read_text()
-    return int(re.findall(rf"{field}:\s*(\d+) kB", status)[0]) * 1024
 
 
 class Node:
@@ -107,8 +99,9 @@ class Node:
         self.signal_daemon(signal_number)
 
     def start_application(self, command: list[str]) -> subprocess.Popen[bytes]:
-        """Starts a process group in the repository's root, which ends together with this node."""
-        process = subprocess.Popen([*CHILD_PREFIX, *command], cwd=REPOSITORY_ROOT, process_group=0)
+        """Starts a session in the repository's root, which ends together with this node."""
+        process = subprocess.Popen([*CHILD_PREFIX, *command], cwd=REPOSITORY_ROOT,
+                                   start_new_session=True)
         self._applications.append(process)
         return process
 

@@ -37,8 +37,12 @@ class Kind(StrEnum):
     HOLD_OPEN = auto()
     READ_UNLINKED = auto()
     READ_TEMPORARY = auto()  # Of a file that this worker has unlinked and kept open.
+    WRITE_TEMPORARY = auto()
     UPDATE_LOCKED = auto()
     READ_LOCKED = auto()
+    LOCK = auto()
+    UPDATE_GUARDED = auto()  # Between a LOCK and an UNLOCK of another file.
+    UNLOCK = auto()
     CREATE_ENTRY = auto()
     REMOVE_ENTRY = auto()
     RENAME_ENTRY = auto()
@@ -46,6 +50,10 @@ class Kind(StrEnum):
     LIST = auto()
     LIST_MOVED = auto()
     DISCOVER_FILES = auto()
+
+
+# Only the mixes `lock_files` and `private` have these kinds. The mix `posix` has all others.
+NON_POSIX_MIX_KINDS = {Kind.WRITE_TEMPORARY, Kind.LOCK, Kind.UPDATE_GUARDED, Kind.UNLOCK}
 
 
 @dataclass

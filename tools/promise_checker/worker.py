@@ -33,6 +33,7 @@ class Worker:
         self.directory = options.directory
         self.s3_environment_path = options.s3_environment_path
         self.index = options.node * options.workers_per_node + local_index
+        self.workers_per_node = options.workers_per_node
         self.worker_count = options.node_count * options.workers_per_node
         self.random = random.Random(f"{options.seed} {self.index}")
         self._node = options.node

@@ -105,7 +105,6 @@ class History:
         # These are the relaxations of docs/semantics.md.
         is_mapped = key in ("mapped_runs", "short_mapping_end")
         is_close_to_open = is_mapped or (key == "size" and is_on_writing_node)
-        may_pad_with_zeros = is_mapped or is_on_writing_node
 
         first_index = bisect.bisect(self._end_times, observation.begin_time) - 1
         while is_close_to_open and not self._steps[first_index].is_published:
@@ -116,7 +115,7 @@ class History:
             for previous, step in zip(steps, steps[1:])
             if step.exposes_holes
         ]
-        if may_pad_with_zeros and key.endswith("runs"):
+        if key == "mapped_runs":
             states += [
                 step.state.pad_with_zeros(max(state.size for state in states))
                 for previous, step in zip(steps, steps[1:])

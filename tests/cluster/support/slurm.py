@@ -19,6 +19,7 @@ from .system import BIN_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 TIMEOUT_SECONDS = 60
 JOB_TIMEOUT_SECONDS = 400
 CPUS_PER_NODE = 4
+FREEZER_DIRECTORY = Path("/sys/fs/cgroup/freezer")
 
 CONFIGURATION = """\
 ClusterName=test
@@ -34,7 +35,6 @@ SlurmctldLogFile={directory}/slurmctld.log
 SlurmdLogFile={directory}/slurmd-%n.log
 SlurmdParameters=config_overrides
 SchedulerParameters=batch_sched_delay=0,sched_interval=2
-ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
@@ -45,6 +45,11 @@ PartitionName=all Nodes=ALL Default=YES
 """
 
 
+def remove_cgroup_tree(directory):
+    for path, _, _ in os.walk(directory, topdown=False):
+        os.rmdir(path)
+
+
 class SlurmCluster:
     """A context manager for munged, slurmctld and `node_count` slurmd processes on loopback.
 
@@ -53,7 +58,7 @@ class SlurmCluster:
 
     def __init__(self, node_count, **settings):
         self.node_names = [f"node{index}" for index in range(node_count)]
-        self._settings = {"KillWait": 5} | settings
+        self._settings = {"KillWait": 5, "ProctrackType": "proctrack/linuxproc"} | settings
 
     def __enter__(self):
         with contextlib.ExitStack() as stack:
@@ -140,7 +145,8 @@ class IsolatedSlurmCluster(SlurmCluster):
 
     Jobs run as `user`, with `mayfly` on PATH, in `shared_directory`. That directory has the same
     path on every node and in the test. Each node has its own /tmp, and its own disk at /media.
-    On the nodes, `repository_directory` shows the source tree.
+    On the nodes, `repository_directory` shows the source tree. `ProctrackType="proctrack/cgroup"`
+    needs the freezer hierarchy of cgroup v1.
     """
 
     user = pwd.getpwnam("nobody")
@@ -230,11 +236,24 @@ class IsolatedSlurmCluster(SlurmCluster):
         self._network = stack.enter_context(contextlib.closing(Network(len(names))))
         for name, namespace in zip(names, self._network.namespaces):
             disk_mount = {Path("/media"): self._create_user_directory(f"disk-{name}")}
-            self.hosts[name] = Host(name, namespace, bind_mounts | disk_mount)
+            cgroup_mount = self._create_freezer_mount(stack)
+            self.hosts[name] = Host(name, namespace, bind_mounts | disk_mount | cgroup_mount)
             stack.callback(self.hosts[name].power_off)
         self._controller = self.hosts.pop("controller")
         return ["SlurmctldHost=controller",
                 *(f"NodeName={name} CPUs={CPUS_PER_NODE}" for name in self.node_names)]
+
+    def _create_freezer_mount(self, stack):
+        """Returns the bind mount that gives a host its own part of the freezer hierarchy."""
+        if self._settings["ProctrackType"] != "proctrack/cgroup":
+            return {}
+        mount_point = self._directory / "cgroup/freezer"
+        mount_point.mkdir(parents=True, exist_ok=True)
+        (self._directory / "cgroup.conf").write_text(
+            f"CgroupPlugin=cgroup/v1\nCgroupMountpoint={mount_point.parent}\n")
+        cgroup = Path(tempfile.mkdtemp(prefix="mayfly-", dir=FREEZER_DIRECTORY))
+        stack.callback(remove_cgroup_tree, cgroup)
+        return {mount_point: cgroup}
 
     def _create_user_directory(self, name):
         path = self._directory / name

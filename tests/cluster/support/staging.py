@@ -24,10 +24,13 @@ def write_files(directory, sizes):
 def read_tree(directory, has_directory_mtimes=True):
     """Returns {relative path: (mode, mtime, size, CRC-64/XZ)}."""
     tree = {}
-    # Opening a directory of the store makes its times current, so all are listed first.
-    for path in list(directory.rglob("*")):
+    pending_paths = list(directory.iterdir())
+    while pending_paths:
+        path = pending_paths.pop()
+        # Opening a directory of the store makes its times current, and would hide stale ones.
         status = path.lstat()
         if stat.S_ISDIR(status.st_mode):
+            pending_paths.extend(path.iterdir())
             details = (status.st_mtime_ns if has_directory_mtimes else None, None, None)
         else:
             contents = os.fsencode(os.readlink(path)) if path.is_symlink() else path.read_bytes()

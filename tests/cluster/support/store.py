@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -10,6 +11,9 @@ from pathlib import Path
 from .system import BIN_DIRECTORY, find_mounts, find_processes, signal_processes, wait_until
 
 COMMAND_TIMEOUT_SECONDS = 120
+# The kernel functions in which a thread waits for a reply from the daemon's own mount, or for a
+# lock of such a call. It stops only when that call returns.
+OWN_MOUNT_WAIT = re.compile("fuse|request_wait_answer|folio_wait|wait_on_page|rwsem")
 
 
 class Store:
@@ -94,11 +98,13 @@ class Store:
         os.kill(pid, signal.SIGSTOP)
         threads = Path(f"/proc/{pid}/task")
 
-        def is_stopped(stat_path):
-            # A thread that waits for the daemon's own mount stops only when that call returns.
-            return any(state in stat_path.read_text() for state in [") T ", ") D "])
+        def is_stopped(thread):
+            status = (thread / "stat").read_text()
+            if ") D " in status:
+                return OWN_MOUNT_WAIT.search((thread / "wchan").read_text())
+            return ") T " in status
 
-        wait_until(lambda: all(map(is_stopped, threads.glob("*/stat"))))
+        wait_until(lambda: all(map(is_stopped, threads.iterdir())))
 
     def resume_node(self, rank):
         os.kill(self.get_node(rank)["pid"], signal.SIGCONT)

@@ -151,7 +151,7 @@ Status check_versions(const FileHistory& file) {
   std::vector<const Operation*> observers;
   for (const Operation* second : file.operations) {
     if (!second->attributes || second->ignores_size || !is_following(file, *second) ||
-        file.history->two_member_epochs.contains(second->end.epoch)) {
+        file.history->was_alone_during(*second)) {
       continue;
     }
     for (const Operation* first : observers) {

@@ -54,15 +54,19 @@ Status check_appends(const FileHistory& file);
 
 /// Conflicting locks exclude each other until the holder is known to be dead or its grace period
 /// has ended. After that, its session's opens, I/O and mutations fail in every file. A request is
-/// refused only while a conflicting lock may be held.
+/// refused only while a conflicting lock may be held and cannot be revoked.
 Status check_locks(const FileHistory& file);
 
 /// Returns whether the handle or the session of `operation` may have had a lock that an eviction,
-/// together with a conflicting request or the removal of its file, has ended.
+/// together with a conflicting request after the grace period or the freeing of its file, has
+/// ended.
 bool may_be_fenced(const History& history, const Operation& operation);
 
 /// Returns whether the file of `opener` had certainly lost its only name before epoch `epoch`.
 bool was_unnamed_before(const History& history, const Operation& opener, Epoch epoch);
+
+/// Returns whether `opener` may have opened its file during or after the unlink of that file.
+bool may_have_opened_orphan(const History& history, const Operation& opener);
 
 /// Every mode is from a chmod that no completed chmod had replaced.
 Status check_modes(const FileHistory& file);

@@ -34,31 +34,32 @@ bool is_mutation(const Operation& operation) {
          operation.kind == kRemoveDirectory || operation.kind == kLock;
 }
 
-/// The refusing node may have accepted a view that is not yet known to be decided.
-bool had_too_few_nodes(const History& history, const Operation& operation) {
-  const auto epoch = history.two_member_epochs.lower_bound(operation.start.epoch);
-  return epoch != history.two_member_epochs.end() &&
-         epoch->value <= operation.end.latest_epoch.value + 1;
-}
-
-/// The last node gives up the mutations in flight once it has been alone for 5 s.
+/// The last node gives up the mutations in flight once it has been alone for `kReadOnlyDelay`. It
+/// refuses later ones with EROFS, apart from a close or unlock, which takes effect if the other
+/// node returns.
 bool has_met_read_only_store(const History& history, const Operation& operation) {
   return std::ranges::any_of(history.sole_survivals, [&](const SoleSurvival& survival) {
+    const bool was_in_flight = operation.start.time <= survival.read_only_time;
     return survival.node == operation.node && operation.start.time <= survival.end &&
-           survival.begin + 5s / kMaxClockRate <= std::min(survival.end, operation.end.time);
+           (was_in_flight || operation.kind == kClose || operation.kind == kUnlock) &&
+           survival.begin + kReadOnlyDelay / kMaxClockRate <=
+               std::min(survival.end, operation.end.time);
   });
 }
 
 /// A handle keeps a file alive that is unlinked while its node has had a lease since the open.
-/// After an eviction it does so unless space is short.
+/// After an eviction it does so unless it is freed after the grace period, or was opened as an
+/// orphan and its primary has changed since.
 bool was_handle_unprotected(const History& history, const Operation& operation) {
   const Operation* opener = operation.opener;
   if (opener == nullptr) return false;
   if (opener->end.is_sole_survivor) return true;
-  if (!history.was_evicted_during(*opener, operation)) return false;
-  const Epoch eviction =
-      history.lease_ends.upper_bound({opener->node, opener->start.epoch})->second;
-  return history.is_space_limited || !was_unnamed_before(history, *opener, eviction);
+  const std::optional<Epoch> eviction = history.find_eviction(*opener, operation);
+  if (!eviction) return false;
+  if (history.may_have_freed_orphan(opener->file, *eviction, operation.end.time)) return true;
+  if (!was_unnamed_before(history, *opener, *eviction)) return true;
+  return may_have_opened_orphan(history, *opener) &&
+         history.has_primary_changed(opener->file, opener->start.epoch, operation.end.latest_epoch);
 }
 
 /// Such an append cannot start again, because a part of its first attempt may remain.
@@ -70,10 +71,32 @@ bool is_append_cut_after_eviction(const History& history, const Operation& appen
   });
 }
 
+/// Returns whether all of `extent` occurs in sectors that were damaged at or after `first_tick`:
+/// within one sector, or split between the end of one and the start of another.
+bool occurs_in_damaged_sectors(const History& history, std::string_view extent, Tick first_tick) {
+  const auto has_matching_sector = [&](const auto& predicate) {
+    return std::ranges::any_of(history.damaged_sectors, [&](const auto& damage) {
+      return damage.second >= first_tick && predicate(damage.first);
+    });
+  };
+  for (size_t split_index = 1; split_index < extent.size(); ++split_index) {
+    const std::string_view prefix = extent.substr(0, split_index);
+    const std::string_view suffix = extent.substr(split_index);
+    if (has_matching_sector([&](std::string_view sector) { return sector.ends_with(prefix); }) &&
+        has_matching_sector([&](std::string_view sector) { return sector.starts_with(suffix); })) {
+      return true;
+    }
+  }
+  return has_matching_sector(
+      [&](std::string_view sector) { return sector.find(extent) != std::string_view::npos; });
+}
+
 /// Returns whether a disk failed to return some of `data` at or after `first_tick`.
 bool is_damaged(const History& history, std::string_view data, Tick first_tick) {
-  // Shorter data need not contain an aligned word, and cannot be identified.
-  if (data.size() < 2 * sizeof(uint64_t) - 1) return !history.damaged_words.empty();
+  // Shorter data need not contain an aligned word.
+  if (data.size() < 2 * sizeof(uint64_t) - 1) {
+    return occurs_in_damaged_sectors(history, data, first_tick);
+  }
   for (size_t index = 0; index + sizeof(uint64_t) <= data.size(); ++index) {
     uint64_t word = 0;
     std::memcpy(&word, data.data() + index, sizeof(word));
@@ -84,7 +107,7 @@ bool is_damaged(const History& history, std::string_view data, Tick first_tick) 
 }
 
 /// Returns whether `read` needs a block that a disk failed to return, when that disk may have held
-/// the only copy in reach.
+/// the only copy in reach. A refused write counts too, since another shard may have stored a part.
 bool needs_lost_block(const History& history, const Operation& read) {
   if (read.kind != kRead || read.end.tick < history.block_loss_tick) return false;
   const Tick first_tick = std::min(history.block_loss_tick, read.start.tick);
@@ -92,18 +115,24 @@ bool needs_lost_block(const History& history, const Operation& read) {
   const uint64_t end = divide_rounding_up(read.offset + read.length, kBlockSize) * kBlockSize;
   return std::ranges::any_of(history.operations, [&](const Operation& write) {
     if ((write.kind != kWrite && write.kind != kAppend) || write.file != read.file ||
-        write.start.tick > read.end.tick || write.data.empty() || !write.may_take_effect()) {
+        write.start.tick > read.end.tick || write.data.empty()) {
       return false;
     }
     const std::string_view data = write.data;
     const bool has_offset = write.kind == kWrite || write.has_succeeded();
     if (!has_offset) return is_damaged(history, data, first_tick);
-    const uint64_t overlap_begin = std::max(begin, write.offset);
+    // The write's part of each block is stored separately, and can be damaged separately.
     const uint64_t overlap_end = std::min(end, write.offset + data.size());
-    return overlap_begin < overlap_end &&
-           is_damaged(history,
-                      data.substr(overlap_begin - write.offset, overlap_end - overlap_begin),
-                      first_tick);
+    for (uint64_t offset = std::max(begin, write.offset); offset < overlap_end;) {
+      const uint64_t length = std::min(overlap_end - offset, kBlockSize - offset % kBlockSize);
+      // Unrelated damage would match a head or tail of 1 or 2 bytes by chance.
+      if ((length > 2 || length == data.size()) &&
+          is_damaged(history, data.substr(offset - write.offset, length), first_tick)) {
+        return true;
+      }
+      offset += length;
+    }
+    return false;
   });
 }
 
@@ -117,9 +146,10 @@ bool has_cause(const History& history, const Operation& operation) {
     case EINTR:
       return operation.kind == kLock && (operation.lock_timeout > 0s) == (operation.error == EINTR);
     case ENOSPC:
-      return history.is_space_limited && needs_space(operation);
+      return needs_space(operation) &&
+             history.was_space_short({operation.start.time, operation.end.time});
     case EROFS:
-      return is_mutation(operation) && had_too_few_nodes(history, operation);
+      return is_mutation(operation) && history.was_alone_during(operation);
     // `check_namespace` verifies the remaining errors.
     case ESTALE:
       return !operation.opener;
@@ -138,6 +168,7 @@ bool is_io_error_justified(const History& history, const Operation& operation) {
   if (may_be_fenced(history, operation)) return true;
   if (is_mutation(operation) && has_met_read_only_store(history, operation)) return true;
   if (is_append_cut_after_eviction(history, operation)) return true;
+  if (history.is_fault_free && !history.has_slow_source) return false;
   const auto earliest_timeout = operation.start.time + history.io_timeout / kMaxClockRate;
   return earliest_timeout <= operation.end.time && earliest_timeout <= history.recovery_deadline;
 }

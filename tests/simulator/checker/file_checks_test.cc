@@ -1,5 +1,6 @@
 #include "base/buffer.h"
 #include "metadata/eviction_log.h"
+#include "metadata/import_messages.h"
 #include "simulator/checker/history_fixture.h"
 
 namespace mayfly::checker {
@@ -48,7 +49,7 @@ class FileChecksTest : public HistoryFixture {
 
   void evict_writer() {
     history.lease_ends.emplace(writer->node, epoch = {epoch.value + 1});
-    history.epoch_times[epoch] = time;
+    history.epoch_times[epoch] = {time};
   }
 
   const Operation* writer;
@@ -229,6 +230,37 @@ TEST_F(LockCheckTest, LockOfADeadHolderRefusesNothing) {
   EXPECT_EQ(find_violation_with(make_lock(contender)), "");
 }
 
+TEST_F(LockCheckTest, LockOfASilentHolderRefusesNothingAfterTheGracePeriodUnlessItHasRejoined) {
+  evict_writer();
+  EXPECT_EQ(find_violation_with(make_lock(contender, EAGAIN)), "");
+  time += 2 * kGracePeriod;
+  EXPECT_THAT(find_violation_with(make_lock(contender, EAGAIN)), StartsWith("lock"));
+  history.lease_starts.emplace(writer->node, epoch = {epoch.value + 1});
+  EXPECT_EQ(find_violation_with(make_lock(contender, EAGAIN)), "");
+}
+
+TEST_F(LockCheckTest, OnlyASharedFlockLockEndsWithItsFile) {
+  Operation& lock = history.operations.back();
+  lock.session = 1;
+  const Operation mkdir{.kind = kMakeDirectory, .session = 1, .error = EIO, .entry = kB};
+  evict_writer();
+  lock.lock = {{LockKind::kFlock}, {LockType::kShared}};
+  EXPECT_THAT(find_violation_with(mkdir), StartsWith("error without a cause"));
+  add_operation({.kind = kUnlink, .entry = kA});
+  EXPECT_EQ(find_violation_with(mkdir), "");
+  lock.lock.range.type = LockType::kExclusive;
+  EXPECT_THAT(find_violation_with(mkdir), StartsWith("error without a cause"));
+}
+
+TEST_F(LockCheckTest, RequestWithinTheGracePeriodRevokesNothing) {
+  evict_writer();
+  start_operation(make_lock(contender));
+  const Operation write = put_under_lock(make_write(0, "a", EIO), first_lock);
+  EXPECT_NE(find_violation_with(write), "");
+  time += kGracePeriod;
+  EXPECT_EQ(find_violation_with(write), "");
+}
+
 TEST_F(LockCheckTest, RevocationFailsExactlyTheSessionOfTheHolder) {
   history.operations.back().session = 1;
   evict_writer();
@@ -292,6 +324,55 @@ TEST_F(FileChecksTest, ReadFailsOnlyForABlockThatTheLastCopysDiskFailedToReturn)
   EXPECT_THAT(find_read_violation(kBlockSize), StartsWith("error without a cause"));
 }
 
+/// A read of the first two blocks fails while a damaged disk may hold the only copy.
+class ShortExtentTest : public FileChecksTest {
+ protected:
+  void damage_sector(std::string_view contents) {
+    history.record_damage(std::as_bytes(std::span(contents)), /*is_permanent=*/false);
+  }
+
+  void add_write_and_block_loss(uint64_t offset, std::string data) {
+    add_operation(make_write(offset, std::move(data)));
+    history.block_loss_tick = history.next_tick;
+  }
+
+  std::string find_read_violation() {
+    return find_violation_with(
+        {.kind = kRead, .error = EIO, .opener = writer, .length = 2 * kBlockSize});
+  }
+};
+
+TEST_F(ShortExtentTest, AcceptsAReadErrorForTheDamagedTailOfALongWrite) {
+  add_write_and_block_loss(0, std::string(kBlockSize, 'a') + "XYZ");
+  damage_sector("a packed page with XY and YZ only");
+  EXPECT_THAT(find_read_violation(), StartsWith("error without a cause"));
+  damage_sector("a packed page with XYZ in a slot");
+  EXPECT_EQ(find_read_violation(), "");
+}
+
+TEST_F(ShortExtentTest, RejectsAReadErrorIfOnlyOtherDataIsDamaged) {
+  add_write_and_block_loss(0, "XYZ");
+  damage_sector("the data of another file");
+  EXPECT_THAT(find_read_violation(), StartsWith("error without a cause"));
+}
+
+TEST_F(ShortExtentTest, RejectsAReadErrorForTransientDamageBeforeTheBlockLoss) {
+  add_operation(make_write(0, "XYZ"));
+  damage_sector("a packed page with XYZ in a slot");
+  add_write_and_block_loss(2 * kBlockSize, "a block outside the range of the read");
+  EXPECT_THAT(find_read_violation(), StartsWith("error without a cause"));
+  damage_sector("a packed page with XYZ in a slot");
+  EXPECT_EQ(find_read_violation(), "");
+}
+
+TEST_F(ShortExtentTest, ExtentMaySpanTwoDamagedSectors) {
+  add_write_and_block_loss(0, "XYZ");
+  damage_sector("this sector ends with XY");
+  EXPECT_THAT(find_read_violation(), StartsWith("error without a cause"));
+  damage_sector("Z starts the next sector");
+  EXPECT_EQ(find_read_violation(), "");
+}
+
 TEST_F(FileChecksTest, TimeoutNeedsAFaultThatLastsAsLong) {
   Operation& write = start_operation(make_write(0, "a", EIO));
   time += history.io_timeout;
@@ -307,12 +388,68 @@ TEST_F(FileChecksTest, RefusalsNeedAShortage) {
     EXPECT_THAT(find_violation_with(make_write(0, "a", error)),
                 StartsWith("error without a cause"));
   }
-  history.is_space_limited = true;
-  history.two_member_epochs.insert(epoch);
+  history.space_shortages.push_back({time, time});
+  history.sole_survivals.push_back({.begin = time});
   add_operation(make_write(0, "a", ENOSPC));
   add_operation(make_write(0, "a", EROFS));
   EXPECT_EQ(find_violation(), "");
   EXPECT_THAT(find_violation_with({.kind = kUnlink, .error = ENOSPC, .entry = kA}),
+              StartsWith("error without a cause"));
+  time += 1s;
+  EXPECT_THAT(find_violation_with(make_write(0, "a", ENOSPC)), StartsWith("error without a cause"));
+}
+
+TEST_F(FileChecksTest, LastNodeGivesUpOnlyMutationsInFlightAndReleases) {
+  history.sole_survivals.push_back({.begin = time, .read_only_time = time + kReadOnlyDelay});
+  Operation& write = start_operation(make_write(0, "a", EIO));
+  time += kReadOnlyDelay + 1s;
+  end_operation(write);
+  EXPECT_EQ(find_violation_with({.kind = kClose, .error = EIO, .opener = writer}), "");
+  EXPECT_THAT(find_violation_with(make_write(0, "a", EIO)), StartsWith("error without a cause"));
+}
+
+TEST_F(FileChecksTest, UnnamedFileIsFreedOnlyByAShortageAfterTheGracePeriod) {
+  history.operations.front().is_exclusive = true;
+  add_operation({.kind = kUnlink, .entry = kA});
+  evict_writer();
+  history.space_shortages.push_back({time, time + 1s});
+  time += kGracePeriod;
+  add_operation({.kind = kRead, .error = EIO, .opener = writer});
+  EXPECT_THAT(find_violation(), StartsWith("error without a cause"));
+  history.space_shortages.push_back({time});
+  EXPECT_EQ(find_violation(), "");
+}
+
+TEST_F(FileChecksTest, ImportedOrphanIsFreedOnlyIfTheImportOutlastsTheGracePeriod) {
+  const FileId imported_file{UINT64_MAX};
+  ASSERT_TRUE(is_imported_id(imported_file));
+  evict_writer();
+  history.import_end_time = time + kGracePeriod / 2;
+  EXPECT_FALSE(history.may_have_freed_orphan(imported_file, epoch, time + 2 * kGracePeriod));
+  history.import_end_time = time + kGracePeriod;
+  EXPECT_TRUE(history.may_have_freed_orphan(imported_file, epoch, time + 2 * kGracePeriod));
+  EXPECT_FALSE(history.may_have_freed_orphan(kFile, epoch, time + 2 * kGracePeriod));
+}
+
+TEST_F(FileChecksTest, FileOpenedDuringItsUnlinkIsFreedOnlyIfItsPrimaryChanges) {
+  constexpr NodeId kPrimary{2};
+  constexpr NodeId kNextPrimary{3};
+  history.operations.front().is_exclusive = true;
+  history.shard_primaries[epoch] = {kPrimary};
+  Operation& unlink = start_operation({.kind = kUnlink, .entry = kA});
+  const Operation* opener = add_operation(make_success(kOpen, {}));
+  end_operation(unlink);
+  evict_writer();
+  const Operation read{.kind = kRead, .error = EIO, .opener = opener};
+  history.shard_primaries[epoch] = {kPrimary};
+  history.shard_primaries[{epoch.value + 1}] = {kNextPrimary};
+  EXPECT_THAT(find_violation_with(read), StartsWith("error without a cause"));
+  history.shard_primaries[epoch] = {kNextPrimary};
+  EXPECT_EQ(find_violation_with(read), "");
+  history.shard_primaries[epoch] = {kPrimary};
+  history.lease_ends.emplace(kPrimary, epoch);
+  EXPECT_EQ(find_violation_with(read), "");
+  EXPECT_THAT(find_violation_with({.kind = kRead, .error = EIO, .opener = writer}),
               StartsWith("error without a cause"));
 }
 

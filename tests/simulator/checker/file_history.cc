@@ -7,24 +7,6 @@ namespace {
 
 using enum OperationKind;
 
-/// Returns a superset of the names that the file had after it was first observed.
-std::set<EntryKey> find_possible_names(const FileHistory& file) {
-  std::set<EntryKey> names;
-  for (const Operation* operation : file.operations) {
-    if (operation->is_on_entry()) names.insert(operation->entry);
-  }
-  for (size_t previous_count = 0; previous_count < names.size();) {
-    previous_count = names.size();
-    for (const Operation& rename : file.history->operations) {
-      if (rename.kind == kRename && rename.may_take_effect() && names.contains(rename.entry) &&
-          !is_ordered_before(rename, *file.operations.front())) {
-        names.insert(rename.new_entry);
-      }
-    }
-  }
-  return names;
-}
-
 bool exists_after(const FileHistory& file, const Operation& earlier) {
   return std::ranges::any_of(file.operations, [&](const Operation* operation) {
     return operation->start.tick > earlier.get_effect_limit() && operation->has_succeeded() &&
@@ -35,7 +17,8 @@ bool exists_after(const FileHistory& file, const Operation& earlier) {
 /// An open with O_TRUNC may have truncated a file that it did not return: if it is indeterminate,
 /// or if the file was freed before the open had a handle.
 void add_possible_truncates(FileHistory& file) {
-  const std::set<EntryKey> names = find_possible_names(file);
+  const std::set<EntryKey> names =
+      find_possible_names(*file.history, file.operations.front()->file);
   for (const Operation& open : file.history->operations) {
     if (!open.truncates || std::ranges::count(file.truncates, &open) > 0 ||
         exists_after(file, open)) {
@@ -51,6 +34,24 @@ void add_possible_truncates(FileHistory& file) {
 }
 
 }  // namespace
+
+std::set<EntryKey> find_possible_names(const History& history, FileId file) {
+  std::set<EntryKey> names;
+  for (const Operation& operation : history.operations) {
+    if (operation.is_on_entry() && operation.file == file) names.insert(operation.entry);
+  }
+  const auto first = std::ranges::find(history.operations, file, &Operation::file);
+  for (size_t previous_count = 0; previous_count < names.size();) {
+    previous_count = names.size();
+    for (const Operation& rename : history.operations) {
+      if (rename.kind == kRename && rename.may_take_effect() && names.contains(rename.entry) &&
+          !is_ordered_before(rename, *first)) {
+        names.insert(rename.new_entry);
+      }
+    }
+  }
+  return names;
+}
 
 bool FileHistory::may_restart(const Operation& append) const {
   return std::ranges::any_of(truncates, [&](const Operation* truncate) {

@@ -27,6 +27,9 @@ struct FileHistory {
   std::vector<const Operation*> find_unlocated_appends(Tick begin, Tick end) const;
 };
 
+/// Returns a superset of the names that `file` had after it was first observed.
+std::set<EntryKey> find_possible_names(const History& history, FileId file);
+
 /// The results refer to `history`.
 std::vector<FileHistory> split_by_file(const History& history);
 

@@ -4,6 +4,10 @@
 #include <array>
 #include <cstring>
 
+#include "metadata/eviction_log.h"
+#include "metadata/import_messages.h"
+#include "placement/layout.h"
+
 namespace mayfly::checker {
 namespace {
 
@@ -79,13 +83,51 @@ std::string Operation::to_string() const {
                      format_result(*this));
 }
 
-void History::record_damage(std::span<const std::byte> data, bool is_permanent) {
-  for (; data.size() >= sizeof(uint64_t); data = data.subspan(sizeof(uint64_t))) {
+bool History::has_primary_changed(FileId file, Epoch after, Epoch up_to) const {
+  const uint32_t shard_index = get_inode_shard(file).value;
+  const NodeId primary = std::prev(shard_primaries.upper_bound(after))->second.at(shard_index);
+  return has_lease_ended(primary, after, up_to) ||
+         std::ranges::any_of(shard_primaries, [&](const auto& entry) {
+           const auto& [epoch, primaries] = entry;
+           return after < epoch && epoch <= up_to && primaries.at(shard_index) != primary;
+         });
+}
+
+TimePoint History::get_earliest_grace_end(Epoch eviction) const {
+  return epoch_times.at(eviction).front() +
+         std::chrono::duration_cast<Duration>(kGracePeriod / kMaxClockRate);
+}
+
+bool History::was_space_short(Period period) const {
+  return std::ranges::any_of(space_shortages, [&](const Period& shortage) {
+    return std::max(shortage.begin, period.begin) <= std::min(shortage.end, period.end);
+  });
+}
+
+bool History::was_alone_during(const Operation& operation) const {
+  return std::ranges::any_of(sole_survivals, [&](const SoleSurvival& survival) {
+    return survival.node == operation.node && survival.begin <= operation.end.time &&
+           operation.start.time <= survival.end;
+  });
+}
+
+bool History::may_have_freed_orphan(FileId file, Epoch eviction, TimePoint time) const {
+  const TimePoint grace_end = get_earliest_grace_end(eviction);
+  const bool may_be_importing = is_imported_id(file) && grace_end <= import_end_time;
+  return grace_end <= time && (may_be_importing || was_space_short({grace_end, time}));
+}
+
+void History::record_damage(std::span<const std::byte> sector, bool is_permanent) {
+  const auto update_tick = [&](Tick& tick) {
+    tick = std::max(tick, is_permanent ? kNever : next_tick);
+  };
+  update_tick(
+      damaged_sectors[std::string(reinterpret_cast<const char*>(sector.data()), sector.size())]);
+  for (auto data = sector; data.size() >= sizeof(uint64_t); data = data.subspan(sizeof(uint64_t))) {
     uint64_t word = 0;
     std::memcpy(&word, data.data(), sizeof(word));
     if (word == 0) continue;  // Holes and padding belong to no write.
-    Tick& tick = damaged_words[word];
-    tick = std::max(tick, is_permanent ? kNever : next_tick);
+    update_tick(damaged_words[word]);
   }
 }
 

@@ -23,6 +23,9 @@ inline constexpr Tick kNever = std::numeric_limits<Tick>::max();
 /// A node's clock runs at most this much faster than the true time.
 inline constexpr double kMaxClockRate = 1.02;
 
+/// How long the last node waits for the other one before it refuses mutations.
+inline constexpr Duration kReadOnlyDelay = 5s;
+
 /// The mode with which the workload creates every regular file.
 inline constexpr uint32_t kInitialMode = 0644;
 
@@ -129,11 +132,19 @@ struct Operation {
   std::string to_string() const;
 };
 
-/// A period of true time during which a node was the sole survivor.
+/// An interval of true time.
+struct Period {
+  TimePoint begin;
+  TimePoint end = TimePoint::max();
+};
+
+/// A period during which a node was the sole survivor.
 struct SoleSurvival {
   NodeId node;
   TimePoint begin;
   TimePoint end = TimePoint::max();
+  /// When the node had certainly been running alone for `kReadOnlyDelay`.
+  TimePoint read_only_time = TimePoint::max();
 };
 
 /// Everything that the clients of one run did and saw, and the facts that can justify an error.
@@ -144,26 +155,37 @@ struct History {
 
   uint64_t chunk_size = 0;
   Duration io_timeout{};
-  bool is_space_limited = false;
+  /// When a node with copies had little space: in a small store, or without the use of its disk.
+  std::vector<Period> space_shortages;
   bool is_fault_free = false;
+  bool has_slow_source = false;          ///< The source of an import can outlast the I/O timeout.
   bool may_have_corrupt_blocks = false;  ///< A copy keeps such a block until a read repairs it.
 
   std::set<std::pair<NodeId, Epoch>> lease_ends;  ///< The epochs that ended a node's lease id.
+  std::set<std::pair<NodeId, Epoch>> lease_starts;
   /// The epochs from which a node's daemon was known to be dead.
   std::set<std::pair<NodeId, Epoch>> daemon_ends;
-  std::map<Epoch, TimePoint> epoch_times;  ///< When the first node learned of each.
-  std::set<Epoch> two_member_epochs;
+  /// When nodes learned of each epoch, in ascending order. A restarted daemon does so again.
+  std::map<Epoch, std::vector<TimePoint>> epoch_times;
+  std::map<Epoch, std::vector<NodeId>> shard_primaries;  ///< Indexed by shard.
   std::deque<SoleSurvival> sole_survivals;
   Tick data_loss_tick = kNever;   ///< When the faults first exceeded what two copies tolerate.
   Tick block_loss_tick = kNever;  ///< When a damaged disk first held the only copy of a shard.
   TimePoint recovery_deadline;    ///< No fault justifies a timeout after this.
   Tick quiescent_tick = kNever;   ///< When all faults had healed and all handles were closed.
 
+  /// When both copies of every shard first had nothing left to import.
+  TimePoint import_end_time = TimePoint::max();
+
+  std::set<EntryKey> lost_entries;  ///< The targets of renames whose shards are lost.
+
   /// The aligned words of the data that a disk has failed to return, with the last tick at which it
   /// did so, or `kNever` if the damage is permanent. The data is random, so a word names its write.
   absl::flat_hash_map<uint64_t, Tick> damaged_words;
+  /// The same data by sector, with the same ticks, for extents too short to contain such a word.
+  absl::flat_hash_map<std::string, Tick> damaged_sectors;
 
-  void record_damage(std::span<const std::byte> data, bool is_permanent);
+  void record_damage(std::span<const std::byte> sector, bool is_permanent);
   void allow_data_loss() { data_loss_tick = std::min(data_loss_tick, next_tick); }
 
   /// Returns whether a lease id of `node` ended after epoch `after` and up to epoch `up_to`.
@@ -176,6 +198,28 @@ struct History {
   bool was_evicted_during(const Operation& first, const Operation& last) const {
     return has_lease_ended(first.node, first.start.epoch, last.end.latest_epoch);
   }
+
+  /// Returns the epoch of the first such eviction.
+  std::optional<Epoch> find_eviction(const Operation& first, const Operation& last) const {
+    if (!was_evicted_during(first, last)) return std::nullopt;
+    return lease_ends.upper_bound({first.node, first.start.epoch})->second;
+  }
+
+  /// Returns whether the primary of the inode of `file` was replaced or evicted after epoch `after`
+  /// and up to epoch `up_to`.
+  bool has_primary_changed(FileId file, Epoch after, Epoch up_to) const;
+
+  /// Returns the earliest time at which the grace period after `eviction` can have ended.
+  TimePoint get_earliest_grace_end(Epoch eviction) const;
+
+  bool was_space_short(Period period) const;
+
+  /// Returns whether the node of `operation` was the sole survivor at some time during it.
+  bool was_alone_during(const Operation& operation) const;
+
+  /// Returns whether a shortage of space or an incomplete import may have freed the unnamed `file`
+  /// between the end of the grace period after `eviction` and `time`.
+  bool may_have_freed_orphan(FileId file, Epoch eviction, TimePoint time) const;
 };
 
 }  // namespace mayfly::checker

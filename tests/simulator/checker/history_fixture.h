@@ -38,7 +38,10 @@ class HistoryFixture : public testing::Test {
   /// Returns an operation on `entry` that yields `file`.
   static Operation make_success(OperationKind kind, EntryKey entry, FileId file = kFile,
                                 FileType type = FileType::kRegular) {
-    return {.kind = kind, .entry = entry, .file = file, .attributes = {{file, type, kInitialMode}}};
+    return {.kind = kind,
+            .entry = entry,
+            .file = file,
+            .attributes = {{.id = file, .type = type, .mode = kInitialMode}}};
   }
 
   /// Returns the description of the first violation, or an empty string.

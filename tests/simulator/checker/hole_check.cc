@@ -21,8 +21,8 @@ bool may_leave_hole(const History& history, const Operation& update, uint64_t of
 Status check_holes(const FileHistory& file) {
   for (const Operation* read : file.operations) {
     if (read->kind != kRead || !read->has_succeeded()) continue;
-    // The last two members do not wait for writes that cannot end.
-    if (file.history->two_member_epochs.contains(read->end.epoch)) continue;
+    // A sole survivor does not wait for writes that cannot end.
+    if (file.history->was_alone_during(*read)) continue;
     const size_t index = read->data.rfind('\0');  // The workload's data has no zeros.
     if (index == std::string::npos) continue;
     const uint64_t offset = read->offset + index;

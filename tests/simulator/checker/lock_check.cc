@@ -31,11 +31,34 @@ bool is_holder_dead(const History& history, const Operation& lock, Epoch epoch) 
   return end != history.daemon_ends.end() && *end <= std::pair(lock.node, epoch);
 }
 
-/// Returns whether a grace period of the holder of `lock` had ended by the end of `request`.
+/// Returns whether a grace period of the holder of `lock` may have ended by the end of `request`.
 bool has_grace_expired(const History& history, const Operation& lock, const Operation& request) {
-  if (!history.was_evicted_during(lock, request)) return false;
-  const Epoch eviction = history.lease_ends.upper_bound({lock.node, lock.start.epoch})->second;
-  return history.epoch_times.at(eviction) + kGracePeriod / kMaxClockRate <= request.end.time;
+  const std::optional<Epoch> eviction = history.find_eviction(lock, request);
+  return eviction && history.get_earliest_grace_end(*eviction) <= request.end.time;
+}
+
+/// Returns whether the node of `lock` was evicted throughout `request`, and its grace period had
+/// ended before on every node that may have served the request.
+bool was_revocable_during(const History& history, const Operation& lock, const Operation& request) {
+  if (request.node == lock.node ||
+      !history.has_lease_ended(lock.node, lock.start.epoch, request.start.epoch)) {
+    return false;
+  }
+  const auto eviction = std::prev(history.lease_ends.upper_bound({lock.node, request.start.epoch}));
+  const auto rejoin = history.lease_starts.lower_bound(*eviction);
+  if (rejoin != history.lease_starts.end() &&
+      *rejoin <= std::pair(lock.node, request.end.latest_epoch)) {
+    return false;
+  }
+  return std::ranges::none_of(history.epoch_times.at(eviction->second), [&](TimePoint time) {
+    return time <= request.end.time && request.start.time < time + kGracePeriod * kMaxClockRate;
+  });
+}
+
+/// A shared lock that the last node has granted alone ends with that node's lease id.
+bool has_local_lock_ended(const History& history, const Operation& lock, const Operation& other) {
+  return lock.end.is_sole_survivor && lock.lock.range.type == LockType::kShared &&
+         history.find_eviction(lock, other);
 }
 
 bool is_subject_to_fence(const Operation& operation, const Operation& lock) {
@@ -44,6 +67,15 @@ bool is_subject_to_fence(const Operation& operation, const Operation& lock) {
   constexpr std::array kOtherKinds{kOpen, kChmod, kSetMtime, kTruncate, kLock};
   return operation.transfers_data() || operation.is_entry_mutation() ||
          std::ranges::count(kOtherKinds, operation.kind) > 0;
+}
+
+/// Returns the successful create of `file` with O_EXCL, or null.
+const Operation* find_exclusive_create(const History& history, FileId file) {
+  const auto create = std::ranges::find_if(history.operations, [&](const Operation& operation) {
+    return operation.kind == kCreate && operation.is_exclusive && operation.has_succeeded() &&
+           operation.file == file;
+  });
+  return create == history.operations.end() ? nullptr : &*create;
 }
 
 /// Returns the unlinks, renames and links that may have changed a name of `file`.
@@ -65,24 +97,39 @@ std::vector<const Operation*> find_name_changes(const History& history, FileId f
   return changes;
 }
 
+/// Returns whether an unlink or rename that started before `tick` may have removed a name of
+/// `file`.
+bool may_have_lost_name(const History& history, FileId file, Tick tick) {
+  const std::set<EntryKey> names = find_possible_names(history, file);
+  return std::ranges::any_of(history.operations, [&](const Operation& removal) {
+    return removal.may_take_effect() && removal.start.tick < tick &&
+           ((removal.kind == kUnlink && names.contains(removal.entry)) ||
+            (removal.kind == kRename && names.contains(removal.new_entry)));
+  });
+}
+
 bool may_be_revoked(const History& history, const Operation& lock, const Operation& operation) {
-  if (!history.was_evicted_during(lock, operation)) return false;
-  const auto is_earlier = [&](const Operation* other) {
-    return other->start.tick < operation.end.tick;
-  };
-  return std::ranges::any_of(find_name_changes(history, lock.file), is_earlier) ||
+  const std::optional<Epoch> eviction = history.find_eviction(lock, operation);
+  if (!eviction) return false;
+  if (has_local_lock_ended(history, lock, operation)) return true;
+  const bool may_end_with_file =
+      lock.lock.is_flock(LockType::kShared) ||
+      history.may_have_freed_orphan(lock.file, *eviction, operation.end.time);
+  if (may_end_with_file && may_have_lost_name(history, lock.file, operation.end.tick)) return true;
+  return has_grace_expired(history, lock, operation) &&
          std::ranges::any_of(history.operations, [&](const Operation& other) {
            return other.kind == kLock && other.file == lock.file && other.may_take_effect() &&
-                  are_conflicting_locks(lock, other) && is_earlier(&other) &&
-                  other.get_effect_limit() > lock.start.tick;
+                  are_conflicting_locks(lock, other) && other.start.tick < operation.end.tick &&
+                  (other.is_indeterminate() || has_grace_expired(history, lock, other));
          });
 }
 
-/// Returns whether `lock` may have been held at some time during `request`.
+/// Returns whether `lock` may have excluded `request` at some time during it.
 bool may_be_held_during(const FileHistory& file, const Operation& lock, const Operation& request) {
   if (!lock.may_take_effect() || lock.start.tick > request.end.tick) return false;
   return !was_released_before(*file.history, lock, request) &&
-         !is_holder_dead(*file.history, lock, request.start.epoch);
+         !is_holder_dead(*file.history, lock, request.start.epoch) &&
+         !was_revocable_during(*file.history, lock, request);
 }
 
 /// `first` and `second` conflict, and returned successfully in that order.
@@ -96,7 +143,7 @@ Status check_exclusion(const FileHistory& file, const Operation& first, const Op
     return {};
   }
   if (!is_holder_dead(history, first, second.end.latest_epoch) &&
-      !has_grace_expired(history, first, second)) {
+      !has_grace_expired(history, first, second) && !has_local_lock_ended(history, first, second)) {
     return make_error(EINVAL, "lock: {} while {} is held", second.to_string(), first.to_string());
   }
   for (const Operation& operation : history.operations) {
@@ -124,15 +171,20 @@ bool was_unnamed_before(const History& history, const Operation& opener, Epoch e
   const std::vector<const Operation*> changes = find_name_changes(history, opener.file);
   const auto is_unlink = [](const Operation* change) { return change->kind == kUnlink; };
   // Only the entry that created a file is certain to be in the shard of its inode.
-  const auto create = std::ranges::find_if(history.operations, [&](const Operation& operation) {
-    return operation.kind == kCreate && operation.is_exclusive && operation.has_succeeded() &&
-           operation.file == opener.file;
-  });
-  return create != history.operations.end() && std::ranges::all_of(changes, is_unlink) &&
+  const Operation* create = find_exclusive_create(history, opener.file);
+  return create && std::ranges::all_of(changes, is_unlink) &&
          std::ranges::any_of(changes, [&](const Operation* unlink) {
            return unlink->entry == create->entry && unlink->has_succeeded() &&
-                  unlink->start.tick > opener.end.tick && unlink->end.latest_epoch < epoch;
+                  unlink->start.tick > std::min(create->end.tick, opener.end.tick) &&
+                  unlink->end.latest_epoch < epoch;
          });
+}
+
+bool may_have_opened_orphan(const History& history, const Operation& opener) {
+  const Operation* create = find_exclusive_create(history, opener.file);
+  return std::ranges::any_of(find_name_changes(history, opener.file), [&](const Operation* change) {
+    return change->start.tick < opener.end.tick && !(create && is_ordered_before(*change, *create));
+  });
 }
 
 Status check_locks(const FileHistory& file) {

@@ -84,6 +84,20 @@ bool reports_removed_file(const History& history, const Operation& operation) {
   return operation.error == ESTALE || operation.error == ENOENT;
 }
 
+/// The source of a rename cannot learn the outcome from a lost shard, and keeps its entry.
+bool may_restore_old_name(const History& history, const Operation& operation) {
+  return operation.kind == kRename && operation.is_indeterminate() &&
+         history.lost_entries.contains(operation.new_entry);
+}
+
+Operation make_reversal(const History& history, Operation rename) {
+  std::swap(rename.entry, rename.new_entry);
+  rename.is_exclusive = true;
+  rename.start.tick = std::max(rename.start.tick, history.data_loss_tick);
+  rename.end = {};
+  return rename;
+}
+
 }  // namespace
 
 Status check_namespace(const History& history) {
@@ -94,6 +108,8 @@ Status check_namespace(const History& history) {
     if (operation.kind == kLookUp && operation.is_indeterminate()) continue;
     if (operation.is_on_entry()) {
       operations.push_back(operation);
+      if (may_restore_old_name(history, operation))
+        operations.push_back(make_reversal(history, operation));
     } else if (operation.kind == kList && operation.has_succeeded()) {
       RETURN_IF_ERROR(append_lookups(operation, names, operations));
     } else if (reports_removed_file(history, operation)) {

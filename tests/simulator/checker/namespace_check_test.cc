@@ -50,6 +50,17 @@ TEST_F(NamespaceCheckTest, LookupMayMissACreateOnlyUntilItIsObserved) {
               StartsWith("namespace"));
 }
 
+TEST_F(NamespaceCheckTest, FailedRenameIsRevertedOnlyIfItsNewNameIsLost) {
+  add_operation(make_success(kCreate, kA));
+  start_operation({.kind = kRename, .entry = kA, .new_entry = kB});
+  add_operation(make_success(kLookUp, kB));
+  history.allow_data_loss();
+  add_operation(make_success(kLookUp, kA));
+  EXPECT_THAT(find_violation(), StartsWith("namespace"));
+  history.lost_entries.insert(kB);
+  EXPECT_EQ(find_violation(), "");
+}
+
 TEST_F(NamespaceCheckTest, RejectsRetriesThatExecuteTwice) {
   EXPECT_THAT(
       find_violation_with({.kind = kCreate, .error = EEXIST, .entry = kA, .is_exclusive = true}),

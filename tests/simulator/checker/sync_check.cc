@@ -13,15 +13,18 @@ bool is_modification(const Operation& operation) {
 }
 
 /// Returns whether a flush or close of its handle followed `modification` before its node was
-/// evicted.
-bool is_synced(const FileHistory& file, const Operation& modification) {
+/// evicted. With `observer`, only a close before that counts.
+bool is_synced(const FileHistory& file, const Operation& modification,
+               const Operation* observer = nullptr) {
   return modification.has_succeeded() &&
          std::ranges::any_of(file.operations, [&](const Operation* sync) {
+           if (observer && (sync->kind != kClose || sync->end.tick > observer->start.tick))
+             return false;
            return (sync->kind == kFlush || sync->kind == kClose) && sync->has_succeeded() &&
                   sync->opener->is_writable &&
                   (sync->opener == modification.opener || sync->opener == &modification) &&
                   is_ordered_before(modification, *sync) &&
-                  !file.history->two_member_epochs.contains(sync->end.epoch) &&
+                  !file.history->was_alone_during(*sync) &&
                   !file.history->was_evicted_during(modification, *sync);
          });
 }
@@ -34,6 +37,17 @@ Status check_lost_writer(const FileHistory& file, const Operation& observer) {
   if (!file.possible_truncates.empty() || std::ranges::any_of(file.operations, is_unsynced))
     return {};
   return make_error(EINVAL, "sync: all writes were synced, but a writer is lost in {}",
+                    observer.to_string());
+}
+
+Status check_unclosed_writes(const FileHistory& file, const Operation& observer) {
+  const auto is_unclosed = [&](const Operation* operation) {
+    return is_modification(*operation) && operation->start.tick < observer.end.tick &&
+           !is_synced(file, *operation, &observer);
+  };
+  if (!file.possible_truncates.empty() || std::ranges::any_of(file.operations, is_unclosed))
+    return {};
+  return make_error(EINVAL, "sync: all writes were closed, but some are unclosed in {}",
                     observer.to_string());
 }
 
@@ -60,6 +74,8 @@ Status check_syncs(const FileHistory& file) {
     if (!operation->attributes) continue;
     if (operation->attributes->has_lost_writer)
       RETURN_IF_ERROR(check_lost_writer(file, *operation));
+    if (operation->attributes->has_unclosed_writes && !operation->attributes->has_writer)
+      RETURN_IF_ERROR(check_unclosed_writes(file, *operation));
     if (operation->kind != kCollectAttributes || operation->attributes->has_unsynced_writes)
       continue;
     for (const Operation* earlier : collections) {

@@ -29,7 +29,7 @@ def check_locked_updates(history: list[Operation], scenario: Scenario) -> Iterat
         observed_values = {value for _, value in reads}
         successors: dict[str, Operation] = {}
         for update, value in reads:
-            if update.kind != Kind.UPDATE_LOCKED:
+            if update.kind not in (Kind.UPDATE_LOCKED, Kind.UPDATE_GUARDED):
                 continue
             has_effect = update.is_acknowledged or update.writes["0"] in observed_values
             if has_effect and successors.setdefault(value, update) is not update:

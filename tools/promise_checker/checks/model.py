@@ -6,6 +6,17 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from ..history import Operation
+from ..status_samples import StatusSample
+
+
+@dataclass(frozen=True)
+class Fault:
+    """A fault of one node, or of its disk or link, between two wall-clock times."""
+
+    node: int
+    start: float
+    end: float = math.inf
+    is_outage: bool = False  # The node's copies are unusable meanwhile, and not merely slow.
 
 
 @dataclass(frozen=True)
@@ -16,12 +27,18 @@ class Scenario:
     evicted_nodes: Collection[int] = ()  # Paused or isolated: see `is_error_allowed`.
     allowed_errors: Collection[str] = ()  # The errno names that any node may get.
     clock_skew_seconds: float = 0.0  # The largest difference between the clocks of two nodes.
+    faults: Collection[Fault] = ()  # They excuse stalls and evictions, but no error.
+    stall_limit_seconds: float | None = None  # For an operation of a healthy node.
+
+    def is_healthy(self, node: int) -> bool:
+        return (node not in self.crashed_nodes and node not in self.evicted_nodes
+                and all(fault.node != node for fault in self.faults))
 
 
 @dataclass(frozen=True)
 class Violation:
     check: str
-    operation: Operation
+    operation: Operation | StatusSample
     message: str
 
     def __str__(self) -> str:

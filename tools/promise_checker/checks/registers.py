@@ -11,7 +11,7 @@ from .model import Scenario, Violation, Write, collect_writes
 
 # Reads that may not see a part of a write, not even of a concurrent one.
 ATOMIC_READS = (Kind.READ_REPLACED, Kind.READ_UNLINKED, Kind.READ_TEMPORARY, Kind.UPDATE_LOCKED,
-                Kind.READ_LOCKED)
+                Kind.READ_LOCKED, Kind.UPDATE_GUARDED)
 
 
 class PrefixMaximum:

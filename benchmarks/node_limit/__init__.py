@@ -1,0 +1,1 @@
+"""The rates at which one daemon saturates, beside raw TCP."""

@@ -1,0 +1,199 @@
+#include "launcher/srun_wrapper.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include <absl/strings/str_split.h>
+
+#include "daemon/slurm_client.h"
+#include "daemon/state_directory.h"
+#include "daemon/system.h"
+#include "preload/srun_variables.h"
+#include "staging/paths.h"
+
+namespace mayfly {
+namespace {
+
+constexpr const char* kWrapperDirectoryName = "wrappers";
+
+struct SrunOption {
+  std::string name;  ///< With its dashes, and possibly abbreviated.
+  std::string value;
+
+  /// `long_name` has its dashes. getopt accepts any prefix that is not ambiguous.
+  bool matches(char letter, std::string_view long_name) const {
+    return name.starts_with("--") ? name.size() > 2 && long_name.starts_with(name)
+                                  : name.back() == letter;
+  }
+};
+
+Result<std::string> find_real_srun() {
+  if (std::string caller = get_variable(preload::kSrunProgramVariable); !caller.empty()) {
+    ::unsetenv(preload::kSrunProgramVariable);
+    return caller;
+  }
+  for (const std::string& directory :
+       std::vector<std::string>(absl::StrSplit(get_variable("PATH"), ':'))) {
+    const std::filesystem::path path = std::filesystem::path(directory) / "srun";
+    std::error_code error;
+    if (std::filesystem::equivalent(path, "/proc/self/exe", error)) continue;
+    if (::access(path.c_str(), X_OK) == 0) return std::filesystem::absolute(path).string();
+  }
+  return Error{ENOENT, "srun is not on PATH"};
+}
+
+/// Returns the options, and removes all other words from `words` to `command`.
+std::vector<SrunOption> split_off_command(const std::string& srun, CommandLine& words,
+                                          CommandLine& command) {
+  std::vector<SrunOption> options;
+  auto word = words.begin();
+  for (; word != words.end() && word->starts_with('-') && *word != "--"; ++word) {
+    const size_t name_size = word->starts_with("--") ? word->find('=') : 2;
+    if (word->starts_with("--") && name_size != std::string::npos) {
+      options.push_back({word->substr(0, name_size), word->substr(name_size + 1)});
+    } else if (word + 1 != words.end() && does_srun_option_need_value(srun, *word)) {
+      options.push_back({*word, *(word + 1)});
+      ++word;
+    } else {
+      options.push_back(
+          {word->substr(0, name_size), word->substr(std::min(name_size, word->size()))});
+    }
+  }
+  command.assign(word != words.end() && *word == "--" ? word + 1 : word, words.end());
+  words.erase(word, words.end());
+  return options;
+}
+
+class SrunRewriter {
+ public:
+  SrunRewriter(std::string srun, const StoreAccess& store) : srun_(std::move(srun)) {
+    for (const NodeDescription& node : store.get_local_nodes()) mounts_.push_back(node.mount);
+    for (const char* name : {"SLURM_REMOTE_CWD", "SLURM_WORKING_DIR"}) {
+      if (const char* value = std::getenv(name)) directory_ = value;
+    }
+  }
+
+  Result<CommandLine> rewrite_arguments(const CommandLine& arguments) {
+    const auto may_name_store = [&](const std::string& word) {
+      const auto is_in_word = [&](const std::string& mount) {
+        return word.find(mount) != std::string::npos;
+      };
+      return word.starts_with("-D") || word.starts_with("--ch") ||
+             word.find('%') != std::string::npos || std::ranges::any_of(mounts_, is_in_word);
+    };
+    std::vector<SrunOption> stream_variables;
+    for (const auto& [variable, name] : {std::pair("SLURM_STDINMODE", "--input"),
+                                         {"SLURM_STDOUTMODE", "--output"},
+                                         {"SLURM_STDERRMODE", "--error"}}) {
+      if (const char* value = std::getenv(variable)) stream_variables.push_back({name, value});
+    }
+    if (!is_in_store(directory_) && stream_variables.empty() &&
+        std::ranges::none_of(arguments, may_name_store))
+      return arguments;
+    CommandLine words = arguments;
+    CommandLine command;
+    const std::vector<SrunOption> options = split_off_command(srun_, words, command);
+    for (const SrunOption& option : options) {
+      if (option.matches('D', "--chdir")) directory_ = option.value;
+    }
+    for (const SrunOption& option : options) RETURN_IF_ERROR(check_stream_option(option));
+    for (const SrunOption& option : stream_variables) RETURN_IF_ERROR(check_stream_option(option));
+    if (!is_in_store(directory_) || command.empty()) return arguments;
+    RETURN_IF_ERROR(check_command(options, command));
+    const std::string name = std::filesystem::path(command.front()).filename();
+    words.insert(words.begin(), "--job-name=" + name);
+    words.insert(words.end(),
+                 {"--chdir=/tmp", "/usr/bin/env", "--chdir=" + resolve_path(directory_)});
+    words.insert(words.end(), command.begin(), command.end());
+    return words;
+  }
+
+ private:
+  static std::string resolve_path(const std::filesystem::path& path) {
+    std::error_code error;
+    const std::filesystem::path absolute = std::filesystem::absolute(path, error);
+    const std::filesystem::path canonical = std::filesystem::weakly_canonical(absolute, error);
+    return error ? absolute : canonical;
+  }
+
+  bool is_in_store(const std::filesystem::path& path) const {
+    const std::string resolved = resolve_path(path);
+    return std::ranges::any_of(mounts_, [&](const std::string& mount) {
+      return is_path_within(resolved, resolve_path(mount));
+    });
+  }
+
+  /// srun opens a file for all tasks itself, and slurmstepd one for each task or node.
+  Status check_stream_option(const SrunOption& option) const {
+    if (!option.matches('o', "--output") && !option.matches('e', "--error") &&
+        !option.matches('i', "--input")) {
+      return {};
+    }
+    bool is_opened_on_nodes = false;
+    for (size_t index = option.value.find('%'); index < option.value.size();) {
+      index = option.value.find_first_not_of("0123456789", index + 1);
+      if (index == std::string::npos) break;
+      is_opened_on_nodes |= std::string_view("tnN").find(option.value[index]) != std::string::npos;
+      index = option.value.find('%', index + 1);
+    }
+    if (!is_opened_on_nodes || !is_in_store(directory_ / option.value)) return {};
+    return make_error(EACCES,
+                      "srun {} {:?}: Slurm cannot open a file for each task in the store; let the "
+                      "tasks redirect their streams, or name a file outside the store",
+                      option.name, option.value);
+  }
+
+  Status check_command(const std::vector<SrunOption>& options, const CommandLine& command) const {
+    const auto replaces_command = [](const SrunOption& option) {
+      return option.name.starts_with("--multi") || option.name.starts_with("--bc");
+    };
+    if (std::ranges::none_of(options, replaces_command) && std::ranges::count(command, ":") == 0 &&
+        command.front().find('=') == std::string::npos) {
+      return {};
+    }
+    return make_error(EACCES,
+                      "Slurm cannot start these tasks in {:?}, which is in the store; run srun in "
+                      "another directory, and start each task with `env --chdir`",
+                      resolve_path(directory_));
+  }
+
+  const std::string srun_;
+  std::vector<std::string> mounts_;
+  std::filesystem::path directory_ = ".";
+};
+
+}  // namespace
+
+Status install_srun_wrapper(const CleanupList& cleanup_list,
+                            const std::filesystem::path& state_directory) {
+  if (find_slurm_job().id.empty()) return {};
+  const std::filesystem::path link = state_directory / kWrapperDirectoryName / "srun";
+  ASSIGN_OR_RETURN(const std::filesystem::path program, get_executable_path());
+  RETURN_IF_ERROR(cleanup_list.create_directories(link.parent_path()));
+  RETURN_IF_ERROR(cleanup_list.add_path(link));
+  if (::symlink(program.c_str(), link.c_str()) == 0) return {};
+  return make_system_error(errno, "cannot create " + link.string());
+}
+
+void enable_srun_wrapper(const std::filesystem::path& state_directory) {
+  const std::filesystem::path directory = state_directory / kWrapperDirectoryName;
+  std::error_code error;
+  const std::filesystem::path program = std::filesystem::read_symlink(directory / "srun", error);
+  if (error || !load_store(state_directory)) return;
+  ::setenv(preload::kSrunWrapperVariable, program.c_str(), 1);
+  ::setenv("MAYFLY_STATE_DIR", state_directory.c_str(), 1);
+  ::setenv("PATH", fmt::format("{}:{}", directory.string(), get_variable("PATH")).c_str(), 1);
+}
+
+Result<CommandLine> rewrite_srun_command(CommandLine arguments) {
+  ASSIGN_OR_RETURN(const std::string srun, find_real_srun());
+  ::setenv(preload::kSrunCheckedVariable, "1", 1);
+  if (const Result<StoreAccess> store = load_store(get_variable("MAYFLY_STATE_DIR"))) {
+    ASSIGN_OR_RETURN(arguments, SrunRewriter(srun, *store).rewrite_arguments(arguments));
+  }
+  arguments.insert(arguments.begin(), srun);
+  return arguments;
+}
+
+}  // namespace mayfly

@@ -1,0 +1,36 @@
+#include "staging/replaced_results.h"
+
+#include <sys/stat.h>
+
+#include "staging/archive_directories.h"
+#include "staging/archive_files.h"
+#include "staging/paths.h"
+#include "staging/transfer.h"
+
+namespace mayfly::staging {
+
+std::string get_replaced_directory(std::string_view archive_directory, std::string_view job_label) {
+  return fmt::format("{}/{}-replaced", join_path(archive_directory, kPartialDirectoryName),
+                     job_label);
+}
+
+Result<std::string> keep_replaced_result(Archive& archive, const std::string& archive_directory,
+                                         const std::string& path,
+                                         const std::string& replaced_directory) {
+  const std::string kept_path =
+      join_path(replaced_directory, strip_directory(path, archive_directory));
+  ASSIGN_OR_RETURN(const auto kept, find_entry(archive, kept_path));
+  if (!kept) {
+    ASSIGN_OR_RETURN(const auto existing, find_entry(archive, path));
+    if (!existing || existing->type != EntryType::kRegular || existing->size == 0) return "";
+    RETURN_IF_ERROR(create_root_directory(archive, replaced_directory, S_IRWXU));
+    RETURN_IF_ERROR(create_ancestors(archive, kept_path));
+    RETURN_IF_ERROR(archive.rename_file(path, kept_path));
+    RETURN_IF_ERROR(archive.sync_directory(get_parent_path(kept_path), {}));
+  }
+  return fmt::format(
+      "the file has only what the resumed job appended; its earlier contents are in {:?}",
+      kept_path);
+}
+
+}  // namespace mayfly::staging

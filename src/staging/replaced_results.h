@@ -1,0 +1,19 @@
+#pragma once
+
+// Results are not restored. So if a resumed job appends to a result of an earlier attempt, it
+// begins a new file, which would take the name of the earlier contents.
+
+#include "staging/archive.h"
+
+namespace mayfly::staging {
+
+/// Returns the directory for the files that the job `job_label` replaces in `archive_directory`.
+std::string get_replaced_directory(std::string_view archive_directory, std::string_view job_label);
+
+/// Moves the file `path` of `archive_directory` to `replaced_directory`, unless it is missing or
+/// empty, or has been moved before. Returns the warning for its successor, or "". It blocks.
+Result<std::string> keep_replaced_result(Archive& archive, const std::string& archive_directory,
+                                         const std::string& path,
+                                         const std::string& replaced_directory);
+
+}  // namespace mayfly::staging

@@ -1,0 +1,51 @@
+"""The return of a node after a link fault so long that TCP has almost stopped retransmitting."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from tools.fault_cluster.recording import Recording
+
+pytest_plugins = ["fault_fixtures"]
+
+FAULTY_RANK = 5
+# A connection that is blocked from the eviction on retransmits after about 26 s and 52 s.
+FAULT_SECONDS = 33
+MAX_RETURN_SECONDS = 12
+
+
+def test_node_works_again_soon_after_a_long_mtu_mismatch(start_cluster):
+    cluster = start_cluster(node_count=6)
+    contents = os.urandom(8 << 20)
+    (cluster.nodes[0].mount / "input").write_bytes(contents)
+    recording = Recording(cluster, ranks=cluster.network.get_other_ranks([FAULTY_RANK]))
+    recording.wait_for_progress(operation_count=30)
+    with ThreadPoolExecutor() as executor:
+        with cluster.network.drop_large_packets(FAULTY_RANK, max_bytes=1000):
+            cluster.wait_until_evicted([FAULTY_RANK])
+            recording.stop_workers()
+            read = executor.submit((cluster.nodes[FAULTY_RANK].mount / "input").read_bytes)
+            time.sleep(FAULT_SECONDS)
+        assert read.result(MAX_RETURN_SECONDS) == contents
+        write = executor.submit((cluster.nodes[FAULTY_RANK].mount / "output").write_bytes, contents)
+        assert write.result(MAX_RETURN_SECONDS) == len(contents)
+    assert cluster.read_evicted_ranks() == [FAULTY_RANK]
+
+
+def test_node_works_again_soon_after_a_long_pause_without_a_network(start_cluster):
+    cluster = start_cluster(node_count=6)
+    recording = Recording(cluster, ranks=[FAULTY_RANK], workers_per_node=16)
+    recording.wait_for_progress()
+    cluster.network.isolate_nodes([FAULTY_RANK])
+    time.sleep(0.2)  # The workers' requests are then unacknowledged on the node's connections.
+    cluster.pause_node(FAULTY_RANK)
+    time.sleep(FAULT_SECONDS)
+    cluster.network.heal_partitions()
+    cluster.resume_node(FAULTY_RANK)
+    with ThreadPoolExecutor() as executor:
+        directory = cluster.nodes[FAULTY_RANK].mount
+        writes = [executor.submit((directory / str(index)).write_text, "data")
+                  for index in range(32)]
+        assert not wait(writes, MAX_RETURN_SECONDS).not_done
+    assert [write.result() for write in writes] == [4] * 32
+    recording.check_promises()

@@ -1,0 +1,152 @@
+// Shared locks on the last node. `kObserver` is that node, and `kSpare` the other member.
+
+#include "fs/survivor_locks.h"
+
+#include "file_system_fixture.h"
+#include "replication/messages.h"
+
+namespace mayfly {
+namespace {
+
+using enum LockType;
+
+struct LastNodeScenario {
+  /// With a third node, that is evicted first.
+  explicit LastNodeScenario(LockKind lock_kind, uint32_t node_count = 2)
+      : kind(lock_kind), cluster({.node_count = node_count, .shard_count = 6}) {
+    if (node_count > 2) cluster.pause_and_evict(kThirdNode);
+    cluster.run_for(1s);
+  }
+
+  FileLock make_lock(LockType type, uint64_t owner = 1) const { return {{kind, owner}, {type}}; }
+  int lock_locally(LockType type, uint64_t owner = 1) const {
+    return reader.set_lock(handle, make_lock(type, owner)).get_code();
+  }
+  Future<Empty> lock_remotely(LockType type) const {
+    return peer.set_lock(peer_handle, make_lock(type));
+  }
+
+  void lose_peer() {
+    cluster.pause_node(kSpare);
+    cluster.run_for(10s);
+  }
+
+  static constexpr NodeId kThirdNode{2};
+  const LockKind kind;
+  TestCluster cluster;
+  const TestClient reader = cluster.observer.with_process(10);
+  const TestClient peer = cluster.get_client(kSpare);
+  const TestFile file = cluster.add_file("data", kOtherShard);
+  const FileHandle handle = reader.open_file(file.id).get();
+  const FileHandle peer_handle = peer.open_file(file.id, kWritable).get();
+};
+
+class SurvivorLocksTest : public testing::TestWithParam<LockKind> {};
+
+INSTANTIATE_TEST_SUITE_P(Kinds, SurvivorLocksTest,
+                         testing::Values(LockKind::kFlock, LockKind::kPosix));
+
+TEST_P(SurvivorLocksTest, ReaderLocksAtEveryOpen) {
+  LastNodeScenario scenario(GetParam());
+  scenario.lose_peer();
+  const TestClient& reader = scenario.reader;
+  const TimePoint start_time = scenario.cluster.get_simulation().get_time();
+  for (int round = 0; round < 20; ++round) {
+    const FileHandle handle = reader.open_file(scenario.file.id).get();
+    EXPECT_EQ(reader.set_lock(handle, scenario.make_lock(kShared)).get_code(), 0);
+    EXPECT_EQ(reader.read_file(handle).get(), "data");
+    const auto test_lock = [&](LockType type) {
+      return reader.call(&FileSystem::test_lock, handle, scenario.make_lock(type, 2)).get();
+    };
+    EXPECT_FALSE(test_lock(kShared));
+    EXPECT_TRUE(test_lock(kExclusive));
+    if (round % 2 == 0) reader.set_lock(handle, scenario.make_lock(kUnlocked)).get();
+    EXPECT_EQ(reader.close_file(handle).get_code(), 0);
+  }
+  EXPECT_EQ(scenario.lock_locally(kExclusive), EROFS);
+  EXPECT_LT(scenario.cluster.get_simulation().get_time() - start_time, 100ms);
+  scenario.cluster.rejoin_node(kSpare);
+  EXPECT_EQ(scenario.lock_remotely(kExclusive).get_code(), 0);
+}
+
+TEST_P(SurvivorLocksTest, RequestInFlightAtTheDeathSucceeds) {
+  LastNodeScenario scenario(GetParam());
+  scenario.cluster.crash_node(kSpare);
+  EXPECT_EQ(scenario.lock_locally(kShared), 0);
+  EXPECT_EQ(scenario.reader.read_file(scenario.handle).get(), "data");
+  EXPECT_EQ(scenario.reader.close_file(scenario.handle).get_code(), 0);
+}
+
+TEST_P(SurvivorLocksTest, StoredExclusiveLockStillExcludes) {
+  const auto lock_beside_writer = [] {
+    LastNodeScenario scenario(GetParam());
+    scenario.lock_remotely(kExclusive).get();
+    scenario.lose_peer();
+    return scenario.lock_locally(kShared);
+  };
+  EXPECT_EQ(lock_beside_writer(), EROFS);
+  EXPECT_EQ(run_with_bug("survivor_ignores_stored_locks", lock_beside_writer), 0);
+}
+
+TEST_P(SurvivorLocksTest, LocalLockExcludesWritersAfterTheirReturn) {
+  for (const uint32_t node_count : {2U, 3U}) {
+    const auto lock_beside_reader = [&] {
+      LastNodeScenario scenario(GetParam(), node_count);
+      scenario.lose_peer();
+      EXPECT_EQ(scenario.lock_locally(kShared), 0);
+      scenario.cluster.resume_node({node_count - 1});
+      scenario.cluster.rejoin_node(kSpare);
+      const int code = scenario.lock_remotely(kExclusive).get_code();
+      EXPECT_EQ(scenario.lock_locally(kExclusive, 2), EAGAIN);
+      EXPECT_EQ(scenario.lock_locally(kUnlocked), 0);
+      EXPECT_EQ(scenario.lock_remotely(kExclusive).get_code(), 0);
+      return code;
+    };
+    EXPECT_EQ(lock_beside_reader(), EAGAIN);
+    EXPECT_EQ(run_with_bug("local_locks_ignored", lock_beside_reader), 0);
+  }
+}
+
+TEST_P(SurvivorLocksTest, ExclusiveLockThatCommitsLateWaitsForTheLocalLock) {
+  const auto is_granted_beside_reader = [] {
+    LastNodeScenario scenario(GetParam());
+    scenario.cluster.filter_requests<Replicate>(kSpare, FrameAction::kDrop);
+    const auto exclusive = scenario.lock_remotely(kExclusive);
+    scenario.cluster.run_briefly();
+    scenario.lose_peer();
+    EXPECT_EQ(scenario.lock_locally(kShared), 0);
+    scenario.cluster.rejoin_node(kSpare);
+    scenario.cluster.run_for(3s);
+    const bool is_granted = exclusive.is_ready();
+    EXPECT_EQ(scenario.lock_locally(kUnlocked), 0);
+    EXPECT_EQ(exclusive.get_code(), 0);
+    return is_granted;
+  };
+  EXPECT_FALSE(is_granted_beside_reader());
+  EXPECT_TRUE(run_with_bug("late_exclusive_lock_trusted", is_granted_beside_reader));
+}
+
+TEST_P(SurvivorLocksTest, EvictionEndsALocalLockAndFencesItsHolder) {
+  LastNodeScenario scenario(GetParam(), 3);
+  scenario.lose_peer();
+  EXPECT_EQ(scenario.lock_locally(kShared), 0);
+  scenario.cluster.resume_node(LastNodeScenario::kThirdNode);
+  scenario.cluster.rejoin_node(kSpare);
+  scenario.cluster.pause_node(kObserver);
+  EXPECT_EQ(scenario.lock_remotely(kExclusive).get_code(), 0);
+  scenario.cluster.rejoin_node(kObserver);
+  EXPECT_EQ(scenario.reader.read_file(scenario.handle).get_code(), EIO);
+}
+
+TEST_P(SurvivorLocksTest, QueriesEndAfterAThirdMemberHasJoined) {
+  LastNodeScenario scenario(GetParam(), 3);
+  scenario.cluster.rejoin_node(LastNodeScenario::kThirdNode);
+  for (const size_t expected_count : {1U, 0U}) {
+    scenario.cluster.take_requests();
+    scenario.lock_remotely(kExclusive).get();
+    EXPECT_EQ(count_requests<FindLocalLock>(scenario.cluster.take_requests()), expected_count);
+  }
+}
+
+}  // namespace
+}  // namespace mayfly
