@@ -3,6 +3,7 @@
 #include "fs/damage.h"
 #include "fs/data_search.h"
 #include "fs/directory_changes.h"
+#include "fs/following.h"
 #include "fs/import_waits.h"
 #include "fs/killed_writers.h"
 #include "fs/listing.h"
@@ -103,8 +104,8 @@ class ClusterFileSystem final : public FileSystem {
       co_return file->get_attributes();
     }
     if (std::exchange(change.marks_damaged, false)) {
-      CO_RETURN_IF_ERROR(
-          co_await translate_errors(mark_damaged(client_, id, make_limits().deadline)));
+      CO_RETURN_IF_ERROR(co_await translate_errors(
+          mark_damaged(client_, id, change.keeps_readable, make_limits().deadline)));
       if (!change.mode && !change.size && !change.mtime_ns && !change.annotation) {
         co_return file->get_attributes();
       }
@@ -263,8 +264,15 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
-    return call_on_range<Empty>(handle, offset, bytes.size(), &OpenFile::write, offset, bytes,
-                                &mask);
+    while (true) {
+      const Status status = co_await call_on_range<Empty>(handle, offset, bytes.size(),
+                                                          &OpenFile::write, offset, bytes, &mask);
+      if (status || !client_.shards.is_store_read_only()) co_return status;
+      if (!co_await wait_for_writable_store() || !handles_.contains(handle)) co_return status;
+      // An abandoned attempt must not take effect after this one.
+      const FileRef file = client_.cache.get_file(handles_.at(handle)->get_state().get_id());
+      if (!co_await wait_for_local_writes(client_, *file, make_limits().deadline)) co_return status;
+    }
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
@@ -323,6 +331,20 @@ class ClusterFileSystem final : public FileSystem {
 
   RetryLimits make_limits() const {
     return {client_.shards.make_deadline(io_timeout_), required_lease_};
+  }
+
+  /// Returns false at the timeout, which all callers share while the store stays read-only.
+  Task<bool> wait_for_writable_store() {
+    constexpr Duration kTimeout = 30s;
+    const TimePoint lease_expiry = client_.node.membership.get_lease_expiry();
+    if (std::exchange(read_only_lease_expiry_, lease_expiry) != lease_expiry) {
+      read_only_deadline_ = client_.shards.make_deadline(std::min(kTimeout, io_timeout_));
+    }
+    while (client_.shards.is_store_read_only()) {
+      if (read_only_deadline_.has_passed()) co_return false;
+      co_await sleep_for(100ms);
+    }
+    co_return true;
   }
 
   /// Retries `attempt(client, arguments..., scope)`.
@@ -485,6 +507,8 @@ class ClusterFileSystem final : public FileSystem {
   const std::optional<LeaseId> required_lease_;
   absl::flat_hash_map<FileHandle, std::shared_ptr<OpenFile>> handles_;
   Condition handle_released_;
+  std::optional<TimePoint> read_only_lease_expiry_;  ///< Identifies a period as the sole survivor.
+  Deadline read_only_deadline_;
 };
 
 }  // namespace

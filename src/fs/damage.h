@@ -1,17 +1,18 @@
 #pragma once
 
 // A file is damaged once data that `write` or a store to a mapping had accepted could not be
-// stored. It then cannot be opened or read until it is truncated to 0.
+// stored. It then fails the stage-out until it is truncated to 0. After a lost `write` it is also
+// unreadable, because the range would read as a hole. A lost store was never acknowledged.
 
 #include "fs/client.h"
 
 namespace mayfly {
 
-/// Returns EIO if `file` is damaged.
+/// Returns EIO if `file` is unreadable.
 Status check_damage(const FileState& file);
 
 /// Marks file `id` as damaged. That holds on this node at once. The request to the inode is
 /// repeated beyond `deadline`, and the node remains a writer until it has succeeded.
-Task<Status> mark_damaged(Client& client, FileId id, Deadline deadline);
+Task<Status> mark_damaged(Client& client, FileId id, bool keeps_readable, Deadline deadline);
 
 }  // namespace mayfly

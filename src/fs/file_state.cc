@@ -25,7 +25,9 @@ Attributes FileState::get_attributes() const {
   if (activity && activity->unpublished && activity->unpublished->generation == inode.generation) {
     attributes.size = std::max(attributes.size, activity->unpublished->end);
     // A query collects a deferred flush, and the mtime may have been set since.
-    if (!activity->unpublished->is_deferred) {
+    const bool is_overtaken =
+        activity->unpublished->mtime_ns < std::min(attributes.mtime_ns, attributes.ctime_ns);
+    if (!activity->unpublished->is_deferred && !is_overtaken) {
       attributes.mtime_ns = attributes.ctime_ns = activity->unpublished->mtime_ns;
     }
   }

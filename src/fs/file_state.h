@@ -33,10 +33,11 @@ struct FileActivity {
 
   uint32_t writable_handle_count = 0;
   uint32_t mutation_count = 0;  ///< Writes to the file, or creates in the directory, in flight.
-  uint32_t damage_report_count = 0;  ///< See `mark_damaged`.
-  uint32_t kill_report_count = 0;    ///< See `mark_killed_writer`.
-  bool is_writer = false;            ///< The node is registered and has not been drained since.
-  bool is_polled = false;            ///< It has registered with `AddWriter::needs_polling`.
+  uint32_t damage_report_count = 0;      ///< See `mark_damaged`.
+  uint32_t unreadable_report_count = 0;  ///< Those of them without `keeps_readable`.
+  uint32_t kill_report_count = 0;        ///< See `mark_killed_writer`.
+  bool is_writer = false;                ///< The node is registered and has not been drained since.
+  bool is_polled = false;                ///< It has registered with `AddWriter::needs_polling`.
   bool is_changing_registration = false;
   bool may_defer_flushes = false;  ///< See `PublishWrites::Reply`.
   bool was_created_here = false;   ///< This node has received the reply to the file's create.
@@ -47,6 +48,7 @@ struct FileActivity {
   std::optional<WriteProgress> unpublished;
   SyncTracker syncs;
   std::vector<LockHolder> lock_holders;
+  std::vector<CallingProcess> writable_openers;  ///< One for each writable handle.
   DirectoryActivity directory;
   Condition changed;
 

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted_bug.h"
+#include "fs/posix_attributes.h"
 #include "metadata/lock_messages.h"
 
 namespace mayfly {
@@ -99,7 +100,7 @@ void revoke_holder(const FileState& file, LockHolder& holder) {
   spdlog::error(
       "a lock on inode {} was revoked while this node was evicted; I/O of session {} fails with "
       "EIO until its owner unlocks or closes the file",
-      file.get_id(), holder.session.value_or(-1));
+      get_inode_number(file.get_id()), holder.session.value_or(-1));
 }
 
 void confirm_all_locks(Client& client) {
@@ -160,6 +161,18 @@ Status check_fence(const Client& client, CallingProcess process) {
         RETURN_IF_ERROR(check_holder(client, *file, holder));
       }
     }
+  }
+  return {};
+}
+
+Status check_writeback_fence(const Client& client, const FileState& file) {
+  if (client.files_with_stale_locks.empty()) return {};
+  for (const LockHolder& holder : file.activity->lock_holders) {
+    if (!has_reader_unlocked(client, file, holder))
+      RETURN_IF_ERROR(check_holder(client, file, holder));
+  }
+  for (const CallingProcess opener : file.activity->writable_openers) {
+    RETURN_IF_ERROR(check_fence(client, opener));
   }
   return {};
 }

@@ -34,6 +34,10 @@ Status check_holder(const Client& client, const FileState& file,
 /// call only while the node has unconfirmed or revoked locks.
 Status check_fence(const Client& client, CallingProcess process);
 
+/// As `check_holder`, for all locks of `file` and of the sessions that have opened it for writing.
+/// A writeback does not tell which process has made its stores.
+Status check_writeback_fence(const Client& client, const FileState& file);
+
 /// As `retry_operation`, with `check_fence` for the calling process before each attempt.
 template <typename Attempt, typename AttemptTask = std::invoke_result_t<Attempt, RequestScope>>
 AttemptTask retry_unless_fenced(const Client& client, RetryLimits limits, Attempt attempt) {

@@ -47,6 +47,12 @@ OpenFile::OpenFile(Client& client, FileHandle handle, FileRef file, bool is_writ
       is_writable_(is_writable),
       opener_(opener) {
   ++(is_writable ? file_->get_activity().writable_handle_count : file_->read_only_handle_count);
+  if (is_writable) file_->activity->writable_openers.push_back(opener);
+}
+
+void OpenFile::remove_writable_opener() {
+  std::vector<CallingProcess>& openers = file_->activity->writable_openers;
+  openers.erase(std::ranges::find(openers, opener_.id, &CallingProcess::id));
 }
 
 Status OpenFile::check_access(CallingProcess process) const {
@@ -148,8 +154,9 @@ Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
     co_return {};
   }
   const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
-  const auto attempt = [&](RequestScope scope) {
-    return write_data(client_, *file_, offset, bytes, mask, scope);
+  const auto attempt = [&](RequestScope scope) -> Task<Status> {
+    if (mask != nullptr) CO_RETURN_IF_ERROR(check_writeback_fence(client_, *file_));
+    co_return co_await write_data(client_, *file_, offset, bytes, mask, scope);
   };
   co_return co_await run_write(retry_with_locks(limits, attempt));
 }
@@ -181,6 +188,7 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
   if (std::exchange(is_writable_, false)) {
     --file_->get_activity().writable_handle_count;
     ++file_->read_only_handle_count;
+    remove_writable_opener();
     record_handle_close(client_, *file_, state_, HandleState::kUnmodified);
   }
   request.file = file_->get_id();
@@ -302,6 +310,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   if (kill_count_ && has_unsynced_modifications_) {
     co_await clear_killed_writer(client_, *file_, *kill_count_, limits);
   }
+  if (is_writable_) remove_writable_opener();
   if (!is_writable_) --file_->read_only_handle_count;
   const bool has_locks = !get_lock_owners(*file_, handle_).empty();
   if (!is_writable_ && !has_locks) co_return {};

@@ -41,6 +41,7 @@ class OpenFile {
   template <typename T>
   Task<T> run_write(Task<T> write);
 
+  void remove_writable_opener();
   void mark_modified();
   void record_append(uint64_t offset);
   Task<Status> sync_modifications(RetryLimits limits);

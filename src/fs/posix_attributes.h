@@ -8,6 +8,7 @@
 
 #include "base/buffer.h"
 #include "metadata/attributes.h"
+#include "placement/layout.h"
 
 namespace mayfly {
 
@@ -28,6 +29,20 @@ inline timespec make_timespec(Duration time) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
   return {.tv_sec = seconds.count(), .tv_nsec = ((time % 1s + 1s) % 1s).count()};
 }
+
+/// Returns the `st_ino` of `file`. cpio keeps only the low 32 bits, in which the ids of different
+/// shards are equal. So the import bit and the shard are added to those in reverse order, from bit
+/// 31 downwards, which keeps them distinct for about a billion files.
+constexpr uint64_t get_inode_number(FileId file) {
+  uint64_t number = file.value;
+  for (int source = kFileSerialBits - 1, target = 31; source < 64; ++source, --target) {
+    number ^= (file.value >> source & 1) << target;
+  }
+  return number;
+}
+
+/// The inverse of `get_inode_number`.
+constexpr FileId decode_inode_number(uint64_t number) { return {get_inode_number({number})}; }
 
 inline struct stat make_stat(const Attributes& attributes, FileOwner owner) {
   struct stat status = {};

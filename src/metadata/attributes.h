@@ -78,7 +78,7 @@ struct Attributes {
   /// `interruption`.
   bool has_lost_writer = false;
   WriteInterruption interruption = WriteInterruption::kNone;
-  bool is_damaged = false;  ///< A writeback of mapped pages failed; truncating to 0 clears it.
+  bool is_damaged = false;  ///< See fs/damage.h. Truncating to 0 clears it.
   /// Some data or entries are still only in the archive. It is cleared without a recall or a new
   /// version, and is never set again.
   bool is_importing = false;
@@ -119,6 +119,7 @@ struct AttributeChange {
   std::optional<uint32_t> cleared_kill_count;
   bool marks_killed_synced_writer = false;  ///< Like `marks_killed_writer`.
   bool was_writer_terminated = false;  ///< With either mark. See `WriteInterruption::kTerminated`.
+  bool keeps_readable = false;         ///< With `marks_damaged`: no acknowledged byte is missing.
 };
 
 struct DirectoryEntry {

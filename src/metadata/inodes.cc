@@ -33,7 +33,7 @@ void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size
   inode.size = size;
   inode.append_end = 0;
   inode.annotation.clear();
-  inode.is_damaged = inode.is_damaged && size > 0;
+  if (size == 0) inode.is_damaged = inode.is_unreadable = false;
   inode.needs_trim = has_remote_chunks(inode);
   inode.is_placement_final = true;
   // The flag costs each writer a request, which pays only if another truncate would be expensive.
@@ -131,7 +131,7 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
   const uint64_t chunk_limit = inode.is_unwritten ? 0 : inode.chunk_limit;
   return {attributes,          inode.generation,         inode.emptied_generation, chunk_limit,
           inode.local_range,   inode.is_placement_final, inode.symlink_target,     inode.annotation,
-          inode.birth_time_ns, inode.kill_count};
+          inode.birth_time_ns, inode.kill_count,         inode.is_unreadable};
 }
 
 Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file) {
@@ -229,6 +229,7 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);
   if (change.atime_ns) inode.atime_ns = change.atime_ns;
   inode.is_damaged = inode.is_damaged || change.marks_damaged;
+  inode.is_unreadable |= change.marks_damaged && !change.keeps_readable;
   update_damage_index(mutation, file, was_damaged, inode.is_damaged);
   if (change.annotation) inode.annotation = *change.annotation;
   put_inode(mutation, file, inode);

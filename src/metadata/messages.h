@@ -33,6 +33,7 @@ struct InodeState {
   std::string annotation;
   int64_t birth_time_ns = 0;
   uint32_t kill_count = 0;
+  bool is_unreadable = false;
 };
 
 enum class Hold : uint8_t {

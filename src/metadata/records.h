@@ -124,7 +124,8 @@ struct Inode {
 
   // Regular files.
   bool is_damaged = false;
-  bool needs_trim = false;  ///< A truncate has yet to erase the data beyond `size`.
+  bool is_unreadable = false;  ///< Implies `is_damaged`. See fs/damage.h.
+  bool needs_trim = false;     ///< A truncate has yet to erase the data beyond `size`.
   /// A truncate has emptied the file, and no node has been allowed to write since.
   bool is_unwritten = false;
   /// Counts truncates, or how often the mtime of a directory was set. Sizes and times from an older

@@ -46,13 +46,18 @@ bool apply_progress_of(LeasedNode writer, Inode& inode, const WriteProgress& pro
   if (progress.generation != inode.generation && !is_bug_planted("old_generation_published")) {
     return false;
   }
-  record_progress(inode, writer, progress.serial);
+  const bool is_new = record_progress(inode, writer, progress.serial);
+  const bool is_delayed = progress.serial != 0;  // Otherwise it arrives with its write.
+  if (is_delayed && !is_new && !progress.is_deferred) return true;  // A poll has applied it.
   // It has been collected, and the mtime may have been set since.
   if (progress.is_deferred && !contains_node(inode.deferring_writers, writer)) return true;
   inode.size = std::max(inode.size, progress.end);
-  // A deferred flush arrives after later ones of other nodes.
+  // Delayed progress can arrive after the later writes of other nodes.
+  const bool is_overtaken =
+      progress.is_deferred ||
+      (is_delayed && progress.mtime_ns < std::min(inode.mtime_ns, inode.ctime_ns));
   inode.mtime_ns = inode.ctime_ns =
-      progress.is_deferred ? std::max(progress.mtime_ns, inode.ctime_ns + 1) : progress.mtime_ns;
+      is_overtaken ? std::max(progress.mtime_ns, inode.ctime_ns + 1) : progress.mtime_ns;
   return true;
 }
 

@@ -31,6 +31,17 @@ TEST_F(DamageTest, OnlyATruncatingOpenSucceeds) {
   EXPECT_EQ(observer.read_file(reader).get(), "new");
 }
 
+TEST_F(DamageTest, FailedWritebackLeavesTheFileReadableUnlessAWriteIsLostToo) {
+  const AttributeChange failed_writeback{.marks_damaged = true, .keeps_readable = true};
+  client.set_attributes(file.id, failed_writeback).get();
+  EXPECT_TRUE(observer.look_up(file.name).get().is_damaged);
+  const FileHandle reader = observer.open_file(file.id).get();
+  EXPECT_EQ(observer.read_file(reader).get(), "data");
+  observer.set_attributes(file.id, {.marks_damaged = true}).get();
+  client.set_attributes(file.id, failed_writeback).get();
+  EXPECT_EQ(observer.read_file(reader).get_code(), EIO);
+}
+
 TEST_F(DamageTest, TruncatingAnEmptySharedFileClearsTheMark) {
   observer.open_file(file.id, kTruncating).get();
   for (int count = 0; count < 2; ++count) client.open_file(file.id, kTruncating).get();
