@@ -19,8 +19,6 @@ std::atomic<pid_t> owner_process = 0;
 
 bool CallScope::is_available() { return current_scope == nullptr && ::getpid() == owner_process; }
 
-bool CallScope::is_foreign_process() { return owner_process != 0 && ::getpid() != owner_process; }
-
 void CallScope::adopt_process() { owner_process = ::getpid(); }
 
 void CallScope::deliver_unhandled_signals() {

@@ -13,12 +13,9 @@ namespace mayfly::client {
 class CallScope {
  public:
   /// Returns false inside a scope, where the library's own calls must reach libc, before the
-  /// library is initialized, and in a foreign process.
+  /// library is initialized, and in a child of `vfork` or `clone`, which sees its parent's state
+  /// but has descriptors of its own.
   static bool is_available();
-
-  /// Returns whether this is a child of `vfork` or `clone`, which sees its parent's state but has
-  /// descriptors of its own.
-  static bool is_foreign_process();
 
   /// Declares that the library's state belongs to the calling process.
   static void adopt_process();

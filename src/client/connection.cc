@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/call_scope.h"
+#include "client/clock.h"
 #include "client/spin_wait.h"
 #include "ipc/futex.h"
 
@@ -52,19 +53,13 @@ void Call::submit_request(const ipc::Request& request) {
 
 ipc::Reply Call::wait_for_reply() {
   ipc::Slot& slot = connection_->header_.slots[get_slot_index()];
-  return connection_->wait_for_completion(slot) ? slot.reply : ipc::Reply{ENOTCONN};
-}
-
-void Call::detach_request() {
-  const SlotMask slots = connection_.get_deleter().slots;
-  Connection& connection = *connection_.release();
-  connection.detached_slots_ |= slots;
-  if (!connection.slot_waiters_.is_empty()) connection.reclaim_detached_slots();
+  return connection_->wait_for_completion(slot) ? slot.reply : ipc::Reply{ipc::kUseMount};
 }
 
 void Call::Releaser::operator()(Connection* connection) const { connection->release_slots(slots); }
 
 Connection* Connection::connect_to_daemon(std::string_view socket_name, void* storage) {
+  const TimePoint start_time = get_time();
   FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_un address = ipc::make_socket_address(socket_name);
   if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
@@ -80,57 +75,28 @@ Connection* Connection::connect_to_daemon(std::string_view socket_name, void* st
     regions[index] = ipc::Mapping(descriptors[index].get(), protection);
     if (!regions[index]) return nullptr;
   }
-  const FileOwner visible_owner = ipc::get_peer_ids(socket.get()).value_or(message.hello.owner);
   PrivateDescriptor* const kept = PrivateDescriptor::create(std::move(socket));
   if (kept == nullptr) return nullptr;
-  return new (storage) Connection(*kept, message.hello.owner, visible_owner, std::move(regions));
+  return new (storage) Connection(*kept, message.hello.time - start_time, std::move(regions));
 }
 
-Connection::Connection(PrivateDescriptor& socket, FileOwner owner, FileOwner visible_owner,
+Connection::Connection(PrivateDescriptor& socket, Duration max_clock_offset,
                        std::array<ipc::Mapping, ipc::kRegionCount> regions)
     : socket_(socket),
-      owner_(owner),
-      visible_owner_(visible_owner),
       regions_(std::move(regions)),
       header_(
           *reinterpret_cast<ipc::SessionHeader*>(regions_[ipc::kSessionRegion].get_bytes().data())),
       buffer_(regions_[ipc::kSessionRegion].get_bytes().subspan(sizeof(ipc::SessionHeader))),
-      mirror_(regions_[ipc::kMirrorRegion].get_bytes(), owner.user),
+      mirror_(regions_[ipc::kMirrorRegion].get_bytes(), max_clock_offset),
       blocks_(regions_[ipc::kBlockRegion].get_bytes()) {}
 
 Call Connection::begin_call(size_t buffer_size, bool may_wait) {
   const size_t count =
       std::max<size_t>(divide_rounding_up(buffer_size, buffer_.size() / ipc::kSlotCount), 1);
-  SlotMask slots = slot_waiters_.is_empty() ? try_reserve_slots(count) : 0;
+  SlotMask slots = slot_waiters_.is_empty() ? reserve_slots(count) : 0;
   if (slots == 0 && may_wait) slots = wait_for_slots(count);
   // The daemon may still read the buffer of a call that gave up when the socket was lost.
   return slots != 0 && is_usable() ? Call(*this, slots) : Call();
-}
-
-ipc::Reply Connection::send_request(ipc::Request request, std::initializer_list<StorePath> paths) {
-  size_t buffer_size = 0;
-  for (const StorePath& path : paths) buffer_size += path.path.size();
-  Call call = begin_call(buffer_size);
-  if (!call) return {ENOTCONN};
-  char* text = reinterpret_cast<char*>(call.get_buffer());
-  for (auto argument = request.paths.begin(); const StorePath& path : paths) {
-    *argument++ = {path.directory, static_cast<uint32_t>(path.path.size())};
-    text = std::ranges::copy(path.path, text).out;
-  }
-  call.submit_request(request);
-  return call.wait_for_reply();
-}
-
-std::atomic<uint64_t>* Connection::add_pin(FileId file, FileId pinned_id) {
-  for (std::atomic<uint64_t>& pin : header_.pins.get_set(pinned_id)) {
-    uint64_t expected = 0;
-    if (!pin.compare_exchange_strong(expected, pinned_id.value)) continue;
-    std::atomic_thread_fence(std::memory_order_seq_cst);  // See `ipc::MirrorWriter`.
-    if (mirror_.find_attributes(file)) return &pin;
-    pin = 0;
-    break;
-  }
-  return nullptr;
 }
 
 /// Takes the lowest `count` adjacent free slots, which keeps the buffer's working set small.
@@ -146,11 +112,6 @@ SlotMask Connection::reserve_slots(size_t count) {
   return 0;
 }
 
-SlotMask Connection::try_reserve_slots(size_t count) {
-  const SlotMask slots = reserve_slots(count);
-  return slots == 0 && reclaim_detached_slots() ? reserve_slots(count) : slots;
-}
-
 /// Returns 0 if the connection has become unusable.
 SlotMask Connection::wait_for_slots(size_t count) {
   const uint32_t ticket = slot_waiters_.take_ticket();
@@ -160,7 +121,7 @@ SlotMask Connection::wait_for_slots(size_t count) {
   SlotMask slots = 0;
   while (is_usable()) {
     const SlotMask reserved = reserved_slots_;
-    slots = try_reserve_slots(count);
+    slots = reserve_slots(count);
     if (slots != 0) break;
     if (!ipc::wait_on_futex(reserved_slots_, reserved, kCheckInterval)) {
       CallScope::deliver_unhandled_signals();
@@ -175,16 +136,6 @@ void Connection::release_slots(SlotMask slots) {
   if (!slot_waiters_.is_empty()) ipc::wake_futex_waiters(reserved_slots_);
 }
 
-bool Connection::reclaim_detached_slots() {
-  const SlotMask slots = detached_slots_.exchange(0);
-  if (slots == 0) return false;
-  for (SlotMask pending = slots; pending != 0; pending &= pending - 1) {
-    wait_for_completion(header_.slots[std::countr_zero(pending)]);
-  }
-  release_slots(slots);
-  return true;
-}
-
 void Connection::ring_doorbell() {
   // EAGAIN means that earlier bytes are still unread, which rings the doorbell as well.
   const bool has_rung = socket_.use_number(
@@ -192,7 +143,7 @@ void Connection::ring_doorbell() {
   if (!has_rung) is_socket_lost_ = true;
 }
 
-bool Connection::wait_for_completion(ipc::Slot& slot) const {
+bool Connection::wait_for_completion(ipc::Slot& slot) {
   spin_until_completed(slot.state);
   SlotState expected = SlotState::kSubmitted;
   slot.state.compare_exchange_strong(expected, SlotState::kClientSleeping);
@@ -200,6 +151,8 @@ bool Connection::wait_for_completion(ipc::Slot& slot) const {
     if (!is_usable()) return false;
     if (!ipc::wait_on_futex(slot.state, SlotState::kClientSleeping, kCheckInterval)) {
       CallScope::deliver_unhandled_signals();
+      // The daemon ends the session if the application has closed the socket.
+      if (socket_.use_number([](int socket) { return socket < 0; })) is_socket_lost_ = true;
     }
   }
   return true;

@@ -10,8 +10,8 @@ namespace mayfly::client {
 
 class Connection;
 
-/// One request, with its slot and its part of the buffer. Once submitted, it must be awaited or
-/// detached. It belongs to one thread.
+/// One request, with its slot and its part of the buffer. Once submitted, it must be awaited.
+/// It belongs to one thread.
 class Call {
  public:
   Call() = default;
@@ -22,11 +22,8 @@ class Call {
   std::byte* get_buffer() const;
   void submit_request(const ipc::Request& request);
 
-  /// The error is ENOTCONN if the daemon has exited.
+  /// The error is `kUseMount` if the connection has become unusable.
   ipc::Reply wait_for_reply();
-
-  /// Leaves a request without a buffer to complete unobserved.
-  void detach_request();
 
  private:
   friend class Connection;
@@ -53,15 +50,6 @@ class Connection {
   /// Once false, it stays false.
   bool is_usable() const { return !is_socket_lost_ && mirror_.is_daemon_alive(); }
 
-  /// Returns the daemon's ids, which decide about access.
-  FileOwner get_owner() const { return owner_; }
-
-  /// Returns the same ids in this process's user namespace, as `stat` reports them.
-  FileOwner get_visible_owner() const { return visible_owner_; }
-
-  /// Lets the daemon count the end of the session as a close of its files.
-  void announce_exit() { header_.is_exiting = 1; }
-
   const MirrorReader& get_mirror() const { return mirror_; }
   const BlockTable& get_blocks() const { return blocks_; }
   size_t get_buffer_size() const { return buffer_.size(); }
@@ -71,34 +59,19 @@ class Connection {
   /// in order, and before all others. A thread that has a call must not wait.
   Call begin_call(size_t buffer_size, bool may_wait = true);
 
-  /// Sends `request` with `paths` as its path arguments, and waits for the reply.
-  ipc::Reply send_request(ipc::Request request, std::initializer_list<StorePath> paths = {});
-
-  /// Keeps the inode of `file` from being freed until the caller sets the result to 0. Returns null
-  /// unless the mirror has the file and the pin table has room.
-  std::atomic<uint64_t>* pin_file(FileId file) { return add_pin(file, file); }
-
-  /// As `pin_file`, but takes a shared `flock` lock on the pinned `file`.
-  std::atomic<uint64_t>* lock_file(FileId file) { return add_pin(file, ipc::make_lock_pin(file)); }
-
  private:
   friend class Call;
 
-  Connection(PrivateDescriptor& socket, FileOwner owner, FileOwner visible_owner,
+  Connection(PrivateDescriptor& socket, Duration max_clock_offset,
              std::array<ipc::Mapping, ipc::kRegionCount> regions);
 
-  std::atomic<uint64_t>* add_pin(FileId file, FileId pinned_id);
   ipc::SlotMask reserve_slots(size_t count);
-  ipc::SlotMask try_reserve_slots(size_t count);
   ipc::SlotMask wait_for_slots(size_t count);
   void release_slots(ipc::SlotMask slots);
-  bool reclaim_detached_slots();
   void ring_doorbell();
-  bool wait_for_completion(ipc::Slot& slot) const;
+  bool wait_for_completion(ipc::Slot& slot);
 
   PrivateDescriptor& socket_;
-  const FileOwner owner_;
-  const FileOwner visible_owner_;
   const std::array<ipc::Mapping, ipc::kRegionCount> regions_;
   ipc::SessionHeader& header_;
   const std::span<std::byte> buffer_;
@@ -106,7 +79,6 @@ class Connection {
   const BlockTable blocks_;
   std::atomic<bool> is_socket_lost_ = false;
   std::atomic<ipc::SlotMask> reserved_slots_ = 0;
-  std::atomic<ipc::SlotMask> detached_slots_ = 0;
   TicketQueue slot_waiters_;
 };
 

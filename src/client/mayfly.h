@@ -1,13 +1,13 @@
 #pragma once
 
-/* The C API of Mayfly: file I/O through memory that is shared with the node's daemon.
+/* The C API of Mayfly: file I/O whose reads use memory that is shared with the node's daemon.
  *
- * A path is an ordinary path, absolute or relative to the working directory. Where shared memory
- * cannot serve a call, or the path lies outside every Mayfly mount, the library makes the system
- * call of the same name, so the results are always those of that system call.
+ * A path is an ordinary path, absolute or relative to the working directory. For every other call,
+ * and where shared memory cannot serve a read, the library makes the system call of the same name,
+ * so the results are always those of that system call.
  *
  * Every function returns a negated errno value on failure, and leaves errno unchanged. All are
- * thread-safe. No signal handler interrupts them. See docs/c-api.md. */
+ * thread-safe. See docs/c-api.md. */
 
 #include <stddef.h>
 #include <stdint.h>
@@ -48,7 +48,7 @@ int mayfly_rmdir(const char* path);
 /* `flags` are those of renameat2(2): 0 or RENAME_NOREPLACE. Returns 0. */
 int mayfly_rename(const char* path, const char* new_path, unsigned flags);
 
-/* Returns 1 if calls on `path` can use shared memory, and 0 if they go through the kernel. */
+/* Returns 1 if reads of `path` can use shared memory, and 0 if they go through the kernel. */
 int mayfly_is_accelerated(const char* path);
 
 #pragma GCC visibility pop

@@ -3,19 +3,24 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <utility>
-
-#include "ipc/path_components.h"
 
 namespace mayfly::client {
 namespace {
 
-using ipc::take_token;
+/// Removes the first token of `text`, with the separators before it, and returns it.
+std::string_view take_token(std::string_view& text, char separator) {
+  text.remove_prefix(std::min(text.find_first_not_of(separator), text.size()));
+  const std::string_view token(text.begin(), std::ranges::find(text, separator));
+  text.remove_prefix(token.size());
+  return token;
+}
 
-unsigned parse_number(std::string_view text, int base = 10) {
+unsigned parse_number(std::string_view text) {
   unsigned number = 0;
-  std::from_chars(text.data(), text.data() + text.size(), number, base);
+  std::from_chars(text.data(), text.data() + text.size(), number);
   return number;
 }
 
@@ -36,39 +41,24 @@ void MountList::read_file(int descriptor) {
 
 // The format is "ID PARENT_ID MAJOR:MINOR ROOT DIRECTORY OPTIONS [TAG]... - TYPE SOURCE OPTIONS".
 void MountList::parse_line(std::string_view line) {
-  const unsigned id = parse_number(take_token(line, ' '));
-  const unsigned parent_id = parse_number(take_token(line, ' '));
-  entry_count_ -=
-      std::ranges::remove(std::span(entries_).first(entry_count_), parent_id, &MountEntry::id)
-          .size();
-
-  std::string_view device = take_token(line, ' ');
-  const std::string_view root = take_token(line, ' ');
-  const std::string_view directory = take_token(line, ' ');
+  take_token(line, ' ');
+  take_token(line, ' ');
+  std::string_view numbers = take_token(line, ' ');
+  const unsigned major_number = parse_number(take_token(numbers, ':'));
+  const dev_t device = makedev(major_number, parse_number(take_token(numbers, ':')));
   constexpr std::string_view kTypeField = " - fuse.mayfly ";
   const size_t type_offset = line.find(kTypeField);
-  if (type_offset == std::string_view::npos || root != "/") return;
+  if (type_offset == std::string_view::npos) return;
   line.remove_prefix(type_offset + kTypeField.size());
   const std::string_view source = take_token(line, ' ');
-  if (entry_count_ == entries_.size() ||
-      text_size_ + directory.size() + source.size() > text_.size()) {
+  if (entry_count_ == entries_.size() || text_size_ + source.size() > text_.size() ||
+      std::ranges::count(get_entries(), device, &MountEntry::device) > 0) {
     return;
   }
-  const unsigned major_number = parse_number(take_token(device, ':'));
-  entries_[entry_count_++] = {id, makedev(major_number, parse_number(take_token(device, ':'))),
-                              store_field(directory), store_field(source)};
-}
-
-std::string_view MountList::store_field(std::string_view field) {
-  constexpr size_t kEscapeLength = 4;
-  const size_t start = text_size_;
-  while (!field.empty()) {
-    const bool is_escape = field.front() == '\\' && field.size() >= kEscapeLength;
-    text_[text_size_++] =
-        is_escape ? static_cast<char>(parse_number({&field[1], kEscapeLength - 1}, 8)) : field[0];
-    field.remove_prefix(is_escape ? kEscapeLength : 1);
-  }
-  return {text_.data() + start, text_size_ - start};
+  char* const socket_name = text_.data() + text_size_;
+  std::ranges::copy(source, socket_name);
+  text_size_ += source.size();
+  entries_[entry_count_++] = {device, {socket_name, source.size()}};
 }
 
 }  // namespace mayfly::client

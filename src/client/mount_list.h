@@ -9,14 +9,12 @@
 namespace mayfly::client {
 
 struct MountEntry {
-  unsigned id = 0;
   dev_t device = 0;
-  std::string_view directory;
   std::string_view socket_name;
 };
 
-/// Parses /proc/self/mountinfo without allocating. It keeps the mounts that show a whole store and
-/// have no other mount on them, as far as it has room. Not thread-safe.
+/// Parses /proc/self/mountinfo without allocating. It keeps one entry for each device of a Mayfly
+/// mount, as far as it has room. Not thread-safe.
 class MountList {
  public:
   static constexpr size_t kMaxMountCount = 1024;
@@ -29,9 +27,6 @@ class MountList {
 
  private:
   void parse_line(std::string_view line);
-
-  /// Copies `field` to `text_` and decodes its octal escapes.
-  std::string_view store_field(std::string_view field);
 
   size_t entry_count_ = 0;
   size_t text_size_ = 0;

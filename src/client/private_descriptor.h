@@ -44,8 +44,6 @@ class PrivateDescriptor {
   /// Closes all of them, in the child of a fork.
   static void close_inherited();
 
-  const InodeIdentity& get_identity() const { return identity_; }
-
   /// Returns `function(number)`, where the number is -1 if the application has closed it.
   template <typename Function>
   auto use_number(Function function) {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "client/user_memory.h"
+
 namespace mayfly::client {
 namespace {
-
-using ipc::Operation;
 
 constexpr uint64_t kMaxPieceSize = 512 * kKiB;
 constexpr size_t kMaxPiecesInFlight = 16;
@@ -17,23 +17,21 @@ struct Piece {
 
 /// Returns the length of the first piece of `request`.
 uint64_t get_piece_length(const Connection& connection, const ipc::Request& request) {
-  if (request.operation == Operation::kAppend) return std::min(request.length, kMaxIoSize);
   const uint64_t max_length = std::min(kMaxPieceSize, connection.get_buffer_size() / 2);
   return request.length <= max_length ? request.length : max_length - request.offset % kBlockSize;
 }
 
 /// Adds a completed piece to `result`. Returns whether the transfer continues.
-bool finish_piece(Operation operation, const Piece& piece, const ipc::Reply& reply,
-                  SegmentCursor& segments, TransferResult& result) {
+bool finish_piece(const Piece& piece, const ipc::Reply& reply, SegmentCursor& segments,
+                  TransferResult& result) {
   result.error = reply.error;
   if (reply.error != 0) return false;
-  uint64_t length = piece.length;
-  if (operation == Operation::kRead) {
-    length = std::min(length, reply.value);
-    segments.scatter_bytes({piece.call.get_buffer(), length});
-  } else {
-    result.end_offset = reply.value + length;
+  const uint64_t length = std::min(piece.length, reply.length);
+  if (!segments.is_writable(length)) {
+    result.error = ipc::kUseMount;
+    return false;
   }
+  segments.scatter_bytes({piece.call.get_buffer(), length});
   result.length += length;
   return length == piece.length;
 }
@@ -49,12 +47,13 @@ std::span<std::byte> SegmentCursor::take_bytes(size_t max_size) {
   return bytes;
 }
 
-void SegmentCursor::gather_bytes(std::span<std::byte> output) {
-  while (!output.empty()) {
-    const std::span<std::byte> bytes = take_bytes(output.size());
-    std::copy_n(bytes.data(), bytes.size(), output.data());
-    output = output.subspan(bytes.size());
+bool SegmentCursor::is_writable(size_t length) const {
+  for (SegmentCursor cursor = *this; length > 0;) {
+    const std::span<std::byte> bytes = cursor.take_bytes(length);
+    if (!is_memory_writable(bytes.data(), bytes.size())) return false;
+    length -= bytes.size();
   }
+  return true;
 }
 
 void SegmentCursor::scatter_bytes(std::span<const std::byte> input) {
@@ -66,8 +65,6 @@ void SegmentCursor::scatter_bytes(std::span<const std::byte> input) {
 }
 
 TransferResult transfer_data(Connection& connection, ipc::Request request, SegmentCursor segments) {
-  // The pieces of an append must get their offsets in order.
-  const size_t window = request.operation == Operation::kAppend ? 1 : kMaxPiecesInFlight;
   std::array<Piece, kMaxPiecesInFlight> pieces;
   size_t submitted_count = 0;
   size_t completed_count = 0;
@@ -75,13 +72,10 @@ TransferResult transfer_data(Connection& connection, ipc::Request request, Segme
   TransferResult result;
   while (completed_count < submitted_count || (should_continue && request.length > 0)) {
     const size_t pending_count = submitted_count - completed_count;
-    if (should_continue && request.length > 0 && pending_count < window) {
+    if (should_continue && request.length > 0 && pending_count < pieces.size()) {
       ipc::Request part = request;
       part.length = get_piece_length(connection, request);
       if (Call call = connection.begin_call(part.length, /*may_wait=*/pending_count == 0)) {
-        if (part.operation != Operation::kRead) {
-          segments.gather_bytes({call.get_buffer(), part.length});
-        }
         call.submit_request(part);
         pieces[submitted_count++ % pieces.size()] = {std::move(call), part.length};
         request.offset += part.length;
@@ -89,15 +83,13 @@ TransferResult transfer_data(Connection& connection, ipc::Request request, Segme
         continue;
       }
       if (pending_count == 0) {
-        result.error = ENOTCONN;
+        result.error = ipc::kUseMount;
         break;
       }
     }
     Piece piece = std::move(pieces[completed_count++ % pieces.size()]);
     const ipc::Reply reply = piece.call.wait_for_reply();
-    result.has_unpublished_writes |= reply.has_unpublished_writes || reply.error != 0;
-    should_continue =
-        should_continue && finish_piece(request.operation, piece, reply, segments, result);
+    should_continue = should_continue && finish_piece(piece, reply, segments, result);
   }
   return result;
 }

@@ -82,7 +82,6 @@ Task<Status> send_entry_changes(Client& client, FileState& directory, RequestSco
     activity.unpublished->base_ctime_ns = request.changes->time_ns;
   }
   directory.update_inode(*std::move(state));
-  client.cache.update_export(directory);
   co_return {};
 }
 
@@ -193,7 +192,6 @@ Task<> DirectoryChange::record_change(RequestScope scope) {
   Executor& executor = client_.node.executor;
   activity.unpublished->time_ns = get_next_directory_time(ctime_ns, executor.get_wall_time_ns());
   activity.last_change_time = executor.get_time();
-  client_.cache.update_export(directory);
 }
 
 Task<Status> publish_entry_changes(Client& client, FileState& directory, RequestScope scope) {

@@ -10,8 +10,6 @@ namespace {
 /// A `FileState`, its name and its two hash table slots.
 constexpr uint64_t kBytesPerFile = sizeof(FileState) + 160;
 constexpr size_t kMaxNotedRecalls = 1024;
-/// A reader of the observer closes a file silently.
-constexpr Duration kPinCheckInterval = 200ms;
 
 uint64_t count_text_bytes(const FileState& file) {
   return file.inode.symlink_target.size() + file.inode.annotation.size();
@@ -105,7 +103,6 @@ void FileCache::install_inode(const PendingGrant& pending, FileState& file, Inod
   if (grant.hold == Hold::kNone) file.hold = std::min(file.hold, Hold::kHeld);
   if (file.inode.attributes.type == FileType::kDirectory) {
     file.times_expiry = std::max(file.times_expiry, pending.start_time_ + kDirectoryTimesTimeout);
-    pending.cache_.update_export(file);
   } else {
     file.times_expiry = TimePoint::max();
   }
@@ -131,62 +128,35 @@ std::vector<FileRef> FileCache::get_files_in_use() {
   return files;
 }
 
-bool FileCache::has_unpublished_writes(FileId id) const {
-  const auto found = files_.find(id);
-  if (found == files_.end() || !found->second->activity) return false;
-  const FileActivity& activity = *found->second->activity;
-  return activity.unpublished || activity.syncs.has_open_announcement();
-}
-
 bool FileCache::export_file(FileId id) {
   const auto found = files_.find(id);
   if (found == files_.end() || observer_ == nullptr) return false;
   FileState& file = *found->second;
-  if (file.name) observer_->publish_name(file.name->directory, file.name->name, id);
-  if (!has_hold(file, Hold::kDelegated) || file.inode.attributes.has_writer ||
-      file.may_have_exclusive_flock() || file.has_observed_lock() || file.is_damaged()) {
+  // After an eviction the inode no longer counts this node's writable handles.
+  const bool has_writer = file.inode.attributes.has_writer ||
+                          (file.activity && file.activity->writable_handle_count > 0);
+  if (!has_hold(file, Hold::kDelegated) || has_writer || file.may_have_exclusive_flock() ||
+      file.is_damaged()) {
     return false;
   }
   file.is_exported = true;
-  update_export(file);
+  observer_->publish_attributes(file.get_attributes());
   return true;
-}
-
-void FileCache::update_export(const FileState& file) {
-  if (!file.is_exported || observer_ == nullptr) return;
-  observer_->publish_attributes(file.get_attributes(), file.times_expiry);
 }
 
 std::optional<LockOwner> FileCache::find_delegated_lock(const FindDelegatedLock& query) {
   const FileRef file = get_file(query.file);
   for (const FileActivity::LockHolder& holder : file->get_activity().lock_holders) {
-    if (holder.is_delegated && !holder.is_observed && !holder.is_revoked &&
-        holder.owner != query.ignored_owner) {
+    if (holder.is_delegated && !holder.is_revoked && holder.owner != query.ignored_owner) {
       return holder.owner;
     }
   }
-  if (observer_ == nullptr || !observer_->is_file_locked(query.file)) return std::nullopt;
-  return LockOwner{LockKind::kFlock};
+  return std::nullopt;
 }
 
-/// A pinned file gets a reference, so that the node reports it as in use from here on.
 void FileCache::withdraw_attributes(FileState& file) {
-  if (!std::exchange(file.is_exported, false) || observer_ == nullptr) return;
-  observer_->withdraw_attributes(file.get_id());
-  if (!observer_->is_file_pinned(file.get_id())) return;
-  if (pinned_files_.empty()) context_.executor.spawn(release_unpinned_files());
-  pinned_files_.try_emplace(file.get_id(), add_reference(file));
-}
-
-Task<> FileCache::release_unpinned_files() {
-  for (bool has_pinned_files = true; has_pinned_files;) {
-    co_await sleep_for(kPinCheckInterval);
-    std::vector<FileRef> unpinned;  // Releasing them can evict files, which can add to the map.
-    for (auto& [id, file] : pinned_files_) {
-      if (!observer_->is_file_pinned(id)) unpinned.push_back(std::move(file));
-    }
-    for (const FileRef& file : unpinned) pinned_files_.erase(file->get_id());
-    has_pinned_files = !pinned_files_.empty();
+  if (std::exchange(file.is_exported, false) && observer_ != nullptr) {
+    observer_->withdraw_attributes(file.get_id());
   }
 }
 
@@ -230,7 +200,6 @@ void FileCache::remove_reference(FileState& file) {
   while (files_.size() + unused_text_bytes_ / kBytesPerFile > capacity_ && !unused_files_.empty()) {
     FileState& oldest = unused_files_.front();
     withdraw_attributes(oldest);
-    if (oldest.reference_count > 0) continue;
     drop_name(oldest);
     unused_text_bytes_ -= count_text_bytes(oldest);
     files_.erase(oldest.get_id());
@@ -239,7 +208,6 @@ void FileCache::remove_reference(FileState& file) {
 
 void FileCache::drop_name(FileState& file) {
   if (!file.name) return;
-  if (observer_ != nullptr) observer_->withdraw_name(file.name->directory, file.name->name);
   const size_t erased_count = names_.erase({file.name->directory, file.name->name});
   MAYFLY_CHECK(erased_count == 1);
   file.name.reset();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "fs/cache_observer.h"
@@ -86,26 +85,18 @@ class FileCache {
   std::optional<EntryLease> begin_entry_lease(const EntryName& name, FileId id, Duration duration);
   void end_entry_lease(const EntryLease& lease) { entry_leases_.remove_lease(lease.serial); }
 
-  /// Returns whether closing a writable handle of file `id` would have to publish writes.
-  bool has_unpublished_writes(FileId id) const;
-
   /// There is at most one observer. Null removes it.
   void set_observer(CacheObserver* observer) { observer_ = observer; }
 
-  /// Passes what is delegated of file `id` to the observer, and withdraws it before the delegation
-  /// ends or the file gets a writer or an exclusive `flock` lock. Returns whether that includes the
-  /// attributes.
+  /// Passes the attributes of file `id` to the observer if they are delegated, and returns whether
+  /// it has. Withdraws them before the delegation ends or the file gets a writer or an exclusive
+  /// `flock` lock.
   bool export_file(FileId id);
   void withdraw_attributes(FileState& file);
 
-  /// Passes the attributes of `file` to the observer again, if it may have them.
-  void update_export(const FileState& file);
+  /// The observer's readers lock through the mount.
+  std::vector<ObservedLock> list_observed_locks() const { return {}; }  // NOLINT
 
-  std::vector<ObservedLock> list_observed_locks() const {
-    return observer_ == nullptr ? std::vector<ObservedLock>() : observer_->list_locks();
-  }
-
-  /// Answers `query`, also for the observer's readers.
   std::optional<LockOwner> find_delegated_lock(const FindDelegatedLock& query);
 
  private:
@@ -121,7 +112,6 @@ class FileCache {
   FileRef add_reference(FileState& file);
   void remove_reference(FileState& file);
   void drop_name(FileState& file);
-  Task<> release_unpinned_files();
   static void end_hold(FileState& file);
   void apply_view_change(std::span<const ShardId> changed);
   Status check_membership() const;
@@ -143,8 +133,6 @@ class FileCache {
   IntrusiveList<PendingGrant> pending_grants_;
   EntryLeases entry_leases_;
   CacheObserver* observer_ = nullptr;
-  /// The files that the observer's readers had open when their attributes were withdrawn.
-  absl::btree_map<FileId, FileRef> pinned_files_;
 };
 
 }  // namespace mayfly

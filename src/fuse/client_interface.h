@@ -21,6 +21,10 @@ inline constexpr unsigned kGetHandleCommand = _IOR('M', 0xf1, uint64_t);
 /// `flock` itself on a directory from the server.
 inline constexpr unsigned kLockDirectoryCommand = _IO('M', 0xf2);
 
+/// With the argument 1, makes the calling thread's writes through the descriptor appends, until a
+/// call with 0. Fails with EOPNOTSUPP if the page cache would split them, or the thread is unknown.
+inline constexpr unsigned kSetAppendModeCommand = _IO('M', 0xf3);
+
 /// A *reopen name* is this prefix and a file id in decimal, with leading zeros that make it longer
 /// than the name of any entry. Opening it in the root directory opens that file, whatever its name
 /// and mode have become.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "fs/file_system.h"
-#include "fuse/caller.h"
 #include "fuse/kernel_files.h"
 #include "membership/membership.h"
 
@@ -19,7 +18,6 @@ struct Context {
   KernelFiles& kernel_files;
   int block_region;  ///< A read-only descriptor of the memory of the node's `BlockTable`.
   bool uses_write_behind = false;  ///< Only a flush or a close then tells the result of a write.
-  Caller caller = {.user = ::geteuid()};  ///< Every client has the daemon's user.
 };
 
 }  // namespace mayfly::ipc

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -16,9 +17,9 @@ class Mapping {
 
   /// On failure the mapping is empty, and errno has the cause.
   Mapping(int descriptor, int protection) {
-    struct stat status = {};
-    if (::fstat(descriptor, &status) != 0) return;
-    const auto size = static_cast<size_t>(status.st_size);
+    struct statx status = {};  // glibc has `fstat` only since 2.33.
+    if (::statx(descriptor, "", AT_EMPTY_PATH, STATX_SIZE, &status) != 0) return;
+    const auto size = static_cast<size_t>(status.stx_size);
     void* const address = ::mmap(nullptr, size, protection, MAP_SHARED, descriptor, 0);
     if (address == MAP_FAILED) return;
     ::madvise(address, size, MADV_DONTFORK);

@@ -1,40 +1,15 @@
 #pragma once
 
-// The mirror region: the delegated names and attributes of a node, which its clients read without
-// a request. Header-only.
+// The mirror region: the sizes and versions of a node's delegated files, with which its clients
+// read cached blocks without a request. Header-only.
 
 #include <linux/futex.h>
 #include <pthread.h>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include "ipc/protocol.h"
 #include "ipc/shared_table.h"
-#include "ipc/watch_table.h"
 
 namespace mayfly::ipc {
-
-struct NameEntry {
-  struct Key {
-    FileId directory;
-    std::string_view name;
-
-    uint64_t get_hash() const {
-      return XXH3_64bits_withSeed(name.data(), name.size(), directory.value);
-    }
-    friend bool operator==(const Key&, const Key&) = default;
-  };
-
-  FileId directory;
-  FileId file;
-  uint8_t name_length = 0;
-  std::array<char, 103> name = {};  ///< Fills two cache lines. Longer names are not mirrored.
-
-  bool is_empty() const { return name_length == 0; }
-  Key get_key() const { return {directory, {name.data(), name_length}}; }
-  bool supersedes(const NameEntry& stored) const { return file != stored.file; }
-};
 
 /// The attributes of a file without a writer.
 struct AttributeEntry {
@@ -45,14 +20,13 @@ struct AttributeEntry {
     friend bool operator==(const Key&, const Key&) = default;
   };
 
-  Attributes attributes;
-  TimePoint times_expiry;  ///< See `CacheObserver::publish_attributes`.
+  FileId file;
+  uint64_t size = 0;
+  uint64_t version = 0;
 
-  bool is_empty() const { return attributes.id == FileId(); }
-  Key get_key() const { return {attributes.id}; }
-  bool supersedes(const AttributeEntry& stored) const {
-    return times_expiry != stored.times_expiry || attributes.ctime_ns != stored.attributes.ctime_ns;
-  }
+  bool is_empty() const { return file == FileId(); }
+  Key get_key() const { return {file}; }
+  bool supersedes(const AttributeEntry& stored) const { return version != stored.version; }
 };
 
 struct MirroredLease {
@@ -66,7 +40,6 @@ struct alignas(2 * kCacheLineSize) MirrorHeader {
   /// before that.
   pthread_mutex_t daemon_mutex;
   SequenceLocked<MirroredLease> lease;
-  WatchTable watches;
 
   /// Reads the mutex's futex word: no function of glibc works on a read-only mapping.
   bool is_daemon_alive() const {
@@ -78,16 +51,10 @@ struct alignas(2 * kCacheLineSize) MirrorHeader {
 struct MirrorLayout {
   MirrorLayout() = default;
   explicit MirrorLayout(std::span<std::byte> region)
-      : header(reinterpret_cast<MirrorHeader*>(region.data())) {
-    const std::span<std::byte> tables = region.subspan(sizeof(MirrorHeader));
-    constexpr size_t kNameSize = sizeof(SequenceLocked<NameEntry>);
-    const size_t file_count = tables.size() / (kNameSize + sizeof(SequenceLocked<AttributeEntry>));
-    names = SharedTable<NameEntry>(tables.first(file_count * kNameSize));
-    attributes = SharedTable<AttributeEntry>(tables.subspan(file_count * kNameSize));
-  }
+      : header(reinterpret_cast<MirrorHeader*>(region.data())),
+        attributes(region.subspan(sizeof(MirrorHeader))) {}
 
   MirrorHeader* header = nullptr;
-  SharedTable<NameEntry> names;
   SharedTable<AttributeEntry> attributes;
 };
 

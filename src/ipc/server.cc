@@ -23,9 +23,9 @@ Result<FileDescriptor> listen_on(std::string_view name) {
 }
 
 /// A failure ends the connection, for the client and for its session.
-void send_hello(int socket, const std::array<int, kRegionCount>& regions) {
+void send_hello(int socket, TimePoint time, const std::array<int, kRegionCount>& regions) {
   HelloMessage message;
-  message.hello.owner = {::geteuid(), ::getegid()};
+  message.hello.time = time;
   cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
   *control = {CMSG_LEN(sizeof(regions)), SOL_SOCKET, SCM_RIGHTS};
   std::memcpy(CMSG_DATA(control), regions.data(), sizeof(regions));
@@ -89,7 +89,7 @@ Status Server::start_session(IoThread& thread, FileDescriptor socket) {
       std::make_shared<Session>(executor_, context_, mirror_, std::move(reservation),
                                 std::move(memory.mapping), std::move(polled));
   session->start_serving();
-  send_hello(descriptor,
+  send_hello(descriptor, executor_.get_time(),
              {memory.descriptor.get(), mirror_memory_.descriptor.get(), context_.block_region});
   return {};
 }

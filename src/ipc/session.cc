@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include "fuse/process_probe.h"
 #include "ipc/futex.h"
 
 namespace mayfly::ipc {
@@ -10,15 +9,6 @@ namespace {
 
 /// Returns 0 for a process outside this PID namespace.
 pid_t get_peer_process_id(int socket) { return get_peer_credentials(socket).value_or(ucred()).pid; }
-
-/// For a client that has not announced its exit: it has been killed, has called `execve`, or has
-/// bypassed the library.
-ThreadState read_client_state(int socket) {
-  ThreadState state = read_thread_state(get_peer_process_id(socket));
-  if (state == ThreadState::kUnknown) state = read_reaped_peer_state(socket);
-  // Assuming a crash would fail jobs that terminate their own workers, depending on a race.
-  return state == ThreadState::kUnknown ? ThreadState::kTerminated : state;
-}
 
 Request copy_request(const Slot& slot) {
   Request request = slot.request;
@@ -39,14 +29,10 @@ Session::Session(Executor& executor, const Context& context, MirrorWriter& mirro
       region_(std::move(region)),
       header_(*reinterpret_cast<SessionHeader*>(region_.get_bytes().data())),
       socket_(std::move(socket)),
-      process_{get_peer_process_id(socket_->get()), ::getsid},
-      handler_(context, mirror.get_watches()) {}
+      process_{get_peer_process_id(socket_->get()), ::getsid} {}
 
 void Session::start_serving() {
-  executor_.post([this] {
-    mirror_.add_pin_table(header_.pins, process_);
-    publish_lease();
-  });
+  executor_.post([this] { publish_lease(); });
   receive_doorbell();
 }
 
@@ -96,10 +82,9 @@ void Session::publish_lease() {
 Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
   Slot& slot = header_.slots[index];
   const std::span<std::byte> buffer = region_.get_bytes().subspan(sizeof(SessionHeader));
-  const Reply reply =
-      co_await handler_
-          .handle_request(copy_request(slot), buffer.subspan(buffer.size() / kSlotCount * index))
-          .bind_process(process_);
+  const Reply reply = co_await handle_request(context_, copy_request(slot),
+                                              buffer.subspan(buffer.size() / kSlotCount * index))
+                          .bind_process(process_);
   publish_lease();
   busy_slots_ &= ~(SlotMask{1} << index);
   slot_finished_.notify_all();
@@ -110,15 +95,7 @@ Task<> Session::serve_slot(std::shared_ptr<Session> self, size_t index) {
 }
 
 Task<> Session::end_session(std::shared_ptr<Session> self) {
-  start_requests(
-      header_.submitted_slots.exchange(0));  // A close may not have waited for its reply.
-  mirror_.remove_pin_table(header_.pins);
   while (busy_slots_ != 0) co_await slot_finished_.wait();
-  ThreadState state = ThreadState::kExited;
-  if (header_.is_exiting == 0 && handler_.has_modified_files())
-    co_await RunUnlocked([&] { state = read_client_state(socket_->get()); });
-  if (is_killed(state)) co_await handler_.mark_modified_files(state == ThreadState::kTerminated);
-  co_await handler_.release_resources();
   executor_.post_unlocked([self = std::move(self)] {});  // Unmaps outside the executor.
 }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/condition.h"
 #include "ipc/mapping.h"
 #include "ipc/mirror_writer.h"
 #include "ipc/request_handler.h"
@@ -15,7 +16,7 @@ namespace mayfly::ipc {
 /// wakes the client.
 ///
 /// Its socket wait and its tasks own it, so it is destroyed once the client has disconnected and
-/// its handles are closed.
+/// its requests have ended.
 class Session final : public PolledSource, public std::enable_shared_from_this<Session> {
  public:
   Session(Executor& executor, const Context& context, MirrorWriter& mirror,
@@ -45,7 +46,6 @@ class Session final : public PolledSource, public std::enable_shared_from_this<S
   bool is_polled_ = false;  ///< Belongs to the I/O thread.
 
   // Used on the executor.
-  RequestHandler handler_;
   SlotMask busy_slots_ = 0;
   Condition slot_finished_;
 };

@@ -1,59 +1,48 @@
 #pragma once
 
-// Maps the process's descriptors to the store files that they have open. Functions need a
-// `CallScope` and are thread-safe, unless they say otherwise.
+// The descriptors whose reads may use shared memory. Each is the kernel's own descriptor of the
+// mount, so a call that the library misses is still right. Functions are thread-safe.
 
 #include "client/file.h"
 
 namespace mayfly::preload {
 
-/// An open file description, which duplicated descriptors share.
-struct Description {
-  /// Held shared for I/O. Held exclusively to change a member, or the set of its descriptors.
-  client::SharedMutex mutex;
-  /// See placeholders.h. Otherwise the descriptors are *real*: they belong to the mount.
-  std::atomic<bool> is_placeholder = false;
-  client::File file;
-  client::InodeIdentity identity;  ///< What the kernel reports for its descriptors.
+// These need no `CallScope`, and do nothing where none is available.
 
-  // For a placeholder only.
-  int64_t offset = 0;
-  int directory = 0;                ///< The arguments of `openat`.
-  std::array<char, 256> path = {};  ///< Empty if it was longer.
-};
-
-struct DescriptionReleaser {
-  void operator()(Description* description) const;
-};
-
-/// The last reference closes the file. Each entry of the table is a reference too.
-using DescriptionRef = std::unique_ptr<Description, DescriptionReleaser>;
-
-/// Higher descriptors are left to the kernel.
-inline constexpr int kMaxDescriptorCount = 65536;
-
-/// Returns a new description, or null if too many exist.
-DescriptionRef create_description();
-
-/// Needs no scope and takes no lock, so that calls on other descriptors stay cheap.
+/// Takes no lock, so that calls on other descriptors stay cheap.
 bool is_tracked(int descriptor);
 
-/// Returns a number above every tracked descriptor. Needs no scope.
+/// Returns a number above every tracked descriptor.
 int get_descriptor_limit();
 
-/// Returns null if `descriptor` is not tracked.
-DescriptionRef find_description(int descriptor);
+/// Tracks `descriptor`, which the kernel has just opened, if it reads a file of a store.
+void track_descriptor(int descriptor);
 
-/// Returns whether the entry of `descriptor` is `description`, which the caller has locked. A
-/// direct system call can close a descriptor unnoticed, so this also asks the kernel.
-bool is_descriptor_of(int descriptor, const Description& description);
+/// The library cannot read at the file offset and advance it in one step, as the kernel does. So it
+/// leaves that to the kernel while the offset has another user: a duplicate, another process, or a
+/// system call in progress. The result identifies the open file for `remove_offset_user`.
+uint64_t add_offset_user(int descriptor);
+void remove_offset_user(int descriptor, uint64_t open_serial);
 
-/// Sets the entry of `descriptor`, or clears it for null. Returns its earlier value.
-DescriptionRef exchange_description(int descriptor, Description* description);
+/// Returns `system_call()`, which may use the file offset of `descriptor`.
+auto use_kernel_offset(int descriptor, auto system_call) {
+  const uint64_t open_serial = add_offset_user(descriptor);
+  const auto result = system_call();
+  remove_offset_user(descriptor, open_serial);
+  return result;
+}
 
-bool has_descriptors(const Description& description);
+/// Call it before another process may get the descriptors.
+void prepare_inheritance();
 
-/// Forgets all descriptions without closing them, in the child of a fork.
-void reset_descriptor_table();
+// These need a `CallScope`.
+
+/// Without `offset`, uses and advances the file offset. Fails with `kUseMount` if the caller must
+/// make the system call.
+int64_t read_segments(int descriptor, std::span<const iovec> segments,
+                      std::optional<int64_t> offset);
+
+/// Stops tracking `descriptor`, which the caller then closes or replaces.
+void release_descriptor(int descriptor);
 
 }  // namespace mayfly::preload

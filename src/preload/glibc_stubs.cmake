@@ -1,5 +1,5 @@
-# glibc moved libdl, libpthread and librt into libc by 2.34, under new symbol versions. The library
-# links against stubs of the three, which are not installed. It then needs those libraries and their
+# glibc moved libdl and libpthread into libc by 2.34, under new symbol versions. The library
+# links against stubs of the two, which are not installed. It then needs those libraries and their
 # functions in any version, and loads with every glibc from 2.28 on.
 function(mayfly_add_glibc_stub name soversion)
   set(source ${CMAKE_CURRENT_BINARY_DIR}/${name}_stub.cc)
@@ -22,8 +22,6 @@ function(mayfly_link_glibc_stubs target)
   endforeach()
 endfunction()
 
-mayfly_add_glibc_stub(dl 2 dlerror dlvsym)
-mayfly_add_glibc_stub(pthread 0 pthread_once pthread_rwlock_rdlock pthread_rwlock_unlock
-                      pthread_rwlock_wrlock pthread_sigmask pthread_testcancel)
-# `dlsym(RTLD_NEXT)` would not find the AIO functions in a librt that only a plugin has loaded.
-mayfly_add_glibc_stub(rt 1)
+mayfly_add_glibc_stub(dl 2 dlerror dlsym dlvsym)
+mayfly_add_glibc_stub(pthread 0 pthread_once pthread_rwlock_timedrdlock pthread_rwlock_unlock
+                      pthread_rwlock_timedwrlock pthread_sigmask pthread_testcancel)

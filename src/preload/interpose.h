@@ -5,7 +5,7 @@
 #include <dlfcn.h>
 
 #include "client/call_scope.h"
-#include "client/path_operations.h"
+#include "client/transfer.h"
 #include "preload/next_function.h"
 
 namespace mayfly::preload {
@@ -42,21 +42,16 @@ Value run_or_forward(bool is_needed, auto operation, Forward forward) {
   extern "C" [[gnu::visibility("default")]] Value wrap_##name(__VA_ARGS__) __asm__(#name); \
   Value wrap_##name(__VA_ARGS__)
 
-/// Adds `symbol` to the list of replaced functions, which `dlsym` consults.
-#define MAYFLY_LIST_NAME(name, symbol) \
-  [[gnu::used, gnu::section("mayfly_names")]] static const char* const name_of_##name = #symbol
-
 /// Defines `next_<name>`. It is resolved at load time, because `dlsym` is not safe in a signal
 /// handler or after `vfork`.
-#define MAYFLY_DEFINE_NEXT(Function, name, symbol, version)                            \
-  static constinit NextFunction<Function> next_##name{#symbol, version};               \
-  [[gnu::constructor]] static void resolve_##name() { next_##name.resolve_address(); } \
-  MAYFLY_LIST_NAME(name, symbol)
+#define MAYFLY_DEFINE_NEXT(Function, name, symbol, version)              \
+  static constinit NextFunction<Function> next_##name{#symbol, version}; \
+  [[gnu::constructor]] static void resolve_##name() { next_##name.resolve_address(); }
 
 /// Starts the definition of `wrap_<name>`, which replaces every version of `name`. `next_<name>` is
 /// its `version`.
 #define MAYFLY_INTERPOSE_ALL_VERSIONS(Value, name, version, ...) \
-  MAYFLY_DEFINE_NEXT(Value(__VA_ARGS__), name, name, version);   \
+  MAYFLY_DEFINE_NEXT(Value(__VA_ARGS__), name, name, version)    \
   MAYFLY_EXPORT(Value, name, __VA_ARGS__)
 
 /// As above, for a function whose versions are the same.
@@ -67,13 +62,12 @@ Value run_or_forward(bool is_needed, auto operation, Forward forward) {
 /// `next_<name>`. `separator` is "@@" for the default version and "@" for others. exports.map must
 /// have the version.
 #define MAYFLY_INTERPOSE_VERSION(Value, name, symbol, separator, version, ...) \
-  MAYFLY_DEFINE_NEXT(Value(__VA_ARGS__), name, symbol, version);               \
+  MAYFLY_DEFINE_NEXT(Value(__VA_ARGS__), name, symbol, version)                \
   __asm__(".symver wrap_" #name ", " #symbol separator version);               \
   extern "C" [[gnu::visibility("default")]] Value wrap_##name(__VA_ARGS__)
 
 /// Also exports the replacement of `target` as `name`.
 #define MAYFLY_ALIAS(name, target)         \
-  MAYFLY_LIST_NAME(name, name);            \
   extern "C" [[gnu::visibility("default"), \
                gnu::alias(#target)]] decltype(wrap_##target) wrap_##name __asm__(#name)
 

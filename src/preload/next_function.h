@@ -8,27 +8,9 @@
 
 namespace mayfly::preload {
 
-/// The symbol version of the functions that have not changed since glibc's first release here.
-#ifdef __x86_64__
-inline constexpr const char* kFirstGlibcVersion = "GLIBC_2.2.5";
-#else
-inline constexpr const char* kFirstGlibcVersion = "GLIBC_2.17";
-#endif
-
-using SymbolLookUp = void*(void* handle, const char* name);
-
-/// Returns libc's `dlsym`, which the library replaces too.
-SymbolLookUp* get_libc_dlsym();
-
 /// Returns the definition of `name` that follows the library's, or null. A function whose versions
 /// differ needs `version`: before glibc 2.36, `dlsym(RTLD_NEXT)` returns the oldest.
 void* find_next_symbol(const char* name, const char* version = nullptr);
-
-/// Why the calling thread could not materialize a placeholder for its next forwarded call, or 0.
-[[gnu::tls_model("initial-exec")]] inline constinit thread_local int materialization_error = 0;
-
-/// The kernel refuses the placeholder with EBADF. This puts `materialization_error` in its place.
-void restore_materialization_error();
 
 template <typename Function>
 class NextFunction {
@@ -52,19 +34,13 @@ class NextFunction {
   template <typename... Arguments, typename Value = std::invoke_result_t<Function*, Arguments...>>
   Value operator()(Arguments... arguments) {
     Function* const function = resolve_address();
-    if constexpr (std::is_void_v<Value>) {
-      function(arguments...);
-    } else {
-      if constexpr (std::is_integral_v<Value>) {
-        if (function == nullptr) {
-          errno = ENOSYS;
-          return -1;
-        }
+    if constexpr (std::is_integral_v<Value>) {
+      if (function == nullptr) {
+        errno = ENOSYS;
+        return -1;
       }
-      const Value result = function(arguments...);
-      if (materialization_error != 0) restore_materialization_error();
-      return result;
     }
+    return function(arguments...);
   }
 
  private:

@@ -1,45 +1,16 @@
-// The replacements of the calls that start a program or end the process. Another program cannot use
-// a placeholder. `fork` needs no replacement: placeholders.cc registers handlers for it.
+// The replacements of the calls that start a process, which shares the file offsets from then on.
+// `fork` needs no replacement: descriptor_table.cc registers handlers for it.
 
-#include <alloca.h>
 #include <spawn.h>
-#include <sys/syscall.h>
 
-#include <cstdarg>
 #include <cstdio>
 
-#include "preload/descriptor_io.h"
+#include "preload/descriptor_table.h"
 #include "preload/interpose.h"
-#include "preload/placeholders.h"
 
 namespace mayfly::preload {
-namespace {
 
 using Strings = char* const*;
-
-[[gnu::destructor]] void prepare_exit() { run_in_scope(true, publish_writes_for_exit); }
-
-/// Returns `execute(vector)` for the arguments of an `execl` call, which it consumes from `rest`.
-int execute_list(char* first, va_list rest, auto execute) {
-  size_t count = 0;
-  va_list counted;
-  va_copy(counted, rest);
-  for (char* argument = first; argument != nullptr; argument = va_arg(counted, char*)) ++count;
-  va_end(counted);
-  auto** const vector = static_cast<char**>(alloca((count + 1) * sizeof(char*)));
-  vector[0] = first;
-  for (size_t index = 1; index <= count; ++index) vector[index] = va_arg(rest, char*);
-  return execute(vector);
-}
-
-}  // namespace
-
-MAYFLY_INTERPOSE(void, _exit, int status) {
-  prepare_exit();
-  client::announce_exit();
-  next__exit(status);
-}
-MAYFLY_ALIAS(_Exit, _exit);
 
 /// The child would return through this function's frame and destroy it for the parent, so the call
 /// must be a jump.
@@ -95,65 +66,6 @@ MAYFLY_INTERPOSE(int, system, const char* command) {
 MAYFLY_INTERPOSE(FILE*, popen, const char* command, const char* mode) {
   prepare_inheritance();
   return next_popen(command, mode);
-}
-
-MAYFLY_INTERPOSE(int, execve, const char* path, Strings arguments, Strings environment) {
-  prepare_inheritance();
-  return next_execve(path, arguments, environment);
-}
-
-MAYFLY_INTERPOSE(int, execvpe, const char* name, Strings arguments, Strings environment) {
-  prepare_inheritance();
-  return next_execvpe(name, arguments, environment);
-}
-
-MAYFLY_INTERPOSE(int, fexecve, int descriptor, Strings arguments, Strings environment) {
-  prepare_inheritance();
-  return next_fexecve(descriptor, arguments, environment);
-}
-
-MAYFLY_INTERPOSE(int, execveat, int directory, const char* path, Strings arguments,
-                 Strings environment, int flags) {
-  prepare_inheritance();
-  return next_execveat.is_defined()
-             ? next_execveat(directory, path, arguments, environment, flags)
-             : call_kernel(SYS_execveat, directory, path, arguments, environment, flags);
-}
-
-MAYFLY_INTERPOSE(int, execv, const char* path, Strings arguments) {
-  return wrap_execve(path, arguments, environ);
-}
-
-MAYFLY_INTERPOSE(int, execvp, const char* name, Strings arguments) {
-  return wrap_execvpe(name, arguments, environ);
-}
-
-MAYFLY_INTERPOSE(int, execl, const char* path, char* first, ...) {
-  va_list rest;
-  va_start(rest, first);
-  const int result =
-      execute_list(first, rest, [&](Strings arguments) { return wrap_execv(path, arguments); });
-  va_end(rest);
-  return result;
-}
-
-MAYFLY_INTERPOSE(int, execlp, const char* name, char* first, ...) {
-  va_list rest;
-  va_start(rest, first);
-  const int result =
-      execute_list(first, rest, [&](Strings arguments) { return wrap_execvp(name, arguments); });
-  va_end(rest);
-  return result;
-}
-
-MAYFLY_INTERPOSE(int, execle, const char* path, char* first, ...) {
-  va_list rest;
-  va_start(rest, first);
-  const int result = execute_list(first, rest, [&](Strings arguments) {
-    return wrap_execve(path, arguments, va_arg(rest, Strings));
-  });
-  va_end(rest);
-  return result;
 }
 
 }  // namespace mayfly::preload

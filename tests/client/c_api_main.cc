@@ -40,13 +40,22 @@ void exercise_api(const std::string& root, size_t size) {
   EXPECT_EQ(mayfly_rmdir(root.c_str()), 0);
 }
 
-TEST_F(CApiTest, ThreadsWorkWithoutTheKernel) {
+TEST_F(CApiTest, ThreadsReadWithoutTheKernel) {
   std::array<std::jthread, 6> threads;
   for (size_t index = 0; index < threads.size(); ++index) {
-    threads[index] = std::jthread([index] {
-      EXPECT_EQ(mayfly_is_accelerated("."), 1);
-      deny_file_system_calls();
-      exercise_api(std::to_string(index), size_t{200} << (3 * index));
+    threads[index] = std::jthread([this, index] {
+      EXPECT_EQ(mayfly_is_accelerated("missing/file"), 1);
+      const std::string name = std::to_string(index);
+      const std::string contents = make_random_text(size_t{200} << (3 * index));
+      exercise_api(name, contents.size());
+      store_file(peer_directory / (name + "-input"), contents);
+      mayfly_file* file = nullptr;
+      ASSERT_EQ(mayfly_open((name + "-input").c_str(), O_RDONLY, 0, &file), 0);
+      deny_system_calls({SYS_pread64});
+      std::string buffer(contents.size(), '.');
+      EXPECT_EQ(mayfly_pread(file, buffer.data(), buffer.size(), 0), std::ssize(contents));
+      EXPECT_TRUE(buffer == contents);
+      EXPECT_EQ(mayfly_close(file), 0);
     });
   }
 }
@@ -68,7 +77,7 @@ TEST_F(CApiTest, ObeysFileSizeLimit) {
 }
 
 TEST_F(CApiTest, FallsBackToTheKernel) {
-  const std::string path = "/proc/self/cwd/child";
+  const std::string path = testing::TempDir() + "c-api-" + std::to_string(::getpid());
   EXPECT_EQ(mayfly_is_accelerated(path.c_str()), 0);
   exercise_api(path, 100'000);
 }
@@ -90,6 +99,7 @@ TEST_F(CApiTest, AppliesUmaskAndKeepsErrno) {
   ASSERT_EQ(mayfly_open("file", O_RDONLY | O_CREAT, 0666, &file), 0);
   ::umask(original_mask);
   EXPECT_EQ(std::filesystem::status("file").permissions(), std::filesystem::perms(0640));
+  store_file("file", "data");
   errno = EDOM;
   EXPECT_EQ(mayfly_pwrite(file, "x", 1, 0), -EBADF);
   EXPECT_EQ(mayfly_pread(file, nullptr, 1, 0), -EFAULT);

@@ -24,25 +24,25 @@ TEST(MountListTest, DecodesEntriesAfterLongLines) {
                  "2 1 0:51 / /mnt/a\\040b\\134 rw shared:7 - fuse.mayfly mayfly-12 rw,user_id=0\n");
   ASSERT_EQ(list->get_entries().size(), 1);
   const MountEntry& mount = list->get_entries()[0];
-  EXPECT_EQ(mount.directory, "/mnt/a b\\");
   EXPECT_EQ(mount.socket_name, "mayfly-12");
   EXPECT_EQ(mount.device, makedev(0, 51));
 }
 
-TEST(MountListTest, SkipsPartialAndCoveredMounts) {
+TEST(MountListTest, KeepsEachDeviceOnce) {
   const auto list = parse_text(
       "2 1 0:51 / /covered rw - fuse.mayfly mayfly-1 rw\n"
       "3 1 0:52 / /whole rw - fuse.mayfly mayfly-2 rw\n"
       "4 1 0:52 /raw /partial rw - fuse.mayfly mayfly-2 rw\n"
       "5 2 0:53 / /covered/child rw - tmpfs tmpfs rw\n");
-  ASSERT_EQ(list->get_entries().size(), 1);
-  EXPECT_EQ(list->get_entries()[0].directory, "/whole");
+  ASSERT_EQ(list->get_entries().size(), 2);
+  EXPECT_EQ(list->get_entries()[1].socket_name, "mayfly-2");
 }
 
 TEST(MountListTest, IgnoresMountsBeyondItsCapacity) {
   std::string text;
   for (size_t id = 2; id < 2 * MountList::kMaxMountCount; ++id) {
-    text += std::to_string(id) + " 1 0:51 / /mount rw - fuse.mayfly mayfly-1 rw\n";
+    text += std::to_string(id) + " 1 0:" + std::to_string(id) +
+            " / /mount rw - fuse.mayfly mayfly-1 rw\n";
   }
   EXPECT_EQ(parse_text(text)->get_entries().size(), MountList::kMaxMountCount);
 }

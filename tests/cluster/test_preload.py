@@ -2,6 +2,7 @@
 
 import os
 import pwd
+import signal
 import subprocess
 import sys
 import tempfile
@@ -9,21 +10,22 @@ from pathlib import Path
 
 import pytest
 
+from fault_fixtures import is_sanitized_build
 from support.preload import PRELOAD_LIBRARY, run_test_program
 from support.store import Store
-from support.system import PRELOAD_PREFIX
+from support.system import PRELOAD_PREFIX, wait_until
 from support.unprivileged import copy_programs, get_unprivileged_prefix
 
 pytestmark = pytest.mark.sanitizer
 
+IOCTL_CALL_NUMBER = "16"
 PRINT_PRELOAD_COMMAND = ("sh", "-c", 'printf %s "$LD_PRELOAD"')
 
 
 @pytest.mark.parametrize(
     "command_prefix, test_filter",
     [
-        pytest.param(PRELOAD_PREFIX, "*", id="placeholders", marks=pytest.mark.unoptimized),
-        pytest.param(("env", "MAYFLY_REAL_DESCRIPTORS=1", *PRELOAD_PREFIX), "Store*", id="real"),
+        pytest.param(PRELOAD_PREFIX, "*", id="with_library", marks=pytest.mark.unoptimized),
         # Shows that the expected results are the kernel's.
         pytest.param((), "Store*", id="without_library"),
     ],
@@ -59,15 +61,18 @@ def test_posix_semantics(store, tmp_path, module):
     store.run_job(3, "--", *command, "--basetemp", tmp_path / "inner", timeout=500)
 
 
-def test_c_api(start_store):
-    run_test_program(start_store(3, "--memory", "1G"), (), "c_api_test")
+@pytest.mark.parametrize("command_prefix", [(), PRELOAD_PREFIX], ids=["alone", "preloaded"])
+def test_c_api(start_store, command_prefix):
+    if command_prefix and is_sanitized_build():
+        pytest.skip("a sanitizer's runtime replaces the same functions as the preload library")
+    run_test_program(start_store(3, "--memory", "1G"), command_prefix, "c_api_test")
 
 
 @pytest.mark.unoptimized
 def test_library_needs_only_glibc_and_exports_no_cpp_symbols():
     headers = subprocess.check_output(["objdump", "-p", PRELOAD_LIBRARY], text=True)
     needed = {line.split()[1] for line in headers.splitlines() if "NEEDED" in line}
-    glibc_libraries = {"libc.so.6", "libdl.so.2", "libpthread.so.0", "librt.so.1"}
+    glibc_libraries = {"libc.so.6", "libdl.so.2", "libpthread.so.0"}
     assert {name for name in needed if not name.startswith("ld-")} == glibc_libraries
     assert " _Z" not in subprocess.check_output(["nm", "-D", PRELOAD_LIBRARY], text=True)
 
@@ -107,3 +112,33 @@ def test_flock_on_a_directory_excludes_across_nodes(start_store):
         assert try_lock(directories[1], "--timeout=0.2") == 99
         assert try_lock(directories[0], "--nonblock", command_prefix=()) == 99
     assert try_lock(directories[1]) == 0
+
+
+def test_wait_for_a_directory_lock_outlasts_a_stop(start_store):
+    mounts = start_store().mounts
+    command = [*PRELOAD_PREFIX, "flock", mounts[0], "sh", "-c", "echo; read line"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        # Unlike Python and flock(1), Perl does not repeat the call after EINTR.
+        script = "open(my $directory, '<', $ARGV[0]); flock($directory, 2) or die $!"
+        waiter = subprocess.Popen([*PRELOAD_PREFIX, "perl", "-e", script, mounts[1]])
+        process = Path(f"/proc/{waiter.pid}")
+        wait_until(lambda: (process / "syscall").read_text().startswith(
+            f"{IOCTL_CALL_NUMBER} 0x3 0x4df2"))
+        waiter.send_signal(signal.SIGSTOP)
+        wait_until(lambda: "(stopped)" in (process / "status").read_text())
+        waiter.send_signal(signal.SIGCONT)
+    assert waiter.wait(60) == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+def test_bind_mounts_and_later_submounts_are_obeyed(start_store, tmp_path):
+    mounts = start_store(2).mounts
+    (tmp_path / "view").mkdir()
+    script = """cd "$0"; echo kept > file; mkdir hidden
+                mount -t tmpfs tmpfs hidden; echo data > hidden/file
+                mount --bind -o ro . "$1"; cd "$1"; sh -c 'echo lost > file'; rm file; true"""
+    subprocess.run(["unshare", "--mount", *PRELOAD_PREFIX, "sh", "-c", script, mounts[0],
+                    tmp_path / "view"], check=True, timeout=60)
+    assert os.listdir(mounts[1] / "hidden") == []
+    assert (mounts[1] / "file").read_text() == "kept\n"

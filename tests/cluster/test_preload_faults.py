@@ -16,12 +16,13 @@ from pathlib import Path
 import pytest
 
 from support.client import Client, call_concurrently, read_file, write_file
+from support.preload import count_sessions
 from support.system import PRELOAD_PREFIX, wait_until
 
 pytestmark = pytest.mark.sanitizer
 
 # From src/ipc/protocol.h.
-SESSION_HEADER_SIZE = 8192
+SESSION_HEADER_SIZE = 4096
 SOCKET_NAME_SIZE = 108
 
 
@@ -35,10 +36,6 @@ def start_client(live_store):
     """A function that starts a preloaded process on node 0."""
     with contextlib.ExitStack() as stack:
         yield lambda: stack.enter_context(Client(live_store.mounts[0], PRELOAD_PREFIX))
-
-
-def count_sessions(pid="self"):
-    return Path(f"/proc/{pid}/maps").read_text().count("mayfly-session")
 
 
 def verify_round_trip(seed, size=3_000_000):
@@ -92,8 +89,7 @@ def test_killed_client_leaves_no_session_lock_or_writer(live_store, start_client
             fcntl.flock(file, fcntl.LOCK_EX)
     daemon_pid = live_store.get_node(0)["pid"]
     wait_until(lambda: count_sessions(daemon_pid) == 1)
-    # A file that still had a writer would fail with another message. Before Linux 6.16, a killed
-    # client may count as terminated, which yields the warning.
+    # A file that still had a writer would fail with another message.
     result = live_store.run_cli("stage-out", "/", tmp_path / "archive", expected_code=None)
     pattern = r'/archive/(\w+)": .*(?:died|was killed) before closing it'
     assert sorted(re.findall(pattern, result.stderr)) == [f"victim{index}" for index in range(4)]
@@ -103,7 +99,7 @@ def test_killed_client_leaves_no_session_lock_or_writer(live_store, start_client
 
 def test_garbage_requests_harm_nobody(live_store, start_client):
     generator = random.Random(1)
-    # Small values are valid operations, lengths and handles, and 1 is the root directory.
+    # Small values are valid lengths and handles, and 1 is the root directory.
     words = [0] * 8 + [1] * 8 + [*range(16), os.O_CREAT << 32 | 1, 4095, 2**20, 2**63, 2**64 - 1]
     client = start_client()
     with contextlib.ExitStack() as stack:
@@ -141,7 +137,7 @@ def test_refused_client_uses_the_mount_and_connects_later(live_store, start_clie
         client = start_client()
         client.call(verify_round_trip, 0)
         assert client.call(count_sessions) == 0
-    wait_until(lambda: client.call(os.stat, "file0") and client.call(count_sessions) == 1)
+    wait_until(lambda: client.call(read_file, "file0") and client.call(count_sessions) == 1)
 
 
 def test_daemon_exit_fails_pending_and_later_calls(live_store, start_client):
@@ -206,21 +202,79 @@ def test_revoked_lock_fails_reads(live_store, start_client):
     with pause_process(live_store.get_node(0)["pid"]), open(live_store.mounts[1] / "file0") as file:
         fcntl.flock(file, fcntl.LOCK_EX)  # Waits for the end of the grace period of node 0.
     assert len((live_store.mounts[0] / "file0").read_bytes()) == 5_000_000
-    with pytest.raises(OSError) as failure:
-        client.call(os.read, reader, 1)
-    assert failure.value.errno == errno.EIO
+    for call in [(os.read, reader, 1), (fcntl.flock, reader, fcntl.LOCK_SH)]:
+        with pytest.raises(OSError) as failure:
+            client.call(*call)
+        assert failure.value.errno == errno.EIO
 
 
 def test_client_of_paused_daemon_can_be_terminated(live_store, start_client):
     client = start_client()
     client.call(verify_round_trip, 0, 1)
     client_pid = client.call(os.getpid)
+    reader = client.call(os.open, "file0", os.O_RDWR)
     with pause_process(live_store.get_node(0)["pid"]):
-        client.start_call(os.unlink, "file0")
+        client.start_call(os.pread, reader, 1, 0)
         time.sleep(0.2)
         os.kill(client_pid, signal.SIGTERM)
-        with pytest.raises(EOFError):
-            client.finish_call()
+        # It releases its memory, and then waits for the daemon to close the file.
+        wait_until(lambda: Path(f"/proc/{client_pid}/statm").read_text().startswith("0 "))
+    with pytest.raises(EOFError):
+        client.finish_call()
+
+
+@pytest.mark.parametrize("operation", ["pwrite", "open", "unlink"])
+def test_request_of_a_reaped_client_has_no_effect(live_store, start_client, operation):
+    client = start_client()
+    client.call(verify_round_trip, 0, 1)
+    client_pid = client.call(os.getpid)
+    call = {"open": (os.open, "file0", os.O_WRONLY | os.O_TRUNC), "unlink": (os.unlink, "file0")}
+    if operation == "pwrite":
+        call["pwrite"] = (os.pwrite, client.call(os.open, "file0", os.O_WRONLY), b"first", 0)
+    path = live_store.mounts[1] / "file0"
+    daemon_pid = live_store.get_node(0)["pid"]
+    with pause_process(daemon_pid):
+        client.start_call(*call[operation])
+        time.sleep(0.3)
+        os.kill(client_pid, signal.SIGKILL)
+        time.sleep(0.3)
+        has_exited = os.waitid(os.P_PID, client_pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        if has_exited:
+            path.write_bytes(b"retry")
+    client.kill_process()
+    if not has_exited:
+        path.write_bytes(b"retry")
+    wait_until(lambda: count_sessions(daemon_pid) == 0)
+    assert path.read_bytes() == b"retry"
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not Path("/proc/self/ns/time").exists(),
+                    reason="needs root and time namespaces")
+def test_time_namespace_does_not_extend_the_lease(live_store):
+    path = live_store.mounts[1] / "file"
+    path.write_bytes(b"old")
+    prefix = ("unshare", "--time", "--boottime=-30", "--fork", "--kill-child", *PRELOAD_PREFIX)
+    with Client(live_store.mounts[0], prefix) as client:
+        reader = client.call(os.open, "file", os.O_RDONLY)
+        for _ in range(4):
+            assert client.call(os.pread, reader, 3, 0) == b"old"
+        with pause_process(live_store.get_node(0)["pid"]):
+            path.write_bytes(b"new")  # Waits for the eviction of node 0.
+            client.start_call(os.pread, reader, 3, 0)
+            time.sleep(0.2)
+        assert client.finish_call() == b"new"
+
+
+def test_last_node_reads_and_maps_a_writable_descriptor(start_store):
+    store = start_store(2)
+    with Client(store.mounts[0], PRELOAD_PREFIX) as client:
+        client.call(write_file, "file", b"data")
+        descriptor = client.call(os.open, "file", os.O_RDWR)
+        store.kill_node(1)
+        with pytest.raises(OSError):
+            client.call(os.mkdir, "refused")
+        client.call(map_descriptor, descriptor)
+        assert client.call(os.read, descriptor, 9) == b"data"
 
 
 def test_shell_tools_and_redirections(live_store, start_client):

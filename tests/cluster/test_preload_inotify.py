@@ -10,7 +10,6 @@ import time
 import pytest
 
 from support.client import Client, write_file
-from support.preload import opens_placeholder
 from support.system import PRELOAD_PREFIX, wait_until
 
 pytestmark = pytest.mark.sanitizer
@@ -93,7 +92,7 @@ def test_descriptors_from_before_the_watch_raise_events(watcher, writer):
         for name in ["written", "resized", "closed"]
     )
     instance, _ = watcher.call(add_watch, "watched")
-    for _ in range(2):  # The second call is on a real descriptor.
+    for _ in range(2):
         writer.call(os.write, written, b"data")
         writer.call(os.ftruncate, resized, 7)
     writer.call(os.close, closed)
@@ -121,18 +120,12 @@ def test_watch_of_a_file_raises_events(watcher, writer):
     assert watcher.call(read_events, instance) == ["modify", "close_write", "move_self"]
 
 
-def test_only_watched_directories_leave_the_fast_path(watcher, writer):
-    watch = watcher.call(add_watch, "watched")
-    assert not opens_placeholder(writer, "watched/file")
-    assert opens_placeholder(writer, "watched/file", os.O_RDONLY)
-    for name in "abc":  # One of them may have the hash of the watched directory.
-        writer.call(os.mkdir, name)
-    assert any(opens_placeholder(writer, f"{name}/file") for name in "abc")
-    watcher.call(remove_watch, *watch)
-    assert opens_placeholder(writer, "watched/file")
-    watcher.call(add_watch, "watched")
-    watcher.kill_process()
-    wait_until(lambda: opens_placeholder(writer, "watched/file"))
+def test_open_file_raises_events_after_a_change_of_directory(watcher, writer):
+    descriptor = writer.call(os.open, "watched/log", os.O_WRONLY | os.O_CREAT)
+    writer.call(os.chdir, "/")
+    instance, _ = watcher.call(add_watch, "watched")
+    writer.call(os.write, descriptor, b"data")
+    assert watcher.call(read_events, instance) == ["modify log"]
 
 
 def continue_in_child(instance, output_path):
@@ -146,17 +139,13 @@ def continue_in_child(instance, output_path):
     return child
 
 
-def test_inherited_watch_outlasts_its_creator(mount, watcher, writer, tmp_path):
+def test_inherited_watch_outlasts_its_creator(watcher, writer, tmp_path):
     instance, _ = watcher.call(add_watch, "watched")
     output_path = tmp_path / "event"
     output_path.touch()
     child = watcher.call(continue_in_child, instance, output_path)
     try:
-        (mount / "marker").mkdir()
-        watcher.call(add_watch, "marker")
         watcher.kill_process()
-        # The daemon has then seen the exit.
-        wait_until(lambda: any(opens_placeholder(writer, f"marker/{name}") for name in "abc"))
         writer.call(os.mkdir, "watched/child")
         assert wait_until(output_path.read_text) == "create child"
     finally:

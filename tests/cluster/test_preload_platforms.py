@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from support.client import Client, write_file
-from support.preload import PRELOAD_LIBRARY, opens_placeholder, run_test_program
+from support.client import Client, read_file, write_file
+from support.preload import PRELOAD_LIBRARY, count_sessions, run_test_program
 from support.system import PRELOAD_PREFIX, REPOSITORY_DIRECTORY
 
 GLIBC_VERSIONS = ["2.28", "2.34", "2.39"]
@@ -101,7 +101,7 @@ def test_only_known_replaced_functions_differ_between_symbol_versions(version):
     for name in ["libc.so.6", "libdl.so.2", "libpthread.so.0", "librt.so.1"]:
         functions = list_functions(get_sysroot(version) / "lib64" / name)
         differing |= {name for name in replaced if len(set(functions[name].values())) > 1}
-    assert differing == {"lio_listio", "lio_listio64", "posix_spawn", "posix_spawnp", "realpath"}
+    assert differing == {"posix_spawn", "posix_spawnp"}
 
 
 @pytest.mark.parametrize(
@@ -140,12 +140,12 @@ def sync_through_ctypes(descriptor):
     return ctypes.CDLL("libc.so.6").fsync(descriptor)
 
 
-def test_python_keeps_placeholders_until_ctypes_bypasses_the_library(start_store):
+def test_ctypes_can_bypass_the_library(start_store):
     with Client(start_store(2).mounts[0], PRELOAD_PREFIX) as client:
         client.call(use_scientific_libraries)
-        assert opens_placeholder(client, "file")
+        client.call(write_file, "file", b"data")
         assert client.call(sync_through_ctypes, client.call(os.open, "file", os.O_WRONLY)) == 0
-        assert not opens_placeholder(client, "file")
+        assert client.call(read_file, "frames.h5") and client.call(count_sessions) == 1
 
 
 def get_owners(descriptor):
@@ -163,7 +163,8 @@ def enter_user_namespace(user, group):
 def test_owner_is_mapped_in_user_namespace(start_store):
     prefix = (*PRELOAD_PREFIX, "unshare", "--user", "--map-user=4242", "--map-group=4343")
     with Client(start_store(2).mounts[0], prefix) as client:
-        assert opens_placeholder(client, "file")
+        client.call(write_file, "file", b"data")
+        assert client.call(read_file, "file") == b"data" and client.call(count_sessions) == 1
         assert client.call(get_owners, client.call(os.open, "file", os.O_RDONLY)) == {(4242, 4343)}
 
 

@@ -12,37 +12,21 @@ namespace {
 class MirrorTest : public testing::Test {
  protected:
   void SetUp() override {
-    writer.add_pin_table(pins);
     cache.set_observer(&writer);
     cluster.client.look_up(file.name).get();
     ASSERT_TRUE(cache.export_file(file.id));
-    ASSERT_TRUE(has_name() && has_attributes());
+    ASSERT_TRUE(has_attributes());
   }
 
-  bool has_name() const {
-    return layout.names.find({file.name.directory, file.name.name}).has_value();
-  }
   bool has_attributes() const { return layout.attributes.find({file.id}).has_value(); }
-  void set_pin(FileId value) { pins.get_set(file.id).back() = value.value; }
-
-  bool is_inode_alive() {
-    cluster.run_for(10s);
-    return cluster.get_client(kSpare).call(&FileSystem::get_attributes, file.id).get_code() == 0;
-  }
 
   const SharedMemory memory = *SharedMemory::create("mirror", 64 * kKiB, ClientAccess::kReadOnly);
   const MirrorLayout layout{memory.mapping.get_bytes()};
   MirrorWriter writer{memory.mapping.get_bytes()};
-  PinTable pins;
   TestCluster cluster;
   FileCache& cache = cluster.get_node(kClient).get_stack().get_file_cache();
   const TestFile file = cluster.add_file();
 };
-
-TEST_F(MirrorTest, RenameWithdrawsName) {
-  cluster.observer.rename_entry(file.name, cluster.make_name(kOtherShard)).get();
-  EXPECT_FALSE(has_name());
-}
 
 TEST_F(MirrorTest, RemoteWriterWithdrawsAttributes) {
   cluster.observer.write_file(cluster.observer.open_file(file.id, kWritable).get(), 0, "x").get();
@@ -65,35 +49,20 @@ TEST_F(MirrorTest, LocalChangeWithdrawsAttributes) {
 TEST_F(MirrorTest, EvictionWithdrawsEverything) {
   cluster.pause_and_evict(kClient);
   cluster.rejoin_node(kClient);
-  EXPECT_FALSE(has_name() || has_attributes());
+  EXPECT_FALSE(has_attributes());
 }
 
-TEST_F(MirrorTest, UnlinkFreesFileWithoutPin) {
+TEST_F(MirrorTest, WritableHandlePreventsExportAfterAnEviction) {
+  cluster.client.open_file(file.id, kWritable).get();
+  cluster.pause_and_evict(kClient);
+  cluster.rejoin_node(kClient);
+  cluster.client.look_up(file.name).get();
+  EXPECT_FALSE(cache.export_file(file.id));
+}
+
+TEST_F(MirrorTest, UnlinkWithdrawsAttributes) {
   cluster.observer.unlink_file(file.name).get();
-  EXPECT_FALSE(has_name() || has_attributes());
-  EXPECT_FALSE(is_inode_alive());
-}
-
-TEST_F(MirrorTest, PinDelaysFreeingAfterRemoteUnlink) {
-  set_pin(file.id);
-  cluster.observer.unlink_file(file.name).get();
-  EXPECT_TRUE(is_inode_alive());
-  set_pin({});
-  EXPECT_FALSE(is_inode_alive());
-}
-
-TEST_F(MirrorTest, PinDelaysFreeingAfterLocalUnlink) {
-  set_pin(file.id);
-  cluster.client.unlink_file(file.name).get();
-  EXPECT_TRUE(is_inode_alive());
-}
-
-TEST_F(MirrorTest, PinIsReportedToNewPrimary) {
-  set_pin(file.id);
-  cluster.crash_and_evict(kPrimary);
-  cluster.observer.unlink_file(file.name).get();
-  EXPECT_FALSE(has_name() || has_attributes());
-  EXPECT_TRUE(is_inode_alive());
+  EXPECT_FALSE(has_attributes());
 }
 
 TEST_F(MirrorTest, ClientCanNeitherWriteNorResizeRegion) {

@@ -14,13 +14,13 @@ TEST(SharedTableTest, ReaderNeverSeesTornEntry) {
   SharedTable<AttributeEntry> table(memory);
   const std::jthread writer([table](const std::stop_token& stop) mutable {
     for (uint64_t value = 1; !stop.stop_requested(); ++value) {
-      table.insert({{.id = {1 + value % 7}, .size = value, .version = value}});
+      table.insert({.file = {1 + value % 7}, .size = value, .version = value});
     }
   });
   for (int hit_count = 0; hit_count < 100'000;) {
     if (const std::optional<AttributeEntry> entry = table.find({{1}})) {
-      ASSERT_EQ(entry->attributes.size % 7, 0);
-      ASSERT_EQ(entry->attributes.size, entry->attributes.version);
+      ASSERT_EQ(entry->size % 7, 0);
+      ASSERT_EQ(entry->size, entry->version);
       ++hit_count;
     }
   }
@@ -34,7 +34,7 @@ TEST(SharedTableTest, KeepsMostFileIdsAtHalfLoad) {
     const auto get_id = [&](uint32_t index) {
       return make_file_id({index % shard_count}, 1 + index / shard_count);
     };
-    for (uint32_t index = 0; index < kFileCount; ++index) table.insert({{get_id(index)}});
+    for (uint32_t index = 0; index < kFileCount; ++index) table.insert({get_id(index)});
     uint32_t hit_count = 0;
     for (uint32_t index = 0; index < kFileCount; ++index) {
       hit_count += table.find({get_id(index)}) ? 1 : 0;

@@ -24,14 +24,4 @@ inline void deny_system_calls(std::initializer_list<uint32_t> numbers) {
   ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
 }
 
-/// Denies the calls that would reach the mount, apart from `openat`, `read` and `write`.
-inline void deny_file_system_calls() {
-  deny_system_calls({SYS_pread64, SYS_pwrite64, SYS_lseek, SYS_fsync, SYS_ftruncate, SYS_ioctl,
-                     SYS_flock, SYS_fstat, SYS_newfstatat, SYS_faccessat, SYS_mkdirat, SYS_unlinkat,
-                     SYS_renameat, SYS_renameat2});
-#ifdef SYS_mkdir
-  deny_system_calls({SYS_stat, SYS_access, SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename});
-#endif
-}
-
 }  // namespace mayfly

@@ -1,7 +1,6 @@
 """Runs and observes processes that use the preload library."""
 
 import os
-import re
 import subprocess
 from pathlib import Path
 
@@ -20,9 +19,6 @@ def run_test_program(store, command_prefix, program, test_filter="*"):
     subprocess.run(command, env=os.environ | directories, check=True, timeout=500)
 
 
-def opens_placeholder(client, name, flags=os.O_WRONLY | os.O_CREAT):
-    """Returns whether the `Client` gets a placeholder for the file `name`."""
-    descriptor = client.call(os.open, name, flags)
-    text = Path(f"/proc/{client.call(os.getpid)}/fdinfo/{descriptor}").read_text()
-    client.call(os.close, descriptor)
-    return int(re.search(r"flags:\s*(\d+)", text)[1], 8) & os.O_PATH != 0
+def count_sessions(pid="self"):
+    """Returns the number of shared-memory sessions of a client or a daemon."""
+    return Path(f"/proc/{pid}/maps").read_text().count("mayfly-session")
