@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cli/command_workers.h"
 #include "cli/exit_codes.h"
 
 namespace mayfly {
@@ -29,19 +30,33 @@ class CommandSupervisor {
     }
     ASSIGN_OR_RETURN(command_, SpawnedProcess::start(words, {.has_own_group = has_own_group_,
                                                              .before_exec = options_.before_exec}));
+    if (!has_own_group_) workers_.emplace(command_->get_pid());
     while (!command_->has_exited()) supervise_briefly();
     // A signal to all processes may have ended COMMAND before it was handled here.
     if (has_signal()) forward_signals();
-    while (is_terminating() && get_steady_time() < kill_time_ && command_->has_group_members()) {
+    while (is_terminating() && get_steady_time() < kill_time_ && has_workers()) {
       supervise_briefly();
     }
-    if (is_terminating()) command_->send_signal(SIGKILL);
+    if (is_terminating()) signal_all_processes(SIGKILL);
     ending_.has_exited = !command_->was_killed();
     return CommandOutcome{command_->get_exit_code(), ending_};
   }
 
  private:
   bool is_terminating() const { return kill_time_ != kNoDeadline; }
+
+  bool has_workers() {
+    return workers_ ? !workers_->find_processes().empty() : command_->has_group_members();
+  }
+
+  void signal_all_processes(int number) {
+    const std::set<pid_t> pids = workers_ ? workers_->find_processes() : std::set<pid_t>();
+    command_->send_signal(number);
+    for (const pid_t pid : pids) {
+      ::kill(pid, number);
+      ::kill(pid, SIGCONT);
+    }
+  }
 
   static int64_t get_wall_time_ns() {
     return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -63,9 +78,9 @@ class CommandSupervisor {
     if (has_signal()) forward_signals();
     if (const int number = is_terminating() ? 0 : options_.get_ending_signal()) {
       start_grace_period(get_wall_time_ns());
-      command_->send_signal(number);
+      signal_all_processes(number);
     }
-    if (get_steady_time() >= kill_time_) command_->send_signal(SIGKILL);
+    if (get_steady_time() >= kill_time_) signal_all_processes(SIGKILL);
   }
 
   /// A second copy of a signal would interrupt a handler, and makes mpirun kill its tasks.
@@ -78,14 +93,14 @@ class CommandSupervisor {
     while (const int number = user_signals_.take_signal()) {
       if (number == delivered_signal) continue;
       if (number == group_signal) {
-        command_->send_signal(number);
+        signal_all_processes(number);
       } else {
         command_->send_signal_to_leader(number);
       }
     }
     while (const int number = termination_signals_.take_signal()) {
       start_grace_period(number == delivered_signal ? arrival_time_ns : get_wall_time_ns());
-      command_->send_signal(number == delivered_signal ? SIGCONT : number);
+      signal_all_processes(number == delivered_signal ? SIGCONT : number);
     }
   }
 
@@ -97,6 +112,7 @@ class CommandSupervisor {
   SignalProbe group_probe_{/*has_own_group=*/false};
   SignalProbe job_probe_{/*has_own_group=*/true};
   std::optional<SpawnedProcess> command_;
+  std::optional<CommandWorkers> workers_;  ///< Is set if COMMAND has no group of its own.
   TimePoint kill_time_ = kNoDeadline;
   CommandEnding ending_;
 };

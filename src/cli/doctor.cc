@@ -12,6 +12,7 @@
 #include "daemon/node_checks.h"
 #include "daemon/state_directory.h"
 #include "fuse/mount.h"
+#include "fuse/mount_watchdog.h"
 #include "launcher/launch_monitor.h"
 #include "placement/view.h"
 #include "staging/paths.h"
@@ -228,6 +229,11 @@ class ResourceChecks {
   }
 
   Status try_mount(const std::filesystem::path& directory) const {
+    // A trial would let the applications of a failed node write to the local disk.
+    if (!is_mount_point(directory) && is_abandoned_mount(directory)) {
+      return make_error(EBUSY, "{} has mode 0, as the mount directory of a failed node has",
+                        directory.string());
+    }
     RETURN_IF_ERROR(scratch_->get_cleanup_list().prepare_mount(directory));
     RETURN_IF_ERROR(Mount::create(directory));
     return {};

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/exit_codes.h"
+#include "cli/store_status.h"
 
 namespace mayfly {
 namespace {
@@ -17,33 +18,50 @@ constexpr Duration kTakeoverTimeout = 60s;
 }  // namespace
 
 JobOwnership::StorePresence JobOwnership::query_store_presence() const {
-  std::vector<Address> addresses = store_.get_supervisor_addresses();
-  std::erase_if(addresses, [](const Address& address) { return address.host.empty(); });
+  StoreAccess store = store_;
+  std::ignore = store.refresh_nodes();
+  store.nodes = store.get_current_nodes();
+  const StoreStatus status = query_store_status(store);
+  if (status.state != StoreState::kUnavailable) return StorePresence::kPresent;
+  // Nodes that were evicted may have exited long before.
+  std::vector<Address> addresses;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.is_member && !node.description.is_excluded())
+      addresses.push_back(node.description.supervisor);
+  }
   size_t gone_count = 0;
   size_t silent_count = 0;
-  for (const auto& reply : call_servers(addresses, store_.secret, DescribeStore{}, {})) {
+  for (const auto& reply : call_servers(addresses, store.secret, GetSignalCount{}, {})) {
     if (!reply) ++(is_process_gone(reply.get_error()) ? gone_count : silent_count);
   }
-  // A supervisor outlives its data process, and ends only at teardown.
-  if (2 * gone_count >= addresses.size()) return StorePresence::kTornDown;
-  return 2 * silent_count >= addresses.size() ? StorePresence::kUnreachable
-                                              : StorePresence::kPresent;
+  // A supervisor outlives its data process, and ends only at teardown or with its host. If no node
+  // has told which are members, the silent ones may be all that were left.
+  const bool is_certain = silent_count == 0 || heartbeat_.get_unanswered_time() >= owner_timeout_ ||
+                          std::ranges::any_of(status.nodes, &NodeStatus::has_replied);
+  if (2 * gone_count > addresses.size()) {
+    return is_certain ? StorePresence::kTornDown : StorePresence::kUnreachable;
+  }
+  return silent_count > 0 && 2 * (gone_count + silent_count) >= addresses.size()
+             ? StorePresence::kUnreachable
+             : StorePresence::kPresent;
 }
 
 bool JobOwnership::is_lost() {
   if (heartbeat_.is_taken_over() || is_torn_down_) return true;
-  if (heartbeat_.get_unanswered_time() < owner_timeout_ || get_steady_time() < next_query_time_) {
+  const Duration timeout = is_store_recorded_() ? owner_timeout_ : Duration();
+  if (heartbeat_.get_unanswered_time() < timeout || get_steady_time() < next_query_time_) {
     return false;
   }
   // After a suspension of the whole job, the first heartbeat may still be in progress.
   is_torn_down_ = query_store_presence() == StorePresence::kTornDown &&
-                  !poll_until([&] { return heartbeat_.get_unanswered_time() < owner_timeout_; },
-                              kConfirmationLifetime);
+                  !poll_until([&] { return heartbeat_.get_unanswered_time() < timeout; },
+                              std::min(timeout, kConfirmationLifetime));
   next_query_time_ = get_steady_time() + kQueryInterval;
   return is_torn_down_;
 }
 
 bool JobOwnership::confirm_ownership(const TerminationSignals& signals) {
+  if (!is_store_recorded_() && is_lost()) return false;
   const auto is_answered = [&] { return heartbeat_.get_unanswered_time() < kConfirmationLifetime; };
   const TimePoint deadline = get_steady_time() + owner_timeout_;
   for (bool has_warned = false;

@@ -10,8 +10,13 @@ namespace mayfly {
 /// job in its place. The constructor's arguments must outlive the object. Not thread-safe.
 class JobOwnership {
  public:
-  JobOwnership(const StoreAccess& store, const PlanHeartbeat& heartbeat, Duration owner_timeout)
-      : store_(store), heartbeat_(heartbeat), owner_timeout_(owner_timeout) {}
+  /// `is_store_recorded` returns false once a teardown has removed the store from this host.
+  JobOwnership(const StoreAccess& store, const PlanHeartbeat& heartbeat, Duration owner_timeout,
+               std::function<bool()> is_store_recorded)
+      : store_(store),
+        heartbeat_(heartbeat),
+        owner_timeout_(owner_timeout),
+        is_store_recorded_(std::move(is_store_recorded)) {}
 
   /// For polling while COMMAND runs. Blocks only while heartbeats have long been unanswered.
   bool is_lost();
@@ -32,6 +37,7 @@ class JobOwnership {
   const StoreAccess& store_;
   const PlanHeartbeat& heartbeat_;
   const Duration owner_timeout_;
+  const std::function<bool()> is_store_recorded_;
   bool is_torn_down_ = false;
   TimePoint next_query_time_;
 };

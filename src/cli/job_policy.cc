@@ -27,6 +27,7 @@ EndingPolicy make_ending_policy(const Arguments& arguments, const LaunchMonitor&
                       .output_path = find_output_path()};
   for (const Transfer& transfer : arguments.transfers) {
     policy.staged_paths.push_back(transfer.store_path);
+    policy.has_checkpoint |= transfer.is_checkpoint;
   }
   return policy;
 }

@@ -18,6 +18,7 @@
 #include "daemon/oom_priority.h"
 #include "daemon/slurm_client.h"
 #include "launcher/launch_monitor.h"
+#include "launcher/mount_paths.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 
@@ -36,6 +37,15 @@ int report_failure(JobSummary& summary, const Error& error, int exit_code) {
   return report_error(error, exit_code);
 }
 
+/// After `mayfly down`, the state directory may belong to the store of another job.
+bool is_store_recorded(const StoreAccess& store, const LaunchMonitor& monitor,
+                       const std::filesystem::path& state_directory) {
+  if (!monitor.has_exited()) return true;
+  const Result<StoreAccess> recorded = load_store(state_directory);
+  const auto message = std::as_bytes(std::span("store"));
+  return recorded && recorded->secret.compute_mac(message) == store.secret.compute_mac(message);
+}
+
 /// The part of `mayfly run` between bring-up and teardown.
 class Job {
  public:
@@ -52,6 +62,9 @@ class Job {
 
   int run_phases() {
     report_excluded_ranks(store_.nodes);
+    if (const Status status = check_common_mount_path(store_); !status) {
+      return report_failure(summary_, status.get_error(), kExitBringUpFailed);
+    }
     if (const Status status = staging_.check_paths(); !status) {
       return report_failure(summary_, status.get_error(), kExitUsage);
     }
@@ -76,13 +89,14 @@ class Job {
  private:
   int run_command_and_stage_out(PlanHeartbeat& heartbeat) {
     const SchedulerWatch scheduler(store_, heartbeat, policy_, get_fixed_end_time_ns());
-    JobOwnership ownership(store_, heartbeat, arguments_.owner_timeout);
+    JobOwnership ownership(store_, heartbeat, arguments_.owner_timeout, [this] {
+      return is_store_recorded(store_, monitor_, arguments_.get_state_directory());
+    });
     const CommandOutcome outcome = supervise_command(scheduler, ownership);
     summary_.command_exit_code = outcome.exit_code;
     summary_.was_command_terminated = outcome.ending.signal_time_ns.has_value();
     summary_.end_phase("command");
 
-    std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress lines may have ended with COMMAND.
     if (has_results() ? !ownership.confirm_ownership(signals_) : ownership.is_lost()) {
       ownership.wait_for_daemons(signals_);
       return report_failure(summary_,
@@ -195,6 +209,8 @@ int run_with_store(const Arguments& arguments, JobSummary& summary) {
   if (store) summary.nodes = store->nodes;
   const int exit_code = store ? Job(arguments, *store, *monitor, signals, summary).run_phases()
                               : report_failure(summary, store.get_error(), kExitStoreFailed);
+  if (store && !is_store_recorded(*store, *monitor, arguments.get_state_directory()))
+    return exit_code;
   const Status status = shut_down_store(arguments.get_state_directory(),
                                         {.should_kill_workers = summary.was_command_terminated});
   summary.end_phase("teardown");
@@ -213,7 +229,6 @@ int run_job(const Arguments& arguments) {
   JobSummary summary{.command = arguments.command};
   summary.exit_code = run_with_store(arguments, summary);
 
-  std::signal(SIGPIPE, SIG_IGN);
   if (!summary.nodes.empty()) std::fputs(format_summary_text(summary).c_str(), stderr);
   for (const SummaryFile& file : *files) {
     // The exit code describes the job's data, so a lost summary does not change it.

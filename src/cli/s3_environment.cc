@@ -2,6 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "daemon/listeners.h"
+#include "staging/paths.h"
+
 namespace mayfly {
 namespace {
 
@@ -20,6 +23,12 @@ Result<S3Environment> query_s3_environment(const StoreAccess& store, std::option
        rank ? NodeTable{store.nodes[rank->value]} : store.get_local_nodes()) {
     const Result<Address> address =
         call_server(node.get_control_address(), store.secret, GetS3Address{}, {kQueryTimeout});
+    if (address && is_loopback_host(address->host) && node.host_name != get_local_host_name()) {
+      return make_error(ENETUNREACH,
+                        "the S3 endpoint of rank {} listens only on the loopback address of {}; "
+                        "start the store with --s3-interface",
+                        node.rank, node.host_name);
+    }
     if (address) {
       return S3Environment{"http://" + address->to_string(), s3::derive_credentials(store.secret)};
     }

@@ -48,6 +48,8 @@ uint32_t SchedulerWatch::query_signal_count() const {
 void SchedulerWatch::poll_slurm(const std::stop_token& stop) {
   uint32_t known_signal_count = 0;
   TimePoint query_time;
+  const std::string partition = get_variable("SLURM_JOB_PARTITION");
+  Result<Duration> extra_time = partition.empty() ? Result<Duration>(0s) : Error{EAGAIN};
   do {
     const Duration earliest_signal_time =
         std::chrono::system_clock::now().time_since_epoch() - kSignalPollInterval;
@@ -62,7 +64,10 @@ void SchedulerWatch::poll_slurm(const std::stop_token& stop) {
       is_job_terminating_ = true;
       return;
     }
-    if (state && !has_fixed_end_time_) heartbeat_.set_end_time_ns(state->end_time_ns);
+    if (!state || has_fixed_end_time_) continue;
+    if (!extra_time && state->end_time_ns > 0) extra_time = query_over_time_limit(partition, stop);
+    const bool is_extended = extra_time && state->end_time_ns > 0;
+    heartbeat_.set_end_time_ns(state->end_time_ns + (is_extended ? extra_time->count() : 0));
   } while (sleep_unless_stopped(stop, kSignalPollInterval));
 }
 

@@ -34,6 +34,12 @@ StoreStatus StatusPoller::query_known_nodes(GetNodeReport request) {
         if (!reports[index]) stale_indexes_.push_back(index);
         return false;
       });
+  // Only a new connection shows whether the process that has closed one has exited.
+  for (const size_t index : stale_indexes_) {
+    if (reports[index].get_code() != ECONNRESET) continue;
+    reports[index] = open_connection(store_.nodes[index])
+                         .call(request, {.interrupt_descriptor = interrupt_descriptor_});
+  }
   return summarize_reports(store_.nodes, reports);
 }
 

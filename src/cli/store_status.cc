@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cli/exit_codes.h"
 #include "placement/layout.h"
 
 namespace mayfly {
@@ -87,7 +88,7 @@ StoreStatus summarize_reports(const NodeTable& nodes,
 
 size_t report_excluded_ranks(const NodeTable& nodes) {
   for (const NodeDescription& node : nodes) {
-    if (node.is_excluded()) fmt::print(stderr, "mayfly: excluded {}\n", node.exclusion_cause);
+    if (node.is_excluded()) report_error({EIO, "excluded " + node.exclusion_cause}, 0);
   }
   return std::ranges::count_if(nodes, &NodeDescription::is_excluded);
 }

@@ -38,6 +38,13 @@ Result<NodeTable> make_node_table(const std::vector<std::string>& encoded_nodes,
   return nodes;
 }
 
+/// Returns the options that apply to the store as a whole. The others may differ between nodes.
+std::string format_shared_options(const ClusterSettings& settings) {
+  return fmt::format("--min-nodes {} --archive-bandwidth {} --archive-concurrency {}",
+                     settings.min_node_count, settings.archive_limits.bytes_per_second,
+                     settings.archive_limits.concurrency);
+}
+
 class BringUp {
  public:
   BringUp(const DaemonOptions& options, LocalNode& node, const TerminationSignals& signals)
@@ -55,7 +62,8 @@ class BringUp {
     if (options_.launch_monitor && (is_fatal || is_first_rank())) {
       const auto verdict = status ? Result<NodeTable>(node_.store.nodes) : status.get_error();
       const Status report_status =
-          call_server(*options_.launch_monitor, secret_, ReportBringUp{verdict}, kReportTimeouts);
+          call_server(*options_.launch_monitor, secret_,
+                      ReportBringUp{verdict, get_variable("SLURM_STEP_ID")}, kReportTimeouts);
       if (status) return report_status;
     }
     return status;
@@ -71,6 +79,8 @@ class BringUp {
       return start_with_all_ranks(address);
     }
     if (Result<NodeTable> nodes = find_previous_store()) return join_store(*std::move(nodes));
+    // The recorded store may be running, although it is silent or refuses this daemon's secret.
+    node_.should_abandon_mount = load_store(settings_.state_directory).is_ok();
     if (!is_first_rank()) {
       Status status = start_with_all_ranks(*options_.rendezvous);
       if (status.get_code() != EALREADY) return status;
@@ -151,10 +161,9 @@ class BringUp {
   Status start_with_roster(const Address& address) {
     RETURN_IF_ERROR(share_failure(check_node(address)));
     ASSIGN_OR_RETURN(server_.roster,
-                     rendezvous_->register_rank({server_.transport_listener.address.to_string(),
-                                                 get_local_host_name(),
-                                                 {},
-                                                 settings_.mount_directory}));
+                     rendezvous_->register_rank(
+                         {server_.transport_listener.address.to_string(), get_local_host_name(),
+                          format_shared_options(settings_), settings_.mount_directory}));
     const std::vector<std::string> exclusion_causes = server_.roster.exclusion_causes;
     const std::vector<uint32_t>& host_indexes = server_.roster.host_indexes;
     RETURN_IF_ERROR(share_failure(

@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "daemon/spawned_process.h"
 #include "daemon/system.h"
+#include "fuse/mount.h"
 #include "fuse/mount_watchdog.h"
 
 namespace mayfly {
@@ -79,7 +80,8 @@ void detach_dead_mounts(const std::filesystem::path& directory) {
   while (is_dead_mount(directory)) {
     if (::umount2(directory.c_str(), MNT_DETACH) == 0) continue;
     // Only root has several mounts at one directory.
-    auto helper = SpawnedProcess::start({"fusermount3", "-u", "-z", "-q", "--", directory});
+    auto helper = SpawnedProcess::start(
+        {"fusermount3", "-u", "-z", "-q", "--", resolve_mount_path(directory)});
     if (helper) poll_until([&] { return helper->has_exited(); }, kUnmountTimeout);
     return;
   }
@@ -102,6 +104,21 @@ Status CleanupList::prepare_mount(const std::filesystem::path& directory) const 
   if (is_mount_point(directory)) return {};
   ASSIGN_OR_RETURN(const uint32_t mode, get_mode(directory));
   return append_entry({directory, mode == 0 ? S_IRWXU : mode});
+}
+
+Status CleanupList::block_directory(const std::filesystem::path& directory) const {
+  if (is_mount_point(directory)) return {};
+  RETURN_IF_ERROR(prepare_mount(directory));
+  if (::geteuid() == 0) {  // No mode keeps root out.
+    ASSIGN_OR_RETURN(const std::unique_ptr<Mount> mount, Mount::create(directory));
+    mount->abandon();
+    return {};
+  }
+  if (has_mode_zero(directory)) return {};
+  const std::string context = "cannot block the unmounted directory " + directory.string();
+  std::error_code error;
+  if (!std::filesystem::is_empty(directory, error)) return make_system_error(ENOTEMPTY, context);
+  return ::chmod(directory.c_str(), 0) == 0 ? Status() : make_system_error(errno, context);
 }
 
 Status CleanupList::adopt_mount(const std::filesystem::path& directory) const {

@@ -25,6 +25,10 @@ class CleanupList {
   /// point belongs to someone else and is not recorded.
   Status prepare_mount(const std::filesystem::path& directory) const;
 
+  /// Puts `directory` into the state of an abandoned mount, unless it is a mount point or already
+  /// fails. The caller must have no threads.
+  Status block_directory(const std::filesystem::path& directory) const;
+
   /// Records the abandoned mount of a predecessor, whose own list may be lost.
   Status adopt_mount(const std::filesystem::path& directory) const;
 

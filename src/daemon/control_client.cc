@@ -9,26 +9,36 @@ namespace {
 
 /// Extends the timeouts, since one thread performs all handshakes.
 constexpr Duration kTimeoutPerConnection = 2ms;
-
-Result<std::unique_ptr<RendezvousLink>> open_link(const Address& address, ControlService service,
-                                                  const Secret& secret) {
-  if (address.host.empty()) return Error{ECONNREFUSED};  // An excluded rank has no process.
-  ASSIGN_OR_RETURN(FileDescriptor socket, start_connecting(address));
-  const ConnectionIdentity identity{0, 0, static_cast<uint8_t>(service), 0};
-  return std::make_unique<RendezvousLink>(std::move(socket),
-                                          std::make_unique<Handshake>(secret, identity));
-}
+constexpr int kMaxReconnectionCount = 8;
 
 }  // namespace
 
-ControlConnection::ControlConnection(const Address& address, ControlService service,
-                                     const Secret& secret)
-    : link_(open_link(address, service, secret)) {}
+ControlConnection::ControlConnection(Address address, ControlService service, const Secret& secret)
+    : address_(std::move(address)), service_(service), secret_(&secret), link_(open_link()) {}
+
+Result<std::unique_ptr<RendezvousLink>> ControlConnection::open_link() const {
+  if (address_.host.empty()) return Error{ECONNREFUSED};  // An excluded rank has no process.
+  ASSIGN_OR_RETURN(FileDescriptor socket, start_connecting(address_));
+  const ConnectionIdentity identity{0, 0, static_cast<uint8_t>(service_), 0};
+  return std::make_unique<RendezvousLink>(std::move(socket),
+                                          std::make_unique<Handshake>(*secret_, identity));
+}
+
+/// A server closes connections both when it has too many and when it exits. Only a new connection
+/// tells these apart.
+Status ControlConnection::advance_handshake() {
+  RETURN_IF_ERROR(link_);
+  Status status = (*link_)->advance_handshake();
+  const bool is_closed = status.get_code() == ECONNRESET || status.get_code() == EPIPE;
+  if (!is_closed || ++reconnection_count_ > kMaxReconnectionCount) return status;
+  link_ = open_link();
+  RETURN_IF_ERROR(link_);
+  return {};
+}
 
 Result<std::optional<Encoded>> ControlConnection::advance_call(const Encoded& request) {
-  RETURN_IF_ERROR(link_);
+  RETURN_IF_ERROR(advance_handshake());
   RendezvousLink& link = **link_;
-  RETURN_IF_ERROR(link.advance_handshake());
   if (!link.is_authenticated()) return std::nullopt;
   if (!is_awaiting_reply_) link.queue_message(request);
   link.flush_messages();

@@ -22,7 +22,7 @@ class ControlConnection {
   using ReplyHandler = std::function<bool(size_t index, Result<Encoded> reply)>;
 
   /// Starts to connect to the numeric `address`. `secret` must outlive the connection.
-  ControlConnection(const Address& address, ControlService service, const Secret& secret);
+  ControlConnection(Address address, ControlService service, const Secret& secret);
 
   /// Sends `request` on all `connections` at once, and blocks until `on_reply` has had each one's
   /// reply or error. ECONNREFUSED means that no process listens.
@@ -33,8 +33,14 @@ class ControlConnection {
   Result<typename Request::Reply> call(const Request& request, const ControlTimeouts& timeouts);
 
  private:
+  Result<std::unique_ptr<RendezvousLink>> open_link() const;
+  Status advance_handshake();
   Result<std::optional<Encoded>> advance_call(const Encoded& request);
 
+  Address address_;
+  ControlService service_;
+  const Secret* secret_;
+  int reconnection_count_ = 0;
   Result<std::unique_ptr<RendezvousLink>> link_;
   bool is_awaiting_reply_ = false;
 };

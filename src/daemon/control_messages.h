@@ -38,6 +38,7 @@ struct NodeDescription {
   std::string exclusion_cause;
 
   bool is_excluded() const { return !exclusion_cause.empty(); }
+  bool is_restarted() const { return incarnation.value != 0; }
   Address get_control_address() const { return {transport.host, control_port}; }
 };
 
@@ -53,9 +54,9 @@ struct DescribeStore {
   using Reply = StoreDescription;
 };
 
-/// From a restarted node to all supervisors.
+/// From a restarted node to all supervisors. The reply lists the restarted nodes that they know.
 struct AnnounceNode {
-  using Reply = Empty;
+  using Reply = std::vector<NodeDescription>;
   NodeDescription node;
 };
 
@@ -132,8 +133,14 @@ struct ListDiscardedPaths {
   std::vector<std::string> staged_paths;
 };
 
-using DataProcessRequest =
-    std::variant<GetNodeReport, GetS3Address, CallStaging, ReportJobEvent, ListDiscardedPaths>;
+/// From a supervisor to its data process.
+struct ReportRestart {
+  using Reply = Empty;
+  NodeDescription node;
+};
+
+using DataProcessRequest = std::variant<GetNodeReport, GetS3Address, CallStaging, ReportJobEvent,
+                                        ListDiscardedPaths, ReportRestart>;
 
 /// What a data process sends to its supervisor after bring-up, through their pipe.
 using DataProcessMessage = std::variant<TearDownNode, SupervisorNotice>;
@@ -155,6 +162,7 @@ struct LocateRendezvous {
 struct ReportBringUp {
   using Reply = Empty;
   Result<NodeTable> verdict;
+  std::string slurm_step_id;  ///< The sender's SLURM_STEP_ID.
 };
 
 using LaunchMonitorRequest = std::variant<LocateRendezvous, ReportBringUp>;

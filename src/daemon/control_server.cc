@@ -1,6 +1,7 @@
 #include "daemon/control_server.h"
 
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <mutex>
@@ -12,8 +13,16 @@
 namespace mayfly {
 namespace {
 
-constexpr size_t kSpareClientCount = 128;
+constexpr size_t kMinSpareClientCount = 128;
+constexpr size_t kMaxSpareClientCount = 4096;
+constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kAcceptRetryDelay = 10ms;
+
+/// Every node may call one server at once, but must not use up the server's descriptors.
+size_t get_spare_client_count() {
+  return std::clamp<size_t>(::sysconf(_SC_OPEN_MAX) / 16, kMinSpareClientCount,
+                            kMaxSpareClientCount);
+}
 
 }  // namespace
 
@@ -29,7 +38,7 @@ ControlServer::ControlServer(FileDescriptor listener, ControlService service, Se
     : listener_(std::move(listener)),
       service_(service),
       secret_(std::move(secret)),
-      max_client_count_(expected_client_count + kSpareClientCount),
+      max_client_count_(expected_client_count + get_spare_client_count()),
       open_session_(std::move(open_session)),
       wakeup_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       thread_([this](const std::stop_token& stop) { serve_clients(stop); }) {
@@ -51,14 +60,21 @@ void ControlServer::serve_clients(const std::stop_token& stop) {
       entries.push_back(client.link->get_poll_entry());
     }
     entries.push_back({listener_.get(), POLLIN});
-    if (!wait_for_events(entries, get_steady_time() + 1h, wakeup_event_.get())) {
+    // A client is late only if a poll that began after its deadline finds no input.
+    const TimePoint start_time = get_steady_time();
+    const Status status =
+        wait_for_events(entries, start_time + (clients_.empty() ? 1h : 1s), wakeup_event_.get());
+    if (!status && status.get_code() != ETIMEDOUT) {
       eventfd_t wakeup_count = 0;
       ::eventfd_read(wakeup_event_.get(), &wakeup_count);
       continue;
     }
     auto entry = entries.begin();
-    clients_.remove_if(
-        [&](Client& client) { return (entry++)->revents != 0 && !serve_client(client); });
+    clients_.remove_if([&](Client& client) {
+      if ((entry++)->revents != 0) return !serve_client(client);
+      const std::lock_guard lock(client.link->mutex);
+      return !client.link->is_authenticated() && client.handshake_deadline < start_time;
+    });
     if (entries.back().revents != 0) accept_client();
   }
 }
@@ -67,7 +83,8 @@ void ControlServer::accept_client() {
   Result<FileDescriptor> socket = accept_connection(listener_.get());
   if (!socket) return std::this_thread::sleep_for(kAcceptRetryDelay);
   if (!*socket) return;
-  Client client{std::make_shared<Link>(*std::move(socket), std::make_unique<Handshake>(secret_))};
+  Client client{std::make_shared<Link>(*std::move(socket), std::make_unique<Handshake>(secret_)),
+                get_steady_time() + kHandshakeTimeout};
   if (clients_.size() == max_client_count_) {
     const auto idle = std::ranges::find_if(clients_, [](auto& other) { return !other.session; });
     if (idle == clients_.end()) return;

@@ -26,7 +26,7 @@ class ControlServer {
   using Session = absl::AnyInvocable<void(Encoded request, Responder respond)>;
 
   /// Above `expected_client_count` and a margin, connections are closed, unauthenticated ones
-  /// first.
+  /// first. A handshake must end within 10 s.
   ControlServer(FileDescriptor listener, ControlService service, Secret secret,
                 size_t expected_client_count, std::function<Session()> open_session);
   ~ControlServer() { stop_listening(); }
@@ -49,6 +49,7 @@ class ControlServer {
   struct Link;
   struct Client {
     std::shared_ptr<Link> link;
+    TimePoint handshake_deadline;
     Session session;  ///< Is opened by the first request.
   };
 

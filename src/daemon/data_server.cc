@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "daemon/background_log.h"
 #include "daemon/control_server.h"
 #include "daemon/node_checks.h"
 #include "daemon/store_access.h"
@@ -25,8 +26,6 @@ namespace {
 
 /// Each arena keeps freed memory of its own, which a small daemon cannot afford.
 constexpr uint64_t kMemoryPerMallocArena = kGiB;
-/// A node whose disk is silent for this long, and that could not be retired, gives up its lease.
-constexpr Duration kDiskTimeout = 30s;
 
 Duration get_processor_time() { return std::clock() * (Duration(1s) / CLOCKS_PER_SEC); }
 
@@ -128,11 +127,6 @@ class DataServer {
                                      .address = options_.transport_listener.address.to_string(),
                                      .exited_predecessor = options_.exited_predecessor,
                                      .startup_grace = options_.settings.deadline,
-                                     .is_healthy =
-                                         [this] {
-                                           return !store_->is_disk_hung(kDiskTimeout) ||
-                                                  membership_->get_view().is_retired(options_.rank);
-                                         },
                                      .get_processor_time = get_processor_time});
     membership_->add_observer([this](const auto&...) { count_reprotected_shards(); });
     MemoryBudget budget = get_budget();
@@ -231,6 +225,17 @@ class DataServer {
     co_await RunUnlocked([&] { respond(encode(reply)); });
   }
 
+  /// A member also learns the address from its view, but an evicted node needs it to obtain one.
+  Task<> serve_request(ReportRestart report, StagingSlot, ControlServer::Responder respond) {
+    const NodeDescription& node = report.node;
+    const View& view = membership_->get_view();
+    if (node.rank.value < view.get_node_count() &&
+        node.incarnation > view.get_incarnation(node.rank)) {
+      endpoint_->set_address(node.rank, node.transport.to_string());
+    }
+    co_await RunUnlocked([&] { respond(encode(Status())); });
+  }
+
   void count_reprotected_shards() {
     const uint32_t count = membership_->get_view().count_shards(ShardState::kSyncing);
     if (count < syncing_shard_count_) reprotected_shard_count_ += syncing_shard_count_ - count;
@@ -305,6 +310,7 @@ class DataServer {
 
 void run_data_server(DataServerOptions options, const Secret& secret, Mount& mount,
                      const MessagePipe& supervisor) {
+  start_background_log();
   DataServer server(std::move(options), secret, supervisor);
   const Status status = server.start_serving(mount.take_device(), mount);
   supervisor.send_message(encode(status).bytes);

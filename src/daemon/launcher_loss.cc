@@ -12,7 +12,7 @@
 namespace mayfly {
 namespace {
 
-[[noreturn]] void run_launcher_task(pid_t supervisor_pid) {
+[[noreturn]] void run_launcher_task(pid_t supervisor_pid, const MessagePipe& supervisor) {
   ::prctl(PR_SET_NAME, "mayfly-task");
   sigset_t signals;
   ::sigemptyset(&signals);
@@ -22,6 +22,7 @@ namespace {
   while (::waitpid(supervisor_pid, &status, WNOHANG) == 0) {
     const int number = ::sigwaitinfo(&signals, nullptr);
     if (number < 0 || number == SIGCHLD) continue;
+    supervisor.send_message("terminated");
     ::kill(supervisor_pid, SIGCONT);  // A stopped supervisor would never end.
     ::_exit(get_signal_exit_code(number));
   }
@@ -30,37 +31,43 @@ namespace {
 
 }  // namespace
 
-Status detach_from_launcher() {
+Result<MessagePipe> detach_from_launcher() {
+  ASSIGN_OR_RETURN(auto ends, MessagePipe::create_pair());
   block_user_signals();
   const pid_t task_pid = ::getpid();
   const pid_t pid = ::fork();
   if (pid < 0) return make_system_error(errno, "cannot fork the supervisor");
-  if (pid > 0) run_launcher_task(pid);
+  if (pid > 0) run_launcher_task(pid, ends.first);
   ::setsid();
   std::signal(kLauncherLossSignal, SIG_DFL);  // nohup leaves it ignored.
   ::prctl(PR_SET_PDEATHSIG, kLauncherLossSignal);
-  return ::getppid() == task_pid ? Status() : Error{ESRCH, "the launcher's task has ended"};
+  if (::getppid() != task_pid) return Error{ESRCH, "the launcher's task has ended"};
+  return std::move(ends.second);
+}
+
+bool was_task_terminated(const MessagePipe& task) {
+  return wait_for_input({task.get_descriptor()}, get_steady_time()) >= 0 && task.receive_message();
 }
 
 PlanProgress get_plan_progress(const std::vector<Result<NodeReport>>& reports, PlanScope scope) {
-  bool has_reply = false;
-  bool has_silent_node = false;
+  size_t reply_count = 0;
+  size_t exit_count = 0;
   bool has_plan = false;
   for (const Result<NodeReport>& report : reports) {
     if (!report) {
-      has_silent_node |= !is_process_gone(report.get_error());
+      if (is_process_gone(report.get_error())) ++exit_count;
       continue;
     }
-    const bool holds_plan =
-        scope == PlanScope::kAnyJob ? report->has_job : report->has_stage_out_plan;
+    const bool holds_plan = scope == PlanScope::kAnyStore || report->has_stage_out_plan ||
+                            (scope == PlanScope::kAnyJob && report->has_job);
     if (holds_plan && (report->has_lease || report->is_sole_survivor)) {
       return PlanProgress::kPending;
     }
-    has_reply = true;
+    ++reply_count;
     has_plan |= holds_plan;
   }
-  return has_plan || (has_silent_node && !has_reply) ? PlanProgress::kStalled
-                                                     : PlanProgress::kAbsent;
+  if (!has_plan && (reply_count > 0 || exit_count == reports.size())) return PlanProgress::kAbsent;
+  return 2 * exit_count < reports.size() ? PlanProgress::kPending : PlanProgress::kStalled;
 }
 
 PlanProgress query_plan_progress(const StoreAccess& store, NodeId rank, PlanScope scope) {

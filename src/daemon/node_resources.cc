@@ -2,6 +2,7 @@
 
 #include <linux/magic.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/statfs.h>
 
 #include <algorithm>
@@ -42,6 +43,17 @@ uint64_t read_cgroup_memory_limit() {
   return limit_bytes;
 }
 
+/// A failed allocation aborts the daemon, and all daemons reach the limit at about the same time.
+Status check_memory_limits(uint64_t memory_bytes) {
+  for (const auto& [resource, option] : {std::pair(RLIMIT_AS, 'v'), std::pair(RLIMIT_DATA, 'd')}) {
+    rlimit limit{};
+    if (::getrlimit(resource, &limit) != 0 || limit.rlim_cur >= memory_bytes) continue;
+    return make_error(ENOMEM, "ulimit -{} allows {} MiB, but --memory is {} MiB", option,
+                      limit.rlim_cur / kMiB, memory_bytes / kMiB);
+  }
+  return {};
+}
+
 uint32_t count_usable_cores() {
   cpu_set_t cores;
   if (::sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
@@ -67,6 +79,7 @@ Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t lo
   NodeResources node;
   node.memory_bytes = settings.memory.to_bytes(host.memory_bytes / local_node_count);
   ASSIGN_OR_RETURN(node.budget, divide_memory(node.memory_bytes, settings.node_count));
+  RETURN_IF_ERROR(check_memory_limits(node.memory_bytes));
 
   // A disk tier on tmpfs would take memory beyond --memory, so only an explicit --disk enables it.
   const Size disk = settings.disk.value_or(host.is_disk_in_memory ? Size() : kDefaultDiskSize);

@@ -101,17 +101,14 @@ bool WorkerScanner::try_raising_oom_score(pid_t pid) const {
 }
 
 void start_worker_scanner() {
-  for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}) {
-    const std::string job_id = get_variable(name);
-    if (job_id.empty()) continue;
-    // Detached, because a scan can wait for a worker whose file system hangs.
-    std::thread([job_variable = fmt::format("{}={}", name, job_id)] {
-      for (WorkerScanner scanner(job_variable);; std::this_thread::sleep_for(kScanInterval)) {
-        scanner.scan_processes();
-      }
-    }).detach();
-    return;
-  }
+  const std::string job_variable = find_job_variable();
+  if (job_variable.empty()) return;
+  // Detached, because a scan can wait for a worker whose file system hangs.
+  std::thread([job_variable] {
+    for (WorkerScanner scanner(job_variable);; std::this_thread::sleep_for(kScanInterval)) {
+      scanner.scan_processes();
+    }
+  }).detach();
 }
 
 }  // namespace mayfly

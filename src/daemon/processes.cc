@@ -46,6 +46,14 @@ std::vector<pid_t> list_processes() {
   return pids;
 }
 
+std::string find_job_variable() {
+  for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}) {
+    const std::string job_id = get_variable(name);
+    if (!job_id.empty()) return fmt::format("{}={}", name, job_id);
+  }
+  return {};
+}
+
 bool has_variables(pid_t pid, const std::vector<std::string>& variables) {
   const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/environ", pid));
   if (!text) return false;

@@ -12,6 +12,9 @@ namespace mayfly {
 
 std::vector<pid_t> list_processes();
 
+/// Returns NAME=VALUE of the variable that identifies this process's batch job, or an empty string.
+std::string find_job_variable();
+
 /// Returns whether process `pid` was started with all `variables`, which have the form NAME=VALUE.
 bool has_variables(pid_t pid, const std::vector<std::string>& variables);
 

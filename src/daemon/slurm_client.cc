@@ -78,6 +78,20 @@ Result<Duration> query_kill_wait() {
   return Error{EPROTO, "scontrol printed no KillWait"};
 }
 
+Result<Duration> query_over_time_limit(const std::string& partition, const std::stop_token& stop) {
+  for (const CommandLine& command : {CommandLine{"scontrol", "show", "partition", partition},
+                                     CommandLine{"scontrol", "show", "config"}}) {
+    ASSIGN_OR_RETURN(std::string text, run_client(command, kConfigurationTimeout, stop));
+    std::ranges::replace(text, '=', ' ');  // "OverTimeLimit=NONE" or "OverTimeLimit = 5 min"
+    const std::vector<std::string> words = split_words(text);
+    const auto name = std::ranges::find(words, "OverTimeLimit");
+    if (words.end() - name < 2) continue;
+    if (name[1] == "UNLIMITED") return Duration(std::chrono::years(1));
+    if (uint32_t minutes = 0; absl::SimpleAtoi(name[1], &minutes)) return Duration(minutes * 1min);
+  }
+  return Duration();
+}
+
 Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop_token& stop) {
   ASSIGN_OR_RETURN(const std::string text,
                    run_client({"squeue", "--noheader", "--jobs=" + job_id, "--format=%T %e"},

@@ -16,6 +16,10 @@ SlurmJob find_slurm_job();
 /// Returns KillWait: the time from Slurm's SIGTERM to its SIGKILL.
 Result<Duration> query_kill_wait();
 
+/// Returns OverTimeLimit, for which the jobs of `partition` outlive their time limits; a year if it
+/// is unlimited.
+Result<Duration> query_over_time_limit(const std::string& partition, const std::stop_token& stop);
+
 struct SlurmJobState {
   bool is_terminating = false;  ///< Slurm has sent SIGTERM, and will send SIGKILL.
   int64_t end_time_ns = 0;      ///< The time limit, since the Unix epoch; 0 if there is none.
@@ -35,6 +39,7 @@ int select_srun_signal(const SlurmJob& job);
 /// Returns whether the program `srun` takes the word after `option` as that option's value.
 bool does_srun_option_need_value(const std::string& srun, const std::string& option);
 
+/// `job_id` may also name a step, as JOB.STEP.
 Status cancel_job(const std::string& job_id);
 
 /// Fails for a job with --no-requeue, and for one that is no batch job.

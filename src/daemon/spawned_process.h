@@ -32,6 +32,8 @@ class SpawnedProcess {
   /// shell.
   static Result<SpawnedProcess> start(const CommandLine& command, const SpawnOptions& options = {});
 
+  pid_t get_pid() const { return pid_; }
+
   /// Reaps the process if it has exited. Does not block.
   bool has_exited();
 
@@ -43,6 +45,9 @@ class SpawnedProcess {
 
   /// Sends SIGKILL unless the process has exited, and returns its exit code.
   int kill_and_wait();
+
+  /// Kills the process, or its own group, so that no member sees the death of another.
+  void kill_group();
 
   /// Returns whether the process has a group of its own that is not empty.
   bool has_group_members() const;

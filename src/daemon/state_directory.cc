@@ -211,18 +211,37 @@ Status StateDirectory::save_store(const StoreAccess& store) const {
   return rename_file(temporary, path_ / kNodesFileName);
 }
 
+Result<NodeTable> StateDirectory::refresh_store() const {
+  ASSIGN_OR_RETURN(StoreAccess store, load_store(path_));
+  ASSIGN_OR_RETURN(NodeTable nodes, find_running_store(store));
+  store.nodes = store.get_current_nodes();
+  bool has_changed = false;
+  for (const NodeDescription& node : nodes) has_changed |= store.merge_node(node);
+  // A teardown may have removed the table during the search. The next search repeats a failed save.
+  if (has_changed && load_store(path_)) std::ignore = save_store(store);
+  return nodes;
+}
+
 void StateDirectory::forget_store() const { ::unlink((path_ / kNodesFileName).c_str()); }
 
 Result<FileDescriptor> StateDirectory::open_log(const std::filesystem::path& log_directory,
                                                 const std::string& name) const {
   const std::filesystem::path path = (log_directory.empty() ? path_ : log_directory) / name;
-  if (log_directory.empty()) RETURN_IF_ERROR(cleanup_list_.add_path(path));
   std::error_code error;
+  if (log_directory.empty() && !std::filesystem::exists(path, error)) {
+    RETURN_IF_ERROR(cleanup_list_.add_path(path));
+  }
   std::filesystem::create_directories(path.parent_path(), error);
   if (error) return make_system_error(error.value(), "cannot create " + log_directory.string());
   FileDescriptor file(
       ::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0600));
   if (!file) return make_system_error(errno, "cannot open the log " + path.string());
+  // A file system may map owners, as NFS does for root, so a private file's owner is not checked.
+  if (struct stat status = {}; ::fstat(file.get(), &status) == 0 && status.st_uid != ::geteuid() &&
+                               (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+    return make_error(EACCES, "the log {} belongs to uid {}, not to uid {}", path.string(),
+                      status.st_uid, ::geteuid());
+  }
   return file;
 }
 
@@ -242,8 +261,7 @@ void StateDirectory::run_cleanup_process() const {
     if (!cleanup_list_.has_remaining_mount()) return remove_files();
     // While the store runs, removing a mount directory would turn its programs' errors into ENOENT.
     set_lock(lock_file_, kAllSlots, F_UNLCK);
-    const Result<StoreAccess> store = load_store(path_);
-    if (store && find_running_store(*store)) {
+    if (!have_most_nodes_exited(refresh_store())) {
       std::this_thread::sleep_for(kStorePollInterval);
     } else if (set_lock(lock_file_, kAllSlots, F_WRLCK)) {
       return remove_files();
@@ -275,7 +293,7 @@ Result<StoreAccess> load_store(const std::filesystem::path& state_directory) {
   Result<NodeTable> nodes = decode<NodeTable>(*contents);
   if (!nodes || nodes->empty()) return make_error(EBADMSG, "{} is malformed", path.string());
   ASSIGN_OR_RETURN(Secret secret, Secret::load_file(state_directory / kSecretFileName));
-  return StoreAccess{std::move(secret), *std::move(nodes)};
+  return StoreAccess{std::move(secret), *std::move(nodes), path};
 }
 
 }  // namespace mayfly

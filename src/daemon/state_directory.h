@@ -59,6 +59,10 @@ class StateDirectory {
   /// Replaces the files that `load_store` reads, each atomically.
   Status save_store(const StoreAccess& store) const;
 
+  /// Calls `find_running_store`, and saves the restarts that it learns of. Also fails as
+  /// `load_store` does.
+  Result<NodeTable> refresh_store() const;
+
   /// Makes `load_store` fail with ENOENT.
   void forget_store() const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "daemon/system.h"
 #include "staging/paths.h"
 
 namespace mayfly {
@@ -13,10 +14,19 @@ constexpr ptrdiff_t kSampleSize = 8;
 
 }  // namespace
 
+NodeTable StoreAccess::get_current_nodes() const {
+  const Result<std::string> contents = read_whole_file(nodes_path);
+  const Result<NodeTable> saved_nodes = decode<NodeTable>(contents ? *contents : std::string());
+  if (!saved_nodes) return nodes;
+  StoreAccess current = *this;
+  for (const NodeDescription& node : *saved_nodes) current.merge_node(node);
+  return std::move(current.nodes);
+}
+
 std::vector<Address> StoreAccess::get_supervisor_addresses(
     std::optional<NodeId> excluded_rank) const {
   std::vector<Address> addresses;
-  for (const NodeDescription& node : nodes) {
+  for (const NodeDescription& node : get_current_nodes()) {
     if (node.rank != excluded_rank) addresses.push_back(node.supervisor);
   }
   return addresses;
@@ -52,9 +62,8 @@ Secret derive_transport_secret(const Secret& secret, std::span<const uint32_t> h
 }
 
 bool is_process_gone(const Error& error) {
-  // With the last two, another program has taken the port.
-  return error.code == ECONNREFUSED || error.code == ECONNRESET || error.code == EPIPE ||
-         error.code == EACCES || error.code == EPROTO;
+  // With the last two, another program has taken the port. A live server can reset a connection.
+  return error.code == ECONNREFUSED || error.code == EACCES || error.code == EPROTO;
 }
 
 Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_descriptor) {
@@ -62,7 +71,7 @@ Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_des
   std::erase_if(addresses, [](const Address& address) { return address.host.empty(); });
   std::ranges::shuffle(addresses, std::minstd_rand(std::random_device{}()));
   const auto middle = addresses.begin() + std::min(kSampleSize, std::ssize(addresses));
-  bool is_certain = true;
+  size_t silent_count = 0;
   size_t refusal_count = 0;
   for (const auto& batch :
        {std::vector(addresses.begin(), middle), std::vector(middle, addresses.end())}) {
@@ -71,11 +80,16 @@ Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_des
                                     &StoreDescription::has_data_process)) {
       if (reply && reply->has_data_process) return std::move(reply->nodes);
       if (reply.get_code() == EACCES) ++refusal_count;
-      is_certain = is_certain && (reply || is_process_gone(reply.get_error()));
+      if (!reply && !is_process_gone(reply.get_error())) ++silent_count;
     }
   }
   if (refusal_count == addresses.size()) return Error{EACCES, "the store refuses the secret"};
-  return Error{is_certain ? ESRCH : ETIMEDOUT, "no node of the store answers"};
+  const int silence_code = 2 * silent_count < addresses.size() ? ETIMEDOUT : EHOSTUNREACH;
+  return Error{silent_count == 0 ? ESRCH : silence_code, "no node of the store answers"};
+}
+
+bool have_most_nodes_exited(const Result<NodeTable>& search) {
+  return !search && search.get_code() != EHOSTUNREACH;
 }
 
 }  // namespace mayfly

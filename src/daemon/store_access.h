@@ -2,6 +2,8 @@
 
 // Questions to the supervisors of a running store. All functions block.
 
+#include <filesystem>
+
 #include "daemon/control_client.h"
 
 namespace mayfly {
@@ -10,7 +12,13 @@ namespace mayfly {
 struct StoreAccess {
   Secret secret;
   NodeTable nodes;
+  /// The file in which this host's processes keep the table current, or empty.
+  std::filesystem::path nodes_path;
 
+  /// Returns `nodes` with the restarts that `nodes_path` has recorded since. Calls no node.
+  NodeTable get_current_nodes() const;
+
+  /// Uses `get_current_nodes`.
   std::vector<Address> get_supervisor_addresses(std::optional<NodeId> excluded_rank = {}) const;
 
   /// Returns the nodes on this host, in rank order.
@@ -34,8 +42,12 @@ Secret derive_transport_secret(const Secret& secret, std::span<const uint32_t> h
 bool is_process_gone(const Error& error);
 
 /// Returns the node table of a supervisor whose data process is alive. Fails with EACCES if all
-/// refuse the secret, with ETIMEDOUT if there may be one among those that did not answer, and
-/// otherwise with ESRCH.
+/// refuse the secret, with EHOSTUNREACH if half or more do not answer, with ETIMEDOUT if fewer do
+/// not, and with ESRCH if all are known to have no data process.
 Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_descriptor = -1);
+
+/// Returns whether `search`, a result of `find_running_store`, shows that most data processes have
+/// exited and none answers. A host without power never answers, so not all can be required.
+bool have_most_nodes_exited(const Result<NodeTable>& search);
 
 }  // namespace mayfly

@@ -5,10 +5,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "daemon/background_log.h"
 #include "daemon/bring_up.h"
 #include "daemon/control_server.h"
 #include "daemon/job_notices.h"
 #include "daemon/launcher_loss.h"
+#include "daemon/node_announcer.h"
 #include "daemon/oom_priority.h"
 #include "daemon/processes.h"
 #include "membership/exit_notice.h"
@@ -17,8 +19,8 @@
 namespace mayfly {
 namespace {
 
-/// After this long, the lease has expired and the notice has no use.
-constexpr Duration kExitNoticeTimeout = 2s;
+/// A signal to all daemons ends them within this time of each other.
+constexpr Duration kTerminationSkew = 2s;
 constexpr Duration kStorePollInterval = 1s;
 /// All supervisors ask the same few nodes. The end of a plan that runs is announced without delay.
 constexpr Duration kPlanPollInterval = 5s;
@@ -53,9 +55,8 @@ class ExitAnnouncement {
 
  private:
   Task<> send_notice(uint32_t node_count, Incarnation incarnation) {
-    const Status status = co_await announce_exit(*endpoint_, node_count, incarnation,
-                                                 executor_->get_time() + kExitNoticeTimeout);
-    if (!status) spdlog::warn("{}", status.get_error().to_string());
+    // The last other member needs the notice, however long it is paused.
+    std::ignore = co_await announce_exit(*endpoint_, node_count, incarnation, kNoDeadline);
   }
 
   std::unique_ptr<ThreadedExecutor> executor_;
@@ -66,8 +67,9 @@ class ExitAnnouncement {
 class Supervisor {
  public:
   Supervisor(std::unique_ptr<LocalNode> node, const DaemonOptions& options,
-             const TerminationSignals& signals)
+             const TerminationSignals& signals, std::optional<MessagePipe> task)
       : signals_(signals),
+        task_(std::move(task)),
         options_(options),
         self_(node->store.nodes[options.rank.value]),
         node_(std::move(node)),
@@ -78,30 +80,40 @@ class Supervisor {
                         const std::lock_guard lock(mutex_);
                         serve_request(request, respond);
                       });
-                }) {}
+                }) {
+    announcer_.emplace(
+        options, [this] { return copy_store(); },
+        [this](const NodeDescription& peer) {
+          const std::lock_guard lock(mutex_);
+          record_node(peer);
+        });
+  }
 
   void wait_for_teardown() {
-    if (!wait_for_data_process_death()) return;
+    const Ending ending = supervise_data_process();
+    if (ending == Ending::kTeardown) return;
 
     has_data_process_ = false;
     node_->data_process = nullptr;
     ExitAnnouncement announcement;
     const Status status = announcement.start_sending(copy_store(), self_);
-    spdlog::error("the data process {} of rank {} has died", self_.pid, self_.rank);
-    if (!status) spdlog::warn("no exit notice: {}", status.get_error().to_string());
-    while (true) {
-      wait_for_input({signals_.get_descriptor()}, get_steady_time() + kStorePollInterval);
-      const int signal_number = signals_.take_signal();
-      if (is_teardown_requested_) return;
-      if (signal_number != 0) begin_grace_period();
-      // The command of `mayfly run` must get errors from the mount for as long as it runs.
-      if (node_->state->is_slot_locked(kOwnerSlot)) continue;
-      if (signal_count_ > 0 && get_steady_time() >= grace_deadline_) return;
-      if (find_running_store(copy_store(), signals_.get_descriptor()).get_code() == ESRCH) return;
+    if (ending == Ending::kCrash) {
+      spdlog::error("the data process {} of rank {} has died", self_.pid, self_.rank);
     }
+    if (!status) spdlog::warn("no exit notice: {}", status.get_error().to_string());
+    // Whoever terminates a daemon that was started by hand waits for its exit. A launcher's task
+    // stays, because a scheduler would kill the cleanup process with it.
+    const bool must_exit = ending == Ending::kTerminated && !options_.launch_monitor;
+    if (wait_for_store_end(ending,
+                           must_exit ? get_steady_time() + kTerminationSkew : kNoDeadline)) {
+      return;
+    }
+    const std::lock_guard lock(mutex_);
+    if (!is_teardown_requested_) node_->should_abandon_mount = true;
   }
 
   void tear_down_node() {
+    announcer_.reset();
     if (should_kill_workers_) kill_workers(self_.mount);
     std::unique_lock lock(mutex_);
     has_data_process_ = false;
@@ -116,8 +128,31 @@ class Supervisor {
  private:
   using Responder = ControlServer::Responder;
 
-  /// Returns false if the node is to be torn down instead.
-  bool wait_for_data_process_death() {
+  enum class Ending : uint8_t {
+    kTeardown,    ///< The store ends.
+    kTerminated,  ///< A signal ends this node, and perhaps no other.
+    kCrash,
+  };
+
+  /// Keeps the mount failing. Returns false if the store still runs at `deadline`.
+  bool wait_for_store_end(Ending ending, TimePoint deadline) {
+    for (Duration delay = kStorePollInterval / 16; get_steady_time() < deadline; delay *= 2) {
+      if (ending == Ending::kCrash || delay > kStorePollInterval) delay = kStorePollInterval;
+      wait_for_input({signals_.get_descriptor()}, get_steady_time() + delay);
+      const int signal_number = signals_.take_signal();
+      if (is_teardown_requested_) return true;
+      if (signal_number != 0) begin_grace_period();
+      // The command of `mayfly run` must get errors from the mount for as long as it runs.
+      if (ending == Ending::kCrash && node_->state->is_slot_locked(kOwnerSlot)) continue;
+      const Result<NodeTable> search = find_running_store(copy_store(), signals_.get_descriptor());
+      const bool is_terminated = ending == Ending::kTerminated ||
+                                 (signal_count_ > 0 && get_steady_time() >= grace_deadline_);
+      if (is_terminated ? have_most_nodes_exited(search) : search.get_code() == ESRCH) return true;
+    }
+    return false;
+  }
+
+  Ending supervise_data_process() {
     const int event_descriptor = node_->data_process->get_event_descriptor();
     TimePoint poll_time = kNoDeadline;
     while (true) {
@@ -125,19 +160,22 @@ class Supervisor {
           wait_for_input({signals_.get_descriptor(), event_descriptor}, poll_time);
       if (descriptor == event_descriptor) {
         const Result<DataProcessMessage> message = node_->data_process->receive_message();
-        if (!message) return true;
+        if (!message) return Ending::kCrash;
         if (std::holds_alternative<TearDownNode>(*message)) {
           if (signal_count_ > 0) should_kill_workers_ = true;
-          return false;
+          return Ending::kTeardown;
         }
         handle_notice(std::get<SupervisorNotice>(*message), self_, copy_store().secret);
         continue;
       }
       const int signal_number = signals_.take_signal();
-      if (is_teardown_requested_) return false;
-      const bool is_launcher_loss = options_.is_detached && signal_number == kLauncherLossSignal;
-      if (signal_number != 0 && !is_launcher_loss) begin_grace_period();
-      if (get_steady_time() >= grace_deadline_ && !is_needed_by_job()) return false;
+      if (is_teardown_requested_) return Ending::kTeardown;
+      if (options_.is_detached && signal_number == kLauncherLossSignal) {
+        record_launcher_loss();
+      } else if (signal_number != 0) {
+        begin_grace_period();
+      }
+      if (get_steady_time() >= grace_deadline_ && !is_needed_by_job()) return Ending::kTerminated;
       const TimePoint now = get_steady_time();
       poll_time = now < grace_deadline_ ? grace_deadline_ : now + kPlanPollInterval;
     }
@@ -148,8 +186,22 @@ class Supervisor {
       grace_deadline_ = get_steady_time() + options_.settings.grace_period.value_or(0s);
     }
     report_job_event({self_}, copy_store().secret, JobEvent::kTerminationSignal);
-    // A signal to a daemon that was started by hand may be meant for this node alone.
-    if (options_.launch_monitor) plan_scope_ = PlanScope::kAnyJob;
+    plan_scope_ = get_job_scope();
+  }
+
+  /// A signal to a daemon that was started by hand may be meant for this node alone.
+  PlanScope get_job_scope() const {
+    return options_.launch_monitor ? PlanScope::kAnyJob : PlanScope::kResults;
+  }
+
+  /// mpirun ends all tasks when its own host fails. Under a scheduler, the same happens at the end
+  /// of the job, and nothing else then ends the store of `mayfly up`.
+  void record_launcher_loss() {
+    if (task_ && was_task_terminated(*task_) && options_.launch_monitor && signal_count_ == 0 &&
+        find_job_variable().empty()) {
+      plan_scope_ = PlanScope::kAnyStore;
+    }
+    task_.reset();
   }
 
   /// Returns whether `mayfly run`, or the daemons in its place, will end the store.
@@ -164,6 +216,13 @@ class Supervisor {
     return node_->store;
   }
 
+  /// Requires `mutex_`.
+  void record_node(const NodeDescription& node) {
+    if (!node_->store.merge_node(node)) return;
+    const Status status = node_->state->save_store(node_->store);
+    if (!status) spdlog::warn("{}", status.get_error().to_string());
+  }
+
   void serve_request(const DescribeStore&, const Responder& respond) {
     if (!node_) return respond(encode(Status(Error{ECONNREFUSED})));
     respond(
@@ -175,8 +234,11 @@ class Supervisor {
   }
 
   void serve_request(const AnnounceNode& request, const Responder& respond) {
-    const bool has_changed = node_ && node_->store.merge_node(request.node);
-    respond(encode(has_changed ? node_->state->save_store(node_->store) : Status()));
+    if (!node_) return respond(encode(Status(Error{ECONNREFUSED})));
+    record_node(request.node);
+    NodeTable nodes = node_->store.nodes;
+    std::erase_if(nodes, std::not_fn(&NodeDescription::is_restarted));
+    respond(encode(Result<NodeTable>(std::move(nodes))));
   }
 
   void serve_request(const TearDownNode& request, const Responder& respond) {
@@ -197,6 +259,7 @@ class Supervisor {
   }
 
   const TerminationSignals& signals_;
+  std::optional<MessagePipe> task_;  ///< Of a detached supervisor, until the task has ended.
   const DaemonOptions& options_;
   const NodeDescription self_;
   std::atomic<bool> has_data_process_ = true;
@@ -204,31 +267,39 @@ class Supervisor {
   std::atomic<bool> should_kill_workers_ = false;
   std::atomic<uint32_t> signal_count_ = 0;
   TimePoint grace_deadline_;  ///< In the past until the first termination signal.
-  PlanScope plan_scope_ = PlanScope::kResults;
+  PlanScope plan_scope_ = get_job_scope();
   int stalled_poll_count_ = 0;
   std::mutex mutex_;  ///< Guards changes of `node_`, its `store`, and `teardown_responders_`.
   std::unique_ptr<LocalNode> node_;
   std::vector<Responder> teardown_responders_;
   ControlServer server_;
+  std::optional<NodeAnnouncer> announcer_;
 };
 
 }  // namespace
 
 Status run_supervisor(const DaemonOptions& options) {
-  if (options.is_detached) RETURN_IF_ERROR(detach_from_launcher());
+  std::optional<MessagePipe> task;
+  if (options.is_detached) {
+    ASSIGN_OR_RETURN(task, detach_from_launcher());
+  }
   const TerminationSignals signals;
-  std::signal(SIGPIPE, SIG_IGN);  // The launcher, which reads standard error, may have died.
   ASSIGN_OR_RETURN(const Secret secret, options.secret_file.empty()
                                             ? Secret::take_from_environment(kSecretVariable)
                                             : Secret::load_file(options.secret_file));
   reset_inherited_oom_score();
   ASSIGN_OR_RETURN(std::unique_ptr<LocalNode> node, bring_up_node(options, secret, signals));
+  // The launch monitor now ends srun, which has forwarded standard error so far.
+  if (options.launch_monitor && !get_variable("SLURM_STEP_ID").empty()) {
+    ::dup2(node->log.get(), STDERR_FILENO);
+  }
+  start_background_log();
   start_worker_scanner();
   if (!options.launch_monitor) {
     spdlog::info("rank {} is ready at {}", options.rank,
                  node->store.nodes[options.rank.value].mount);
   }
-  Supervisor supervisor(std::move(node), options, signals);
+  Supervisor supervisor(std::move(node), options, signals, std::move(task));
   supervisor.wait_for_teardown();
   supervisor.tear_down_node();
   return {};

@@ -128,6 +128,7 @@ void block_user_signals() { block_signals({SIGUSR1, SIGUSR2}); }
 
 TerminationSignals::TerminationSignals() : BlockedSignals(get_termination_signals()) {
   block_user_signals();
+  block_signals({SIGPIPE, SIGXFSZ, SIGXCPU});
 }
 
 BlockedSignals::BlockedSignals(const std::vector<int>& numbers) {

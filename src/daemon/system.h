@@ -84,7 +84,9 @@ class BlockedSignals {
   FileDescriptor descriptor_;
 };
 
-/// SIGTERM, SIGINT and SIGHUP. Also calls `block_user_signals`. Create it before any thread.
+/// SIGTERM, SIGINT and SIGHUP. Create it before any thread. It also calls `block_user_signals`, and
+/// blocks the signals of closed pipes and resource limits, so that calls fail with an error
+/// instead.
 class TerminationSignals : public BlockedSignals {
  public:
   TerminationSignals();

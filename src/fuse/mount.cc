@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <fuse.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <random>
+#include <thread>
 
 #include <absl/base/config.h>
 #include <absl/strings/ascii.h>
@@ -25,6 +27,8 @@ namespace {
 // Without allow_other the kernel admits only the mounting user. Without default_permissions it
 // leaves mode checks to the server, and sends no GETATTR for each path component.
 constexpr const char* kMountOptions = "subtype=mayfly,nosuid,nodev,noatime";
+constexpr Duration kLockTimeout = 10s;
+constexpr Duration kLockRetryDelay = 2ms;
 
 std::string generate_source_name() {
   std::random_device random;
@@ -58,17 +62,19 @@ class StandardErrorCapture {
   FileDescriptor output_{::memfd_create("mount-errors", MFD_CLOEXEC)};
 };
 
+Error make_busy_error(const std::filesystem::path& directory) {
+  return make_error(EBUSY,
+                    "{0} is already a mount point: choose another directory, or, if no store "
+                    "uses it, run 'fusermount3 -u -z {0}'",
+                    directory.string());
+}
+
 Result<std::filesystem::path> resolve_directory(const std::filesystem::path& directory) {
   std::error_code error;
   std::filesystem::path path = std::filesystem::absolute(directory, error);
   if (!error) path = std::filesystem::weakly_canonical(path, error);
   if (!path.has_filename()) path = path.parent_path();
-  if (error.value() == ENOTCONN || is_mount_point(path)) {
-    return make_error(EBUSY,
-                      "{0} is already a mount point: choose another directory, or, if no store "
-                      "uses it, run 'fusermount3 -u -z {0}'",
-                      directory.string());
-  }
+  if (error.value() == ENOTCONN || is_mount_point(path)) return make_busy_error(directory);
   if (error) return make_system_error(error.value(), "cannot mount over " + directory.string());
   return path;
 }
@@ -96,6 +102,7 @@ Result<std::unique_ptr<Mount>> Mount::create(const std::filesystem::path& direct
   RETURN_IF_ERROR(check_fuse_access());
   ASSIGN_OR_RETURN(std::filesystem::path path, resolve_directory(directory));
   std::unique_ptr<Mount> mount(new Mount(std::move(path)));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, mount->create_and_lock_directory());
   RETURN_IF_ERROR(mount->prepare_directory());
   ASSIGN_OR_RETURN(mount->watchdog_, MountWatchdog::start(mount->directory_));
   RETURN_IF_ERROR(mount->attach_device());
@@ -104,13 +111,7 @@ Result<std::unique_ptr<Mount>> Mount::create(const std::filesystem::path& direct
 
 Result<std::unique_ptr<Mount>> Mount::cover_dead_mount(const std::filesystem::path& directory) {
   const std::string context = "cannot mount over the dead mount " + directory.string();
-  // Unlike `canonical`, this resolves symbolic links without a request to the mount.
-  const FileDescriptor root(::open(directory.c_str(), O_PATH | O_CLOEXEC));
-  if (!root) return make_system_error(errno, context);
-  std::error_code error;
-  std::unique_ptr<Mount> mount(
-      new Mount(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", root.get()), error)));
-  if (error) return make_system_error(error.value(), context);
+  std::unique_ptr<Mount> mount(new Mount(resolve_mount_path(directory)));
   ASSIGN_OR_RETURN(mount->watchdog_, MountWatchdog::start(mount->directory_));
   mount->device_.reset(::open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!mount->device_) return make_system_error(errno, context);
@@ -149,12 +150,27 @@ void Mount::close_device() {
   watchdog_->become_supervisor();
 }
 
-Status Mount::prepare_directory() {
+/// Without the lock, two stores that start at once would mount on top of each other. Some file
+/// systems cannot lock a directory.
+Result<FileDescriptor> Mount::create_and_lock_directory() {
   const std::string context = "cannot mount over " + directory_.string();
   std::error_code error;
   has_created_directory_ = std::filesystem::create_directories(directory_, error);
   if (error) return make_system_error(error.value(), context);
+  FileDescriptor lock(::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  for (Duration waited{}; ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+       waited += kLockRetryDelay) {
+    if (waited >= kLockTimeout)
+      return make_error(EBUSY, "{}: another process has locked it", context);
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
+  if (is_mount_point(directory_)) return make_busy_error(directory_);
+  return lock;
+}
 
+Status Mount::prepare_directory() {
+  const std::string context = "cannot mount over " + directory_.string();
+  std::error_code error;
   covered_mode_ = static_cast<mode_t>(std::filesystem::status(directory_, error).permissions());
   if (covered_mode_ == 0) {  // An earlier supervisor was killed.
     covered_mode_ = S_IRWXU;

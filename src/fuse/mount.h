@@ -51,6 +51,7 @@ class Mount {
  private:
   explicit Mount(std::filesystem::path directory);
 
+  Result<FileDescriptor> create_and_lock_directory();
   Status prepare_directory();
   Status attach_device();
 

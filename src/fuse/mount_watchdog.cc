@@ -70,9 +70,17 @@ void abort_connection(const std::filesystem::path& directory) {
 
 }  // namespace
 
+std::filesystem::path resolve_mount_path(const std::filesystem::path& directory) {
+  const FileDescriptor root(::open(directory.c_str(), O_PATH | O_CLOEXEC));
+  std::error_code error;
+  const std::filesystem::path path =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", root.get()), error);
+  return error ? directory : path;
+}
+
 bool is_mount_point(const std::filesystem::path& directory) {
   const dev_t device = get_device_number(directory);
-  return device != 0 && device != get_device_number(directory.parent_path());
+  return device != 0 && device != get_device_number(resolve_mount_path(directory).parent_path());
 }
 
 Result<std::unique_ptr<MountWatchdog>> MountWatchdog::start(

@@ -10,6 +10,9 @@
 
 namespace mayfly {
 
+/// Resolves the symbolic links in `directory`, if it exists. Sends no FUSE request.
+std::filesystem::path resolve_mount_path(const std::filesystem::path& directory);
+
 /// Returns whether `directory` is on another device than its parent. Sends no FUSE request.
 bool is_mount_point(const std::filesystem::path& directory);
 

@@ -31,6 +31,11 @@ std::optional<Result<NodeTable>> BringUpTracker::get_verdict() const {
   return verdict_;
 }
 
+std::string BringUpTracker::get_slurm_step_id() const {
+  const std::lock_guard lock(mutex_);
+  return slurm_step_id_;
+}
+
 Error BringUpTracker::make_timeout_error() const {
   const std::lock_guard lock(mutex_);
   std::vector<size_t> missing_ranks;
@@ -57,7 +62,10 @@ void BringUpTracker::serve_request(const LocateRendezvous& request, const Respon
 }
 
 void BringUpTracker::serve_request(const ReportBringUp& request, const Responder& respond) {
-  if (!verdict_) verdict_ = request.verdict;
+  if (!verdict_) {
+    verdict_ = request.verdict;
+    slurm_step_id_ = request.slurm_step_id;
+  }
   respond(encode(Status()));
 }
 

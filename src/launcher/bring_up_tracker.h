@@ -18,6 +18,9 @@ class BringUpTracker {
   /// Returns the first verdict that a daemon has reported.
   std::optional<Result<NodeTable>> get_verdict() const;
 
+  /// Returns the step of the daemon that sent the verdict, or an empty string.
+  std::string get_slurm_step_id() const;
+
   /// Describes a bring-up that has no verdict at its deadline.
   Error make_timeout_error() const;
 
@@ -33,6 +36,7 @@ class BringUpTracker {
   std::optional<Address> rendezvous_;
   std::vector<Responder> waiting_ranks_;
   std::optional<Result<NodeTable>> verdict_;
+  std::string slurm_step_id_;
   ControlServer server_;
 };
 

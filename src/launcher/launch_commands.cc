@@ -77,6 +77,9 @@ CommandLine make_mpirun_command(uint32_t node_count) {
   // Once a task has exited with an error, Open MPI 5 would end without waiting for the last one.
   // Open MPI 4 ignores this parameter.
   append_words(command, {"--mca", "state_base_error_non_zero_exit", "0"});
+  // In a tree of launches or of routes, the crash of one host ends the tasks of other hosts.
+  append_words(command, {"--mca", "plm_rsh_no_tree_spawn", "1"});
+  append_words(command, {"--mca", "routed_radix", fmt::to_string(kMaxNodeCount)});
   append_words(command, {"--bind-to", "none", "--stdin", "none", "-x", kSecretVariable});
   if (node_count == 0) {
     append_words(command, {"--map-by", "ppr:1:node"});

@@ -9,8 +9,8 @@
 
 #include "daemon/job_notices.h"
 #include "daemon/slurm_client.h"
-#include "fuse/mount_watchdog.h"
 #include "launcher/bring_up_tracker.h"
+#include "launcher/mount_paths.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 #include "runtime/socket.h"
@@ -22,6 +22,9 @@ namespace {
 constexpr Duration kBringUpPollInterval = 2ms;
 constexpr Duration kLauncherPollInterval = 250ms;
 constexpr Duration kLauncherExitTimeout = 3s;
+constexpr Duration kSearchInterval = 1s;
+/// A monitor that is this late with its verdict is blocked in a file system.
+constexpr Duration kVerdictTimeout = 5s;
 /// A node that joins later, or missed the report, may be the one that runs the plan.
 constexpr Duration kExitReportInterval = 5s;
 /// Searches are counted, so that a suspension of the job does not end the wait.
@@ -37,11 +40,14 @@ class MonitorProcess {
     if (const Status status = claim_state_directory(); !status) {
       return owner_.send_message(encode(status).bytes);
     }
-    const Status status = bring_up_store();
+    Status status = bring_up_store();
+    if (status) status = block_unmounted_path(*launched_store_, state_->get_cleanup_list());
+    if (status && !slurm_step_id_.empty()) end_srun();
     owner_.send_message(encode(status).bytes);
     if (status) {
       wait_for_teardown();
       tear_down_store(*state_, options_.settings.state_directory);
+      cancel_remaining_tasks();
       wait_for_launchers();
     }
     stop_launchers();
@@ -79,7 +85,31 @@ class MonitorProcess {
       launchers_.push_back(launcher);
     }
     ASSIGN_OR_RETURN(NodeTable nodes, wait_for_verdict(tracker, deadline));
-    return state_->save_store({secret, std::move(nodes)});
+    launched_store_ = {secret, std::move(nodes)};
+    // Outside a job, srun holds the allocation.
+    if (options_.launcher == Launcher::kSlurm && !find_slurm_job().id.empty()) {
+      slurm_step_id_ = tracker.get_slurm_step_id();
+    }
+    return state_->save_store(*launched_store_);
+  }
+
+  /// Despite --no-kill, srun kills its whole step when its connection to one node is reset, as
+  /// after a reboot, and its helper process does so when srun dies. The tasks need neither of the
+  /// two.
+  void end_srun() { launchers_.front().kill_group(); }
+
+  /// Has Slurm end the daemons that the teardown has not reached.
+  void cancel_remaining_tasks() const {
+    if (slurm_step_id_.empty()) return;
+    const auto replies = call_servers(launched_store_->get_supervisor_addresses(),
+                                      launched_store_->secret, GetSignalCount{}, {});
+    const auto has_exited = [](const auto& reply) {
+      return !reply && is_process_gone(reply.get_error());
+    };
+    const SlurmJob job = find_slurm_job();
+    // A job that was requeued without this host uses the step's id again.
+    if (std::ranges::all_of(replies, has_exited) || is_owner_node_removed(job)) return;
+    std::ignore = cancel_job(fmt::format("{}.{}", job.id, slurm_step_id_));
   }
 
   Result<NodeTable> wait_for_verdict(const BringUpTracker& tracker, TimePoint deadline) {
@@ -160,15 +190,18 @@ class MonitorProcess {
 
   /// Daemons can outlive a killed launcher, and restarted ones never had it. A launcher can also
   /// outlive the daemons, while it waits for a node that has lost power.
+  /// The search also keeps this host's node table current if no supervisor runs here.
   bool has_store_ended() {
-    if (!have_launchers_exited() && !is_plan_orphaned()) return false;
-    const Result<StoreAccess> store = load_store(options_.settings.state_directory);
-    if (!store) return true;
-    const int code = find_running_store(*store).get_code();
+    if (get_steady_time() < next_search_time_) return false;
+    const Result<NodeTable> search = state_->refresh_store();
+    next_search_time_ = get_steady_time() + kSearchInterval;
+    // While the owner lives, its COMMAND must get errors from the mounts.
+    if (has_owner() || (!have_launchers_exited() && !is_plan_orphaned())) return false;
     // A node without power never answers. The slots prove that no daemon is paused on this host.
-    const bool is_unanswered = code != 0 && !has_owner() && state_->find_slot_holders().empty();
+    const bool is_unanswered =
+        have_most_nodes_exited(search) && state_->find_slot_holders().empty();
     unanswered_search_count_ = is_unanswered ? unanswered_search_count_ + 1 : 0;
-    return code == ESRCH || unanswered_search_count_ == kMaxUnansweredSearchCount;
+    return search.get_code() == ESRCH || unanswered_search_count_ == kMaxUnansweredSearchCount;
   }
 
   bool have_launchers_exited() {
@@ -194,7 +227,10 @@ class MonitorProcess {
   FileDescriptor log_;
   off_t log_start_offset_ = 0;
   std::vector<SpawnedProcess> launchers_;
+  std::optional<StoreAccess> launched_store_;
+  std::string slurm_step_id_;  ///< Is set if the step runs without its srun.
   OwnerExitPolicy policy_;
+  TimePoint next_search_time_;
   TimePoint next_report_time_;
   int unanswered_search_count_ = 0;
 };
@@ -212,23 +248,6 @@ Status start_monitor_process(const LaunchOptions& options, MessagePipe owner) {
     ::_exit(EXIT_SUCCESS);
   }
   TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
-  return {};
-}
-
-/// Without a visible mount, applications would write to a local directory. A host that stands
-/// for several of the scheduler's nodes may show each of them only its own mount.
-Status check_mount_visibility(const std::filesystem::path& state_directory) {
-  ASSIGN_OR_RETURN(const StoreAccess store, load_store(state_directory));
-  for (const NodeDescription& node : store.get_local_nodes()) {
-    if (is_mount_point(node.mount)) continue;
-    const Error error =
-        make_error(ENOENT,
-                   "the mount {} of rank {} is not visible to this process: the launcher has "
-                   "started the daemon in another mount namespace",
-                   node.mount, node.rank);
-    if (node.rank == store.get_nearest_node().rank) return error;
-    fmt::print(stderr, "mayfly: warning: {}\n", error.to_string());
-  }
   return {};
 }
 
@@ -252,14 +271,25 @@ Result<LaunchMonitor> LaunchMonitor::launch_store(LaunchOptions options,
   if (!grace_period && kill_wait > 0s) grace_period = kill_wait * 2 / 3;
   ASSIGN_OR_RETURN(auto ends, MessagePipe::create_pair());
   RETURN_IF_ERROR(start_monitor_process(options, std::move(ends.second)));
-  const int descriptor = wait_for_input({ends.first.get_descriptor(), signals.get_descriptor()});
-  const Result<std::string> message =
-      descriptor == signals.get_descriptor()
-          ? encode(Status(Error{EINTR, "interrupted by a signal"})).bytes
-          : ends.first.receive_message();
+  const int pipe = ends.first.get_descriptor();
+  const bool is_interrupted =
+      wait_for_input({pipe, signals.get_descriptor()},
+                     get_steady_time() + options.settings.deadline) == signals.get_descriptor();
+  if (is_interrupted) ::shutdown(pipe, SHUT_WR);
+  if (wait_for_input({pipe}, get_steady_time() + kVerdictTimeout) < 0) {
+    // The monitor cleans up when it resumes and finds the pipe closed.
+    return Error{ETIMEDOUT,
+                 "bring-up failed: the launch monitor does not respond; the file system of "
+                 "--log-dir or --state-dir may hang"};
+  }
+  const Result<std::string> message = ends.first.receive_message();
   Status verdict =
       message ? *decode<Status>(*message) : Error{ESRCH, "the launch monitor was killed"};
-  if (verdict) verdict = check_mount_visibility(options.settings.state_directory);
+  if (is_interrupted) verdict = Error{EINTR, "interrupted by a signal"};
+  if (verdict) {
+    const Result<StoreAccess> store = load_store(options.settings.state_directory);
+    verdict = store ? check_mount_visibility(*store) : store.get_error();
+  }
   if (verdict) {
     return LaunchMonitor(std::move(ends.first), grace_period.value_or(kDefaultGracePeriod),
                          kill_wait);
@@ -268,6 +298,10 @@ Result<LaunchMonitor> LaunchMonitor::launch_store(LaunchOptions options,
   while (ends.first.receive_message()) continue;
   if (!message) std::ignore = shut_down_store(options.settings.state_directory);
   return make_error(verdict.get_code(), "bring-up failed: {}", verdict.get_error().to_string());
+}
+
+bool LaunchMonitor::has_exited() const {
+  return wait_for_input({pipe_.get_descriptor()}, get_steady_time()) >= 0;
 }
 
 void LaunchMonitor::set_exit_policy(const OwnerExitPolicy& policy) const {

@@ -33,6 +33,9 @@ class LaunchMonitor {
   static Result<LaunchMonitor> launch_store(LaunchOptions options,
                                             const TerminationSignals& signals);
 
+  /// Until the monitor has exited, no other store can use its state directory.
+  bool has_exited() const;
+
   void set_exit_policy(const OwnerExitPolicy& policy) const;
 
   /// Returns the option, or else the default that the scheduler's configuration allows.

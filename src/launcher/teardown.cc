@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <numeric>
+#include <thread>
 
 #include "daemon/system.h"
 #include "staging/paths.h"
@@ -15,6 +16,8 @@ constexpr ControlTimeouts kTeardownTimeouts{.connect = 2s, .reply = 60s};
 /// With 5% packet loss, about one attempt in a hundred times out on a healthy node.
 constexpr int kTeardownAttemptCount = 3;
 constexpr Duration kExitTimeout = 10s;
+/// Also lets the launcher's SIGKILL take effect.
+constexpr Duration kListenerProbeTime = 1s;
 
 bool has_exited(pid_t pid) {
   std::error_code error;  // The link is also unreadable while the process awaits its reaping.
@@ -53,6 +56,21 @@ std::vector<size_t> tear_down_nodes(StoreAccess& store, TearDownNode request) {
   return ranks;
 }
 
+/// Returns those of `ranks` whose supervisors' ports accept a connection, as a paused one's does.
+std::vector<size_t> find_listening_ranks(const NodeTable& nodes, const std::vector<size_t>& ranks) {
+  std::vector<Result<FileDescriptor>> sockets(ranks.size());
+  std::ranges::transform(ranks, sockets.begin(),
+                         [&](size_t rank) { return start_connecting(nodes[rank].supervisor); });
+  std::this_thread::sleep_for(kListenerProbeTime);
+  std::vector<size_t> listening_ranks;
+  for (size_t index = 0; index < ranks.size(); ++index) {
+    pollfd entry{sockets[index] ? sockets[index]->get() : -1, POLLOUT | POLLRDHUP};
+    if (::poll(&entry, 1, 0) == 1 && entry.revents == POLLOUT)
+      listening_ranks.push_back(ranks[index]);
+  }
+  return listening_ranks;
+}
+
 }  // namespace
 
 std::vector<size_t> tear_down_store(const StateDirectory& state,
@@ -77,11 +95,16 @@ std::vector<size_t> tear_down_store(const StateDirectory& state,
 
 Status shut_down_store(const std::filesystem::path& state_directory, TearDownNode request) {
   ASSIGN_OR_RETURN(const auto state, StateDirectory::open(state_directory));
+  const Result<StoreAccess> store = load_store(state_directory);
   const std::vector<size_t> silent_ranks = tear_down_store(*state, state_directory, request);
-  if (!silent_ranks.empty()) {
-    fmt::print(stderr, "mayfly: {} did not confirm the teardown\n", format_ranks(silent_ranks));
-  }
-  return {};
+  if (silent_ranks.empty() || !store) return {};
+  std::fputs(
+      fmt::format("mayfly: {} did not confirm the teardown\n", format_ranks(silent_ranks)).c_str(),
+      stderr);
+  const std::vector<size_t> remaining_ranks = find_listening_ranks(store->nodes, silent_ranks);
+  if (remaining_ranks.empty()) return {};
+  return make_error(EBUSY, "the daemon, mount and data of {} remain; run 'mayfly down' there",
+                    format_ranks(remaining_ranks));
 }
 
 }  // namespace mayfly

@@ -12,7 +12,8 @@ std::vector<size_t> tear_down_store(const StateDirectory& state,
                                     const std::filesystem::path& state_directory,
                                     TearDownNode request = {});
 
-/// Implements `mayfly down`. Fails with ENOENT if there is no store.
+/// Implements `mayfly down`. Fails with ENOENT if there is no store, and with EBUSY if a supervisor
+/// is known to remain. A host that does not answer at all may have no power, which is no failure.
 Status shut_down_store(const std::filesystem::path& state_directory, TearDownNode request = {});
 
 }  // namespace mayfly

@@ -18,6 +18,10 @@ std::string format_ranks(const std::vector<size_t>& ranks) {
 }
 
 void RendezvousState::apply_report(NodeId rank, const RankReport& report) {
+  // The sender belongs to a running store with the same secret.
+  if (const auto* cause = std::get_if<Error>(&report); cause && cause->code == EALREADY) {
+    return record_failure(make_rank_failure(rank, {EEXIST, cause->message}));
+  }
   if (find_exclusion(rank)) return;
   if (const auto* registration = std::get_if<RegistrationReport>(&report)) {
     const Status status = register_rank(rank, *registration);

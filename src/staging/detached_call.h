@@ -9,12 +9,17 @@
 namespace mayfly {
 
 /// Calls `function`, which may hang in a file system, on a thread that nothing joins. `function`
-/// must own everything that it uses. Destroying the result does not wait.
+/// must own everything that it uses. Destroying the result does not wait. While the user's process
+/// limit allows no thread, the call blocks instead.
 template <typename Function>
 std::future<Status> start_detached_call(Function function) {
-  std::packaged_task<Status()> task(std::move(function));
-  std::future<Status> result = task.get_future();
-  std::thread(std::move(task)).detach();
+  const auto task = std::make_shared<std::packaged_task<Status()>>(std::move(function));
+  std::future<Status> result = task->get_future();
+  try {
+    std::thread([task] { (*task)(); }).detach();
+  } catch (const std::system_error&) {
+    (*task)();
+  }
   return result;
 }
 

@@ -28,6 +28,7 @@ struct EndingPolicy {
   SlurmJob slurm_job;
   std::string output_path;  ///< The regular file that is the owner's standard error, or empty.
   std::vector<std::string> staged_paths;  ///< The store paths of all transfers.
+  bool has_checkpoint = false;
 };
 
 /// What processes outside the data process observe.
@@ -50,7 +51,7 @@ struct EndingNotice {
   std::string message;  ///< Lines for the job's output.
   std::string output_path;
   std::string job_to_end;     ///< A `SlurmJob::id`, or empty.
-  bool is_resumable = false;  ///< The job has a checkpoint directory.
+  bool is_resumable = false;  ///< The job is unfinished, and has a checkpoint directory.
 };
 
 using SupervisorNotice = std::variant<OwnerNodeQuery, EndingNotice>;

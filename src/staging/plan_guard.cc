@@ -268,7 +268,7 @@ void PlanGuard::send_notice(const std::string& text) {
       fmt::format("mayfly: {}; {}", describe_ending_cause(state_.ending_cause, policy), text);
   spdlog::warn("{}", message);
   const bool is_resumable =
-      state_.plan && std::ranges::any_of(state_.plan->transfers, &Transfer::is_checkpoint);
+      policy.has_checkpoint && state_.plan && !state_.plan->unfinished_cause.empty();
   environment_.notify_supervisor(EndingNotice{
       message + "\n", policy.output_path, get_signal_time() ? "" : get_job_to_end(), is_resumable});
 }

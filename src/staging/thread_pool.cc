@@ -25,14 +25,22 @@ void ThreadPool::wake_next_thread(std::unique_lock<std::mutex> lock) {
     lock.unlock();
     thread.woken.notify_one();
   } else if (threads_.size() < max_thread_count_) {
-    Thread& thread = threads_.emplace_back();
-    thread.handle = std::thread([this, &thread] {
-      while (Call* call = take_call(thread)) {
-        call->function();
-        complete_call(*call);
-      }
-    });
+    try {
+      start_thread();
+    } catch (const std::system_error&) {
+      threads_.pop_back();  // The call waits for a running thread.
+    }
   }
+}
+
+void ThreadPool::start_thread() {
+  Thread& thread = threads_.emplace_back();
+  thread.handle = std::thread([this, &thread] {
+    while (Call* call = take_call(thread)) {
+      call->function();
+      complete_call(*call);
+    }
+  });
 }
 
 /// Returns null once the pool is stopped.

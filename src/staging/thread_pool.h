@@ -11,15 +11,17 @@
 
 namespace mayfly {
 
-/// Starts threads on demand, so a daemon that never stages has none. All callers must use one
-/// executor.
+/// Starts one thread at once, and the others on demand, as far as the user's process limit then
+/// allows. All callers must use one executor.
 ///
 /// Waking a thread and entering the executor each cost more than a short system call. So one thread
 /// wakes at a time, and wakes the next only if calls remain; and one thread enters the executor for
 /// all calls that complete while it waits.
 class ThreadPool final : public BlockingRunner {
  public:
-  explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {
+    start_thread();
+  }
   ~ThreadPool() override { stop(); }
 
   Task<> run_callback(Callback function) override;
@@ -42,6 +44,7 @@ class ThreadPool final : public BlockingRunner {
     bool is_idle = false;
   };
 
+  void start_thread();
   void enqueue_call(Call& call);
   void wake_next_thread(std::unique_lock<std::mutex> lock);
   Call* take_call(Thread& thread);

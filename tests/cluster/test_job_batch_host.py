@@ -1,5 +1,8 @@
 """A pause, partition or power loss of the host of `mayfly run`, under real Slurm."""
 
+import contextlib
+import time
+
 import pytest
 
 from support.system import wait_until
@@ -144,4 +147,51 @@ def test_killed_run_leaves_nothing_although_a_node_never_answers(start_slurm):
     (slurm.shared_directory / "kill").touch()
     wait_until(lambda: not slurm.find_leftovers(), 120, poll_seconds=0.5)
     assert_closed_files_archived(slurm)
+    assert job.get_field("JobState") == "RUNNING"
+
+
+def remove_batch_host(slurm):
+    slurm.power_off_node("node0")
+    slurm.remove_node("node0")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the fix is incomplete")
+def test_job_is_requeued_if_the_batch_host_dies_during_the_stage_in(start_slurm):
+    slurm = start_slurm(3)
+    (slurm.shared_directory / "raw").mkdir()
+    (slurm.shared_directory / "raw/scan").write_bytes(b"x" * (12 << 20))
+    job = slurm.submit_job("--nodes=3", "--no-kill", script="""
+        exec mayfly run --interface eth0 --memory 128M --disk 0 --staging blocking \
+          --archive-bandwidth 1M --stage-in raw /raw --checkpoint /state state -- sleep 600""")
+    job.wait_for_output("stage-in")
+    remove_batch_host(slurm)
+    wait_until(lambda: job.get_field("Restarts") == "1", 90, poll_seconds=0.2)
+
+
+def test_finished_job_is_not_requeued_if_the_batch_host_dies_in_the_stage_out(start_slurm):
+    slurm = start_slurm(3)
+    job = slurm.submit_job("--nodes=3", "--no-kill", script="""
+        exec mayfly run --interface eth0 --memory 128M --disk 0 --archive-bandwidth 1M \
+          --stage-out /results results --checkpoint /state state -- sh -c '
+            cd $MAYFLY_ROOT && mkdir -p results state && head -c 5M /dev/urandom > results/volume
+            echo computed'""")
+    job.wait_for_output("computed")
+    # The signal probes end with COMMAND, and the next heartbeats tell the daemons of its success.
+    wait_until(lambda: "sleep" not in slurm.hosts["node0"].find_processes().values())
+    time.sleep(3)
+    remove_batch_host(slurm)
+    wait_until(lambda: job.get_field("JobState") != "RUNNING", 120, poll_seconds=0.2)
+    assert job.get_field("Restarts") == "0"
+    assert (slurm.shared_directory / "results/volume").stat().st_size == 5 << 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="--silence-timeout ends the job of a paused host while workers compute")
+def test_computing_workers_outlast_a_silence_longer_than_the_timeout(start_slurm):
+    slurm = start_slurm(4)
+    job = start_job(slurm, "--silence-timeout 8s",
+                    worker="mkdir $MAYFLY_ROOT/results; echo >> ~/progress; sleep 600")
+    slurm.pause_node("node0")
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: job.get_field("JobState") != "RUNNING", 120, poll_seconds=0.2)
     assert job.get_field("JobState") == "RUNNING"

@@ -114,3 +114,20 @@ def test_state_directory_of_another_user_is_refused(store, tmp_path):
         result = store.run_cli(subcommand, "--state-dir", tmp_path / "foreign", expected_code=1)
         assert f"belongs to uid {uid}" in result.stderr
     assert os.listdir(tmp_path / "foreign") == []
+
+
+def test_control_port_closes_a_connection_without_a_handshake(start_store):
+    host, port = start_store(2).get_node(0)["address"].split(":")
+    with socket.create_connection((host, port), timeout=60) as client:
+        assert client.makefile("rb").read().startswith(b"MAYFLY")
+
+
+@needs_root
+def test_log_that_another_user_has_planted_is_refused(store):
+    store.log_directory.mkdir()
+    log_path = store.log_directory / "node-1.log"
+    log_path.touch()
+    log_path.chmod(0o666)
+    os.chown(log_path, 12345, -1)
+    result = store.run_cli("up", *store.get_options(2), expected_code=1)
+    assert "belongs to uid 12345" in result.stderr

@@ -3,12 +3,14 @@
 import contextlib
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
 
 from support.slurm import SlurmCluster
 from support.staging import read_report, read_unfinished_cause
+from support.store import wait_for_exit
 from support.system import find_processes, signal_processes, wait_until
 
 NODE_COUNT = 4
@@ -79,9 +81,10 @@ def test_daemons_outlive_mpirun_until_they_have_staged_out(mpi_store, tmp_path):
     assert_staged_out(tmp_path)
 
 
-def test_daemons_without_a_plan_end_with_mpirun(mpi_store):
+def test_daemons_of_a_job_without_results_end_once_its_owner_is_lost(mpi_store):
     kill_launching_host(mpi_store, start_job(mpi_store, "mpi"))
-    mpi_store.assert_nothing_left()
+    mpi_store.assert_nothing_left(timeout_seconds=60)
+    assert "`mayfly run` was silent" in mpi_store.read_logs()
 
 
 @pytest.mark.parametrize("launcher, task_name", [("local", "mayfly"), ("mpi", "mayfly-task")])
@@ -102,3 +105,45 @@ def test_daemons_stage_out_before_slurm_notices_the_death(store, tmp_path):
         kill_launching_host(store, start_job(store, "slurm", *get_stage_out_options(tmp_path)))
         store.assert_nothing_left(timeout_seconds=60)
     assert_staged_out(tmp_path)
+
+
+def assert_store_stays_ready(store, ready_count):
+    time.sleep(3)  # Open MPI ends its tasks within two seconds.
+    store.wait_until_protected(ready_count)
+    assert (store.mounts[-1] / "file").read_text() == "data"
+
+
+def test_store_from_up_outlives_mpirun(mpi_store):
+    mpi_store.start(NODE_COUNT, "--launcher=mpi")
+    (mpi_store.mounts[0] / "file").write_text("data")
+    signal_processes(find_named_processes(mpi_store, ["mpirun"]), signal.SIGKILL)
+    wait_until(lambda: not find_named_processes(mpi_store, ["mayfly-task"]))
+    assert_store_stays_ready(mpi_store, NODE_COUNT)
+
+
+def test_crash_of_one_host_ends_no_task_of_another(mpi_store):
+    # With this radix, Open MPI builds a tree as it does by default above 64 hosts.
+    mpi_store.environment |= {"OMPI_MCA_routed_radix": "1"}
+    mpi_store.start(NODE_COUNT, "--launcher=mpi")
+    (mpi_store.mounts[0] / "file").write_text("data")
+    pids = [mpi_store.get_node(0)["supervisor_pid"]]
+    for _ in ("mayfly-task", "orted"):
+        pids.append(int(Path(f"/proc/{pids[-1]}/stat").read_text().split()[3]))
+    signal_processes(pids, signal.SIGSTOP)
+    signal_processes(pids, signal.SIGKILL)
+    assert_store_stays_ready(mpi_store, NODE_COUNT - 1)
+    assert len(find_named_processes(mpi_store, ["mayfly-task"])) == NODE_COUNT - 1
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the fix is incomplete")
+def test_job_keeps_a_node_that_is_signalled_during_the_stage_in(store, tmp_path):
+    (tmp_path / "in").mkdir()
+    (tmp_path / "in/scan").write_bytes(os.urandom(6 << 20))
+    script = 'IFS=:; for mount in $MAYFLY_MOUNTS; do mkdir -p "$mount/out/${mount##*/}"; done'
+    job = store.spawn_cli("run", *store.get_options(3), "--staging=blocking",
+                          "--archive-bandwidth=1M", "--stage-in", tmp_path / "in", "/in",
+                          "--stage-out", "/out", tmp_path / "out", "--", "sh", "-ec", script)
+    assert job.stderr.readline().startswith("stage-in")
+    os.kill(store.get_node(2)["supervisor_pid"], signal.SIGTERM)
+    wait_for_exit(job)
+    assert sorted(os.listdir(tmp_path / "out")) == ["0", "1", "2"]

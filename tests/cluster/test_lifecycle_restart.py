@@ -100,3 +100,63 @@ def test_existing_file_is_never_missing_during_restarts(store, victims):
     wait_until(lambda: store.find_leftovers() == ["mount"])
     assert mount.lstat().st_mode == 0o40750
     mount.rmdir()
+
+
+def assert_writes_fail(store, mount):
+    command = [*store.command_prefix, "mkdir", "--parents", mount / "results"]
+    assert subprocess.run(command, timeout=30).returncode != 0
+
+
+def test_mount_of_a_terminated_node_fails_until_its_restart(store):
+    store.start(3)
+    os.kill(store.get_node(2)["supervisor_pid"], signal.SIGTERM)
+    store.wait_until_protected(2)
+    assert_writes_fail(store, store.mounts[2])
+    wait_until_ready(store.spawn_cli(
+        "daemon", *store.get_options(3), "--rank=2", "--rendezvous", store.get_node(0)["address"],
+        "--secret-file", store.state_directory / "store.key"))
+    store.wait_until_protected(3)
+
+
+def test_doctor_leaves_the_mount_of_a_dead_node_failing(store):
+    mount_options = ["--mount", store.directory / "mount"]
+    store.start(3, *mount_options)
+    os.kill(store.get_node(0)["supervisor_pid"], signal.SIGKILL)
+    store.wait_until_protected(2)
+    store.run_cli("doctor", *store.get_options(3), *mount_options, "--state-dir",
+                  store.directory / "other", expected_code=1)
+    assert_writes_fail(store, store.mounts[0])
+
+
+def test_mount_keeps_failing_after_a_restart_attempt_that_reaches_no_peer(store):
+    options = ["--state-dir", store.directory / "own-state"]
+    with reserve_port() as port:
+        daemons = ManualDaemons(store, 3, port)
+        supervisors = [daemons.spawn_rank(rank, *options * (rank == 2)) for rank in range(3)]
+        for supervisor in supervisors:
+            wait_until_ready(supervisor)
+        supervisors[2].kill()
+        store.wait_until_protected(2)
+        for supervisor in supervisors[:2]:
+            supervisor.send_signal(signal.SIGSTOP)
+        wait_for_exit(daemons.spawn_rank(2, *options, "--deadline=2s"), 1)
+        assert_writes_fail(store, store.directory / "own-state/mnt")
+
+
+def test_teardown_removes_a_dead_mount_behind_a_link_to_another_file_system(store):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as target, reserve_port() as port:
+        os.chown(target, store.directory.stat().st_uid, -1)
+        link = store.directory.with_name("link")
+        link.symlink_to(target)
+        daemons = ManualDaemons(store, 3, port)
+        supervisors = [daemons.spawn_rank(rank, *["--mount", link] * (rank == 2))
+                       for rank in range(3)]
+        for supervisor in supervisors:
+            wait_until_ready(supervisor)
+        supervisors[2].kill()
+        store.wait_until_protected(2)
+        store.run_cli("down")
+        try:
+            assert os.stat(target).st_mode == 0o40700
+        finally:
+            subprocess.run(["fusermount3", "-u", "-z", "-q", target], timeout=10)

@@ -1,6 +1,8 @@
 """Teardown leaves no process, mount or file, whatever was killed or paused before (P5)."""
 
+import contextlib
 import errno
+import fcntl
 import os
 import signal
 import subprocess
@@ -125,7 +127,9 @@ def test_sigterm_tears_down_only_its_own_node(store, daemons):
     (store.mounts[1] / "file").write_text("kept")
     supervisors[1].terminate()
     wait_for_exit(supervisors[1])
-    assert len(find_mounts(store.directory)) == 3
+    with pytest.raises(OSError):
+        (store.mounts[1] / "results").mkdir(parents=True)
+    assert len(find_pids(store, "mayfly-data")) == 3
     assert (store.mounts[2] / "file").read_text() == "kept"
     for supervisor in supervisors:
         supervisor.terminate()
@@ -156,14 +160,19 @@ def test_up_replaces_a_store_whose_processes_were_all_killed(start_store):
     assert os.listdir(store.mounts[0]) == []
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="a host name of its own needs root")
-def test_down_repeats_its_request_to_a_slow_host(store, daemons):
+def start_with_last_rank_on_another_host(store, daemons):
     other_host = ["unshare", "--uts", "sh", "-c", 'hostname other && exec "$0" "$@"']
     supervisors = [daemons.spawn_rank(rank) for rank in range(3)]
     slow = daemons.spawn_rank(3, "--state-dir", store.directory / "other",
                               command_prefix=other_host)
     for supervisor in (*supervisors, slow):
         wait_until_ready(supervisor)
+    return [*supervisors, slow]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a host name of its own needs root")
+def test_down_repeats_its_request_to_a_slow_host(store, daemons):
+    *supervisors, slow = start_with_last_rank_on_another_host(store, daemons)
     slow.send_signal(signal.SIGSTOP)
     down = store.spawn_cli("down")
     wait_for_exit(supervisors[0])
@@ -171,3 +180,28 @@ def test_down_repeats_its_request_to_a_slow_host(store, daemons):
     slow.send_signal(signal.SIGCONT)
     assert wait_for_exit(down).stderr == ""
     wait_for_exit(slow, timeout=10)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a host name of its own needs root")
+def test_down_fails_if_a_paused_daemon_remains_on_another_host(store, daemons):
+    paused = start_with_last_rank_on_another_host(store, daemons)[3]
+    paused.send_signal(signal.SIGSTOP)
+    assert "data of rank 3 remain" in store.run_cli("down", expected_code=1).stderr
+    store.run_cli("down", "--state-dir", store.directory / "other")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a host name of its own needs root")
+def test_s3_env_refuses_the_loopback_endpoint_of_another_host(store, daemons):
+    start_with_last_rank_on_another_host(store, daemons)
+    assert "--s3-interface" in store.run_cli("s3-env", "--rank=3", expected_code=1).stderr
+
+
+def test_bring_up_waits_for_a_simultaneous_mount_at_its_directory(store, daemons, tmp_path):
+    (tmp_path / "mount").mkdir()
+    with contextlib.ExitStack() as stack:
+        descriptor = os.open(tmp_path / "mount", os.O_RDONLY)
+        stack.callback(os.close, descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)  # As another store between its check and its mount.
+        supervisors = [daemons.spawn_rank(rank, *["--mount", tmp_path / "mount"] * (rank == 0))
+                       for rank in range(4)]
+        assert "another process has locked it" in supervisors[0].stderr.readline()

@@ -29,8 +29,8 @@ def assert_only_workers_are_raised(slurm):
         adjustments = read_adjustments(host)
         for name in {"mayfly", "mayfly-data"} | adjustments.keys() & {"slurm_script"}:
             assert 1000 not in adjustments[name], name
-    # One srun is the daemons' launcher, and the other the workers'.
-    wait_until(lambda: len(read_adjustments(slurm.hosts["node0"])["srun"]) == 2)
+    # The only srun is that of the workers.
+    wait_until(lambda: read_adjustments(slurm.hosts["node0"])["srun"] == {1000})
 
 
 def test_tasks_of_srun_are_raised_on_all_nodes(start_slurm):
@@ -60,9 +60,9 @@ def test_oom_kill_step_applies_to_the_workers_only(start_slurm):
         script=f"""mayfly run {STORE_OPTIONS} -- \
             sh -c 'echo "workers: $SLURM_OOM_KILL_STEP"; sleep 600'""")
     job.wait_for_output("workers: 1")
-    (launcher_pid, *_) = [pid for pid, name in slurm.hosts["node0"].find_processes().items()
-                          if name == "srun"]
-    assert "SLURM_OOM_KILL_STEP=0" in Path(f"/proc/{launcher_pid}/environ").read_text().split("\0")
+    (daemon_pid, *_) = [pid for pid, name in slurm.hosts["node0"].find_processes().items()
+                        if name == "mayfly-data"]
+    assert "SLURM_OOM_KILL_STEP=0" in Path(f"/proc/{daemon_pid}/environ").read_text().split("\0")
 
 
 def test_daemons_do_not_inherit_the_adjustment_of_a_worker(store):

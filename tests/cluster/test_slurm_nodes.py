@@ -45,3 +45,35 @@ def test_results_of_a_paused_node_are_readable(start_slurm):
     job.wait_for_output("node0\nnode1\nnode2\n")
     slurm.resume_node("node1")
     assert_job_completes(slurm, job)
+
+
+def test_daemons_do_not_depend_on_srun(start_slurm):
+    """A running srun kills its step when a node reboots, and when it is killed itself."""
+    slurm = start_slurm(3)
+    job = start_job(slurm)
+    assert "srun" not in slurm.hosts["node0"].find_processes().values()
+    assert "mayfly" in slurm.run_client("squeue", "--steps", "--format=%j")
+    (slurm.shared_directory / "proceed").touch()
+    assert_job_completes(slurm, job)
+
+
+def test_down_has_slurm_end_a_stopped_daemon(start_slurm):
+    slurm = start_slurm(3)
+    job = slurm.submit_job("--nodes=3", script="""
+        mayfly up --interface eth0 --memory 128M --disk 0
+        srun --overlap --nodes 1 --ntasks 1 --nodelist node2 pkill -STOP -x mayfly
+        mayfly down; echo ended; sleep 600""")
+    job.wait_for_output("ended")
+    wait_until(lambda: "mayfly-data" not in slurm.hosts["node2"].find_processes().values())
+
+
+def test_root_directory_fails_on_a_launching_host_without_a_node(start_slurm):
+    slurm = start_slurm(2)
+    script = """mkdir -p $MAYFLY_ROOT/local || echo refused
+                srun --overlap mkdir -p $MAYFLY_ROOT/remote"""
+    result = slurm.run_as_user(
+        "salloc", "--nodes=2", "mayfly", "run", "--interface=eth0", "--memory=128M", "--disk=0",
+        "--stage-out", "/", "results", "--", "sh", "-c", script)
+    assert result.stdout == "refused\n"
+    assert [path.name for path in slurm.shared_directory.glob("results/*")] == ["remote"]
+    assert "mayfly" not in slurm.run_as_user("ls", "/tmp").stdout

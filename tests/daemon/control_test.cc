@@ -3,6 +3,7 @@
 #include "daemon/control_client.h"
 #include "daemon/control_server.h"
 #include "daemon/listeners.h"
+#include "daemon/store_access.h"
 #include "daemon/system.h"
 
 namespace mayfly {
@@ -56,6 +57,20 @@ TEST_F(ControlTest, DistinguishesASilentServerFromAnAbsentOne) {
   server.stop_listening();
   EXPECT_EQ(call_server(listener.address, secret, CallStaging{}, kTimeouts).get_code(),
             ECONNREFUSED);
+}
+
+TEST_F(ControlTest, ServerThatClosesConnectionsDoesNotCountAsExited) {
+  std::atomic<int> connection_count = 0;
+  const std::jthread closer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      wait_for_input({silent_listener.socket.get()}, get_steady_time() + 10ms);
+      const Result<FileDescriptor> socket = accept_connection(silent_listener.socket.get());
+      if (socket && *socket) ++connection_count;
+    }
+  });
+  const auto reply = call_server(silent_listener.address, secret, CallStaging{}, kTimeouts);
+  EXPECT_FALSE(is_process_gone(reply.get_error()));
+  EXPECT_GT(connection_count, 1);
 }
 
 TEST_F(ControlTest, SufficientReplyEndsTheOtherCalls) {

@@ -23,6 +23,13 @@ TEST(PlanProgressTest, IsStalledWithoutALeaseOrAnAnswer) {
   EXPECT_EQ(get_plan_progress({exited, silent}), kStalled);
 }
 
+TEST(PlanProgressTest, IsPendingWhileMostHoldersMayLive) {
+  const Result<NodeReport> reset = Error{ECONNRESET};
+  EXPECT_EQ(get_plan_progress({reset, reset, Error{EPIPE}}), kPending);
+  EXPECT_EQ(get_plan_progress({exited, silent, NodeReport{.has_stage_out_plan = true}}), kPending);
+  EXPECT_EQ(get_plan_progress({silent, silent, silent}), kPending);
+}
+
 TEST(PlanProgressTest, IsAbsentIfTheHoldersHaveNoPlanOrHaveExited) {
   EXPECT_EQ(get_plan_progress({silent, without_plan}), kAbsent);
   EXPECT_EQ(get_plan_progress({exited, exited}), kAbsent);

@@ -41,7 +41,8 @@ class JobTerminationTest : public testing::Test, public DrainCluster {
   void remove_batch_host() {
     abandon_job({.grace_period_ns = kGracePeriod.count(),
                  .kill_wait_ns = kKillWait.count(),
-                 .slurm_job = {"17", "host"}});
+                 .slurm_job = {"17", "host"},
+                 .has_checkpoint = true});
     ASSERT_TRUE(get_simulation().run_until([&] { return !get_notices().empty(); }, 15s));
     report_job_event(JobEvent::kOwnerNodeRemoved);
     ASSERT_TRUE(get_simulation().run_until([&] { return count_ending_requests() != 0; }, 1h));

@@ -1,0 +1,117 @@
+"""Nodes and commands learn of restarts, and never take one store for another."""
+
+import json
+import os
+import shutil
+import signal
+
+import pytest
+
+from support.manual_daemons import wait_until_ready
+from support.store import wait_for_exit
+from support.system import signal_processes, wait_until
+
+WAIT_AND_WRITE = """echo started; until [ -e "$0" ]; do sleep 0.1; done
+mkdir -p "$MAYFLY_ROOT/out" && echo data > "$MAYFLY_ROOT/out/file"
+"""
+
+
+def start_job(store, node_count, directory):
+    directory.mkdir()
+    job = store.spawn_cli("run", *store.get_options(node_count), "--no-preload", "--stage-out",
+                          "/out", directory / "out", "--", "sh", "-c", WAIT_AND_WRITE,
+                          directory / "proceed")
+    assert job.stdout.readline() == "started\n"
+    return job
+
+
+def assert_job_completes(job, directory):
+    (directory / "proceed").touch()
+    wait_for_exit(job)
+    assert (directory / "out/file").read_text() == "data\n"
+
+
+def crash_node(store, rank):
+    store.kill_node(rank)
+    wait_until(lambda: store.get_node(rank)["state"] == "dead")
+
+
+def test_run_stages_out_after_every_node_was_restarted(store, tmp_path):
+    job = start_job(store, 3, tmp_path / "job")
+    for rank in (2, 1, 0):
+        crash_node(store, rank)
+        wait_until_ready(store.spawn_cli(
+            "daemon", *store.get_options(3), "--rank", rank, "--secret-file",
+            store.state_directory / "store.key", "--rendezvous",
+            store.get_node(rank - 1)["address"]))
+        store.wait_until_protected(3)
+    assert_job_completes(job, tmp_path / "job")
+
+
+def test_run_whose_store_has_ended_spares_the_next_store(store, tmp_path):
+    old_job = start_job(store, 2, tmp_path / "old")
+    old_job.send_signal(signal.SIGSTOP)
+    store.run_cli("down")
+    new_job = start_job(store, 2, tmp_path / "new")
+    old_job.send_signal(signal.SIGCONT)
+    wait_for_exit(old_job, 125, timeout=30)
+    assert_job_completes(new_job, tmp_path / "new")
+
+
+@pytest.mark.sanitizer
+def test_node_that_was_paused_during_all_restarts_learns_of_them(store, daemons):
+    own_state = ["--state-dir", store.directory / "own-state"]
+    supervisors = [daemons.spawn_rank(rank, *own_state * (rank == 3)) for rank in range(4)]
+    for supervisor in supervisors:
+        wait_until_ready(supervisor)
+    paused_pids = [store.get_node(3)[name] for name in ("pid", "supervisor_pid")]
+    signal_processes(paused_pids, signal.SIGSTOP)
+    store.wait_until_protected(3)
+    for rank in range(3):
+        crash_node(store, rank)
+        supervisors[rank] = daemons.spawn_rank(rank)
+        wait_until_ready(supervisors[rank])
+        store.wait_until_protected(3)
+    signal_processes(paused_pids, signal.SIGCONT)
+    store.wait_until_protected(4)
+
+    def knows_all_nodes():
+        nodes = json.loads(store.run_cli("status", "--json", *own_state).stdout)["nodes"]
+        return [node["supervisor_pid"] for node in nodes] == [item.pid for item in supervisors]
+
+    wait_until(lambda: all(knows_all_nodes() for _ in range(20)))
+    store.run_cli("down", *own_state)
+    for supervisor in supervisors:
+        wait_for_exit(supervisor)
+
+
+def test_restarted_ranks_without_state_form_no_second_store(store, daemons):
+    def spawn_rank(rank):
+        state = ["--state-dir", store.directory / f"state-{rank}"] * (rank < 2)
+        return daemons.spawn_rank(rank, "--min-nodes=2", *state)
+
+    supervisors = [spawn_rank(rank) for rank in range(4)]
+    for supervisor in supervisors:
+        wait_until_ready(supervisor)
+    for rank in (0, 1):
+        (store.directory / f"state-{rank}/store.nodes").unlink()
+        supervisors[rank].kill()
+        wait_until(lambda: not (store.directory / f"state-{rank}").exists())
+        store.wait_until_protected(3 - rank)
+    first, _ = spawn_rank(0), spawn_rank(1)
+    assert "the store is already running" in first.stderr.readline()
+    wait_for_exit(first, 1)
+
+
+def test_ranks_with_different_shared_options_are_refused(daemons):
+    first, _ = daemons.spawn_rank(0), daemons.spawn_rank(1, "--archive-concurrency=7")
+    assert "--archive-concurrency 7', but rank 0 has" in wait_for_exit(first, 1).stderr
+
+
+def test_teardown_keeps_an_earlier_log_in_the_state_directory(store):
+    store.state_directory.mkdir(0o700)
+    (store.state_directory / "node-0.log").write_text("earlier")
+    options = store.get_options(2)
+    store.run_cli("run", *options[:options.index("--log-dir")], "--", "true")
+    assert os.listdir(store.state_directory) == ["node-0.log"]
+    shutil.rmtree(store.state_directory)
