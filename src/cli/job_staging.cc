@@ -11,6 +11,7 @@
 #include "staging/drain_plan.h"
 #include "staging/job_report.h"
 #include "staging/owner_stage_out.h"
+#include "staging/path_aliases.h"
 #include "staging/paths.h"
 #include "staging/posix_archive.h"
 #include "staging/recovery.h"
@@ -33,6 +34,16 @@ std::string make_job_label(const JobSummary& summary) {
                      static_cast<uint16_t>(make_system_client_runtime().get_random()));
 }
 
+std::vector<Transfer> resolve_archive_aliases(std::vector<Transfer> transfers) {
+  std::vector<std::string> directories(transfers.size());
+  std::ranges::transform(transfers, directories.begin(), &Transfer::archive_directory);
+  directories = resolve_aliases(std::move(directories));
+  for (size_t index = 0; index < transfers.size(); ++index) {
+    transfers[index].archive_directory = directories[index];
+  }
+  return transfers;
+}
+
 Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
   const std::string& report_path = plan.report_paths.report;
   if (is_resumed) return update_carried_lines(report_path);
@@ -48,7 +59,7 @@ Status begin_job_staging(const Arguments& arguments) {
   RETURN_IF_ERROR(set_earlier_report_aside(paths));
   std::vector<Transfer> transfers = arguments.transfers;
   RETURN_IF_ERROR(normalize_transfers(transfers));
-  RETURN_IF_ERROR(check_checkpoint_paths(transfers));
+  RETURN_IF_ERROR(check_checkpoint_paths(resolve_archive_aliases(transfers)));
   RETURN_IF_ERROR(check_report_paths(paths));
   transfers = select_transfers(std::move(transfers), Direction::kStageOut);
   if (!transfers.empty()) write_unfinished_report(paths, transfers.front().archive_directory);
@@ -80,12 +91,14 @@ Status JobStaging::check_paths() {
   RETURN_IF_ERROR(normalize_transfers(plan_.transfers));
   for (Transfer& transfer : plan_.transfers) {
     ASSIGN_OR_RETURN(transfer.mount, inspect_destination(transfer.archive_directory));
+    reserve_report_paths(transfer, arguments_);
   }
   StageOutPolicy& policy = plan_.policy;
   policy.report_mount = find_report_mount();
   if (policy.fallback_directory.empty()) return {};
   RETURN_IF_ERROR(
       check_transfer_paths(store_, {{Direction::kStageOut, policy.fallback_directory, "/"}}));
+  if (store_.get_local_nodes().empty()) return {};
   ASSIGN_OR_RETURN(policy.fallback_mount, inspect_destination(policy.fallback_directory));
   return {};
 }
@@ -102,9 +115,21 @@ std::optional<ArchiveMount> JobStaging::find_report_mount() const {
 }
 
 Result<std::optional<ArchiveMount>> JobStaging::inspect_destination(const std::string& path) const {
-  if (store_.get_local_nodes().empty()) return std::nullopt;  // Only nodes have to mount it.
-  RETURN_IF_ERROR(check_destination(path));
-  return find_destination_mount(store_, path);
+  // Only nodes have to mount it.
+  if (!store_.get_local_nodes().empty()) RETURN_IF_ERROR(check_destination(path));
+  ASSIGN_OR_RETURN(const MountSurvey survey,
+                   survey_store_nodes(store_, path, make_client_options()));
+  return survey.mount;
+}
+
+StagingClientOptions JobStaging::make_client_options() const {
+  return {.is_interrupted = [this] { return signals_.is_pending(); }};
+}
+
+Status JobStaging::register_job() {
+  ASSIGN_OR_RETURN(heartbeat_, start_plan_heartbeat(make_daemon_connector(store_),
+                                                    {.unfinished_cause = plan_.unfinished_cause}));
+  return {};
 }
 
 Status JobStaging::stage_in() {
@@ -153,8 +178,10 @@ Result<std::vector<Transfer>> JobStaging::prepare_restores_with_retries() const 
     Result<std::vector<Transfer>> restores = prepare_restores();
     const TimePoint now = get_steady_time();
     if (!is_archive_fault(restores.get_code()) || now >= deadline) return restores;
-    fmt::print(stderr, "mayfly: {}; retrying for up to {} s\n", restores.get_error().to_string(),
-               std::chrono::ceil<std::chrono::seconds>(deadline - now).count());
+    report_error(make_error(restores.get_code(), "{}; retrying for up to {} s",
+                            restores.get_error().to_string(),
+                            std::chrono::ceil<std::chrono::seconds>(deadline - now).count()),
+                 0);
     delay = staging::get_next_retry_delay(delay);
     if (wait_for_input({signals_.get_descriptor()}, std::min(now + delay, deadline)) >= 0) {
       return restores;
@@ -163,19 +190,34 @@ Result<std::vector<Transfer>> JobStaging::prepare_restores_with_retries() const 
 }
 
 Status JobStaging::run_stage_in(std::vector<Transfer> transfers) {
-  const StagingClientOptions options{.is_interrupted = [this] { return signals_.is_pending(); }};
-  if (!can_overlap_stage_in(transfers)) {
+  const StagingClientOptions options = make_client_options();
+  RETURN_IF_ERROR(normalize_transfers(transfers));
+  Status mount_status;
+  for (Transfer& transfer : transfers) {
+    reserve_report_paths(transfer, arguments_);
+    ASSIGN_OR_RETURN(const MountSurvey survey,
+                     survey_store_nodes(store_, transfer.archive_directory, options));
+    transfer.mount = survey.mount;
+    // A blocking stage-in moves the work of such a node to the others.
+    if (survey.is_missing_on_a_node) {
+      mount_status = make_error(ENOMEDIUM, "some node lacks the file system of {:?}",
+                                transfer.archive_directory);
+    }
+  }
+  if (!can_overlap_stage_in(transfers, mount_status)) {
     return run_transfers(make_daemon_connector(store_), transfers, options);
   }
-  RETURN_IF_ERROR(normalize_transfers(transfers));
+  for (const Transfer& transfer : transfers)
+    plan_.import_directories.push_back(transfer.archive_directory);
   stage_in_monitor_.emplace(make_daemon_connector(store_), std::move(transfers), options);
   return stage_in_monitor_->begin_stage_in();
 }
 
-bool JobStaging::can_overlap_stage_in(std::vector<Transfer> inputs) const {
+bool JobStaging::can_overlap_stage_in(std::vector<Transfer> inputs,
+                                      const Status& mount_status) const {
   if (arguments_.staging_mode == StagingMode::kBlocking) return false;
   inputs.insert(inputs.end(), plan_.transfers.begin(), plan_.transfers.end());
-  const Status support = check_overlap_support(std::move(inputs));
+  const Status support = mount_status ? check_overlap_support(std::move(inputs)) : mount_status;
   if (!support) {
     report_error({ENOTSUP, support.get_error().to_string() + "; COMMAND waits for the stage-in"},
                  0);
@@ -189,7 +231,8 @@ Status JobStaging::prepare_stage_out() {
   const bool has_drain = has_checkpoints || (arguments_.staging_mode == StagingMode::kOverlapped &&
                                              !plan_.transfers.empty());
   if (has_drain) enable_drain(plan_, make_system_client_runtime());
-  ASSIGN_OR_RETURN(heartbeat_, start_plan_heartbeat(make_daemon_connector(store_), plan_));
+  if (!heartbeat_) RETURN_IF_ERROR(register_job());
+  RETURN_IF_ERROR(heartbeat_->update_plan(plan_));
   if (!has_drain) return {};
   RETURN_IF_ERROR(drain_.start_drain(has_checkpoints));
   drain_monitor_.emplace(drain_);

@@ -28,6 +28,10 @@ class JobStaging {
   /// the file system of each destination.
   Status check_paths();
 
+  /// Gives the daemons a plan without transfers, so that they watch this process during the
+  /// stage-in.
+  Status register_job();
+
   /// Also restores the checkpoints. Returns once COMMAND may start.
   Status stage_in();
 
@@ -52,10 +56,11 @@ class JobStaging {
   Status finish_stage_in();
 
  private:
+  StagingClientOptions make_client_options() const;
   Status run_stage_in(std::vector<Transfer> transfers);
   Result<std::vector<Transfer>> prepare_restores() const;
   Result<std::vector<Transfer>> prepare_restores_with_retries() const;
-  bool can_overlap_stage_in(std::vector<Transfer> inputs) const;
+  bool can_overlap_stage_in(std::vector<Transfer> inputs, const Status& mount_status) const;
   Result<std::optional<ArchiveMount>> inspect_destination(const std::string& path) const;
   std::optional<ArchiveMount> find_report_mount() const;
   std::optional<Duration> get_remaining_time() const;

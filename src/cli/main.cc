@@ -43,19 +43,6 @@ Status print_s3_environment(const Arguments& arguments) {
                                           : format_s3_exports(environment));
 }
 
-Status stage_directory(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const StoreAccess store, connect_to_store(arguments.get_state_directory()));
-  RETURN_IF_ERROR(check_transfer_paths(store, arguments.transfers));
-  const TerminationSignals signals;
-  StagingClientOptions options = arguments.staging;
-  options.is_interrupted = [&] { return signals.is_pending(); };
-  Transfer transfer = arguments.transfers.at(0);
-  if (transfer.direction == Direction::kStageOut) {
-    transfer.mount = find_destination_mount(store, transfer.archive_directory);
-  }
-  return run_transfers(make_daemon_connector(store), {transfer}, options);
-}
-
 Status recover_directory(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::string path, make_absolute_path(arguments.recovered_directory));
   RETURN_IF_ERROR(check_report_paths({arguments.recovery.report_path}));
@@ -89,7 +76,7 @@ int run_subcommand(const Arguments& arguments) {
       status = print_s3_environment(arguments);
       break;
     case Subcommand::kStage:
-      status = stage_directory(arguments);
+      status = run_staging_command(arguments);
       break;
     case Subcommand::kRecover:
       status = recover_directory(arguments);

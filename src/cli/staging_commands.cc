@@ -6,18 +6,14 @@
 #include <set>
 
 #include "daemon/state_directory.h"
+#include "daemon/system.h"
+#include "staging/job_report.h"
+#include "staging/overlapped_stage_in.h"
+#include "staging/path_aliases.h"
 #include "staging/paths.h"
 
 namespace mayfly {
 namespace {
-
-/// Resolves symbolic links as far as `path` can be accessed.
-std::filesystem::path resolve_path(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
-  const std::filesystem::path resolved = std::filesystem::weakly_canonical(absolute_path, error);
-  return error ? absolute_path.lexically_normal() : resolved;
-}
 
 /// Returns an empty string unless `path` is a symbolic link. `std::filesystem::read_symlink` calls
 /// lstat first, which blocks on the mount of a paused node.
@@ -48,7 +44,8 @@ Status check_outside_mount(const Transfer& transfer, const std::filesystem::path
   // Resolving the mount itself would block on a paused node. After a restart it can be a symlink.
   const std::string target = read_link_target(mount);
   const std::filesystem::path mount_path = target.empty() ? mount : mount.parent_path() / target;
-  const std::string resolved_mount = resolve_path(mount_path.parent_path()) / mount_path.filename();
+  const std::string resolved_mount =
+      join_path(resolve_path(mount_path.parent_path()), mount_path.filename().native());
   if (is_path_within(directory, resolved_mount)) {
     return make_error(EINVAL, "the archive directory {} is inside the store's mount {}",
                       transfer.archive_directory, mount.string());
@@ -113,6 +110,45 @@ std::optional<ArchiveMount> find_destination_mount(const StoreAccess& store,
   if (!path) return std::nullopt;
   Result<ArchiveMount> mount = describe_archive_mount(*path);
   return mount ? std::optional(*std::move(mount)) : std::nullopt;
+}
+
+Result<MountSurvey> survey_store_nodes(const StoreAccess& store,
+                                       const std::string& archive_directory,
+                                       const StagingClientOptions& options) {
+  return survey_archive_mount(make_daemon_connector(store), archive_directory,
+                              find_destination_mount(store, archive_directory), options);
+}
+
+void reserve_report_paths(Transfer& transfer, const Arguments& arguments) {
+  const ReportPaths& paths = arguments.staging.report_paths;
+  reserve_report_path(transfer, paths.report);
+  reserve_report_path(transfer, paths.checksum_list);
+  for (const std::string& path : arguments.summary_paths) reserve_report_path(transfer, path);
+  if (arguments.subcommand == Subcommand::kRun && !paths.report.empty()) {
+    reserve_report_path(transfer, paths.report + ".carried");
+  }
+}
+
+Status run_staging_command(const Arguments& arguments) {
+  StagingClientOptions options = arguments.staging;
+  // No failure may leave an earlier report, which would verify.
+  if (!options.retry_report_path && !options.is_dry_run) {
+    std::ignore = set_earlier_report_aside(options.report_paths);
+  }
+  ASSIGN_OR_RETURN(const StoreAccess store, connect_to_store(arguments.get_state_directory()));
+  RETURN_IF_ERROR(check_transfer_paths(store, arguments.transfers));
+  const TerminationSignals signals;
+  const DaemonConnector connector = make_daemon_connector(store);
+  options.is_interrupted = [&] { return signals.is_pending(); };
+  options.prepare_transfer = [&](Transfer& transfer) -> Status {
+    reserve_report_paths(transfer, arguments);
+    const std::string& directory = transfer.archive_directory;
+    ASSIGN_OR_RETURN(const MountSurvey survey, survey_store_nodes(store, directory, options));
+    transfer.mount = survey.mount;
+    if (transfer.direction == Direction::kStageIn || options.is_dry_run) return {};
+    return OverlappedStageIn(connector, {}, options).wait_until_replaceable(directory);
+  };
+  return run_transfers(connector, arguments.transfers, options);
 }
 
 }  // namespace mayfly

@@ -2,8 +2,10 @@
 
 #include <filesystem>
 
+#include "cli/arguments.h"
 #include "daemon/store_access.h"
 #include "staging/client.h"
+#include "staging/mount_survey.h"
 
 namespace mayfly {
 
@@ -25,5 +27,16 @@ Status check_destination(const std::string& archive_directory);
 /// reports.
 std::optional<ArchiveMount> find_destination_mount(const StoreAccess& store,
                                                    const std::string& archive_directory);
+
+/// As `survey_archive_mount`, with the result of `find_destination_mount`.
+Result<MountSurvey> survey_store_nodes(const StoreAccess& store,
+                                       const std::string& archive_directory,
+                                       const StagingClientOptions& options);
+
+/// Calls `reserve_report_path` for each file that the command of `arguments` writes.
+void reserve_report_paths(Transfer& transfer, const Arguments& arguments);
+
+/// Implements `mayfly stage-in` and `mayfly stage-out`.
+Status run_staging_command(const Arguments& arguments);
 
 }  // namespace mayfly

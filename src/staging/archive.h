@@ -68,6 +68,9 @@ class ArchiveFile {
   /// Makes the file's attributes, and the data written through this object, durable.
   virtual Status sync_data() = 0;
 
+  /// A file system may report the failure of a write only here. No other call may follow.
+  virtual Status close_file() = 0;
+
   /// Locks the file until it is closed. Fails with EWOULDBLOCK if another object has a lock that
   /// conflicts, and with another error if the archive has no locks.
   virtual Status try_lock(ArchiveLock kind) = 0;

@@ -80,7 +80,8 @@ Status write_text(Archive& archive, const std::string& path, uint64_t offset,
   ASSIGN_OR_RETURN(const auto file, offset == 0 ? archive.create_file(path, S_IRUSR | S_IWUSR)
                                                 : archive.open_file(path, OpenMode::kUpdate));
   RETURN_IF_ERROR(file->write_bytes(offset, std::as_bytes(std::span(text))));
-  return file->sync_data();
+  RETURN_IF_ERROR(file->sync_data());
+  return file->close_file();
 }
 
 Result<uint64_t> read_checksum(Archive& archive, const std::string& path,

@@ -20,14 +20,6 @@ namespace {
 constexpr size_t kMaxCheckedDirectoryCount = 256;
 constexpr uint64_t kZfsMagic = 0x2fc12fc1;
 
-/// Returns whether two kernels can never share a file system of this type.
-bool is_node_local(uint64_t file_system_type) {
-  constexpr auto kTypes = std::to_array<uint64_t>(
-      {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, kZfsMagic,
-       TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
-  return std::ranges::count(kTypes, file_system_type) != 0;
-}
-
 /// Returns the first line of `path` that starts with `prefix`, or an empty string.
 std::string find_line(const std::string& path, std::string_view prefix) {
   std::ifstream file(path);
@@ -74,6 +66,13 @@ Status compare_with_this_node(const ArchiveMount& expected, const Result<Archive
 }
 
 }  // namespace
+
+bool is_node_local(uint64_t file_system_type) {
+  constexpr auto kTypes = std::to_array<uint64_t>(
+      {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, kZfsMagic,
+       TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
+  return std::ranges::count(kTypes, file_system_type) != 0;
+}
 
 bool is_archive_fault(int code) {
   // Lustre gives ESHUTDOWN after an eviction, FUSE gives ENOTCONN, and soft NFS mounts time out.

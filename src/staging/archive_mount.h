@@ -24,6 +24,9 @@ struct ArchiveMount {
 /// Returns whether waiting may fix the errno value `code` of a call that writes to the archive.
 bool is_archive_fault(int code);
 
+/// Returns whether two kernels can never share a file system of this type.
+bool is_node_local(uint64_t file_system_type);
+
 /// Returns how this node sees the absolute `archive_directory`, which need not exist. It blocks.
 Result<ArchiveMount> describe_archive_mount(const std::string& archive_directory);
 

@@ -12,6 +12,7 @@ namespace {
 struct SourceFilter {
   uint64_t prefix_length = 0;  ///< Of the archive directory and its slash, which rules do not see.
   PathFilter rules;
+  std::optional<ArchiveMount> mount;
 
   bool is_excluded(std::string_view path, EntryType type) const {
     path.remove_prefix(std::min(prefix_length, path.size()));
@@ -26,15 +27,24 @@ SourceFilter decode_source_filter(std::string_view bytes) {
 
 Error make_source_error(const Error& error) { return {EIO, error.to_string()}; }
 
+/// A missing mount looks like an empty directory.
+Status check_source_mount(const StagingEnvironment& environment, const SourceFilter& filter) {
+  return filter.mount ? environment.check_mount(*filter.mount) : Status();
+}
+
 SourceFile make_source_file(std::string path, const ArchiveAttributes& attributes) {
   return {std::move(path), attributes.type == EntryType::kRegular ? attributes.size : 0,
           attributes.preserved.mtime_ns, attributes.ctime_ns};
 }
 
-Result<SourceEntry> read_archive_entry(Archive& archive, const std::string& path,
-                                       const std::string& filter) {
-  ASSIGN_OR_RETURN(const ArchiveAttributes attributes, archive.get_attributes(path));
-  if (decode_source_filter(filter).is_excluded(path, attributes.type)) return Error{ENOENT};
+Result<SourceEntry> read_archive_entry(const StagingEnvironment& environment,
+                                       const std::string& path, const std::string& filter) {
+  Archive& archive = environment.archive;
+  const SourceFilter decoded_filter = decode_source_filter(filter);
+  const Result<ArchiveAttributes> result = archive.get_attributes(path);
+  RETURN_IF_ERROR(check_source_mount(environment, decoded_filter));
+  ASSIGN_OR_RETURN(const ArchiveAttributes attributes, result);
+  if (decoded_filter.is_excluded(path, attributes.type)) return Error{ENOENT};
   SourceEntry entry{.file = make_source_file(path, attributes), .mode = attributes.preserved.mode};
   entry.allocated_bytes = std::min(entry.file.size, attributes.allocated_bytes);
   if (attributes.type == EntryType::kOther) {
@@ -137,8 +147,7 @@ class ArchiveSource final : public ImportSource {
                                        bool is_demanded) override {
     const Credit slot = co_await (is_demanded ? demanded_entries_ : background_entries_).acquire(1);
     Result<SourceEntry> entry = co_await environment_.throttle.run_function(
-        {ArchivePriority::kDemand},
-        [&] { return read_archive_entry(environment_.archive, path, filter); });
+        {ArchivePriority::kDemand}, [&] { return read_archive_entry(environment_, path, filter); });
     if (entry || entry.get_code() == ENOENT || entry.get_code() == ENOTSUP) co_return entry;
     co_return make_source_error(entry.get_error());
   }
@@ -178,7 +187,9 @@ class ArchiveSource final : public ImportSource {
     bool has_ended = false;
     const auto read_page = [&]() -> Result<std::vector<ListedEntry>> {
       if (!listing) {
+        RETURN_IF_ERROR(check_source_mount(environment_, filter));
         ASSIGN_OR_RETURN(listing, environment_.archive.open_directory(directory.path));
+        RETURN_IF_ERROR(check_source_mount(environment_, filter));
       }
       ASSIGN_OR_RETURN(std::vector<ListedEntry> page, listing->read_entries(page_size_));
       has_ended = page.empty();
@@ -213,8 +224,8 @@ class ArchiveSource final : public ImportSource {
 
 std::string encode_source_filter(const Transfer& transfer) {
   const std::string& directory = transfer.archive_directory;
-  return encode(
-             SourceFilter{directory.size() + (directory.ends_with('/') ? 0 : 1), transfer.filter})
+  return encode(SourceFilter{directory.size() + (directory.ends_with('/') ? 0 : 1), transfer.filter,
+                             transfer.mount})
       .bytes;
 }
 

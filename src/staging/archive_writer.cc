@@ -204,8 +204,12 @@ Task<Result<FileChecksum>> ArchiveWriter::copy_ranges(const ChunkWork& work,
                                                       LazyArchiveFile& file,
                                                       const CopyBuffer& buffer) {
   // This spares the archive the rest of a large file that `check_unchanged` would refuse.
-  if (source.attributes.version > work.store_version && !attempt_.get_job().transfer.is_partial)
+  // The loss of its name changes the version too, but a precopy of a replaced file is of use.
+  const Job& job = attempt_.get_job();
+  if (source.attributes.version > work.store_version && !job.transfer.is_partial &&
+      (source.attributes.is_linked || job.mode != JobMode::kPrecopy)) {
     co_return make_change_error();
+  }
   const std::span<std::byte> bytes = buffer.get_bytes();
   FileChecksum checksum{work.file_size};
   for (const ByteRange chunk : work.chunks) {

@@ -42,6 +42,11 @@ Status Attempt::check_active() const {
   const View& view = environment_.membership.get_view();
   const bool is_coordinator_evicted = view.get_epoch().value >= job_.coordinator_lease.value &&
                                       view.get_lease_id(job_.coordinator) != job_.coordinator_lease;
+  // A sole survivor evicts nobody. If the coordinator returns, it repeats the work.
+  if (environment_.membership.is_sole_survivor() &&
+      job_.coordinator != environment_.endpoint.get_self()) {
+    is_revoked_ = true;
+  }
   if (is_revoked_ || has_lease_ended() || is_coordinator_evicted) return Error{ECANCELED};
   return {};
 }
@@ -52,6 +57,14 @@ Task<Status> Attempt::confirm_lease() const {
                                                                  kCancellationPollInterval);
   }
   co_return check_active();
+}
+
+Task<Status> Attempt::change_name(Task<Status> change) {
+  CO_RETURN_IF_ERROR(check_active());
+  ++name_change_count_;
+  const Status status = co_await change;
+  --name_change_count_;
+  co_return status;
 }
 
 }  // namespace mayfly::staging

@@ -73,13 +73,18 @@ class Attempt : public ListHook {
   void mark_revoked() { is_revoked_ = true; }
   bool has_lease_ended() const { return environment_.membership.get_lease_id() != lease_; }
 
-  /// Fails with ECANCELED, from then on, if the attempt is revoked or this node knows that it or
-  /// the coordinator was evicted.
+  /// Fails with ECANCELED, from then on, if the attempt is revoked, if this node knows that it or
+  /// the coordinator was evicted, or if it has become the sole survivor of the coordinator.
   Status check_active() const;
 
   /// Waits until the node is available, which proves that no successor has started. Fails as
   /// `check_active` does.
   Task<Status> confirm_lease() const;
+
+  /// Awaits `change`, which gives a name in the store to another file or removes it, unless the
+  /// attempt is cancelled. A `CancelJob` waits for it.
+  Task<Status> change_name(Task<Status> change);
+  bool is_changing_name() const { return name_change_count_ != 0; }
 
  private:
   template <typename Value>
@@ -91,7 +96,8 @@ class Attempt : public ListHook {
   const Job job_;
   const Lineage lineage_;
   const LeaseId lease_;
-  bool is_revoked_ = false;
+  mutable bool is_revoked_ = false;
+  size_t name_change_count_ = 0;
 };
 
 }  // namespace mayfly::staging

@@ -34,6 +34,17 @@ bool is_in_the_way(const Manifest& previous, const Manifest& next, std::string p
   return false;
 }
 
+/// Returns whether `path`, which is relative to `root`, is a directory and leads through no
+/// symlink. When a commit is repeated, one of its later stages may have put a symlink there.
+Result<bool> is_real_directory(Archive& archive, std::string root, const std::string& path) {
+  for (const std::string& name : split_path(path)) {
+    root = join_path(root, name);
+    ASSIGN_OR_RETURN(const std::optional<ArchiveAttributes> entry, find_entry(archive, root));
+    if (!entry || entry->type != EntryType::kDirectory) return false;
+  }
+  return true;
+}
+
 ArchiveStep make_single_step(std::function<Status(Archive&)> function) {
   return {1,
           [function = std::move(function)](Archive& archive, size_t) { return function(archive); }};
@@ -141,20 +152,24 @@ std::vector<ArchiveStep> CheckpointDirectory::plan_application(const Manifest& m
     rest = rest.subspan(operations.size());
     std::set<std::string> parents;
     for (const CommitOperation& operation : operations) {
-      parents.insert(join_path(path_, get_parent_path(operation.path)));
+      parents.insert(get_parent_path(operation.path));
     }
-    const std::vector paths(parents.begin(), parents.end());
-    steps.push_back({paths.size(), [paths](Archive& archive, size_t index) {
-                       return make_directory_writable(archive, paths[index]);
-                     }});
+    const auto make_parent_step = [&](auto function) -> ArchiveStep {
+      return {parents.size(),
+              [this, function, paths = std::vector(parents.begin(), parents.end())](
+                  Archive& archive, size_t index) -> Status {
+                ASSIGN_OR_RETURN(const bool is_real,
+                                 is_real_directory(archive, path_, paths[index]));
+                return is_real ? function(archive, join_path(path_, paths[index])) : Status();
+              }};
+    };
+    steps.push_back(make_parent_step(make_directory_writable));
     steps.push_back({operations.size(), [=, this, &manifest](Archive& archive, size_t index) {
                        return apply_operation(archive, manifest, operations[index]);
                      }});
-    steps.push_back({paths.size(), [paths](Archive& archive, size_t index) {
-                       // If the step is repeated, a later one may have removed the directory.
-                       const Status status = archive.sync_directory(paths[index], {});
-                       return ignore_error(ignore_error(status, ENOENT), ENOTDIR);
-                     }});
+    steps.push_back(make_parent_step([](Archive& archive, const std::string& path) {
+      return archive.sync_directory(path, {});
+    }));
   }
   steps.push_back(make_single_step([this, &manifest](Archive& archive) -> Status {
     RETURN_IF_ERROR(archive.rename_file(get_commit_path(manifest),
@@ -189,6 +204,9 @@ Status CheckpointDirectory::remove_entry(Archive& archive, const CommitOperation
   ASSIGN_OR_RETURN(const std::optional<ArchiveAttributes> entry,
                    find_entry(archive, join_path(path_, operation.path)));
   if (!entry || entry->type != operation.type) return {};
+  ASSIGN_OR_RETURN(const bool has_real_parent,
+                   is_real_directory(archive, path_, get_parent_path(operation.path)));
+  if (!has_real_parent) return {};
   const std::string fenced_path = join_path(fenced_path_, operation.path);
   if (entry->type == EntryType::kDirectory) {
     return ignore_error(archive.remove_directory(fenced_path), ENOTEMPTY);

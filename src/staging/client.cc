@@ -34,8 +34,9 @@ class TransferRunner {
     return {};
   }
 
-  void run_transfer(const Transfer& transfer, const PathSelection& selection) {
+  void run_transfer(Transfer transfer, const PathSelection& selection) {
     archive_directories_.insert(transfer.archive_directory);
+    if (job_status_) job_status_ = options_.prepare_transfer(transfer);
     if (job_status_) job_status_ = run_parts(transfer, selection);
     if (job_status_) return;
     writer_.begin_transfer(transfer.archive_directory);

@@ -31,6 +31,16 @@ CoordinatedJob::CoordinatedJob(const StagingEnvironment& environment, Worker& wo
       selected_paths_(request.selected_paths),
       body_(std::move(body)) {}
 
+void CoordinatedJob::request_cancellation() {
+  is_cancellation_requested_ = true;
+  finished_.notify_all();
+}
+
+Task<Status> CoordinatedJob::cancel_and_fence() {
+  request_cancellation();
+  return worker_.get_scheduler().fence_attempt(root_);
+}
+
 Task<> CoordinatedJob::wait_until_ended() {
   while (!has_ended_) co_await finished_.wait();
 }

@@ -21,7 +21,10 @@ class CoordinatedJob {
   Task<Result<JobUpdate>> poll_update();
 
   /// Cancels the job soon. So does a minute without `poll_update`.
-  void request_cancellation() { is_cancellation_requested_ = true; }
+  void request_cancellation();
+
+  /// Serves `CancelJob`.
+  Task<Status> cancel_and_fence();
 
   /// Waits until the job's work has ended on every node that has a lease.
   Task<> wait_until_ended();

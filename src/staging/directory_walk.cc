@@ -149,6 +149,12 @@ class DirectoryWalk {
     if (is_directory)
       co_return co_await start_subdirectory(std::move(path), {entry.inode},
                                             std::move(selected_paths));
+    if (has_report() && std::ranges::count(attempt_.get_job().transfer.reserved_paths, path) != 0) {
+      const FileRecord record =
+          make_failed_record(path, entry.type, {EEXIST, std::string(kNameConflictMessage)});
+      std::ignore = co_await publish_records(std::vector(1, record));  // Fails only if cancelled.
+      co_return;
+    }
     if (mode_ != JobMode::kMeasure) pending_files_.push_back(std::move(entry));
     if (pending_files_.size() >=
         (attempt_.get_job().is_pass() ? context_.pass_page_size : context_.page_size))

@@ -14,6 +14,7 @@
 #include "staging/drain_ending.h"
 #include "staging/job_report.h"
 #include "staging/name_conflicts.h"
+#include "staging/path_aliases.h"
 #include "staging/paths.h"
 
 namespace mayfly::staging {
@@ -212,13 +213,30 @@ class FinalStageOut {
                     result.get_error().to_string()));
   }
 
+  /// COMMAND may have created a symlink, so the aliases are resolved only now.
+  Task<Result<std::vector<std::string>>> resolve_archive_directories() {
+    const auto directories = std::make_shared<std::vector<std::string>>();
+    for (const TransferState& state : states_)
+      directories->push_back(state.transfer.archive_directory);
+    if (states_.size() < 2 || wait_.is_archive_hung()) co_return *directories;
+    wait_.begin_operation(directories->front(), has_fallback());
+    const std::atomic<uint64_t> step_count = 0;
+    CO_RETURN_IF_ERROR(co_await wait_for_call(start_detached_call([directories] {
+                                                *directories = resolve_aliases(*directories);
+                                                return Status();
+                                              }),
+                                              step_count));
+    co_return *directories;
+  }
+
   /// Each transfer saves its file in a partial directory of its own.
   Task<Status> save_conflicting_files() {
     std::vector<TransferLedger*> ledgers;
     ledgers.reserve(states_.size());
     for (TransferState& state : states_) ledgers.push_back(&state.ledger);
+    CO_ASSIGN_OR_RETURN(const auto directories, co_await resolve_archive_directories());
     CO_RETURN_IF_ERROR(
-        co_await driver_.run_function([&] { return reject_name_conflicts(ledgers); }));
+        co_await driver_.run_function([&] { return reject_name_conflicts(ledgers, directories); }));
     for (size_t index = 0; index < states_.size(); ++index) {
       TransferState& state = states_[index];
       const std::string directory = fmt::format(
@@ -364,11 +382,15 @@ class FinalStageOut {
       const auto call = [&] { return function(*step_count); };
       return can_fork ? call_in_child_process(path, call) : call();
     });
+    co_return co_await wait_for_call(std::move(result), *step_count);
+  }
+
+  Task<Status> wait_for_call(std::future<Status> result, const std::atomic<uint64_t>& step_count) {
     const auto is_ready = [&] {
       return result.wait_for(kCallPollInterval) == std::future_status::ready;
     };
     for (uint64_t last_count = 0; !co_await driver_.run_function(is_ready);) {
-      if (std::exchange(last_count, *step_count) != last_count) wait_.record_progress();
+      if (std::exchange(last_count, step_count) != last_count) wait_.record_progress();
       if (wait_.is_abandoned()) wait_.mark_archive_hung();
       if (wait_.check_stall()) co_return Error{EINPROGRESS, "the file system does not respond"};
     }

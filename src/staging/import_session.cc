@@ -22,7 +22,9 @@ Task<Result<QueryImportState::Reply>> serve_request(const StagingEnvironment& en
   CO_ASSIGN_OR_RETURN(ImportState state,
                       co_await environment.imports.query_state(kImportRequestTimeout));
   CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await environment.file_system.get_usage());
-  co_return QueryImportState::Reply{std::move(state), usage.capacity_bytes};
+  const bool may_refuse_data = environment.membership.is_sole_survivor() ||
+                               usage.available_bytes < usage.capacity_bytes / 16;
+  co_return QueryImportState::Reply{std::move(state), usage.capacity_bytes, may_refuse_data};
 }
 
 auto serve_request(const StagingEnvironment& environment, const QueryImportFailures& request) {

@@ -24,7 +24,8 @@ struct CheckImportSource {
 struct QueryImportState {
   struct Reply {
     ImportState state;
-    uint64_t capacity_bytes = 0;  ///< See `FileSystemUsage`.
+    uint64_t capacity_bytes = 0;   ///< See `FileSystemUsage`.
+    bool may_refuse_data = false;  ///< The store is read-only or nearly full.
   };
 };
 

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kReplyTimeout = 5s;
 /// Longer than a change of the consensus leader, during which no node may have a lease.
 constexpr Duration kLeaseTimeout = 10s;
+/// A cancellation waits for the eviction of a paused node.
+constexpr Duration kCancellationTimeout = 2 * kLeaseTimeout;
 /// How long the client looks for a daemon that accepts the job.
 constexpr Duration kUnavailableTimeout = 60s;
 constexpr Duration kReconnectDelay = 50ms;
@@ -29,6 +31,7 @@ class JobClient {
       observer_.on_event(Retraction{});
       Result<Totals> totals = poll_until_finished(channel);
       if (totals) return totals;
+      if (is_interrupted_) RETURN_IF_ERROR(cancel_stage_in(channel));
       RETURN_IF_ERROR(check_interruption());
       request_.earlier_root_attempts.push_back(request_.root_attempt);
       if (request_.earlier_root_attempts.size() == kMaxStartCount) return totals;
@@ -42,6 +45,16 @@ class JobClient {
   Status check_interruption() {
     is_interrupted_ = is_interrupted_ || options_.is_interrupted();
     return is_interrupted_ ? Error{ECANCELED, "staging was interrupted"} : Status();
+  }
+
+  /// The application may write to the destination as soon as the command has exited.
+  Status cancel_stage_in(DaemonChannel& channel) const {
+    if (request_.transfer.direction != Direction::kStageIn) return {};
+    const Status status = call_session(channel, CancelJob{}, kCancellationTimeout);
+    if (status) return {};
+    return make_error(ECANCELED,
+                      "staging was interrupted, and may still replace files: rank {}: {}", node_,
+                      status.get_error().to_string());
   }
 
   void select_next_node() { node_ = {(node_.value + 1) % connector_.node_count}; }

@@ -1,9 +1,11 @@
 #include "staging/job_report.h"
 
 #include <filesystem>
+#include <set>
 
 #include <fmt/chrono.h>
 
+#include "staging/path_aliases.h"
 #include "staging/paths.h"
 #include "staging/report_reader.h"
 
@@ -90,6 +92,22 @@ void write_unfinished_report(const ReportPaths& paths, const std::string& archiv
     on_line(make_unfinished_job_line(archive_directory, cause));
     return Status();
   });
+}
+
+void reserve_report_path(Transfer& transfer, const std::string& report_path) {
+  const auto target = report_path.empty() ? std::nullopt : find_replaceable_path(report_path);
+  if (!target) return;
+  // They differ if `report_path` is a symlink.
+  for (const std::filesystem::path& file : std::set<std::filesystem::path>{report_path, *target}) {
+    const auto parent = find_relative_path(file.parent_path() / ".", transfer.archive_directory);
+    if (!parent) continue;
+    const std::string path = join_path(*parent, file.filename().native());
+    if (transfer.direction == Direction::kStageIn) {
+      transfer.filter.exclude_path(path);
+    } else {
+      transfer.reserved_paths.push_back(path);
+    }
+  }
 }
 
 void ReportQuality::add_record(const FileRecord& record) {

@@ -20,6 +20,10 @@ Status reinstate_previous_report(const ReportPaths& paths);
 /// verify either, and a full archive may have space again at the end.
 void write_unfinished_report(const ReportPaths& paths, const std::string& archive_directory);
 
+/// Keeps `transfer` away from the file `report_path`, which the job writes itself: a stage-in
+/// leaves it out, and a stage-out fails a result that the report would replace.
+void reserve_report_path(Transfer& transfer, const std::string& report_path);
+
 /// Orders two reports of one job. A greater value is the better report.
 struct ReportQuality {
   bool is_complete = true;  ///< It has no failed line.

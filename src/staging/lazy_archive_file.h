@@ -43,9 +43,11 @@ class LazyArchiveFile {
   template <typename Function>
   auto run_and_close(Function function, uint64_t byte_count = 0) {
     return run_function(
-        [this, function](ArchiveFile& file) {
+        [this, function](ArchiveFile& file) -> std::invoke_result_t<Function, ArchiveFile&> {
           const std::unique_ptr<ArchiveFile> owner = std::move(file_);
-          return function(file);
+          auto result = function(file);
+          if (result) RETURN_IF_ERROR(file.close_file());
+          return result;
         },
         byte_count);
   }

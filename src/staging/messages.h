@@ -38,9 +38,8 @@ enum class JobMode : uint8_t {
 };
 
 struct PassOptions {
-  uint64_t number = 0;                  ///< Increases from pass to pass.
-  bool must_copy_all_files = false;     ///< Also those that have been copied a moment ago.
-  bool records_replaced_files = false;  ///< See `PrecopyRecord::replaced_file`.
+  uint64_t number = 0;               ///< Increases from pass to pass.
+  bool must_copy_all_files = false;  ///< Also those that have been copied a moment ago.
 };
 
 struct Job {
@@ -216,7 +215,8 @@ struct RevokeAttempt {
   static constexpr std::string_view kName = "staging.RevokeAttempt";
   static constexpr Channel kChannel = Channel::kMetadata;
   struct Reply {
-    bool is_running = false;  ///< Some of them have not ended yet.
+    bool is_running = false;       ///< Some of them have not ended yet.
+    bool may_change_name = false;  ///< Some were still active, or are in `Attempt::change_name`.
     Epoch epoch;
   };
 

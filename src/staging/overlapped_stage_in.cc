@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "staging/archive_source.h"
+#include "staging/path_aliases.h"
 #include "staging/paths.h"
 #include "staging/session_messages.h"
 
@@ -17,18 +18,6 @@ constexpr Duration kSleepInterval = 10ms;
 constexpr Duration kMaxPollInterval = 1s;
 /// The filter is stored with each pending directory, and sent with each entry.
 constexpr size_t kMaxFilterBytes = 2 * kKiB;
-
-bool are_paths_nested(std::string_view first, std::string_view second) {
-  first.remove_prefix(1);  // The leading slash.
-  second.remove_prefix(1);
-  return is_path_within(first, second) || is_path_within(second, first);
-}
-
-std::string resolve_symlinks(const std::string& path) {
-  std::error_code error;
-  const std::filesystem::path resolved = std::filesystem::weakly_canonical(path, error);
-  return error ? path : resolved.native();
-}
 
 Status check_capacity(const ImportState& state, uint64_t capacity_bytes) {
   if (state.totals.allocated_bytes <= capacity_bytes) return {};
@@ -51,7 +40,7 @@ Status check_overlap_support(std::vector<Transfer> transfers) {
   RETURN_IF_ERROR(normalize_transfers(transfers));
   for (const Transfer& input : transfers) {
     if (input.direction != Direction::kStageIn) continue;
-    if (staging::encode_source_filter(input).size() > kMaxFilterBytes) {
+    if (encode(input.filter).bytes.size() > kMaxFilterBytes) {
       return make_error(ENOTSUP, "the filter rules of {:?} exceed {} bytes",
                         input.archive_directory, kMaxFilterBytes);
     }
@@ -64,8 +53,7 @@ Status check_overlap_support(std::vector<Transfer> transfers) {
       // The stage-out could replace the only copy of a file that has not arrived. A commit
       // of a checkpoint waits for such files.
       if (other.direction == Direction::kStageOut && !input.is_checkpoint &&
-          are_paths_nested(resolve_symlinks(input.archive_directory),
-                           resolve_symlinks(other.archive_directory))) {
+          are_directories_nested(input.archive_directory, other.archive_directory)) {
         return make_error(ENOTSUP, "the stage-out to {:?} overlaps the input {:?}",
                           other.archive_directory, input.archive_directory);
       }
@@ -168,21 +156,59 @@ Status OverlappedStageIn::report_failures(const std::string& report_path) {
   std::ofstream report;
   if (!report_path.empty()) report.open(report_path, std::ios::app);
   uint64_t failure_count = 0;
-  for (const ShardId shard : reply.state.shards_with_failures) {
+  RETURN_IF_ERROR(visit_failures(reply.state, [&](const ImportFailure& failure) {
+    const ReportLine line = make_report_line(failure);
+    std::fprintf(options_.output, "%s\n", describe_failure(line).c_str());
+    if (report.is_open()) report << format_report_line(line) << '\n';
+    ++failure_count;
+    return Status();
+  }));
+  return make_error(EIO, "stage-in failed for {}{}", format_count(failure_count, "path"),
+                    report.flush() ? "" : "; they could not be added to the report");
+}
+
+Status OverlappedStageIn::visit_failures(
+    const ImportState& state, const std::function<Status(const ImportFailure&)>& on_failure) {
+  for (const ShardId shard : state.shards_with_failures) {
     for (staging::QueryImportFailures query{shard};;) {
       ASSIGN_OR_RETURN(const auto page, call_daemon(query));
       if (page.failures.empty()) break;
-      for (const ImportFailure& failure : page.failures) {
-        const ReportLine line = make_report_line(failure);
-        std::fprintf(options_.output, "%s\n", describe_failure(line).c_str());
-        if (report.is_open()) report << format_report_line(line) << '\n';
-      }
-      failure_count += page.failures.size();
+      for (const ImportFailure& failure : page.failures) RETURN_IF_ERROR(on_failure(failure));
       query.page.after_key = page.last_key;
     }
   }
-  return make_error(EIO, "stage-in failed for {}{}", format_count(failure_count, "path"),
-                    report.flush() ? "" : "; they could not be added to the report");
+  return {};
+}
+
+Status OverlappedStageIn::wait_until_replaceable(const std::string& archive_directory) {
+  ASSIGN_OR_RETURN(const auto inputs, call_daemon(staging::ListImportDirectories{}));
+  const auto input =
+      std::ranges::find_if(inputs, std::bind_front(are_directories_nested, archive_directory));
+  if (input == inputs.end()) return {};
+  const std::string overlap =
+      fmt::format("the stage-out to {:?} overlaps the input {:?}", archive_directory, *input);
+  TimePoint writable_time = options_.runtime.get_time();
+  std::optional<ImportState> previous;
+  while (true) {
+    ASSIGN_OR_RETURN(const auto reply, call_daemon(staging::QueryImportState{}));
+    if (reply.state.has_pending_directories || reply.state.has_pending_files) {
+      if (!previous)
+        std::fprintf(options_.output, "mayfly: %s; waiting for the stage-in\n", overlap.c_str());
+      if (!reply.may_refuse_data) writable_time = options_.runtime.get_time();
+      if (options_.runtime.get_time() - writable_time > kUnavailableTimeout) {
+        return make_error(ENOSPC, "{}, which cannot arrive in a full or read-only store", overlap);
+      }
+      RETURN_IF_ERROR(sleep_unless_interrupted(kMaxPollInterval / 4));
+    } else if (reply.state == previous) {
+      break;
+    }
+    previous = reply.state;
+  }
+  return visit_failures(*previous, [&](const ImportFailure& failure) -> Status {
+    if (!failure.type || !are_directories_nested(failure.source_path, archive_directory)) return {};
+    return make_error(EIO, "{}, of which {:?} has not arrived: {}", overlap, failure.source_path,
+                      failure.error);
+  });
 }
 
 ReportLine OverlappedStageIn::make_report_line(const ImportFailure& failure) const {

@@ -30,12 +30,18 @@ class OverlappedStageIn {
   /// Fails if there is one.
   Status report_failures(const std::string& report_path);
 
+  /// Returns once a stage-out to the absolute `archive_directory` cannot replace a file that an
+  /// import of any client still needs. Fails if such a file has failed or cannot arrive.
+  Status wait_until_replaceable(const std::string& archive_directory);
+
  private:
   template <typename Request>
   Result<typename Request::Reply> call_daemon(const Request& request);
 
   Status sleep_unless_interrupted(Duration duration) const;
   Status begin_import(const Transfer& transfer);
+  Status visit_failures(const ImportState& state,
+                        const std::function<Status(const ImportFailure&)>& on_failure);
   void show_summary(const ImportState& state) const;
   ReportLine make_report_line(const ImportFailure& failure) const;
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include <absl/strings/str_replace.h>
+
 #include "base/units.h"
 
 namespace mayfly {
@@ -102,6 +104,14 @@ Status PathFilter::add_rule(bool is_include, std::string_view text) {
   if (byte_count <= kMaxRuleBytes) return {};
   return make_error(EINVAL, "{} patterns exceed the limit of {} KiB; list paths with --files-from",
                     rules.size(), kMaxRuleBytes / kKiB);
+}
+
+void PathFilter::exclude_path(std::string_view path) {
+  std::string pattern = fmt::format("/{}", path);
+  if (path.find_first_of("*?[") != std::string_view::npos) {
+    absl::StrReplaceAll({{"\\", "\\\\"}, {"*", "\\*"}, {"?", "\\?"}, {"[", "\\["}}, &pattern);
+  }
+  rules.insert(rules.begin(), {false, std::move(pattern)});
 }
 
 bool PathFilter::is_excluded(std::string_view path, bool is_directory) const {

@@ -21,6 +21,9 @@ struct PathFilter {
   /// `is_include`, and "!" removes all earlier rules. Fails if the rules exceed 64 KiB.
   Status add_rule(bool is_include, std::string_view text);
 
+  /// Excludes exactly `path`, whatever the other rules say.
+  void exclude_path(std::string_view path);
+
   /// Returns whether the first rule that matches `path`, which is relative to the staged directory,
   /// excludes it. The caller does not descend into an excluded directory.
   bool is_excluded(std::string_view path, bool is_directory) const;

@@ -46,6 +46,12 @@ bool is_path_within(std::string_view path, std::string_view directory) {
          (path.starts_with(directory) && path[directory.size()] == '/');
 }
 
+bool are_paths_nested(std::string_view first, std::string_view second) {
+  first.remove_prefix(1);  // The leading slash.
+  second.remove_prefix(1);
+  return is_path_within(first, second) || is_path_within(second, first);
+}
+
 Result<std::string> make_absolute_path(const std::string& path) {
   std::error_code error;
   const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);

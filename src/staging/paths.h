@@ -27,6 +27,9 @@ std::vector<std::string> split_path(std::string_view path);
 /// Returns whether the relative `path` is `directory` or lies below it.
 bool is_path_within(std::string_view path, std::string_view directory);
 
+/// Returns whether one of the absolute paths is, or lies within, the other.
+bool are_paths_nested(std::string_view first, std::string_view second);
+
 /// Resolves `path` against the working directory, which the daemons do not share.
 Result<std::string> make_absolute_path(const std::string& path);
 

@@ -174,6 +174,7 @@ class PosixFile final : public ArchiveFile {
   }
 
   Status sync_data() override { return check_call(::fsync(file_.get()), "fsync"); }
+  Status close_file() override { return check_call(::close(file_.release()), "close"); }
 
   Status try_lock(ArchiveLock kind) override {
     const int operation = kind == ArchiveLock::kShared ? LOCK_SH : LOCK_EX;

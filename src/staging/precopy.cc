@@ -127,7 +127,7 @@ class Precopier final : public Copier {
     const FileRecord skipped{.method = CopyMethod::kSkipped};
     const FileId file{entry.inode};
     const Result<Attributes> source = co_await writer_.get_stable_attributes(file);
-    if (source.get_code() == ENOENT) co_return skipped;
+    if (source.get_code() == ENOENT) co_return co_await skip_removed_file(batch, entry.name);
     if (source.get_code() == kFileNotClosed && job_.pass.must_copy_all_files) {
       co_return co_await copy_open_file(batch, entry);
     }
@@ -144,7 +144,7 @@ class Precopier final : public Copier {
     const PrecopyTable::Entry* found = table_.mark_found(file, batch, entry.name);
     if (found != nullptr && found->precopy.store_version == source->version) co_return skipped;
     co_return co_await update_precopy(
-        *source, location, entry.name,
+        *source, batch, entry.name,
         found != nullptr ? *found : table_.find_renamed(file, location));
   }
 
@@ -164,7 +164,7 @@ class Precopier final : public Copier {
            update.source.interruption == WriteInterruption::kSuperseded});
     }
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
-      if (job_.pass.records_replaced_files) add_replaced_files(archive, batch, records);
+      add_replaced_files(archive, batch, records);
       return archive.sync_directory(location, {});
     }));
     CO_RETURN_IF_ERROR(co_await table_.add_records(attempt_, std::move(records)));
@@ -209,9 +209,13 @@ class Precopier final : public Copier {
   void add_replaced_files(Archive& archive, const BatchWork& batch,
                           std::vector<PrecopyRecord>& records) const {
     const std::string directory = attempt_.get_archive_path(batch.directory_path);
-    if (directory != batch.precopy_location && !archive.get_attributes(directory)) return;
+    const bool is_directory_missing = directory != batch.precopy_location &&
+                                      archive.get_attributes(directory).get_code() == ENOENT;
     for (PrecopyRecord& record : records) {
-      const auto existing = archive.get_attributes(join_path(directory, record.name));
+      const Result<ArchiveAttributes> existing =
+          is_directory_missing ? Error{ENOENT}
+                               : archive.get_attributes(join_path(directory, record.name));
+      record.was_name_free = existing.get_code() == ENOENT;
       if (existing) record.replaced_file = get_identity(*existing);
     }
   }
@@ -222,9 +226,11 @@ class Precopier final : public Copier {
   Task<Result<FileRecord>> copy_open_file(const BatchWork& batch, const ListedEntry& entry) {
     const FileRecord skipped{.method = CopyMethod::kSkipped};
     Result<Attributes> source = co_await file_system_.collect_attributes({entry.inode});
-    if (source.get_code() == ESTALE) co_return skipped;
+    if (source ? !source->is_linked : source.get_code() == ESTALE) {
+      co_return co_await skip_removed_file(batch, entry.name);
+    }
     CO_RETURN_IF_ERROR(source);
-    if (!source->is_linked || source->sync_count == 0) co_return skipped;
+    if (source->sync_count == 0) co_return skipped;
     if (source->is_damaged) co_return Error{kFileNotClosed};
     if (source->interruption == WriteInterruption::kUnknown && source->size == 0) {
       co_return Error{kFileNotClosed, "the file's writer died before its first write"};
@@ -278,9 +284,10 @@ class Precopier final : public Copier {
     co_return copy->make_record(CopyMethod::kCopied);
   }
 
-  Task<Result<FileRecord>> update_precopy(const Attributes& source, const std::string& location,
+  Task<Result<FileRecord>> update_precopy(const Attributes& source, const BatchWork& batch,
                                           const std::string& name,
                                           std::optional<PrecopyTable::Entry> old) {
+    const std::string& location = batch.precopy_location;
     const uint64_t old_id = old ? old->precopy.id : 0;
     if (old && old->precopy.store_version == source.version) {
       CO_ASSIGN_OR_RETURN(const std::optional<VerifiedCopy> copy,
@@ -294,12 +301,13 @@ class Precopier final : public Copier {
     }
     if (!old) CO_RETURN_IF_ERROR(table_.reserve_entries());
     const uint64_t id = environment_.executor.get_random();
-    const Result<VerifiedCopy> copy = co_await write_precopy(source, get_path(location, id));
+    const Result<VerifiedCopy> copy =
+        co_await write_precopy(source, batch, name, get_path(location, id));
     if (!copy) co_await unlink_precopy(location, id);
     if (copy.get_code() == ENOENT || copy.get_code() == ESTALE) {
       // The file was deleted, unless the error concerns the location.
       if ((co_await writer_.get_stable_attributes(source.id)).get_code() == ENOENT) {
-        co_return FileRecord{.method = CopyMethod::kSkipped};
+        co_return co_await skip_removed_file(batch, name);
       }
     }
     CO_RETURN_IF_ERROR(copy);
@@ -310,12 +318,41 @@ class Precopier final : public Copier {
     co_return copy->make_record(CopyMethod::kCopied);
   }
 
-  Task<Result<VerifiedCopy>> write_precopy(const Attributes& source, std::string path) {
-    CO_ASSIGN_OR_RETURN(VerifiedCopy copy, co_await writer_.write_copy(source, path));
-    CO_RETURN_IF_ERROR(co_await writer_.check_unchanged(source));
-    CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
-        [&](Archive& archive) { return copy.update_ctime(archive, path); }));
-    co_return copy;
+  Task<Result<bool>> has_entry(const BatchWork& batch, const std::string& name) {
+    const Result<Attributes> entry =
+        co_await call_store("lookup", file_system_.look_up(batch.store_directory, name));
+    if (entry.get_code() != ENOENT && entry.get_code() != ESTALE) CO_RETURN_IF_ERROR(entry);
+    co_return entry.is_ok();
+  }
+
+  /// Returns the outcome for a listed file that has lost its last name. If another file has `name`
+  /// now, that path is not saved: it fails, which keeps its earlier precopy.
+  Task<Result<FileRecord>> skip_removed_file(const BatchWork& batch, const std::string& name) {
+    CO_ASSIGN_OR_RETURN(const bool is_replaced, co_await has_entry(batch, name));
+    if (is_replaced) co_return Error{kFileNotClosed, "the file was replaced before its copy"};
+    co_return FileRecord{.method = CopyMethod::kSkipped};
+  }
+
+  /// Keeps `source` open, so a path that is replaced more often than a copy takes is still saved.
+  Task<Result<VerifiedCopy>> write_precopy(const Attributes& source, const BatchWork& batch,
+                                           const std::string& name, std::string path) {
+    const auto write_and_check = [&](const OpenedFile&) -> Task<Result<VerifiedCopy>> {
+      CO_ASSIGN_OR_RETURN(VerifiedCopy copy, co_await writer_.write_copy(source, path));
+      Status status = co_await writer_.check_unchanged(source);
+      if (status.get_code() == ENOENT) {
+        CO_ASSIGN_OR_RETURN(const bool is_replaced, co_await has_entry(batch, name));
+        const ContentVersion contents{source.id, source.sync_count, source.truncate_count,
+                                      source.size};
+        if (is_replaced) status = co_await check_contents(file_system_, contents);
+      }
+      CO_RETURN_IF_ERROR(status);
+      CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
+          [&](Archive& archive) { return copy.update_ctime(archive, path); }));
+      co_return copy;
+    };
+    if (source.type != FileType::kRegular) co_return co_await write_and_check({});
+    co_return co_await use_store_file(file_system_, file_system_.open_file(source.id, {}),
+                                      write_and_check);
   }
 
   Task<> unlink_precopy(const std::string& location, uint64_t id) {

@@ -50,6 +50,7 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
   record.is_unconfirmed = object.value("interruption", Json()) == "unconfirmed";
   record.has_superseded_death = object.value("interruption", Json()) == "superseded";
   record.keeps_replaced_file = object.value("appended", Json()) == true;
+  record.was_name_free = object.value("name_free", Json()) == true;
   if (!object.contains("replaced_size")) return {};
   FileIdentity& replaced = record.replaced_file.emplace();
   RETURN_IF_ERROR(read_integer(object, "replaced_size", replaced.size));
@@ -114,6 +115,7 @@ std::string format_record(const PrecopyRecord& record) {
   if (record.is_unconfirmed) object["interruption"] = "unconfirmed";
   if (record.has_superseded_death) object["interruption"] = "superseded";
   if (record.keeps_replaced_file) object["appended"] = true;
+  if (record.was_name_free) object["name_free"] = true;
   if (record.replaced_file) {
     object["replaced_size"] = record.replaced_file->size;
     object["replaced_mtime_ns"] = record.replaced_file->mtime_ns;

@@ -52,12 +52,13 @@ struct PrecopyRecord {
   ArchiveAttributes attributes;  ///< Only the type, size, mtime and ctime are stored.
   uint64_t checksum = 0;
   std::string sha256;
-  /// What had the name then, which a restart may replace. Only a job with checkpoints records it.
+  /// What had the name then. Without this and `was_name_free`, that is unknown.
   std::optional<FileIdentity> replaced_file;
   bool is_open = false;               ///< A handle that had modified the file was unreleased.
   bool is_unconfirmed = false;        ///< See `WriteInterruption::kUnknown`.
   bool keeps_replaced_file = false;   ///< See staging/replaced_results.h.
   bool has_superseded_death = false;  ///< See `WriteInterruption::kSuperseded`.
+  bool was_name_free = false;
 };
 
 /// The results that had been closed or synced before a commit, and could not be saved with it.

@@ -24,6 +24,9 @@ namespace {
 constexpr std::string_view kOpenFileWarning =
     "not published: the file was still open or mapped, and may be incomplete";
 
+constexpr std::string_view kLaterFileWarning =
+    "the file replaces one that was written after its precopy";
+
 /// A directory with precopies. The paths are absolute.
 struct Location {
   std::string current_path;
@@ -45,10 +48,25 @@ struct Candidate {
 
 enum class Outcome : uint8_t { kPublished, kMissing, kSuperseded };
 
+/// Returns whether `existing` is known to have got the name of `record` after that precopy.
+bool is_later_file(const PrecopyRecord& record, const ArchiveAttributes& existing) {
+  return record.was_name_free ||
+         (record.replaced_file && record.replaced_file != get_identity(existing));
+}
+
 class PrecopyRecovery {
  public:
-  PrecopyRecovery(Archive& archive, const std::string& directory, const RecoveryOptions& options)
-      : archive_(archive), directory_(directory), options_(options) {}
+  PrecopyRecovery(Archive& archive, const std::string& directory, const RecoveryOptions& options,
+                  const std::string& resolved_directory, ClaimedPaths& claimed_paths)
+      : archive_(archive),
+        directory_(directory),
+        options_(options),
+        resolved_directory_(resolved_directory),
+        claimed_paths_(claimed_paths) {}
+
+  /// Fails if the rename of a directory has. It may still have taken effect, which hides the
+  /// precopies below it from this recovery.
+  const Status& get_rename_status() const { return rename_status_; }
 
   Result<std::vector<FileRecord>> publish_files() {
     const std::string base = get_parent_path(directory_);
@@ -72,11 +90,18 @@ class PrecopyRecovery {
       groups.emplace_back(begin, end);
     }
     std::vector<FileRecord> results(groups.size());
+    std::vector<uint64_t> claims(groups.size());
     const auto publish_group = [&](Archive&, size_t index) {
-      results[index] = publish_newest(groups[index]);
+      const Candidate& first = groups[index][0];
+      const std::string path = join_path(first.location->final_path, first.record->name);
+      if (std::optional<FileRecord> record = publish_newest(groups[index], path)) {
+        if (record->error_code != EBADMSG) claims[index] = hash_path(path);
+        results[index] = *std::move(record);
+      }
       return Status();
     };
     RETURN_IF_ERROR(run_archive_step(archive_, {groups.size(), publish_group}, options_));
+    claimed_paths_.insert(claims.begin(), claims.end());
     std::erase_if(results, [](const FileRecord& record) { return record.path.empty(); });
     ASSIGN_OR_RETURN(const std::vector<FileRecord> open_files, list_open_files(candidates));
     results.insert(results.begin(), open_files.begin(), open_files.end());
@@ -106,6 +131,10 @@ class PrecopyRecovery {
   }
 
  private:
+  uint64_t hash_path(const std::string& path) const {
+    return hash_name(join_path(resolved_directory_, strip_directory(path, archive_directory_)));
+  }
+
   Status for_each_location(const std::function<Status(const Location&)>& function) {
     std::vector<const Location*> list;
     for (const auto& [path, location] : locations_) {
@@ -210,11 +239,23 @@ class PrecopyRecovery {
     }
     if (existing || !location.status) return {};
     location.status = is_root ? create_ancestors(archive_, location.final_path) : Status();
-    if (location.status) location.status = archive_.rename_file(hidden_path, location.final_path);
+    if (location.status) location.status = rename_directory(hidden_path, location.final_path);
     if (!location.status) return {};
     location.current_path = location.final_path;
     location.is_new = !publishing_;
     return archive_.sync_directory(get_parent_path(location.final_path), {});
+  }
+
+  /// An NFS server that executes a retransmitted rename reports an error for its own success.
+  Status rename_directory(const std::string& path, const std::string& new_path) {
+    Status status = archive_.rename_file(path, new_path);
+    if (status ||
+        (archive_.get_attributes(path).get_code() == ENOENT && archive_.get_attributes(new_path))) {
+      return {};
+    }
+    rename_status_ = make_error(status.get_code(), "cannot publish the directory {:?}: {}",
+                                new_path, status.get_error().to_string());
+    return status;
   }
 
   Status list_temporary_files(Location& location) {
@@ -277,9 +318,9 @@ class PrecopyRecovery {
   bool is_superseded(const PrecopyRecord& record, const ArchiveAttributes& existing) const {
     if (record.replaced_file == get_identity(existing)) return false;
     // The job's final stage-out may have published a later version.
-    const bool may_be_own = publishing_ && existing.ctime_ns >= publishing_->ctime_ns &&
-                            existing.preserved.mtime_ns > record.attributes.preserved.mtime_ns &&
-                            existing.preserved.mtime_ns <= publishing_->ctime_ns;
+    const bool may_be_own =
+        publishing_ && existing.type != EntryType::kDirectory &&
+        (is_later_file(record, existing) || existing.ctime_ns >= publishing_->ctime_ns);
     return may_be_own || (options_.replace_policy == ReplacePolicy::kOlder &&
                           existing.ctime_ns > record.attributes.ctime_ns);
   }
@@ -327,29 +368,32 @@ class PrecopyRecovery {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "the file was still open or mapped"));
       return Outcome::kMissing;
     }
-    if (existing && is_superseded(record, *existing)) {
+    if (claimed_paths_.contains(hash_path(path)) ||
+        (existing && is_superseded(record, *existing))) {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "a later file has its name"));
       return Outcome::kSuperseded;
     }
     if (existing && options_.replace_policy == ReplacePolicy::kNone) {
       return Error{EEXIST, "another file has this name; --replace replaces it with the precopy"};
     }
-    if (record.keeps_replaced_file) {
+    if (record.keeps_replaced_file || (existing && is_later_file(record, *existing))) {
       std::string label = get_hidden_name_prefix(directory_).substr(1);
       label.pop_back();
-      ASSIGN_OR_RETURN(warning,
-                       keep_replaced_result(archive_, archive_directory_, path,
-                                            get_replaced_directory(archive_directory_, label)));
+      ASSIGN_OR_RETURN(
+          warning,
+          keep_replaced_result(
+              archive_, archive_directory_, path, get_replaced_directory(archive_directory_, label),
+              record.keeps_replaced_file ? kAppendedResultWarning : kLaterFileWarning));
     }
     RETURN_IF_ERROR(archive_.rename_file(precopy_path, path));
     return Outcome::kPublished;
   }
 
-  /// Returns a record with an empty path if the file had been deleted or superseded.
-  FileRecord publish_newest(std::span<const Candidate> candidates) const {
-    const std::string path =
-        join_path(candidates[0].location->final_path, candidates[0].record->name);
-    if (directory_paths_.contains(path)) return {};
+  /// Returns nothing if the file had been deleted, and a record with an empty path if it is
+  /// superseded.
+  std::optional<FileRecord> publish_newest(std::span<const Candidate> candidates,
+                                           const std::string& path) const {
+    if (directory_paths_.contains(path)) return std::nullopt;
     for (const Candidate& candidate : candidates) {
       const PrecopyRecord& record = *candidate.record;
       std::string warning;
@@ -357,19 +401,19 @@ class PrecopyRecovery {
       if (record.is_unconfirmed) warning = kUnconfirmedCloseWarning;
       if (record.has_superseded_death) warning = kSupersededDeathWarning;
       if (outcome && *outcome == Outcome::kMissing) continue;
-      if (outcome && *outcome == Outcome::kSuperseded) break;
+      if (outcome && *outcome == Outcome::kSuperseded) return FileRecord();
       std::string relative_path = strip_directory(path, archive_directory_);
       if (!outcome) {
         return make_failed_record(relative_path, record.attributes.type, outcome.get_error());
       }
-      return {.path = std::move(relative_path),
-              .type = record.attributes.type,
-              .size = record.attributes.size,
-              .checksum = record.checksum,
-              .sha256 = record.sha256,
-              .warning = std::move(warning)};
+      return FileRecord{.path = std::move(relative_path),
+                        .type = record.attributes.type,
+                        .size = record.attributes.size,
+                        .checksum = record.checksum,
+                        .sha256 = record.sha256,
+                        .warning = std::move(warning)};
     }
-    return {};
+    return std::nullopt;
   }
 
   /// Returns the records of the precopies of open files that have been set aside. The program may
@@ -397,6 +441,9 @@ class PrecopyRecovery {
   Archive& archive_;
   const std::string& directory_;
   const RecoveryOptions& options_;
+  const std::string& resolved_directory_;
+  ClaimedPaths& claimed_paths_;
+  Status rename_status_;
   std::string archive_directory_;
   std::string superseded_directory_;
   std::vector<PrecopyRecord> records_;
@@ -416,13 +463,15 @@ std::optional<std::string> find_unpublished_path(std::string_view path) {
 }
 
 Status recover_precopies(Archive& archive, const std::string& precopy_directory,
-                         const RecoveryOptions& options,
+                         const RecoveryOptions& options, const std::string& resolved_directory,
+                         ClaimedPaths& claimed_paths,
                          absl::FunctionRef<Status(const std::vector<FileRecord>&)> write_report) {
-  PrecopyRecovery recovery(archive, precopy_directory, options);
+  PrecopyRecovery recovery(archive, precopy_directory, options, resolved_directory, claimed_paths);
   ASSIGN_OR_RETURN(const std::vector<FileRecord> records, recovery.publish_files());
   RETURN_IF_ERROR(write_report(records));
   const size_t failure_count = std::ranges::count_if(
       records, [](const FileRecord& record) { return record.error.has_value(); });
+  if (failure_count == 0) RETURN_IF_ERROR(recovery.get_rename_status());
   if (failure_count == 0) return recovery.remove_hidden_files();
   // A caller may repeat the recovery after a fault of the archive.
   const auto fault = std::ranges::find_if(records, is_archive_fault, &FileRecord::error_code);

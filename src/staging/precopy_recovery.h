@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "staging/recovery_options.h"
 #include "staging/report_format.h"
 
@@ -9,12 +11,19 @@ namespace mayfly::staging {
 /// other file. Both are relative to ARCHIVE_DIR.
 std::optional<std::string> find_unpublished_path(std::string_view path);
 
+/// The hashes of the absolute paths for which later jobs have files.
+using ClaimedPaths = absl::flat_hash_set<uint64_t>;
+
 /// Publishes the precopies that `precopy_directory` describes, whose job has ended. Passes all
 /// files that it or the job has published, and all failures, to `write_report`. If that succeeds
 /// and nothing has failed, it removes all hidden files outside `precopy_directory`; otherwise it
 /// can be repeated. It blocks. The first records are those of open files that it has set aside.
+///
+/// It sets the precopies for `claimed_paths` aside, and adds its own paths. In those,
+/// `resolved_directory` stands for the job's ARCHIVE_DIR.
 Status recover_precopies(Archive& archive, const std::string& precopy_directory,
-                         const RecoveryOptions& options,
+                         const RecoveryOptions& options, const std::string& resolved_directory,
+                         ClaimedPaths& claimed_paths,
                          absl::FunctionRef<Status(const std::vector<FileRecord>&)> write_report);
 
 }  // namespace mayfly::staging

@@ -6,6 +6,7 @@
 #include "staging/hidden_names.h"
 #include "staging/job_lock.h"
 #include "staging/job_report.h"
+#include "staging/path_aliases.h"
 #include "staging/precopy_cleanup.h"
 #include "staging/precopy_records.h"
 #include "staging/precopy_recovery.h"
@@ -103,14 +104,31 @@ class Recovery {
 
   /// A failure of one does not keep the others from being published.
   Status recover_stage_outs() {
-    // In either order, the newest job's file ends up under a contested name.
-    const int sign = options_.replace_policy == ReplacePolicy::kAll ? 1 : -1;
-    std::ranges::sort(stage_outs_, {},
-                      [&](const AbandonedStageOut& item) { return sign * item.job.start_time_ns; });
+    // The newest job claims a contested name.
+    std::ranges::sort(stage_outs_, std::greater(),
+                      [](const AbandonedStageOut& item) { return item.job.start_time_ns; });
+    std::vector<std::string> directories(stage_outs_.size());
+    std::ranges::transform(stage_outs_, directories.begin(),
+                           &AbandonedStageOut::get_archive_directory);
+    directories = resolve_aliases(std::move(directories));
     Status first_error = checkpoint_status_;
-    for (const AbandonedStageOut& stage_out : stage_outs_) {
-      const Status status = recover_stage_out(stage_out);
-      if (!status && !first_error) print_line(status.get_error().to_string());
+    std::vector<std::unique_ptr<ArchiveFile>> locks(stage_outs_.size());
+    std::vector<Status> statuses(stage_outs_.size());
+    for (size_t index = 0; index < stage_outs_.size(); ++index) {
+      statuses[index] = recover_stage_out(stage_outs_[index], directories[index], locks[index]);
+    }
+    // A job's journals hold its claims, so they stay as long as those of an earlier job do.
+    std::vector<std::string> unfinished_directories;
+    for (size_t index = stage_outs_.size(); index-- > 0;) {
+      locks[index].reset();
+      Status& status = statuses[index];
+      if (status && std::ranges::none_of(unfinished_directories,
+                                         std::bind_front(are_paths_nested, directories[index]))) {
+        status = remove_precopy_directory(archive_, stage_outs_[index].directory);
+      }
+      if (status) continue;
+      unfinished_directories.push_back(directories[index]);
+      if (!first_error) print_line(status.get_error().to_string());
       if (first_error) first_error = status;
     }
     RETURN_IF_ERROR(first_error);
@@ -154,8 +172,10 @@ class Recovery {
     return {};
   }
 
-  Status recover_stage_out(const AbandonedStageOut& stage_out) {
-    ASSIGN_OR_RETURN(auto lock, lock_directory(stage_out.directory));
+  Status recover_stage_out(const AbandonedStageOut& stage_out,
+                           const std::string& resolved_directory,
+                           std::unique_ptr<ArchiveFile>& lock) {
+    ASSIGN_OR_RETURN(lock, lock_directory(stage_out.directory));
     ASSIGN_OR_RETURN(const UnsavedRecord unsaved,
                      read_unsaved_record(archive_, stage_out.directory));
     if (unsaved.file_count != 0) {
@@ -165,11 +185,9 @@ class Recovery {
                       format_count(unsaved.file_count, "file"), stage_out.get_archive_directory(),
                       unsaved.description));
     }
-    RETURN_IF_ERROR(recover_precopies(
-        archive_, stage_out.directory, options_,
-        [&](const std::vector<FileRecord>& records) { return write_report(stage_out, records); }));
-    lock.reset();
-    return remove_precopy_directory(archive_, stage_out.directory);
+    return recover_precopies(
+        archive_, stage_out.directory, options_, resolved_directory, claimed_paths_,
+        [&](const std::vector<FileRecord>& records) { return write_report(stage_out, records); });
   }
 
   std::string choose_report_path(const AbandonedStageOut& stage_out) const {
@@ -220,6 +238,7 @@ class Recovery {
   Archive& archive_;
   const RecoveryOptions& options_;
   std::vector<AbandonedStageOut> stage_outs_;
+  ClaimedPaths claimed_paths_;
   std::vector<ControlLink> links_;  ///< Of the checkpoint.
   Status checkpoint_status_;        ///< The results of a damaged checkpoint are still published.
   std::map<std::string, ReportWriter> reports_;  ///< By path.

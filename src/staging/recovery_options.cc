@@ -26,7 +26,11 @@ Status run_archive_step(Archive& archive, const ArchiveStep& step, const Recover
   {
     std::vector<std::jthread> threads;
     while (threads.size() + 1 < std::min(options.thread_count, step.operation_count)) {
-      threads.emplace_back(run_operations);
+      try {
+        threads.emplace_back(run_operations);
+      } catch (const std::system_error&) {
+        break;  // RLIMIT_NPROC is reached.
+      }
     }
     run_operations();
   }

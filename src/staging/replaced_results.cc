@@ -16,7 +16,8 @@ std::string get_replaced_directory(std::string_view archive_directory, std::stri
 
 Result<std::string> keep_replaced_result(Archive& archive, const std::string& archive_directory,
                                          const std::string& path,
-                                         const std::string& replaced_directory) {
+                                         const std::string& replaced_directory,
+                                         std::string_view cause) {
   const std::string kept_path =
       join_path(replaced_directory, strip_directory(path, archive_directory));
   ASSIGN_OR_RETURN(const auto kept, find_entry(archive, kept_path));
@@ -28,9 +29,7 @@ Result<std::string> keep_replaced_result(Archive& archive, const std::string& ar
     RETURN_IF_ERROR(archive.rename_file(path, kept_path));
     RETURN_IF_ERROR(archive.sync_directory(get_parent_path(kept_path), {}));
   }
-  return fmt::format(
-      "the file has only what the resumed job appended; its earlier contents are in {:?}",
-      kept_path);
+  return fmt::format("{}; its earlier contents are in {:?}", cause, kept_path);
 }
 
 }  // namespace mayfly::staging

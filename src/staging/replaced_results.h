@@ -7,13 +7,18 @@
 
 namespace mayfly::staging {
 
+inline constexpr std::string_view kAppendedResultWarning =
+    "the file has only what the resumed job appended";
+
 /// Returns the directory for the files that the job `job_label` replaces in `archive_directory`.
 std::string get_replaced_directory(std::string_view archive_directory, std::string_view job_label);
 
 /// Moves the file `path` of `archive_directory` to `replaced_directory`, unless it is missing or
-/// empty, or has been moved before. Returns the warning for its successor, or "". It blocks.
+/// empty, or has been moved before. Returns the warning for its successor, which starts with
+/// `cause`, or "". It blocks.
 Result<std::string> keep_replaced_result(Archive& archive, const std::string& archive_directory,
                                          const std::string& path,
-                                         const std::string& replaced_directory);
+                                         const std::string& replaced_directory,
+                                         std::string_view cause);
 
 }  // namespace mayfly::staging

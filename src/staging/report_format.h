@@ -22,6 +22,9 @@ inline constexpr int kArchiveFault = 1100;
 /// The store's file is open for writing, is changing, or has lost its writer before the close.
 inline constexpr int kFileNotClosed = 1101;
 
+inline constexpr std::string_view kNameConflictMessage =
+    "a different result or a report of the job has the same path in the archive";
+
 /// A verified copy of a failed file, outside the archive directory.
 struct SavedCopy {
   std::string path;  ///< Absolute.

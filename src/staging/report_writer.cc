@@ -63,7 +63,7 @@ class ReportFile {
 
  private:
   int publish_file() {
-    if (::fsync(::fileno(file_.get())) != 0) return errno;
+    if (::fsync(::fileno(file_.get())) != 0 || std::fclose(file_.release()) != 0) return errno;
     if (::rename(written_path_.c_str(), path_.c_str()) != 0) return errno;
     return get_posix_archive().sync_directory(get_parent_directory(path_), {}).get_code();
   }

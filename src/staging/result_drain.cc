@@ -124,10 +124,10 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   has_precopy_directory_ = true;
   pass_start_time_ = context_.environment.executor.get_time();
   pass_progress_ = {};
-  OpenJob request{.transfer = transfer_,
-                  .mode = JobMode::kPrecopy,
-                  .pass = {static_cast<uint64_t>(context_.get_next_time_ns()), must_copy_all_files,
-                           has_checkpoints()}};
+  OpenJob request{
+      .transfer = transfer_,
+      .mode = JobMode::kPrecopy,
+      .pass = {static_cast<uint64_t>(context_.get_next_time_ns()), must_copy_all_files}};
   request.transfer.accepts_unconfirmed_closes = false;
   Result<Totals> totals =
       co_await context_.run_job(request, nullptr, [&](const Progress& progress) {

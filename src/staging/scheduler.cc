@@ -60,7 +60,16 @@ Task<Result<WorkResult>> Scheduler::run_work(Attempt& parent, ShardId shard, Wor
 Task<Status> Scheduler::revoke_attempt(const Attempt& caller, AttemptId attempt) {
   if (is_bug_planted("staging_skips_revocation")) co_return {};
   while (!caller.has_lease_ended()) {
-    if (co_await broadcast_revocation(attempt)) co_return {};
+    if (co_await broadcast_revocation(attempt, &RevokeAttempt::Reply::is_running)) co_return {};
+    co_await sleep_for(kRetryDelay);
+  }
+  co_return Error{ECANCELED};
+}
+
+Task<Status> Scheduler::fence_attempt(const Attempt& attempt) {
+  while (!attempt.has_lease_ended()) {
+    if (co_await broadcast_revocation(attempt.get_id(), &RevokeAttempt::Reply::may_change_name))
+      co_return {};
     co_await sleep_for(kRetryDelay);
   }
   co_return Error{ECANCELED};
@@ -69,7 +78,8 @@ Task<Status> Scheduler::revoke_attempt(const Attempt& caller, AttemptId attempt)
 // A descendant that starts behind the broadcast has an ancestor that runs throughout it, and that
 // ancestor's node reports it. The exception is a node that has meanwhile been evicted or has
 // joined, which shows as a missing reply or as a newer epoch.
-Task<bool> Scheduler::broadcast_revocation(AttemptId attempt) {
+Task<bool> Scheduler::broadcast_revocation(AttemptId attempt,
+                                           bool RevokeAttempt::Reply::* is_busy) {
   const Epoch epoch = environment_.membership.get_view().get_epoch();
   const std::vector<NodeId> nodes = get_participants(environment_);
   bool has_ended = true;
@@ -77,7 +87,7 @@ Task<bool> Scheduler::broadcast_revocation(AttemptId attempt) {
       nodes.size(), kBroadcastConcurrency, [&](size_t index) -> Task<Status> {
         const auto reply =
             co_await environment_.endpoint.call(nodes[index], RevokeAttempt{attempt});
-        if (!reply || reply->is_running || reply->epoch > epoch) has_ended = false;
+        if (!reply || (*reply).*is_busy || reply->epoch > epoch) has_ended = false;
         co_return {};
       });
   co_return has_ended;
@@ -132,6 +142,7 @@ Task<Result<RevokeAttempt::Reply>> Scheduler::serve_revocation(RevokeAttempt req
   RevokeAttempt::Reply reply{.epoch = environment_.membership.get_view().get_epoch()};
   for (Attempt& attempt : attempts_) {
     if (std::ranges::count(attempt.get_lineage(), request.attempt) == 0) continue;
+    reply.may_change_name |= attempt.check_active() || attempt.is_changing_name();
     attempt.mark_revoked();
     reply.is_running = true;
   }

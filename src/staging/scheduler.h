@@ -34,9 +34,13 @@ class Scheduler {
   /// ECANCELED if this node is evicted first: an ancestor of `caller` then repeats the revocation.
   Task<Status> revoke_attempt(const Attempt& caller, AttemptId attempt);
 
+  /// Revokes `attempt`, but waits only until neither it nor a descendant can change a name in the
+  /// store. They may still wait for the archive.
+  Task<Status> fence_attempt(const Attempt& attempt);
+
  private:
   NodeId choose_node(ShardId shard, size_t failure_count) const;
-  Task<bool> broadcast_revocation(AttemptId attempt);
+  Task<bool> broadcast_revocation(AttemptId attempt, bool RevokeAttempt::Reply::* is_busy);
   Task<Result<WorkResult>> serve_work(NodeId sender, RunWork request);
   Task<Result<WorkResult>> claim_and_run_work(NodeId sender, RunWork& request);
   Task<Status> serve_claim(ClaimWork request);

@@ -1,6 +1,7 @@
 #include "staging/service.h"
 
 #include "staging/archive_source.h"
+#include "staging/node_queries.h"
 #include "staging/plan_guard.h"
 
 namespace mayfly {
@@ -9,8 +10,12 @@ namespace {
 
 class Session final : public StagingSession {
  public:
-  Session(const StagingEnvironment& environment, Coordinator& coordinator, PlanGuard& plan_guard)
-      : environment_(environment), coordinator_(coordinator), plan_guard_(plan_guard) {}
+  Session(const StagingEnvironment& environment, Coordinator& coordinator, PlanGuard& plan_guard,
+          const NodeQueries& queries)
+      : environment_(environment),
+        coordinator_(coordinator),
+        plan_guard_(plan_guard),
+        queries_(queries) {}
   ~Session() override {
     if (job_) job_->request_cancellation();
   }
@@ -30,7 +35,16 @@ class Session final : public StagingSession {
     if (const auto* advance = std::get_if<AdvanceDrain>(&*decoded)) {
       co_return encode(co_await plan_guard_.get_drain().advance_drain(*advance)).bytes;
     }
+    if (const auto* survey = std::get_if<SurveyArchiveMounts>(&*decoded)) {
+      co_return encode(co_await queries_.survey_mounts(survey->path)).bytes;
+    }
+    if (std::holds_alternative<ListImportDirectories>(*decoded)) {
+      co_return encode(co_await queries_.list_import_directories()).bytes;
+    }
     if (!job_) co_return encode(Status(Error{EINVAL, "the session has no job"})).bytes;
+    if (std::holds_alternative<CancelJob>(*decoded)) {
+      co_return encode(co_await job_->cancel_and_fence()).bytes;
+    }
     co_return encode(co_await job_->poll_update()).bytes;
   }
 
@@ -44,6 +58,7 @@ class Session final : public StagingSession {
   const StagingEnvironment& environment_;
   Coordinator& coordinator_;
   PlanGuard& plan_guard_;
+  const NodeQueries& queries_;
   std::shared_ptr<CoordinatedJob> job_;
   std::shared_ptr<void> owner_token_;
 };
@@ -56,6 +71,7 @@ struct StagingService::Components {
   staging::Worker worker{environment};
   staging::Coordinator coordinator{environment, worker};
   staging::PlanGuard plan_guard{environment, worker, coordinator};
+  staging::NodeQueries queries{environment, plan_guard};
   std::unique_ptr<ImportSource> import_source = staging::create_archive_source(environment);
 };
 
@@ -76,7 +92,7 @@ void StagingService::record_job_event(JobEvent event) {
 
 std::unique_ptr<StagingSession> StagingService::open_session() {
   return std::make_unique<staging::Session>(components_->environment, components_->coordinator,
-                                            components_->plan_guard);
+                                            components_->plan_guard, components_->queries);
 }
 
 }  // namespace mayfly

@@ -13,7 +13,7 @@ class StagingSession {
  public:
   virtual ~StagingSession() = default;
 
-  /// Returns the reply to `request` within about a second. Both are opaque and at most
+  /// Returns the reply to `request`, usually within a second. Both are opaque and at most
   /// `kMaxFrameBytes` long; errors are encoded in the reply. Await one call at a time.
   virtual Task<std::string> handle_request(std::string request) = 0;
 };

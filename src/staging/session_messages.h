@@ -38,6 +38,27 @@ struct PollJob {
   using Reply = JobUpdate;
 };
 
+/// Cancels the job, and returns once it can no longer change a name in the store.
+struct CancelJob {
+  using Reply = Empty;
+};
+
+/// Asks all nodes which file system has the absolute `path`.
+struct SurveyArchiveMounts {
+  struct Reply {
+    std::vector<ArchiveMount> mounts;  ///< Some of the answers, which differ from each other.
+    bool has_silent_node = false;
+    bool has_failed_node = false;  ///< `path` has an error there, such as ESTALE.
+  };
+
+  std::string path;
+};
+
+/// Returns `StageOutPlan::import_directories`, or none if the store has no plan.
+struct ListImportDirectories {
+  using Reply = std::vector<std::string>;
+};
+
 /// The error of a `RenewPlan` after the daemons have begun to end the job themselves.
 inline constexpr int kPlanTakenOver = EOWNERDEAD;
 
@@ -50,7 +71,8 @@ struct RenewPlan {
   EndingPolicy ending_policy;
 };
 
-using SessionRequest = std::variant<OpenJob, PollJob, RenewPlan, ImportRequest, AdvanceDrain>;
+using SessionRequest = std::variant<OpenJob, PollJob, RenewPlan, ImportRequest, AdvanceDrain,
+                                    CancelJob, SurveyArchiveMounts, ListImportDirectories>;
 
 template <typename Request>
 Result<typename Request::Reply> decode_session_reply(const Result<std::string>& bytes) {

@@ -162,24 +162,34 @@ class StageInCopier final : public Copier {
           ASSIGN_OR_RETURN(target, archive.read_symlink(location.archive_path));
           return archive.get_attributes(location.archive_path);
         }));
-    CO_ASSIGN_OR_RETURN(const Attributes symlink,
-                        co_await call_store("symlink", replace_entry(location, [&] {
-                                              return file_system_.make_symlink(
-                                                  location.directory, location.name, target);
-                                            })));
-    const AttributeChange change{.mtime_ns = source.preserved.mtime_ns};
-    CO_RETURN_IF_ERROR(
-        co_await call_store("setattr", file_system_.set_attributes(symlink.id, change)));
+    CO_RETURN_IF_ERROR(co_await call_store(
+        "symlink",
+        attempt_.change_name(replace_with_symlink(location, target, source.preserved.mtime_ns))));
     co_return make_symlink_record(target);
   }
 
-  /// Awaits `create()`, and again after unlinking the name if it failed with EEXIST.
-  template <typename Create>
-  std::invoke_result_t<Create> replace_entry(const Location& location, Create create) {
-    auto result = co_await create();
-    if (result.get_code() != EEXIST) co_return result;
-    CO_RETURN_IF_ERROR(co_await file_system_.unlink_file(location.directory, location.name));
-    co_return co_await create();
+  Task<Status> replace_with_symlink(const Location& location, const std::string& target,
+                                    int64_t mtime_ns) {
+    auto symlink = co_await file_system_.make_symlink(location.directory, location.name, target);
+    if (symlink.get_code() == EEXIST) {
+      CO_RETURN_IF_ERROR(co_await file_system_.unlink_file(location.directory, location.name));
+      symlink = co_await file_system_.make_symlink(location.directory, location.name, target);
+    }
+    CO_RETURN_IF_ERROR(symlink);
+    const AttributeChange change{.mtime_ns = mtime_ns};
+    CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(symlink->id, change));
+    co_return {};
+  }
+
+  /// Returns the condition that the destination's name is still what it is now.
+  Task<Result<EntryCondition>> observe_entry(const Location& location) {
+    const Result<Attributes> entry =
+        co_await call_store("lookup", file_system_.look_up(location.directory, location.name));
+    if (entry.get_code() == ENOENT) co_return EntryCondition{.must_be_absent = true};
+    CO_RETURN_IF_ERROR(entry);
+    if (entry->type == FileType::kDirectory)
+      co_return make_system_error(EISDIR, "open in the store");
+    co_return EntryCondition{.file = entry->id, .ctime_ns = entry->ctime_ns};
   }
 
   Task<Result<FileRecord>> copy_regular_file(const Location& location, LazyArchiveFile& source) {
@@ -192,30 +202,49 @@ class StageInCopier final : public Copier {
       CO_ASSIGN_OR_RETURN(auto record, co_await copy_small_file(location, source, attributes));
       if (record) co_return *std::move(record);
     }
-    const auto create_file = [&] {
-      return file_system_.create_file(location.directory, location.name, attributes.preserved.mode,
-                                      {.is_writable = true, .truncates = true});
-    };
-    ChunkWork work{.archive_path = location.archive_path,
-                   .file_size = attributes.size,
-                   .archive_ctime_ns = attributes.ctime_ns};
-    const Result<FileChecksum> checksum = co_await use_store_file(
-        file_system_, replace_entry(location, create_file), [&](const OpenedFile& file) {
-          work.store_file = file.attributes.id;
-          return copy_contents(work, source, file.handle);
+    CO_ASSIGN_OR_RETURN(const EntryCondition condition, co_await observe_entry(location));
+    CO_RETURN_IF_ERROR(attempt_.check_active());
+    const Result<FileRecord> record = co_await use_store_file(
+        file_system_,
+        file_system_.create_unnamed_file(location.directory, location.name,
+                                         attributes.preserved.mode),
+        [&](const OpenedFile& file) {
+          return fill_and_link(location, source, attributes, file, condition);
         });
-    const Status status =
-        checksum ? co_await finish_file(work, source, attributes) : checksum.get_error();
-    if (status) co_return FileRecord{.size = attributes.size, .checksum = checksum->get_value()};
-    // An application would read the missing parts of the file as zeros.
-    if (work.store_file != FileId()) {
-      std::ignore = co_await file_system_.unlink_file(location.directory, location.name);
+    // The store may have space for only one version.
+    if (record.get_code() == ENOSPC && condition.file &&
+        co_await attempt_.change_name(
+            file_system_.unlink_file_if(location.directory, location.name, condition))) {
+      co_return Error{kConflict, record.get_error().to_string()};
     }
-    co_return status.get_error();
+    co_return record;
+  }
+
+  /// The new inode gets its name only once it is complete. So a failed or cancelled copy has
+  /// nothing to undo, and the other names of the file that it replaces keep their contents.
+  Task<Result<FileRecord>> fill_and_link(const Location& location, LazyArchiveFile& source,
+                                         const ArchiveAttributes& attributes,
+                                         const OpenedFile& file, const EntryCondition& condition) {
+    const ChunkWork work{.archive_path = location.archive_path,
+                         .store_file = file.attributes.id,
+                         .file_size = attributes.size,
+                         .archive_ctime_ns = attributes.ctime_ns};
+    CO_ASSIGN_OR_RETURN(const FileChecksum checksum,
+                        co_await copy_contents(work, source, file.handle));
+    CO_RETURN_IF_ERROR(co_await call_store("close", file_system_.flush_file(file.handle)));
+    CO_RETURN_IF_ERROR(co_await finish_file(work, source, attributes));
+    const Status status = co_await call_store(
+        "link", attempt_.change_name(file_system_.link_file(file.handle, location.directory,
+                                                            location.name, "", condition)));
+    if (status.get_code() == ECANCELED) {
+      co_return Error{kConflict, "the destination changed in the store during the copy"};
+    }
+    CO_RETURN_IF_ERROR(status);
+    co_return FileRecord{.size = attributes.size, .checksum = checksum.get_value()};
   }
 
   /// Copies a file with one mutation instead of four. Returns nothing if it needs the general path,
-  /// which skips holes, replaces an existing file, and removes that file after an error.
+  /// which skips holes and replaces an existing file.
   Task<Result<std::optional<FileRecord>>> copy_small_file(const Location& location,
                                                           LazyArchiveFile& source,
                                                           const ArchiveAttributes& attributes) {
@@ -234,11 +263,11 @@ class StageInCopier final : public Copier {
     const Result<bool> is_complete = co_await source.run_and_close(read_file, attributes.size);
     if (!is_complete || !*is_complete) co_return std::nullopt;
 
-    CO_RETURN_IF_ERROR(attempt_.check_active());
     const WholeFile file{attributes.preserved.mode, attributes.preserved.mtime_ns,
                          memory.buffer.get_bytes().first(attributes.size)};
-    const Status status = co_await call_store(
-        "create", file_system_.create_whole_file(location.directory, location.name, file));
+    const Status status =
+        co_await call_store("create", attempt_.change_name(file_system_.create_whole_file(
+                                          location.directory, location.name, file)));
     if (status.get_code() == EEXIST || status.get_code() == ENOSPC) co_return std::nullopt;
     CO_RETURN_IF_ERROR(status);
     context_.publisher.add_progress(attempt_, {.copied_bytes = attributes.size});
@@ -286,7 +315,7 @@ class StageInCopier final : public Copier {
     co_return checksum;
   }
 
-  /// Checks that the source still has `attributes`, and copies them to the closed file.
+  /// Checks that the source still has `attributes`, and copies them to the flushed file.
   Task<Status> finish_file(const ChunkWork& work, LazyArchiveFile& source,
                            const ArchiveAttributes& attributes) {
     // Other nodes opened the file by its path, which might have named another file by then.
@@ -297,6 +326,11 @@ class StageInCopier final : public Copier {
                             : file.get_attributes();
         }));
     if (current != attributes) co_return make_change_error();
+    if (was_shared) {
+      // This ends the registrations of the other writers.
+      CO_RETURN_IF_ERROR(
+          co_await call_store("stat", file_system_.collect_attributes(work.store_file)));
+    }
     const AttributeChange change{.mode = attributes.preserved.mode,
                                  .mtime_ns = attributes.preserved.mtime_ns};
     CO_ASSIGN_OR_RETURN(

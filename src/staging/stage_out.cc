@@ -112,8 +112,9 @@ class StageOutCopier final : public Copier {
     std::string warning;
     const Status status = co_await attempt_.call_archive([&](Archive& archive) -> Status {
       if (source.began_with_append && !transfer.replaced_directory.empty()) {
-        ASSIGN_OR_RETURN(warning, keep_replaced_result(archive, transfer.archive_directory, path,
-                                                       transfer.replaced_directory));
+        ASSIGN_OR_RETURN(warning,
+                         keep_replaced_result(archive, transfer.archive_directory, path,
+                                              transfer.replaced_directory, kAppendedResultWarning));
       }
       RETURN_IF_ERROR(archive.rename_file(temporary_path, path));
       return copy->update_ctime(archive, path);

@@ -36,6 +36,9 @@ struct Transfer {
   bool accepts_unconfirmed_closes = true;
   /// Is set for the stage-outs of a resumed job. See staging/replaced_results.h.
   std::string replaced_directory;
+  /// The paths, relative to `archive_directory`, that the job's reports will replace. A stage-out
+  /// fails the files that have them.
+  std::vector<std::string> reserved_paths;
 
   bool is_valid() const { return direction <= Direction::kStageOut; }
 };
@@ -85,6 +88,7 @@ struct StageOutPlan {
   int64_t end_time_ns =
       0;  ///< When the scheduler ends the job, since the Unix epoch; 0 if unknown.
   CommandEnding command_ending;
+  std::vector<std::string> import_directories;  ///< The sources of an overlapped stage-in.
 };
 
 }  // namespace mayfly

@@ -14,9 +14,6 @@ enum class PassKind : uint8_t {
   kConflict,  ///< Saves the files that share their archive path with another transfer's.
 };
 
-inline constexpr std::string_view kNameConflictMessage =
-    "another --stage-out has a different file for this path";
-
 struct RecordCounts {
   uint64_t verified_count = 0;
   uint64_t verified_bytes = 0;

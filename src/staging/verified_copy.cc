@@ -12,6 +12,10 @@ bool VerifiedCopy::is_current(const Attributes& source, const Transfer& transfer
 
 Status VerifiedCopy::update_ctime(Archive& archive, const std::string& path) {
   ASSIGN_OR_RETURN(const ArchiveAttributes current, archive.get_attributes(path));
+  if (current.size != attributes.size) {
+    return make_error(kConflict, "the closed copy in the archive has {} bytes, expected {}",
+                      current.size, attributes.size);
+  }
   attributes.ctime_ns = current.ctime_ns;
   return {};
 }

@@ -19,7 +19,8 @@ struct VerifiedCopy {
   /// Returns whether this is what `transfer` would write for the store file `source` now.
   bool is_current(const Attributes& source, const Transfer& transfer) const;
 
-  /// Records the ctime that closing or renaming has given the file, which is at `path`. It blocks.
+  /// Records the ctime that closing or renaming has given the file, which is at `path`. Fails if
+  /// its size has changed. It blocks.
   Status update_ctime(Archive& archive, const std::string& path);
 
   FileRecord make_record(CopyMethod method) const;

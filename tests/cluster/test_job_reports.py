@@ -48,6 +48,13 @@ def test_early_failures_keep_the_finished_report_under_another_name(store, job_o
         assert check_report(store, report, ".previous") == (True, True)
 
 
+def test_stage_out_command_without_a_store_sets_the_earlier_report_aside(store, job_options,
+                                                                         report):
+    store.run_cli("stage-out", *job_options[1:], expected_code=1)
+    assert check_report(store, report) == (False, False)
+    assert check_report(store, report, ".previous") == (True, True)
+
+
 def test_report_of_failed_command_lists_its_files_and_does_not_verify(store, job_options, report):
     for _ in range(2):
         store.run_job(2, *job_options, "--", "sh", "-c", WRITE_RESULT + "; exit 3", expected_code=3)

@@ -4,6 +4,7 @@ import pytest
 
 from support.precopies import kill_job, read_contents, wait_until_saved, write_contents
 from support.staging import read_failures, read_report, read_unfinished_cause
+from support.system import wait_until
 
 RESULTS = {"volume": b"tonight's volume", "scan/slice": b"tonight's slice"}
 
@@ -14,14 +15,14 @@ def archive(tmp_path):
     return tmp_path / "archive"
 
 
-def start_job(store, archive, *options):
-    """Returns a job whose RESULTS are precopied for `archive`/results."""
+def start_job(store, archive, *options, results=RESULTS):
+    """Returns a job whose `results` are precopied for `archive`/results."""
     job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/results",
                           archive / "results", *options, "--",
                           "sh", "-c", "echo started; while kill -0 $PPID; do sleep 0.2; done")
     assert job.stdout.readline() == "started\n"
-    write_contents(store.get_mounts()[0] / "results", RESULTS)
-    wait_until_saved(archive, RESULTS)
+    write_contents(store.get_mounts()[0] / "results", results)
+    wait_until_saved(archive, results)
     return job
 
 
@@ -56,6 +57,30 @@ def test_existing_file_is_replaced_only_on_request(store, archive, tmp_path):
 
     assert read_contents(archive / "results") == RESULTS
     assert not read_failures(tmp_path / "second")
+
+
+@pytest.mark.parametrize("options", [[], ["--replace"]], ids=["plain", "replace"])
+def test_newest_job_keeps_a_contested_name_in_later_recoveries(store, archive, options):
+    (archive / "results").mkdir()
+    for count, contents in enumerate([b"older", b"newer"], 1):
+        job = start_job(store, archive, results={"volume": contents})
+        wait_until(lambda: sum(b'"volume"' in path.read_bytes()
+                               for path in archive.glob("results/.*/files-*")) == count)
+        kill_job(store, job)
+
+    store.run_cli("recover", archive / "results", *options)
+    store.run_cli("recover", archive / "results", "--replace")
+
+    assert (archive / "results/volume").read_bytes() == b"newer"
+    assert list(read_contents(archive / "results/.mayfly-partial").values()) == [b"older"]
+
+
+def test_file_that_is_newer_than_the_precopy_is_kept_when_it_is_replaced(store, archive):
+    kill_job(store, start_job(store, archive))
+    write_contents(archive / "results", {"volume": b"next night"})
+    assert "warning" in store.run_cli("recover", archive / "results", "--replace").stderr
+    assert (archive / "results/volume").read_bytes() == RESULTS["volume"]
+    assert list(read_contents(archive / "results/.mayfly-partial").values()) == [b"next night"]
 
 
 def test_directory_without_precopies_is_left_alone(store, archive):

@@ -1,5 +1,7 @@
 """Stage-in, stage-out and verify through the command line, on real daemons."""
 
+import contextlib
+import fcntl
 import os
 import signal
 import subprocess
@@ -28,6 +30,19 @@ ssize_t pread(int descriptor, void *buffer, size_t size, off_t offset) {{
   if (count > 0 && fstat(descriptor, &status) == 0 && status.st_size == {CORRUPTED_SIZE})
     *(char *)buffer ^= 1;
   return count;
+}}
+"""
+FAILING_CLOSE_LIBRARY_SOURCE = f"""
+#include <errno.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int close(int descriptor) {{
+  struct stat status;
+  int fails = fstat(descriptor, &status) == 0 && status.st_size == {CORRUPTED_SIZE} &&
+              ftruncate(descriptor, 0) == 0;
+  int result = syscall(SYS_close, descriptor);
+  return fails ? (errno = EDQUOT, -1) : result;
 }}
 """
 
@@ -125,6 +140,27 @@ def test_special_file_and_file_with_writer_fail_by_name(start_store, varied_inpu
     assert read_tree(output) == expected
 
 
+def test_stage_in_that_waited_for_leases_can_be_repeated(start_store, tmp_path):
+    store = start_store(3)
+    source = write_files(tmp_path / "input", {str(index): 5 * MIB for index in range(6)})
+    for name in "abcd":
+        with contextlib.ExitStack() as leases:
+            files = [leases.enter_context(open(path, "r+b")) for path in source.iterdir()]
+            for file in files:
+                fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # It is ignored by default.
+                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            first = store.spawn_cli("stage-in", source, name)
+            wait_until(lambda: any(fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK
+                                   for file in files))
+            first.terminate()
+            wait_for_exit(first, 1)
+            second = store.spawn_cli("stage-in", source, name)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                second.wait(0.5)
+        wait_for_exit(second)
+        assert read_tree(store.mounts[1] / name) == read_tree(source)
+
+
 def test_full_store_keeps_no_partial_file(start_store, tmp_path, report):
     store = start_store(2, "--memory", "96M", "--disk", "0")
     source = write_files(tmp_path / "input", {"large": 128 * MIB})
@@ -148,17 +184,21 @@ def test_full_or_read_only_archive(start_store, tmp_path, small_archive, report)
     assert all("Read-only file system" in error for error in failures.values())
 
 
-def test_archive_that_returns_corrupt_bytes(start_store, tmp_path, output, report):
+@pytest.mark.parametrize("source, error", [
+    (CORRUPTING_LIBRARY_SOURCE, "checksum mismatch on reading the archive back"),
+    (FAILING_CLOSE_LIBRARY_SOURCE, "close in the archive: Disk quota exceeded"),
+], ids=["read", "close"])
+def test_archive_that_returns_corrupt_bytes(start_store, tmp_path, output, report, source, error):
     library = tmp_path / "corrupt.so"
     subprocess.run(
         ["clang-19", "-shared", "-fPIC", "-x", "c", "-o", library, "-"],
-        input=CORRUPTING_LIBRARY_SOURCE.encode(),
+        input=source.encode(),
         check=True,
     )
     store = start_store(3, environment={"LD_PRELOAD": str(library)})
     write_files(store.mounts[0], {"corrupt": CORRUPTED_SIZE, "intact": CORRUPTED_SIZE + 1})
     store.run_cli("stage-out", "/", output, "--report", report, expected_code=1)
-    assert read_failures(report) == {"corrupt": "checksum mismatch on reading the archive back"}
+    assert read_failures(report) == {"corrupt": error}
     assert os.listdir(output) == ["intact"]
 
 

@@ -1,4 +1,4 @@
-"""The first node, which leads the drain and runs the plan, is the only one without the archive."""
+"""One node lacks the archive's mount: by default the first, which leads the drain."""
 
 import contextlib
 import os
@@ -7,16 +7,18 @@ import subprocess
 
 import pytest
 
-from support.staging import read_report
+from support.staging import read_report, write_files
 from support.system import wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting requires root")
 
 UNMOUNTING_SRUN = """#!/bin/bash
 while [[ $1 == --* ]]; do shift; done
-unshare --mount --propagation unchanged sh -c 'umount --lazy "$0" && exec "$@"' \\
-  "$ARCHIVE" "$@" --rank 0 &
-for rank in 1 2; do "$@" --rank $rank & done
+for rank in 0 1 2; do
+  if [[ ${CHANGED_RANKS:-0} != *$rank* ]]; then "$@" --rank $rank & continue; fi
+  unshare --mount --propagation unchanged sh -c "${CHANGE:-umount --lazy}"' "$0" && exec "$@"' \\
+    "$ARCHIVE" "$@" --rank $rank &
+done
 wait
 """
 
@@ -52,3 +54,28 @@ def test_other_holder_commits_and_stages_out(store, archive, options):
     assert (archive / "out/a").read_text() == "1\n"
     assert "another node takes over" in store.read_logs()
     store.assert_nothing_left(timeout_seconds=60)
+
+
+@pytest.mark.parametrize("staging_mode", ["blocking", "overlapped"])
+@pytest.mark.parametrize("rank", [0, 1, 2])
+def test_empty_mount_point_is_not_taken_for_the_input(store, archive, staging_mode, rank):
+    write_files(archive, {str(index): 10 for index in range(20)})
+    store.environment["CHANGED_RANKS"] = str(rank)
+    result = store.run_job(3, "--launcher", "slurm", "--staging", staging_mode,
+                           "--stage-in", archive, "/raw", "--", "sh", "-c", 'ls "$MAYFLY_ROOT/raw"',
+                           expected_code=122 if rank == 0 else 0)
+    assert len(result.stdout.split()) == (0 if rank == 0 else 20)
+
+
+@pytest.mark.parametrize("direction", ["in", "out"])
+def test_job_does_not_start_if_only_other_hosts_have_the_mount(store, archive, direction):
+    server = write_files(archive, {"scan": 10})
+    mount_point = archive.parent / "mount_point"
+    mount_point.mkdir()
+    store.environment |= {"CHANGED_RANKS": "1 2", "CHANGE": f"mount --bind {server}",
+                          "ARCHIVE": str(mount_point)}
+    paths = [mount_point, "/data"] if direction == "in" else ["/", mount_point / "results"]
+    result = store.run_job(3, "--launcher", "slurm", f"--stage-{direction}", *paths, "--",
+                           "echo", "started", expected_code=122 if direction == "in" else 2)
+    assert "the archive is not mounted on" in result.stderr
+    assert not result.stdout and not os.listdir(mount_point)

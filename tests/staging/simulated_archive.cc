@@ -144,6 +144,8 @@ class SimulatedArchive::File final : public ArchiveFile {
     return {};
   }
 
+  Status close_file() override { return archive_.inject_fault({"close", path_}); }
+
   Status bypass_cache(ByteRange) override {
     bypasses_cache_ = true;
     return {};

@@ -1,0 +1,89 @@
+#include "staging/node_queries.h"
+
+#include "base/task_group.h"
+#include "staging/mount_handover.h"
+
+namespace mayfly::staging {
+namespace {
+
+constexpr size_t kMaxSurveyedMountCount = 16;
+
+struct DescribeArchiveMount {
+  static constexpr std::string_view kName = "staging.DescribeArchiveMount";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = std::optional<ArchiveMount>;
+
+  std::string path;
+};
+
+struct GetImportDirectories {
+  static constexpr std::string_view kName = "staging.GetImportDirectories";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = std::vector<std::string>;
+};
+
+void add_mount(std::vector<ArchiveMount>& mounts, const ArchiveMount& mount) {
+  // Two of a kind show that the local file systems of the nodes differ.
+  size_t similar_count = 0;
+  for (const ArchiveMount& other : mounts) {
+    if (other.mount_point != mount.mount_point || other.file_system_type != mount.file_system_type)
+      continue;
+    if (other.boot_id == mount.boot_id || ++similar_count == 2) return;
+  }
+  if (mounts.size() < kMaxSurveyedMountCount) mounts.push_back(mount);
+}
+
+Task<Result<DescribeArchiveMount::Reply>> describe_mount(const StagingEnvironment& environment,
+                                                         std::string path) {
+  const Result<ArchiveMount> mount = co_await environment.throttle.run_function(
+      {ArchivePriority::kDemand}, [&] { return describe_archive_mount(path); });
+  co_return mount ? std::optional(*mount) : std::nullopt;
+}
+
+Task<Result<GetImportDirectories::Reply>> get_import_directories(const PlanGuard& plan_guard) {
+  const std::optional<StageOutPlan>& plan = plan_guard.get_plan();
+  co_return plan ? plan->import_directories : GetImportDirectories::Reply();
+}
+
+}  // namespace
+
+NodeQueries::NodeQueries(const StagingEnvironment& environment, const PlanGuard& plan_guard)
+    : environment_(environment) {
+  environment.endpoint.handle_calls<DescribeArchiveMount>(
+      [&environment](CallContext&, DescribeArchiveMount request) {
+        return describe_mount(environment, std::move(request.path));
+      });
+  environment.endpoint.handle_calls<GetImportDirectories>(
+      [&plan_guard](CallContext&, GetImportDirectories) {
+        return get_import_directories(plan_guard);
+      });
+}
+
+Task<Result<SurveyArchiveMounts::Reply>> NodeQueries::survey_mounts(std::string path) const {
+  const std::vector<NodeId> nodes = get_participants(environment_);
+  const DescribeArchiveMount request{std::move(path)};
+  const CallOptions options{.deadline = environment_.executor.get_time() + kImportRequestTimeout};
+  SurveyArchiveMounts::Reply survey;
+  std::ignore =
+      co_await run_concurrently(nodes.size(), nodes.size(), [&](size_t index) -> Task<Status> {
+        const auto reply = co_await environment_.endpoint.call(nodes[index], request, options);
+        survey.has_silent_node |= !reply;
+        survey.has_failed_node |= reply && !*reply;
+        if (reply && *reply) add_mount(survey.mounts, **reply);
+        co_return {};
+      });
+  co_return survey;
+}
+
+Task<Result<ListImportDirectories::Reply>> NodeQueries::list_import_directories() const {
+  const CallOptions options{.deadline = environment_.executor.get_time() + kImportRequestTimeout};
+  for (const NodeId node : get_plan_holders(environment_)) {
+    CO_ASSIGN_OR_RETURN(const auto directories,
+                        co_await environment_.endpoint.call(node, GetImportDirectories{}, options));
+    // A holder may lack the latest plan.
+    if (!directories.empty()) co_return directories;
+  }
+  co_return ListImportDirectories::Reply();
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,82 @@
+// What a transfer can still do after its client has ended.
+
+#include <gmock/gmock.h>
+
+#include "staging/session_messages.h"
+#include "staging/staging_cluster.h"
+
+namespace mayfly {
+namespace {
+
+using Operation = SimulatedArchive::Operation;
+
+constexpr int kFileCount = 8;
+
+/// Stages /slow in to /data, through an archive in which each read waits for its turn.
+class InterruptedStageInTest : public testing::TestWithParam<uint64_t>, public StagingCluster {
+ protected:
+  InterruptedStageInTest() : StagingCluster(3, GetParam(), {.bytes_per_second = 256 * kKiB}) {}
+
+  void SetUp() override {
+    Tree tree;
+    for (int index = 0; index < kFileCount; ++index) {
+      tree[std::to_string(index)] = make_random_file(uint64_t{40} * kKiB * (index + 1));
+    }
+    get_archive().add_tree("/slow", tree);
+    const TimePoint deadline =
+        get_simulation().get_time() + get_simulation().get_random_duration(500ms, 3s);
+    const auto is_interrupted = [&] { return get_simulation().get_time() > deadline; };
+    ASSERT_EQ(run_transfer({Direction::kStageIn, "/slow", "/data"}, is_interrupted).get_code(),
+              ECANCELED);
+  }
+};
+
+TEST_P(InterruptedStageInTest, LeavesOnlyCompleteFiles) {
+  const Tree source = get_archive().get_tree("/slow");
+  for (const auto& [path, entry] : read_store()) EXPECT_EQ(entry, source.at(path));
+}
+
+TEST_P(InterruptedStageInTest, KeepsWhatTheApplicationWritesAfterwards) {
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_TRUE(
+        run_task(write_store_file(get_file_system(), fmt::format("/data/{}", index), "new")));
+  }
+  get_simulation().run_for(20s);
+  const Tree tree = read_store();
+  EXPECT_THAT(tree, testing::SizeIs(kFileCount));
+  for (const auto& [path, entry] : tree) EXPECT_TRUE(entry.contents == "new") << path;
+}
+
+TEST_P(InterruptedStageInTest, CanBeRepeatedAtOnce) {
+  ASSERT_TRUE(check_success(run_transfer({Direction::kStageIn, "/slow", "/data"})));
+  get_simulation().run_for(20s);
+  EXPECT_TRUE(compare_trees(read_store(), get_archive().get_tree("/slow")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedStageInTest, testing::Range<uint64_t>(0, 8));
+
+TEST(OrphanedCopyTest, SoleSurvivorEndsTheCopiesOfItsDeadCoordinator) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    StagingCluster cluster(2, seed);
+    ASSERT_TRUE(check_success(cluster.stage_in()));
+    size_t create_count = 0;
+    cluster.get_archive().set_faults({.before_operation = [&](const Operation& operation) {
+      if (operation.name == "creat" && cluster.get_calling_node() == NodeId{1}) ++create_count;
+      return Status();
+    }});
+    DaemonChannel channel = *cluster.open_channel({0});
+    const staging::OpenJob request{{1}, {Direction::kStageOut, "/first", "/data"}, {1}};
+    ASSERT_TRUE(call_session(channel, request, 2s));
+    ASSERT_TRUE(call_session(channel, staging::PollJob{}, 2s));
+    ASSERT_TRUE(cluster.get_simulation().run_until([&] { return create_count > 4; }, 10s));
+    cluster.get_nodes().crash_node({0});
+    const TimePoint deadline = cluster.get_simulation().get_time() + 1min;
+    ASSERT_TRUE(check_success(cluster.run_transfer({Direction::kStageOut, "/output", "/data"}, [&] {
+      return cluster.get_simulation().get_time() > deadline;
+    })));
+    EXPECT_TRUE(compare_trees(cluster.get_output(), cluster.get_input()));
+  }
+}
+
+}  // namespace
+}  // namespace mayfly
