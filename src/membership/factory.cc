@@ -56,7 +56,10 @@ class MembershipService final : public Membership {
     for (const NodeId voter : context_.log.get_voters()) {
       if (voter != notice.node) context_.endpoint.send(voter, notice);
     }
-    co_return ExitNotice::Reply{.has_current_view = has_lease() || is_sole_survivor()};
+    const View& view = context_.view;
+    const bool is_evicted =
+        !view.is_member(notice.node) || view.get_incarnation(notice.node) != notice.incarnation;
+    co_return ExitNotice::Reply{.is_final = (has_lease() && is_evicted) || is_sole_survivor()};
   }
 
   MembershipContext context_;

@@ -60,6 +60,9 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
   if (consensus_.is_last_voter()) {
     // No batch can complete, and a restarted sender learns the epoch only from a timely reply.
     replace_exited_peer(sender, request);
+  } else if (request.is_leader && sender != context_.self && request.lease_id != LeaseId{}) {
+    // A deposed leader that can only send would keep a lease that it never learns of. One that can
+    // receive asks again after the next heartbeat.
   } else if (context_.log.can_vote() && context_.leader_tracker.get_leader() == context_.self) {
     if (request.is_urgent || !request.migration_steps.empty()) request_round();
     const std::pair lease(sender, request.lease_id);

@@ -124,9 +124,11 @@ void LeaseHolder::send_requests() {
   std::erase_if(replaced_, [this](BackupReplacement replacement) {
     return !context_.view.can_apply_replaced(replacement);
   });
+  const NodeId leader = context_.leader_tracker.get_leader();
   const RenewalRequest request{.epoch = context_.log.get_epoch(),
                                .lease_id = context_.log.get_lease_id(),
                                .is_urgent = !has_lease(),
+                               .is_leader = leader == context_.self,
                                .incarnation = context_.options.incarnation,
                                .exited_predecessor = context_.options.exited_predecessor,
                                .address = context_.options.address,
@@ -137,7 +139,6 @@ void LeaseHolder::send_requests() {
                                .migration_steps = migration_steps_,
                                .disk_health = disk_health_,
                                .processor_health = processor_.get_health()};
-  const NodeId leader = context_.leader_tracker.get_leader();
   context_.executor.spawn(request_lease(leader, request));
   if (attempt_count_ <= 1) return;
   const NodeId alternative = select_alternative_target();

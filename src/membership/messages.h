@@ -81,6 +81,7 @@ struct RenewalRequest {
   Epoch epoch;
   LeaseId lease_id;
   bool is_urgent = false;  ///< The sender has no lease.
+  bool is_leader = false;  ///< The sender knows of no other leader than itself.
   Incarnation incarnation;
   std::optional<Incarnation> exited_predecessor;  ///< See `MembershipOptions`.
   std::string address;
@@ -123,7 +124,7 @@ struct ExitNotice {
   static constexpr Channel kChannel = Channel::kControl;
 
   struct Reply {
-    bool has_current_view = false;  ///< If false, the notice may have missed the current voters.
+    bool is_final = false;  ///< The incarnation is evicted, or the last voter has the notice.
   };
 
   Incarnation incarnation;

@@ -22,14 +22,24 @@ constexpr Duration kLongAbsence = 5s;
 
 void update_voters(const View& view, std::vector<NodeId>& voters) {
   std::erase_if(voters, [&](NodeId voter) { return !view.is_member(voter); });
-  const auto get_sort_key = [&](NodeId node) {
-    const auto host_voter_count = std::ranges::count_if(voters, [&](NodeId voter) {
+  const auto count_host_voters = [&](NodeId node) {
+    return std::ranges::count_if(voters, [&](NodeId voter) {
       return view.get_host_index(voter) == view.get_host_index(node);
     });
-    return std::tuple(std::ranges::count(voters, node), host_voter_count, view.get_lease_id(node));
+  };
+  const auto get_sort_key = [&](NodeId node) {
+    return std::tuple(std::ranges::count(voters, node), count_host_voters(node),
+                      view.get_lease_id(node));
   };
   while (voters.size() < std::min<size_t>(kMaxVoterCount, view.get_member_count())) {
     voters.push_back(std::ranges::min(view.get_members(), {}, get_sort_key));
+  }
+  absl::btree_set<uint32_t> hosts;
+  for (const NodeId voter : voters) hosts.insert(view.get_host_index(voter));
+  for (auto index = std::ssize(voters) - 1; index >= 0 && hosts.size() >= 3; --index) {
+    if (2 * count_host_voters(voters[index]) >= std::ssize(voters)) {
+      voters.erase(voters.begin() + index);
+    }
   }
 }
 
@@ -103,14 +113,21 @@ std::vector<ViewChange> ViewLog::read_page(NodeId reader, Epoch known_epoch) con
 }
 
 Task<> ViewLog::fetch_changes(NodeId source) {
-  while (true) {
-    Epoch epoch = get_epoch();
-    const auto reply = co_await endpoint_.call(source, HistoryRequest{epoch},
-                                               {.deadline = executor_.get_time() + kFetchTimeout});
+  // The changes of an early page can give `source` the address of an earlier incarnation, so none
+  // is applied before the last page has arrived.
+  const Epoch first_epoch = get_epoch();
+  std::vector<ViewChange> changes;
+  for (Epoch epoch = first_epoch;;) {
+    auto reply = co_await endpoint_.call(source, HistoryRequest{epoch},
+                                         {.deadline = executor_.get_time() + kFetchTimeout});
+    if (!reply) changes.clear();
     if (!reply || reply->changes.empty()) break;
-    for (const ViewChange& change : reply->changes) append_change({++epoch.value}, change);
-    const bool was_page_valid = get_epoch() >= epoch;
-    if (!was_page_valid || get_epoch() >= reply->epoch) break;
+    epoch.value += reply->changes.size();
+    std::ranges::move(reply->changes, std::back_inserter(changes));
+    if (epoch >= reply->epoch) break;
+  }
+  for (Epoch epoch = first_epoch; const ViewChange& change : changes) {
+    append_change({++epoch.value}, change);
   }
   fetch_sources_.erase(source);
 }

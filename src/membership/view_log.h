@@ -12,7 +12,7 @@ inline constexpr size_t kMaxVoterCount = 5;
 
 /// Turns the voters of the previous view (none for the first) into those of `view`. A voter stays
 /// until it is evicted. Replacements come from the hosts with the fewest voters, oldest lease
-/// first.
+/// first. Of three or more hosts, none keeps half of the voters.
 void update_voters(const View& view, std::vector<NodeId>& voters);
 
 /// The decided view changes that this node knows, and the view and the voters that result.

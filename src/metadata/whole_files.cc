@@ -4,6 +4,12 @@
 
 namespace mayfly {
 
+std::optional<FileRange> CreateWholeFile::find_created_range(const ShardStore& store) const {
+  const std::optional<Entry> entry = load_record(store, make_entry_key(name));
+  if (!entry) return std::nullopt;
+  return FileRange{entry->file, 0, size};
+}
+
 Task<Status> serve_request(MetadataOperation operation, CreateWholeFile& request) {
   MetadataShard& shard = operation.shard;
   const NodeContext& context = shard.get_context();

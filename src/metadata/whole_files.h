@@ -21,6 +21,7 @@ struct CreateWholeFile {
     return estimate_block_space(blocks) + estimate_metadata_space(name.name.size());
   }
   uint64_t count_data_bytes() const { return size; }
+  std::optional<FileRange> find_created_range(const ShardStore& store) const;
 };
 
 Task<Status> serve_request(MetadataOperation operation, CreateWholeFile& request);

@@ -35,8 +35,8 @@ std::vector<ChunkPiece> ChunkMap::split_range(uint64_t begin, uint64_t end) cons
 std::vector<ShardId> ChunkMap::list_shards(uint64_t offset, uint64_t chunk_limit) const {
   std::vector<ShardId> shards;
   const auto add_shards = [&](uint64_t begin, uint64_t end) {
-    // Both walks repeat after `shard_count` chunks.
-    for (uint32_t count = 0; count < layout.shard_count; ++count) {
+    // This many chunks include a whole round of either walk.
+    for (uint32_t count = 0; count < 2 * layout.shard_count; ++count) {
       if (begin >= end || begin / layout.chunk_size >= chunk_limit) break;
       const ChunkPiece piece = find_piece(begin);
       shards.push_back(piece.shard);

@@ -22,7 +22,17 @@ ShardId Layout::get_chunk_shard(FileId file, uint64_t chunk_index) const {
   const uint64_t key = boost::endian::native_to_little(file.value);
   uint64_t stride = XXH3_64bits(&key, sizeof(key)) % shard_count;
   while (std::gcd(stride, shard_count) != 1) ++stride;
-  const uint64_t offset = chunk_index % shard_count * stride;
+  // Each further round over the primaries or the shards begins at a hashed position. Otherwise
+  // chunks at a distance of the round's length would all have one primary.
+  const auto hash_round = [&](uint64_t length) -> uint64_t {
+    const uint64_t round = boost::endian::native_to_little(chunk_index / length);
+    return round == 0 ? 0 : XXH3_64bits_withSeed(&round, sizeof(round), file.value) % length;
+  };
+  const uint64_t node_count = shard_count % kShardsPerNode == 0 ? shard_count / kShardsPerNode : 1;
+  const uint64_t step = chunk_index - chunk_index % node_count +
+                        (chunk_index + hash_round(node_count)) % node_count +
+                        hash_round(shard_count);
+  const uint64_t offset = step % shard_count * stride;
   return {static_cast<uint32_t>((inode_shard.value + offset) % shard_count)};
 }
 

@@ -34,8 +34,8 @@ struct Layout {
 
   ShardId get_entry_shard(FileId directory, std::string_view name) const;
 
-  /// Chunk 0 is in the inode's shard. The walk visits every shard once and then repeats, so chunks
-  /// `i` and `i + shard_count` share a shard.
+  /// Chunk 0 is in the inode's shard. Each aligned run of `shard_count` chunks visits every shard
+  /// once.
   ShardId get_chunk_shard(FileId file, uint64_t chunk_index) const;
 };
 

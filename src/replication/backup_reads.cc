@@ -38,9 +38,7 @@ Task<Result<BlockList>> read_settled_data(const NodeContext& context, ReplicaSet
   const std::shared_ptr<Replica> replica = find_serving_backup(context, replicas, request);
   if (!replica) co_return Error{kNotServing};
   replicas.record_application_request();
-  Result<BlockList> blocks = co_await replica->get_store().read_blocks(range);
-  if (blocks && blocks->size() > kMaxFrameBufferCount) co_return Error{EMSGSIZE};
-  co_return blocks;
+  co_return co_await replica->get_store().read_blocks(range);
 }
 
 }  // namespace

@@ -32,10 +32,12 @@ struct GrantSpace {
     AccountedSpace granted;
     bool is_full = false;
     bool is_space_pending = false;  ///< See `SpaceLedger::set_space_pending`.
+    Space nominal_capacity;
   };
 
   AccountedSpace missing;
   bool is_for_overwrite = false;
+  Space nominal_capacity;  ///< Of the sender, with an intact disk.
 };
 
 /// Makes a primary give up the part of a grant that no mutation in progress holds. The reply is the

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/task_group.h"
+#include "storage/block_trimming.h"
 
 namespace mayfly {
 namespace {
@@ -91,7 +92,10 @@ Task<Status> load_blocks(ShardStore& store, DataUpdate& update, const RangeReade
     Result<BlockList> blocks = co_await read_range(attempt);
     if (!blocks && attempt == 0) continue;
     CO_ASSIGN_OR_RETURN(update.blocks, std::move(blocks));
-    co_await RunUnlocked([&] { is_intact = verify_blocks(update.blocks); });
+    co_await RunUnlocked([&] {
+      trim_blocks(update.blocks);
+      is_intact = verify_blocks(update.blocks);
+    });
   }
   co_return {};
 }

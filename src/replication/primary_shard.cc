@@ -8,7 +8,8 @@
 namespace mayfly {
 namespace {
 
-/// How long a promotion repeats failed disk reads before it opens the shard without their data.
+/// How long a promotion repeats failed or corrupt reads before it opens the shard without their
+/// data.
 constexpr Duration kPromotionReadTimeout = 500ms;
 
 }  // namespace
@@ -66,7 +67,11 @@ Task<std::vector<Mutation>> PrimaryShard::export_uncertain_changes(
   const TimePoint deadline = context_.executor.get_time() + kPromotionReadTimeout;
   const auto reread_range = [&](FileRange range) -> Task<Result<BlockList>> {
     for (Backoff backoff(context_);; co_await backoff.wait()) {
-      if (Result<BlockList> blocks = co_await get_store().read_blocks(range)) co_return blocks;
+      // In the backup's overlay, a corrupt block would supersede the intact fallback copy.
+      Result<BlockList> blocks = co_await get_store().read_blocks(range);
+      bool is_intact = false;
+      if (blocks) co_await RunUnlocked([&] { is_intact = verify_blocks(*blocks); });
+      if (is_intact) co_return blocks;
       if (is_deposed_) co_return Error{kNotServing};
       if (context_.executor.get_time() >= deadline && !is_bug_planted("promotion_awaits_disk"))
         break;

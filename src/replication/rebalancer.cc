@@ -58,6 +58,10 @@ Rebalancer::Rebalancer(const NodeContext& context, SpaceLedger& ledger, const Re
     : context_(context), ledger_(ledger), replicas_(replicas) {
   context.endpoint.handle_calls<OfferBackup>(
       [this](CallContext&, OfferBackup offer) -> Task<Status> { co_return accept_offer(offer); });
+  context.membership.add_observer([this](const ViewChange& change, std::span<const ShardId>) {
+    is_reprotecting_ = (is_reprotecting_ || change.changes_storage_members()) &&
+                       !context_.get_view().is_open_to_migrations();
+  });
 }
 
 Task<> Rebalancer::run_rounds() {
@@ -67,7 +71,7 @@ Task<> Rebalancer::run_rounds() {
   for (RoundSchedule schedule;;) {
     co_await sleep_for(has_surplus() && !schedule.is_at_rest() ? kBusyInterval : kIdleInterval);
     if (!view.is_open_to_migrations() || !context_.membership.has_lease()) {
-      ledger_.set_space_pending(false);
+      ledger_.set_space_pending(!is_reprotecting_ && context_.membership.has_lease());
       schedule = {};
       continue;
     }
@@ -86,11 +90,7 @@ Task<> Rebalancer::run_rounds() {
 }
 
 Task<bool> Rebalancer::propose_migrations() {
-  const bool hands_over = is_short_of_space() &&
-                          context_.store.get_usage().is_disk_capacity_reduced &&
-                          list_shards(&ShardAssignment::backup).size() <
-                              list_shards(&ShardAssignment::primary).size() &&
-                          !is_bug_planted("full_disk_keeps_primaries");
+  const bool hands_over = is_handover_due();
   const auto copy = hands_over ? &ShardAssignment::primary : &ShardAssignment::backup;
   std::vector<ShardId> shards = list_shards(copy);
   std::erase_if(shards, [&](ShardId shard) { return !is_movable(shard, copy); });
@@ -208,6 +208,16 @@ double Rebalancer::get_copy_surplus(NodeId node) const {
   const View& view = context_.get_view();
   const double mean = 2.0 * view.get_shard_count() / std::max(view.get_storage_member_count(), 1U);
   return view.count_copies(node) - mean + view.get_migration_balance(node);
+}
+
+bool Rebalancer::is_handover_due() const {
+  if (!is_short_of_space() || is_bug_planted("full_disk_keeps_primaries")) return false;
+  const View& view = context_.get_view();
+  const size_t primary_count = list_shards(&ShardAssignment::primary).size();
+  if (primary_count <= list_shards(&ShardAssignment::backup).size()) return false;
+  const size_t mean_count = view.get_shard_count() / std::max(view.get_storage_member_count(), 1U);
+  return context_.store.get_usage().is_disk_capacity_reduced ||
+         primary_count > mean_count * 3 / 2 + kMaxMigrationsPerNode;
 }
 
 uint64_t Rebalancer::get_free_bytes() const { return ledger_.get_unused_space().total_bytes; }

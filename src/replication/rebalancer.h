@@ -11,8 +11,8 @@ namespace mayfly {
 /// space once this node is well over half full, because the store is full when its fullest node is.
 /// The two ranges do not overlap, so neither rule undoes the other.
 ///
-/// Backups are at most half of a node's data. A node whose disk has filled early therefore also
-/// hands over its primaries.
+/// A node that is short of space also hands over primaries, if its disk has filled early or if
+/// failovers have given it far more than its share of them.
 class Rebalancer {
  public:
   Rebalancer(const NodeContext& context, SpaceLedger& ledger, const ReplicaSet& replicas);
@@ -42,6 +42,7 @@ class Rebalancer {
   void record_proposal(ShardId shard);
   /// Returns the copies that `node` will hold after the migrations in the view, minus the mean.
   double get_copy_surplus(NodeId node) const;
+  bool is_handover_due() const;
   uint64_t get_free_bytes() const;
   bool is_short_of_space() const;
 
@@ -50,6 +51,9 @@ class Rebalancer {
   const ReplicaSet& replicas_;
   Space accepted_space_;  ///< Of the offers whose migrations may not have ended yet.
   TimePoint acceptance_time_;
+  /// From a change of the storage members until all shards are protected. At other times, shards
+  /// are syncing only because of handovers.
+  bool is_reprotecting_ = false;
   absl::btree_map<ShardId, MoveAttempts> move_attempts_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/planted_bug.h"
 #include "base/verify.h"
+#include "replication/space.h"
 
 namespace mayfly {
 
@@ -214,7 +215,9 @@ Task<Status> ReplicaSet::store_backfill(NodeId sender, Backfill request) {
     co_return Error{ENOSPC};
   }
   context_.counters.reprotection_received_bytes += space.total_bytes;
+  const Space old_usage = context_.store.get_usage().used;
   replica->apply_backfill(std::move(request.page));
+  ledger_.record_backfill(context_.store.get_usage().used - old_usage);
   co_await context_.store.wait_for_memory();
   co_return {};
 }

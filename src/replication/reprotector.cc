@@ -45,6 +45,9 @@ Reprotector::Reprotector(const NodeContext& context, SpaceLedger& ledger)
       window_(context.budget.backfill_bytes),
       send_pacer_(context, kSendShare),
       receive_pacer_(context, kReceiveShare) {
+  context.membership.add_observer([this](const ViewChange& change, std::span<const ShardId>) {
+    for (const NodeId node : change.exited) exit_epochs_[node] = context_.get_epoch();
+  });
   context.endpoint.handle_calls<CheckRepairSpace>(
       [this](CallContext&, CheckRepairSpace request) -> Task<Status> {
         const bool has_space = request.is_optional
@@ -61,7 +64,9 @@ Task<> Reprotector::backfill_shard(std::shared_ptr<PrimaryShard> shard, std::sto
   if (!co_await shard->wait_until_open()) co_return;
   context_.executor.spawn(avoid_full_disk(shard, report));
   const auto reread_range = [&](FileRange range) {
-    return read_with_repair(context_, *shard, range, /*keeps_corrupt_blocks=*/true);
+    // The end of the backfill frees the fallback copies, which may have the block intact.
+    return read_with_repair(context_, *shard, range,
+                            [&] { return !may_fallback_copies_return(report.shard); });
   };
   BackfillStream stream(
       context_, window_, send_pacer_,
@@ -218,6 +223,16 @@ Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId sour
   replica.defer_ranges(source.created, deferred_ranges);
   co_await context_.store.wait_for_memory();
   co_return std::move(reply.cursor);
+}
+
+bool Reprotector::may_fallback_copies_return(ShardId shard) const {
+  const View& view = context_.get_view();
+  const std::vector<CopyId> copies = view.get_fallback_copies(shard);
+  const auto has_exited = [&](CopyId copy) {
+    return exit_epochs_.contains(copy.node) && copy.created < exit_epochs_.at(copy.node);
+  };
+  return std::ranges::none_of(copies, has_exited) &&
+         std::ranges::any_of(copies, [&](CopyId copy) { return !view.is_member(copy.node); });
 }
 
 bool Reprotector::is_short_of_space() const {

@@ -54,12 +54,15 @@ class Reprotector {
                               std::stop_token stop);
   /// Returns whether this node is so full that applications gain from a migration at full speed.
   bool is_short_of_space() const;
+  /// Returns whether the fallback copies of `shard` are out of reach, but may all return.
+  bool may_fallback_copies_return(ShardId shard) const;
 
   const NodeContext& context_;
   SpaceLedger& ledger_;
   CreditPool window_;
   BackfillPacer send_pacer_;
   BackfillPacer receive_pacer_;
+  absl::btree_map<NodeId, Epoch> exit_epochs_;  ///< Of each node's last eviction for an exit.
 };
 
 }  // namespace mayfly

@@ -19,7 +19,8 @@ enum class Access : uint8_t {
 
 /// A request for a shard's primary. One that adds data also has `Space estimate_space() const`,
 /// and one that may replace file data `FileRange get_written_range() const`.
-/// One that moves file data has `uint64_t count_data_bytes() const`.
+/// One that creates a file with data has `std::optional<FileRange> find_created_range(store)
+/// const`. One that moves file data has `uint64_t count_data_bytes() const`.
 template <typename T>
 concept ShardRequest = Message<T> && requires {
   typename T::Reply;

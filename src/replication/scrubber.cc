@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint64_t kStepBytes = kMiB;
 /// The least work that a read, and a visit of the index, count as.
-constexpr uint64_t kMinReadBytes = 64 * kKiB;
+constexpr uint64_t kMinReadBytes = kBlockSize;
 constexpr uint64_t kVisitBytes = 4 * kKiB;
 
 /// A pass takes this long, unless the limits of the delay between two steps apply.
@@ -71,7 +71,7 @@ Task<> Scrubber::scrub_shard(ShardId shard) {
     const uint64_t byte_count = intact_bytes.value_or(range.end - range.begin);
     if (byte_count == 0) continue;
     work_bytes_ += std::max(byte_count, kMinReadBytes);
-    read_bytes_ += std::max(byte_count, kMinReadBytes);
+    read_bytes_ += byte_count;
     context_.counters.scrubbed_bytes += byte_count;
     if (!intact_bytes) co_await repair_range(shard, range);
   }
@@ -80,9 +80,10 @@ Task<> Scrubber::scrub_shard(ShardId shard) {
 Task<> Scrubber::limit_rate() {
   if (work_bytes_ < kStepBytes) co_return;
   work_bytes_ = 0;
+  const uint64_t pass_bytes = std::max<uint64_t>(context_.store.get_usage().disk_allocated_bytes,
+                                                 kPassDuration / kMaxStepDelay * kStepBytes);
   const double fraction =
-      static_cast<double>(std::exchange(read_bytes_, 0)) /
-      static_cast<double>(context_.store.get_usage().disk_allocated_bytes + kMiB);
+      static_cast<double>(std::exchange(read_bytes_, 0)) / static_cast<double>(pass_bytes);
   co_await sleep_for(std::clamp(std::chrono::duration_cast<Duration>(kPassDuration * fraction),
                                 kMinStepDelay, kMaxStepDelay));
 }

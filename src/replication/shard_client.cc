@@ -15,15 +15,20 @@ constexpr Duration kLocalReadTimeout = 2s;
 constexpr size_t kBatchConcurrency = 16;
 
 /// Bounds a mutation's wait for migrations or re-protection to free space. The timeout restarts
-/// whenever re-protection has completed a shard.
+/// whenever re-protection has completed a shard, and while a copy is leaving a holder of the
+/// mutation's shard.
 class SpaceWait {
  public:
   /// Notes a kSpacePending reply, and returns whether the mutation must fail with ENOSPC.
-  bool record_refusal(const NodeContext& context, TimePoint request_deadline) {
+  bool record_refusal(const NodeContext& context, ShardId shard, TimePoint request_deadline) {
     const TimePoint now = context.executor.get_time();
-    const uint32_t syncing_count = context.get_view().count_shards(ShardState::kSyncing);
+    const View& view = context.get_view();
+    const ShardAssignment& assignment = view.get_assignment(shard);
+    const bool is_migrating = view.get_migration_balance(assignment.primary.node) < 0 ||
+                              view.get_migration_balance(assignment.backup.node) < 0;
+    const uint32_t syncing_count = view.count_shards(ShardState::kSyncing);
     const bool has_progressed = std::exchange(syncing_count_, syncing_count) > syncing_count;
-    if (deadline_ == kNoDeadline || has_progressed) deadline_ = now + kTimeout;
+    if (deadline_ == kNoDeadline || has_progressed || is_migrating) deadline_ = now + kTimeout;
     return now >= std::min(deadline_, request_deadline - kMargin);
   }
 
@@ -90,7 +95,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
       Result<Encoded> reply = co_await context_.endpoint.call_encoded(
           *server, traits.message_type, traits.channel, encode_attempt(header), options);
       if (reply.get_code() == kSpacePending &&
-          space_wait.record_refusal(context_, options.deadline)) {
+          space_wait.record_refusal(context_, shard, options.deadline)) {
         co_return Error{ENOSPC};
       }
       if (!is_retryable(reply.get_code())) co_return reply;
@@ -151,8 +156,12 @@ Task<Status> ShardClient::call_batch(Fanout& fanout, std::span<const size_t> ind
       const RequestHeader header = make_header(fanout.shards[index], fanout.scope.lease);
       batch.requests.push_back(fanout.encode_attempt(index, header).bytes);
     }
-    replies = co_await context_.endpoint.call(*server, batch,
-                                              {fanout.scope.deadline.get_earliest_time()});
+    CallOptions options{fanout.scope.deadline.get_earliest_time()};
+    if (*server == context_.get_self()) {
+      options.deadline =
+          std::min(options.deadline, context_.executor.get_time() + kLocalReadTimeout);
+    }
+    replies = co_await context_.endpoint.call(*server, batch, options);
   }
   if (!replies || replies->size() != indexes.size()) {
     replies = RequestBatch::Reply(indexes.size(), Error{kNotServing});

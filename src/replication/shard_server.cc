@@ -184,9 +184,10 @@ Task<Result<Encoded>> ShardServer::execute_once(ShardOperation& operation, Space
   }
   if (header.attempt > 0) {
     if (auto stored = operation.find_stored_reply()) {
-      if (operation.written_range_) {
-        CO_RETURN_IF_ERROR(co_await check_written_data(context_, shard, *operation.written_range_));
-      }
+      const std::optional<FileRange> range = operation.find_created_range_
+                                                 ? operation.find_created_range_(shard.get_store())
+                                                 : operation.written_range_;
+      if (range) CO_RETURN_IF_ERROR(co_await check_written_data(context_, shard, *range));
       co_return *std::move(stored);
     }
   }
@@ -224,7 +225,7 @@ Task<Result<Reservation>> ShardServer::reserve_space(const ShardOperation& opera
   // A failed node's copies can fill the survivors, although the application stores no more.
   const bool is_full = reservation.get_code() == ENOSPC || reservation.get_code() == kSpacePending;
   if (is_full && operation.written_range_ &&
-      shard.get_store().has_whole_blocks(*operation.written_range_)) {
+      !shard.get_store().has_hole(*operation.written_range_)) {
     co_return co_await reserve_shard_space(context_, ledger_, shard, space, /*is_overwrite=*/true);
   }
   co_return reservation;

@@ -54,6 +54,7 @@ class ShardOperation {
   const RequestHeader header_;
   std::shared_ptr<PrimaryShard> shard_;
   std::optional<FileRange> written_range_;
+  std::function<std::optional<FileRange>(const ShardStore&)> find_created_range_;
   Reservation reservation_;
   Status admission_;  ///< An error refuses any mutation.
   bool is_read_only_ = false;
@@ -81,6 +82,11 @@ class ShardServer {
                          space = request.estimate_space();
                        if constexpr (requires { request.get_written_range(); }) {
                          operation.written_range_ = request.get_written_range();
+                       }
+                       if constexpr (requires { &Request::find_created_range; }) {
+                         operation.find_created_range_ = [&request](const ShardStore& store) {
+                           return request.find_created_range(store);
+                         };
                        }
                        const auto execute = [&]() -> Task<Result<Encoded>> {
                          CO_ASSIGN_OR_RETURN(const typename Request::Reply reply,

@@ -1,6 +1,7 @@
 #include "replication/space_ledger.h"
 
 #include <cmath>
+#include <numeric>
 
 #include "base/planted_bug.h"
 #include "replication/space.h"
@@ -66,7 +67,7 @@ void Reservation::Holding::operator()(SpaceLedger* ledger) const {
 
 SpaceLedger::SpaceLedger(const NodeContext& context)
     : context_(context), last_sample_(measure_application_space()) {
-  context.membership.add_observer([this](const auto&, auto) { close_ended_accounts(); });
+  context.membership.add_observer([this](const ViewChange& change, auto) { record_view(change); });
   context.endpoint.handle_calls<GrantSpace>(
       [this](CallContext& call, GrantSpace request) -> Task<Result<GrantSpace::Reply>> {
         co_return grant_space(call.sender, request);
@@ -113,12 +114,13 @@ Task<Result<Reservation>> SpaceLedger::reserve_space(NodeId backup, Space amount
     const bool reads_total =
         account->may_have_missed_grant && !is_bug_planted("lost_grant_requested_again");
     const auto reply = co_await context_.endpoint.call(
-        backup, GrantSpace{{id, reads_total ? Space() : amount}, is_overwrite});
+        backup, GrantSpace{{id, reads_total ? Space() : amount}, is_overwrite, nominal_capacity_});
     account = find_account(backup, id);
     if (account != nullptr) account->may_have_missed_grant = !reply;
     if (is_overwrite && account != nullptr) account->requested_for_overwrites -= amount;
     if (!reply || reply->granted.account != id) co_return Error{kNotServing};
     record_grant(backup, reply->granted);
+    record_peer_capacity(backup, reply->nominal_capacity);
     if (reply->is_full) backup_error = make_space_error(reply->is_space_pending);
   }
 }
@@ -138,6 +140,11 @@ AccountedSpace SpaceLedger::record_spending(NodeId primary, const AccountedSpace
   MAYFLY_CHECK(fits_in(account->unspent_by_peer, account->granted_to_peer));
   promised_ -= get_minimum(spent.amount, account->unspent_by_peer);
   account->unspent_by_peer -= spent.amount;
+  // The grants may be from before the disk filled, and RAM cannot hold what they admit.
+  if (context_.store.get_usage().is_disk_capacity_reduced &&
+      !fits_in(promised_, get_unused_space())) {
+    recall_grants();
+  }
   const uint32_t peer_count = std::min(context_.get_view().get_member_count() - 1, kShardsPerNode);
   const Space share = get_free_space() * (kGrantFraction / peer_count);
   extend_grant(*account, get_minimum(share, kMaxGrant) - account->unspent_by_peer);
@@ -147,10 +154,11 @@ AccountedSpace SpaceLedger::record_spending(NodeId primary, const AccountedSpace
 GrantSpace::Reply SpaceLedger::grant_space(NodeId primary, const GrantSpace& request) {
   Account* account = find_account(primary, request.missing.account);
   if (account == nullptr) return {};
+  record_peer_capacity(primary, request.nominal_capacity);
   const bool is_full = !has_space(request.missing.amount, request.is_for_overwrite);
   if (!is_full) extend_grant(*account, request.missing.amount);
   return {record_spending(primary, {account->id}), is_full,
-          is_full && reclaim_space(request.is_for_overwrite)};
+          is_full && reclaim_space(request.is_for_overwrite), nominal_capacity_};
 }
 
 void SpaceLedger::recall_grants() {
@@ -165,7 +173,8 @@ void SpaceLedger::recall_grants() {
 
 bool SpaceLedger::reclaim_space(bool is_overwrite) {
   recall_grants();
-  if (is_space_pending_ || running_recall_count_ > 0 || is_merging()) return true;
+  if (is_space_pending_ || running_recall_count_ > 0 || is_merging() || final_backfill_)
+    return true;
   // Other nodes are about to take over the copies that the disk can no longer hold.
   if (context_.store.get_usage().is_disk_capacity_reduced &&
       context_.get_view().get_member_count() > kMinMemberCount &&
@@ -199,11 +208,61 @@ void SpaceLedger::extend_grant(Account& account, Space amount) {
 }
 
 Space SpaceLedger::get_application_limit() const {
-  const Space limit = context_.store.get_usage().capacity * kRepairFraction;
-  // Two members keep no reserve, unless one of them needs it for a merge.
-  const uint32_t member_count = std::max(context_.get_view().get_storage_member_count(),
-                                         is_merging() ? kMinMemberCount + 1 : 0);
-  return limit * (1 - get_reprotection_fraction(context_.layout, member_count, limit.total_bytes));
+  const Space limit =
+      get_minimum(context_.store.get_usage().capacity, max_capacity_) * kRepairFraction;
+  const auto subtract_reserve = [&](uint32_t min_member_count) {
+    const uint32_t count =
+        std::max(context_.get_view().get_storage_member_count(), min_member_count);
+    return limit * (1 - get_reprotection_fraction(context_.layout, count, limit.total_bytes));
+  };
+  // Two members keep only what a merge, or the rest of a third member's copies, may need.
+  if (is_merging()) return subtract_reserve(kMinMemberCount + 1);
+  if (!final_backfill_) return subtract_reserve(kMinMemberCount);
+  return get_minimum(limit, subtract_reserve(kMinMemberCount + 1) + *final_backfill_);
+}
+
+void SpaceLedger::record_backfill(Space amount) {
+  if (final_backfill_) *final_backfill_ += amount;
+}
+
+void SpaceLedger::record_view(const ViewChange& change) {
+  close_ended_accounts();
+  const View& view = context_.get_view();
+  bool has_syncing_backup = false;
+  if (view.get_storage_member_count() <= kMinMemberCount) {
+    for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+      const ShardAssignment& assignment = view.get_assignment(shard);
+      has_syncing_backup |=
+          assignment.state == ShardState::kSyncing && assignment.backup.node == context_.get_self();
+    }
+  }
+  if (!has_syncing_backup) {
+    final_backfill_.reset();
+  } else if (!final_backfill_ || change.changes_storage_members()) {
+    final_backfill_ = Space();
+  }
+  if (change.changes_storage_members()) update_max_capacity();
+}
+
+void SpaceLedger::record_peer_capacity(NodeId peer, Space capacity) {
+  const Space previous = std::exchange(peer_capacities_[peer], capacity);
+  if (previous.total_bytes != capacity.total_bytes) update_max_capacity();
+}
+
+// Each node's reserve is in proportion to its capacity, so together they cover a node of their mean
+// capacity. The largest is left out, since it may be the other holder of most of this node's
+// shards.
+void SpaceLedger::update_max_capacity() {
+  for (const auto component : {&Space::total_bytes, &Space::metadata_bytes}) {
+    std::vector<uint64_t> sizes;
+    for (const auto& [peer, capacity] : peer_capacities_) {
+      if (context_.get_view().is_storage_member(peer)) sizes.push_back(capacity.*component);
+    }
+    if (sizes.empty()) return;
+    if (sizes.size() > 1) sizes.erase(std::ranges::max_element(sizes));
+    const uint64_t mean = std::reduce(sizes.begin(), sizes.end()) / sizes.size();
+    max_capacity_.*component = mean < nominal_capacity_.*component ? mean : UINT64_MAX;
+  }
 }
 
 void SpaceLedger::record_merge_progress() {
@@ -257,10 +316,15 @@ GetApplicationSpace::Reply SpaceLedger::measure_application_space() const {
 Space SpaceLedger::get_free_space() const { return get_unused_space() - promised_; }
 
 bool SpaceLedger::has_space(Space amount, bool is_overwrite) const {
-  if (!is_overwrite) return has_application_space(amount);
+  const StoreUsage usage = context_.store.get_usage();
+  if (!is_overwrite) {
+    // A disk that fills takes the reserve with it. Writers need not wait until migrations have
+    // restored all of that.
+    const bool is_shedding_copies = usage.is_disk_capacity_reduced && is_space_pending_;
+    return is_shedding_copies ? has_repair_space(amount) : has_application_space(amount);
+  }
   // Backfill may take all of the repair space. Until an overwrite has freed the old blocks, the
   // transport's pools account for the new ones, so it may exceed the capacity a little.
-  const StoreUsage usage = context_.store.get_usage();
   const Space excess{std::min(kMaxOverwriteExcessBytes, usage.capacity.total_bytes / 64)};
   return fits_in(amount, usage.capacity + excess - usage.used - promised_);
 }

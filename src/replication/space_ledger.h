@@ -73,6 +73,9 @@ class SpaceLedger {
   /// so backfill and applications leave the re-protection reserve to it until it ends or stalls.
   void record_merge_progress();
 
+  /// Notes that backfill has added `amount` to a syncing backup on this node.
+  void record_backfill(Space amount);
+
   /// Return whether applications, backfill, and a merge or repair may add `amount` to this store.
   bool has_application_space(Space amount) const;
   bool has_backfill_space(Space amount) const;
@@ -95,6 +98,9 @@ class SpaceLedger {
   LeaseId get_account_id(NodeId peer) const;
   Account* find_account(NodeId peer, LeaseId id);
   void close_ended_accounts();
+  void record_view(const ViewChange& change);
+  void record_peer_capacity(NodeId peer, Space capacity);
+  void update_max_capacity();
   bool is_merging() const;
   GetApplicationSpace::Reply measure_application_space() const;
   Space get_free_space() const;
@@ -106,6 +112,14 @@ class SpaceLedger {
   bool reclaim_space(bool is_overwrite);
 
   const NodeContext& context_;
+  const Space nominal_capacity_ = context_.store.get_usage().capacity;
+  /// The nominal capacities of the nodes that share a shard with this one, a sample of all.
+  absl::btree_map<NodeId, Space> peer_capacities_;
+  /// The most capacity whose copies the other nodes' reserves could take.
+  Space max_capacity_{UINT64_MAX, UINT64_MAX};
+  /// Set while this node is one of the last two storage members and has a syncing backup: what
+  /// backfill has added since the storage members changed.
+  std::optional<Space> final_backfill_;
   Space promised_;  ///< Local reservations and unspent grants.
   bool is_space_pending_ = false;
   TimePoint next_recall_time_;

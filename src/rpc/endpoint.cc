@@ -20,6 +20,17 @@ uint64_t count_bytes(const Encoded& body) {
   return byte_count;
 }
 
+/// A peer would close the connection for a larger frame, and again for each retry.
+Status check_frame_size(const Encoded& body) {
+  const uint64_t payload_bytes = count_bytes(body) - body.bytes.size();
+  if (body.bytes.size() <= kMaxFrameBytes && body.payload.size() <= kMaxFrameBufferCount &&
+      payload_bytes <= kMaxFramePayloadBytes) {
+    return {};
+  }
+  return make_error(EMSGSIZE, "a body of {} bytes with {} bytes in {} buffers exceeds one frame",
+                    body.bytes.size(), payload_bytes, body.payload.size());
+}
+
 Error decode_error(std::string_view bytes) {
   Decoder decoder(bytes);
   const auto error = decoder.read_value<Error>();
@@ -59,6 +70,7 @@ Frame Endpoint::make_frame(FrameKind kind, uint64_t call_id, Encoded body, uint3
 
 Task<Result<Encoded>> Endpoint::call_encoded(NodeId peer, uint32_t message_type, Channel channel,
                                              Encoded body, CallOptions options) {
+  if (peer != self_) CO_RETURN_IF_ERROR(check_frame_size(body));
   PendingCall call;
   call.call_id = next_call_id_++;
   call.peer = peer;
@@ -168,6 +180,9 @@ Task<> Endpoint::serve_frame(Origin origin, Frame frame) {
   }
   if (static_cast<FrameKind>(header.kind) != FrameKind::kRequest) co_return;
   served_calls_.erase(std::pair(origin.node, header.call_id));
+  if (result && origin.node != self_) {
+    if (const Status status = check_frame_size(*result); !status) result = status.get_error();
+  }
   Frame reply =
       result ? make_frame(FrameKind::kReply, header.call_id, std::move(*result))
              : make_frame(FrameKind::kErrorReply, header.call_id, encode(result.get_error()));

@@ -23,6 +23,12 @@ constexpr size_t kMaxQueuedFrames = 128 * kKiB;
 // A stall is counted in ticks, so that a node that resumes from a pause does not blame its peers.
 constexpr uint32_t kStallTickCount = 5;
 
+// A failed member of a bond or an ECMP group drops the packets of only some connections, which TCP
+// would retry for 15 minutes. A new connection has another port, and so can take another path.
+// TCP_USER_TIMEOUT does not fit: it also closes a connection that waits for the peer's credit.
+constexpr Duration kDeliveryCheckInterval = 1s;
+constexpr uint32_t kMaxUnansweredCheckCount = 4;
+
 }  // namespace
 
 Callback Connection::bind_method(Status (Connection::*method)()) {
@@ -150,6 +156,7 @@ Status Connection::flush_frames() {
     if (call_count < kMaxCallsPerTurn) {
       const auto segments = writer_.get_source().get_segments(kMaxSegmentsPerCall);
       ASSIGN_OR_RETURN(byte_count, send_bytes(socket_->get(), segments));
+      schedule_delivery_check();
     }
     if (byte_count == 0) {
       thread_->post(bind_method(&Connection::wait_writable));
@@ -306,6 +313,23 @@ Status Connection::check_progress() {
     return make_error(ETIMEDOUT, "rank {} stalled in the middle of a frame", key_.peer);
   }
   schedule_stall_check();
+  return {};
+}
+
+// A caller probes its slow calls, so checking the outgoing connections covers lost replies too.
+void Connection::schedule_delivery_check() {
+  if (is_incoming_ || is_delivery_check_scheduled_.exchange(true)) return;
+  schedule_check(kDeliveryCheckInterval, &Connection::check_delivery);
+}
+
+Status Connection::check_delivery() {
+  is_delivery_check_scheduled_ = false;
+  const DeliveryState state = get_delivery_state(socket_->get(), kDeliveryCheckInterval);
+  unanswered_check_count_ = state == DeliveryState::kUnanswered ? unanswered_check_count_ + 1 : 0;
+  if (unanswered_check_count_ == kMaxUnansweredCheckCount) {
+    return make_error(ETIMEDOUT, "rank {} acknowledges no packet", key_.peer);
+  }
+  if (state != DeliveryState::kComplete) schedule_delivery_check();
   return {};
 }
 

@@ -101,6 +101,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_blocked_by_peer() const;
   void schedule_stall_check();
   Status check_progress();
+  /// Call it on any thread, after sending.
+  void schedule_delivery_check();
+  Status check_delivery();
 
   ConnectionOwner& owner_;
   IoThread* thread_;
@@ -116,6 +119,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   FrameWriter writer_;  ///< Belongs to the flush in progress.
 
+  std::atomic<bool> is_delivery_check_scheduled_ = false;
+
   // These belong to the I/O thread.
   std::unique_ptr<Handshake> handshake_;
   CreditPool* credit_pool_ = nullptr;
@@ -124,6 +129,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_waiting_writable_ = false;
   bool is_stall_check_scheduled_ = false;
   uint32_t stalled_tick_count_ = 0;
+  uint32_t unanswered_check_count_ = 0;
 };
 
 }  // namespace mayfly

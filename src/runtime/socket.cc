@@ -1,8 +1,10 @@
 #include "runtime/socket.h"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 
 #include <limits>
@@ -119,6 +121,20 @@ Result<size_t> send_bytes(int socket, std::span<const iovec> segments) {
 Result<size_t> receive_bytes(int socket, std::span<const iovec> segments) {
   msghdr message = make_message(segments);
   return to_byte_count(::recvmsg(socket, &message, 0));
+}
+
+DeliveryState get_delivery_state(int socket, Duration interval) {
+  int queued_bytes = 0;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (::ioctl(socket, SIOCOUTQ, &queued_bytes) != 0 || queued_bytes == 0 ||
+      ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return DeliveryState::kComplete;
+  }
+  // While the peer's window is closed, only probes are sent, and their answers have a rate limit.
+  const bool is_answer_due = info.tcpi_unacked > 0 || info.tcpi_probes > 1;
+  return is_answer_due && info.tcpi_last_ack_recv * 1ms >= interval ? DeliveryState::kUnanswered
+                                                                    : DeliveryState::kPending;
 }
 
 Status raise_descriptor_limit(uint64_t required_count) {

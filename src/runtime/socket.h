@@ -8,6 +8,7 @@
 #include <span>
 
 #include "base/file_descriptor.h"
+#include "base/units.h"
 #include "runtime/address.h"
 
 namespace mayfly {
@@ -32,6 +33,16 @@ Result<FileDescriptor> accept_connection(int listener);
 /// stream is ECONNRESET. `segments` must hold at least one byte.
 Result<size_t> send_bytes(int socket, std::span<const iovec> segments);
 Result<size_t> receive_bytes(int socket, std::span<const iovec> segments);
+
+enum class DeliveryState : uint8_t {
+  kComplete,  ///< The peer's kernel has acknowledged every byte.
+  kPending,
+  /// It owes an answer, and has sent none for an interval. A kernel answers even while its process
+  /// is paused or does not read.
+  kUnanswered,
+};
+
+DeliveryState get_delivery_state(int socket, Duration interval);
 
 /// Raises the process's descriptor limit to its hard limit. Returns EMFILE, naming both numbers,
 /// if that is below `required_count`.

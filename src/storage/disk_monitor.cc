@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kWindowDuration = 1s;
 constexpr int kSaturatedWindowCount = 4;
 constexpr Duration kStallTimeout = 5s;
-constexpr Duration kFailureTimeout = 20s;
 constexpr uint64_t kBytesPerWorkUnit = 128 * kKiB;
 
 /// A bad sector causes a few errors, and is then repaired from the other copy.
@@ -21,16 +20,18 @@ constexpr Duration kErrorResetInterval = 10s;
 
 }  // namespace
 
-void DiskMonitor::record_start(TimePoint now) {
+void DiskMonitor::record_start(TimePoint now, bool is_write) {
   add_busy_time(now);
-  ++running_count_;
+  ++(is_write ? writes_ : reads_).running_count;
 }
 
-void DiskMonitor::record_completion(TimePoint now, uint64_t byte_count, const Status& status) {
-  MAYFLY_CHECK(running_count_ > 0);
+void DiskMonitor::record_completion(TimePoint now, bool is_write, uint64_t byte_count,
+                                    const Status& status) {
+  Queue& queue = is_write ? writes_ : reads_;
+  MAYFLY_CHECK(queue.running_count > 0);
   add_busy_time(now);
-  --running_count_;
-  silent_tick_count_ = 0;
+  --queue.running_count;
+  queue.silent_tick_count = 0;
   window_.work_count += 1 + byte_count / kBytesPerWorkUnit;
   if (status || is_space_error(status.get_code())) return;
   if (now > std::exchange(last_error_time_, now) + kErrorResetInterval) error_count_ = 0;
@@ -40,8 +41,10 @@ void DiskMonitor::record_completion(TimePoint now, uint64_t byte_count, const St
 
 void DiskMonitor::advance_tick(TimePoint now) {
   add_busy_time(now);
-  if (running_count_ > 0 && ++silent_tick_count_ * kTickInterval >= kFailureTimeout) {
-    record_failure();
+  for (Queue* queue : {&reads_, &writes_}) {
+    if (queue->running_count > 0 && ++queue->silent_tick_count * kTickInterval >= kFailureTimeout) {
+      record_failure();
+    }
   }
   if (++window_.tick_count * kTickInterval < kWindowDuration) return;
   const Window window = std::exchange(window_, {});
@@ -49,7 +52,7 @@ void DiskMonitor::advance_tick(TimePoint now) {
   saturated_window_count_ = is_saturated ? saturated_window_count_ + 1 : 0;
   if (window.work_count > 0) service_time_ = window.busy_time / window.work_count;
   // One more window shows whether the disk has become idle.
-  if (is_saturated && running_count_ == 0) window_.tick_count = 1;
+  if (is_saturated && !is_busy()) window_.tick_count = 1;
 }
 
 void DiskMonitor::clear_failure() {
@@ -60,17 +63,19 @@ void DiskMonitor::clear_failure() {
 DiskHealth DiskMonitor::get_health() const {
   DiskHealth health{.service_time_us = static_cast<uint32_t>(service_time_ / 1us)};
   if (saturated_window_count_ >= kSaturatedWindowCount) health.state = DiskState::kSaturated;
-  if (is_stalled()) health.state = DiskState::kStalled;
+  if (are_reads_stalled() || are_writes_stalled()) health.state = DiskState::kStalled;
   if (has_failed_) health.state = DiskState::kFailed;
   return health;
 }
 
-bool DiskMonitor::is_stalled() const { return silent_tick_count_ * kTickInterval >= kStallTimeout; }
+bool DiskMonitor::Queue::is_stalled() const {
+  return silent_tick_count * kTickInterval >= kStallTimeout;
+}
 
 void DiskMonitor::add_busy_time(TimePoint now) {
   const Duration elapsed = now - std::exchange(last_event_time_, now);
   // A tick follows within `kTickInterval`, unless the process was paused.
-  if (running_count_ > 0) window_.busy_time += std::min(elapsed, kTickInterval);
+  if (is_busy()) window_.busy_time += std::min(elapsed, kTickInterval);
 }
 
 }  // namespace mayfly

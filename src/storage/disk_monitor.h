@@ -12,20 +12,32 @@ class DiskMonitor {
  public:
   static constexpr Duration kTickInterval = 250ms;
 
-  void record_start(TimePoint now);
-  void record_completion(TimePoint now, uint64_t byte_count, const Status& status);
+  /// No load explains a disk, or a single operation, that makes no progress for this long.
+  static constexpr Duration kFailureTimeout = 20s;
+
+  void record_start(TimePoint now, bool is_write);
+  void record_completion(TimePoint now, bool is_write, uint64_t byte_count, const Status& status);
   /// Call it every `kTickInterval` while `needs_ticks` holds.
   void advance_tick(TimePoint now);
-  bool needs_ticks() const { return running_count_ > 0 || window_.tick_count > 0; }
+  bool needs_ticks() const { return is_busy() || window_.tick_count > 0; }
 
   /// The state stays kFailed until `clear_failure`.
   void record_failure() { has_failed_ = true; }
   void clear_failure();
 
   DiskHealth get_health() const;
-  bool is_stalled() const;
+  /// A frozen file system stalls only the writes, so each direction is judged by itself.
+  bool are_reads_stalled() const { return reads_.is_stalled(); }
+  bool are_writes_stalled() const { return writes_.is_stalled(); }
 
  private:
+  struct Queue {
+    size_t running_count = 0;
+    int silent_tick_count = 0;
+
+    bool is_stalled() const;
+  };
+
   /// The measurements since the last update of `service_time_`.
   struct Window {
     int tick_count = 0;
@@ -33,14 +45,15 @@ class DiskMonitor {
     uint64_t work_count = 0;  ///< One for each completed operation, and one for each 128 KiB.
   };
 
+  bool is_busy() const { return reads_.running_count + writes_.running_count > 0; }
   void add_busy_time(TimePoint now);
 
-  size_t running_count_ = 0;
+  Queue reads_;
+  Queue writes_;
   TimePoint last_event_time_;
   Window window_;
   Duration service_time_{};
   int saturated_window_count_ = 0;
-  int silent_tick_count_ = 0;
   int error_count_ = 0;
   TimePoint last_error_time_;
   bool has_failed_ = false;

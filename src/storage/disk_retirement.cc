@@ -18,10 +18,15 @@ constexpr uint32_t kRequiredSpeedup = 4;
 
 void DiskRetirement::set_retired(bool is_retired) {
   const DiskHealth health = page_io_.get_monitor().get_health();
-  const bool has_changed = is_retired != allocator_.is_suspended();
-  allocator_.set_suspended(is_retired);
-  if (has_changed) spiller_.restart_waits();
-  // One of the last two storage members is never retired, and its failure must end too.
+  const bool has_changed = std::exchange(is_retired_, is_retired) != is_retired;
+  // One of the last two storage members is never retired. Its writers must not wait for a hung
+  // disk either, and its failure must end too.
+  const bool is_suspended = is_retired || (health.state == DiskState::kFailed &&
+                                           page_io_.get_monitor().are_writes_stalled());
+  if (is_suspended != allocator_.is_suspended()) {
+    allocator_.set_suspended(is_suspended);
+    spiller_.restart_waits();
+  }
   const bool needs_probes = (is_retired && has_changed) || health.state == DiskState::kFailed;
   if (!needs_probes || std::exchange(is_probing_, true)) return;
   executor_.spawn(probe_until_recovered(health.state == DiskState::kSaturated

@@ -4,8 +4,9 @@
 
 namespace mayfly {
 
-/// Keeps the store from using its disk while the node is retired, and probes the disk until it has
-/// worked for long enough to be used again. That time doubles with each retirement.
+/// Keeps the store from using its disk while the node is retired or its writes hang, and probes the
+/// disk until it has worked for long enough to be used again. That time doubles with each
+/// retirement.
 class DiskRetirement {
  public:
   DiskRetirement(Executor& executor, DiskAllocator& allocator, PageIo& page_io, Spiller& spiller)
@@ -24,6 +25,7 @@ class DiskRetirement {
   DiskAllocator& allocator_;
   PageIo& page_io_;
   Spiller& spiller_;
+  bool is_retired_ = false;
   bool is_probing_ = false;
   int required_probe_count_ = 30;
 };

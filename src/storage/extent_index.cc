@@ -42,12 +42,17 @@ uint64_t ExtentIndex::estimate_growth(std::span<const Block> blocks) {
 
 void ExtentIndex::write_blocks(FileId file, std::span<Block> blocks) {
   while (!blocks.empty()) {
-    const std::span<Block> run = blocks.first(count_run_blocks(blocks));
-    const uint64_t begin = run.front().offset;
-    const uint64_t end = run.back().get_end();
+    const uint64_t begin = blocks.front().offset;
     QueuedSegment& segment = find_or_create_segment(SegmentKey::from_offset(file, begin));
-    replace_range(segment, begin, end, run);
-    spill_queue_.record_write(segment, is_primary_, end - begin);
+    // Each insertion moves the segment's later extents, so blocks enter a hole all at once.
+    std::span<Block> run(blocks.begin(),
+                         std::ranges::lower_bound(blocks, segment.get_key().offset + kSegmentSize,
+                                                  {}, &Block::offset));
+    if (!segment.find_extents(begin, run.back().get_end()).empty()) {
+      run = run.first(count_run_blocks(run));
+    }
+    replace_range(segment, begin, run.back().get_end(), run);
+    spill_queue_.record_write(segment, is_primary_, count_visible_bytes(run));
     blocks = blocks.subspan(run.size());
   }
 }
@@ -109,17 +114,17 @@ std::optional<FileRange> ExtentIndex::find_next_range(FileId file, uint64_t offs
   return std::nullopt;
 }
 
-bool ExtentIndex::has_whole_blocks(FileRange range) const {
+bool ExtentIndex::has_hole(FileRange range) const {
   uint64_t end = range.begin;
   auto position = segments_.lower_bound(SegmentKey::from_offset(range.file, range.begin));
   for (; is_segment_in_range(position, range); ++position) {
     const uint64_t segment_offset = (*position)->get_key().offset;
     for (const Extent& extent : (*position)->find_extents(range.begin, range.end)) {
-      if (segment_offset + extent.offset != end) return false;
+      if (segment_offset + extent.offset > end) return true;
       end = segment_offset + extent.get_end();
     }
   }
-  return end == range.end;
+  return end < range.end;
 }
 
 bool ExtentIndex::is_resident(FileRange range) const {
@@ -141,8 +146,8 @@ Space ExtentIndex::estimate_copy_space() const {
     blocks.clear();
     for (const Extent& extent : segment->get_extents()) {
       blocks.push_back({.offset = extent.offset, .length = extent.length});
-      data_bytes +=
-          extent.is_on_disk() ? extent.slot.size + kBufferOverhead : extent.buffer.get_footprint();
+      data_bytes += extent.length == extent.buffer.size() ? extent.buffer.get_footprint()
+                                                          : extent.length + kBufferOverhead;
     }
     index_bytes += estimate_growth(blocks);
   }

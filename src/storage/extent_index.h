@@ -25,7 +25,7 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   void write_blocks(FileId file, std::span<Block> blocks);
   void erase_range(FileRange range);
   std::optional<FileRange> find_next_range(FileId file, uint64_t offset, uint64_t max_length) const;
-  bool has_whole_blocks(FileRange range) const;
+  bool has_hole(FileRange range) const;
   bool is_resident(FileRange range) const;
   Space estimate_copy_space() const;
   void set_primary(bool is_primary);

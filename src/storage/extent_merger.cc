@@ -1,5 +1,7 @@
 #include "storage/extent_merger.h"
 
+#include <algorithm>
+
 namespace mayfly {
 namespace {
 
@@ -10,9 +12,21 @@ constexpr ptrdiff_t kMinExtentsInPartialBlock = 8;
 /// Two extents are the normal result of large unaligned writes, and are not worth a copy.
 constexpr ptrdiff_t kMinExtentsInFullBlock = 3;
 
+/// Returns whether the overwritten bytes in the buffers or slots of `run` are worth a copy. A full
+/// store admits overwrites because they add nothing, and can be full at a third of its capacity.
+bool is_wasting_space(const Tiers& tiers, std::span<const Extent> run) {
+  const auto is_split = [](const Extent& extent) {
+    return extent.length < std::max<size_t>(extent.buffer.size(), extent.slot.size);
+  };
+  if (run.size() == 1 || std::ranges::none_of(run, is_split)) return false;
+  const StoreUsage usage = tiers.get_usage();
+  return usage.used.total_bytes > usage.capacity.total_bytes / 3 ||
+         usage.used.metadata_bytes > usage.capacity.metadata_bytes / 3;
+}
+
 /// Returns the adjacent extents around byte `offset`, within its block, if they should be merged.
-std::optional<FileRange> find_fragmented_run(const ExtentIndex& index, FileId file,
-                                             uint64_t offset) {
+std::optional<FileRange> find_fragmented_run(const Tiers& tiers, const ExtentIndex& index,
+                                             FileId file, uint64_t offset) {
   const SegmentKey key = SegmentKey::from_offset(file, offset);
   const Segment* segment = index.find_segment(key);
   if (segment == nullptr) return std::nullopt;
@@ -27,7 +41,8 @@ std::optional<FileRange> find_fragmented_run(const ExtentIndex& index, FileId fi
   while (last != &extents.back() && std::next(last)->offset == last->get_end()) ++last;
 
   const bool is_full_block = last->get_end() - first->offset == kBlockSize;
-  if (last - first + 1 < (is_full_block ? kMinExtentsInFullBlock : kMinExtentsInPartialBlock)) {
+  if (last - first + 1 < (is_full_block ? kMinExtentsInFullBlock : kMinExtentsInPartialBlock) &&
+      !is_wasting_space(tiers, {first, last + 1})) {
     return std::nullopt;
   }
   return FileRange{file, key.offset + first->offset, key.offset + last->get_end()};
@@ -46,7 +61,7 @@ std::optional<Block> concatenate_blocks(std::span<const Block> blocks, FileRange
 }  // namespace
 
 void ExtentMerger::schedule_merge(ExtentIndex& index, FileId file, uint64_t offset) {
-  const std::optional<FileRange> run = find_fragmented_run(index, file, offset);
+  const std::optional<FileRange> run = find_fragmented_run(tiers_, index, file, offset);
   if (!run || candidates_.size() == kMaxCandidateCount) return;
   if (!candidates_.empty()) {
     const Candidate& last = candidates_.back();
@@ -71,7 +86,8 @@ Task<> ExtentMerger::merge_candidates() {
 Task<> ExtentMerger::merge_candidate(Candidate candidate) {
   if (candidate.index.expired()) co_return;
   ExtentIndex& index = *candidate.index.lock();
-  const std::optional<FileRange> run = find_fragmented_run(index, candidate.file, candidate.offset);
+  const std::optional<FileRange> run =
+      find_fragmented_run(tiers_, index, candidate.file, candidate.offset);
   if (!run) co_return;
   Snapshot snapshot = index.take_snapshot(*run);
 

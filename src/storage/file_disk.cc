@@ -60,7 +60,11 @@ class FileDisk final : public Disk {
       : executor_(executor),
         file_(std::move(file)),
         is_direct_((fcntl(file_.get(), F_GETFL) & O_DIRECT) != 0),
-        max_bytes_(max_bytes) {}
+        max_bytes_(max_bytes) {
+    // Applications may later use up the limit on processes.
+    const std::lock_guard lock(mutex_);
+    start_worker();
+  }
 
   ~FileDisk() override {
     {
@@ -135,12 +139,16 @@ class FileDisk final : public Disk {
       lock.unlock();
       operation_queued_.notify_one();
     } else if (threads_.size() < kDiskQueueDepth) {
-      try {
-        threads_.emplace_back([this] { run_worker(); });
-      } catch (const std::system_error& error) {
-        // The operation waits for another thread. If none ever starts, the disk counts as hung.
-        if (threads_.empty()) spdlog::error("cannot start a disk thread: {}", error.what());
-      }
+      start_worker();
+    }
+  }
+
+  void start_worker() {
+    try {
+      threads_.emplace_back([this] { run_worker(); });
+    } catch (const std::system_error& error) {
+      // The operation waits for another thread. If none ever starts, the disk counts as hung.
+      if (threads_.empty()) spdlog::error("cannot start a disk thread: {}", error.what());
     }
   }
 

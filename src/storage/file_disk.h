@@ -15,9 +15,9 @@ namespace mayfly {
 /// thread. The descriptor is close-on-exec. An error names `directory` and the cause.
 Result<FileDescriptor> open_disk_file(const std::filesystem::path& directory);
 
-/// Returns a `Disk` on `file`, which grows in large steps up to `max_bytes`. Its threads start on
-/// demand, and complete operations with `executor.post`. Destroy it after the executor's tasks and
-/// before the executor.
+/// Returns a `Disk` on `file`, which grows in large steps up to `max_bytes`. Its threads, apart
+/// from the first, start on demand, and complete operations with `executor.post`. Destroy it after
+/// the executor's tasks and before the executor.
 std::unique_ptr<Disk> create_file_disk(Executor& executor, FileDescriptor file, uint64_t max_bytes);
 
 }  // namespace mayfly

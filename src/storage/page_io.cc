@@ -30,8 +30,10 @@ Duration PageIo::get_oldest_operation_age() const {
 
 Task<Status> PageIo::transfer_run(Direction direction, std::span<const PageTransfer> run) {
   const bool is_read = direction != Direction::kWrite;
-  const auto is_abandoned = [&] { return is_read && monitor_.is_stalled(); };
   const auto operation = std::make_shared<Operation>();
+  const auto is_abandoned = [&] {
+    return is_read && (monitor_.are_reads_stalled() || operation->is_hung());
+  };
   operation->run.assign(run.begin(), run.end());
   if (!is_abandoned()) {
     executor_.spawn(execute_operation(direction, operation));
@@ -54,7 +56,7 @@ Task<> PageIo::execute_operation(Direction direction, std::shared_ptr<Operation>
 
   operation->start_time = executor_.get_time();
   operations_.push_back(*operation);
-  monitor_.record_start(operation->start_time);
+  monitor_.record_start(operation->start_time, direction == Direction::kWrite);
   if (!std::exchange(has_tick_task_, true)) executor_.spawn(run_monitor_ticks());
   if (direction == Direction::kWrite) {
     operation->status = co_await disk_->write(offset, std::move(segments));
@@ -65,7 +67,8 @@ Task<> PageIo::execute_operation(Direction direction, std::shared_ptr<Operation>
                                       : disk_->read_with_priority(offset, std::move(segments)));
   }
   transferred_bytes_ += run.size() * kBlockSize;
-  monitor_.record_completion(executor_.get_time(), run.size() * kBlockSize, *operation->status);
+  monitor_.record_completion(executor_.get_time(), direction == Direction::kWrite,
+                             run.size() * kBlockSize, *operation->status);
   operation->unlink();
   operation->status_changed.notify_all();
 }
@@ -74,8 +77,12 @@ Task<> PageIo::run_monitor_ticks() {
   do {
     co_await sleep_for(DiskMonitor::kTickInterval);
     monitor_.advance_tick(executor_.get_time());
-    if (!monitor_.is_stalled()) continue;
-    for (Operation& operation : operations_) operation.status_changed.notify_all();
+    for (Operation& operation : operations_) {
+      ++operation.tick_count;
+      if (operation.is_hung()) monitor_.record_failure();
+      if (operation.is_hung() || monitor_.are_reads_stalled())
+        operation.status_changed.notify_all();
+    }
   } while (monitor_.needs_ticks());
   has_tick_task_ = false;
 }

@@ -28,7 +28,7 @@ class PageIo {
   PageIo(Executor& executor, Disk* disk) : executor_(executor), disk_(disk) {}
 
   /// May transfer more of each page than was asked for. Returns the disk's first error. Reads
-  /// fail with kNotServing while the disk is stalled, and their buffers must then be discarded.
+  /// fail with kNotServing while they are stalled, and their buffers must then be discarded.
   Task<Status> transfer_pages(Direction direction, std::span<const PageTransfer> pages);
 
   /// Returns the age of the oldest outstanding operation, or 0 if there is none.
@@ -44,6 +44,11 @@ class PageIo {
     std::vector<PageTransfer> run;  ///< Keeps the buffers of an abandoned read allocated.
     std::optional<Status> status;
     Condition status_changed;
+    int tick_count = 0;
+
+    bool is_hung() const {
+      return tick_count * DiskMonitor::kTickInterval >= DiskMonitor::kFailureTimeout;
+    }
   };
 
   Task<Status> transfer_run(Direction direction, std::span<const PageTransfer> run);

@@ -120,10 +120,14 @@ void Segment::replace_extents(Tiers& tiers, uint64_t begin, uint64_t end,
 
 void Segment::move_to_disk(Tiers& tiers, uint64_t offset, const Buffer& buffer,
                            const DiskSlot& slot) {
-  const uint64_t begin = offset - offset % kBlockSize;
-  const uint64_t end = begin + kBlockSize;
-  const uint64_t old_buffer_bytes = get_buffer_footprint(begin, end);
-  for (const Extent& candidate : find_extents(begin, end)) {
+  // Other parts of the buffer lie within its size of `offset`, and in the same block.
+  const std::span<const Extent> candidates =
+      find_extents(offset - std::min(buffer.size(), offset % kBlockSize),
+                   offset + std::min(buffer.size(), kBlockSize - offset % kBlockSize));
+  const auto owner_count = std::ranges::count_if(candidates, [&](const Extent& candidate) {
+    return candidate.buffer.data() == buffer.data() && is_buffer_owner(candidate);
+  });
+  for (const Extent& candidate : candidates) {
     if (candidate.buffer.data() != buffer.data()) continue;
     Extent& extent = extents_[&candidate - extents_.data()];
     tiers.replace_blocks(count_blocks({&extent, 1}), {});
@@ -132,7 +136,7 @@ void Segment::move_to_disk(Tiers& tiers, uint64_t offset, const Buffer& buffer,
     extent.slot = slot;
     tiers.get_disk_allocator().retain_slot(slot);
   }
-  tiers.resize_buffers(old_buffer_bytes, get_buffer_footprint(begin, end));
+  tiers.resize_buffers(owner_count * buffer.get_footprint(), 0);
 }
 
 void Segment::mark_clean(Tiers& tiers, uint64_t offset, const Buffer& buffer,

@@ -70,7 +70,7 @@ class Segment {
   /// share their buffers and slots with `source`, which must have the same key.
   void share_range(Tiers& tiers, const Segment& source, uint64_t begin, uint64_t end);
 
-  /// Replaces `buffer` with `slot` in the extents of the aligned block that contains `offset`.
+  /// Replaces `buffer` with `slot` in its extents. One of its bytes belongs at `offset`.
   void move_to_disk(Tiers& tiers, uint64_t offset, const Buffer& buffer, const DiskSlot& slot);
 
   /// Makes the block at `offset` clean with `slot`, if it is dirty and still has `buffer`.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/container/flat_hash_map.h>
+
 namespace mayfly {
 namespace {
 
@@ -26,8 +28,10 @@ class ReadPlan {
   Buffer extract_buffer(const DiskSlot& slot) {
     const Buffer& first_page = find_page(slot.first_page)->buffer;
     if (!slot.is_packed()) return first_page;
+    Buffer& buffer = packed_buffers_[{slot.first_page, slot.start}];
+    if (buffer.size() > 0) return buffer;
     const size_t first_size = slot.get_size_in_first_page();
-    Buffer buffer = Buffer::allocate(slot.size);
+    buffer = Buffer::allocate(slot.size);
     std::byte* rest = std::copy_n(first_page.data() + slot.start, first_size, buffer.data());
     std::copy_n(find_page(slot.last_page)->buffer.data(), slot.size - first_size, rest);
     return buffer;
@@ -50,6 +54,8 @@ class ReadPlan {
 
   std::vector<PageTransfer> pages_;
   size_t packed_page_count_ = 0;
+  /// By the start of their slot, which the extents of a split block share.
+  absl::flat_hash_map<std::pair<DiskPage, uint16_t>, Buffer> packed_buffers_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "storage/block_trimming.h"
 #include "storage/compactor.h"
 #include "storage/copy_reclaimer.h"
 #include "storage/data_move.h"
@@ -43,7 +44,15 @@ Task<Result<BlockList>> read_snapshot(SnapshotLoader& loader, Snapshot snapshot,
                                       PageIo::Direction direction = PageIo::Direction::kRead) {
   if (!snapshot.get_disk_blocks().empty())
     CO_RETURN_IF_ERROR(co_await loader.load_blocks(snapshot, direction));
-  co_return std::move(snapshot.get_blocks());
+  BlockList& blocks = snapshot.get_blocks();
+  const uint64_t visible_bytes = count_visible_bytes(blocks);
+  if (count_buffer_bytes(blocks) <= visible_bytes + 2 * kBlockSize) co_return std::move(blocks);
+  if (visible_bytes <= kBlockSize) {
+    trim_blocks(blocks);
+  } else {
+    co_await RunUnlocked([&] { trim_blocks(blocks); });
+  }
+  co_return std::move(blocks);
 }
 
 class TieredShardStore final : public ShardStore {
@@ -106,7 +115,7 @@ class TieredShardStore final : public ShardStore {
     return index_->find_next_range(file, offset, max_length);
   }
 
-  bool has_whole_blocks(FileRange range) const override { return index_->has_whole_blocks(range); }
+  bool has_hole(FileRange range) const override { return index_->has_hole(range); }
 
   bool is_resident(FileRange range) const override { return index_->is_resident(range); }
 

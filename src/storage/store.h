@@ -60,7 +60,9 @@ class ShardStore {
 
   /// Returns the blocks in `range`, narrowed to it, as they are when this method is called. Later
   /// mutations, and the destruction of this object, do not affect the task. Returns EIO if the
-  /// disk fails, and kNotServing while it is stalled. The caller verifies the checksums.
+  /// disk fails, and kNotServing while it is stalled. The caller verifies the checksums. The
+  /// buffers exceed the visible bytes by at most two blocks. A resident read of at most one block
+  /// does not suspend.
   virtual Task<Result<BlockList>> read_blocks(FileRange range) = 0;
 
   /// As above, but its disk reads overtake queued operations. The caller must limit their rate.
@@ -75,8 +77,9 @@ class ShardStore {
   virtual std::optional<FileRange> find_next_range(FileId file, uint64_t offset,
                                                    uint64_t max_length) const = 0;
 
-  /// Returns whether `range` has no hole and cuts no block, so that overwriting it adds nothing.
-  virtual bool has_whole_blocks(FileRange range) const = 0;
+  /// Returns whether a part of `range` is not stored. Overwriting any other range of a full store
+  /// takes space only until the blocks that it splits are merged.
+  virtual bool has_hole(FileRange range) const = 0;
 
   /// Returns whether reading `range` needs no disk access.
   virtual bool is_resident(FileRange range) const = 0;

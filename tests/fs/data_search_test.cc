@@ -60,9 +60,14 @@ TEST(DataSearchTest, FindsChunksThatArePlacedOnTheirWriter) {
 }
 
 TEST(DataSearchTest, ContinuesAfterFullReplyOfOneShard) {
-  std::vector<uint64_t> indexes(600);
-  for (uint64_t index = 0; index < indexes.size(); ++index) {
-    indexes[index] = index * make_test_options().shard_count;
+  // Every cluster gives its first file the same id.
+  TestCluster reference;
+  const FileId file = write_chunks(reference, {});
+  std::vector<uint64_t> indexes;
+  for (uint64_t index = 0; indexes.size() < 600; ++index) {
+    if (reference.get_layout().get_chunk_shard(file, index) == get_inode_shard(file)) {
+      indexes.push_back(index);
+    }
   }
   indexes.push_back(indexes.back() + 1);
   const auto is_complete = [&] {

@@ -115,10 +115,70 @@ TEST(FullStoreTest, OverwritesOfWholeBlocksSucceedAfterReprotection) {
   const uint64_t data_bytes = cluster.count_data_bytes();
   const std::string contents = make_contents(kFileSize);
   EXPECT_EQ(cluster.client.write_file(handle, 0, contents).get_code(), 0);
-  EXPECT_EQ(cluster.client.write_file(handle, 1, "splits a block").get_code(), ENOSPC);
   EXPECT_EQ(cluster.client.write_file(handle, kFileSize, contents).get_code(), ENOSPC);
   EXPECT_TRUE(cluster.client.read_file(handle).get() == contents);
   EXPECT_EQ(cluster.count_data_bytes(), data_bytes);
+}
+
+TEST(FullStoreTest, OverwritesThatSplitBlocksSucceedAndTakeNoSpace) {
+  FullCluster cluster;
+  const FileHandle handle = cluster.client.create_file(FullCluster::get_name(0)).get();
+  cluster.crash_and_evict(kPrimary);
+  cluster.restore_protection();
+  const uint64_t data_bytes = cluster.count_data_bytes();
+  std::string expected = FullCluster::get_contents(0);
+  for (const auto [offset, length] : std::vector<std::array<uint64_t, 2>>{
+           {1, 14}, {kBlockSize, kBlockSize - 16}, {3 * kBlockSize - 5000, 9000}}) {
+    const std::string contents = make_contents(length, offset);
+    ASSERT_EQ(cluster.client.write_file(handle, offset, contents).get_code(), 0);
+    expected.replace(offset, length, contents);
+  }
+  cluster.run_briefly();
+  EXPECT_TRUE(cluster.client.read_file(handle).get() == expected);
+  EXPECT_EQ(cluster.count_data_bytes(), data_bytes);
+}
+
+/// Tries to store `file_count` further files, of which a full store refuses most.
+void store_more_files(const TestCluster& cluster, std::string_view prefix, size_t file_count) {
+  for (size_t index = 0; index < file_count; ++index) {
+    const EntryName name{kRootDirectory, fmt::format("{}{}", prefix, index)};
+    const int code = cluster.observer.store_file(name, make_contents(kFileSize)).get_code();
+    ASSERT_TRUE(code == 0 || code == ENOSPC) << code;
+  }
+}
+
+TEST(FullStoreTest, WritesLeaveTheLastTwoNodesSpaceForTheirBackfill) {
+  ClusterOptions options = FullCluster::make_options();
+  options.node_count = 3;
+  options.shard_count = 24;
+  TestCluster cluster(options);
+  store_more_files(cluster, "old", 16);
+  for (const NodeId node : {kObserver, kSpare}) {
+    cluster.filter_requests<Backfill>(node, FrameAction::kDrop);
+  }
+  cluster.crash_and_evict(kPrimary);
+  store_more_files(cluster, "new", 16);
+  cluster.clear_filters();
+  ASSERT_TRUE(cluster.wait_until_protected());
+  EXPECT_TRUE(cluster.compare_copies());
+}
+
+TEST(FullStoreTest, OthersHaveSpaceForTheCopiesOfALargerNode) {
+  for (const uint32_t node_count : {3, 4}) {
+    for (const uint32_t large_count : {1, 2}) {
+      ClusterOptions options = FullCluster::make_options();
+      options.node_count = node_count;
+      options.shard_count = 16 * node_count;
+      options.rebalances = true;
+      for (NodeId node{1}; node.value <= large_count; ++node.value) {
+        options.extra_store_bytes[node] = kStoreBytes;
+      }
+      TestCluster cluster(options);
+      store_more_files(cluster, "", 80);
+      cluster.crash_and_evict({1});
+      EXPECT_TRUE(cluster.wait_until_protected()) << large_count << " of " << node_count;
+    }
+  }
 }
 
 TEST(FullStoreTest, AdmissionKeepsSpaceToReprotectOneNode) {

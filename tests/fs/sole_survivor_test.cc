@@ -219,5 +219,22 @@ TEST(SoleSurvivorTest, IdOfARevertedCreateIsNotReused) {
   EXPECT_TRUE(run_with_bug("uncommitted_ids_reused", is_id_reused));
 }
 
+TEST(SoleSurvivorTest, ListingDoesNotWaitForACommitThatNeedsTheDeadPeer) {
+  TestCluster cluster({.node_count = 2});
+  const TestFile directory = cluster.add_directory({kObserver, kSpare});
+  // Another shard than the directory's, with the same primary.
+  EntryName name{directory.id, "a"};
+  while (get_entry_shard(cluster.get_layout(), name) != ShardId{2}) name.name += 'a';
+  const FileHandle handle = cluster.observer.create_file(name).get();
+  cluster.run_for(2s);
+  cluster.crash_node(kSpare);
+  const auto write = cluster.observer.write_file(handle, 0, "data");
+  cluster.run_briefly();
+  const auto listing = cluster.observer.list_directory(directory.id);
+  cluster.run_for(8s);
+  ASSERT_TRUE(listing.is_ready());
+  EXPECT_EQ(listing.get(), std::vector{name.name});
+}
+
 }  // namespace
 }  // namespace mayfly

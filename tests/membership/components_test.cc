@@ -59,6 +59,17 @@ TEST(VotersTest, AreSpreadOverHostsAndStayUntilEvicted) {
   EXPECT_THAT(voters, ElementsAre(NodeId{0}, NodeId{3}, NodeId{1}, NodeId{4}, NodeId{7}));
 }
 
+TEST(VotersTest, AnyTwoOfThreeHostsHaveAMajority) {
+  for (const std::vector<uint32_t>& hosts : {std::vector{0U, 0U, 1U, 2U}, {0, 0, 1, 2, 0}}) {
+    const View view(hosts, 9);
+    std::vector<NodeId> voters;
+    for (int round = 0; round < 2; ++round) {
+      update_voters(view, voters);
+      EXPECT_THAT(voters, ElementsAre(NodeId{0}, NodeId{2}, NodeId{3}));
+    }
+  }
+}
+
 TEST(ViewLogTest, SetsTheAddressOfARestartedNodeAndIgnoresAnInvalidChange) {
   Simulation simulation;
   SimulatedExecutor executor(simulation);
@@ -84,6 +95,28 @@ TEST(ViewLogTest, FetchesAHistoryThatExceedsOneFrame) {
   const Epoch epoch = source.log.get_epoch();
   EXPECT_TRUE(executor.run_task(reader.log.wait_for_epoch(epoch, {0}, executor.get_time() + 1s)));
   EXPECT_EQ(reader.log.get_view().get_incarnation({2}), Incarnation{8191});
+  executor.stop();
+}
+
+TEST(ViewLogTest, FetchesALongHistoryWithEarlierAddressesOfItsSource) {
+  Simulation simulation;
+  SimulatedNetwork network(simulation);
+  SimulatedExecutor executor(simulation);
+  const auto source_transport = network.create_transport({0}, executor);
+  const auto reader_transport = network.create_transport({1}, executor);
+  StandaloneLog source{executor, *source_transport, {0}};
+  StandaloneLog reader{executor, *reader_transport, {1}};
+  constexpr uint32_t kLastEpoch = 200;
+  for (uint32_t epoch = 2; epoch <= kLastEpoch; ++epoch) {
+    source.log.append_change({epoch}, {.joined = {{{0}, {epoch}, std::string(kKiB, 'a')}}});
+  }
+  network.set_frame_filter([&](const FrameSummary&) {
+    const uint64_t incarnation = reader.log.get_view().get_incarnation({0}).value;
+    const bool is_address_obsolete = incarnation > 0 && incarnation < kLastEpoch;
+    return is_address_obsolete ? FrameAction::kDrop : FrameAction::kDeliver;
+  });
+  EXPECT_TRUE(
+      executor.run_task(reader.log.wait_for_epoch({kLastEpoch}, {0}, executor.get_time() + 10s)));
   executor.stop();
 }
 

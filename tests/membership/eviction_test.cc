@@ -122,11 +122,8 @@ TEST(OneWayPartitionTest, RepeatedRoundsDoNotDelayTheEvictionOfALeaderThatCannot
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     MembershipCluster cluster({.seed = seed});
     ASSERT_TRUE(cluster.wait_for_all_leases());
-    // A renewal that reached the new leader would leave the eviction to the slower link monitor.
     cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
-      const bool is_renewal = frame.message_type == get_message_type<RenewalRequest>();
-      const bool is_lost = frame.destination == kLeader || (frame.source == kLeader && is_renewal);
-      return is_lost ? FrameAction::kDrop : FrameAction::kDeliver;
+      return frame.destination == kLeader ? FrameAction::kDrop : FrameAction::kDeliver;
     });
     EXPECT_TRUE(cluster.wait_for_eviction(kLeader, 2400ms)) << seed;
   }

@@ -13,9 +13,7 @@ namespace mayfly {
 namespace {
 
 Task<> run_supervisor(Endpoint* endpoint, uint32_t node_count, Incarnation incarnation) {
-  const Executor& executor = co_await CurrentExecutor();
-  std::ignore =
-      co_await announce_exit(*endpoint, node_count, incarnation, executor.get_time() + 2s);
+  std::ignore = co_await announce_exit(*endpoint, node_count, incarnation, kNoDeadline);
 }
 
 }  // namespace

@@ -280,6 +280,18 @@ TEST(LastVoterTest, EvictedNodeReplacesOnlyAMemberThatIsKnownToHaveExited) {
   }
 }
 
+TEST(LastVoterTest, ExitNoticeOutlastsAPauseOfTheLastVoter) {
+  MembershipCluster cluster({.node_count = 3});
+  evict_isolated_node(cluster, {2});
+  cluster.isolate_node({0});
+  cluster.get_executor({0}).set_paused(true);
+  cluster.crash_node_with_notice({1});
+  cluster.run_for(60s);
+  cluster.get_executor({0}).set_paused(false);
+  cluster.get_network().unblock_all_links();
+  EXPECT_TRUE(cluster.wait_for_all_leases(10s));
+}
+
 TEST(LastVoterTest, AcceptedJoinOfAThirdMemberIsCompleted) {
   for (const std::string_view bug : {"", "ignore_accepted_change"}) {
     MembershipCluster cluster({.node_count = 3, .planted_bug = bug});

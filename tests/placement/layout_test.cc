@@ -29,11 +29,11 @@ RC_GTEST_PROP(LayoutTest, ChunkWalkStartsAtTheInodeAndVisitsEveryShard, (uint32_
   const ShardId inode_shard{*rc::gen::inRange(0U, layout.shard_count)};
   const FileId file = make_file_id(inode_shard, serial);
   RC_ASSERT(layout.get_chunk_shard(file, 0) == inode_shard);
+  const uint64_t first_index = *rc::gen::inRange<uint64_t>(0, 1ULL << 50) * layout.shard_count;
   std::set<ShardId> shards;
   for (uint64_t index = 0; index < layout.shard_count; ++index) {
-    const ShardId shard = layout.get_chunk_shard(file, index);
+    const ShardId shard = layout.get_chunk_shard(file, first_index + index);
     RC_ASSERT(shard.value < layout.shard_count);
-    RC_ASSERT(shard == layout.get_chunk_shard(file, index + (uint64_t{layout.shard_count} << 50)));
     shards.insert(shard);
   }
   RC_ASSERT(shards.size() == layout.shard_count);
@@ -43,12 +43,25 @@ RC_GTEST_PROP(LayoutTest, ConsecutiveChunksHaveDifferentPrimaries, (uint32_t ser
   const uint32_t node_count = *rc::gen::inRange(2U, 40U);
   const Layout layout{.shard_count = kShardsPerNode * node_count};
   const View view(std::vector<uint32_t>(node_count), layout.shard_count);
+  const uint64_t first_index = *rc::gen::inRange<uint64_t>(0, 1000) * node_count;
   std::set<NodeId> primaries;
   for (uint64_t index = 0; index < node_count; ++index) {
-    const ShardId shard = layout.get_chunk_shard(make_file_id({7}, serial), index);
+    const ShardId shard = layout.get_chunk_shard(make_file_id({7}, serial), first_index + index);
     primaries.insert(view.get_assignment(shard).primary.node);
   }
   RC_ASSERT(primaries.size() == node_count);
+}
+
+TEST(LayoutTest, ChunksAtAnyPowerOfTwoStrideSpreadOverAllPrimaries) {
+  constexpr uint32_t kNodeCount = 8;
+  const Layout layout{.shard_count = kShardsPerNode * kNodeCount};
+  for (uint64_t stride = 1; stride <= 1U << 20; stride *= 2) {
+    std::vector<int> counts(kNodeCount);
+    for (uint64_t index = 0; index < 8000; ++index) {
+      ++counts[layout.get_chunk_shard(make_file_id({7}, 1), index * stride).value % kNodeCount];
+    }
+    ASSERT_THAT(counts, testing::Each(testing::Lt(1150))) << "stride " << stride;
+  }
 }
 
 TEST(LayoutTest, FilesOfOneShardFollowDifferentWalks) {

@@ -97,7 +97,9 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(FaultCase{"Failed",
                               {.read_error_probability = 1, .write_error_probability = 1}},
                     FaultCase{"ReadOnly", {.write_error_probability = 1}},
-                    FaultCase{"Hung", {.is_hung = true}}, FaultCase{"Full", {.available_bytes = 0}},
+                    FaultCase{"Hung", {.is_hung = true}},
+                    FaultCase{"HungWrites", {.are_writes_hung = true}},
+                    FaultCase{"Full", {.available_bytes = 0}},
                     FaultCase{"Slow", {.min_latency = 100ms, .max_latency = 200ms}}),
     [](const auto& info) { return info.param.name; });
 
@@ -172,6 +174,72 @@ TEST(DiskFaultRuleTest, FailureOfADiskEndsAlsoInAStoreOfTwoNodes) {
   EXPECT_EQ(node.get_store().get_disk_health().state, DiskState::kHealthy);
 }
 
+TEST(DiskFaultRuleTest, HungWritesCountWhileReadsComplete) {
+  SpilledStore store;
+  const auto copy = store.cluster.get_node(kFaultyNode).get_store().create_shard_store();
+  const FileRange range{{1}, 0, kBlockSize};
+  copy->write_blocks(range.file, make_blocks(0, std::vector<std::byte>(4 * kMiB)));
+  store.cluster.run_for(1s);
+  ASSERT_FALSE(copy->is_resident(range));
+  store.set_faults(kFaultyNode, {.are_writes_hung = true});
+  const auto write =
+      store.cluster.observer.store_file({kRootDirectory, "new"}, make_contents(4 * kMiB));
+  SimulatedNode& node = store.cluster.get_node(kFaultyNode);
+  const TimePoint deadline = store.cluster.get_simulation().get_time() + 8s;
+  while (store.cluster.get_simulation().get_time() < deadline) {
+    ASSERT_TRUE(node.run_task(copy->read_blocks(range)));
+    store.cluster.run_for(1ms);
+  }
+  EXPECT_TRUE(store.get_view().is_retired(kFaultyNode));
+  EXPECT_TRUE(write.is_ready());
+}
+
+TEST(DiskFaultRuleTest, HungDiskOfOneOfTwoNodesRefusesWritesAndKeepsFilesReadable) {
+  ClusterOptions options = make_spilling_options();
+  options.node_count = 2;
+  TestCluster cluster(options);
+  const EntryName name{kRootDirectory, "file"};
+  const std::string contents = make_contents(4 * kMiB);
+  cluster.observer.store_file(name, contents).get();
+  cluster.get_node(kSpare).get_disk().set_faults({.is_hung = true});
+  const EntryName new_name{kRootDirectory, "new"};
+  EXPECT_EQ(cluster.observer.store_file(new_name, make_contents(16 * kMiB)).get_code(), ENOSPC);
+  EXPECT_TRUE(cluster.observer.load_file(name).get() == contents);
+  cluster.get_node(kSpare).get_disk().set_faults({});
+  cluster.run_for(40s);
+  EXPECT_EQ(cluster.observer.store_file(new_name, make_contents(16 * kMiB)).get_code(), 0);
+}
+
+TEST(DiskFaultRuleTest, GrantsDoNotOverfillTheMemoryOfANodeWhoseDiskFills) {
+  ClusterOptions options = make_spilling_options();
+  options.disk_bytes = 600 * kMiB;
+  options.chunk_size = 512 * kKiB;
+  TestCluster cluster(options);
+  SimulatedNode& node = cluster.get_node(kFaultyNode);
+  node.get_disk().set_faults({.available_bytes = 0});
+  std::vector<EntryName> names(20);
+  for (EntryName& name : names) name = cluster.make_name({kSpare, kFaultyNode});
+  for (const EntryName& name : names) {
+    cluster.observer.store_file(name, make_contents(options.chunk_size)).get();
+    ASSERT_LE(node.get_store().get_usage().memory_used_bytes,
+              options.budget.store_bytes + options.chunk_size);
+  }
+}
+
+TEST(DiskFaultRuleTest, FullDiskCausesNoErrorWhileItsShardsMoveSlowly) {
+  SpilledStore store;
+  ASSERT_EQ(store.add_files(120), 0);
+  for (const NodeId node : store.cluster.get_live_nodes()) {
+    store.set_faults(node, {.available_bytes = node == kFaultyNode ? 0 : UINT64_MAX,
+                            .bytes_per_second = 256 * kKiB});
+  }
+  for (int index = 0; index < 200; ++index) {
+    const EntryName name{kRootDirectory, fmt::format("small{}", index)};
+    ASSERT_EQ(store.cluster.observer.store_file(name, make_contents(kBlockSize)).get_code(), 0);
+  }
+  EXPECT_TRUE(store.cluster.get_node(kFaultyNode).get_store().get_usage().is_disk_capacity_reduced);
+}
+
 TEST(DiskFaultRuleTest, ReadersOfAHungDiskWaitOnce) {
   SpilledStore store;
   store.set_faults(kFaultyNode, {.is_hung = true});
@@ -239,6 +307,19 @@ TEST(ScrubberTest, RepairsColdBlocksBeforeTheOtherCopyIsNeeded) {
   };
   EXPECT_EQ(scenario(60s), 0);
   EXPECT_GT(scenario(0s), 0);
+}
+
+TEST(ScrubberTest, ReadsSmallFilesAtItsMinimumRate) {
+  ClusterOptions options = make_spilling_options();
+  options.budget.store_bytes = 4 * kMiB;
+  TestCluster cluster(options);
+  SimulatedNode& node = cluster.get_node(kPrimary);
+  ShardStore& copy = *node.get_stack().find_copy(cluster.find_shard(kMainShard), {kPrimary, {1}});
+  for (FileId file{1}; file.value <= 4000; ++file.value) {
+    copy.write_blocks(file, make_blocks(0, std::vector<std::byte>(2000)));
+  }
+  cluster.run_for(30s);
+  EXPECT_GT(node.get_stack().get_counters().scrubbed_bytes, 15 * kMiB);
 }
 
 TEST(ScrubberTest, RepairDoesNotUndoAConcurrentWrite) {

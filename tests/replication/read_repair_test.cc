@@ -258,5 +258,58 @@ TEST(ReadRepairTest, FallbackReadIncludesWritesSinceTheEviction) {
   EXPECT_EQ(run_with_bug("fallback_read_skips_overlays", scenario), "old old old");
 }
 
+TEST(ReadRepairTest, PromotionDoesNotReplicateACorruptLastWrite) {
+  TestCluster cluster;
+  const EntryName name = cluster.make_name();
+  write_new_file(cluster, name);
+  corrupt_data(cluster, kBackup, cluster.client.look_up(name).get().id);
+  SimulatedNode& node = cluster.get_node(kPrimary);
+  node.get_executor().post([&] { node.get_membership().report_disk_health({DiskState::kFailed}); });
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.get_latest_view().is_retired(kPrimary));
+  cluster.restore_protection();
+  EXPECT_EQ(cluster.observer.load_file(name).get(), "data");
+}
+
+TEST(ReadRepairTest, PausedNodeKeepsTheOnlyIntactCopyOfABlock) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("data");
+  corrupt_data(cluster, kBackup, file.id);
+  cluster.pause_and_evict(kPrimary);
+  cluster.run_for(5min);
+  cluster.rejoin_node(kPrimary);
+  EXPECT_EQ(cluster.client.load_file(file.name).get(), "data");
+  EXPECT_TRUE(cluster.compare_copies());
+}
+
+TEST(ReadRepairTest, ReprotectionStopsWaitingForASilentNodeOnceTheCorruptFileIsDeleted) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("data");
+  corrupt_data(cluster, kBackup, file.id);
+  cluster.crash_node(kPrimary);
+  ASSERT_FALSE(cluster.wait_until_protected(20s));
+  cluster.client.unlink_file(file.name).get();
+  EXPECT_TRUE(cluster.wait_until_protected());
+}
+
+TEST(ReadRepairTest, WholeFileWhoseDataAMergeInvalidatedIsNotAcknowledged) {
+  TestCluster cluster(make_spilling_options());
+  const EntryName name = cluster.make_name();
+  cluster.client.store_file(cluster.make_name(), "").get();
+  cluster.run_for(1s);
+  cluster.get_network().set_link_blocked(kBackup, kPrimary, true);
+  const std::string contents = "data";
+  const auto create = cluster.client.call(&FileSystem::create_whole_file, name.directory, name.name,
+                                          WholeFile{0640, 0, std::as_bytes(std::span(contents))});
+  cluster.run_briefly();
+  spill_and_fail_backup_disk(cluster);
+  ASSERT_EQ(fail_over_and_store_file(cluster), 0);
+  cluster.heal_partitions();
+  cluster.crash_and_evict(kBackup);
+  cluster.rejoin_node(kPrimary);
+  ASSERT_EQ(cluster.observer.load_file(name).get_code(), EIO);
+  EXPECT_EQ(create.get_code(), EIO);
+}
+
 }  // namespace
 }  // namespace mayfly

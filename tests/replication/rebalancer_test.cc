@@ -59,6 +59,23 @@ TEST(RebalancerTest, RejoinedNodesGetTheirShareBackWhileEveryShardStaysProtected
   expect_files(cluster, 100);
 }
 
+TEST(RebalancerTest, RollingRestartKeepsTheCapacity) {
+  ClusterOptions options = make_options();
+  options.node_count = 4;
+  TestCluster cluster(options);
+  for (NodeId node{1}; node.value < options.node_count; ++node.value) {
+    cluster.crash_and_evict(node);
+    cluster.restore_protection();
+    cluster.restart_node(node);
+    cluster.restore_protection();
+  }
+  cluster.run_for(20s);
+  const uint64_t file_count =
+      cluster.observer.call(&FileSystem::get_usage).get().capacity_bytes * 85 / 100 / kFileSize;
+  ASSERT_EQ(store_files(cluster, file_count), file_count);
+  expect_files(cluster, file_count);
+}
+
 TEST(RebalancerTest, NodesFillMoreEvenly) {
   const auto fill_store = [](bool rebalances) {
     TestCluster cluster(make_options(rebalances));

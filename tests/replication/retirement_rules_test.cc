@@ -62,6 +62,8 @@ TEST(RetirementRuleTest, MergePrecedesTheBackfillOfOtherShardsInAFullStore) {
                            .chunk_size = kMiB,
                            .locality = {.places_locally = false}};
     options.budget.store_bytes = 2 * kMiB;
+    // The other two nodes keep a reserve while they are syncing.
+    options.extra_store_bytes = {{kObserver, 2 * kMiB}, {kPrimary, 2 * kMiB}};
     TestCluster cluster(options);
     const TestFile file = cluster.add_file("", {kPrimary, kSpare});
     const TestFile other_file = cluster.add_file("", {kObserver, kPrimary});

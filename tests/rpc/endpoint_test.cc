@@ -224,5 +224,16 @@ TEST_F(EndpointTest, EveryCallEndsWithItsOwnReplyOrUnknownOutcomeUnderFaults) {
               ElementsAre(testing::Pair(0, testing::Gt(700)), testing::Key(kOutcomeUnknown)));
 }
 
+TEST_F(EndpointTest, RefusesARequestOrReplyThatExceedsOneFrame) {
+  EXPECT_EQ(run_call(Echo{std::string(kMaxFrameBytes, 'x')}).get_code(), EMSGSIZE);
+  server->endpoint.register_handler(
+      get_message_type<Notice>(), [](CallContext&, Encoded) -> Task<Result<Encoded>> {
+        Encoded reply;
+        reply.payload.assign(kMaxFramePayloadBytes / kBlockSize + 1, Buffer::allocate(kBlockSize));
+        co_return reply;
+      });
+  EXPECT_EQ(run_call(Notice{}).get_code(), EMSGSIZE);
+}
+
 }  // namespace
 }  // namespace mayfly

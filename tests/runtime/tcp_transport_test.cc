@@ -1,5 +1,7 @@
 #include <fcntl.h>
+#include <linux/filter.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 
 #include <list>
 #include <thread>
@@ -123,6 +125,23 @@ TEST(TcpTransportTest, ReconnectsToAFailingPeerWithBackoff) {
   EXPECT_TRUE(wait_until([&] {
     client->send_frame(0, Channel::kControl, make_test_frame(2));
     return server->count_deliveries() > 0;
+  }));
+}
+
+TEST(TcpTransportTest, ReplacesAConnectionWhosePacketsAreDropped) {
+  LoopbackCluster cluster(2);
+  const auto client = cluster.start_node(1);
+  client->send_frame(0, Channel::kReplication, make_test_frame(1));
+  FileDescriptor socket = cluster.listeners[0].wait_for_connection();
+  const int descriptor = socket.get();
+  RawConnection server(std::move(socket));
+  ASSERT_TRUE(server.run_handshake(Handshake(cluster.secret)));
+  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{.len = 1, .filter = &drop_packet};
+  ASSERT_EQ(::setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  EXPECT_TRUE(wait_until([&] {
+    client->send_frame(0, Channel::kReplication, make_test_frame(2));
+    return static_cast<bool>(*accept_connection(cluster.listeners[0].socket.get()));
   }));
 }
 

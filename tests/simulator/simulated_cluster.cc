@@ -11,8 +11,6 @@
 namespace mayfly {
 namespace {
 
-constexpr Duration kExitNoticeTimeout = 2s;
-
 int64_t draw_drift_ppm(Simulation& simulation, int64_t limit) {
   return static_cast<int64_t>(simulation.get_random_below(2 * limit + 1)) - limit;
 }
@@ -30,6 +28,12 @@ MembershipOptions make_membership_options(Simulation& simulation, const Simulate
           .exited_predecessor = exited_predecessor,
           .lease_duration = options.lease_duration,
           .get_processor_time = [&executor] { return executor.get_processor_time(); }};
+}
+
+StoreOptions make_store_options(const ClusterOptions& options, NodeId node) {
+  const auto extra = options.extra_store_bytes.find(node);
+  const uint64_t extra_bytes = extra == options.extra_store_bytes.end() ? 0 : extra->second;
+  return {options.budget.store_bytes + extra_bytes, options.disk_bytes};
 }
 
 Status compare_shard(SimulatedCluster& cluster, ShardId shard) {
@@ -65,7 +69,7 @@ SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedNetwork& network,
           create_membership(executor_, endpoint_,
                             make_membership_options(simulation, executor_, options, incarnation))),
       disk_(simulation),
-      store_(create_store(executor_, &disk_, {options.budget.store_bytes, options.disk_bytes})),
+      store_(create_store(executor_, &disk_, make_store_options(options, id))),
       block_cache_region_(options.budget.block_cache_bytes),
       stack_(executor_, endpoint_, *membership_, *store_,
              {.layout = {options.shard_count, options.chunk_size},
@@ -90,9 +94,7 @@ class SimulatedCluster::Supervisor {
 
  private:
   Task<> report_exit(uint32_t node_count, Incarnation incarnation) {
-    // If the notice fails, the eviction waits for the lease.
-    std::ignore = co_await announce_exit(endpoint_, node_count, incarnation,
-                                         executor_.get_time() + kExitNoticeTimeout);
+    std::ignore = co_await announce_exit(endpoint_, node_count, incarnation, kNoDeadline);
   }
 
   SimulatedExecutor executor_;

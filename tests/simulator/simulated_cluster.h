@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -27,6 +28,7 @@ struct ClusterOptions {
                          .metadata_cache_bytes = kMiB};
   LocalityOptions locality;
   uint64_t disk_bytes = 0;
+  std::map<NodeId, uint64_t> extra_store_bytes;  ///< Beyond `budget.store_bytes`.
   Duration io_timeout = 60s;
   Duration lease_duration = 2s;
   int64_t max_drift_ppm = 0;  ///< Each daemon's clock gains or loses a random part of this.

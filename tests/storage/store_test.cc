@@ -1,3 +1,5 @@
+#include <ctime>
+
 #include "storage/data_move.h"
 #include "storage/store_fixture.h"
 #include "storage/tiers.h"
@@ -196,6 +198,22 @@ TEST(StoreTest, StridedFragmentsStayWithinTheirSpaceEstimates) {
             empty_bytes + fixture.shard->estimate_copy_space().total_bytes);
   fixture.erase_file(kFile);
   EXPECT_EQ(fixture.get_usage().used.total_bytes, empty_bytes);
+}
+
+TEST(StoreTest, SpillOfStridedBytesTakesLinearTime) {
+  StoreFixture fixture(kTieredOptions);
+  const std::clock_t start_time = std::clock();
+  BlockList blocks;
+  for (uint64_t offset = 0; offset < 256 * kKiB; offset += 2) {
+    append_blocks(blocks, make_blocks(offset, Bytes(1)));
+  }
+  fixture.write_file(*fixture.shard, FileId{1}, 20 * kMiB);
+  const std::clock_t creation_time = std::clock() - start_time;
+  fixture.shard->write_blocks(kFile, std::move(blocks));
+  fixture.write_file(*fixture.shard, FileId{2}, 20 * kMiB);
+  ASSERT_FALSE(fixture.shard->is_resident({kFile, 255 * kKiB, 256 * kKiB}));
+  // A cost that is quadratic in the extents of a block exceeds this tolerance many times.
+  EXPECT_LT(std::clock() - start_time, 20 * creation_time);
 }
 
 TEST(StoreTest, MetadataPushesDataToDisk) {

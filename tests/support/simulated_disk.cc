@@ -53,6 +53,7 @@ Task<Status> SimulatedDisk::write(uint64_t offset, Segments segments) {
   statistics_.written_bytes += sources.size() * kDiskAlignment;
   co_await wait_for_transfer(sources.size() * kDiskAlignment, /*has_priority=*/false);
   co_await wait_for_completion();
+  while (faults_.are_writes_hung) co_await faults_changed_.wait();
   const bool has_failed = simulation_.draw_bool(faults_.write_error_probability);
   for (const std::span<std::byte> source : sources) {
     if (sectors_.size() >= faults_.available_bytes / kDiskAlignment && !sectors_.contains(offset)) {

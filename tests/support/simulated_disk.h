@@ -21,7 +21,8 @@ struct DiskFaults {
   double read_bit_flip_probability = 0;
   /// Writes that would store more than this in total fail with ENOSPC. Overwrites succeed.
   uint64_t available_bytes = std::numeric_limits<uint64_t>::max();
-  bool is_hung = false;  ///< No operation completes while this is set.
+  bool is_hung = false;          ///< No operation completes while this is set.
+  bool are_writes_hung = false;  ///< As in a frozen file system.
   /// Of reads and writes together, which then pass the device one at a time. 0 means no limit.
   uint64_t bytes_per_second = 0;
 };

@@ -9,6 +9,16 @@ uint64_t count_frame_bytes(const Frame& frame) {
   return byte_count;
 }
 
+/// A buffer that occurs several times in `payload` arrives as several buffers, as it does over TCP.
+void duplicate_repeated_buffers(std::vector<Buffer>& payload) {
+  std::set<const std::byte*> addresses;
+  for (Buffer& buffer : payload) {
+    if (buffer.size() == 0 || addresses.insert(buffer.data()).second) continue;
+    const Buffer original = std::exchange(buffer, Buffer::allocate(buffer.size()));
+    std::ranges::copy(original.get_bytes(), buffer.data());
+  }
+}
+
 }  // namespace
 
 class SimulatedNetwork::NodeTransport final : public Transport {
@@ -44,6 +54,7 @@ class SimulatedNetwork::NodeTransport final : public Transport {
   void deliver_frame(Origin origin, Frame frame) {
     const bool is_reply = origin.connection_id / kChannelCount / kMaxConnectionCount == self_.value;
     if (role_ == TransportRole::kClientOnly && !is_reply) return;
+    duplicate_repeated_buffers(frame.body.payload);
     // A reply's header has no message type, so the origin carries the request's to the filter.
     origin.connection_id |= uint64_t{frame.header.message_type} << 32;
     executor_.post([this, origin, frame = std::move(frame)]() mutable {
@@ -126,6 +137,7 @@ void SimulatedNetwork::enqueue_frame(Link link, uint32_t connection_id, const Fr
 void SimulatedNetwork::transmit_frame(Link link, uint32_t connection_id, const Frame& frame) {
   MAYFLY_CHECK(frame.body.bytes.size() <= kMaxFrameBytes);
   MAYFLY_CHECK(frame.body.payload.size() <= kMaxFrameBufferCount);
+  MAYFLY_CHECK(count_frame_bytes(frame) - frame.body.bytes.size() <= kMaxFramePayloadBytes);
   ++frame_count_;
   if (blocked_links_.contains(link) || simulation_.draw_bool(conditions_.loss_probability)) return;
   const auto fault_delays = draw_fault_delays(link, frame);

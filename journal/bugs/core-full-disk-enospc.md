@@ -1,0 +1,13 @@
+# One disk filled early in a store that was 40% full, and applications got `ENOSPC`
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** With links on which a shard moves in 2 s, a write failed after 10 s.
+- **Cause:** The node kept the reserve of its smaller capacity, and had to move that much before it accepted a
+  byte. Migrations did not count as progress of the wait.
+- **Fix:** While such a node is moving copies away, applications may use its reserve. A write goes on waiting
+  while a copy is leaving one of its holders, up to the I/O timeout.
+- **Test:** `DiskFaultRuleTest.FullDiskCausesNoErrorWhileItsShardsMoveSlowly` in `tests/replication`. It
+  failed without the fix.
+- **Cost:** In a nearly full store, `ENOSPC` can come later than after 10 s.
