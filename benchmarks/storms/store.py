@@ -77,6 +77,7 @@ class Store:
     def stop_local_daemons(self) -> None:
         for supervisor in self._supervisors:
             supervisor.terminate()
+        for supervisor in self._supervisors:
             supervisor.communicate(timeout=TIMEOUT_SECONDS)
         if self.hosts.count == 1 and (self.directory / "state").exists():
             self._run_command("down")

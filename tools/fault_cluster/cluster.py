@@ -48,10 +48,14 @@ class Cluster:
         self.io_cgroups: dict[int, IoCgroup] = {}
         self.network = Network(options.node_count)
         cleanup.callback(self.network.close)
+        # A dead node's cleanup process needs the network to learn of the store's end.
+        cleanup.callback(wait_until, lambda: not any(directory.glob("node*/state/store.nodes")),
+                         "all nodes have cleaned up")
         self._secret_path = directory / "secret"
         self._secret_path.touch(mode=0o600)
         self._secret_path.write_text(secrets.token_hex(32))
         self.nodes = [self._start_node(rank, cleanup) for rank in range(options.node_count)]
+        cleanup.callback(self._terminate_all_nodes)
         self._attach_daemons(range(options.node_count))
 
     def get_live_ranks(self) -> list[int]:
@@ -120,6 +124,12 @@ class Cluster:
         self.nodes[rank].start_supervisor()
         self._attach_daemons([rank])
         predecessor.wait(TIMEOUT_SECONDS)
+
+    def _terminate_all_nodes(self) -> None:
+        self.network.heal_partitions()
+        for node in self.nodes:
+            node.supervisor.terminate()
+            node.signal_store(signal.SIGCONT)
 
     def _start_node(self, rank: int, cleanup: ExitStack) -> Node:
         prefix = self.network.namespaces[rank].get_command_prefix()
