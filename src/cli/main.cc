@@ -30,10 +30,11 @@ Status start_store(const Arguments& arguments) {
   const TerminationSignals signals;
   ASSIGN_OR_RETURN(const auto monitor, LaunchMonitor::launch_store(arguments.launch, signals));
   ASSIGN_OR_RETURN(const StoreAccess store, load_store(arguments.get_state_directory()));
-  monitor.set_exit_policy({OwnerExitPolicy::Action::kKeepStore});
   const size_t ready_count = store.nodes.size() - report_excluded_ranks(store.nodes);
-  return print_text(
-      fmt::format("ready: {} nodes, mounted at {}\n", ready_count, store.get_nearest_node().mount));
+  RETURN_IF_ERROR(print_text(fmt::format("ready: {} nodes, mounted at {}\n", ready_count,
+                                         store.get_nearest_node().mount)));
+  monitor.set_exit_policy({OwnerExitPolicy::Action::kKeepStore});
+  return {};
 }
 
 Status print_s3_environment(const Arguments& arguments) {

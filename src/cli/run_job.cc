@@ -68,6 +68,9 @@ class Job {
     if (const Status status = staging_.check_paths(); !status) {
       return report_failure(summary_, status.get_error(), kExitUsage);
     }
+    if (const Status status = register_job(); !status) {
+      return report_failure(summary_, status.get_error(), kExitStoreFailed);
+    }
     const Status stage_in_status = staging_.stage_in();
     if (const int number = signals_.take_signal()) return get_signal_exit_code(number);
     if (!stage_in_status) {
@@ -79,14 +82,15 @@ class Job {
     if (const Status status = staging_.prepare_stage_out(); !status) {
       return report_failure(summary_, status.get_error(), kExitStoreFailed);
     }
-    PlanHeartbeat& heartbeat = staging_.get_heartbeat();
-    if (const Status status = heartbeat.set_ending_policy(policy_); !status) {
-      return report_failure(summary_, status.get_error(), kExitStoreFailed);
-    }
-    return run_command_and_stage_out(heartbeat);
+    return run_command_and_stage_out(staging_.get_heartbeat());
   }
 
  private:
+  Status register_job() {
+    RETURN_IF_ERROR(staging_.register_job());
+    return staging_.get_heartbeat().set_ending_policy(policy_);
+  }
+
   int run_command_and_stage_out(PlanHeartbeat& heartbeat) {
     const SchedulerWatch scheduler(store_, heartbeat, policy_, get_fixed_end_time_ns());
     JobOwnership ownership(store_, heartbeat, arguments_.owner_timeout, [this] {

@@ -63,13 +63,14 @@ Status check_outside_mount(const Transfer& transfer, const std::filesystem::path
 Result<StoreAccess> connect_to_store(const std::filesystem::path& state_directory) {
   ASSIGN_OR_RETURN(StoreAccess store, load_store(state_directory));
   const Status status = store.refresh_nodes();
-  if (status.get_code() == EACCES) return status.get_error();
+  if (status.get_code() == EACCES || status.get_code() == EPROTONOSUPPORT)
+    return status.get_error();
   return store;
 }
 
 DaemonConnector make_daemon_connector(const StoreAccess& store) {
   const auto open_channel = [&store](NodeId node, Duration) -> Result<DaemonChannel> {
-    ControlConnection connection(store.nodes[node.value].get_control_address(),
+    ControlConnection connection(store.get_current_nodes()[node.value].get_control_address(),
                                  ControlService::kDataProcess, store.secret);
     return DaemonChannel(
         [connection = std::move(connection)](std::string request, Duration timeout) mutable {

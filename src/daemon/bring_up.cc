@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "daemon/node_checks.h"
+#include "daemon/srun_link.h"
 #include "placement/view.h"
 #include "runtime/socket.h"
 #include "staging/paths.h"
@@ -254,6 +255,8 @@ class BringUp {
   Status check_node(const Address& peer) {
     RETURN_IF_ERROR(check_fuse_access());
     RETURN_IF_ERROR(open_listeners(peer));
+    RETURN_IF_ERROR(
+        install_srun_wrapper(node_.state->get_cleanup_list(), settings_.state_directory));
     ASSIGN_OR_RETURN(NodeStorage storage,
                      prepare_storage(settings_, options_.rank, node_.state->get_cleanup_list()));
     server_.disk_file = std::move(storage.disk_file);

@@ -8,9 +8,6 @@
 #include <thread>
 #include <vector>
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include "daemon/processes.h"
 #include "daemon/system.h"
 
@@ -35,17 +32,6 @@ std::string read_file_or_empty(const std::filesystem::path& path) {
 std::filesystem::path read_executable(const std::filesystem::path& process_directory) {
   std::error_code error;
   return std::filesystem::read_symlink(process_directory / "exe", error);
-}
-
-/// Returns `starttime` of proc_pid_stat(5), or 0 if the process has exited.
-uint64_t read_start_ticks(const std::filesystem::path& process_directory) {
-  constexpr size_t kIndexAfterName = 20;
-  const std::string text = read_file_or_empty(process_directory / "stat");
-  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
-  uint64_t ticks = 0;
-  const bool is_valid =
-      fields.size() > kIndexAfterName && absl::SimpleAtoi(fields[kIndexAfterName], &ticks);
-  return is_valid ? ticks : 0;
 }
 
 std::string read_last_allocated_pid() {

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "daemon/system.h"
 #include "staging/detached_call.h"
@@ -17,7 +18,8 @@ namespace {
 constexpr Duration kKillTimeout = 2s;
 
 /// Returns how many processes it has signalled.
-size_t kill_processes(const std::vector<std::string>& variables) {
+size_t kill_processes(const std::vector<std::string>& variables, const std::string& mount) {
+  const uint64_t own_start_ticks = read_start_ticks("/proc/self");
   std::error_code error;
   const auto own_executable = std::filesystem::read_symlink("/proc/self/exe", error);
   size_t process_count = 0;
@@ -27,7 +29,11 @@ size_t kill_processes(const std::vector<std::string>& variables) {
     if (::stat(directory.c_str(), &status) != 0 || status.st_uid != ::geteuid()) continue;
     // A replacement daemon may have been started by COMMAND.
     if (std::filesystem::read_symlink(directory / "exe", error) == own_executable) continue;
-    if (has_variables(pid, variables) && ::kill(pid, SIGKILL) == 0) ++process_count;
+    if (!has_variables(pid, variables)) continue;
+    // A restarted supervisor is younger than the workers, but only `mayfly run` sets MAYFLY_MOUNTS.
+    const bool is_worker = read_start_ticks(directory) > own_start_ticks ||
+                           has_variables(pid, {"MAYFLY_MOUNTS=" + mount});
+    if (is_worker && ::kill(pid, SIGKILL) == 0) ++process_count;
   }
   return process_count;
 }
@@ -54,6 +60,17 @@ std::string find_job_variable() {
   return {};
 }
 
+uint64_t read_start_ticks(const std::filesystem::path& process_directory) {
+  constexpr size_t kIndexAfterName = 20;
+  const Result<std::string> text = read_whole_file(process_directory / "stat");
+  if (!text) return 0;
+  const std::vector<std::string> fields = absl::StrSplit(text->substr(text->rfind(')') + 1), ' ');
+  uint64_t ticks = 0;
+  const bool is_valid =
+      fields.size() > kIndexAfterName && absl::SimpleAtoi(fields[kIndexAfterName], &ticks);
+  return is_valid ? ticks : 0;
+}
+
 bool has_variables(pid_t pid, const std::vector<std::string>& variables) {
   const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/environ", pid));
   if (!text) return false;
@@ -67,9 +84,9 @@ void kill_workers(const std::string& mount) {
   const std::string job_id = get_variable("SLURM_JOB_ID");
   if (job_id.empty()) return;
   const std::vector<std::string> variables = {"SLURM_JOB_ID=" + job_id, "MAYFLY_ROOT=" + mount};
-  const auto kill_all = [variables] {
+  const auto kill_all = [variables, mount] {
     // A worker may fork during a scan.
-    poll_until([&] { return kill_processes(variables) == 0; }, kKillTimeout);
+    poll_until([&] { return kill_processes(variables, mount) == 0; }, kKillTimeout);
     return Status();
   };
   std::ignore = call_with_timeout(kill_all, kKillTimeout, "/proc");

@@ -5,6 +5,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -15,10 +16,14 @@ std::vector<pid_t> list_processes();
 /// Returns NAME=VALUE of the variable that identifies this process's batch job, or an empty string.
 std::string find_job_variable();
 
+/// Returns `starttime` of proc_pid_stat(5), or 0 if the process has exited.
+uint64_t read_start_ticks(const std::filesystem::path& process_directory);
+
 /// Returns whether process `pid` was started with all `variables`, which have the form NAME=VALUE.
 bool has_variables(pid_t pid, const std::vector<std::string>& variables);
 
-/// Kills this user's processes of this Slurm job that have `mount` as their MAYFLY_ROOT.
+/// Kills this user's processes of this Slurm job that have `mount` as their MAYFLY_ROOT,
+/// except those that had it before the store began, such as the batch script.
 /// Does nothing outside a Slurm job. Blocks for a few seconds at most.
 void kill_workers(const std::string& mount);
 

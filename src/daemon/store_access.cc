@@ -73,23 +73,26 @@ Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_des
   const auto middle = addresses.begin() + std::min(kSampleSize, std::ssize(addresses));
   size_t silent_count = 0;
   size_t refusal_count = 0;
+  std::optional<Error> version_error;
   for (const auto& batch :
        {std::vector(addresses.begin(), middle), std::vector(middle, addresses.end())}) {
     for (auto& reply : call_servers(batch, store.secret, DescribeStore{},
                                     {.interrupt_descriptor = interrupt_descriptor},
                                     &StoreDescription::has_data_process)) {
       if (reply && reply->has_data_process) return std::move(reply->nodes);
+      if (reply.get_code() == EPROTONOSUPPORT) version_error = reply.get_error();
       if (reply.get_code() == EACCES) ++refusal_count;
       if (!reply && !is_process_gone(reply.get_error())) ++silent_count;
     }
   }
+  if (version_error) return *version_error;
   if (refusal_count == addresses.size()) return Error{EACCES, "the store refuses the secret"};
   const int silence_code = 2 * silent_count < addresses.size() ? ETIMEDOUT : EHOSTUNREACH;
   return Error{silent_count == 0 ? ESRCH : silence_code, "no node of the store answers"};
 }
 
 bool have_most_nodes_exited(const Result<NodeTable>& search) {
-  return !search && search.get_code() != EHOSTUNREACH;
+  return !search && search.get_code() != EHOSTUNREACH && search.get_code() != EPROTONOSUPPORT;
 }
 
 }  // namespace mayfly

@@ -43,7 +43,8 @@ bool is_process_gone(const Error& error);
 
 /// Returns the node table of a supervisor whose data process is alive. Fails with EACCES if all
 /// refuse the secret, with EHOSTUNREACH if half or more do not answer, with ETIMEDOUT if fewer do
-/// not, and with ESRCH if all are known to have no data process.
+/// not, and with ESRCH if all are known to have no data process. A store of another version gives
+/// EPROTONOSUPPORT.
 Result<NodeTable> find_running_store(const StoreAccess& store, int interrupt_descriptor = -1);
 
 /// Returns whether `search`, a result of `find_running_store`, shows that most data processes have

@@ -9,6 +9,7 @@
 
 #include "daemon/job_notices.h"
 #include "daemon/slurm_client.h"
+#include "daemon/srun_link.h"
 #include "launcher/bring_up_tracker.h"
 #include "launcher/mount_paths.h"
 #include "launcher/srun_wrapper.h"

@@ -7,6 +7,7 @@
 #include <absl/strings/str_split.h>
 
 #include "daemon/slurm_client.h"
+#include "daemon/srun_link.h"
 #include "daemon/state_directory.h"
 #include "daemon/system.h"
 #include "preload/srun_variables.h"
@@ -14,8 +15,6 @@
 
 namespace mayfly {
 namespace {
-
-constexpr const char* kWrapperDirectoryName = "wrappers";
 
 struct SrunOption {
   std::string name;  ///< With its dashes, and possibly abbreviated.
@@ -43,21 +42,33 @@ Result<std::string> find_real_srun() {
   return Error{ENOENT, "srun is not on PATH"};
 }
 
+/// `word` is a long option, or a group of short ones such as -lDDIR. The result's value is the rest
+/// of the group.
+std::optional<SrunOption> find_option_with_value(const std::string& srun, const std::string& word) {
+  if (word.starts_with("--")) {
+    return does_srun_option_need_value(srun, word) ? std::optional(SrunOption{word}) : std::nullopt;
+  }
+  for (size_t index = 1; index < word.size(); ++index) {
+    const std::string name{'-', word[index]};
+    if (does_srun_option_need_value(srun, name)) return SrunOption{name, word.substr(index + 1)};
+  }
+  return std::nullopt;
+}
+
 /// Returns the options, and removes all other words from `words` to `command`.
 std::vector<SrunOption> split_off_command(const std::string& srun, CommandLine& words,
                                           CommandLine& command) {
   std::vector<SrunOption> options;
   auto word = words.begin();
   for (; word != words.end() && word->starts_with('-') && *word != "--"; ++word) {
-    const size_t name_size = word->starts_with("--") ? word->find('=') : 2;
-    if (word->starts_with("--") && name_size != std::string::npos) {
-      options.push_back({word->substr(0, name_size), word->substr(name_size + 1)});
-    } else if (word + 1 != words.end() && does_srun_option_need_value(srun, *word)) {
-      options.push_back({*word, *(word + 1)});
-      ++word;
-    } else {
-      options.push_back(
-          {word->substr(0, name_size), word->substr(std::min(name_size, word->size()))});
+    const size_t separator = word->starts_with("--") ? word->find('=') : std::string::npos;
+    if (separator != std::string::npos) {
+      options.push_back({word->substr(0, separator), word->substr(separator + 1)});
+    } else if (std::optional<SrunOption> option = find_option_with_value(srun, *word)) {
+      if (option->value.empty() && word + 1 != words.end()) option->value = *++word;
+      options.push_back(*std::move(option));
+    } else if (word->starts_with("--")) {
+      options.push_back({*word});
     }
   }
   command.assign(word != words.end() && *word == "--" ? word + 1 : word, words.end());
@@ -69,6 +80,7 @@ class SrunRewriter {
  public:
   SrunRewriter(std::string srun, const StoreAccess& store) : srun_(std::move(srun)) {
     for (const NodeDescription& node : store.get_local_nodes()) mounts_.push_back(node.mount);
+    if (mounts_.empty()) mounts_.push_back(store.get_nearest_node().mount);
     for (const char* name : {"SLURM_REMOTE_CWD", "SLURM_WORKING_DIR"}) {
       if (const char* value = std::getenv(name)) directory_ = value;
     }
@@ -79,8 +91,9 @@ class SrunRewriter {
       const auto is_in_word = [&](const std::string& mount) {
         return word.find(mount) != std::string::npos;
       };
-      return word.starts_with("-D") || word.starts_with("--ch") ||
-             word.find('%') != std::string::npos || std::ranges::any_of(mounts_, is_in_word);
+      return (word.starts_with('-') && word.find('D') != std::string::npos) ||
+             word.starts_with("--ch") || word.find('%') != std::string::npos ||
+             std::ranges::any_of(mounts_, is_in_word);
     };
     std::vector<SrunOption> stream_variables;
     for (const auto& [variable, name] : {std::pair("SLURM_STDINMODE", "--input"),
@@ -99,12 +112,13 @@ class SrunRewriter {
     }
     for (const SrunOption& option : options) RETURN_IF_ERROR(check_stream_option(option));
     for (const SrunOption& option : stream_variables) RETURN_IF_ERROR(check_stream_option(option));
+    RETURN_IF_ERROR(check_later_components(command));
     if (!is_in_store(directory_) || command.empty()) return arguments;
     RETURN_IF_ERROR(check_command(options, command));
     const std::string name = std::filesystem::path(command.front()).filename();
     words.insert(words.begin(), "--job-name=" + name);
     words.insert(words.end(),
-                 {"--chdir=/tmp", "/usr/bin/env", "--chdir=" + resolve_path(directory_)});
+                 {"--chdir=/tmp", "/usr/bin/env", "--chdir=" + find_store_path(directory_)});
     words.insert(words.end(), command.begin(), command.end());
     return words;
   }
@@ -117,11 +131,34 @@ class SrunRewriter {
     return error ? absolute : canonical;
   }
 
-  bool is_in_store(const std::filesystem::path& path) const {
+  /// Returns `path` as all hosts spell it, or an empty string if it is outside the store. After a
+  /// restart, the mount resolves to a name that only this host has.
+  std::string find_store_path(const std::filesystem::path& path) const {
     const std::string resolved = resolve_path(path);
-    return std::ranges::any_of(mounts_, [&](const std::string& mount) {
-      return is_path_within(resolved, resolve_path(mount));
-    });
+    for (const std::string& mount : mounts_) {
+      const std::string resolved_mount = resolve_path(mount);
+      if (is_path_within(resolved, resolved_mount))
+        return mount + resolved.substr(resolved_mount.size());
+    }
+    return {};
+  }
+
+  bool is_in_store(const std::filesystem::path& path) const {
+    return !find_store_path(path).empty();
+  }
+
+  /// Checks the components of a heterogeneous step that follow the first one's `command`.
+  Status check_later_components(CommandLine command) const {
+    while (std::ranges::count(command, ":") > 0) {
+      CommandLine words(std::ranges::find(command, ":") + 1, command.end());
+      for (const SrunOption& option : split_off_command(srun_, words, command)) {
+        RETURN_IF_ERROR(check_stream_option(option));
+        if (option.matches('D', "--chdir") && is_in_store(option.value)) {
+          return make_directory_error(option.value);
+        }
+      }
+    }
+    return {};
   }
 
   /// srun opens a file for all tasks itself, and slurmstepd one for each task or node.
@@ -152,10 +189,14 @@ class SrunRewriter {
         command.front().find('=') == std::string::npos) {
       return {};
     }
+    return make_directory_error(directory_);
+  }
+
+  static Error make_directory_error(const std::filesystem::path& directory) {
     return make_error(EACCES,
                       "Slurm cannot start these tasks in {:?}, which is in the store; run srun in "
                       "another directory, and start each task with `env --chdir`",
-                      resolve_path(directory_));
+                      resolve_path(directory));
   }
 
   const std::string srun_;
@@ -165,19 +206,8 @@ class SrunRewriter {
 
 }  // namespace
 
-Status install_srun_wrapper(const CleanupList& cleanup_list,
-                            const std::filesystem::path& state_directory) {
-  if (find_slurm_job().id.empty()) return {};
-  const std::filesystem::path link = state_directory / kWrapperDirectoryName / "srun";
-  ASSIGN_OR_RETURN(const std::filesystem::path program, get_executable_path());
-  RETURN_IF_ERROR(cleanup_list.create_directories(link.parent_path()));
-  RETURN_IF_ERROR(cleanup_list.add_path(link));
-  if (::symlink(program.c_str(), link.c_str()) == 0) return {};
-  return make_system_error(errno, "cannot create " + link.string());
-}
-
 void enable_srun_wrapper(const std::filesystem::path& state_directory) {
-  const std::filesystem::path directory = state_directory / kWrapperDirectoryName;
+  const std::filesystem::path directory = get_srun_link_path(state_directory).parent_path();
   std::error_code error;
   const std::filesystem::path program = std::filesystem::read_symlink(directory / "srun", error);
   if (error || !load_store(state_directory)) return;

@@ -12,10 +12,6 @@
 
 namespace mayfly {
 
-/// Creates the link in `state_directory`. Does nothing outside a Slurm job.
-Status install_srun_wrapper(const CleanupList& cleanup_list,
-                            const std::filesystem::path& state_directory);
-
 /// Adds the link to PATH if it exists, and makes the preload library call it for any other srun.
 void enable_srun_wrapper(const std::filesystem::path& state_directory);
 

@@ -16,7 +16,6 @@ constexpr ControlTimeouts kTeardownTimeouts{.connect = 2s, .reply = 60s};
 /// With 5% packet loss, about one attempt in a hundred times out on a healthy node.
 constexpr int kTeardownAttemptCount = 3;
 constexpr Duration kExitTimeout = 10s;
-/// Also lets the launcher's SIGKILL take effect.
 constexpr Duration kListenerProbeTime = 1s;
 
 bool has_exited(pid_t pid) {
@@ -58,6 +57,7 @@ std::vector<size_t> tear_down_nodes(StoreAccess& store, TearDownNode request) {
 
 /// Returns those of `ranks` whose supervisors' ports accept a connection, as a paused one's does.
 std::vector<size_t> find_listening_ranks(const NodeTable& nodes, const std::vector<size_t>& ranks) {
+  if (ranks.empty()) return {};
   std::vector<Result<FileDescriptor>> sockets(ranks.size());
   std::ranges::transform(ranks, sockets.begin(),
                          [&](size_t rank) { return start_connecting(nodes[rank].supervisor); });
@@ -73,13 +73,14 @@ std::vector<size_t> find_listening_ranks(const NodeTable& nodes, const std::vect
 
 }  // namespace
 
-std::vector<size_t> tear_down_store(const StateDirectory& state,
-                                    const std::filesystem::path& state_directory,
-                                    TearDownNode request) {
+UnconfirmedRanks tear_down_store(const StateDirectory& state,
+                                 const std::filesystem::path& state_directory,
+                                 TearDownNode request) {
   std::vector<pid_t> processes = signal_slot_holders(state, SIGCONT);
-  std::vector<size_t> silent_ranks;
+  UnconfirmedRanks ranks;
   if (Result<StoreAccess> store = load_store(state_directory)) {
-    silent_ranks = tear_down_nodes(*store, request);
+    ranks.silent_ranks = tear_down_nodes(*store, request);
+    ranks.paused_ranks = find_listening_ranks(store->nodes, ranks.silent_ranks);
     state.forget_store();
   }
   const auto have_all_exited = [&] {
@@ -90,21 +91,19 @@ std::vector<size_t> tear_down_store(const StateDirectory& state,
     signal_slot_holders(state, signal_number);
     if (poll_until(have_all_exited, kExitTimeout)) break;
   }
-  return silent_ranks;
+  return ranks;
 }
 
 Status shut_down_store(const std::filesystem::path& state_directory, TearDownNode request) {
   ASSIGN_OR_RETURN(const auto state, StateDirectory::open(state_directory));
-  const Result<StoreAccess> store = load_store(state_directory);
-  const std::vector<size_t> silent_ranks = tear_down_store(*state, state_directory, request);
-  if (silent_ranks.empty() || !store) return {};
+  const auto [silent_ranks, paused_ranks] = tear_down_store(*state, state_directory, request);
+  if (silent_ranks.empty()) return {};
   std::fputs(
       fmt::format("mayfly: {} did not confirm the teardown\n", format_ranks(silent_ranks)).c_str(),
       stderr);
-  const std::vector<size_t> remaining_ranks = find_listening_ranks(store->nodes, silent_ranks);
-  if (remaining_ranks.empty()) return {};
+  if (paused_ranks.empty()) return {};
   return make_error(EBUSY, "the daemon, mount and data of {} remain; run 'mayfly down' there",
-                    format_ranks(remaining_ranks));
+                    format_ranks(paused_ranks));
 }
 
 }  // namespace mayfly

@@ -5,15 +5,21 @@
 
 namespace mayfly {
 
+/// The ranks on other hosts that have not confirmed a teardown.
+struct UnconfirmedRanks {
+  std::vector<size_t> silent_ranks;
+  std::vector<size_t> paused_ranks;  ///< Those of `silent_ranks` whose supervisors still existed.
+};
+
 /// Tears down every node of the store in `state_directory` that answers, then ends the other
 /// processes that hold a slot of `state`, which is that directory. Stopped processes and an
-/// unfinished bring-up are included. Returns the ranks on other hosts that did not answer.
-std::vector<size_t> tear_down_store(const StateDirectory& state,
-                                    const std::filesystem::path& state_directory,
-                                    TearDownNode request = {});
+/// unfinished bring-up are included.
+UnconfirmedRanks tear_down_store(const StateDirectory& state,
+                                 const std::filesystem::path& state_directory,
+                                 TearDownNode request = {});
 
 /// Implements `mayfly down`. Fails with ENOENT if there is no store, and with EBUSY if a supervisor
-/// is known to remain. A host that does not answer at all may have no power, which is no failure.
+/// is paused. A host that does not answer at all may have no power, which is no failure.
 Status shut_down_store(const std::filesystem::path& state_directory, TearDownNode request = {});
 
 }  // namespace mayfly

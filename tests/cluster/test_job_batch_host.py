@@ -155,7 +155,6 @@ def remove_batch_host(slurm):
     slurm.remove_node("node0")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the fix is incomplete")
 def test_job_is_requeued_if_the_batch_host_dies_during_the_stage_in(start_slurm):
     slurm = start_slurm(3)
     (slurm.shared_directory / "raw").mkdir()

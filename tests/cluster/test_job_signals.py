@@ -223,3 +223,11 @@ def test_store_of_up_serves_the_batch_scripts_handler(start_slurm):
     job.cancel()
     job.wait_for_end()
     assert (slurm.shared_directory / "results/file").read_text() == "data\n"
+
+
+def test_teardown_spares_a_batch_script_that_has_the_root_variable(start_slurm):
+    job = start_slurm(2).submit_job(
+        "--nodes=2", environment={"MAYFLY_ROOT": "/tmp/store"},
+        script="""mayfly run --interface eth0 --memory 128M --disk 0 --mount $MAYFLY_ROOT -- \
+            sh -c 'kill $PPID; sleep 60'; echo continued after $?""")
+    job.wait_for_output("continued after 143")

@@ -135,7 +135,6 @@ def test_crash_of_one_host_ends_no_task_of_another(mpi_store):
     assert len(find_named_processes(mpi_store, ["mayfly-task"])) == NODE_COUNT - 1
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the fix is incomplete")
 def test_job_keeps_a_node_that_is_signalled_during_the_stage_in(store, tmp_path):
     (tmp_path / "in").mkdir()
     (tmp_path / "in/scan").write_bytes(os.urandom(6 << 20))

@@ -94,7 +94,6 @@ def test_bring_up_with_a_hung_log_fails_and_later_cleans_up(store, log_disk):
     store.assert_nothing_left(timeout_seconds=60)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the fix is incomplete")
 def test_up_that_cannot_print_leaves_no_store(store):
     with open("/dev/full", "w") as output:
         store.run_cli("up", *store.get_options(2), stdout=output, expected_code=1)

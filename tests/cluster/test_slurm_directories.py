@@ -15,6 +15,8 @@ ln -s $results link
 srun --overlap --chdir=$results {TASK} joined
 srun --overlap --ntasks 2 --chdir $results -l {TASK} separate
 srun --overlap -Dlink -lN 2 -- {TASK} link
+srun --overlap -lD$results {TASK} grouped
+srun --overlap -N1 -n1 -w node1 srun --overlap -N2 -n2 -w node[0-1] -D $results {TASK} nested
 SLURM_WORKING_DIR=$results srun --overlap {TASK} variable
 srun --overlap --output=$results/log echo $results
 cd $results
@@ -38,7 +40,8 @@ def test_tasks_run_in_their_directory(start_slurm, options):
     state, output = run_script(slurm, SCRIPT, options)
     assert state == "COMPLETED" and "chdir" not in output
     results = slurm.shared_directory / "results"
-    for name in ["joined", "separate", "link", "variable", "current", "program"]:
+    for name in ["joined", "separate", "link", "grouped", "nested", "variable", "current",
+                 "program"]:
         for index in range(2):
             assert (results / f"{name}{index}").read_text() == "/tmp/store/results\n"
     assert (results / "log").read_text() == "/tmp/store/results\n" * 2
@@ -80,3 +83,23 @@ def test_exec_starts_tasks_in_a_store_of_up(start_slurm):
         cd /; mayfly down""")
     assert job.wait_for_end() == "COMPLETED"
     assert job.read_output().count("in /tmp/store\n") == 2
+
+
+def test_directory_of_a_later_component_is_refused(start_slurm):
+    state, output = run_script(start_slurm(2), "srun -n1 true : -n1 --chdir=$MAYFLY_ROOT true")
+    assert state == "FAILED" and "cannot start these tasks" in output
+
+
+def test_tasks_run_in_their_directory_after_a_restart_of_the_batch_host_node(start_slurm):
+    slurm = start_slurm(2)
+    state, _ = run_script(slurm, f"""
+        mkdir $MAYFLY_ROOT/results
+        address=$(mayfly status | awk '$1 == 1 {{print $(NF - 1)}}')
+        pkill -KILL -x mayfly-data
+        until mayfly status | grep -q dead; do sleep 0.1; done
+        until env -u LD_PRELOAD mayfly daemon {OPTIONS} --rank 0 --nodes 2 --mount /tmp/store \\
+          --rendezvous $address --secret-file $MAYFLY_STATE_DIR/store.key; do sleep 1; done &
+        until env touch $MAYFLY_ROOT/ready; do sleep 0.2; done
+        cd $MAYFLY_ROOT/results && srun --overlap {TASK} task""")
+    assert state == "COMPLETED"
+    assert {path.name for path in slurm.shared_directory.glob("results/*")} == {"task0", "task1"}

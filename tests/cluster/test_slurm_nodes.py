@@ -70,7 +70,7 @@ def test_down_has_slurm_end_a_stopped_daemon(start_slurm):
 def test_root_directory_fails_on_a_launching_host_without_a_node(start_slurm):
     slurm = start_slurm(2)
     script = """mkdir -p $MAYFLY_ROOT/local || echo refused
-                srun --overlap mkdir -p $MAYFLY_ROOT/remote"""
+                srun --overlap --chdir=$MAYFLY_ROOT mkdir -p remote"""
     result = slurm.run_as_user(
         "salloc", "--nodes=2", "mayfly", "run", "--interface=eth0", "--memory=128M", "--disk=0",
         "--stage-out", "/", "results", "--", "sh", "-c", script)
