@@ -61,8 +61,8 @@ class DataServer {
                      ipc::SharedMemory::create("mayfly-blocks", get_budget().block_cache_bytes,
                                                ipc::ClientAccess::kReadOnly));
     executor_->run_callback([this] { create_protocol_stack(); });
-    charging_file_system_ = create_charging_file_system(
-        write_behind_ ? *write_behind_ : node_->get_file_system(), node_->get_client_memory());
+    charging_file_system_ =
+        create_charging_file_system(get_application_file_system(), node_->get_client_memory());
     FileSystem& file_system = *charging_file_system_;
     ASSIGN_OR_RETURN(fuse_server_,
                      FuseServer::create(*executor_, file_system, node_->get_file_cache(),
@@ -178,11 +178,15 @@ class DataServer {
     supervisor_.send_message(encode(message).bytes);
   }
 
+  FileSystem& get_application_file_system() {
+    return write_behind_ ? *write_behind_ : node_->get_file_system();
+  }
+
   Status create_s3_server() {
     ASSIGN_OR_RETURN(Listener listener, open_s3_listener(options_.settings));
     s3_address_ = listener.address;
     ASSIGN_OR_RETURN(s3_server_,
-                     s3::Server::create(*executor_, node_->get_file_system(),
+                     s3::Server::create(*executor_, get_application_file_system(),
                                         node_->get_client_memory(), std::move(listener.socket),
                                         s3::derive_credentials(secret_), get_budget().s3_bytes));
     return {};

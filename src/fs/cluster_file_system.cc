@@ -166,6 +166,21 @@ class ClusterFileSystem final : public FileSystem {
         RemoveEntry{.name = {directory, std::move(name)}, .condition = condition});
   }
 
+  Task<Status> remove_unannotated_directory(FileId directory, std::string name) override {
+    return run_in_directory(
+        directory, kChange, remove_entry,
+        RemoveEntry{
+            .name = {directory, std::move(name)}, .is_directory = true, .refuses_annotated = true});
+  }
+
+  Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
+                              std::string new_name, EntryCondition condition) override {
+    return run_rename({.source = {directory, std::move(name)},
+                       .target = {new_directory, std::move(new_name)},
+                       .refuses_directory = true,
+                       .condition = condition});
+  }
+
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                             std::string new_name, bool may_replace) override {
     return run_rename(

@@ -125,6 +125,13 @@ class FileSystem {
   virtual Task<Status> unlink_file_if(FileId directory, std::string name,
                                       EntryCondition condition) = 0;
 
+  /// As `remove_directory`, but also fails with ENOTEMPTY if the directory has an annotation.
+  virtual Task<Status> remove_unannotated_directory(FileId directory, std::string name) = 0;
+
+  /// As `rename_file`, but fails with ECANCELED unless `condition` holds for the new name.
+  virtual Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
+                                      std::string new_name, EntryCondition condition) = 0;
+
   /// Fails with EEXIST if the new name exists and `may_replace` is false.
   virtual Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                                     std::string new_name, bool may_replace) = 0;

@@ -64,6 +64,14 @@ class ForwardingFileSystem : public FileSystem {
                               EntryCondition condition) override {
     return target_.unlink_file_if(directory, std::move(name), condition);
   }
+  Task<Status> remove_unannotated_directory(FileId directory, std::string name) override {
+    return target_.remove_unannotated_directory(directory, std::move(name));
+  }
+  Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
+                              std::string new_name, EntryCondition condition) override {
+    return target_.rename_file_if(directory, std::move(name), new_directory, std::move(new_name),
+                                  condition);
+  }
   Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                             std::string new_name, bool may_replace) override {
     return target_.rename_entry(directory, std::move(name), new_directory, std::move(new_name),

@@ -102,7 +102,8 @@ struct AnnotatedAttributes {
 
 /// What a name must refer to when a request takes effect. The default accepts everything.
 struct EntryCondition {
-  bool must_be_absent = false;
+  bool must_be_absent = false;   ///< As a regular file: an entry of another type is accepted.
+  bool must_be_regular = false;  ///< An entry of another type gives ENOENT.
   std::optional<FileId> file;
   int64_t ctime_ns = 0;  ///< Of `file`.
 };

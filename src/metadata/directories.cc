@@ -87,6 +87,7 @@ Task<Status> serve_request(MetadataOperation operation, const FreeDirectory& req
   const FileLatch latch = co_await shard.latch_file(request.directory);
   const Result<Inode> inode = shard.load_inode(request.directory);
   if (!inode) co_return {};
+  if (request.refuses_annotated && !inode->annotation.empty()) co_return Error{ENOTEMPTY};
   if (!is_bug_planted("rmdir_skips_drain")) {
     CO_RETURN_IF_ERROR(co_await shard.get_holders().drain_file(request.directory, {}));
   }

@@ -152,8 +152,9 @@ Task<Status> serve_request(MetadataOperation operation, const RemoveEntry& reque
   CO_RETURN_IF_ERROR(check_removable(latched.entry->type, request.is_directory));
   CO_RETURN_IF_ERROR(co_await check_condition(shard, latched.entry, request.condition));
   if (needs_removal_transaction(shard, *latched.entry)) {
-    co_return co_await run_transaction(operation, request.name, std::move(latched),
-                                       RemoveEntryIntent{request.name, operation.get_request_id()});
+    co_return co_await run_transaction(
+        operation, request.name, std::move(latched),
+        RemoveEntryIntent{request.name, operation.get_request_id(), request.refuses_annotated});
   }
   Mutation mutation;
   CO_ASSIGN_OR_RETURN(const auto intent,

@@ -20,7 +20,9 @@ Task<Result<int64_t>> read_ctime(MetadataShard& shard, FileId file) {
 
 Task<Status> check_condition(MetadataShard& shard, const std::optional<Entry>& entry,
                              const EntryCondition& condition) {
-  if (condition.must_be_absent && entry) co_return Error{ECANCELED};
+  const bool is_regular = entry && entry->type == FileType::kRegular;
+  if (condition.must_be_absent && is_regular) co_return Error{ECANCELED};
+  if (condition.must_be_regular && !is_regular) co_return Error{ENOENT};
   if (!condition.file) co_return {};
   if (!entry || entry->file != condition.file) co_return Error{ECANCELED};
   // After the recall no node reaches the file by this name until the latch ends. So a later change

@@ -32,7 +32,8 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const RemoveEntr
   const ShardId inode_shard = get_inode_shard(entry.file);
   Task<Status> decision =
       entry.type == FileType::kDirectory
-          ? shard.call_shard(inode_shard, FreeDirectory{entry.file, transaction})
+          ? shard.call_shard(inode_shard,
+                             FreeDirectory{entry.file, transaction, intent.refuses_annotated})
           : shard.update_shard(inode_shard, DropLink{entry.get_link()});
   const Status outcome = co_await decision;
 

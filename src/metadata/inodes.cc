@@ -90,6 +90,7 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
     }
     remove_writer(inode, writer, WriterExit::kEvicted);
   }
+  if (has_writers) ++inode.ctime_ns;  // They may have overwritten data without publishing it.
   if (has_writers && inode.sync_count > 0)
     inode.sync_count = make_unstored_sync_count(shard, inode.sync_count);
   if (!inode.entry_writers.empty()) {  // They cannot publish their changes any more.

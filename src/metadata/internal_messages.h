@@ -42,6 +42,7 @@ struct FreeDirectory {
 
   FileId directory;
   TransactionId transaction;
+  bool refuses_annotated = false;  ///< See `RemoveEntry`.
 };
 
 /// Decides a rename: creates or replaces its target entry, or returns the earlier decision.
@@ -54,6 +55,7 @@ struct LinkEntry {
   EntryName target;
   Entry entry;
   bool may_replace = true;
+  EntryCondition condition;
   Status vote;  ///< The source's verdict. An error is the result unless a decision exists.
 };
 

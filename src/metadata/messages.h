@@ -95,6 +95,7 @@ struct RemoveEntry {
   bool is_directory = false;
   FileId released;  ///< The sender has given up this file, which saves a `Recall`.
   EntryCondition condition;
+  bool refuses_annotated = false;  ///< Fails with ENOTEMPTY for a directory with an annotation.
 };
 
 /// Goes to the shard of `source`. The sender must hold the target directory as for `CreateEntry`.
@@ -108,6 +109,7 @@ struct RenameEntry {
   bool may_replace = true;
   bool refuses_directory = false;  ///< Fails with EISDIR if `source` is one.
   FileId released;
+  EntryCondition condition;  ///< On `target`.
 };
 
 struct ListEntries {

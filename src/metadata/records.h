@@ -204,6 +204,7 @@ struct RenameIntent {
   EntryName source;
   EntryName target;
   bool may_replace = true;
+  EntryCondition condition;
 };
 
 /// Erases a finished rename's records in other shards.
@@ -217,6 +218,7 @@ struct ForgetRenameIntent {
 struct RemoveEntryIntent {
   EntryName name;
   std::variant<RequestId, Entry> purpose;
+  bool refuses_annotated = false;
 };
 
 /// Work that spans shards. It is replicated before it starts and each step is idempotent, so a new

@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "metadata/directory_moves.h"
 #include "metadata/entries.h"
+#include "metadata/entry_condition.h"
 #include "metadata/entry_removal.h"
 #include "metadata/intents.h"
 #include "metadata/links.h"
@@ -35,9 +36,10 @@ Task<Status> serve_request(MetadataOperation operation, const RenameEntry& reque
   if (request.refuses_directory && source.entry->type == FileType::kDirectory)
     co_return Error{EISDIR};
   if (request.source == request.target) co_return Error{request.may_replace ? EALREADY : EEXIST};
-  co_return co_await run_transaction(operation, request.source, std::move(source),
-                                     RenameIntent{operation.get_request_id(), request.source,
-                                                  request.target, request.may_replace});
+  co_return co_await run_transaction(
+      operation, request.source, std::move(source),
+      RenameIntent{operation.get_request_id(), request.source, request.target, request.may_replace,
+                   request.condition});
 }
 
 Task<Status> run_intent(MetadataShard& shard, TransactionId id, const RenameIntent& intent) {
@@ -51,7 +53,8 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const RenameInte
                  .requester = {intent.request.node, intent.request.lease},
                  .target = intent.target,
                  .entry = {entry.file, entry.type, entry.link_id},
-                 .may_replace = intent.may_replace};
+                 .may_replace = intent.may_replace,
+                 .condition = intent.condition};
   if (moves_directory) {
     next_stage.moved_directory = entry.file;
     link.vote = co_await begin_directory_move(shard, entry.file, {id, new_parent});
@@ -77,6 +80,7 @@ Task<Status> serve_request(MetadataOperation operation, const LinkEntry& request
   if (const auto decision = load_decision(shard, request.transaction)) co_return *decision;
   CO_RETURN_IF_ERROR(target);
   CO_RETURN_IF_ERROR(request.vote);
+  CO_RETURN_IF_ERROR(co_await check_condition(shard, target->entry, request.condition));
 
   Mutation mutation;
   std::optional<TransactionId> unlink_intent;

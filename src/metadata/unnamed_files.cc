@@ -24,32 +24,9 @@ Task<> start_intent_later(std::shared_ptr<MetadataShard> shard, TransactionId tr
   }
 }
 
-}  // namespace
-
-Task<Result<InodeGrant>> serve_request(MetadataOperation operation,
-                                       const CreateUnnamedFile& request) {
-  MetadataShard& shard = operation.shard;
-  Executor& executor = shard.get_context().executor;
-  const int64_t now_ns = executor.get_wall_time_ns();
-  Inode inode{.mode = request.mode & kModeMask,
-              .mtime_ns = now_ns,
-              .ctime_ns = now_ns,
-              .has_original_link = false,
-              .writers = {operation.get_sender()},
-              .sync_count = 0};
-  Mutation mutation;
-  const FileId file{shard.allocate_id(mutation)};
-  put_inode(mutation, file, inode);
-  put_record(mutation, make_intent_key(get_orphan_transaction(file)), OrphanIntent{file});
-  CO_ASSIGN_OR_RETURN(InodeGrant grant,
-                      operation.attempt.submit_with_reply(
-                          std::move(mutation), InodeGrant{make_inode_state(file, inode)}));
-  grant.hold = grant_hold(operation, file, inode);
-  executor.spawn(start_intent_later(shard.shared_from_this(), get_orphan_transaction(file)));
-  co_return grant;
-}
-
-Task<Status> serve_request(MetadataOperation operation, const LinkFile& request) {
+/// Returns the link of the replaced file, if an intent has yet to drop it in another shard.
+Task<Result<std::optional<Link>>> link_unnamed_file(MetadataOperation operation,
+                                                    const LinkFile& request) {
   MetadataShard& shard = operation.shard;
   if (request.annotation.size() > kMaxAnnotationLength) co_return Error{E2BIG};
   shard.get_holders().remove_holder(request.released, operation.get_request_id());
@@ -82,7 +59,43 @@ Task<Status> serve_request(MetadataOperation operation, const LinkFile& request)
   erase_record(mutation, intent_key);
   CO_RETURN_IF_ERROR(operation.attempt.submit_with_reply(std::move(mutation)));
   start_intent(shard, unlink_intent);
-  co_return {};
+  if (!replaced.entry || shard.has_inode_of(replaced.entry->file)) co_return std::nullopt;
+  co_return replaced.entry->get_link();
+}
+
+}  // namespace
+
+Task<Result<InodeGrant>> serve_request(MetadataOperation operation,
+                                       const CreateUnnamedFile& request) {
+  MetadataShard& shard = operation.shard;
+  Executor& executor = shard.get_context().executor;
+  const int64_t now_ns = executor.get_wall_time_ns();
+  Inode inode{.mode = request.mode & kModeMask,
+              .mtime_ns = now_ns,
+              .ctime_ns = now_ns,
+              .has_original_link = false,
+              .writers = {operation.get_sender()},
+              .sync_count = 0};
+  Mutation mutation;
+  const FileId file{shard.allocate_id(mutation)};
+  put_inode(mutation, file, inode);
+  put_record(mutation, make_intent_key(get_orphan_transaction(file)), OrphanIntent{file});
+  CO_ASSIGN_OR_RETURN(InodeGrant grant,
+                      operation.attempt.submit_with_reply(
+                          std::move(mutation), InodeGrant{make_inode_state(file, inode)}));
+  grant.hold = grant_hold(operation, file, inode);
+  executor.spawn(start_intent_later(shard.shared_from_this(), get_orphan_transaction(file)));
+  co_return grant;
+}
+
+Task<Status> serve_request(MetadataOperation operation, const LinkFile& request) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Link> replaced,
+                      co_await link_unnamed_file(operation, request));
+  if (!replaced) co_return {};
+  // The reply implies the new link count of the replaced file.
+  CO_RETURN_IF_ERROR(co_await operation.shard.get_primary().wait_for_commit());
+  co_return co_await operation.shard.update_shard(get_inode_shard(replaced->file),
+                                                  DropLink{*replaced});
 }
 
 }  // namespace mayfly

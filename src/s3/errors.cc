@@ -9,6 +9,7 @@ ErrorDescription describe_error(int code) {
   static constexpr std::array kDescriptions{MAYFLY_S3_ERRORS(MAYFLY_S3_DESCRIPTION)};
 #undef MAYFLY_S3_DESCRIPTION
   if (code > kErrorCodeBase) return kDescriptions.at(code - kErrorCodeBase - 1);
+  if (code == EACCES) return describe_error(kAccessDenied);
   if (code == ENOSPC) return describe_error(kInsufficientStorage);
   return describe_error(code == EIO || code == EROFS ? kServiceUnavailable : kInternalError);
 }

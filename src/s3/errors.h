@@ -56,8 +56,8 @@ struct ErrorDescription {
   unsigned http_status = 0;
 };
 
-/// Accepts any `Error::code`. An errno value always yields a 5xx status: only an operation can know
-/// that ENOENT means a missing object.
+/// Accepts any `Error::code`. An errno value other than EACCES yields a 5xx status: only an
+/// operation can know that ENOENT means a missing object.
 ErrorDescription describe_error(int code);
 
 }  // namespace mayfly::s3

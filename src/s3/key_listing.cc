@@ -18,7 +18,7 @@ std::string get_successor(std::string prefix) {
 Task<Result<std::vector<WalkedEntry>>> read_candidates(KeyWalker& walker, const KeyQuery& query,
                                                        size_t count) {
   std::vector<WalkedEntry> candidates;
-  while (candidates.size() < count) {
+  for (uint64_t key_bytes = 0; candidates.size() < count && key_bytes < query.max_key_bytes;) {
     CO_ASSIGN_OR_RETURN(auto walked, co_await walker.read_next_entry(count - candidates.size()));
     if (!walked) break;
     const std::optional<std::string> common_prefix = query.find_common_prefix(walked->key);
@@ -27,6 +27,7 @@ Task<Result<std::vector<WalkedEntry>>> read_candidates(KeyWalker& walker, const 
     } else if (common_prefix) {
       walker.skip_to_key(get_successor(*common_prefix));
     }
+    key_bytes += walked->key.size();
     candidates.push_back(*std::move(walked));
   }
   co_return candidates;
@@ -71,8 +72,9 @@ Task<Result<KeyPage>> list_keys(FileSystem& file_system, FileId bucket, const Ke
     if (listed_prefix) walker.skip_to_key(get_successor(*listed_prefix));
   }
 
-  // One key beyond the page proves that it is truncated.
-  while (page.keys.size() <= query.max_count) {
+  uint64_t key_bytes = 0;
+  while (true) {
+    // One key beyond the page proves that it is truncated.
     const size_t missing_count = query.max_count + 1 - page.keys.size();
     CO_ASSIGN_OR_RETURN(const std::vector<WalkedEntry> candidates,
                         co_await read_candidates(walker, query, missing_count));
@@ -84,12 +86,12 @@ Task<Result<KeyPage>> list_keys(FileSystem& file_system, FileId bucket, const Ke
         }));
     for (std::optional<ListedKey>& line : lines) {
       if (!line || (!page.keys.empty() && page.keys.back().key == line->key)) continue;
+      page.is_truncated = page.keys.size() == query.max_count || key_bytes >= query.max_key_bytes;
+      if (page.is_truncated) co_return page;
+      key_bytes += line->key.size();
       page.keys.push_back(*std::move(line));
     }
   }
-  page.keys.pop_back();
-  page.is_truncated = true;
-  co_return page;
 }
 
 }  // namespace mayfly::s3

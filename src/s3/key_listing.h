@@ -10,6 +10,7 @@ struct KeyQuery {
   std::string delimiter;  ///< Valid UTF-8.
   std::string after_key;
   size_t max_count = 0;
+  uint64_t max_key_bytes = UINT64_MAX;  ///< A page ends with the key that reaches this total.
 
   /// Returns the common prefix that stands for `key`, which starts with `prefix`, if there is one.
   std::optional<std::string> find_common_prefix(const std::string& key) const;

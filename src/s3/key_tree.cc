@@ -17,6 +17,7 @@ Task<Result<Attributes>> find_or_make_directory(FileSystem& file_system, const E
     Result<Attributes> found = co_await file_system.look_up(entry.directory, entry.name);
     if (found.get_code() != ENOENT) co_return found;
     found = co_await file_system.make_directory(entry.directory, entry.name, kDirectoryMode);
+    if (found.get_code() == ENOENT) co_return make_moved_directory_error();
     if (found.get_code() != EEXIST) co_return found;
   }
 }
@@ -42,19 +43,35 @@ Task<Result<EntryCondition>> check_write_conditions(FileSystem& file_system, con
   co_return condition;
 }
 
+/// Awaits `write`, again if it fails with ECANCELED and `conditions` still hold.
+Task<Status> write_conditionally(FileSystem& file_system, const EntryName& entry,
+                                 const WriteConditions& conditions, ConditionalWrite write) {
+  for (int attempt = 0; attempt < kMaxConditionalAttempts; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const EntryCondition condition,
+                        co_await check_write_conditions(file_system, entry, conditions));
+    const Status status = co_await write(condition);
+    if (status.get_code() != ECANCELED) co_return status;
+    if (conditions.must_be_absent) co_return Error{kPreconditionFailed, "the key exists"};
+  }
+  co_return Error{kConditionalRequestConflict, "the object is being changed concurrently"};
+}
+
 Task<Status> delete_marker(FileSystem& file_system, FileId bucket, std::string_view key) {
   CO_ASSIGN_OR_RETURN(const EntryName marker, co_await find_entry(file_system, bucket, key));
+  CO_RETURN_IF_ERROR(co_await find_marker(file_system, marker.directory));
   CO_RETURN_IF_ERROR(co_await file_system.set_attributes(marker.directory, {.annotation = ""}));
   key.remove_suffix(1);
   CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_entry(file_system, bucket, key));
-  const Status status = co_await file_system.remove_directory(entry.directory, entry.name);
-  co_return status.get_code() == ENOTEMPTY ? Status() : status;
+  const Status status =
+      co_await file_system.remove_unannotated_directory(entry.directory, entry.name);
+  co_return status.get_code() == ENOTEMPTY || status.get_code() == EACCES ? Status() : status;
 }
 
 Task<Status> delete_file(FileSystem& file_system, FileId bucket, std::string_view key,
                          WriteConditions conditions) {
   CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_entry(file_system, bucket, key));
   co_return co_await write_conditionally(file_system, entry, conditions, [&](auto condition) {
+    condition.must_be_regular = true;
     return file_system.unlink_file_if(entry.directory, entry.name, condition);
   });
 }
@@ -69,8 +86,40 @@ Task<Status> remove_directories(FileSystem& file_system, FileId parent,
         }
         co_return true;
       }));
-  const Status status = co_await file_system.remove_directory(parent, directory.name);
+  // The annotation of a bucket's own directory is no marker.
+  const auto remove = parent == kRootDirectory ? &FileSystem::remove_directory
+                                               : &FileSystem::remove_unannotated_directory;
+  const Status status = co_await (file_system.*remove)(parent, directory.name);
   co_return status.get_code() == ENOENT ? Status() : status;
+}
+
+Task<Result<bool>> is_marker(FileSystem& file_system, FileId directory) {
+  const Result<Object> marker = co_await find_marker(file_system, directory);
+  if (!marker && marker.get_code() != kNoSuchKey) co_return marker.get_error();
+  co_return marker.is_ok();
+}
+
+/// Returns whether an object or, with `counts_all_types`, any other file is below `directory`.
+Task<Result<bool>> search_tree(FileSystem& file_system, FileId directory, bool counts_all_types) {
+  const auto is_counted = [&](const DirectoryEntry& entry) {
+    return counts_all_types ? entry.type != FileType::kDirectory : entry.type == FileType::kRegular;
+  };
+  // An unsorted listing can stop after a few shards.
+  for (DirectoryCursor cursor{directory};;) {
+    const auto entries = co_await file_system.read_directory(cursor);
+    if (entries.get_code() == ESTALE) co_return false;
+    CO_RETURN_IF_ERROR(entries);
+    if (entries->empty()) co_return false;
+    if (std::ranges::any_of(*entries, is_counted)) co_return true;
+    for (const DirectoryEntry& entry : *entries) {
+      if (entry.type != FileType::kDirectory) continue;
+      CO_ASSIGN_OR_RETURN(bool is_found,
+                          co_await search_tree(file_system, entry.id, counts_all_types));
+      if (is_found) co_return true;
+      CO_ASSIGN_OR_RETURN(is_found, co_await is_marker(file_system, entry.id));
+      if (is_found) co_return true;
+    }
+  }
 }
 
 }  // namespace
@@ -84,6 +133,10 @@ Status check_bucket_name(std::string_view name) {
 
 Error make_marker_data_error(std::string_view key) {
   return make_error(kInvalidArgument, "key '{}' names a directory, which cannot hold data", key);
+}
+
+Error make_moved_directory_error() {
+  return {kServiceUnavailable, "a directory of the key was moved or removed during the upload"};
 }
 
 Status check_key(std::string_view key, size_t max_length) {
@@ -175,58 +228,51 @@ Task<Result<Object>> find_listed_object(FileSystem& file_system, FileId director
   co_return co_await find_object(file_system, {directory, entry.name});
 }
 
-Task<Status> write_conditionally(FileSystem& file_system, const EntryName& entry,
-                                 const WriteConditions& conditions,
-                                 std::function<Task<Status>(EntryCondition)> write) {
-  for (int attempt = 0; attempt < kMaxConditionalAttempts; ++attempt) {
-    CO_ASSIGN_OR_RETURN(const EntryCondition condition,
-                        co_await check_write_conditions(file_system, entry, conditions));
-    const Status status = co_await write(condition);
-    if (status.get_code() != ECANCELED) co_return status;
-    if (conditions.must_be_absent) co_return Error{kPreconditionFailed, "the key exists"};
+Task<Status> replace_entry(FileSystem& file_system, const EntryName& entry,
+                           const WriteConditions& conditions, ConditionalWrite write) {
+  while (true) {
+    Status status = co_await write_conditionally(file_system, entry, conditions, write);
+    if (status.get_code() != EISDIR) co_return status;
+    status = co_await remove_empty_tree(file_system, entry);
+    if (status.get_code() == ENOTEMPTY) {
+      co_return make_error(kInvalidArgument,
+                           "the key cannot be a path: '{}' is a directory that is not empty",
+                           entry.name);
+    }
+    if (!status && status.get_code() != ENOTDIR) co_return status;
   }
-  co_return Error{kConditionalRequestConflict, "the object is being changed concurrently"};
 }
 
 Task<Status> delete_key(FileSystem& file_system, FileId bucket, std::string_view key,
                         std::optional<std::string_view> if_match) {
   CO_RETURN_IF_ERROR(check_key(key, kMaxReadableKeyLength));
-  const bool is_marker = key.ends_with('/');
-  if (is_marker && if_match) {
+  const bool names_marker = key.ends_with('/');
+  if (names_marker && if_match) {
     co_return Error{kNotImplemented, "a directory marker cannot be deleted conditionally"};
   }
   const Status status =
-      co_await (is_marker ? delete_marker(file_system, bucket, key)
-                          : delete_file(file_system, bucket, key, {.if_match = if_match}));
+      co_await (names_marker ? delete_marker(file_system, bucket, key)
+                             : delete_file(file_system, bucket, key, {.if_match = if_match}));
   const int code = status.get_code();
   if (code != kNoSuchKey && code != ENOENT && code != ESTALE && code != EISDIR) co_return status;
   co_return if_match ? make_missing_key_error() : Status();
 }
 
 Task<Result<bool>> contains_object(FileSystem& file_system, FileId directory) {
-  // An unsorted listing can stop after a few shards.
-  for (DirectoryCursor cursor{directory};;) {
-    const auto entries = co_await file_system.read_directory(cursor);
-    if (entries.get_code() == ESTALE) co_return false;
-    CO_RETURN_IF_ERROR(entries);
-    if (entries->empty()) break;
-    if (std::ranges::count(*entries, FileType::kRegular, &DirectoryEntry::type) > 0) co_return true;
-    for (const DirectoryEntry& entry : *entries) {
-      if (entry.type != FileType::kDirectory) continue;
-      CO_ASSIGN_OR_RETURN(const bool has_object, co_await contains_object(file_system, entry.id));
-      if (has_object) co_return true;
-    }
-  }
-  const Result<Object> marker = co_await find_marker(file_system, directory);
-  if (!marker && marker.get_code() != kNoSuchKey) co_return marker.get_error();
-  co_return marker.is_ok();
+  CO_ASSIGN_OR_RETURN(const bool is_found,
+                      co_await search_tree(file_system, directory, /*counts_all_types=*/false));
+  if (is_found) co_return true;
+  co_return co_await is_marker(file_system, directory);
 }
 
 Task<Status> remove_empty_tree(FileSystem& file_system, const EntryName& entry) {
   const Result<FileId> id = co_await find_file(file_system, entry, FileType::kDirectory);
   if (!id) co_return id.get_code() == kNoSuchKey ? Status() : id.get_error();
-  CO_ASSIGN_OR_RETURN(const bool has_object, co_await contains_object(file_system, *id));
-  if (has_object) co_return Error{ENOTEMPTY};
+  CO_ASSIGN_OR_RETURN(const bool is_annotated, co_await is_marker(file_system, *id));
+  if (is_annotated && entry.directory != kRootDirectory) co_return Error{ENOTEMPTY};
+  CO_ASSIGN_OR_RETURN(const bool has_contents,
+                      co_await search_tree(file_system, *id, /*counts_all_types=*/true));
+  if (has_contents) co_return Error{ENOTEMPTY};
   co_return co_await remove_directories(file_system, entry.directory,
                                         {entry.name, *id, FileType::kDirectory});
 }

@@ -21,6 +21,7 @@ inline constexpr size_t kMaxKeyLength = 1024;
 Status check_bucket_name(std::string_view name);
 
 Error make_marker_data_error(std::string_view key);
+Error make_moved_directory_error();
 
 /// Fails with InvalidArgument or KeyTooLongError unless `key` can be a path.
 Status check_key(std::string_view key, size_t max_length);
@@ -53,10 +54,11 @@ Task<Result<Object>> find_key(FileSystem& file_system, FileId bucket, std::strin
 Task<Result<Object>> find_listed_object(FileSystem& file_system, FileId directory,
                                         const DirectoryEntry& entry);
 
-/// Awaits `write`, again if it fails with ECANCELED and `conditions` still hold.
-Task<Status> write_conditionally(FileSystem& file_system, const EntryName& entry,
-                                 const WriteConditions& conditions,
-                                 std::function<Task<Status>(EntryCondition)> write);
+/// Awaits `write`, which puts a file at `entry` if its argument holds, until `conditions` have held
+/// at that moment or have failed. Removes a directory without objects that has the name.
+using ConditionalWrite = std::function<Task<Status>(EntryCondition)>;
+Task<Status> replace_entry(FileSystem& file_system, const EntryName& entry,
+                           const WriteConditions& conditions, ConditionalWrite write);
 
 /// Without `if_match`, deleting an object that does not exist succeeds.
 Task<Status> delete_key(FileSystem& file_system, FileId bucket, std::string_view key,

@@ -11,6 +11,8 @@ constexpr uint64_t kMaxPageSize = 1000;
 constexpr uint64_t kMaxBucketPageSize = 10'000;
 /// A typical line of a listing, in all its representations.
 constexpr uint64_t kBytesPerLine = kKiB;
+/// Keeps a page of long keys near the memory that `kBytesPerLine` charges.
+constexpr uint64_t kMaxKeyBytesPerPage = 256 * kKiB;
 
 /// A listing's response under construction.
 struct ListingDocument : XmlBuilder {
@@ -81,7 +83,8 @@ XmlBuilder& add_owner(XmlBuilder& content) {
 /// Adds what both versions of ListObjects return. Returns the last key of a truncated page.
 Task<Result<std::optional<std::string>>> add_key_page(Call& call, std::string_view after_key,
                                                       ListingDocument& document) {
-  CO_ASSIGN_OR_RETURN(const auto query, make_query(call.target.parameters, after_key, document));
+  CO_ASSIGN_OR_RETURN(auto query, make_query(call.target.parameters, after_key, document));
+  query.max_key_bytes = kMaxKeyBytesPerPage;
   CO_ASSIGN_OR_RETURN(const KeyPage page,
                       co_await list_keys(call.context.file_system, call.bucket, query));
   document.add_text("Name", call.target.bucket)
@@ -250,7 +253,7 @@ Task<Result<Response>> list_multipart_uploads(Call& call) {
 Task<Result<Response>> list_parts(Call& call) {
   FileSystem& file_system = call.context.file_system;
   CO_ASSIGN_OR_RETURN(const Upload upload,
-                      co_await find_upload(file_system, call.bucket, call.target));
+                      co_await find_open_upload(file_system, call.bucket, call.target));
   CO_ASSIGN_OR_RETURN(const auto marker, call.target.parameters.find_number("part-number-marker"));
   CO_ASSIGN_OR_RETURN(auto document, co_await begin_listing(call, "max-parts"));
   const auto add_part = [&](const DirectoryEntry& entry) -> Task<Status> {
@@ -263,7 +266,9 @@ Task<Result<Response>> list_parts(Call& call) {
   };
   const EntryName after =
       upload.get_part_entry(std::min<uint64_t>(marker.value_or(0), kMaxPartNumber));
-  const auto is_listed = [](const DirectoryEntry&) { return true; };
+  const auto is_listed = [](const DirectoryEntry& entry) {
+    return parse_part_number(entry.name).is_ok();
+  };
   CO_ASSIGN_OR_RETURN(const auto last_name,
                       co_await add_entries(call, after, document.max_count, is_listed, add_part));
   if (last_name) document.add_value("NextPartNumberMarker", *parse_part_number(*last_name));

@@ -1,13 +1,14 @@
 #include "s3/operations.h"
-#include "s3/part_list.h"
 #include "s3/text.h"
+#include "s3/upload_endings.h"
+#include "s3/uploads.h"
 #include "s3/write_steps.h"
 
 namespace mayfly::s3 {
 namespace {
 
 Task<Result<Upload>> find_requested_upload(Call& call) {
-  return find_upload(call.context.file_system, call.bucket, call.target);
+  return find_open_upload(call.context.file_system, call.bucket, call.target);
 }
 
 Result<bool> is_composite_requested(const FieldMap& headers, Algorithm algorithm) {
@@ -43,57 +44,6 @@ Status select_copied_range(const FieldMap& headers, ObjectReader& reader) {
   }
   reader.select_range(*range);
   return {};
-}
-
-Task<Status> append_part(Call& call, const Upload& upload, const Part& part, ObjectWriter& writer) {
-  Result<ObjectReader> reader =
-      co_await ObjectReader::open_object(call.context, upload.get_part_entry(part.number));
-  if (!reader && reader.get_code() != kNoSuchKey) co_return reader.get_error();
-  if (!reader || reader->get_object().metadata.etag != part.etag) {
-    co_return make_error(kInvalidPart, "part {} was replaced or removed meanwhile", part.number);
-  }
-  co_return co_await writer.append_object(*reader, nullptr);
-}
-
-/// Copies the parts into the object, and publishes it.
-Task<Result<ObjectMetadata>> assemble_object(Call& call, const Upload& upload) {
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<Part> parts,
-      co_await find_parts(call.context.file_system, upload, std::move(call.document.records)));
-  call.document_credit = {};
-  Result<ObjectMetadata> metadata;
-  co_await RunUnlocked([&] { metadata = combine_parts(upload, parts, call.headers); });
-  CO_RETURN_IF_ERROR(metadata);
-  CO_ASSIGN_OR_RETURN(ObjectWriter writer, co_await begin_object(call));
-  for (const Part& part : parts) {
-    CO_RETURN_IF_ERROR(co_await append_part(call, upload, part, writer));
-  }
-  CO_RETURN_IF_ERROR(co_await finish_object(call, writer, *metadata));
-  co_return metadata;
-}
-
-/// Returns the key's object if the requested upload has made it, and otherwise `error`.
-Task<Result<ObjectMetadata>> find_completed_object(Call& call, Error error) {
-  Result<Object> object = co_await find_key(call.context.file_system, call.bucket, call.target.key);
-  if (!object) co_return object.get_code() == kNoSuchKey ? error : object.get_error();
-  const std::string& id = object->metadata.upload_id;
-  if (id.empty() || id != call.target.parameters.get_value("uploadId")) co_return error;
-  co_return std::move(object->metadata);
-}
-
-/// A client repeats the request if it gets no response, so each step may have been done already.
-Task<Result<ObjectMetadata>> complete_upload(Call& call) {
-  const Result<Upload> upload = co_await find_requested_upload(call);
-  if (!upload && upload.get_code() != kNoSuchUpload) co_return upload.get_error();
-  if (!upload) co_return co_await find_completed_object(call, upload.get_error());
-  Result<ObjectMetadata> metadata = co_await find_completed_object(call, {kNoSuchKey});
-  if (metadata.get_code() == kNoSuchKey) metadata = co_await assemble_object(call, *upload);
-  if (metadata.get_code() == kInvalidPart || metadata.get_code() == kPreconditionFailed) {
-    metadata = co_await find_completed_object(call, metadata.get_error());
-  }
-  CO_RETURN_IF_ERROR(metadata);
-  CO_RETURN_IF_ERROR(co_await remove_upload(call.context.file_system, *upload));
-  co_return metadata;
 }
 
 }  // namespace
@@ -152,8 +102,7 @@ Task<Result<Response>> complete_multipart_upload(Call& call) {
 }
 
 Task<Result<Response>> abort_multipart_upload(Call& call) {
-  CO_ASSIGN_OR_RETURN(const Upload upload, co_await find_requested_upload(call));
-  CO_RETURN_IF_ERROR(co_await remove_upload(call.context.file_system, upload));
+  CO_RETURN_IF_ERROR(co_await abort_upload(call));
   co_return Response{kStatusNoContent};
 }
 

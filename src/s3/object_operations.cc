@@ -82,8 +82,11 @@ Task<Result<ObjectMetadata>> put_marker(Call& call, HeaderList headers, bool has
   metadata.headers = std::move(headers);
   CO_ASSIGN_OR_RETURN(const EntryName entry,
                       co_await create_directories(file_system, call.bucket, call.target.key));
-  CO_RETURN_IF_ERROR(
-      co_await file_system.set_attributes(entry.directory, {.annotation = encode(metadata).bytes}));
+  const Result<Attributes> annotated =
+      co_await file_system.set_attributes(entry.directory, {.annotation = encode(metadata).bytes});
+  if (annotated.get_code() == ESTALE) co_return make_moved_directory_error();
+  CO_RETURN_IF_ERROR(annotated);
+  CO_RETURN_IF_ERROR(co_await check_key_entry(call, entry));
   co_return metadata;
 }
 

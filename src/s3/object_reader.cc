@@ -17,13 +17,26 @@ Task<Result<ObjectReader>> ObjectReader::open_object(Context& context, const Ent
     CO_ASSIGN_OR_RETURN(Object object, co_await find_object(context.file_system, entry,
                                                             &FileSystem::look_up_for_reading));
     ObjectReader reader(context, std::move(object));
-    if (reader.is_complete()) co_return reader;
-    const auto opened = co_await context.file_system.open_file(reader.object_.attributes.id, {});
-    if (opened.get_code() == ESTALE) continue;
-    CO_RETURN_IF_ERROR(opened);
-    reader.handle_.emplace(context, opened->handle);
-    co_return reader;
+    if (entry.name.empty()) co_return reader;
+    const Status status = co_await reader.open_file();
+    if (status) co_return reader;
+    if (status.get_code() != ESTALE) co_return status.get_error();
   }
+}
+
+Task<Status> ObjectReader::open_file() {
+  FileSystem& file_system = context_->file_system;
+  const FileId file = object_.attributes.id;
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await file_system.open_file(file, {}));
+  handle_.emplace(*context_, opened.handle);
+  if (!object_.attributes.has_writer) co_return {};
+  // The registration of a writer outlasts its close.
+  CO_ASSIGN_OR_RETURN(const Attributes collected, co_await file_system.collect_attributes(file));
+  CO_ASSIGN_OR_RETURN(auto current, co_await file_system.get_annotated_attributes(file));
+  if (!collected.has_writer) current.attributes = collected;
+  object_ = make_object(current);
+  select_range({0, object_.attributes.size});
+  co_return {};
 }
 
 void ObjectReader::select_range(ByteRange range) {
@@ -33,8 +46,14 @@ void ObjectReader::select_range(ByteRange range) {
 }
 
 Task<Result<Piece>> ObjectReader::read_piece() {
-  while (pending_pieces_.size() < kMaxPiecesInFlight && fetch_offset_ < range_.end) {
+  // No buffer is held while data is in the archive, which may take any time to deliver it.
+  const bool is_importing = object_.attributes.is_importing;
+  const size_t max_piece_count = is_importing ? 1 : kMaxPiecesInFlight;
+  while (pending_pieces_.size() < max_piece_count && fetch_offset_ < range_.end) {
     const uint64_t begin = fetch_offset_;
+    if (is_importing) {
+      CO_RETURN_IF_ERROR(co_await context_->file_system.read_file(handle_->get(), begin, 1));
+    }
     fetch_offset_ = std::min(begin + context_->get_piece_length(begin), range_.end);
     pending_pieces_.push_back(std::make_shared<PendingPiece>());
     context_->executor.spawn(
@@ -66,10 +85,12 @@ Task<> ObjectReader::fetch_piece(Context& context, FileHandle handle, ByteRange 
 
 Task<Status> ObjectReader::check_unchanged() const {
   const Attributes& opened = object_.attributes;
-  if (opened.has_writer) co_return {};
   CO_ASSIGN_OR_RETURN(const Attributes current,
                       co_await context_->file_system.get_attributes(opened.id));
-  if (current.has_writer || current.ctime_ns != opened.ctime_ns) co_return make_change_error();
+  if (current.registration_count != opened.registration_count ||
+      current.truncate_count != opened.truncate_count) {
+    co_return make_change_error();
+  }
   co_return {};
 }
 

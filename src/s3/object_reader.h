@@ -34,8 +34,8 @@ class ObjectReader {
   /// Discards what has been read ahead.
   void select_range(ByteRange range);
 
-  /// Returns the next piece. Fails with EIO, at the last piece if not before, if a file that had no
-  /// writer has been changed through the mount, so a complete result never mixes two versions.
+  /// Returns the next piece. Fails with EIO, at the last piece if not before, if the file has been
+  /// truncated or has got a new writer, so only a writer that had it open can change the result.
   Task<Result<Piece>> read_piece();
 
  private:
@@ -48,11 +48,12 @@ class ObjectReader {
 
   static Task<> fetch_piece(Context& context, FileHandle handle, ByteRange range,
                             std::shared_ptr<PendingPiece> pending);
+  Task<Status> open_file();
   Task<Status> check_unchanged() const;
 
   Context* context_;
   Object object_;
-  std::optional<ScopedHandle> handle_;  ///< An empty object needs none.
+  std::optional<ScopedHandle> handle_;  ///< A directory marker has none.
   ByteRange range_;
   uint64_t fetch_offset_ = 0;
   std::deque<std::shared_ptr<PendingPiece>> pending_pieces_;

@@ -54,26 +54,11 @@ Task<Status> ObjectWriter::publish_object(const ObjectMetadata& metadata,
                                           const WriteConditions& conditions) {
   CO_RETURN_IF_ERROR(co_await wait_for_writes(0));
   const std::string annotation = encode(metadata).bytes;
-  co_return co_await write_conditionally(
-      context_->file_system, entry_, conditions,
-      [&](EntryCondition condition) { return link_file(annotation, condition); });
-}
-
-Task<Status> ObjectWriter::link_file(const std::string& annotation,
-                                     EntryCondition condition) const {
   FileSystem& file_system = context_->file_system;
-  while (true) {
-    Status status = co_await file_system.link_file(handle_.get(), entry_.directory, entry_.name,
-                                                   annotation, condition);
-    if (status.get_code() != EISDIR) co_return status;
-    status = co_await remove_empty_tree(file_system, entry_);
-    if (status.get_code() == ENOTEMPTY) {
-      co_return make_error(kInvalidArgument,
-                           "the key cannot be a path: '{}' is a directory that is not empty",
-                           entry_.name);
-    }
-    if (!status && status.get_code() != ENOTDIR) co_return status;
-  }
+  co_return co_await replace_entry(file_system, entry_, conditions, [&](EntryCondition condition) {
+    return file_system.link_file(handle_.get(), entry_.directory, entry_.name, annotation,
+                                 condition);
+  });
 }
 
 }  // namespace mayfly::s3

@@ -8,6 +8,10 @@ namespace {
 
 constexpr uint64_t kMinPartSize = 5 * kMiB;
 
+std::string_view get_etag(const FieldMap& record) {
+  return trim_characters(record.get_value("ETag"), " \"");
+}
+
 /// Completes `part`, of which the number is set.
 Task<Status> load_part(FileSystem& file_system, const Upload& upload, const FieldMap& record,
                        Part& part) {
@@ -17,7 +21,7 @@ Task<Status> load_part(FileSystem& file_system, const Upload& upload, const Fiel
   }
   CO_RETURN_IF_ERROR(stored);
   part = {part.number, stored->attributes.size, stored->metadata.etag, stored->metadata.checksum};
-  if (const auto etag = trim_characters(record.get_value("ETag"), " \""); etag != part.etag) {
+  if (const auto etag = get_etag(record); etag != part.etag) {
     co_return make_error(kInvalidPart, "part {} does not have the ETag '{}'", part.number, etag);
   }
   for (const auto& [name, value] : record) {
@@ -74,22 +78,21 @@ Task<Result<std::vector<Part>>> find_parts(FileSystem& file_system, const Upload
   co_return parts;
 }
 
+std::string combine_etags(const std::vector<FieldMap>& records) {
+  const std::unique_ptr<Hasher> hasher = Hasher::create(Algorithm::kMd5);
+  for (const FieldMap& record : records) hasher->add_bytes(decode_hex(get_etag(record)));
+  return fmt::format("{}-{}", encode_hex(hasher->take_digest()), records.size());
+}
+
 Result<ObjectMetadata> combine_parts(const Upload& upload, const std::vector<Part>& parts,
                                      const FieldMap& headers) {
-  const std::unique_ptr<Hasher> hasher = Hasher::create(Algorithm::kMd5);
   uint64_t size = 0;
-  for (const Part& part : parts) {
-    hasher->add_bytes(decode_hex(part.etag));
-    size += part.size;
-  }
+  for (const Part& part : parts) size += part.size;
   ASSIGN_OR_RETURN(const auto expected_size, headers.find_number("x-amz-mp-object-size"));
   if (expected_size.value_or(size) != size) {
     return make_error(kInvalidRequest, "the parts have {} bytes, not {}", size, *expected_size);
   }
-  ObjectMetadata metadata{
-      .etag = fmt::format("{}-{}", encode_hex(hasher->take_digest()), parts.size()),
-      .headers = upload.settings.headers,
-      .upload_id = upload.id};
+  ObjectMetadata metadata{.headers = upload.settings.headers, .upload_id = upload.id};
 
   ASSIGN_OR_RETURN(const std::optional<Checksum> expected, find_checksum(headers));
   std::optional<Algorithm> algorithm = upload.settings.algorithm;

@@ -18,8 +18,11 @@ struct Part {
 Task<Result<std::vector<Part>>> find_parts(FileSystem& file_system, const Upload& upload,
                                            std::vector<FieldMap> records);
 
-/// Returns the metadata of the object that `parts` form, and checks it against the size and the
-/// checksum that `headers` state.
+/// Returns the ETag of the object that the <Part> `records` describe.
+std::string combine_etags(const std::vector<FieldMap>& records);
+
+/// Returns the metadata of the object that `parts` form, without its ETag, and checks it against
+/// the size and the checksum that `headers` state.
 Result<ObjectMetadata> combine_parts(const Upload& upload, const std::vector<Part>& parts,
                                      const FieldMap& headers);
 

@@ -12,6 +12,8 @@ namespace {
 
 namespace http = boost::beast::http;
 
+constexpr size_t kReceiveBytes = 8 * kKiB;
+
 Error make_header_limit_error() {
   return make_error(kRequestHeaderSectionTooLarge, "the headers exceed {} bytes", kMaxHeaderBytes);
 }
@@ -112,7 +114,7 @@ Result<bool> RequestParser::parse_input() {
 Result<bool> RequestParser::receive_input() {
   // The parser's own limit does not cover the size lines and trailers of a chunked body.
   if (input_.size() > kMaxHeaderBytes) return make_header_limit_error();
-  std::array<char, kMaxHeaderBytes> buffer;
+  std::array<char, kReceiveBytes> buffer;
   ASSIGN_OR_RETURN(const size_t length, stream_.receive_bytes(buffer));
   input_.append(buffer.data(), length);
   return length > 0;

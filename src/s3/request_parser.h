@@ -7,8 +7,9 @@
 
 namespace mayfly::s3 {
 
-/// The limit of the request line and the headers together, as in Amazon S3.
-inline constexpr size_t kMaxHeaderBytes = 8 * kKiB;
+/// The limit of the request line and the headers together: that of Amazon S3, and a path of 4,096
+/// percent-encoded bytes.
+inline constexpr size_t kMaxHeaderBytes = 8 * kKiB + 12 * kKiB;
 
 /// Reads HTTP/1.1 requests from a stream without ever waiting. It is unusable after an error.
 /// Not thread-safe.

@@ -78,6 +78,25 @@ bool is_header_supported(std::string_view name, std::string_view value) {
          });
 }
 
+/// Fails if a request would change something without regard to a header that restricts it.
+Status check_restrictions(const Route& route, const FieldMap& headers) {
+  if (route.method == "GET" || route.method == "HEAD") return {};
+  // Some clients repeat the conditions of a completion in the earlier requests of its upload.
+  const bool prepares_upload = route.operation == create_multipart_upload ||
+                               route.operation == upload_part ||
+                               route.operation == upload_part_copy;
+  const bool writes_object = route.operation == put_object || route.operation == copy_object ||
+                             route.operation == complete_multipart_upload || prepares_upload;
+  for (const auto& [name, value] : headers) {
+    if (name == "content-range" || name == "if-unmodified-since" ||
+        (name == "if-none-match" && !writes_object) ||
+        (name == "if-match" && !writes_object && route.operation != delete_object)) {
+      return make_error(kNotImplemented, "header {} is not supported in this request", name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<const Route*> find_route(const Request& request) {
@@ -92,6 +111,7 @@ Result<const Route*> find_route(const Request& request) {
     if (route.method == method && route.resource == resource &&
         (route.data_source == DataSource::kCopySource) == headers.contains(kCopySourceHeader) &&
         accepts_parameters(route, target.parameters)) {
+      RETURN_IF_ERROR(check_restrictions(route, headers));
       return &route;
     }
   }

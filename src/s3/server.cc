@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "runtime/socket.h"
+#include "s3/permissions.h"
 #include "s3/socket_stream.h"
 
 namespace mayfly::s3 {
@@ -44,7 +45,8 @@ Server::Server(ThreadedExecutor& executor, FileSystem& file_system, ClientMemory
                std::unique_ptr<PolledDescriptor> listener, Credentials credentials,
                uint64_t memory_bytes)
     : executor_(executor),
-      service_(executor, file_system, client_memory, std::move(credentials), memory_bytes),
+      file_system_(create_permission_checking_file_system(file_system, ::geteuid())),
+      service_(executor, *file_system_, client_memory, std::move(credentials), memory_bytes),
       acceptor_(executor.get_thread(0), std::move(listener)),
       max_connection_count_(compute_connection_limit(memory_bytes)) {}
 

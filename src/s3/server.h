@@ -24,6 +24,7 @@ class Server {
   Task<> serve_stream(std::unique_ptr<Stream> stream);
 
   ThreadedExecutor& executor_;
+  const std::unique_ptr<FileSystem> file_system_;
   Service service_;
   Acceptor acceptor_;
   const size_t max_connection_count_;

@@ -6,6 +6,8 @@
 namespace mayfly::s3 {
 namespace {
 
+constexpr uint32_t kClosedUploadMode = 0700;
+
 using EntryVisitor = std::function<Task<Status>(const DirectoryEntry&)>;
 
 std::string make_directory_name(FileId bucket, std::string_view id) {
@@ -39,6 +41,9 @@ Task<Status> remove_upload_directory(FileSystem& file_system, const DirectoryEnt
     const Status status = co_await file_system.unlink_file(directory.id, part.name);
     co_return status.get_code() == ENOENT ? Status() : status;
   };
+  const Result<Attributes> closed =
+      co_await file_system.set_attributes(directory.id, {.mode = kClosedUploadMode});
+  if (!closed) co_return closed.get_code() == ESTALE ? Status() : closed.get_error();
   while (true) {
     CO_RETURN_IF_ERROR(co_await visit_entries(file_system, directory.id, "", remove_part));
     const Status status = co_await file_system.remove_directory(kHiddenDirectory, directory.name);
@@ -52,6 +57,8 @@ Task<Status> remove_upload_directory(FileSystem& file_system, const DirectoryEnt
 EntryName Upload::get_part_entry(uint32_t number) const {
   return {directory.id, fmt::format("{:05}", number)};
 }
+
+bool Upload::is_closed() const { return directory.mode == kClosedUploadMode; }
 
 Result<uint32_t> parse_part_number(std::string_view text) {
   const uint64_t number = parse_unsigned(text).value_or(0);
@@ -86,6 +93,13 @@ Task<Result<Upload>> find_upload(FileSystem& file_system, FileId bucket, const T
   CO_RETURN_IF_ERROR(directory);
   CO_ASSIGN_OR_RETURN(Upload upload, co_await load_upload(file_system, bucket, id, *directory));
   if (upload.settings.key != target.key) co_return make_missing_upload_error(id);
+  co_return upload;
+}
+
+Task<Result<Upload>> find_open_upload(FileSystem& file_system, FileId bucket,
+                                      const Target& target) {
+  CO_ASSIGN_OR_RETURN(Upload upload, co_await find_upload(file_system, bucket, target));
+  if (upload.is_closed()) co_return make_missing_upload_error(upload.id);
   co_return upload;
 }
 

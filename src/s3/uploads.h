@@ -27,6 +27,9 @@ struct Upload {
   int64_t start_time_ns = 0;
 
   EntryName get_part_entry(uint32_t number) const;
+
+  /// Returns whether the removal of the upload has begun. Until then no entry is unlinked.
+  bool is_closed() const;
 };
 
 /// Fails with InvalidArgument unless `text` is a number from 1 to `kMaxPartNumber`.
@@ -41,11 +44,14 @@ Task<Result<std::string>> create_upload(Context& context, FileId bucket,
 /// Fails with NoSuchUpload unless the parameter uploadId names an upload of the target's key.
 Task<Result<Upload>> find_upload(FileSystem& file_system, FileId bucket, const Target& target);
 
+/// As `find_upload`, but also fails for a closed upload.
+Task<Result<Upload>> find_open_upload(FileSystem& file_system, FileId bucket, const Target& target);
+
 /// Calls `visitor` for each upload of `bucket`, in no particular order.
 Task<Status> visit_uploads(FileSystem& file_system, FileId bucket,
                            std::function<void(Upload)> visitor);
 
-/// These also free the parts.
+/// These also free the parts. No completion takes effect after they have succeeded.
 Task<Status> remove_upload(FileSystem& file_system, const Upload& upload);
 Task<Status> remove_all_uploads(FileSystem& file_system, FileId bucket);
 

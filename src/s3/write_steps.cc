@@ -14,19 +14,24 @@ Task<Result<ObjectWriter>> begin_object(Call& call) {
   co_return co_await ObjectWriter::create_object(call.context, std::move(entry));
 }
 
-Task<Status> finish_object(Call& call, ObjectWriter& writer, const ObjectMetadata& metadata) {
+Task<Status> check_key_entry(Call& call, const EntryName& expected) {
   FileSystem& file_system = call.context.file_system;
-  CO_ASSIGN_OR_RETURN(const WriteConditions conditions, parse_write_conditions(call.headers));
-  CO_ASSIGN_OR_RETURN(const FileId bucket, co_await find_bucket(file_system, call.target.bucket));
-  const Result<EntryName> entry = co_await find_entry(file_system, bucket, call.target.key);
+  const Result<FileId> bucket = co_await find_bucket(file_system, call.target.bucket);
+  if (bucket.get_code() == kNoSuchBucket) co_return make_moved_directory_error();
+  CO_RETURN_IF_ERROR(bucket);
+  const Result<EntryName> entry = co_await find_entry(file_system, *bucket, call.target.key);
   if (!entry && entry.get_code() != kNoSuchKey) co_return entry.get_error();
-  if (entry && *entry == writer.get_entry()) {
-    const Status status = co_await writer.publish_object(metadata, conditions);
-    if (status.get_code() != ENOENT) co_return status;
-  }
-  co_return make_error(kServiceUnavailable,
-                       "a directory of key '{}' was moved or removed during the upload",
-                       call.target.key);
+  co_return entry && *entry == expected ? Status() : make_moved_directory_error();
+}
+
+Task<Status> finish_object(Call& call, ObjectWriter& writer, const ObjectMetadata& metadata) {
+  CO_ASSIGN_OR_RETURN(const WriteConditions conditions, parse_write_conditions(call.headers));
+  CO_RETURN_IF_ERROR(co_await writer.wait_for_writes(0));
+  CO_RETURN_IF_ERROR(co_await find_bucket(call.context.file_system, call.target.bucket));
+  CO_RETURN_IF_ERROR(co_await check_key_entry(call, writer.get_entry()));
+  const Status status = co_await writer.publish_object(metadata, conditions);
+  if (!status) co_return status.get_code() == ENOENT ? make_moved_directory_error() : status;
+  co_return co_await check_key_entry(call, writer.get_entry());
 }
 
 Task<Result<ObjectReader>> open_copy_source(Call& call) {

@@ -11,6 +11,10 @@ inline constexpr std::string_view kCopySourceHeader = "x-amz-copy-source";
 /// Creates the directories of the request's key, and returns a writer for it.
 Task<Result<ObjectWriter>> begin_object(Call& call);
 
+/// Fails with ServiceUnavailable unless the request's key leads to `expected`. Nothing keeps a
+/// directory from being moved during a write, so a write succeeds only if this does after it.
+Task<Status> check_key_entry(Call& call, const EntryName& expected);
+
 /// Publishes the result of `begin_object` under the request's conditions.
 Task<Status> finish_object(Call& call, ObjectWriter& writer, const ObjectMetadata& metadata);
 

@@ -6,7 +6,7 @@ import os
 
 import pytest
 
-from support.s3 import PART_SIZE, Upload, expect_error, list_keys, read_object
+from support.s3 import PART_SIZE, Upload, expect_error, list_keys, read_object, send_request
 
 pytest_plugins = ["s3_fixtures"]
 pytestmark = pytest.mark.sanitizer
@@ -75,3 +75,28 @@ def test_uploads_are_listed_by_key_and_age_until_they_are_aborted(s3_clients, bu
         uploads[0].add_part(s3_clients[0], 1, b"late")
     with expect_error("NoSuchUpload"):
         s3_clients[0].abort_multipart_upload(**uploads[1].arguments | {"Key": "b"})
+
+
+def test_repeated_completion_must_name_the_same_parts(s3_clients, bucket):
+    upload = Upload(s3_clients[0], bucket, "k")
+    upload.add_part(s3_clients[0], 1, bytes(PART_SIZE))
+    upload.add_part(s3_clients[0], 2, b"end")
+    for client in s3_clients[:2]:
+        upload.complete_upload(client, [upload.parts[1]])
+    with expect_error("NoSuchUpload", "other parts"):
+        upload.complete_upload(s3_clients[1])
+
+
+def test_completion_obeys_conditions_and_can_be_repeated_after_they_fail(s3_clients, bucket):
+    etag = s3_clients[0].put_object(Bucket=bucket, Key="k", Body=b"old")["ETag"]
+    upload = Upload(s3_clients[0], bucket, "k")
+    upload.add_part(s3_clients[0], 1, b"new")
+    path = f"/{bucket}/k?uploadId={upload.arguments['UploadId']}"
+    body = ("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber>"
+            f"<ETag>{upload.parts[1]['ETag']}</ETag></Part></CompleteMultipartUpload>").encode()
+    for headers in ({"If-None-Match": "*"}, {"If-Match": '"0"'}):
+        assert send_request(s3_clients[1], "POST", path, headers, body)[0] == 412
+    assert read_object(s3_clients[2], bucket, "k") == b"old"
+    assert len(s3_clients[2].list_parts(**upload.arguments)["Parts"]) == 1
+    assert send_request(s3_clients[2], "POST", path, {"If-Match": etag}, body)[0] == 200
+    assert read_object(s3_clients[0], bucket, "k") == b"new"

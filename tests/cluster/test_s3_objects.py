@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
 
-from support.s3 import MIB, begin_put, create_client, expect_error, list_keys, read_object
+from support.s3 import (MIB, begin_put, create_client, expect_error, list_keys, read_object,
+                        send_request)
 
 pytest_plugins = ["s3_fixtures"]
 pytestmark = pytest.mark.sanitizer
@@ -324,3 +325,15 @@ def test_deleting_all_objects_frees_their_prefixes_and_the_bucket(shared_store, 
     assert not (shared_store.mounts[0] / bucket).exists()
     with expect_error("NoSuchBucket"):
         list_keys(s3_clients[0], bucket)
+
+
+@pytest.mark.parametrize("method, headers", [
+    ("PUT", {"Content-Range": "bytes 2-3/10"}),
+    ("PUT", {"If-Unmodified-Since": "Thu, 01 Jan 1970 00:00:00 GMT"}),
+    ("DELETE", {"If-Unmodified-Since": "Thu, 01 Jan 1970 00:00:00 GMT"}),
+    ("DELETE", {"If-None-Match": "*"}),
+])
+def test_unsupported_restriction_keeps_the_object(s3_clients, bucket, method, headers):
+    s3_clients[0].put_object(Bucket=bucket, Key="k", Body=b"old")
+    assert send_request(s3_clients[0], method, f"/{bucket}/k", headers)[0] == 501
+    assert read_object(s3_clients[1], bucket, "k") == b"old"

@@ -3,10 +3,13 @@
 import contextlib
 import json
 import socket
+from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
 import boto3
 import pytest
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
@@ -55,6 +58,25 @@ def begin_put(client, bucket, key, size, sent_bytes):
     connection.sendall(f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\n"
                        f"Content-Length: {size}\r\n\r\n".encode() + sent_bytes)
     return connection
+
+
+def send_request(client, method, path, headers=(), body=b""):
+    """Sends a signed request with `headers`, and returns the status and the body."""
+    request = AWSRequest(method, client.meta.endpoint_url + path, dict(headers), body)
+    S3SigV4Auth(client._request_signer._credentials, "s3", "us-east-1").add_auth(request)
+    with contextlib.closing(HTTPConnection(urlsplit(request.url).netloc, timeout=120)) as link:
+        link.request(method, path, body, dict(request.headers))
+        response = link.getresponse()
+        return response.status, response.read()
+
+
+def get_error_code(operation, *arguments, **options):
+    """Returns the code of the S3 error that `operation` raises, or None."""
+    try:
+        operation(*arguments, **options)
+    except ClientError as error:
+        return error.response["Error"]["Code"]
+    return None
 
 
 class Upload:

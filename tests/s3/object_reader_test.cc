@@ -1,0 +1,87 @@
+#include "s3/object_reader.h"
+
+#include <gmock/gmock.h>
+
+#include "fixture/test_cluster.h"
+#include "fs/forwarding_file_system.h"
+#include "metadata/messages.h"
+
+namespace mayfly::s3 {
+namespace {
+
+/// Every file is being imported, and its data takes a minute to arrive.
+class SlowImportFileSystem : public ForwardingFileSystem {
+ public:
+  using ForwardingFileSystem::ForwardingFileSystem;
+
+  Task<Result<AnnotatedAttributes>> get_annotated_attributes(FileId file) override {
+    CO_ASSIGN_OR_RETURN(auto found, co_await get_target().get_annotated_attributes(file));
+    found.attributes.is_importing = true;
+    co_return found;
+  }
+
+  Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {
+    if (!std::exchange(has_waited_, true)) co_await sleep_for(1min);
+    co_return co_await get_target().read_file(handle, offset, length);
+  }
+
+ private:
+  bool has_waited_ = false;
+};
+
+Task<Status> download_object(Context& context, EntryName entry, Duration delay = {}) {
+  CO_ASSIGN_OR_RETURN(ObjectReader reader, co_await ObjectReader::open_object(context, entry));
+  co_await sleep_for(delay);
+  while (!reader.is_complete()) CO_RETURN_IF_ERROR(co_await reader.read_piece());
+  co_return {};
+}
+
+class ObjectReaderTest : public testing::Test {
+ protected:
+  Context make_context(FileSystem& file_system) {
+    SimulatedNode& node = cluster.get_node(kClient);
+    return {node.get_executor(), file_system, node.get_stack().get_client_memory(), kMiB};
+  }
+
+  TestCluster cluster;
+  TestClient client = cluster.get_client(kClient);
+  TestClient observer = cluster.get_client(kObserver);
+  Context context = make_context(client.get_file_system());
+};
+
+TEST_F(ObjectReaderTest, DamagedEmptyFileIsAnError) {
+  const TestFile file = cluster.add_file("");
+  observer.set_attributes(file.id, {.marks_damaged = true}).get();
+  EXPECT_EQ(client.start_task(download_object(context, file.name)).get_code(), EIO);
+}
+
+TEST_F(ObjectReaderTest, ChangeIsDetectedWhileAClosedWriterIsStillRegistered) {
+  const TestFile file = cluster.add_file();
+  const FileHandle handle = observer.open_file(file.id, kWritable).get();
+  cluster.filter_requests<PublishWrites>(kObserver, FrameAction::kDrop);
+  std::ignore = observer.close_file(handle);
+  cluster.run_briefly();
+  const Future<Empty> download = client.start_task(download_object(context, file.name, 500ms));
+  cluster.run_briefly();
+  cluster.get_client(kSpare).store_file(file.name, "DATA").get();
+  EXPECT_EQ(download.get_code(), EIO);
+}
+
+TEST_F(ObjectReaderTest, HoldsNoBufferWhileItWaitsForAnImport) {
+  const TestFile file = cluster.add_file();
+  SlowImportFileSystem file_system(client.get_file_system());
+  Context slow_context = make_context(file_system);
+  const Future<Empty> download = client.start_task(download_object(slow_context, file.name));
+  cluster.run_briefly();
+  const auto acquire_all_buffers = [](Context& owner) -> Task<Status> {
+    const Credit credit = co_await owner.buffer_memory.acquire(owner.memory_bytes * 3 / 4);
+    co_return {};
+  };
+  client.start_task(acquire_all_buffers(slow_context)).get();
+  EXPECT_FALSE(download.is_ready());
+  download.get();
+  cluster.run_briefly();
+}
+
+}  // namespace
+}  // namespace mayfly::s3
