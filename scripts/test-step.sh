@@ -7,7 +7,7 @@ source "$(dirname "$0")/common.sh"
 readonly log_file=$1 step=$2 preset=$3
 
 # Usage: lower_priority NICE_INCREMENT
-# Cluster tests have leases and timeouts, so the CPU-bound steps beside them get a lower priority.
+# Unit tests have a timeout, so the builds and linters beside them get a lower priority.
 lower_priority() {
   renice --priority "$(($(nice) + $1))" --pid $$ >/dev/null
 }
@@ -17,9 +17,8 @@ run_step() {
     build) lower_priority 15 && build_preset "$preset" ;;
     lint) lower_priority 19 && scripts/lint.sh ;;
     unit-tests)
-      lower_priority 5 &&
-        ctest --test-dir "build/$preset" --parallel "$(get_job_count 2 2)" --timeout 600 \
-          --output-on-failure --no-tests=error
+      ctest --test-dir "build/$preset" --parallel "$(get_job_count 2 2)" --timeout 600 \
+        --output-on-failure --no-tests=error
       ;;
     cluster-tests)
       local marker=sanitizer

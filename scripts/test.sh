@@ -16,10 +16,18 @@ scripts/unpack-scikit-image.sh
 scripts/create-conda-environments.sh
 rm -rf build/logs
 
-print_step "Running the steps of scripts/test.ninja, with their output in build/logs"
-if ! NINJA_STATUS='[%f/%t, %e s] ' \
-  ninja -f scripts/test.ninja -k 0 -j "$(get_job_count 8 16)" "$@"; then
-  print_step "Failed: $(paste --serial --delimiters=' ' build/logs/failed)"
+# Cluster tests depend on leases and timeouts, so they start after the steps that occupy all cores.
+stages=("$@")
+((${#stages[@]} > 0)) || stages=(release asan tsan gcc lint)
+has_failed=false
+for phase in compute cluster; do
+  print_step "Running the $phase steps of scripts/test.ninja, with their output in build/logs"
+  NINJA_STATUS='[%f/%t, %e s] ' \
+    ninja -f scripts/test.ninja -k 0 -j "$(get_job_count 8 16)" "${stages[@]/%/-$phase}" ||
+    has_failed=true
+done
+if $has_failed; then
+  print_step "Failed: $(sort --unique build/logs/failed | paste --serial --delimiters=' ')"
   exit 1
 fi
 # The unit tests that a sanitizer build skips run in the release build.
