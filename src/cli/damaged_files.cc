@@ -8,6 +8,7 @@
 #include <fmt/ranges.h>
 
 #include "daemon/system.h"
+#include "fs/posix_attributes.h"
 
 namespace mayfly {
 namespace {
@@ -27,7 +28,7 @@ void find_names(const std::filesystem::path& mount, std::map<FileId, std::string
        entry.increment(error)) {
     struct stat status = {};
     if (::lstat(entry->path().c_str(), &status) != 0) continue;
-    const auto found = names.find({status.st_ino});
+    const auto found = names.find(decode_inode_number(status.st_ino));
     if (found == names.end() || !found->second.empty()) continue;
     found->second = fmt::format("{:?}", ("/" / entry->path().lexically_relative(mount)).string());
     --missing_count;
@@ -47,7 +48,7 @@ Status check_damaged_files(const StoreAccess& store, const StoreStatus& status) 
   std::vector<std::string> descriptions;
   descriptions.reserve(names.size());
   for (const auto& [file, name] : names) {
-    descriptions.push_back(name.empty() ? fmt::format("inode {}", file) : name);
+    descriptions.push_back(name.empty() ? fmt::format("inode {}", get_inode_number(file)) : name);
   }
   return make_error(EIO, "data could not be written back, which damaged files including {}",
                     fmt::join(descriptions, ", "));

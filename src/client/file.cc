@@ -56,7 +56,7 @@ int64_t File::read(std::span<const iovec> segments, int64_t offset) {
   }
   Connection* const connection = connect_to_device(file_.identity.device);
   if (connection == nullptr) return kUseMount;
-  const FileId id{file_.identity.inode};
+  const FileId id = decode_inode_number(file_.identity.inode);
   const MirrorReader& mirror = connection->get_mirror();
   const LeaseId lease = mirror.get_lease_id();
   const bool is_verified = verified_lease_.load() != LeaseId();

@@ -46,7 +46,7 @@ constexpr FileId decode_inode_number(uint64_t number) { return {get_inode_number
 
 inline struct stat make_stat(const Attributes& attributes, FileOwner owner) {
   struct stat status = {};
-  status.st_ino = attributes.id.value;
+  status.st_ino = get_inode_number(attributes.id);
   status.st_mode = get_type_bits(attributes.type) | attributes.mode;
   // For a directory, 1 tells find that the number of subdirectories is unknown.
   status.st_nlink = attributes.link_count;

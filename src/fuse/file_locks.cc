@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fs/posix_attributes.h"
+
 namespace mayfly {
 namespace {
 
@@ -16,7 +18,7 @@ Error refuse_lock(FileId file) {
       "a lock on inode {} fails with ENOLCK: another node uses a mapping of the file as shared "
       "memory, which works on one node at a time; for SQLite use journal_mode=delete, and for "
       "reading LMDB use MDB_NOLOCK",
-      file);
+      get_inode_number(file));
   return Error{ENOLCK};
 }
 
@@ -30,6 +32,8 @@ Task<Status> FileLocks::set_lock(KernelFile file, FileLock lock, std::stop_token
     const bool is_modified = page_cache_.get_mapped_pages().take_modification(file.id);
     if (prepared && is_modified && keeps_presence_lock(file.id, lock)) {
       prepared = co_await reserve_file(file.id);
+      // SQLite would take the lock for still held. The owner's next lock is refused instead.
+      if (is_unlock && prepared.get_code() == ENOLCK) prepared = {};
     }
     if (!is_unlock) CO_RETURN_IF_ERROR(prepared);
   }
@@ -38,7 +42,25 @@ Task<Status> FileLocks::set_lock(KernelFile file, FileLock lock, std::stop_token
 
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file.id));
   CO_RETURN_IF_ERROR(co_await check_reservation(file, lock, attributes));
-  co_return co_await page_cache_.revalidate_file(attributes);
+  CO_RETURN_IF_ERROR(co_await page_cache_.revalidate_file(attributes));
+  co_return co_await revalidate_shared_memory(file.id, lock.owner);
+}
+
+/// Revalidates the mapped files, other than `locked_file`, on which `owner` has a presence lock.
+/// Two nodes can have such locks before either has reserved the file. The last SQLite connection
+/// then locks only the database, copies what its mapped index lists, and deletes the log.
+Task<Status> FileLocks::revalidate_shared_memory(FileId locked_file, LockOwner owner) {
+  std::vector<FileId> files;
+  for (const FileId file : page_cache_.get_mapped_pages().get_mappable_files()) {
+    if (file != locked_file && find_presence_lock(file, owner) != nullptr) files.push_back(file);
+  }
+  for (const FileId file : files) {
+    const Result<Attributes> attributes = co_await file_system_.get_attributes(file);
+    if (!page_cache_.may_be_mapped(file)) continue;
+    CO_RETURN_IF_ERROR(attributes);
+    CO_RETURN_IF_ERROR(co_await page_cache_.revalidate_file(*attributes));
+  }
+  co_return {};
 }
 
 Task<Status> FileLocks::release_process_locks(KernelFile file, uint64_t owner) {

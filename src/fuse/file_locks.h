@@ -47,6 +47,7 @@ class FileLocks {
   PresenceLock* find_presence_lock(FileId file, LockOwner owner);
   bool keeps_presence_lock(FileId file, const FileLock& lock);
   Task<Status> apply_lock(KernelFile file, FileLock lock, std::stop_token wait);
+  Task<Status> revalidate_shared_memory(FileId locked_file, LockOwner owner);
   Task<Status> reserve_file(FileId file);
   Task<Status> check_reservation(KernelFile file, FileLock lock, Attributes attributes);
   Task<> release_unused_reservation(FileId file);

@@ -72,6 +72,10 @@ Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, File
   if (!change.mode && !change.size && !change.mtime_ns && !change.atime_ns) {
     co_return co_await resolver_.get_attributes(caller, file);
   }
+  // A later writeback of earlier stores would replace the mtime. A failed one marks the file.
+  if (change.mtime_ns && !change.size && !is_set(FUSE_SET_ATTR_MTIME_NOW)) {
+    std::ignore = co_await page_cache_.write_back_locked_file(file);
+  }
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await file_system_.set_attributes(file, change));
   resolver_.get_retained_attributes().record_attributes(attributes);

@@ -6,6 +6,7 @@
 
 #include "fuse/directory_stream.h"
 #include "fuse/entry_cache.h"
+#include "fuse/page_cache.h"
 #include "fuse/path_resolver.h"
 #include "fuse/reply.h"
 
@@ -16,11 +17,12 @@ namespace mayfly {
 class NamespaceOperations {
  public:
   NamespaceOperations(Executor& executor, FileSystem& file_system, PathResolver& resolver,
-                      EntryCache& entry_cache, ClientMemory& client_memory)
+                      EntryCache& entry_cache, PageCache& page_cache, ClientMemory& client_memory)
       : executor_(executor),
         file_system_(file_system),
         resolver_(resolver),
         entry_cache_(entry_cache),
+        page_cache_(page_cache),
         client_memory_(client_memory) {}
 
   Task<Result<EntryReply>> look_up(Caller caller, FileId directory, std::string name);
@@ -59,6 +61,7 @@ class NamespaceOperations {
   FileSystem& file_system_;
   PathResolver& resolver_;
   EntryCache& entry_cache_;
+  PageCache& page_cache_;
   ClientMemory& client_memory_;
   absl::node_hash_map<uint64_t, DirectoryStream> streams_;
   absl::flat_hash_map<uint64_t, FileHandle> lock_handles_;  ///< By the handle of a stream.

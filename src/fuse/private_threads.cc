@@ -61,6 +61,10 @@ Status PrivateThreads::start_threads(int kept_descriptor, Operation initialize) 
       close_other_descriptors({kept_descriptor, state->completion_event});
       code = initialize();
     }
+    if (code == 0) {
+      const std::lock_guard lock(state->mutex);
+      while (state->thread_count < kMinThreadCount && try_add_thread(state)) continue;
+    }
     started.set_value(code);
     if (code == 0) run_jobs(state);
   }).detach();
@@ -88,20 +92,34 @@ bool PrivateThreads::has_thread(pid_t thread) const {
                                            [](const auto& id) { return id.load(); }) > 0;
 }
 
+/// Only a thread of the pool can start one that shares its descriptor table. It holds the mutex.
+bool PrivateThreads::try_add_thread(const std::shared_ptr<State>& state) {
+  try {
+    std::thread([state, index = state->thread_count] {
+      state->thread_ids[index] = ::gettid();
+      run_jobs(state);
+    }).detach();
+  } catch (const std::system_error&) {
+    return false;  // The user's processes have reached RLIMIT_NPROC or a cgroup's limit.
+  }
+  ++state->thread_count;
+  return true;
+}
+
 void PrivateThreads::run_jobs(const std::shared_ptr<State>& state) {
   std::unique_lock lock(state->mutex);
   while (true) {
     state->changed.wait(lock, [&] { return state->is_stopped || !state->waiting_jobs.empty(); });
     if (state->is_stopped) return;
+    // The running jobs may all wait for a later one, so the last idle thread needs a successor.
+    const bool is_last = state->busy_count + 1 == state->thread_count;
+    if (is_last && state->thread_count < kMaxThreadCount && !try_add_thread(state)) {
+      state->changed.wait_for(lock, 1ms);
+      continue;
+    }
     std::shared_ptr<Job> job = std::move(state->waiting_jobs.front());
     state->waiting_jobs.pop_front();
-    // Only a thread of the pool can start one that shares its descriptor table.
-    if (++state->busy_count == state->thread_count && state->thread_count < kMaxThreadCount) {
-      std::thread([state, index = state->thread_count++] {
-        state->thread_ids[index] = ::gettid();
-        run_jobs(state);
-      }).detach();
-    }
+    ++state->busy_count;
     lock.unlock();
     job->code = job->operation();
     lock.lock();

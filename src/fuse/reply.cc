@@ -15,9 +15,6 @@ namespace {
 
 static_assert(kRootDirectory.value == FUSE_ROOT_ID);
 
-/// FOPEN_PARALLEL_DIRECT_WRITES (Linux 6.2), for which libfuse 3.14 has no field.
-constexpr uint32_t kOpenParallelDirectWrites = 1 << 6;
-
 constexpr uint64_t kUsageBlockSize = 4 * kKiB;
 
 struct stat make_stat(const Attributes& attributes) {
@@ -98,9 +95,10 @@ void FuseRequest::send_reply(const SymlinkReply& reply) {
 }
 
 void FuseRequest::send_reply(const OpenReply& reply) {
+  // FOPEN_PARALLEL_DIRECT_WRITES would deadlock: an open by `PrivateFiles` waits in the kernel for
+  // such writes, whose replies can wait for that open.
   fuse_open_out opened = {.fh = reply.handle, .open_flags = FOPEN_KEEP_CACHE};
   if (reply.is_direct) opened.open_flags |= FOPEN_DIRECT_IO;
-  if (reply.has_parallel_writes) opened.open_flags |= kOpenParallelDirectWrites;
   ::fuse_reply_buf(request_.release(), reinterpret_cast<const char*>(&opened), sizeof(opened));
 }
 
@@ -131,7 +129,7 @@ void FuseRequest::send_reply(const ListingReply& reply) {
   uint64_t next_offset = reply.offset;
   for (const DirectoryEntry& entry : reply.entries) {
     struct stat status = {};
-    status.st_ino = entry.id.value;
+    status.st_ino = get_inode_number(entry.id);
     status.st_mode = get_type_bits(entry.type);
     const size_t start = buffer.size();
     buffer.resize(start + get_encoded_size(entry));

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "fs/file_system.h"
-#include "fuse/reading_threads.h"
 
 namespace mayfly {
 
@@ -25,8 +24,7 @@ struct SymlinkReply {
 
 struct OpenReply {
   uint64_t handle = 0;
-  bool is_direct = false;            ///< `read` and `write` bypass the page cache.
-  bool has_parallel_writes = false;  ///< Overwrites share the kernel's inode lock.
+  bool is_direct = false;  ///< `read` and `write` bypass the page cache.
 };
 
 struct CreateReply : EntryReply {
@@ -39,7 +37,7 @@ struct IoctlReply {};
 struct ReadReply {
   uint64_t offset = 0;
   ReadResult data;
-  ReplyToken token;
+  std::shared_ptr<void> transfer;  ///< See `MappedPages::PageData`.
 };
 
 struct ListingReply {

@@ -12,10 +12,8 @@ import pytest
 from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]
-pytestmark = [
-    pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True),
-    pytest.mark.parametrize("command_prefix", [(), PRELOAD_PREFIX], ids=["fuse", "preload"]),
-]
+pytestmark = pytest.mark.parametrize(
+    "command_prefix", [(), PRELOAD_PREFIX], ids=["fuse", "preload"])
 
 # Each line of the input is a count of rows to commit, and is answered with the number of rows in
 # the database or with an error.
@@ -41,6 +39,19 @@ def commit_rows(row_count):
     assert connection.execute("pragma integrity_check").fetchone() == ("ok",)
     return connection.execute("select count(*) from results").fetchone()[0]
 """ + SERVER_LOOP
+
+# Prints the number of its commits, each of which has a connection of its own.
+SQLITE_RECONNECTING_CLIENT = """
+import contextlib, random, sqlite3, sys, time
+commit_count, deadline = 0, time.monotonic() + 4
+while time.monotonic() < deadline:
+    with contextlib.closing(sqlite3.connect(sys.argv[1], 1, isolation_level=None)) as connection:
+        with contextlib.suppress(sqlite3.Error):
+            connection.execute("insert into results values(1)")
+            commit_count += 1
+    time.sleep(random.random() * 0.03)
+print(commit_count)
+"""
 
 LMDB_CLIENT = """
 import functools, os, sys
@@ -97,3 +108,13 @@ def test_shared_memory_works_on_one_node_at_a_time(paths, command_prefix, script
     for node_index, expected in [(1, "43"), (2, "44"), (0, "45")]:
         with start_on_node(node_index) as client:
             assert commit_rows([client], 1) == [expected]
+
+
+def test_short_wal_connections_on_all_nodes_lose_no_commit(paths, command_prefix):
+    def count_rows():
+        with start_client(command_prefix, SQLITE_CLIENT, paths[0], "wal", "300") as client:
+            return int(commit_rows([client], 0)[0])
+
+    assert count_rows() == 0
+    clients = [start_client(command_prefix, SQLITE_RECONNECTING_CLIENT, path) for path in paths]
+    assert sum(int(client.communicate()[0]) for client in clients) <= count_rows()

@@ -1,4 +1,4 @@
-"""A file whose writeback failed gives EIO on every path, and fails the job."""
+"""A damaged file fails the job. It is unreadable only if it lacks an accepted `write`."""
 
 import errno
 import os
@@ -21,10 +21,20 @@ with open(sys.argv[1], "r+b") as file:
 with contextlib.suppress(OSError), open(sys.argv[1] + ".filler", "wb", buffering=0) as filler:
     while True:
         filler.write(bytes(1 << 20))
-mapping[:] = b"x" * len(mapping)
+mapping[4:] = b"x" * (len(mapping) - 4)
 with contextlib.suppress(OSError):
     mapping.flush()
 mapping.close()
+os.unlink(sys.argv[1] + ".filler")
+"""
+# The same with a `write` that --write-behind accepts.
+LOSE_WRITE = """
+import contextlib, os, sys
+with contextlib.suppress(OSError), open(sys.argv[1], "r+b", buffering=0) as file:
+    with contextlib.suppress(OSError), open(sys.argv[1] + ".filler", "wb", buffering=0) as filler:
+        while True:
+            filler.write(bytes(1 << 20))
+    file.write(b"x" * os.path.getsize(sys.argv[1]))
 os.unlink(sys.argv[1] + ".filler")
 """
 SIZE = 48 * MIB
@@ -48,7 +58,19 @@ def store_options():
 
 
 @pytest.mark.parametrize("client_layout", ["mixed"])
-def test_every_read_fails_until_the_file_is_emptied(application_store, clients):
+def test_failed_writeback_leaves_the_acknowledged_bytes_readable(clients):
+    clients[0].call(write_file, "file", b"head")
+    clients[0].call(os.truncate, "file", SIZE)
+    readers = [(client, client.call(os.open, "file", os.O_RDONLY)) for client in clients]
+    clients[1].run_shell('"$1" -c "$2" file', sys.executable, DAMAGE_FILE)
+    for client, reader in readers:
+        assert client.call(os.pread, reader, 4, 0) == b"head"
+        assert client.call(read_file, "file", 0, 4) == b"head"
+
+
+@pytest.mark.parametrize("store_options", [["--disk", "0", "--write-behind"]])
+@pytest.mark.parametrize("client_layout", ["mixed"])
+def test_lost_write_fails_every_read_until_the_file_is_emptied(application_store, clients):
     path = "bucket/file"
     clients[0].call(os.mkdir, "bucket")
     clients[0].call(write_file, path, b"head")
@@ -58,7 +80,7 @@ def test_every_read_fails_until_the_file_is_emptied(application_store, clients):
     clients[2].call(map_first_page, path)
     for client, reader in readers * 3:  # The repetitions fill the caches.
         assert client.call(os.pread, reader, 4, 0) == b"head"
-    clients[1].run_shell('"$1" -c "$2" "$3"', sys.executable, DAMAGE_FILE, path)
+    clients[1].run_shell('"$1" -c "$2" "$3"', sys.executable, LOSE_WRITE, path)
 
     for client, reader in readers:
         with expect_errno(errno.EIO):

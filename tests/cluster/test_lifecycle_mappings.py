@@ -1,6 +1,7 @@
 """The death of a daemon that holds descriptors of its own mount, to refresh a mapping."""
 
 import os
+import re
 from pathlib import Path
 
 from support.posix import map_file
@@ -26,9 +27,9 @@ def test_killed_daemon_exits_despite_its_descriptors_of_the_mount(start_store):
     with map_file(mapped_path) as mapping:
         assert mapping[:] == b"old"
         writer_path.write_bytes(b"new")
-        file_id = mapped_path.stat().st_ino
+        mapped_path.stat()
         assert mapping[:] == b"new"
-        assert any(target.endswith(f"/{file_id}") for target in list_thread_descriptors(pid))
+        assert any(re.search(r"\.{256}/\d+$", target) for target in list_thread_descriptors(pid))
         store.kill_node(1)
         wait_until(lambda: not Path(f"/proc/{pid}").exists())
     assert writer_path.read_bytes() == b"new"

@@ -9,10 +9,11 @@ from support.posix import MIB, map_file, open_descriptor
 
 # A daemon with 256 MiB has records for about 230 MiB, and copies of less than 1 MiB.
 SCANNED_SIZE = 400 * MIB
+CACHED_MODE = {"MAYFLY_FUSE_DIRECT_READS": "0"}
 
 
 def test_scan_keeps_the_copy_that_a_merge_needs(start_store):
-    local, remote = start_store(3).mounts[:2]
+    local, remote = start_store(3, environment=CACHED_MODE).mounts[:2]
     generator = random.Random(1)
     expected = bytearray(generator.randbytes(mmap.PAGESIZE))
     (local / "mapped").write_bytes(expected)
@@ -30,7 +31,7 @@ def test_scan_keeps_the_copy_that_a_merge_needs(start_store):
 
 def test_scan_drops_no_mapped_page(start_store):
     """A dropped page would lose the bytes of a transfer that has pinned it."""
-    local = start_store(3).mounts[0]
+    local = start_store(3, environment=CACHED_MODE).mounts[0]
     (local / "mapped").write_bytes(b"x" * mmap.PAGESIZE)
     with map_file(local / "mapped") as mapping:
         assert mapping[0] == ord("x")

@@ -71,6 +71,14 @@ def test_link_and_unlink_change_the_ctime_and_keep_the_mtime(directories, paths)
     assert created.st_mtime_ns == unlinked.st_mtime_ns
 
 
+def test_inode_numbers_differ_in_the_32_bits_that_cpio_keeps(directories):
+    for index in range(200):
+        (directories[0] / str(index)).touch()
+    entries = list(os.scandir(directories[1]))
+    assert [entry.inode() for entry in entries] == [entry.stat().st_ino for entry in entries]
+    assert len({entry.inode() % 2**32 for entry in entries}) == 200
+
+
 def test_link_refusals(directories, paths):
     paths[0].touch()
     (directories[0] / "directory").mkdir()

@@ -10,10 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from support.posix import MIB, map_file, open_descriptor, repeat_in_background
+from support.posix import MIB, map_file, open_descriptor, repeat_in_background, uses_direct_reads
 
 pytest_plugins = ["posix_fixtures"]
-pytestmark = pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
 
 MAPPED_SIZE = 2 * MIB
 FILE_SIZE = 2 * MAPPED_SIZE
@@ -41,6 +40,10 @@ def shrink_file(path, index):
     os.truncate(path, FILE_SIZE - index)
 
 
+def map_again(path, _index):
+    map_file(path).close()
+
+
 def read_directly(source_path, mapping):
     with open_descriptor(source_path, os.O_RDONLY | os.O_DIRECT) as source:
         with memoryview(mapping)[:-SHARED_SIZE] as buffer:
@@ -60,9 +63,15 @@ def write_process_memory(source_path, mapping):
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("transfer", [read_directly, write_process_memory])
 @pytest.mark.parametrize("node_index", [0, 1], ids=["local", "remote"])
-@pytest.mark.parametrize("change_file", [write_elsewhere, write_same_page, grow_file, shrink_file])
-def test_transfer_survives_changes(directories, paths, change_file, node_index, transfer):
+@pytest.mark.parametrize(
+    "change_file", [write_elsewhere, write_same_page, grow_file, shrink_file, map_again])
+def test_transfer_survives_changes(request, directories, paths, change_file, node_index, transfer):
     """The source is on another mount, so the mapping's daemon does not see the transfer."""
+    lossy_changes = [(write_same_page, 0), (write_same_page, 1), (shrink_file, 0)] + (
+        [(map_again, 0)] if uses_direct_reads(paths[0]) else [(grow_file, 1), (shrink_file, 1)])
+    if (change_file, node_index) in lossy_changes:
+        request.applymarker(pytest.mark.xfail(
+            strict=False, raises=AssertionError, reason="Linux drops pages that a transfer pins"))
     # The preload library leaves this path to the kernel.
     source_path = Path(f"/proc/self/root{directories[2]}/source")
     indexes = itertools.count(1)

@@ -46,13 +46,19 @@ def run_check(check, history, **scenario_fields):
     ([ZEROS], 5, False),
     ([], 5, False),
     (["new"], 3, False),
-    ([ZEROS], 1, True),
+    ([ZEROS], 1, False),
     ([], 0, True),
 ])
 def test_read_returns_the_latest_or_a_concurrent_write(values, start, is_allowed):
     history = [make_write("old", 1, 2), make_write("new", 5, 6),
                make_read(values, start, start + 0.5)]
     assert run_check(check_registers, history) == ([] if is_allowed else ["visibility"])
+
+
+@pytest.mark.parametrize("end, error", [(1.5, "EIO"), (10, None)])
+def test_interrupted_extension_may_leave_zeros(end, error):
+    history = [make_write("a", 1, end, error=error), make_read([ZEROS], 5, 6)]
+    assert run_check(check_registers, history) == []
 
 
 @pytest.mark.parametrize("closing_node, error, expected", [

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -43,6 +44,19 @@ def send_contents(descriptor):
         os.sendfile(output.fileno(), descriptor, 0, MIB)
         output.seek(0)
         return output.read()
+
+
+def uses_direct_reads(unused_path):
+    """Returns whether `read` bypasses the page cache on the mount of `unused_path`."""
+    unused_path.write_bytes(b"x")
+    with map_file(unused_path) as mapping:
+        # The empty environment has no preload library.
+        subprocess.run(["/bin/dd", f"if={unused_path}"], env={}, capture_output=True, check=True)
+        address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapping)))
+        residency = ctypes.c_ubyte()
+        assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(residency)) == 0
+    unused_path.unlink()
+    return not residency.value & 1
 
 
 def expect_errno(code):

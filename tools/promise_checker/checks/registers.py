@@ -13,6 +13,9 @@ from .model import Scenario, Violation, Write, collect_writes
 ATOMIC_READS = (Kind.READ_REPLACED, Kind.READ_UNLINKED, Kind.READ_TEMPORARY, Kind.UPDATE_LOCKED,
                 Kind.READ_LOCKED, Kind.UPDATE_GUARDED)
 
+# A write that returns sooner was not in flight when the lease of its node expired.
+MIN_EVICTION_SECONDS = 1
+
 
 class PrefixMaximum:
     def __init__(self, pairs: Iterable[tuple[float, float]]) -> None:
@@ -36,6 +39,9 @@ class Register:
             (write.publish_time, write.start) for write in writes)
         self._publish_time_by_start = PrefixMaximum(
             (write.start, write.publish_time) for write in writes)
+        self._interrupted_end_by_start = PrefixMaximum(
+            (write.start, write.end) for write in writes
+            if write.end - write.start > MIN_EVICTION_SECONDS)
         intervals = defaultdict(list)
         for write in writes:
             intervals[write.operation.writes[cell]].append((write.start, write.end))
@@ -48,8 +54,9 @@ class Register:
                           and self._publish_time_by_start.get_maximum(end) >= start)
         if value == TORN:
             return may_be_partial
-        # While a file grows or shrinks, its size and its data change at different times.
-        if value == ZEROS and may_be_partial and self._is_current(ABSENT, start, end):
+        # Only an extending write that fails, or whose node is evicted, leaves a hole.
+        may_be_hole = may_be_partial and self._interrupted_end_by_start.get_maximum(end) >= start
+        if value == ZEROS and may_be_hole and self._is_current(ABSENT, start, end):
             return True
         return self._is_current(value, start, end)
 

@@ -1,0 +1,135 @@
+"""Known wrong answers of the mount without the preload library. See journal/bugs."""
+
+import contextlib
+import fcntl
+import mmap
+import os
+import struct
+
+import pytest
+
+from support.client import write_file
+from support.posix import map_file, open_descriptor, run_in_parallel, send_contents
+from support.system import wait_until
+
+pytest_plugins = ["posix_fixtures"]
+
+RWF_NOAPPEND = 0x20
+
+
+def expect_failure(reason, is_race=False):
+    return pytest.mark.xfail(strict=not is_race, raises=AssertionError, reason=reason)
+
+
+def has_succeeded(function, *arguments):
+    with contextlib.suppress(OSError):
+        function(*arguments)
+        return True
+    return False
+
+
+@expect_failure("a WRITE request does not carry RWF_APPEND")
+def test_rwf_append_follows_another_nodes_append(paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        write_file(paths[1], b"first,", "ab")
+        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == b"first,second"
+
+
+@expect_failure("a WRITE request does not carry RWF_NOAPPEND")
+def test_rwf_noappend_overwrites(paths):
+    paths[0].write_bytes(b"old")
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND) as writer:
+        with contextlib.suppress(OSError, NotImplementedError):  # Before Linux 6.9.
+            os.pwritev(writer, [b"new"], 0, RWF_NOAPPEND)
+    assert paths[1].read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("shared_mounts, open_flags, buffer_size", [
+    ("direct_reads", 0, 1000),
+    pytest.param("page_cache", 0, 1000, marks=expect_failure(
+        "the page cache splits an append after F_SETFL", is_race=True)),
+    pytest.param("direct_reads", os.O_APPEND, 3, marks=expect_failure(
+        "a WRITE request has at most 256 buffers", is_race=True)),
+], indirect=["shared_mounts"])
+def test_appends_of_two_nodes_are_whole(paths, open_flags, buffer_size):
+    records = [letter * 999 + b"\n" for letter in (b"a", b"b")]
+
+    def append_records(rank):
+        buffers = [records[rank][offset:][:buffer_size] for offset in range(0, 1000, buffer_size)]
+        with open_descriptor(paths[rank], os.O_RDWR | os.O_CREAT | open_flags) as writer:
+            fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND)
+            for _ in range(100):
+                os.writev(writer, buffers)
+
+    run_in_parallel(append_records, [0, 1])
+    assert sorted(paths[2].read_bytes().splitlines(True)) == sorted(records * 100)
+
+
+@expect_failure("a writeback does not tell which bytes were stored")
+def test_store_of_the_value_in_an_outdated_page_is_written(paths):
+    paths[0].write_bytes(b"a")
+    with map_file(paths[0]) as mapping:
+        assert mapping[:] == b"a"
+        write_file(paths[1], b"b", "r+b")
+        mapping[:] = b"a"
+        mapping.flush()
+    assert paths[2].read_bytes() == b"a"
+
+
+@expect_failure("nothing refuses shared memory that only shared flock locks announce")
+def test_increments_of_a_mapping_under_shared_flock_locks_add_up(paths):
+    paths[0].write_bytes(bytes(1))
+    with contextlib.ExitStack() as stack:
+        for path in paths[:2]:
+            descriptor = stack.enter_context(open_descriptor(path, os.O_RDWR))
+            fcntl.flock(descriptor, fcntl.LOCK_SH)
+            stack.enter_context(mmap.mmap(descriptor, 0))[0] += 1
+    assert paths[2].read_bytes() == bytes([2])
+
+
+@expect_failure("sendfile uses cached pages without a request")
+@pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
+def test_sendfile_sees_another_nodes_close(paths):
+    paths[0].write_bytes(b"old")
+    with open_descriptor(paths[0], os.O_RDWR) as reader, mmap.mmap(reader, 0) as mapping:
+        assert mapping[:] == b"old"
+        write_file(paths[1], b"new", "r+b")
+        assert send_contents(reader) == b"new"
+
+
+@expect_failure("Linux sends no request for flock on a directory")
+def test_directory_flock_excludes_another_node(directories):
+    with open_descriptor(directories[0], os.O_RDONLY) as first:
+        with open_descriptor(directories[1], os.O_RDONLY) as second:
+            fcntl.flock(first, fcntl.LOCK_EX)
+            assert not has_succeeded(fcntl.flock, second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@expect_failure("Linux resolves SEEK_END in a lock without a request")
+def test_lock_from_the_end_uses_the_current_size(paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as locker:
+        write_file(paths[1], b"data", "ab")
+        fcntl.lockf(locker, fcntl.LOCK_EX, 0, 0, os.SEEK_END)
+        with open_descriptor(paths[1], os.O_WRONLY) as observer:
+            query = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+            assert struct.unpack("hhqqi4x", fcntl.fcntl(observer, fcntl.F_GETLK, query))[2] == 4
+
+
+@expect_failure("Linux sends no request for an open with O_PATH")
+def test_path_descriptor_outlasts_an_unlink(paths):
+    paths[0].touch()
+    with open_descriptor(paths[0], os.O_PATH) as descriptor:
+        paths[0].unlink()
+        with contextlib.suppress(AssertionError, TimeoutError):
+            wait_until(lambda: not has_succeeded(os.fstat, descriptor))
+        assert has_succeeded(os.fstat, descriptor)
+
+
+@expect_failure("Linux resolves .. from its own cache")
+def test_parent_follows_another_nodes_move(directories):
+    for name in ("old/child", "new"):
+        (directories[0] / name).mkdir(parents=True)
+    with open_descriptor(directories[0] / "old/child", os.O_RDONLY) as child:
+        (directories[1] / "old/child").rename(directories[1] / "new/child")
+        assert os.stat("..", dir_fd=child).st_ino == (directories[1] / "new").stat().st_ino

@@ -1,0 +1,109 @@
+"""Cached and mapped pages after a refused write, a pause or a crash."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import time
+
+import pytest
+
+from support.client import Client, write_file
+from support.posix import MIB, expect_errno, map_file, open_descriptor
+from support.system import wait_until
+
+CACHED_MODE = {"MAYFLY_FUSE_DIRECT_READS": "0"}
+
+
+def test_refused_write_leaves_no_cached_bytes(start_store):
+    local, remote = start_store(3, "--disk", "0", environment=CACHED_MODE).mounts[:2]
+    data = b"y" * (12 * MIB)
+
+    def has_space():
+        with contextlib.suppress(OSError):
+            return (local / "probe").write_bytes(data * 3)
+
+    with open_descriptor(local / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        os.ftruncate(descriptor, len(data))
+        os.pread(descriptor, len(data), 0)
+        for index in range(20):
+            with expect_errno(errno.ENOSPC), open(local / f"filler{index}", "wb", 0) as filler:
+                while True:
+                    filler.write(data)
+        with expect_errno(errno.ENOSPC):
+            for offset in range(0, len(data), MIB):
+                os.pwrite(descriptor, data[:MIB], offset)
+        for path in local.glob("filler*"):
+            path.unlink()
+        assert (local / "file").read_bytes() == (remote / "file").read_bytes()
+        wait_until(has_space)
+        with mmap.mmap(descriptor, 0) as mapping:
+            mapping[:] = data
+            mapping.flush()
+    assert (remote / "file").read_bytes() == data
+
+
+def test_last_node_reads_the_last_write_of_the_crashed_node(start_store):
+    store = start_store(2, environment=CACHED_MODE)
+    with Client(store.mounts[1]) as writer:
+        descriptor = writer.call(os.open, "file", os.O_RDWR | os.O_CREAT)
+        writer.call(os.pwrite, descriptor, b"old", 8 * MIB)
+        with open_descriptor(store.mounts[0] / "file", os.O_RDWR) as reader:
+            assert os.pread(reader, 3, 8 * MIB) == b"old"
+            writer.call(os.pwrite, descriptor, b"new", 8 * MIB)
+            store.kill_node(1)
+            assert os.pread(reader, 3, 8 * MIB) == b"new"
+
+
+def test_open_sees_a_close_that_follows_a_pause_of_the_other_node(start_store):
+    store = start_store(2, environment=CACHED_MODE)
+    with Client(store.mounts[1]) as writer:
+        with open_descriptor(store.mounts[0] / "file", os.O_RDWR | os.O_CREAT) as reader:
+            descriptor = writer.call(os.open, "file", os.O_RDWR)
+            writer.call(os.pwrite, descriptor, b"old", 0)
+            store.pause_node(1)
+            time.sleep(3)  # The lease expires.
+            assert os.pread(reader, 3, 0) == b"old"
+            store.resume_node(1)
+            store.wait_until_protected(2)
+            writer.call(os.pwrite, descriptor, b"new", 0)
+            writer.call(os.close, descriptor)
+            assert (store.mounts[0] / "file").read_bytes() == b"new"
+
+
+mappings = []
+
+
+def lock_and_store(lock_name):
+    os.setsid()
+    descriptor = os.open(lock_name, os.O_RDWR | os.O_CREAT)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    mappings.append(map_file("file"))
+    mappings[0][0] = ord("X")
+    return descriptor
+
+
+def sync_mapping():
+    mappings[0].flush()
+
+
+@pytest.mark.parametrize("lock_name", ["file", "lock"])
+def test_fenced_writeback_fails_its_writer_and_the_stage_out_only(start_store, tmp_path, lock_name):
+    store = start_store(3)
+    (store.mounts[0] / "file").write_bytes(b"closed")
+    with Client(store.mounts[1]) as holder:
+        descriptor = holder.call(lock_and_store, lock_name)
+        store.pause_node(1)
+        with open_descriptor(store.mounts[0] / lock_name, os.O_RDONLY) as waiter:
+            fcntl.flock(waiter, fcntl.LOCK_EX)
+        store.resume_node(1)
+        with expect_errno(errno.EIO):
+            if lock_name == "file":
+                holder.call(fcntl.flock, descriptor, fcntl.LOCK_UN)
+            else:
+                holder.call(sync_mapping)
+    assert [(mount / "file").read_bytes() for mount in store.mounts] == [b"closed"] * 3
+    write_file(store.mounts[0] / "file", b"!", "ab")  # It clears the mark of the evicted writer.
+    result = store.run_cli("stage-out", "/file", tmp_path / "archive", expected_code=1)
+    assert "a writeback of mapped pages" in result.stderr
