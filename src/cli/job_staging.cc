@@ -8,6 +8,7 @@
 #include "cli/staging_commands.h"
 #include "staging/archive_wait.h"
 #include "staging/carried_report.h"
+#include "staging/checkpoint_commit.h"
 #include "staging/drain_plan.h"
 #include "staging/job_report.h"
 #include "staging/owner_stage_out.h"
@@ -46,10 +47,22 @@ std::vector<Transfer> resolve_archive_aliases(std::vector<Transfer> transfers) {
 
 Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
   const std::string& report_path = plan.report_paths.report;
-  if (is_resumed) return update_carried_lines(report_path);
-  return std::ranges::any_of(plan.transfers, &Transfer::is_checkpoint)
-             ? reset_carried_lines(report_path)
-             : remove_carried_lines(report_path);
+  if (report_path.empty()) return {};
+  const auto checkpoint = std::ranges::find_if(plan.transfers, &Transfer::is_checkpoint);
+  if (checkpoint == plan.transfers.end()) return remove_carried_lines(report_path);
+  ASSIGN_OR_RETURN(const std::optional<staging::Manifest> manifest,
+                   staging::CheckpointDirectory(checkpoint->archive_directory, plan.drain_id)
+                       .load_manifest(get_posix_archive()));
+  const std::string earlier_path = manifest ? manifest->report_path : "";
+  const bool has_failed_before_commit =
+      manifest && manifest->copies.empty() && has_carried_lines(earlier_path);
+  return is_resumed || has_failed_before_commit ? update_carried_lines(report_path, earlier_path)
+                                                : reset_carried_lines(report_path);
+}
+
+std::string get_scheduler_job_id() {
+  const char* job_id = std::getenv("SLURM_JOB_ID");
+  return job_id == nullptr ? "" : job_id;
 }
 
 }  // namespace
@@ -84,6 +97,10 @@ JobStaging::JobStaging(const Arguments& arguments, const StoreAccess& store,
       drain_(make_daemon_connector(store),
              {.is_interrupted = [this] { return signals_.is_pending(); }}) {
   plan_.policy.job_label = make_job_label(summary);
+  plan_.scheduler_job_id = get_scheduler_job_id();
+  if (std::ranges::any_of(plan_.transfers, &Transfer::is_checkpoint)) {
+    plan_.drain_id = make_drain_id(make_system_client_runtime());
+  }
 }
 
 Status JobStaging::check_paths() {
@@ -149,9 +166,15 @@ Status JobStaging::stage_in() {
   return status;
 }
 
-Result<std::vector<Transfer>> JobStaging::prepare_restores() const {
+Result<std::vector<Transfer>> JobStaging::prepare_restores() {
+  claims_.clear();
+  RecoveryOptions options{.claim_checkpoint = [this](const std::string& control_directory) {
+    return claims_.emplace_back(get_posix_archive(), control_directory)
+        .acquire_lock({plan_.drain_id, plan_.scheduler_job_id});
+  }};
   // Slurm starts a requeued job only after its earlier processes have ended, or their node has.
-  const RecoveryOptions options{.ignores_locks = std::getenv("SLURM_RESTART_COUNT") != nullptr};
+  if (std::getenv("SLURM_RESTART_COUNT") != nullptr)
+    options.requeued_job_id = plan_.scheduler_job_id;
   std::vector<Transfer> restores;
   for (const Transfer& transfer : plan_.transfers) {
     if (!transfer.is_checkpoint) continue;
@@ -172,7 +195,7 @@ Result<std::vector<Transfer>> JobStaging::prepare_restores() const {
 }
 
 /// A recovery can be interrupted at any point, so it can also be repeated.
-Result<std::vector<Transfer>> JobStaging::prepare_restores_with_retries() const {
+Result<std::vector<Transfer>> JobStaging::prepare_restores_with_retries() {
   const TimePoint deadline = get_steady_time() + Duration(plan_.policy.archive_timeout_ns);
   for (Duration delay{};;) {
     Result<std::vector<Transfer>> restores = prepare_restores();
@@ -235,6 +258,8 @@ Status JobStaging::prepare_stage_out() {
   RETURN_IF_ERROR(heartbeat_->update_plan(plan_));
   if (!has_drain) return {};
   RETURN_IF_ERROR(drain_.start_drain(has_checkpoints));
+  for (staging::CheckpointClaim& claim : claims_) claim.keep_lock_file();
+  claims_.clear();
   drain_monitor_.emplace(drain_);
   return {};
 }

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <list>
+
 #include "cli/arguments.h"
 #include "cli/drain_monitor.h"
 #include "cli/job_summary.h"
 #include "cli/stage_in_monitor.h"
 #include "cli/store_status.h"
 #include "daemon/store_access.h"
+#include "staging/checkpoint_claim.h"
 #include "staging/plan_heartbeat.h"
 
 namespace mayfly {
@@ -58,8 +61,8 @@ class JobStaging {
  private:
   StagingClientOptions make_client_options() const;
   Status run_stage_in(std::vector<Transfer> transfers);
-  Result<std::vector<Transfer>> prepare_restores() const;
-  Result<std::vector<Transfer>> prepare_restores_with_retries() const;
+  Result<std::vector<Transfer>> prepare_restores();
+  Result<std::vector<Transfer>> prepare_restores_with_retries();
   bool can_overlap_stage_in(std::vector<Transfer> inputs, const Status& mount_status) const;
   Result<std::optional<ArchiveMount>> inspect_destination(const std::string& path) const;
   std::optional<ArchiveMount> find_report_mount() const;
@@ -70,6 +73,7 @@ class JobStaging {
   const TerminationSignals& signals_;
   JobSummary& summary_;
   StageOutPlan plan_;
+  std::list<staging::CheckpointClaim> claims_;
   bool follows_finished_job_ = false;  ///< It resumes from the checkpoint of a job that succeeded.
   std::optional<StageInMonitor> stage_in_monitor_;
   std::unique_ptr<PlanHeartbeat> heartbeat_;

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "staging/path_aliases.h"
 #include "staging/paths.h"
 #include "staging/precopy_recovery.h"
 #include "staging/report_reader.h"
@@ -67,14 +68,19 @@ Status add_matching_paths(const std::filesystem::path& prefix, std::string_view 
   return error ? make_system_error(error.value(), "cannot list " + directory.string()) : Status();
 }
 
-/// Returns the reports that are no older than `carried_path`, newest first, and then that path.
-Result<std::vector<std::string>> find_sources(const std::string& report_path,
-                                              const std::string& carried_path) {
+/// Returns the reports of the attempts with `report_path`, newest first: those that are no older
+/// than its carried lines, and then those. Without carried lines the last attempt has succeeded,
+/// and its report has all lines. With `is_reused`, this job has set that report aside.
+Result<std::vector<std::string>> find_sources(const std::string& report_path, bool is_reused) {
+  const std::string file = find_replaceable_path(report_path).value_or(report_path);
+  const std::string carried_path = file + ".carried";
+  std::vector<std::string> candidates = {is_reused ? file + ".previous" : file};
   std::error_code error;
   const auto start_time = std::filesystem::last_write_time(carried_path, error);
-  if (error.value() == ENOENT) return std::vector<std::string>();
-  const std::string file = find_replaceable_path(report_path).value_or(report_path);
-  std::vector<std::string> candidates = {file + ".previous"};
+  if (error.value() == ENOENT) {
+    if (!std::filesystem::is_regular_file(candidates.front(), error)) candidates.clear();
+    return candidates;
+  }
   RETURN_IF_ERROR(add_matching_paths(file + ".unfinished", "", candidates));
   RETURN_IF_ERROR(add_matching_paths(report_path + ".mayfly-", "-recovered.jsonl", candidates));
   std::multimap<std::filesystem::file_time_type, std::string, std::greater<>> sources_by_time;
@@ -105,10 +111,18 @@ Status reset_carried_lines(const std::string& report_path) {
   return path ? write_carried_lines(*path, {}) : Status();
 }
 
-Status update_carried_lines(const std::string& report_path) {
+Status update_carried_lines(const std::string& report_path, const std::string& earlier_path) {
   const std::optional<std::string> path = find_carried_path(report_path);
   if (!path) return {};
-  ASSIGN_OR_RETURN(const std::vector<std::string> sources, find_sources(report_path, *path));
+  std::vector<std::string> sources;
+  if (find_carried_path(earlier_path)) {
+    ASSIGN_OR_RETURN(sources, find_sources(earlier_path, resolve_path(earlier_path) ==
+                                                             resolve_path(report_path)));
+  }
+  // The reports may have moved together with the checkpoint.
+  if (sources.empty() && has_carried_lines(report_path)) {
+    ASSIGN_OR_RETURN(sources, find_sources(report_path, true));
+  }
   return write_carried_lines(*path, sources);
 }
 

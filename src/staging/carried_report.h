@@ -12,8 +12,9 @@ namespace mayfly {
 Status reset_carried_lines(const std::string& report_path);
 
 /// Begins a later attempt: adds the verified files of the reports that the previous attempt and
-/// its recovery have left beside `report_path`.
-Status update_carried_lines(const std::string& report_path);
+/// its recovery have left at and beside `earlier_path`, its own report path. If that is unknown and
+/// thus empty, `report_path` stands for it, unless a job has succeeded there.
+Status update_carried_lines(const std::string& report_path, const std::string& earlier_path);
 
 /// Returns whether the last job with this report has left carried lines, as a failed attempt does.
 bool has_carried_lines(const std::string& report_path);

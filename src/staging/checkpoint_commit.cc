@@ -11,6 +11,7 @@
 #include "staging/hidden_names.h"
 #include "staging/paths.h"
 #include "staging/precopy_cleanup.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
@@ -115,7 +116,16 @@ Result<std::optional<Manifest>> CheckpointDirectory::load_manifest(Archive& arch
 }
 
 Status CheckpointDirectory::create_fence(Archive& archive) const {
-  return ignore_error(archive.make_directory(fence_, S_IRWXU), EEXIST);
+  Status status = ignore_error(archive.make_directory(fence_, S_IRWXU), EEXIST);
+  if (status.get_code() != ENOSPC && status.get_code() != EDQUOT) return status;
+  // The earlier writer's uncommitted files may fill the archive, and only a fence can remove them.
+  RETURN_IF_ERROR(visit_entries(archive, control_directory_, [&](const ListedEntry& entry) {
+    if (!status && entry.name.starts_with(kFencePrefix)) {
+      status = archive.rename_file(join_path(control_directory_, entry.name), fence_);
+    }
+    return Status();
+  }));
+  return status;
 }
 
 Status CheckpointDirectory::remove_other_fences(Archive& archive) const {
@@ -213,7 +223,11 @@ Status CheckpointDirectory::remove_entry(Archive& archive, const CommitOperation
   }
   const ArchivedCopy& copy = operation.removed_copy;
   if (entry->size != copy.size || entry->preserved.mtime_ns != copy.mtime_ns) return {};
-  return archive.unlink_file(fenced_path);
+  // An NFS client resolves `fenced_path` in its cache, but only the server can execute a rename.
+  const std::string removed_path =
+      fmt::format("{}/removed-{:016x}", fence_, hash_name(operation.path));
+  RETURN_IF_ERROR(archive.rename_file(join_path(path_, operation.path), removed_path));
+  return archive.unlink_file(removed_path);
 }
 
 Status CheckpointDirectory::remove_uncommitted_entries(Archive& archive) const {

@@ -131,10 +131,11 @@ Duration CheckpointDrain::get_scan_delay(Duration scan_duration) const {
 Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
   CheckpointWriter writer(context_.worker.get_context(), attempt, clones_files_);
   const bool is_restored = context_.get_phase() == DrainPhase::kRestored;
+  const LockOwner owner{context_.plan.drain_id, context_.plan.scheduler_job_id};
   CO_ASSIGN_OR_RETURN(const std::optional<Manifest> previous,
-                      co_await writer.take_over(context_.plan.drain_id, is_restored));
+                      co_await writer.take_over(owner, is_restored));
   if (!previous || previous->owner != context_.plan.drain_id) {
-    CO_RETURN_IF_ERROR(co_await begin_manifest(writer, previous));
+    CO_RETURN_IF_ERROR(co_await begin_manifest(attempt, writer, previous));
   }
   if (!policy_) {
     policy_.emplace(writer.get_committed().entries, writer.get_committed().marker_pattern,
@@ -165,9 +166,10 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
 
 /// Records which files of the store the archive already has, so that they are not written back.
 /// If the manifest has been deleted while COMMAND runs, the archive has none.
-Task<Status> CheckpointDrain::begin_manifest(CheckpointWriter& writer,
+Task<Status> CheckpointDrain::begin_manifest(const Attempt& attempt, CheckpointWriter& writer,
                                              const std::optional<Manifest>& previous) {
-  Manifest next{.owner = context_.plan.drain_id};
+  Manifest next{.owner = context_.plan.drain_id, .report_path = context_.plan.report_paths.report};
+  if (previous && next.report_path.empty()) next.report_path = previous->report_path;
   // The directory was created before its mode in the store was known.
   if (writer.has_created_directory()) next.directory_mode = ACCESSPERMS;
   for (const Transfer& transfer : context_.plan.transfers) {
@@ -176,7 +178,7 @@ Task<Status> CheckpointDrain::begin_manifest(CheckpointWriter& writer,
   if (context_.get_phase() == DrainPhase::kRestored) {
     CO_ASSIGN_OR_RETURN(const CheckpointScan scan,
                         co_await scan_checkpoint(context_.environment.file_system, checkpoint_));
-    next.entries = scan.synced;
+    CO_ASSIGN_OR_RETURN(next.entries, co_await select_archived_entries(attempt, scan.synced));
     if (scan.directory_mode) next.directory_mode = scan.directory_mode;
     for (const auto& [path, entry] : next.entries) {
       if (entry.type == EntryType::kDirectory) continue;
@@ -185,6 +187,30 @@ Task<Status> CheckpointDrain::begin_manifest(CheckpointWriter& writer,
     if (previous) CO_RETURN_IF_ERROR(compare_with_restored(*previous, scan, next));
   }
   co_return co_await writer.commit_unchanged(std::move(next));
+}
+
+/// A stage-in of an enclosing directory may have put files there that the archive does not have.
+Task<Result<Snapshot>> CheckpointDrain::select_archived_entries(const Attempt& attempt,
+                                                                Snapshot entries) {
+  const std::vector<std::pair<std::string, SnapshotEntry>> list(entries.begin(), entries.end());
+  std::vector<std::optional<ArchiveAttributes>> copies(list.size());
+  const auto find_copy = [&](Archive& archive, size_t index) -> Status {
+    ASSIGN_OR_RETURN(copies[index],
+                     find_entry(archive, attempt.get_archive_path(list[index].first)));
+    return {};
+  };
+  CO_RETURN_IF_ERROR(
+      co_await context_.worker.get_context().run_archive_step(attempt, {list.size(), find_copy}));
+  for (size_t index = 0; index < list.size(); ++index) {
+    const auto& [path, entry] = list[index];
+    const std::optional<ArchiveAttributes>& copy = copies[index];
+    const FileIdentity expected{entry.contents.size, entry.attributes.mtime_ns};
+    if (!copy || copy->type != entry.type ||
+        (entry.type != EntryType::kDirectory && get_identity(*copy) != expected)) {
+      entries.erase(path);
+    }
+  }
+  co_return entries;
 }
 
 Status CheckpointDrain::compare_with_restored(const Manifest& previous, const CheckpointScan& scan,
@@ -262,13 +288,19 @@ Task<Status> CheckpointDrain::commit_instant(CheckpointWriter& writer) {
 
 Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Snapshot snapshot,
                                               bool may_omit_files) {
-  if (snapshot == writer.get_committed().entries) {
+  const Manifest& committed = writer.get_committed();
+  // COMMAND may have closed the results that the last commit lacks.
+  if (snapshot == committed.entries &&
+      (committed.result_warnings.empty() || !context_.has_command_ended())) {
     error_.clear();
     co_return {};
   }
   const TimePoint start_time = context_.environment.executor.get_time();
-  std::string marker_pattern = policy_->get_marker_pattern();
-  const std::optional<uint32_t> directory_mode = policy_->get_scan().directory_mode;
+  Manifest next{.owner = committed.owner,
+                .directory_mode = policy_->get_scan().directory_mode,
+                .marker_pattern = policy_->get_marker_pattern(),
+                .precopy_directories = committed.precopy_directories,
+                .report_path = committed.report_path};
   // After COMMAND's end, the remaining time belongs to its last state.
   const auto is_superseded = [&, checked_state = state_count_]() mutable {
     return has_final_scan() && std::exchange(checked_state, state_count_) != state_count_ &&
@@ -276,9 +308,18 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Snapshot
   };
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count,
                       co_await writer.copy_snapshot(snapshot, may_omit_files, is_superseded));
-  CO_RETURN_IF_ERROR(co_await save_results());
-  CO_RETURN_IF_ERROR(co_await writer.commit_snapshot(std::move(snapshot), std::move(marker_pattern),
-                                                     directory_mode));
+  CO_ASSIGN_OR_RETURN(const auto saved_files, co_await save_results());
+  for (size_t index = 0; const ResultDrain& results : results_) {
+    const UnsavedRecord& unsaved = saved_files[index++].unsaved;
+    if (unsaved.file_count == 0) continue;
+    next.result_warnings[get_last_component(results.get_transfer().precopy_directory)] =
+        unsaved.format_warning(results.get_transfer().archive_directory);
+  }
+  next.entries = std::move(snapshot);
+  CO_RETURN_IF_ERROR(co_await writer.commit_snapshot(std::move(next)));
+  for (size_t index = 0; ResultDrain & results : results_) {
+    results.record_commit(checkpoint_, saved_files[index++]);
+  }
   error_.clear();
   commit_duration_ = context_.environment.executor.get_time() - start_time;
   ++context_.progress_count;
@@ -291,14 +332,16 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Snapshot
 }
 
 /// A job that resumes from the checkpoint does not compute the earlier results again.
-Task<Status> CheckpointDrain::save_results() {
+Task<Result<std::vector<ResultDrain::SavedFiles>>> CheckpointDrain::save_results() {
+  std::vector<ResultDrain::SavedFiles> saved_files;
   for (ResultDrain& results : results_) {
-    Status status = co_await results.save_closed_files();
+    Result<ResultDrain::SavedFiles> saved = co_await results.save_closed_files();
     // The loss of a node fails single files.
-    if (!status && status.get_code() != ECANCELED) status = co_await results.save_closed_files();
-    CO_RETURN_IF_ERROR(status);
+    if (!saved && saved.get_code() != ECANCELED) saved = co_await results.save_closed_files();
+    CO_RETURN_IF_ERROR(saved);
+    saved_files.push_back(*saved);
   }
-  co_return {};
+  co_return saved_files;
 }
 
 bool CheckpointDrain::has_final_scan() const {

@@ -44,14 +44,16 @@ class CheckpointDrain {
   Task<Status> scan_once();
   Duration get_scan_delay(Duration scan_duration) const;
   Task<Status> commit_repeatedly(Attempt& attempt);
-  Task<Status> begin_manifest(CheckpointWriter& writer, const std::optional<Manifest>& previous);
+  Task<Status> begin_manifest(const Attempt& attempt, CheckpointWriter& writer,
+                              const std::optional<Manifest>& previous);
+  Task<Result<Snapshot>> select_archived_entries(const Attempt& attempt, Snapshot entries);
   Status compare_with_restored(const Manifest& previous, const CheckpointScan& scan,
                                Manifest& next);
   Snapshot make_snapshot(const CheckpointWriter& writer) const;
   Task<bool> wait_for_new_scan();
   Task<Status> commit_instant(CheckpointWriter& writer);
   Task<Status> commit_snapshot(CheckpointWriter& writer, Snapshot snapshot, bool may_omit_files);
-  Task<Status> save_results();
+  Task<Result<std::vector<ResultDrain::SavedFiles>>> save_results();
   Task<Status> commit_final_state(CheckpointWriter& writer);
   void warn_about_interrupted_files();
   bool has_final_scan() const;

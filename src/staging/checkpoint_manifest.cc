@@ -2,6 +2,7 @@
 
 #include "staging/archive_files.h"
 #include "staging/json_fields.h"
+#include "staging/paths.h"
 
 namespace mayfly::staging {
 namespace {
@@ -86,6 +87,9 @@ Status parse_summary(const Json& object, Manifest& manifest) {
   if (object.contains("marker")) {
     ASSIGN_OR_RETURN(manifest.marker_pattern, get_path(object, "marker"));
   }
+  if (object.contains("report")) {
+    ASSIGN_OR_RETURN(manifest.report_path, get_path(object, "report"));
+  }
   return read_integer(object, "generation", manifest.generation);
 }
 
@@ -96,6 +100,8 @@ std::string format_manifest(const Manifest& manifest) {
   for (const std::string& directory : manifest.precopy_directories) {
     Json object{{"record", "precopies"}};
     set_path(object, "path", directory);
+    const auto warning = manifest.result_warnings.find(get_last_component(directory));
+    if (warning != manifest.result_warnings.end()) object["warning"] = warning->second;
     add_line(text, object);
   }
   for (const auto& [path, entry] : manifest.entries) {
@@ -110,6 +116,7 @@ std::string format_manifest(const Manifest& manifest) {
       {"record", "summary"}, {"owner", manifest.owner}, {"generation", manifest.generation}};
   if (manifest.directory_mode) summary["store_mode"] = *manifest.directory_mode;
   if (!manifest.marker_pattern.empty()) set_path(summary, "marker", manifest.marker_pattern);
+  if (!manifest.report_path.empty()) set_path(summary, "report", manifest.report_path);
   add_line(text, summary);
   return text;
 }
@@ -128,6 +135,9 @@ Result<Manifest> read_manifest(Archive& archive, const std::string& path) {
       return make_field_error(object, "record", "precopies, entry, operation or summary");
     }
     ASSIGN_OR_RETURN(manifest.precopy_directories.emplace_back(), get_path(object, "path"));
+    if (!object.contains("warning")) return {};
+    const std::string name = get_last_component(manifest.precopy_directories.back());
+    ASSIGN_OR_RETURN(manifest.result_warnings[name], get_string(object, "warning"));
     return {};
   }));
   if (!has_summary) return make_error(EINVAL, "the manifest {:?} is incomplete", path);

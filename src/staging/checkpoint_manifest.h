@@ -62,6 +62,9 @@ struct Manifest {
   std::string marker_pattern;              ///< See `CheckpointPolicy`.
   /// Those of the job's stage-outs, whose closed files are a part of each generation. Absolute.
   std::vector<std::string> precopy_directories;
+  /// The warnings about results that this generation lacks, by the name of their precopy directory.
+  std::map<std::string, std::string> result_warnings;
+  std::string report_path;  ///< That of the last job that had one.
   Snapshot entries;
   std::map<std::string, ArchivedCopy> copies;  ///< For each entry but the directories.
   std::vector<CommitOperation> operations;     ///< In the order of their stages.

@@ -17,11 +17,11 @@ constexpr size_t kStoreConcurrency = 64;
 
 Error make_change_error() { return {kFileNotClosed, "the checkpoint changed during the copy"}; }
 
-/// Returns whether `path` had to be created. A job that starts passes its id as `new_owner`. Its
-/// recovery has removed the lock file, so a new one is of a job that has started at the same time.
+/// Returns whether `path` had to be created. A job that starts passes `new_owner`, and fails
+/// if another job has claimed the lock file.
 Result<bool> ensure_control_directory(Archive& archive, const std::string& path,
                                       const std::string& control_directory,
-                                      std::optional<uint64_t> new_owner) {
+                                      const std::optional<LockOwner>& new_owner) {
   ASSIGN_OR_RETURN(const auto existing, find_entry(archive, path));
   if (!existing) {
     RETURN_IF_ERROR(create_ancestors(archive, path));
@@ -45,11 +45,11 @@ CheckpointWriter::CheckpointWriter(WorkerContext& context, Attempt& attempt, boo
       path_(attempt.get_job().transfer.archive_directory),
       directory_(path_, attempt.get_id().value) {}
 
-Task<Result<std::optional<Manifest>>> CheckpointWriter::take_over(uint64_t owner,
+Task<Result<std::optional<Manifest>>> CheckpointWriter::take_over(const LockOwner& owner,
                                                                   bool may_replace_owner) {
   const auto load_manifest = [&](Archive& archive) -> Result<std::optional<Manifest>> {
     ASSIGN_OR_RETURN(std::optional<Manifest> manifest, directory_.load_manifest(archive));
-    if (!manifest || manifest->owner == owner || may_replace_owner) return manifest;
+    if (!manifest || manifest->owner == owner.drain_id || may_replace_owner) return manifest;
     return make_error(EBUSY, "another job has taken over {:?}", path_);
   };
   CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
@@ -267,7 +267,14 @@ Task<Status> CheckpointWriter::complete_import(const SnapshotEntry& entry) {
   };
   const Status status = co_await use_store_file(
       file_system_, file_system_.open_file(entry.contents.file, {}), read_chunks);
-  co_return ignore_error(status, ESTALE);
+  if (!status) co_return ignore_error(status, ESTALE);
+  // A full store serves a read from the archive, and imports nothing.
+  const Result<Attributes> current = co_await file_system_.collect_attributes(entry.contents.file);
+  if (!current) co_return ignore_error(current.get_error(), ESTALE);
+  if (!current->is_importing) co_return {};
+  co_return Error{ENOSPC,
+                  "the store has no space for a restored file that the job still has, and whose "
+                  "only copy the commit would replace"};
 }
 
 /// Takes from the archive's directory the permissions that the store's has lost. None are added,
@@ -300,13 +307,7 @@ Task<Status> CheckpointWriter::restrict_directories(const Manifest& next) {
   co_return {};
 }
 
-Task<Status> CheckpointWriter::commit_snapshot(Snapshot snapshot, std::string marker_pattern,
-                                               std::optional<uint32_t> directory_mode) {
-  Manifest next{.owner = committed_.owner,
-                .directory_mode = directory_mode,
-                .marker_pattern = std::move(marker_pattern),
-                .precopy_directories = committed_.precopy_directories,
-                .entries = std::move(snapshot)};
+Task<Status> CheckpointWriter::commit_snapshot(Manifest next) {
   std::map<std::string, std::string> hidden_names;
   std::set<std::string> locations;
   for (const auto& [path, entry] : next.entries) {

@@ -15,7 +15,7 @@ class CheckpointWriter {
 
   /// Creates the directory if it is missing, fences off earlier writers, and completes their
   /// commit. Returns the last committed manifest, if there is one.
-  Task<Result<std::optional<Manifest>>> take_over(uint64_t owner, bool may_replace_owner);
+  Task<Result<std::optional<Manifest>>> take_over(const LockOwner& owner, bool may_replace_owner);
 
   bool has_created_directory() const { return has_created_directory_; }
 
@@ -36,9 +36,8 @@ class CheckpointWriter {
   Task<Result<uint64_t>> copy_snapshot(Snapshot& snapshot, bool may_omit_files,
                                        std::function<bool()> is_superseded);
 
-  /// Commits the snapshot that has just been copied, and applies it.
-  Task<Status> commit_snapshot(Snapshot snapshot, std::string marker_pattern,
-                               std::optional<uint32_t> directory_mode);
+  /// Commits `next`, whose entries have just been copied, and applies it. Fills its `copies`.
+  Task<Status> commit_snapshot(Manifest next);
 
   /// Leaves only the manifest of all that is hidden.
   Task<Status> finish_directory();

@@ -78,7 +78,7 @@ class Drain::Leader {
     }
     DrainState state{.is_complete = is_complete(request.phase),
                      .progress_count = context_.progress_count,
-                     .messages = context_.get_messages(request.last_message_time_ns),
+                     .messages = context_.get_messages(request.last_message_id),
                      .backlog = backlog_};
     uint32_t index = 0;
     for (const CheckpointDrain& checkpoint : checkpoints_) {

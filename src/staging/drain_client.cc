@@ -13,13 +13,12 @@ constexpr Duration kUnavailableTimeout = 60s;
 }  // namespace
 
 Result<staging::DrainState> DrainClient::advance_drain(DrainPhase phase) {
-  auto reply =
-      channel_.call_daemon(staging::AdvanceDrain{phase, last_message_time_ns_}, kReplyTimeout);
+  auto reply = channel_.call_daemon(staging::AdvanceDrain{phase, last_message_id_}, kReplyTimeout);
   if (channel_.has_no_daemon()) return Error{ENOTCONN, "no daemon is running"};
   ASSIGN_OR_RETURN(staging::DrainState state, std::move(reply));
   for (const staging::DrainMessage& message : std::exchange(state.messages, {})) {
     std::fputs(fmt::format("{}\n", message.text).c_str(), options_.output);
-    last_message_time_ns_ = message.time_ns;
+    last_message_id_ = message.id;
   }
   std::fflush(options_.output);
   return state;

@@ -24,7 +24,7 @@ class DrainClient {
 
   staging::RotatingChannel channel_;
   const StagingClientOptions options_;
-  int64_t last_message_time_ns_ = 0;
+  uint64_t last_message_id_ = 0;
 };
 
 }  // namespace mayfly

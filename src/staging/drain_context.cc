@@ -48,18 +48,12 @@ void DrainContext::add_message(const std::string& topic, Duration interval, std:
   found->second = now;
   spdlog::warn("{}", text);
   if (messages_.size() == kMaxMessageCount) messages_.pop_front();
-  messages_.push_back({get_next_time_ns(), std::move(text)});
+  messages_.push_back({++last_message_id_, std::move(text)});
 }
 
-std::vector<DrainMessage> DrainContext::get_messages(int64_t last_time_ns) const {
-  return {std::ranges::upper_bound(messages_, last_time_ns, {}, &DrainMessage::time_ns),
-          messages_.end()};
-}
-
-// A change of the leader takes longer than the clocks of two nodes differ.
-int64_t DrainContext::get_next_time_ns() {
-  last_time_ns_ = std::max(last_time_ns_ + 1, environment.executor.get_wall_time_ns());
-  return last_time_ns_;
+std::vector<DrainMessage> DrainContext::get_messages(uint64_t last_message_id) const {
+  const auto last = std::ranges::find(messages_, last_message_id, &DrainMessage::id);
+  return {last == messages_.end() ? messages_.begin() : last + 1, messages_.end()};
 }
 
 }  // namespace mayfly::staging

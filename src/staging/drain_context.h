@@ -36,10 +36,7 @@ class DrainContext {
 
   /// Logs `text` and keeps it for `mayfly run`, unless `topic` had a message within `interval`.
   void add_message(const std::string& topic, Duration interval, std::string text);
-  std::vector<DrainMessage> get_messages(int64_t last_time_ns) const;
-
-  /// Returns a number that is higher than those that any leader has returned before.
-  int64_t get_next_time_ns();
+  std::vector<DrainMessage> get_messages(uint64_t last_message_id) const;
 
   const StagingEnvironment& environment;
   Worker& worker;
@@ -53,7 +50,7 @@ class DrainContext {
   const std::function<bool()> is_leader_;
   const LeaseId lease_ = environment.membership.get_lease_id();
   bool is_active_ = true;
-  int64_t last_time_ns_ = 0;
+  uint64_t last_message_id_ = environment.executor.get_random() << 32;
   std::deque<DrainMessage> messages_;
   std::map<std::string, TimePoint> message_times_;  ///< By topic.
 };

@@ -21,7 +21,7 @@ enum class DrainPhase : uint8_t {
 };
 
 struct DrainMessage {
-  int64_t time_ns = 0;  ///< Increases with each message.
+  uint64_t id = 0;  ///< Unique among the messages of all leaders.
   std::string text;
 };
 
@@ -49,7 +49,7 @@ struct AdvanceDrain {
   using Reply = DrainState;
 
   DrainPhase phase = DrainPhase::kIdle;
-  int64_t last_message_time_ns = 0;  ///< The reply has only later messages.
+  uint64_t last_message_id = 0;  ///< The reply has only later messages.
   /// Asks a running drain to save, once and with priority, the closed results and the checkpoints.
   bool saves_backlog = false;
 

@@ -40,7 +40,7 @@ Status check_checkpoint_paths(const std::vector<Transfer>& transfers) {
 }
 
 void enable_drain(StageOutPlan& plan, const ClientRuntime& runtime) {
-  plan.drain_id = runtime.get_random() | 1;
+  if (plan.drain_id == 0) plan.drain_id = make_drain_id(runtime);
   for (Transfer& transfer : plan.transfers) {
     // Only the final stage-out decides whether and how ARCHIVE_DIR is created.
     transfer.precopy_directory =

@@ -8,6 +8,8 @@ namespace mayfly {
 /// of a checkpoint, or a stage-in write into one.
 Status check_checkpoint_paths(const std::vector<Transfer>& transfers);
 
+inline uint64_t make_drain_id(const ClientRuntime& runtime) { return runtime.get_random() | 1; }
+
 /// Gives `plan` a drain, and each of its normalized transfers a control directory. Creates nothing.
 void enable_drain(StageOutPlan& plan, const ClientRuntime& runtime);
 

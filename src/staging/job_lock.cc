@@ -9,15 +9,12 @@ namespace mayfly::staging {
 namespace {
 
 constexpr std::string_view kLockFileName = "lock";
-constexpr Duration kHeartbeatInterval = 1s;
 /// How soon a node notices that the directory has been created.
 constexpr Duration kOpenRetryDelay = 100ms;
 /// A node that is cut off from its job for longer than a failover no longer speaks for it.
 constexpr size_t kMaxUnavailableCount = 10;
 constexpr Duration kReleaseTimeout = 1s;
-/// Covers the skew between the clocks of the nodes.
-constexpr Duration kMaxHeartbeatAge = 2min;
-constexpr Duration kObservationTime = 3 * kHeartbeatInterval;
+constexpr Duration kObservationTime = 3 * kLockHeartbeatInterval;
 /// Without locks, the heartbeat alone decides, and a busy archive may delay it.
 constexpr Duration kObservationTimeWithoutLocks = 20s;
 
@@ -57,17 +54,11 @@ void JobLocks::keep_locked(const Transfer& transfer) {
 // The calls bypass the throttle, in whose queue a heartbeat could wait for minutes.
 Task<> JobLocks::hold_lock(Transfer transfer) {
   const std::string& directory = transfer.precopy_directory;
-  const std::string path = join_path(directory, kLockFileName);
   Executor& executor = environment_.executor;
   std::unique_ptr<ArchiveFile> file;
   const auto renew_lock = [&]() -> Status {
     if (transfer.mount) RETURN_IF_ERROR(environment_.check_mount(*transfer.mount));
-    if (!file) {
-      ASSIGN_OR_RETURN(file, environment_.archive.open_file(path, OpenMode::kUpdate));
-    }
-    // A failure means that the archive has no locks, or that another process is testing this one.
-    std::ignore = file->try_lock(ArchiveLock::kShared);
-    return file->set_mtime(executor.get_wall_time_ns());
+    return renew_lock_file(environment_.archive, directory, executor.get_wall_time_ns(), file);
   };
   Duration retry_delay = kOpenRetryDelay;
   // Ticks, unlike the clock, stand still while the job is suspended.
@@ -80,8 +71,9 @@ Task<> JobLocks::hold_lock(Transfer transfer) {
     });
     thread = {};
     if (is_released(directory)) break;
-    co_await changed_.wait(executor.get_time() + (is_renewed ? kHeartbeatInterval : retry_delay));
-    retry_delay = std::min(2 * retry_delay, kHeartbeatInterval);
+    co_await changed_.wait(executor.get_time() +
+                           (is_renewed ? kLockHeartbeatInterval : retry_delay));
+    retry_delay = std::min(2 * retry_delay, kLockHeartbeatInterval);
   }
   if (file) co_await environment_.runner.run_callback([&] { file.reset(); });
   locked_directories_.erase(directory);
@@ -116,9 +108,10 @@ Status create_lock_file(Archive& archive, const std::string& control_directory) 
   return (*file)->sync_data();
 }
 
-Status claim_lock_file(Archive& archive, const std::string& control_directory, uint64_t owner) {
+Status claim_lock_file(Archive& archive, const std::string& control_directory,
+                       const LockOwner& owner) {
   const std::string path = join_path(control_directory, kLockFileName);
-  const std::string owner_line = fmt::format("{:016x}", owner);
+  const std::string owner_line = fmt::format("{:016x} {}", owner.drain_id, owner.scheduler_job_id);
   Status status = write_text(archive, path, 0, owner_line + "\n");
   if (status.get_code() != EEXIST) return status;
   // An empty file may be left by a failed attempt of `owner`. The manifest then decides.
@@ -134,31 +127,59 @@ Status remove_lock_file(Archive& archive, const std::string& control_directory) 
   return ignore_error(archive.unlink_file(join_path(control_directory, kLockFileName)), ENOENT);
 }
 
-Result<std::unique_ptr<ArchiveFile>> lock_abandoned_directory(Archive& archive,
-                                                              const std::string& control_directory,
-                                                              const ClientRuntime& runtime,
-                                                              bool ignores_locks) {
+Status renew_lock_file(Archive& archive, const std::string& control_directory, int64_t time_ns,
+                       std::unique_ptr<ArchiveFile>& file) {
+  if (!file) {
+    ASSIGN_OR_RETURN(
+        file, archive.open_file(join_path(control_directory, kLockFileName), OpenMode::kUpdate));
+  }
+  // A failure means that the archive has no locks, or that another process is testing this one.
+  std::ignore = file->try_lock(ArchiveLock::kShared);
+  return file->set_mtime(time_ns);
+}
+
+Result<bool> may_belong_to_job(Archive& archive, const std::string& control_directory,
+                               const std::string& scheduler_job_id) {
+  bool has_other_owner = false;
+  const Status status =
+      read_lines(archive, join_path(control_directory, kLockFileName), [&](std::string_view line) {
+        has_other_owner = !line.ends_with(" " + scheduler_job_id);
+        return Status();
+      });
+  RETURN_IF_ERROR(ignore_error(status, ENOENT));
+  return !has_other_owner;
+}
+
+Status HeartbeatObserver::observe_directory(const std::string& control_directory) {
+  if (observations_.contains(control_directory)) return {};
+  ASSIGN_OR_RETURN(const int64_t heartbeat_ns,
+                   read_heartbeat(archive_, join_path(control_directory, kLockFileName)));
+  observations_[control_directory] = {heartbeat_ns, runtime_.get_time()};
+  return {};
+}
+
+Result<std::unique_ptr<ArchiveFile>> HeartbeatObserver::lock_abandoned_directory(
+    const std::string& control_directory, bool ignores_locks) {
   const std::string path = join_path(control_directory, kLockFileName);
-  Result<std::unique_ptr<ArchiveFile>> file = archive.open_file(path, OpenMode::kUpdate);
+  Result<std::unique_ptr<ArchiveFile>> file = archive_.open_file(path, OpenMode::kUpdate);
   if (file.get_code() == ENOENT) return std::unique_ptr<ArchiveFile>();
   RETURN_IF_ERROR(file);
-  ASSIGN_OR_RETURN(const int64_t heartbeat_ns, read_heartbeat(archive, path));
-  const bool is_recent = Duration(runtime.get_wall_time_ns() - heartbeat_ns) < kMaxHeartbeatAge;
-  const TimePoint start_time = runtime.get_time();
+  RETURN_IF_ERROR(observe_directory(control_directory));
+  const Observation first = observations_.at(control_directory);
   // The processes of a job that has just been killed may still be releasing their locks.
   for (Status lock = (*file)->try_lock(ArchiveLock::kExclusive);;) {
+    const Duration observed_time = runtime_.get_time() - first.start_time;
+    ASSIGN_OR_RETURN(const int64_t heartbeat_ns, read_heartbeat(archive_, path));
+    if (heartbeat_ns != first.heartbeat_ns) return make_busy_error(control_directory);
     const bool has_locks = lock || lock.get_code() == EWOULDBLOCK;
-    if (!is_recent || runtime.get_time() - start_time >=
-                          (has_locks ? kObservationTime : kObservationTimeWithoutLocks)) {
+    if (observed_time >= (has_locks ? kObservationTime : kObservationTimeWithoutLocks)) {
       if (lock.get_code() != EWOULDBLOCK || ignores_locks) return file;
       return make_error(EBUSY,
                         "{:?} is locked by a job that is suspended, or whose host has died; if the "
                         "job has ended, run `mayfly recover --ignore-locks`",
                         control_directory);
     }
-    runtime.sleep_for(kHeartbeatInterval / 4);
-    ASSIGN_OR_RETURN(const int64_t current_ns, read_heartbeat(archive, path));
-    if (current_ns != heartbeat_ns) return make_busy_error(control_directory);
+    runtime_.sleep_for(kLockHeartbeatInterval / 4);
     if (!lock) lock = (*file)->try_lock(ArchiveLock::kExclusive);
   }
 }

@@ -4,6 +4,7 @@
 // keeps a shared lock on a file in it, which lasts while the job is suspended. It also sets that
 // file's mtime every second, because some archives have no locks, or only within one node.
 
+#include <map>
 #include <set>
 
 #include "base/credit_pool.h"
@@ -11,6 +12,14 @@
 #include "staging/client.h"
 
 namespace mayfly::staging {
+
+inline constexpr Duration kLockHeartbeatInterval = 1s;
+
+/// The job that a checkpoint's lock file belongs to.
+struct LockOwner {
+  uint64_t drain_id = 0;
+  std::string scheduler_job_id;  ///< The same in all attempts of a requeued job; or empty.
+};
 
 /// The locks that this node holds.
 class JobLocks {
@@ -46,15 +55,43 @@ class JobLocks {
 /// blocks.
 Status create_lock_file(Archive& archive, const std::string& control_directory);
 /// As `create_lock_file`, and records `owner` in the file. Fails with EBUSY if it has another.
-Status claim_lock_file(Archive& archive, const std::string& control_directory, uint64_t owner);
+Status claim_lock_file(Archive& archive, const std::string& control_directory,
+                       const LockOwner& owner);
 Status remove_lock_file(Archive& archive, const std::string& control_directory);
 
-/// Excludes other callers for as long as the result lives, which is null if no job has a lock file
-/// there. Fails with EBUSY if a job may be using `control_directory`. It blocks for a few seconds
-/// if a job has used it recently.
-Result<std::unique_ptr<ArchiveFile>> lock_abandoned_directory(Archive& archive,
-                                                              const std::string& control_directory,
-                                                              const ClientRuntime& runtime,
-                                                              bool ignores_locks);
+/// Locks the lock file and sets its mtime to `time_ns`. Opens it into `file` if that is null.
+Status renew_lock_file(Archive& archive, const std::string& control_directory, int64_t time_ns,
+                       std::unique_ptr<ArchiveFile>& file);
+
+/// Returns whether the lock file names `scheduler_job_id`, or records no owner.
+Result<bool> may_belong_to_job(Archive& archive, const std::string& control_directory,
+                               const std::string& scheduler_job_id);
+
+/// Tells ended jobs from running ones by whether their heartbeats change. The value of a heartbeat
+/// says nothing, because it is from another host's clock. The methods block.
+class HeartbeatObserver {
+ public:
+  /// The arguments must outlive the observer.
+  HeartbeatObserver(Archive& archive, const ClientRuntime& runtime)
+      : archive_(archive), runtime_(runtime) {}
+
+  /// Begins to observe `control_directory`, so that several directories share one wait.
+  Status observe_directory(const std::string& control_directory);
+
+  /// Excludes other callers for as long as the result lives, which is null if no job has a lock
+  /// file there. Fails with EBUSY if a job may be using `control_directory`.
+  Result<std::unique_ptr<ArchiveFile>> lock_abandoned_directory(
+      const std::string& control_directory, bool ignores_locks);
+
+ private:
+  struct Observation {
+    int64_t heartbeat_ns = 0;
+    TimePoint start_time;
+  };
+
+  Archive& archive_;
+  const ClientRuntime& runtime_;
+  std::map<std::string, Observation> observations_;  ///< By control directory.
+};
 
 }  // namespace mayfly::staging

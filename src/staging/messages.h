@@ -40,6 +40,10 @@ enum class JobMode : uint8_t {
 struct PassOptions {
   uint64_t number = 0;               ///< Increases from pass to pass.
   bool must_copy_all_files = false;  ///< Also those that have been copied a moment ago.
+  /// The first pass that saved the results of a checkpoint's last commit. The precopies that it or
+  /// a later pass with `must_copy_all_files` has found keep their names, even if their files do
+  /// not.
+  uint64_t first_committed_pass = UINT64_MAX;
 };
 
 struct Job {

@@ -11,6 +11,18 @@ std::string make_rooted_path(std::string_view path) {
   return fmt::format("/{}", fmt::join(split_path(path), "/"));
 }
 
+/// Returns the absolute `path` without "..". The symlinks after the last one stay.
+Result<std::string> resolve_parent_components(const std::string& path) {
+  constexpr std::string_view kParent = "/../";
+  const size_t index = (path + "/").rfind(kParent);
+  if (index == std::string::npos) return path;
+  const size_t length = index + kParent.size() - 1;
+  std::error_code error;
+  const auto prefix = std::filesystem::weakly_canonical(path.substr(0, length), error);
+  if (error) return make_system_error(error.value(), fmt::format("path {:?}", path));
+  return make_rooted_path(prefix.native() + path.substr(length));
+}
+
 }  // namespace
 
 std::string join_path(std::string_view directory, std::string_view name) {
@@ -77,6 +89,8 @@ Status normalize_transfers(std::vector<Transfer>& transfers) {
     }
     transfer.store_path = make_rooted_path(transfer.store_path);
     ASSIGN_OR_RETURN(transfer.archive_directory, make_absolute_path(transfer.archive_directory));
+    ASSIGN_OR_RETURN(transfer.archive_directory,
+                     resolve_parent_components(transfer.archive_directory));
   }
   return {};
 }

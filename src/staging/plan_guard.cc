@@ -233,8 +233,7 @@ Task<bool> PlanGuard::save_backlog() {
   for (size_t stalled_poll_count = 0;
        stalled_poll_count < kMaxStalledPollCount && !get_signal_time() && is_plan_runner();
        ++stalled_poll_count) {
-    const Result<DrainState> state =
-        co_await drain_.advance_drain({.last_message_time_ns = INT64_MAX, .saves_backlog = true});
+    const Result<DrainState> state = co_await drain_.advance_drain({.saves_backlog = true});
     if (state && (state->is_complete || state->backlog != BacklogState::kPending)) {
       co_return !state->is_complete && state->backlog == BacklogState::kSaved;
     }

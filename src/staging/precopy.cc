@@ -7,6 +7,7 @@
 #include "staging/archive_files.h"
 #include "staging/archive_writer.h"
 #include "staging/checkpoint_scan.h"
+#include "staging/held_files.h"
 #include "staging/hidden_names.h"
 #include "staging/store_directory.h"
 #include "staging/temporary_name.h"
@@ -94,7 +95,8 @@ class PrecopyDirectory final : public StoreDirectory {
 class Precopier final : public Copier {
  public:
   Precopier(WorkerContext& context, Attempt& attempt, FileSystem& file_system)
-      : environment_(context.environment),
+      : context_(context),
+        environment_(context.environment),
         published_copies_(context.published_copies),
         attempt_(attempt),
         job_(attempt.get_job()),
@@ -143,9 +145,13 @@ class Precopier final : public Copier {
     const std::string& location = batch.precopy_location;
     const PrecopyTable::Entry* found = table_.mark_found(file, batch, entry.name);
     if (found != nullptr && found->precopy.store_version == source->version) co_return skipped;
-    co_return co_await update_precopy(
-        *source, batch, entry.name,
-        found != nullptr ? *found : table_.find_renamed(file, location));
+    std::optional<PrecopyTable::Entry> old;
+    if (found != nullptr) {
+      old = *found;
+    } else if (source->link_count == 1) {
+      old = table_.find_renamed(file, location);
+    }
+    co_return co_await update_precopy(*source, batch, entry.name, old);
   }
 
   /// An outdated precopy stays until the journal has its successor.
@@ -301,8 +307,13 @@ class Precopier final : public Copier {
     }
     if (!old) CO_RETURN_IF_ERROR(table_.reserve_entries());
     const uint64_t id = environment_.executor.get_random();
+    const auto write = table_.needs_clone(source.id) ? &Precopier::write_precopy_from_clone
+                                                     : &Precopier::write_precopy;
     const Result<VerifiedCopy> copy =
-        co_await write_precopy(source, batch, name, get_path(location, id));
+        co_await (this->*write)(source, batch, name, get_path(location, id));
+    if (copy.get_code() == kFileNotClosed && source.type == FileType::kRegular) {
+      table_.require_clone(source.id);
+    }
     if (!copy) co_await unlink_precopy(location, id);
     if (copy.get_code() == ENOENT || copy.get_code() == ESTALE) {
       // The file was deleted, unless the error concerns the location.
@@ -355,12 +366,40 @@ class Precopier final : public Copier {
                                       write_and_check);
   }
 
+  /// As `write_precopy`, for a file that is modified more often than a copy takes.
+  Task<Result<VerifiedCopy>> write_precopy_from_clone(const Attributes& source,
+                                                      const BatchWork& batch,
+                                                      const std::string& name, std::string path) {
+    const SnapshotEntry entry{
+        .contents = {source.id, source.sync_count, source.truncate_count, source.size}};
+    const Snapshot files{{name, entry}};
+    HeldFiles held_files(context_, attempt_);
+    const auto clone_and_write = [&]() -> Task<Result<VerifiedCopy>> {
+      CO_ASSIGN_OR_RETURN(const auto missing_paths, co_await held_files.open_files(files));
+      if (missing_paths.empty()) CO_RETURN_IF_ERROR(co_await held_files.clone_files(files));
+      const std::optional<FileId> clone = held_files.find_clone(name, entry);
+      if (!clone) co_return co_await write_precopy(source, batch, name, path);
+      Attributes cloned = source;
+      cloned.id = *clone;
+      cloned.version = UINT64_MAX;
+      CO_ASSIGN_OR_RETURN(VerifiedCopy copy, co_await writer_.write_copy(cloned, path));
+      copy.store_version = source.version;
+      CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
+          [&](Archive& archive) { return copy.update_ctime(archive, path); }));
+      co_return copy;
+    };
+    Result<VerifiedCopy> copy = co_await clone_and_write();
+    co_await held_files.release_all();
+    co_return copy;
+  }
+
   Task<> unlink_precopy(const std::string& location, uint64_t id) {
     const std::string path = get_path(location, id);
     std::ignore =
         co_await attempt_.call_archive([&](Archive& archive) { return archive.unlink_file(path); });
   }
 
+  WorkerContext& context_;
   const StagingEnvironment& environment_;
   const PublishedCopies& published_copies_;
   Attempt& attempt_;

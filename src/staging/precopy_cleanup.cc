@@ -61,6 +61,10 @@ Result<ArchiveStep> plan_precopy_removal(Archive& archive, const std::string& pr
 
 Status remove_precopy_directory(Archive& archive, const std::string& precopy_directory) {
   unlink_from_checkpoints(archive, precopy_directory);
+  // A recovery must find all journals or no job.
+  RETURN_IF_ERROR(
+      ignore_error(archive.unlink_file(join_path(precopy_directory, kJobFileName)), ENOENT));
+  RETURN_IF_ERROR(ignore_error(archive.sync_directory(precopy_directory, {}), ENOENT));
   RETURN_IF_ERROR(remove_tree(archive, precopy_directory, EntryType::kDirectory));
   return archive.sync_directory(get_parent_path(precopy_directory), {});
 }

@@ -5,11 +5,14 @@
 #include "staging/archive_files.h"
 #include "staging/json_fields.h"
 #include "staging/paths.h"
+#include "staging/progress.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
 
 constexpr uint64_t kFormatVersion = 1;
+constexpr std::string_view kModeFilePrefix = "mode-";
 
 std::string finish_line(Json& object) {
   object["version"] = kFormatVersion;
@@ -62,6 +65,16 @@ Status parse_record(const Json& object, UnsavedRecord& record) {
   return read_integer(object, "file_count", record.file_count);
 }
 
+Status parse_record(const Json& object, PassRecord& record) {
+  RETURN_IF_ERROR(read_integer(object, "first_pass", record.first_pass));
+  return read_integer(object, "completed_pass", record.completed_pass);
+}
+
+Status parse_record(const Json& object, ModeRecord& record) {
+  ASSIGN_OR_RETURN(record.location, get_relative_path(object, "location"));
+  return read_integer(object, "mode", record.mode);
+}
+
 /// Returns the records of all files in `directory` whose names start with `prefix`.
 template <typename Record>
 Result<std::vector<Record>> read_records(Archive& archive, const std::string& directory,
@@ -81,6 +94,13 @@ Result<std::vector<Record>> read_records(Archive& archive, const std::string& di
 }
 
 }  // namespace
+
+std::string UnsavedRecord::format_warning(const std::string& archive_directory) const {
+  return fmt::format(
+      "warning: the last commit lacks the latest contents of {} for {:?}, which were being "
+      "written: {}",
+      format_count(file_count, "file"), archive_directory, description);
+}
 
 std::string format_record(const JobRecord& record) {
   Json object;
@@ -121,6 +141,32 @@ std::string format_record(const PrecopyRecord& record) {
     object["replaced_mtime_ns"] = record.replaced_file->mtime_ns;
   }
   return finish_line(object);
+}
+
+std::string format_record(const PassRecord& record) {
+  Json object{{"first_pass", record.first_pass}, {"completed_pass", record.completed_pass}};
+  return finish_line(object);
+}
+
+Result<std::vector<PassRecord>> read_pass_records(Archive& archive,
+                                                  const std::string& precopy_directory) {
+  return read_records<PassRecord>(archive, precopy_directory, kPassJournalPrefix);
+}
+
+Status write_mode_record(Archive& archive, const std::string& precopy_directory,
+                         const ModeRecord& record) {
+  const std::string path = fmt::format("{}/{}{:016x}.jsonl", precopy_directory, kModeFilePrefix,
+                                       hash_name(record.location));
+  Json object{{"mode", record.mode}};
+  set_relative_path(object, "location", record.location);
+  RETURN_IF_ERROR(ignore_error(archive.unlink_file(path), ENOENT));
+  RETURN_IF_ERROR(write_text(archive, path, 0, finish_line(object)));
+  return archive.sync_directory(precopy_directory, {});
+}
+
+Result<std::vector<ModeRecord>> read_mode_records(Archive& archive,
+                                                  const std::string& precopy_directory) {
+  return read_records<ModeRecord>(archive, precopy_directory, kModeFilePrefix);
 }
 
 Status write_unsaved_record(Archive& archive, const std::string& precopy_directory,

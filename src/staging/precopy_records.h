@@ -15,11 +15,12 @@ inline constexpr std::string_view kUnfinishedFileName = "unfinished";
 inline constexpr std::string_view kUnsavedFileName = "unsaved.jsonl";
 inline constexpr std::string_view kDirectoryJournalPrefix = "directories-";
 inline constexpr std::string_view kFileJournalPrefix = "files-";
+inline constexpr std::string_view kPassJournalPrefix = "passes-";
 
 struct JobRecord {
   std::string archive_directory;
-  std::string report_path;  ///< Absolute, or empty.
-  int64_t start_time_ns = 0;
+  std::string report_path;    ///< Absolute, or empty.
+  int64_t start_time_ns = 0;  ///< Exceeds those of the precopy directories that existed beside it.
 };
 
 /// A directory that may hold precopies. Of two records, that with the higher `pass` counts.
@@ -66,15 +67,35 @@ struct UnsavedRecord {
   uint64_t file_count = 0;
   std::string description;  ///< Names some of them.
 
+  std::string format_warning(const std::string& archive_directory) const;
   friend bool operator==(const UnsavedRecord&, const UnsavedRecord&) = default;
+};
+
+/// Each leader of the drain has a journal of these. Its passes follow `first_pass`.
+struct PassRecord {
+  uint64_t first_pass = 0;
+  uint64_t completed_pass = 0;  ///< It has saved every closed file that it found. 0 for none.
+};
+
+/// The mode of a directory before a recovery made it writable.
+struct ModeRecord {
+  std::string location;
+  uint32_t mode = 0;
 };
 
 /// Each returns one line with its newline.
 std::string format_record(const JobRecord& record);
 std::string format_record(const DirectoryRecord& record);
 std::string format_record(const PrecopyRecord& record);
+std::string format_record(const PassRecord& record);
 
 // These block.
+Result<std::vector<PassRecord>> read_pass_records(Archive& archive,
+                                                  const std::string& precopy_directory);
+Status write_mode_record(Archive& archive, const std::string& precopy_directory,
+                         const ModeRecord& record);
+Result<std::vector<ModeRecord>> read_mode_records(Archive& archive,
+                                                  const std::string& precopy_directory);
 Status write_unsaved_record(Archive& archive, const std::string& precopy_directory,
                             const UnsavedRecord& record);
 Result<UnsavedRecord> read_unsaved_record(Archive& archive, const std::string& precopy_directory);

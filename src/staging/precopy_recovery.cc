@@ -81,6 +81,12 @@ class PrecopyRecovery {
     rejects_unconfirmed_closes_ = unfinished && !is_bug_planted("recovery_publishes_partial_files");
     locations_[""] = {base, base};
     RETURN_IF_ERROR(read_latest_records());
+    ASSIGN_OR_RETURN(original_modes_, read_mode_records(archive_, directory_));
+    ASSIGN_OR_RETURN(const auto passes, read_pass_records(archive_, directory_));
+    if (options_.needs_whole_directories && !publishing_ && !passes.empty()) {
+      last_completed_pass_ =
+          std::ranges::max(passes, {}, &PassRecord::completed_pass).completed_pass;
+    }
     RETURN_IF_ERROR(publish_directories());
     const std::vector<Candidate> candidates = sort_candidates();
     std::vector<std::span<const Candidate>> groups;
@@ -179,6 +185,7 @@ class PrecopyRecovery {
     });
     std::map<std::string, const DirectoryRecord*> latest_records;  // By hidden name.
     for (const DirectoryRecord& record : records) {
+      if (record.pass <= last_completed_pass_) completed_locations_.insert(record.location);
       if (record.name.empty()) continue;
       const DirectoryRecord*& latest = latest_records[get_last_component(record.location)];
       if (latest == nullptr || latest->pass < record.pass) latest = &record;
@@ -192,7 +199,7 @@ class PrecopyRecovery {
         location.final_path = location.current_path;
       } else if (parent != locations_.end()) {
         const std::string hidden_name = get_last_component(record.location);
-        RETURN_IF_ERROR(publish_directory(parent->second, hidden_name,
+        RETURN_IF_ERROR(publish_directory(parent->second, record.location,
                                           *latest_records.at(hidden_name), location));
       }
       if (publishing_ && !location.current_path.empty()) {
@@ -202,20 +209,50 @@ class PrecopyRecovery {
     return {};
   }
 
+  /// Returns whether no completed pass has found the directory at `journal_path`, and it is still
+  /// hidden or has been set aside in place of `final_path`.
+  Result<bool> is_directory_incomplete(const std::string& journal_path,
+                                       const std::string& final_path, bool is_hidden) const {
+    if (completed_locations_.contains(journal_path) || final_path == archive_directory_ ||
+        is_path_within(final_path, superseded_directory_)) {
+      return false;
+    }
+    if (is_hidden) return true;
+    ASSIGN_OR_RETURN(const auto kept, find_entry(archive_, get_superseded_path(final_path)));
+    return kept.has_value();
+  }
+
+  bool has_precopies_below(const std::string& journal_path) {
+    if (used_locations_.empty()) {
+      for (const PrecopyRecord& record : records_) used_locations_.insert(record.location);
+    }
+    const auto found = used_locations_.lower_bound(journal_path);
+    return found != used_locations_.end() && found->starts_with(journal_path);
+  }
+
   /// Leaves `location.current_path` empty if the directory no longer exists.
-  Status publish_directory(const Location& parent, const std::string& hidden_name,
+  Status publish_directory(const Location& parent, const std::string& journal_path,
                            const DirectoryRecord& record, Location& location) {
     if (parent.current_path.empty()) return {};
-    const std::string hidden_path = join_path(parent.current_path, hidden_name);
+    const std::string hidden_path =
+        join_path(parent.current_path, get_last_component(journal_path));
     location.final_path = join_path(parent.final_path, record.name);
     location.status = parent.status;
     ASSIGN_OR_RETURN(auto hidden, find_entry(archive_, hidden_path));
-    if (is_replaced_by_file(parent, record)) {
-      // The directory was deleted, or renamed just before the kill.
+    // The directory was deleted, or renamed just before the kill.
+    const bool is_replaced = is_replaced_by_file(parent, record);
+    ASSIGN_OR_RETURN(
+        const bool is_incomplete,
+        is_directory_incomplete(journal_path, location.final_path, hidden.has_value()));
+    if (is_incomplete && !has_precopies_below(journal_path)) return {};
+    if (is_replaced || is_incomplete) {
       const std::string path = location.final_path;
       location.final_path = get_superseded_path(path);
-      if (hidden)
-        RETURN_IF_ERROR(set_aside(hidden_path, path, "a file has replaced the directory"));
+      if (hidden) {
+        RETURN_IF_ERROR(set_aside(hidden_path, path,
+                                  is_replaced ? "a file has replaced the directory"
+                                              : "the job had not saved the whole directory"));
+      }
       hidden.reset();
     }
     const bool is_root = location.final_path == archive_directory_;
@@ -228,14 +265,18 @@ class PrecopyRecovery {
       directory_paths_.insert(location.final_path);
     }
     if (!is_root && (record.mode & S_IRWXU) != S_IRWXU) location.provisional_mode = record.mode;
+    const auto original = std::ranges::find(original_modes_, journal_path, &ModeRecord::location);
+    if (original != original_modes_.end()) location.original_mode = original->mode;
     if (!hidden) {
       if (existing && location.status) location.current_path = location.final_path;
       return {};
     }
     location.current_path = hidden_path;
-    if (existing && location.status && !is_root && (existing->preserved.mode & S_IWUSR) == 0 &&
-        archive_.set_mode(location.final_path, existing->preserved.mode | S_IWUSR)) {
-      location.original_mode = existing->preserved.mode;
+    if (existing && location.status && !is_root && (existing->preserved.mode & S_IWUSR) == 0) {
+      const uint32_t mode = existing->preserved.mode;
+      // A full archive must not prevent the publication, which needs no space.
+      std::ignore = write_mode_record(archive_, directory_, {journal_path, mode});
+      if (archive_.set_mode(location.final_path, mode | S_IWUSR)) location.original_mode = mode;
     }
     if (existing || !location.status) return {};
     location.status = is_root ? create_ancestors(archive_, location.final_path) : Status();
@@ -321,8 +362,10 @@ class PrecopyRecovery {
     const bool may_be_own =
         publishing_ && existing.type != EntryType::kDirectory &&
         (is_later_file(record, existing) || existing.ctime_ns >= publishing_->ctime_ns);
-    return may_be_own || (options_.replace_policy == ReplacePolicy::kOlder &&
-                          existing.ctime_ns > record.attributes.ctime_ns);
+    // The ctimes decide only if the precopy's record does not say what had the name.
+    return may_be_own ||
+           (options_.replace_policy == ReplacePolicy::kOlder &&
+            (is_later_file(record, existing) || existing.ctime_ns > record.attributes.ctime_ns));
   }
 
   /// Returns where the entry for `path` is kept if another one has taken that path.
@@ -352,8 +395,13 @@ class PrecopyRecovery {
     if (!candidate.location->is_new) {
       ASSIGN_OR_RETURN(existing, find_entry(archive_, path));
     }
-    if (existing && (!precopy_path.empty() ||
-                     existing->preserved.mtime_ns == record.attributes.preserved.mtime_ns)) {
+    // Two attempts may append equal bytes.
+    const bool must_keep_existing = existing && !precopy_path.empty() &&
+                                    record.keeps_replaced_file &&
+                                    record.replaced_file == get_identity(*existing);
+    if (existing && !must_keep_existing &&
+        (!precopy_path.empty() ||
+         existing->preserved.mtime_ns == record.attributes.preserved.mtime_ns)) {
       ASSIGN_OR_RETURN(const bool is_equal, has_contents(path, *existing, record));
       if (is_equal) return Outcome::kPublished;
     }
@@ -447,7 +495,11 @@ class PrecopyRecovery {
   std::string archive_directory_;
   std::string superseded_directory_;
   std::vector<PrecopyRecord> records_;
-  std::set<std::string> directory_paths_;  ///< Final ones. A file with such a path was deleted.
+  std::vector<ModeRecord> original_modes_;  ///< Those that earlier recoveries have changed.
+  uint64_t last_completed_pass_ = UINT64_MAX;
+  std::set<std::string> completed_locations_;  ///< Those that a pass up to that one has found.
+  std::set<std::string> used_locations_;       ///< Those of `records_`, once they are needed.
+  std::set<std::string> directory_paths_;      ///< Final ones. A file with such a path was deleted.
   std::optional<ArchiveAttributes> publishing_;  ///< Set if the final stage-out had begun.
   bool rejects_unconfirmed_closes_ = false;      ///< The final stage-out did.
   std::map<std::string, Location> locations_;    ///< By the journals' path.

@@ -59,6 +59,7 @@ auto PrecopyTable::mark_found(FileId file, const BatchWork& batch, std::string_v
     Entry& entry = found->second;
     if (*entry.location != batch.precopy_location) continue;
     entry.sweep_count = sweep_count_;
+    if (pass_.must_copy_all_files) entry.saving_pass = pass_.number;
     intern_location(batch);
     return &entry;
   }
@@ -70,7 +71,10 @@ auto PrecopyTable::find_renamed(FileId file, const std::string& location) const
   for (auto found = entries_.lower_bound({file, 0});
        found != entries_.end() && found->first.first == file; ++found) {
     const Entry& entry = found->second;
-    if (entry.sweep_count != sweep_count_ && *entry.location == location) return entry;
+    if (entry.sweep_count != sweep_count_ && *entry.location == location &&
+        !is_needed_by_commit(entry)) {
+      return entry;
+    }
   }
   return std::nullopt;
 }
@@ -106,9 +110,11 @@ void PrecopyTable::put_entry(FileId file, const BatchWork& batch, std::string_vi
   for (auto found = entries_.lower_bound({file, 0});
        found != entries_.end() && found->first.first == file; ++found) {
     if (found->second.precopy.id != replaced_id) continue;
+    entry.saving_pass = found->second.saving_pass;
     entries_.erase(found);
     break;
   }
+  if (pass_.must_copy_all_files) entry.saving_pass = pass_.number;
   entry.sweep_count = sweep_count_;
   entry.location = intern_location(batch);
   entries_.emplace(std::pair(file, hash_name(name)), std::move(entry));
@@ -157,6 +163,7 @@ Task<Status> PrecopyTable::add_directory(const Attempt& attempt, FileId director
 
 bool PrecopyTable::is_obsolete(const EntryMap::value_type& item,
                                const SweepPrecopies& request) const {
+  if (is_needed_by_commit(item.second)) return false;
   const auto& [file, name_hash] = item.first;
   const InodeHint inode = environment_.peek_inode(file);
   if (inode.is_deleted && request.has_copied_all_files()) return true;
@@ -178,7 +185,8 @@ void PrecopyTable::sweep_directories() {
     const bool is_primary = inode.is_deleted || inode.version;
     if (!entry.name.empty()) {
       unused_locations_[entry.location] = {entry.sweep_count, inode.is_deleted,
-                                           is_primary ? std::nullopt : std::optional(directory)};
+                                           is_primary ? std::nullopt : std::optional(directory),
+                                           last_swept_pass_};
     }
     return true;
   });
@@ -203,6 +211,7 @@ Task<> PrecopyTable::remove_unused_locations(const Attempt& attempt,
     }
     // By now, what remains is that of a node that has died.
     const bool removes_entries = item.second.is_deleted && request.has_copied_all_files() &&
+                                 item.second.pass <= pass_.first_committed_pass &&
                                  sweep_count_ - item.second.sweep_count > kMaxMissedPassCount + 1;
     const Status status = co_await attempt.call_archive([&](Archive& archive) {
       return removes_entries ? remove_tree(archive, path, EntryType::kDirectory)
@@ -229,6 +238,8 @@ Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
     return true;
   });
   sweep_directories();
+  std::erase_if(cloned_files_,
+                [this](FileId file) { return environment_.peek_inode(file).is_deleted; });
   std::erase_if(locations_, [this](const auto& item) {
     return sweep_count_ - item.second.sweep_count > kMaxMissedPassCount;
   });
@@ -250,6 +261,13 @@ PrecopyTables::PrecopyTables(const StagingEnvironment& environment) : environmen
     PrecopyTable& table = get_table(request.job);
     environment_.executor.spawn(table.sweep_entries(std::move(request)));
   });
+}
+
+PrecopyTable& PrecopyTables::get_table(const Job& job) {
+  PrecopyTable& table =
+      tables_.try_emplace(job.transfer.precopy_directory, environment_).first->second;
+  if (job.mode == JobMode::kPrecopy) table.begin_pass(job.pass);
+  return table;
 }
 
 void PrecopyTables::sweep_all_nodes(const SweepPrecopies& request) {

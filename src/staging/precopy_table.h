@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "staging/memory_charge.h"
 #include "staging/precopy_journal.h"
@@ -47,19 +48,30 @@ class PrecopyTable {
     uint32_t copy_count = 0;
     uint32_t sweep_count = 0;  ///< The table's, when a pass last found the file.
     const std::string* location = nullptr;
+    uint64_t saving_pass = 0;  ///< The last one with `must_copy_all_files` that found the file.
   };
 
   explicit PrecopyTable(const StagingEnvironment& environment) : environment_(environment) {}
+
+  /// Does nothing if a later pass has begun.
+  void begin_pass(const PassOptions& pass) {
+    if (pass.number > pass_.number) pass_ = pass;
+  }
 
   /// Returns the entry for `name` of `file` in `batch`, and notes that the pass has found it.
   /// It is valid until the caller suspends.
   Entry* mark_found(FileId file, const BatchWork& batch, std::string_view name);
 
-  /// Returns an entry of `file` in `location` that this pass has not found under its old name.
+  /// Returns an entry of `file` in `location` that this pass has not found under its old name,
+  /// and that no commit needs under that name.
   std::optional<Entry> find_renamed(FileId file, const std::string& location) const;
 
   /// Returns some precopies of `source` that are current, those made under `name` first.
   std::vector<Precopy> find_current(const Attributes& source, std::string_view name) const;
+
+  /// Notes that `file` has changed during its copy, so its later copies are made from clones.
+  void require_clone(FileId file) { cloned_files_.insert(file); }
+  bool needs_clone(FileId file) const { return cloned_files_.contains(file); }
 
   /// Fails with ENOMEM unless the table can take more entries.
   Status reserve_entries();
@@ -83,7 +95,7 @@ class PrecopyTable {
   Task<Status> add_directory(const Attempt& attempt, FileId directory, DirectoryRecord record);
 
   /// Unlinks the precopies of deleted files, and of those that several passes have not found,
-  /// unless the pass has failed to save what may have replaced them.
+  /// unless the pass has failed to save what may have replaced them, or a commit needs them.
   Task<> sweep_entries(SweepPrecopies request);
 
  private:
@@ -101,9 +113,13 @@ class PrecopyTable {
     bool is_deleted = false;  ///< Its directory is, so it cannot be used again.
     /// Set if this node is not that directory's primary, and has yet to ask whether it is deleted.
     std::optional<FileId> directory;
+    uint64_t pass = 0;  ///< One that did not find the directory.
   };
   using EntryMap = absl::btree_multimap<std::pair<FileId, uint64_t>, Entry>;
 
+  bool is_needed_by_commit(const Entry& entry) const {
+    return entry.saving_pass != 0 && entry.saving_pass >= pass_.first_committed_pass;
+  }
   bool is_obsolete(const EntryMap::value_type& item, const SweepPrecopies& request) const;
   void sweep_directories();
   Task<> remove_unused_locations(const Attempt& attempt, const SweepPrecopies& request);
@@ -116,6 +132,8 @@ class PrecopyTable {
   absl::btree_map<FileId, DirectoryEntry> directories_;
   /// The hidden locations that are still to be removed, children first.
   std::map<std::string, UnusedLocation, std::greater<>> unused_locations_;
+  std::set<FileId> cloned_files_;
+  PassOptions pass_;  ///< The latest.
   CreditPool removal_mutex_{1};
   bool is_removing_locations_ = false;
   size_t max_location_length_ = 0;
@@ -130,9 +148,7 @@ class PrecopyTables {
  public:
   explicit PrecopyTables(const StagingEnvironment& environment);
 
-  PrecopyTable& get_table(const Job& job) {
-    return tables_.try_emplace(job.transfer.precopy_directory, environment_).first->second;
-  }
+  PrecopyTable& get_table(const Job& job);
 
   /// Sends `request` to all nodes, unreliably.
   void sweep_all_nodes(const SweepPrecopies& request);

@@ -49,7 +49,22 @@ class Recovery {
     const CheckpointDirectory directory(path, options_.runtime.get_random());
     ASSIGN_OR_RETURN(const auto control, find_entry(archive_, directory.get_control_directory()));
     if (!control) return false;
-    ASSIGN_OR_RETURN(auto lock, lock_directory(directory.get_control_directory()));
+    ASSIGN_OR_RETURN(auto lock, lock_checkpoint(directory.get_control_directory()));
+    // A lock file that did not exist a moment ago is that of another job.
+    const auto remove_lock = [&] {
+      if (!std::exchange(lock, nullptr)) return Status();
+      return remove_lock_file(archive_, directory.get_control_directory());
+    };
+    const auto claim_checkpoint = [&] {
+      return options_.claim_checkpoint(directory.get_control_directory());
+    };
+    Status claim;
+    if (options_.claim_checkpoint) {
+      RETURN_IF_ERROR(remove_lock());
+      claim = claim_checkpoint();
+      // In a full archive it is repeated below, once the uncommitted files are gone.
+      RETURN_IF_ERROR(ignore_error(ignore_error(claim, ENOSPC), EDQUOT));
+    }
     RETURN_IF_ERROR(directory.create_fence(archive_));
     RETURN_IF_ERROR(directory.remove_other_fences(archive_));
     ASSIGN_OR_RETURN(const std::optional<Manifest> manifest, directory.load_manifest(archive_));
@@ -60,8 +75,8 @@ class Recovery {
       print_line(fmt::format("completed the last commit of {:?}", path));
     }
     RETURN_IF_ERROR(directory.remove_uncommitted_entries(archive_));
-    lock.reset();
-    RETURN_IF_ERROR(remove_lock_file(archive_, directory.get_control_directory()));
+    RETURN_IF_ERROR(remove_lock());
+    if (!claim) RETURN_IF_ERROR(claim_checkpoint());
     RETURN_IF_ERROR(directory.remove_fence(archive_));
     const Result<bool> has_files =
         manifest ? check_committed_files(archive_, path, *manifest, options_) : false;
@@ -76,6 +91,9 @@ class Recovery {
     }
     for (const std::string& precopy_directory : manifest->precopy_directories) {
       RETURN_IF_ERROR(add_stage_out(precopy_directory));
+    }
+    for (const auto& [name, warning] : manifest->result_warnings) {
+      if (!has_stage_out(name)) print_line(warning);
     }
     return true;
   }
@@ -141,19 +159,48 @@ class Recovery {
  private:
   void print_line(std::string_view text) const { print_recovery_line(options_, text); }
 
-  Result<std::unique_ptr<ArchiveFile>> lock_directory(const std::string& control_directory) const {
-    return lock_abandoned_directory(archive_, control_directory, options_.runtime,
-                                    options_.ignores_locks);
+  Result<std::unique_ptr<ArchiveFile>> lock_directory(const std::string& control_directory) {
+    return heartbeats_.lock_abandoned_directory(control_directory, ignores_locks_);
+  }
+
+  Result<std::unique_ptr<ArchiveFile>> lock_checkpoint(const std::string& control_directory) {
+    if (!ignores_locks_ && !options_.requeued_job_id.empty()) {
+      ASSIGN_OR_RETURN(ignores_locks_,
+                       may_belong_to_job(archive_, control_directory, options_.requeued_job_id));
+    }
+    // The later steps report the errors of these directories.
+    if (const auto links = read_control_links(archive_, control_directory)) {
+      for (const ControlLink& link : *links) {
+        if (link.found_target) std::ignore = heartbeats_.observe_directory(*link.found_target);
+      }
+    }
+    return lock_directory(control_directory);
+  }
+
+  /// Completes the removal of `directory`, which has no job file, unless a job is creating it.
+  Status remove_retired_directory(const std::string& directory) {
+    ASSIGN_OR_RETURN(const auto entry, find_entry(archive_, directory));
+    if (!entry) return {};
+    RETURN_IF_ERROR(lock_directory(directory));
+    ASSIGN_OR_RETURN(const auto job, find_entry(archive_, join_path(directory, kJobFileName)));
+    return job ? Status() : remove_precopy_directory(archive_, directory);
+  }
+
+  bool has_stage_out(const std::string& directory) const {
+    return std::ranges::any_of(stage_outs_, [&](const AbandonedStageOut& other) {
+      return get_last_component(other.directory) == get_last_component(directory);
+    });
   }
 
   Status add_stage_out(const std::string& directory) {
-    const auto is_same = [&](const AbandonedStageOut& other) {
-      return get_last_component(other.directory) == get_last_component(directory);
-    };
-    if (directory.empty() || std::ranges::any_of(stage_outs_, is_same)) return {};
+    if (directory.empty() || has_stage_out(directory)) return {};
     const Result<JobRecord> job = read_job_record(archive_, directory);
-    if (job.get_code() == ENOENT) return {};
+    if (job.get_code() == ENOENT) {
+      std::ignore = remove_retired_directory(directory);  // It describes no precopy.
+      return {};
+    }
     RETURN_IF_ERROR(job);
+    std::ignore = heartbeats_.observe_directory(directory);  // Locking it reports an error.
     stage_outs_.push_back({directory, *job});
     return {};
   }
@@ -179,11 +226,7 @@ class Recovery {
     ASSIGN_OR_RETURN(const UnsavedRecord unsaved,
                      read_unsaved_record(archive_, stage_out.directory));
     if (unsaved.file_count != 0) {
-      print_line(
-          fmt::format("warning: the last commit lacks the latest contents of {} for {:?}, "
-                      "which were being written: {}",
-                      format_count(unsaved.file_count, "file"), stage_out.get_archive_directory(),
-                      unsaved.description));
+      print_line(unsaved.format_warning(stage_out.get_archive_directory()));
     }
     return recover_precopies(
         archive_, stage_out.directory, options_, resolved_directory, claimed_paths_,
@@ -237,6 +280,8 @@ class Recovery {
 
   Archive& archive_;
   const RecoveryOptions& options_;
+  HeartbeatObserver heartbeats_{archive_, options_.runtime};
+  bool ignores_locks_ = options_.ignores_locks;
   std::vector<AbandonedStageOut> stage_outs_;
   ClaimedPaths claimed_paths_;
   std::vector<ControlLink> links_;  ///< Of the checkpoint.
@@ -264,7 +309,7 @@ Result<bool> prepare_checkpoint_restore(Archive& archive, const std::string& che
                                         RecoveryOptions options) {
   // The killed job would have replaced what was there before it, but not a later job's files.
   options.replace_policy = ReplacePolicy::kOlder;
-  options.precedes_restart = true;
+  options.precedes_restart = options.needs_whole_directories = true;
   Recovery recovery(archive, options);
   RETURN_IF_ERROR(recovery.recover_checkpoint(checkpoint_directory));
   RETURN_IF_ERROR(recovery.recover_stage_outs());

@@ -4,6 +4,7 @@
 
 #include "staging/archive_files.h"
 #include "staging/control_links.h"
+#include "staging/hidden_names.h"
 #include "staging/job_lock.h"
 
 namespace mayfly::staging {
@@ -24,11 +25,27 @@ constexpr size_t kMaxSavingPassCount = 4;
 constexpr Duration kOpenFileDelay = 50ms;
 /// A shorter pass has no backlog that is worth another walk.
 constexpr Duration kMinEstimatedPassTime = 2s;
+constexpr uint64_t kMaxPassCountPerLeader = uint64_t{1} << 32;
 
-Status write_job_files(Archive& archive, const std::string& directory, const JobRecord& record) {
+/// Returns the latest start time of the precopy directories in `parent`, or 0.
+int64_t find_latest_start_time_ns(Archive& archive, const std::string& parent) {
+  int64_t time_ns = 0;
+  // What cannot be read cannot be recovered either.
+  std::ignore = visit_entries(archive, parent, [&](const ListedEntry& entry) {
+    if (!is_precopy_directory_name(entry.name)) return Status();
+    const Result<JobRecord> job = read_job_record(archive, join_path(parent, entry.name));
+    if (job) time_ns = std::max(time_ns, job->start_time_ns);
+    return Status();
+  });
+  return time_ns;
+}
+
+Status write_job_files(Archive& archive, const std::string& directory, JobRecord record) {
   RETURN_IF_ERROR(ignore_error(archive.make_directory(directory, S_IRWXU), EEXIST));
   RETURN_IF_ERROR(create_lock_file(archive, directory));
   if (!read_job_record(archive, directory)) {
+    record.start_time_ns = std::max(
+        record.start_time_ns, find_latest_start_time_ns(archive, get_parent_path(directory)) + 1);
     const std::string path = join_path(directory, kJobFileName);
     RETURN_IF_ERROR(ignore_error(archive.unlink_file(path), ENOENT));
     RETURN_IF_ERROR(write_text(archive, path, 0, format_record(record)));
@@ -74,19 +91,21 @@ Task<Status> ResultDrain::run_passes() {
   }
 }
 
-Task<Status> ResultDrain::save_closed_files() {
+auto ResultDrain::save_closed_files() -> Task<Result<SavedFiles>> {
+  const uint64_t first_pass = last_pass_ + 1;
   for (size_t pass_count = 1;; ++pass_count) {
     CO_ASSIGN_OR_RETURN(const Totals totals, co_await run_pass(true));
     if (totals.first_failure) co_return make_pass_error(transfer_, totals);
     if (pass_count < kMinSavingPassCount) continue;
     if (totals.open_file_count == 0 || pass_count == kMaxSavingPassCount) {
-      co_return co_await record_unsaved_files(totals);
+      CO_ASSIGN_OR_RETURN(const UnsavedRecord unsaved, co_await record_unsaved_files(totals));
+      co_return SavedFiles{std::max(first_pass, first_pass_), unsaved};
     }
     co_await sleep_for(kOpenFileDelay);
   }
 }
 
-Task<Status> ResultDrain::record_unsaved_files(const Totals& totals) {
+Task<Result<UnsavedRecord>> ResultDrain::record_unsaved_files(const Totals& totals) {
   const UnsavedRecord record{totals.open_file_count,
                              fmt::format("{:?}", fmt::join(totals.open_file_paths, ", "))};
   if (record.file_count != 0) {
@@ -102,7 +121,7 @@ Task<Status> ResultDrain::record_unsaved_files(const Totals& totals) {
     }));
   }
   unsaved_record_ = record;
-  co_return {};
+  co_return record;
 }
 
 Task<Status> ResultDrain::call_archive(std::function<Status(Archive&)> function) {
@@ -124,10 +143,9 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   has_precopy_directory_ = true;
   pass_start_time_ = context_.environment.executor.get_time();
   pass_progress_ = {};
-  OpenJob request{
-      .transfer = transfer_,
-      .mode = JobMode::kPrecopy,
-      .pass = {static_cast<uint64_t>(context_.get_next_time_ns()), must_copy_all_files}};
+  OpenJob request{.transfer = transfer_,
+                  .mode = JobMode::kPrecopy,
+                  .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass()}};
   request.transfer.accepts_unconfirmed_closes = false;
   Result<Totals> totals =
       co_await context_.run_job(request, nullptr, [&](const Progress& progress) {
@@ -135,15 +153,53 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
         return must_copy_all_files || may_continue_pass();
       });
   pass_start_time_.reset();
+  if (!totals || totals->first_failure || totals->unlisted_directory_count != 0) {
+    recorded_tree_digest_ = 0;
+  } else if (has_checkpoints() && totals->tree_digest != recorded_tree_digest_) {
+    CO_RETURN_IF_ERROR(co_await call_archive(
+        [this](Archive& archive) { return append_pass_record(archive, last_pass_); }));
+    recorded_tree_digest_ = totals->tree_digest;
+  }
   co_return totals;
+}
+
+uint64_t ResultDrain::get_first_committed_pass() {
+  uint64_t pass = UINT64_MAX;
+  for (const Transfer& transfer : context_.plan.transfers) {
+    if (transfer.is_checkpoint) pass = std::min(pass, first_committed_passes_[transfer.store_path]);
+  }
+  return pass;
+}
+
+/// Reserves pass numbers that exceed those of all earlier leaders, by an exclusive create.
+Status ResultDrain::create_pass_journal(Archive& archive) {
+  Status status;
+  pass_journal_size_ = 0;
+  do {
+    last_pass_ = first_pass_ += kMaxPassCountPerLeader;
+    status = append_pass_record(archive, 0);
+  } while (status.get_code() == EEXIST);
+  RETURN_IF_ERROR(status);
+  return archive.sync_directory(transfer_.precopy_directory, {});
+}
+
+Status ResultDrain::append_pass_record(Archive& archive, uint64_t completed_pass) {
+  const std::string path = fmt::format("{}/{}{:016x}.jsonl", transfer_.precopy_directory,
+                                       kPassJournalPrefix, first_pass_);
+  const std::string line = format_record(PassRecord{first_pass_, completed_pass});
+  RETURN_IF_ERROR(write_text(archive, path, pass_journal_size_, line));
+  pass_journal_size_ += line.size();
+  return {};
 }
 
 Task<Status> ResultDrain::create_precopy_directory() {
   const std::string& directory = transfer_.precopy_directory;
   const JobRecord record{strip_directory(transfer_.archive_directory, get_parent_path(directory)),
-                         context_.plan.report_paths.report, context_.get_next_time_ns()};
+                         context_.plan.report_paths.report,
+                         context_.environment.executor.get_wall_time_ns()};
   CO_RETURN_IF_ERROR(co_await call_archive([&](Archive& archive) -> Status {
     RETURN_IF_ERROR(write_job_files(archive, directory, record));
+    RETURN_IF_ERROR(create_pass_journal(archive));
     ASSIGN_OR_RETURN(unsaved_record_, read_unsaved_record(archive, directory));
     for (const Transfer& checkpoint : context_.plan.transfers) {
       if (!checkpoint.is_checkpoint) continue;

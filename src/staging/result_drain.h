@@ -16,8 +16,20 @@ class ResultDrain {
   /// Returns after COMMAND has ended, or when the context is no longer active.
   Task<Status> run_passes();
 
+  struct SavedFiles {
+    uint64_t first_pass = 0;
+    UnsavedRecord unsaved;
+  };
+
   /// Succeeds once every file that is closed now can be recovered from the archive.
-  Task<Status> save_closed_files();
+  Task<Result<SavedFiles>> save_closed_files();
+
+  /// Notes that the last commit of `checkpoint` relies on `saved`, and no longer on earlier files.
+  void record_commit(const Transfer& checkpoint, const SavedFiles& saved) {
+    first_committed_passes_[checkpoint.store_path] = saved.first_pass;
+  }
+
+  const Transfer& get_transfer() const { return transfer_; }
 
   /// Returns how long the running pass would still take at its rate so far.
   Task<Duration> estimate_remaining_time();
@@ -25,7 +37,10 @@ class ResultDrain {
  private:
   Task<Result<Totals>> run_pass(bool must_copy_all_files);
   Task<Status> create_precopy_directory();
-  Task<Status> record_unsaved_files(const Totals& totals);
+  Status create_pass_journal(Archive& archive);
+  Status append_pass_record(Archive& archive, uint64_t completed_pass);
+  uint64_t get_first_committed_pass();
+  Task<Result<UnsavedRecord>> record_unsaved_files(const Totals& totals);
   Task<Status> call_archive(std::function<Status(Archive&)> function);
   bool may_continue_pass();
   bool has_checkpoints() const {
@@ -37,6 +52,11 @@ class ResultDrain {
   const Transfer& transfer_;
   CreditPool pass_mutex_{1};
   bool has_precopy_directory_ = false;
+  uint64_t first_pass_ = 0;  ///< See `PassRecord`.
+  uint64_t last_pass_ = 0;
+  uint64_t pass_journal_size_ = 0;
+  uint64_t recorded_tree_digest_ = 0;  ///< That of the last completed pass in the journal.
+  std::map<std::string, uint64_t> first_committed_passes_;  ///< By the checkpoint's store path.
   std::optional<TimePoint> pass_start_time_;
   Progress pass_progress_;
   std::optional<UnsavedRecord> unsaved_record_;  ///< What the archive is known to have.

@@ -88,6 +88,7 @@ struct StageOutPlan {
   int64_t end_time_ns =
       0;  ///< When the scheduler ends the job, since the Unix epoch; 0 if unknown.
   CommandEnding command_ending;
+  std::string scheduler_job_id;                 ///< See `LockOwner`.
   std::vector<std::string> import_directories;  ///< The sources of an overlapped stage-in.
 };
 

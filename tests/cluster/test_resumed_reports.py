@@ -23,8 +23,8 @@ def report(tmp_path):
 @pytest.fixture
 def run_attempt(store, tmp_path):
     """Returns a function that runs a job which writes the results `names`, then a checkpoint."""
-    def run_job(names, exit_code):
-        options = get_job_options(tmp_path)
+    def run_job(names, exit_code, *extra_options):
+        options = [*get_job_options(tmp_path), *extra_options]
         script = f"""cd "$MAYFLY_ROOT"; mkdir -p results state
                      for name in {names}; do echo {names} > results/$name; done
                      echo {names} > state/done; exit {exit_code}"""
@@ -47,7 +47,22 @@ def test_report_has_the_latest_line_of_every_attempt(store, run_attempt, report,
     store.run_cli("verify", report, expected_code=1)
 
     run_attempt("f", 0)
-    assert list_verified_files(report) == ["f"]
+    assert list_verified_files(report) == ["a", "b", "c", "d", "e", "f"]
+    store.run_cli("verify", report, expected_code=1)
+
+
+def test_report_has_an_attempt_that_failed_before_its_first_commit(store, run_attempt, report,
+                                                                   tmp_path):
+    store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
+                  'cd "$MAYFLY_ROOT"; mkdir results; echo > results/a; exit 1', expected_code=1)
+    run_attempt("b", 0)
+    assert list_verified_files(report) == ["a", "b"]
+
+
+def test_report_has_the_attempts_with_other_report_paths(run_attempt, tmp_path):
+    for name, exit_code in [("a", 1), ("b", 0), ("c", 0)]:
+        run_attempt(name, exit_code, "--report", tmp_path / f"report-{name}")
+    assert list_verified_files(tmp_path / "report-c") == ["a", "b", "c"]
 
 
 def test_job_that_restores_nothing_carries_nothing(run_attempt, report, tmp_path):
@@ -146,3 +161,15 @@ def test_resumed_job_that_appends_keeps_the_earlier_rows(store, run_attempt, rep
     lines = read_report(report)
     assert {path for path, line in lines.items() if "warning" in line} == {"table"}
     assert str(kept) in lines["table"]["warning"]
+
+
+def test_restart_keeps_an_earlier_result_that_equals_the_appended_one(store, run_attempt, tmp_path):
+    run_attempt("table", 1)
+    job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path), "--", "sh",
+                          "-ec", """cd $MAYFLY_ROOT; mkdir results; echo table >> results/table
+                          echo > state/second; while kill -0 $PPID; do sleep 0.2; done""")
+    wait_until((tmp_path / "state/second").exists)
+    kill_job(store, job)
+    run_attempt("", 0)
+    [kept] = tmp_path.glob("results/.mayfly-partial/*-replaced/table")
+    assert kept.read_text() == (tmp_path / "results/table").read_text() == "table\n"

@@ -161,8 +161,7 @@ testing::AssertionResult run_checkpointing_job(uint64_t seed) {
   int generation = -1;
   const auto check_recovery = [&] {
     SimulatedArchive archive = cluster.get_archive().make_copy();
-    RecoveryOptions options = cluster.make_recovery_options();
-    options.runtime.get_wall_time_ns = [] { return INT64_MAX / 2; };  // No heartbeat is recent.
+    RecoveryOptions options = cluster.make_copy_recovery_options();
     options.report_path.clear();
     if (const auto restored = prepare_checkpoint_restore(archive, "/saved", options); !restored) {
       result = testing::AssertionFailure() << restored.get_error().to_string();
@@ -390,12 +389,12 @@ TEST(CheckpointRuleTest, FileThatIsBeingRewrittenAtTheEndGoesToThePartialDirecto
 TEST(CheckpointRuleTest, ResumedLeaderCannotDeleteALaterFile) {
   expect_rule_is_needed("checkpoint_keeps_fences", []() -> testing::AssertionResult {
     RestoredCluster cluster;
-    std::optional<std::string> late_path;
+    std::optional<Operation> late_removal;
     cluster.get_archive().set_faults(
         {.before_operation = [&](const Operation& operation) -> Status {
-          if (operation.name != "unlink" || !operation.path.ends_with("rank0") || late_path)
+          if (operation.name != "rename" || !operation.path.ends_with("rank0") || late_removal)
             return {};
-          late_path = operation.path;
+          late_removal = operation;
           cluster.get_nodes().pause_node(cluster.get_calling_node());
           return Error{EINTR};
         }});
@@ -404,8 +403,9 @@ TEST(CheckpointRuleTest, ResumedLeaderCannotDeleteALaterFile) {
     EXPECT_FALSE(cluster.get_saved_files().contains("rank0"));
     EXPECT_TRUE(cluster.write_file("/state/rank0", "old0"));
     cluster.get_simulation().run_for(30s);
-    // The paused node had decided on this call.
-    std::ignore = cluster.get_archive().unlink_file(late_path.value());
+    // The paused node had decided on this call. An NFS client resolves ".." in its cache.
+    const std::string path = std::filesystem::path(late_removal.value().path).lexically_normal();
+    std::ignore = cluster.get_archive().rename_file(path, late_removal->new_path);
     return cluster.get_saved_files().contains("rank0") ? testing::AssertionSuccess()
                                                        : testing::AssertionFailure();
   });

@@ -70,10 +70,17 @@ RecoveryOptions DrainCluster::make_recovery_options() {
           .runtime = options.runtime};
 }
 
+RecoveryOptions DrainCluster::make_copy_recovery_options() {
+  RecoveryOptions options = make_recovery_options();
+  const auto time = std::make_shared<TimePoint>();
+  options.runtime.get_time = [time] { return *time; };
+  options.runtime.sleep_for = [time](Duration duration) { *time += duration; };
+  return options;
+}
+
 SimulatedArchive DrainCluster::recover_copy(const std::string& archive_directory) {
   SimulatedArchive copy = get_archive().make_copy();
-  RecoveryOptions options = make_recovery_options();
-  options.runtime.get_wall_time_ns = [] { return INT64_MAX / 2; };  // No heartbeat is recent.
+  RecoveryOptions options = make_copy_recovery_options();
   options.replace_policy = ReplacePolicy::kAll;
   options.report_path.clear();
   options.precedes_restart = true;  // It writes no report.

@@ -33,6 +33,9 @@ class DrainCluster : public StagingCluster {
 
   RecoveryOptions make_recovery_options();
 
+  /// As above, for a copy of the archive: waiting for heartbeats does not advance the simulation.
+  RecoveryOptions make_copy_recovery_options();
+
   Status write_file(const std::string& path, const std::string& contents) {
     return run_on_survivor(write_store_file(get_survivor(), path, contents));
   }

@@ -48,8 +48,7 @@ class RestartTest : public testing::Test, public DrainCluster {
   }
 
   Result<bool> restart_job(const std::string& checkpoint_directory = "/night/saved") {
-    RecoveryOptions options = make_recovery_options();
-    options.runtime.get_wall_time_ns = [] { return INT64_MAX / 2; };  // No heartbeat is recent.
+    RecoveryOptions options = make_copy_recovery_options();
     options.report_path.clear();
     return prepare_checkpoint_restore(archive_, checkpoint_directory, options);
   }
@@ -95,8 +94,7 @@ TEST_F(RestartTest, MissingResultsFailTheRestartUntilTheyAreRecovered) {
   ASSERT_TRUE(archive_.rename_file("/night/output", "/elsewhere"));
   ASSERT_TRUE(archive_.make_directory("/night/output", 0755));  // As a missing mount looks.
   EXPECT_THAT(get_restart_error(), HasSubstr("results have not been published"));
-  RecoveryOptions options = make_recovery_options();
-  options.runtime.get_wall_time_ns = [] { return INT64_MAX / 2; };
+  RecoveryOptions options = make_copy_recovery_options();
   options.replace_policy = ReplacePolicy::kAll;
   EXPECT_TRUE(check_success(recover_archive_directory(archive_, "/elsewhere", options)));
   EXPECT_EQ(get_restart_error(), "");
@@ -268,7 +266,7 @@ TEST_F(RestartTest, ResultWhoseNodeDiedBeforeTheFirstWriteIsNotPublished) {
   EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
 }
 
-/// A node has died while it was overwriting "total" and writing "half", and a commit has followed.
+/// A node has died just after closing a descriptor of "total" and of "half". A commit has followed.
 class UnconfirmedResultTest : public RestartTest {
  protected:
   UnconfirmedResultTest() {
@@ -279,7 +277,10 @@ class UnconfirmedResultTest : public RestartTest {
         run_task(file_system.open_file(total, {.is_writable = true}), writer)->handle;
     EXPECT_TRUE(
         run_task(file_system.write_file(handle, 0, std::as_bytes(std::span("T", 1))), writer));
-    EXPECT_TRUE(run_task(open_and_write_file(file_system, "/results/half", "ha"), writer));
+    const FileHandle half =
+        *run_task(open_and_write_file(file_system, "/results/half", "ha"), writer);
+    EXPECT_TRUE(run_task(file_system.flush_file(handle), writer));
+    EXPECT_TRUE(run_task(file_system.flush_file(half), writer));
     get_nodes().crash_node(writer);
     get_simulation().run_for(20s);
     commit_step("2");

@@ -59,7 +59,8 @@ TimePoint SimulatedExecutor::get_time() const {
 }
 
 int64_t SimulatedExecutor::get_wall_time_ns() const {
-  return (kWallTimeAtStart + simulation_.get_time().time_since_epoch()).count();
+  return (kWallTimeAtStart + wall_clock_offset_ + simulation_.get_time().time_since_epoch())
+      .count();
 }
 
 void SimulatedExecutor::post(Callback callback) {

@@ -67,6 +67,9 @@ class SimulatedExecutor final : public Executor {
   TimerId start_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override { timers_.erase(timer); }
 
+  /// Steps the wall clock to the true time plus `offset`.
+  void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
+
   /// While paused, the clock advances and callbacks accumulate.
   void set_paused(bool is_paused);
   bool is_paused() const { return is_paused_; }
@@ -109,6 +112,7 @@ class SimulatedExecutor final : public Executor {
   Simulation& simulation_;
   const int64_t drift_ppm_;
   const Duration clock_offset_;
+  Duration wall_clock_offset_{};
   bool is_paused_ = false;
   bool is_stopped_ = false;
   bool is_running_ = false;

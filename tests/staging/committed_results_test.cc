@@ -1,0 +1,203 @@
+// The results that a restart finds beside the last commit.
+
+#include <gmock/gmock.h>
+
+#include "staging/drain_cluster.h"
+#include "staging/hidden_names.h"
+#include "staging/paths.h"
+
+namespace mayfly {
+namespace {
+
+using Contents = std::map<std::string, std::string>;
+using Operation = SimulatedArchive::Operation;
+using testing::HasSubstr;
+
+/// A running job that commits /state to /saved, and saves /results for /output.
+class ResultCluster : public DrainCluster {
+ public:
+  explicit ResultCluster(ArchiveLimits limits = {}) : DrainCluster(4, 1, limits) {
+    get_archive().add_tree("/output", {{"read_only", {EntryType::kDirectory, {0555, 1}}}});
+    EXPECT_TRUE(start_job({{Direction::kStageOut, "/output", "/results"},
+                           {.direction = Direction::kStageOut,
+                            .archive_directory = "/saved",
+                            .store_path = "/state",
+                            .is_checkpoint = true}}));
+    make_directory("/state");
+    make_directory("/results");
+  }
+
+  FileId find_file(const std::string& path) {
+    return *run_on_survivor(resolve_store_path(get_survivor(), path));
+  }
+
+  void make_directory(const std::string& path) {
+    EXPECT_TRUE(run_on_survivor(get_survivor().make_directory(find_file(get_parent_path(path)),
+                                                              get_last_component(path), 0755)));
+  }
+
+  void commit_step(const std::string& step) {
+    ASSERT_TRUE(write_file("/state/step", step));
+    ASSERT_TRUE(get_simulation().run_until(
+        [&] { return get_archive().get_tree("/saved")["step"].contents == step; }, 2min));
+    get_simulation().run_for(5s);
+  }
+
+  Status restart_job(SimulatedArchive& archive) {
+    RecoveryOptions options = make_copy_recovery_options();
+    options.report_path.clear();
+    RETURN_IF_ERROR(prepare_checkpoint_restore(archive, "/saved", options));
+    return {};
+  }
+
+  /// Returns the results that a restart would publish after a kill now.
+  Contents get_results_after_kill() {
+    SimulatedArchive archive = get_archive().make_copy();
+    EXPECT_TRUE(check_success(restart_job(archive)));
+    return get_contents(archive.get_tree("/output"));
+  }
+};
+
+class CommittedResultsTest : public testing::Test, public ResultCluster {};
+
+TEST_F(CommittedResultsTest, DeletedAndRenamedResultsStayUntilTheNextCommit) {
+  make_directory("/results/slabs");
+  ASSERT_TRUE(write_file("/results/slabs/0", "slab"));
+  ASSERT_TRUE(write_file("/results/old", "renamed"));
+  commit_step("1");
+  ASSERT_TRUE(run_on_survivor(get_survivor().unlink_file(find_file("/results/slabs"), "0")));
+  ASSERT_TRUE(run_on_survivor(get_survivor().remove_directory(find_file("/results"), "slabs")));
+  ASSERT_TRUE(run_on_survivor(rename_store_file(get_survivor(), "/results/old", "/results/new")));
+  get_simulation().run_for(20s);
+  EXPECT_EQ(get_results_after_kill(),
+            (Contents{{"new", "renamed"}, {"old", "renamed"}, {"slabs/0", "slab"}}));
+  commit_step("2");
+  EXPECT_EQ(get_results_after_kill(), (Contents{{"new", "renamed"}}));
+}
+
+TEST_F(CommittedResultsTest, NewHardLinkDoesNotTakeThePrecopyOfAnotherName) {
+  Contents expected;
+  for (int index = 0; index < 1000; ++index) {
+    const std::string name = fmt::format("first{}", index);
+    ASSERT_TRUE(write_file("/results/" + name, expected[name] = name));
+  }
+  get_simulation().run_for(20s);
+  size_t incomplete_state_count = 0;
+  get_archive().set_faults({.before_operation = [&](const Operation& operation) {
+    if (operation.name == "fsync" && operation.path.find("/files-") != std::string::npos) {
+      incomplete_state_count += std::ranges::includes(get_results_after_kill(), expected) ? 0 : 1;
+    }
+    return Status();
+  }});
+  for (int index = 0; index < 100; ++index) {
+    const std::string name = fmt::format("first{}", index);
+    ASSERT_TRUE(run_on_survivor(get_survivor().make_link(find_file("/results"), "link_to_" + name,
+                                                         find_file("/results/" + name))));
+  }
+  get_simulation().run_for(20s);
+  get_archive().set_faults({});
+  EXPECT_EQ(incomplete_state_count, 0U);
+  EXPECT_EQ(get_results_after_kill().size(), expected.size() + 100);
+}
+
+TEST_F(CommittedResultsTest, RestartPublishesARenamedDirectoryWholeOrNotAtAll) {
+  commit_step("1");
+  make_directory("/scan");
+  make_directory("/scan/meta");
+  for (const std::string name : {"0", "1", "2", "3", "4", "5", "meta/_SUCCESS"}) {
+    ASSERT_TRUE(write_file("/scan/" + name, name));
+  }
+  std::set<size_t> file_counts;
+  get_archive().set_faults({.before_operation = [&](const Operation&) {
+    file_counts.insert(get_results_after_kill().size());
+    return Status();
+  }});
+  ASSERT_TRUE(run_on_survivor(rename_store_file(get_survivor(), "/scan", "/results/scan")));
+  get_simulation().run_for(10s);
+  get_archive().set_faults({});
+  EXPECT_THAT(file_counts, testing::ElementsAre(0, 7));
+}
+
+TEST_F(CommittedResultsTest, RestartAfterAFinalStageOutNamesTheResultThatTheCommitLacks) {
+  const FileHandle handle =
+      *run_on_survivor(open_and_write_file(get_survivor(), "/results/trajectory", "1"));
+  ASSERT_TRUE(run_on_survivor(get_survivor().sync_file(handle)));
+  ASSERT_TRUE(
+      run_on_survivor(get_survivor().write_file(handle, 0, std::as_bytes(std::span("2", 1)))));
+  commit_step("1");
+  EXPECT_FALSE(finish_job(false));
+  const size_t log_size = get_files().read_log().size();
+  EXPECT_EQ(get_results_after_kill(), Contents());
+  EXPECT_THAT(get_files().read_log().substr(log_size), HasSubstr("being written: \"trajectory\""));
+}
+
+TEST_F(CommittedResultsTest, RestartThatIsKilledAtAnyCallCanBeRepeated) {
+  make_directory("/results/read_only");
+  for (const std::string name : {"0", "1", "2", "3", "4", "5"}) {
+    ASSERT_TRUE(write_file("/results/read_only/" + name, name));
+  }
+  commit_step("1");
+  for (size_t kill_index = 0, call_count = 1; kill_index <= call_count; ++kill_index) {
+    SCOPED_TRACE(kill_index);
+    SimulatedArchive archive = get_archive().make_copy();
+    call_count = 0;
+    archive.set_faults({.before_operation = [&](const Operation&) {
+      return call_count++ < kill_index ? Status() : Error{EIO};
+    }});
+    std::ignore = restart_job(archive);
+    archive.set_faults({});
+    const size_t log_size = get_files().read_log().size();
+    ASSERT_TRUE(check_success(restart_job(archive)));
+    ASSERT_THAT(get_files().read_log().substr(log_size),
+                testing::Not(testing::ContainsRegex("has [0-5] file")));
+    ASSERT_EQ(get_contents(archive.get_tree("/output")).size(), 6U);
+    ASSERT_THAT(get_hidden_paths(archive, "/output"), testing::IsEmpty());
+    ASSERT_EQ(archive.get_attributes("/output/read_only")->preserved.mode, 0555U);
+  }
+}
+
+TEST_F(CommittedResultsTest, PrecopiesOfALeaderWithAFastClockDoNotSupersedeLaterOnes) {
+  get_nodes().get_node({0}).get_executor().set_wall_clock_offset(1h);
+  Contents expected;
+  for (const std::string version : {"draft", "final"}) {
+    for (int index = 0; index < 20; ++index) {
+      expected[std::to_string(index)] = version;
+      ASSERT_TRUE(write_file(fmt::format("/results/{}", index), version));
+    }
+    commit_step(version);
+    if (version == "draft") get_nodes().crash_node({0});
+  }
+  EXPECT_EQ(get_results_after_kill(), expected);
+}
+
+TEST_F(CommittedResultsTest, RestartFreesAnArchiveThatUncommittedFilesFill) {
+  commit_step("1");
+  SimulatedArchive archive = get_archive().make_copy();
+  const std::string name = staging::make_hidden_name(staging::kCheckpointControlName, 1);
+  archive.add_tree("/saved", {{name, {.contents = "uncommitted"}}});
+  archive.set_faults({.before_operation = [&](const Operation& operation) {
+    const bool is_full = archive.get_tree("/saved").contains(name);
+    return is_full && operation.name == "mkdir" ? Error{ENOSPC} : Status();
+  }});
+  EXPECT_TRUE(check_success(restart_job(archive)));
+}
+
+TEST(GrowingResultTest, ResultThatIsAppendedToDuringEveryCopyIsSaved) {
+  ResultCluster cluster({20 * kKiB});
+  const std::string first_frame(100 * kKiB, 'a');
+  ASSERT_TRUE(cluster.write_file("/results/frames", first_frame));
+  FileSystem& file_system = cluster.get_survivor();
+  const FileId file = cluster.find_file("/results/frames");
+  for (int second = 0; second < 60; ++second) {
+    cluster.get_simulation().run_for(1s);
+    const FileHandle handle =
+        cluster.run_on_survivor(file_system.open_file(file, {.is_writable = true}))->handle;
+    ASSERT_TRUE(
+        cluster.run_on_survivor(file_system.append_file(handle, std::as_bytes(std::span("b", 1)))));
+    ASSERT_TRUE(cluster.run_on_survivor(file_system.close_file(handle)));
+  }
+  EXPECT_TRUE(cluster.get_results_after_kill()["frames"].starts_with(first_frame));
+}
+
+}  // namespace
+}  // namespace mayfly
