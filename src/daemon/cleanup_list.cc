@@ -50,6 +50,33 @@ void undo_redirection(const std::string& path, const std::filesystem::path& targ
   exchange_paths(path, get_backup_path(target));
 }
 
+Status make_inaccessible(const std::filesystem::path& directory) {
+  if (::geteuid() == 0) {  // No mode keeps root out.
+    ASSIGN_OR_RETURN(const std::unique_ptr<Mount> mount, Mount::create(directory));
+    mount->abandon();
+    return {};
+  }
+  const std::string context = "cannot block the unmounted directory " + directory.string();
+  std::error_code error;
+  if (!std::filesystem::is_empty(directory, error)) return make_system_error(ENOTEMPTY, context);
+  return ::chmod(directory.c_str(), 0) == 0 ? Status() : make_system_error(errno, context);
+}
+
+FileDescriptor open_parent(const std::filesystem::path& path) {
+  return FileDescriptor(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+/// A blocked directory cannot be opened, so a lock on one byte of its parent stands for it.
+struct flock make_name_lock(const std::filesystem::path& path, short type) {
+  const auto offset = static_cast<uint32_t>(std::filesystem::hash_value(path.filename()));
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
+}
+
+bool is_block_claimed(const std::filesystem::path& path) {
+  struct flock lock = make_name_lock(path, F_WRLCK);
+  return ::fcntl(open_parent(path).get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> find_temporary_directories(std::filesystem::path directory) {
@@ -106,19 +133,19 @@ Status CleanupList::prepare_mount(const std::filesystem::path& directory) const 
   return append_entry({directory, mode == 0 ? S_IRWXU : mode});
 }
 
-Status CleanupList::block_directory(const std::filesystem::path& directory) const {
-  if (is_mount_point(directory)) return {};
-  RETURN_IF_ERROR(prepare_mount(directory));
-  if (::geteuid() == 0) {  // No mode keeps root out.
-    ASSIGN_OR_RETURN(const std::unique_ptr<Mount> mount, Mount::create(directory));
-    mount->abandon();
-    return {};
+Result<FileDescriptor> CleanupList::block_directory(const std::filesystem::path& directory) const {
+  if (Status status = create_directories(directory); !status) {
+    if (status.get_code() == ENOSPC || status.get_code() == EDQUOT) return status.get_error();
+    return FileDescriptor();  // The user's applications cannot create it either.
   }
-  if (has_mode_zero(directory)) return {};
-  const std::string context = "cannot block the unmounted directory " + directory.string();
-  std::error_code error;
-  if (!std::filesystem::is_empty(directory, error)) return make_system_error(ENOTEMPTY, context);
-  return ::chmod(directory.c_str(), 0) == 0 ? Status() : make_system_error(errno, context);
+  FileDescriptor claim = open_parent(directory);
+  struct flock lock = make_name_lock(directory, F_RDLCK);
+  ::fcntl(claim.get(), F_OFD_SETLK, &lock);
+  RETURN_IF_ERROR(is_dead_mount(directory) ? adopt_mount(directory) : prepare_mount(directory));
+  if (!is_mount_point(directory) && ::access(directory.c_str(), W_OK) == 0) {
+    RETURN_IF_ERROR(make_inaccessible(directory));
+  }
+  return claim;
 }
 
 Status CleanupList::adopt_mount(const std::filesystem::path& directory) const {
@@ -145,6 +172,7 @@ bool CleanupList::has_remaining_mount() const {
 
 void CleanupList::remove_all() const {
   std::vector<Entry> entries = read_entries();
+  std::erase_if(entries, [](const Entry& entry) { return is_block_claimed(entry.path); });
   const auto detach_mounts = [&] {
     bool is_complete = true;
     for (const Entry& entry : entries) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 
 namespace mayfly {
@@ -26,8 +27,9 @@ class CleanupList {
   Status prepare_mount(const std::filesystem::path& directory) const;
 
   /// Puts `directory` into the state of an abandoned mount, unless it is a mount point or already
-  /// fails. The caller must have no threads.
-  Status block_directory(const std::filesystem::path& directory) const;
+  /// fails. No list undoes that while the result is open, because several jobs on a login host may
+  /// block one directory. The caller must have no threads.
+  Result<FileDescriptor> block_directory(const std::filesystem::path& directory) const;
 
   /// Records the abandoned mount of a predecessor, whose own list may be lost.
   Status adopt_mount(const std::filesystem::path& directory) const;

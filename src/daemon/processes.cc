@@ -17,21 +17,29 @@ namespace {
 
 constexpr Duration kKillTimeout = 2s;
 
+/// Returns this user's processes with all `variables`, except Mayfly's own: a replacement daemon
+/// may have been started by COMMAND.
+std::vector<pid_t> find_applications(const std::vector<std::string>& variables) {
+  std::error_code error;
+  const auto own_executable = std::filesystem::read_symlink("/proc/self/exe", error);
+  std::vector<pid_t> pids = list_processes();
+  std::erase_if(pids, [&](pid_t pid) {
+    const std::filesystem::path directory = fmt::format("/proc/{}", pid);
+    struct stat status = {};
+    return ::stat(directory.c_str(), &status) != 0 || status.st_uid != ::geteuid() ||
+           std::filesystem::read_symlink(directory / "exe", error) == own_executable ||
+           !has_variables(pid, variables);
+  });
+  return pids;
+}
+
 /// Returns how many processes it has signalled.
 size_t kill_processes(const std::vector<std::string>& variables, const std::string& mount) {
   const uint64_t own_start_ticks = read_start_ticks("/proc/self");
-  std::error_code error;
-  const auto own_executable = std::filesystem::read_symlink("/proc/self/exe", error);
   size_t process_count = 0;
-  for (const pid_t pid : list_processes()) {
-    const std::filesystem::path directory = fmt::format("/proc/{}", pid);
-    struct stat status = {};
-    if (::stat(directory.c_str(), &status) != 0 || status.st_uid != ::geteuid()) continue;
-    // A replacement daemon may have been started by COMMAND.
-    if (std::filesystem::read_symlink(directory / "exe", error) == own_executable) continue;
-    if (!has_variables(pid, variables)) continue;
+  for (const pid_t pid : find_applications(variables)) {
     // A restarted supervisor is younger than the workers, but only `mayfly run` sets MAYFLY_MOUNTS.
-    const bool is_worker = read_start_ticks(directory) > own_start_ticks ||
+    const bool is_worker = read_start_ticks(fmt::format("/proc/{}", pid)) > own_start_ticks ||
                            has_variables(pid, {"MAYFLY_MOUNTS=" + mount});
     if (is_worker && ::kill(pid, SIGKILL) == 0) ++process_count;
   }
@@ -78,6 +86,11 @@ bool has_variables(pid_t pid, const std::vector<std::string>& variables) {
   return std::ranges::all_of(variables, [&](const std::string& variable) {
     return environment.find('\0' + variable + '\0') != std::string::npos;
   });
+}
+
+bool has_job_left_host() {
+  const std::string job_variable = find_job_variable();
+  return !job_variable.empty() && find_applications({job_variable}).empty();
 }
 
 void kill_workers(const std::string& mount) {

@@ -22,6 +22,9 @@ uint64_t read_start_ticks(const std::filesystem::path& process_directory);
 /// Returns whether process `pid` was started with all `variables`, which have the form NAME=VALUE.
 bool has_variables(pid_t pid, const std::vector<std::string>& variables);
 
+/// Returns whether this process is in a batch job of which only Mayfly runs on this host.
+bool has_job_left_host();
+
 /// Kills this user's processes of this Slurm job that have `mount` as their MAYFLY_ROOT,
 /// except those that had it before the store began, such as the batch script.
 /// Does nothing outside a Slurm job. Blocks for a few seconds at most.

@@ -21,6 +21,8 @@ constexpr const char* kTemporaryPrefix = "store.new-";
 
 constexpr Duration kCleanupTimeout = 3s;
 constexpr Duration kStorePollInterval = 500ms;
+/// A host that can reach no majority must not keep a dead mount and this process for ever.
+constexpr Duration kMaxIsolationTime = 1h;
 
 /// Bytes of the lock file. A length of 0 has no end.
 struct LockRange {
@@ -257,11 +259,17 @@ void StateDirectory::start_cleanup_process() const {
 }
 
 void StateDirectory::run_cleanup_process() const {
+  TimePoint isolation_deadline = kNoDeadline;
   while (set_lock(lock_file_, kAllSlots, F_WRLCK, F_SETLKW) && !is_unlinked(lock_file_)) {
     if (!cleanup_list_.has_remaining_mount()) return remove_files();
     // While the store runs, removing a mount directory would turn its programs' errors into ENOENT.
     set_lock(lock_file_, kAllSlots, F_UNLCK);
-    if (!have_most_nodes_exited(refresh_store())) {
+    const Result<NodeTable> search = refresh_store();
+    const TimePoint now = get_steady_time();
+    const bool is_isolated = !search && !find_lock(lock_file_, kAllSlots);
+    isolation_deadline =
+        is_isolated ? std::min(isolation_deadline, now + kMaxIsolationTime) : kNoDeadline;
+    if (!have_most_nodes_exited(search) && now < isolation_deadline) {
       std::this_thread::sleep_for(kStorePollInterval);
     } else if (set_lock(lock_file_, kAllSlots, F_WRLCK)) {
       return remove_files();

@@ -147,7 +147,9 @@ class Supervisor {
       const Result<NodeTable> search = find_running_store(copy_store(), signals_.get_descriptor());
       const bool is_terminated = ending == Ending::kTerminated ||
                                  (signal_count_ > 0 && get_steady_time() >= grace_deadline_);
-      if (is_terminated ? have_most_nodes_exited(search) : search.get_code() == ESRCH) return true;
+      if (search.get_code() == ESRCH) return true;
+      if (search || !is_terminated) continue;
+      if (have_most_nodes_exited(search) || has_job_left_host()) return true;
     }
     return false;
   }

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "daemon/job_notices.h"
+#include "daemon/processes.h"
 #include "daemon/slurm_client.h"
 #include "daemon/srun_link.h"
 #include "launcher/bring_up_tracker.h"
@@ -42,7 +43,7 @@ class MonitorProcess {
       return owner_.send_message(encode(status).bytes);
     }
     Status status = bring_up_store();
-    if (status) status = block_unmounted_path(*launched_store_, state_->get_cleanup_list());
+    if (status) status = block_mount_path();
     if (status && !slurm_step_id_.empty()) end_srun();
     owner_.send_message(encode(status).bytes);
     if (status) {
@@ -92,6 +93,12 @@ class MonitorProcess {
       slurm_step_id_ = tracker.get_slurm_step_id();
     }
     return state_->save_store(*launched_store_);
+  }
+
+  Status block_mount_path() {
+    ASSIGN_OR_RETURN(block_claim_,
+                     block_unmounted_path(*launched_store_, state_->get_cleanup_list()));
+    return {};
   }
 
   /// Despite --no-kill, srun kills its whole step when its connection to one node is reset, as
@@ -199,8 +206,10 @@ class MonitorProcess {
     // While the owner lives, its COMMAND must get errors from the mounts.
     if (has_owner() || (!have_launchers_exited() && !is_plan_orphaned())) return false;
     // A node without power never answers. The slots prove that no daemon is paused on this host.
+    const bool had_local_node = !launched_store_->get_local_nodes().empty();
     const bool is_unanswered =
-        have_most_nodes_exited(search) && state_->find_slot_holders().empty();
+        !search && state_->find_slot_holders().empty() &&
+        (have_most_nodes_exited(search) || (had_local_node && has_job_left_host()));
     unanswered_search_count_ = is_unanswered ? unanswered_search_count_ + 1 : 0;
     return search.get_code() == ESRCH || unanswered_search_count_ == kMaxUnansweredSearchCount;
   }
@@ -225,6 +234,7 @@ class MonitorProcess {
   MessagePipe owner_;
   const TerminationSignals signals_;
   std::unique_ptr<StateDirectory> state_;
+  FileDescriptor block_claim_;  ///< Is closed before `state_` cleans up.
   FileDescriptor log_;
   off_t log_start_offset_ = 0;
   std::vector<SpawnedProcess> launchers_;

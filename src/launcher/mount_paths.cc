@@ -6,8 +6,9 @@
 
 namespace mayfly {
 
-Status block_unmounted_path(const StoreAccess& store, const CleanupList& cleanup_list) {
-  if (!store.get_local_nodes().empty()) return {};
+Result<FileDescriptor> block_unmounted_path(const StoreAccess& store,
+                                            const CleanupList& cleanup_list) {
+  if (!store.get_local_nodes().empty()) return FileDescriptor();
   return cleanup_list.block_directory(store.get_nearest_node().mount);
 }
 

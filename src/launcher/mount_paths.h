@@ -7,8 +7,9 @@
 namespace mayfly {
 
 /// On a host without a node, makes the nearest node's mount path fail as a dead node's does, until
-/// `cleanup_list` is removed. The caller must have no threads.
-Status block_unmounted_path(const StoreAccess& store, const CleanupList& cleanup_list);
+/// the result is closed and `cleanup_list` is removed. The caller must have no threads.
+Result<FileDescriptor> block_unmounted_path(const StoreAccess& store,
+                                            const CleanupList& cleanup_list);
 
 /// Fails if this process cannot see the mount of the nearest node on this host.
 Status check_mount_visibility(const StoreAccess& store);

@@ -119,3 +119,18 @@ def test_documented_limit_on_open_files_suffices(store):
                                       manual).groups())
     store.run_cli("up", *store.get_options(4), "--threads=1",
                   command_prefix=["prlimit", f"--nofile={4 * factor + base}"])
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the cleanup waits 26 s for supervisors that SIGKILL cannot end")
+def test_bring_up_with_a_hung_disk_fails_soon_after_the_deadline(store, log_disk):
+    log_disk.block_writes()
+    process = store.spawn_cli("up", *store.get_options(2), "--disk-dir", log_disk.directory,
+                              "--deadline=5s")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(15)
+    exit_code = process.poll()
+    log_disk.unblock_writes()
+    process.wait(60)
+    assert exit_code == 1

@@ -205,3 +205,13 @@ def test_bring_up_waits_for_a_simultaneous_mount_at_its_directory(store, daemons
         supervisors = [daemons.spawn_rank(rank, *["--mount", tmp_path / "mount"] * (rank == 0))
                        for rank in range(4)]
         assert "another process has locked it" in supervisors[0].stderr.readline()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="no process is left to remove the mounts and files")
+def test_nothing_is_left_after_sigkill_of_all_processes(start_store):
+    store = start_store(2)
+    pids = find_processes(store.directory)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        signal_processes(pids, signal_number)
+    store.assert_nothing_left(timeout_seconds=2)

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 
 import pytest
 
@@ -82,3 +83,14 @@ def test_rank_that_hangs_or_crashes_is_excluded_and_can_join_later(store, daemon
     wait_until_ready(daemons.spawn_rank(2, *options))
     store.wait_until_protected(4)
     assert (store.get_mounts()[2] / "file").read_text() == "shared"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="nothing blocks the mount directory of an excluded node")
+def test_mount_directory_of_an_excluded_node_fails(store, daemons, tmp_path):
+    supervisors = [daemons.spawn_rank(rank, "--min-nodes=3") for rank in range(3)]
+    excluded = daemons.spawn_rank(3, "--min-nodes=3", "--disk-dir=/proc/missing", "--mount",
+                                  tmp_path / "mount")
+    supervisors[0].stderr.readline()
+    excluded.wait(60)
+    assert subprocess.run(["mkdir", "--parents", tmp_path / "mount/results"]).returncode != 0

@@ -1,5 +1,7 @@
 """Faults of whole nodes, with their slurmd and workers, under a job of an unprivileged user."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from support.system import wait_until
 
 # Each node writes a result. After the file `proceed` appears, the batch host reads all of them.
@@ -77,3 +79,39 @@ def test_root_directory_fails_on_a_launching_host_without_a_node(start_slurm):
     assert result.stdout == "refused\n"
     assert [path.name for path in slurm.shared_directory.glob("results/*")] == ["remote"]
     assert "mayfly" not in slurm.run_as_user("ls", "/tmp").stdout
+
+
+LOGIN_RUN = ["salloc", "--nodes=2", "--exclusive", "mayfly", "run", "--interface=eth0",
+             "--memory=128M", "--disk=0", "--mount=/media/store", "--"]
+
+
+def test_login_host_need_not_be_able_to_create_the_mount_directory(start_slurm):
+    slurm = start_slurm(2)
+    slurm.run_as_user("chmod", "a-w", "/media")
+    assert slurm.run_as_user(*LOGIN_RUN, "echo", "started").stdout == "started\n"
+
+
+def test_root_directory_keeps_failing_after_another_job_of_the_login_host(start_slurm):
+    slurm = start_slurm(4)
+    script = """touch started; until [ -e proceed ]; do sleep 0.1; done
+                mkdir -p $MAYFLY_ROOT/local || echo refused"""
+    with ThreadPoolExecutor() as executor:
+        first_job = executor.submit(slurm.run_as_user, *LOGIN_RUN, "sh", "-c", script)
+        try:
+            wait_until((slurm.shared_directory / "started").exists, 60)
+            slurm.run_as_user(*LOGIN_RUN, "true")
+        finally:
+            (slurm.shared_directory / "proceed").touch()
+    assert first_job.result().stdout == "refused\n"
+
+
+def test_last_node_cleans_up_when_its_job_is_cancelled(start_slurm):
+    slurm = start_slurm(2, KillWait=60)
+    job = slurm.submit_job("--nodes=2", "--no-kill", script="""
+        mayfly up --interface eth0 --memory 128M --disk 0 --grace-period 1s && sleep 600""")
+    job.wait_for_output("ready")
+    slurm.power_off_node("node1")
+    job.cancel()
+    directory = slurm.hosts["node0"].get_external_path("/tmp")
+    wait_until(lambda: not slurm.find_leftovers() and not any(directory.glob("mayfly*")), 120,
+               poll_seconds=0.5)

@@ -1,0 +1,10 @@
+# The kernel can kill the daemons if workers exhaust the memory within 0.1 s of their start
+
+State: open
+
+- **Found by:** a review of the design (a model).
+- **Symptom:** Not observed.
+- **Cause:** A supervisor raises the `oom_score_adj` of remote workers only at its next scan.
+- **Fix:** None was tried. An ordinary user cannot lower the daemons' own value.
+- **Test:** None: it depends on the timing of the scan.
+- **Cost:** None.

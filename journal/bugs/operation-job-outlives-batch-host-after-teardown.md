@@ -1,0 +1,10 @@
+# A Slurm job stays active if its batch host dies once the teardown has begun
+
+State: open
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** In 1 of 76 test nights. The results were complete.
+- **Cause:** With `--no-kill`, Slurm keeps such a job, and no daemon is left to cancel it.
+- **Fix:** None is possible after the teardown.
+- **Test:** None: Slurm does the same without Mayfly.
+- **Cost:** None.
