@@ -45,9 +45,12 @@ ClientMemory::ClientMemory(const NodeContext& context, const SpaceLedger& ledger
 
 bool ClientMemory::has_space(uint64_t bytes) const {
   const uint64_t store_bytes = context_.budget.store_bytes;
-  if (used_bytes_ + bytes <= kBaseBytes + store_bytes / kGuaranteeDivisor) return true;
-  return used_bytes_ + bytes <= kBaseBytes + store_bytes / kLimitDivisor &&
-         ledger_.has_application_space({bytes, bytes});
+  if (used_bytes_ + bytes > kBaseBytes + store_bytes / kLimitDivisor) return false;
+  if (used_bytes_ + bytes <=
+      std::max(kBaseBytes, admitted_bytes_) + store_bytes / kGuaranteeDivisor) {
+    return true;
+  }
+  return ledger_.has_application_space({bytes, bytes});
 }
 
 bool ClientMemory::has_spare_space(uint64_t bytes) const {
@@ -81,6 +84,9 @@ void ClientMemory::replace_bytes(uint64_t old_bytes, uint64_t new_bytes) {
   used_bytes_ += new_bytes - old_bytes;
   const int64_t delta_bytes = get_store_charge(used_bytes_) - old_charge;
   if (delta_bytes != 0) context_.store.charge_metadata(delta_bytes);
+  if (used_bytes_ < admitted_bytes_ || (delta_bytes > 0 && ledger_.has_application_space({1, 1}))) {
+    admitted_bytes_ = used_bytes_;
+  }
 }
 
 }  // namespace mayfly

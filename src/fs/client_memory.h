@@ -43,7 +43,7 @@ class ClientMemory {
   ClientMemory(const NodeContext& context, const SpaceLedger& ledger);
 
   /// Returns whether clients may hold `bytes` more. They get up to half of the RAM tier while the
-  /// store has free space, and a small part of it even in a full store.
+  /// store has free space, and a small further part of it in a full store.
   bool has_space(uint64_t bytes) const;
 
   /// Returns whether clients hold so little that they may use memory merely for speed.
@@ -65,6 +65,7 @@ class ClientMemory {
   const NodeContext& context_;
   const SpaceLedger& ledger_;
   uint64_t used_bytes_ = 0;
+  uint64_t admitted_bytes_ = 0;  ///< The part of `used_bytes_` for which the store had space.
   TimePoint next_log_time_;
 };
 

@@ -7,6 +7,11 @@
 #include "membership/path_messages.h"
 
 namespace mayfly {
+namespace {
+
+constexpr Duration kStarvedRejoinDelay = 30s;
+
+}  // namespace
 
 ChangePlanner::Term::Term(const MembershipContext& context, RejoinVerifier& verifier)
     : leases(context.view.get_node_count(), context.options.lease_duration,
@@ -186,8 +191,12 @@ bool ChangePlanner::can_join(NodeId node, const RenewalRequest& request) {
   });
   if (view.is_awaited(node)) return true;
   if (has_failed_link || !backoff_.can_rejoin(node, context_.executor.get_time())) return false;
-  // It would pass the measurement while it is idle, and lose its lease again under load.
-  if (term_->processors.is_outlier(request.processor_health) &&
+  // It would pass the measurement while it is idle, and lose its lease again under load. A
+  // retired node gets no such load, and its applications need the lease.
+  const bool may_be_starved =
+      view.is_retired(node) &&
+      backoff_.can_rejoin(node, context_.executor.get_time(), kStarvedRejoinDelay);
+  if (!may_be_starved && term_->processors.is_outlier(request.processor_health) &&
       !is_bug_planted("starved_node_rejoins")) {
     return false;
   }

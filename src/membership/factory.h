@@ -37,10 +37,6 @@ struct MembershipOptions {
   /// For this long after the start, a node that has never been heard from is not evicted.
   Duration startup_grace = 30s;
 
-  /// Called on the executor before each renewal. While it returns false, the node neither renews
-  /// its lease nor rejoins.
-  std::function<bool()> is_healthy = [] { return true; };
-
   /// Returns the processor time that all threads of the daemon have used. See `ProcessorMonitor`.
   std::function<Duration()> get_processor_time;
 };

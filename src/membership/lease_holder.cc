@@ -109,7 +109,7 @@ Task<> LeaseHolder::run_requests() {
         min_early_request_time_ =
             now + context_.view.get_node_count() * kEarlyRequestIntervalPerNode;
       }
-      if (context_.options.is_healthy()) send_requests();
+      send_requests();
     }
     // The expiry of the lease can make this node the sole survivor.
     if (now >= expiry_ && std::exchange(notified_expiry, expiry_) != expiry_) {

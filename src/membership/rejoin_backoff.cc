@@ -20,9 +20,10 @@ void RejoinBackoff::record_eviction(NodeId node, TimePoint now) {
   last_evictions_[node] = {now, delay};
 }
 
-bool RejoinBackoff::can_rejoin(NodeId node, TimePoint now) const {
+bool RejoinBackoff::can_rejoin(NodeId node, TimePoint now, Duration min_delay) const {
   const auto last = last_evictions_.find(node);
-  return last == last_evictions_.end() || now >= last->second.time + last->second.rejoin_delay;
+  return last == last_evictions_.end() ||
+         now >= last->second.time + std::max(min_delay, last->second.rejoin_delay);
 }
 
 }  // namespace mayfly

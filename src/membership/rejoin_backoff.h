@@ -12,7 +12,7 @@ namespace mayfly {
 class RejoinBackoff {
  public:
   void record_eviction(NodeId node, TimePoint now);
-  bool can_rejoin(NodeId node, TimePoint now) const;
+  bool can_rejoin(NodeId node, TimePoint now, Duration min_delay = 0s) const;
 
  private:
   struct Eviction {

@@ -46,6 +46,7 @@ Task<Result<BlockList>> read_block(const NodeContext& context, PrimaryShard& sha
                                    FileRange range) {
   Result<BlockList> local = co_await shard.get_store().read_blocks(range);
   if (local && verify_blocks(*local)) co_return local;
+  if (local) context.store.report_corruption();
   if (shard.is_deposed()) co_return Error{kNotServing};
   // A stalled disk may still deliver the block.
   const Error local_error{local.get_code() == kNotServing ? kNotServing : EIO};

@@ -117,8 +117,12 @@ void Replica::apply_merged_page(Mutation page) {
   apply_mutation(*store_, std::move(page));
 }
 
-void Replica::defer_ranges(Epoch source, std::span<const FileRange> ranges) {
-  for (const FileRange& range : ranges) deferred_[source].holes.data.push_back({range});
+void Replica::apply_deferred_page(Epoch source, Mutation page) {
+  // The page supersedes the earlier overlays, but not its own.
+  DeferredRanges own = std::exchange(deferred_[source], {});
+  for (const DataUpdate& update : page.data) own.holes.data.push_back({update.range});
+  apply_merged_page(std::move(page));
+  deferred_[source] = std::move(own);
 }
 
 void Replica::move_deferred_data(const std::map<Epoch, std::shared_ptr<Replica>>& replicas) {

@@ -70,10 +70,10 @@ class Replica {
   /// Applies a page of a later copy's overlay to this fallback copy.
   void apply_merged_page(Mutation page);
 
-  /// Notes that `ranges`, which are holes here, get their data from this node's copy that was
-  /// created in epoch `source`. That copy must stay complete while the shard's primary can return,
-  /// so the data moves only at the promotion. Pages that are merged later supersede it.
-  void defer_ranges(Epoch source, std::span<const FileRange> ranges);
+  /// As above, for a `page` without blocks, whose ranges get their data from this node's copy that
+  /// was created in epoch `source`. That copy must stay complete while the shard's primary can
+  /// return, so the data moves only at the promotion. Later overlays supersede it.
+  void apply_deferred_page(Epoch source, Mutation page);
   void clear_deferred_ranges() { deferred_.clear(); }
 
   /// Moves the deferred data out of `replicas`, this node's copies of the shard by creation epoch.

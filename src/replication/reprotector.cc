@@ -207,9 +207,7 @@ Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId sour
   // A full node cannot store the data of its own overlay twice, so the promotion moves it.
   const bool is_deferred =
       source.node == context_.get_self() && !is_bug_planted("merge_copies_local_overlay");
-  std::vector<FileRange> deferred_ranges;
   if (is_deferred) {
-    deferred_ranges = get_footprint(reply.page).ranges;
     for (DataUpdate& update : reply.page.data) update.blocks.clear();
   }
   const Space space = estimate_mutation_space(reply.page);
@@ -219,8 +217,11 @@ Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId sour
   }
   ledger_.record_merge_progress();
   context_.counters.reprotection_received_bytes += space.total_bytes;
-  replica.apply_merged_page(std::move(reply.page));
-  replica.defer_ranges(source.created, deferred_ranges);
+  if (is_deferred) {
+    replica.apply_deferred_page(source.created, std::move(reply.page));
+  } else {
+    replica.apply_merged_page(std::move(reply.page));
+  }
   co_await context_.store.wait_for_memory();
   co_return std::move(reply.cursor);
 }
@@ -236,7 +237,12 @@ bool Reprotector::may_fallback_copies_return(ShardId shard) const {
 }
 
 bool Reprotector::is_short_of_space() const {
-  return ledger_.get_unused_space().total_bytes < ledger_.get_application_limit().total_bytes / 4;
+  const Space limit = ledger_.get_application_limit();
+  // The applications of a node whose disk has filled may use its reserve meanwhile.
+  if (context_.store.get_usage().is_disk_capacity_reduced) {
+    return !ledger_.has_repair_space({limit.total_bytes / 128});
+  }
+  return ledger_.get_unused_space().total_bytes < limit.total_bytes / 4;
 }
 
 }  // namespace mayfly

@@ -96,6 +96,7 @@ Task<> Scrubber::repair_range(ShardId shard, FileRange range) {
                           std::min(range.end, (offset / kBlockSize + 1) * kBlockSize)};
     offset = block.end;
     if (co_await verify_range(replica->get_store(), block)) continue;
+    context_.store.report_corruption();
     Status status = Error{kConflict};
     for (int count = 0; count < kRepairAttemptCount && status.get_code() == kConflict; ++count) {
       status = co_await repair_block(shard, block);

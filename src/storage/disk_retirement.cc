@@ -44,8 +44,9 @@ Task<> DiskRetirement::probe_until_recovered(uint32_t max_service_time_us) {
   DiskMonitor& monitor = page_io_.get_monitor();
   for (int success_count = 0; success_count < required_probe_count_;) {
     co_await sleep_for(kProbeInterval);
+    const Status status = co_await probe_disk();
     const bool has_succeeded =
-        co_await probe_disk() && monitor.get_health().service_time_us <= max_service_time_us;
+        status && monitor.get_health().service_time_us <= max_service_time_us;
     success_count = has_succeeded ? success_count + 1 : 0;
   }
   spdlog::info("the disk has passed {} consecutive probes", required_probe_count_);
@@ -54,17 +55,29 @@ Task<> DiskRetirement::probe_until_recovered(uint32_t max_service_time_us) {
   is_probing_ = false;
 }
 
-Task<bool> DiskRetirement::probe_disk() {
+void DiskRetirement::report_corruption() {
+  if (!std::exchange(is_checking_integrity_, true)) executor_.spawn(check_integrity());
+}
+
+Task<> DiskRetirement::check_integrity() {
+  const Status status = co_await probe_disk();
+  if (status.get_code() == EILSEQ) page_io_.get_monitor().record_failure();
+  is_checking_integrity_ = false;
+}
+
+Task<Status> DiskRetirement::probe_disk() {
   const std::optional<DiskPage> page = allocator_.allocate_probe_page();
-  if (!page) co_return false;
+  if (!page) co_return Error{ENOSPC};
   const std::array written = {PageTransfer{*page, Buffer::allocate(kBlockSize)}};
   const std::array read = {PageTransfer{*page, Buffer::allocate(kBlockSize)}};
   std::ranges::fill(written[0].buffer.get_bytes(), static_cast<std::byte>(executor_.get_random()));
   Status status = co_await page_io_.transfer_pages(PageIo::Direction::kWrite, written);
   if (status) status = co_await page_io_.transfer_pages(PageIo::Direction::kRead, read);
   allocator_.finish_write({&*page, 1});
-  if (!status) co_return false;
-  co_return std::ranges::equal(written[0].buffer.get_bytes(), read[0].buffer.get_bytes());
+  CO_RETURN_IF_ERROR(status);
+  const bool is_intact =
+      std::ranges::equal(written[0].buffer.get_bytes(), read[0].buffer.get_bytes());
+  co_return is_intact ? Status() : Error{EILSEQ};
 }
 
 }  // namespace mayfly

@@ -15,17 +15,20 @@ class DiskRetirement {
   /// See `Store`. Each call also starts the probes if the disk has failed.
   void set_retired(bool is_retired);
   DiskHealth get_health() const;
+  void report_corruption();
 
  private:
   Task<> probe_until_recovered(uint32_t max_service_time_us);
-  /// Writes a page and reads it back.
-  Task<bool> probe_disk();
+  Task<> check_integrity();
+  /// Writes a page and reads it back. Returns EILSEQ if the bytes differ.
+  Task<Status> probe_disk();
 
   Executor& executor_;
   DiskAllocator& allocator_;
   PageIo& page_io_;
   Spiller& spiller_;
   bool is_retired_ = false;
+  bool is_checking_integrity_ = false;
   bool is_probing_ = false;
   int required_probe_count_ = 30;
 };

@@ -24,10 +24,6 @@ Task<Status> PageIo::transfer_pages(Direction direction, std::span<const PageTra
   });
 }
 
-Duration PageIo::get_oldest_operation_age() const {
-  return operations_.empty() ? 0ns : executor_.get_time() - operations_.front().start_time;
-}
-
 Task<Status> PageIo::transfer_run(Direction direction, std::span<const PageTransfer> run) {
   const bool is_read = direction != Direction::kWrite;
   const auto operation = std::make_shared<Operation>();

@@ -31,9 +31,6 @@ class PageIo {
   /// fail with kNotServing while they are stalled, and their buffers must then be discarded.
   Task<Status> transfer_pages(Direction direction, std::span<const PageTransfer> pages);
 
-  /// Returns the age of the oldest outstanding operation, or 0 if there is none.
-  Duration get_oldest_operation_age() const;
-
   DiskMonitor& get_monitor() { return monitor_; }
   TimePoint get_last_read_time() const { return last_read_time_; }
   uint64_t get_transferred_bytes() const { return transferred_bytes_; }

@@ -179,9 +179,7 @@ class TieredStore final : public Store {
     return components_.page_io.get_transferred_bytes();
   }
 
-  bool is_disk_hung(Duration timeout) const override {
-    return components_.page_io.get_oldest_operation_age() > timeout;
-  }
+  void report_corruption() override { components_.retirement.report_corruption(); }
 
   DiskHealth get_disk_health() const override { return components_.retirement.get_health(); }
   void set_retired(bool is_retired) override { components_.retirement.set_retired(is_retired); }

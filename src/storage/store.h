@@ -140,8 +140,8 @@ class Store {
   /// Returns the total size of the disk pages that were read or written.
   virtual uint64_t get_disk_traffic_bytes() const = 0;
 
-  /// Returns whether a disk operation has been outstanding for longer than `timeout`.
-  virtual bool is_disk_hung(Duration timeout) const = 0;
+  /// Notes that a block has failed its checksum. The disk fails if it also corrupts a new page.
+  virtual void report_corruption() = 0;
 
   /// The state of a retired store is kFailed until its disk has passed a series of probes.
   virtual DiskHealth get_disk_health() const = 0;

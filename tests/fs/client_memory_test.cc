@@ -40,6 +40,14 @@ TEST_F(ClientMemoryTest, FullStoreLeavesOnlyTheGuaranteedPart) {
   EXPECT_FALSE(memory.has_spare_space(kMiB + 1));
 }
 
+TEST_F(ClientMemoryTest, GuaranteedPartAddsToWhatWasHeldBeforeTheStoreFilled) {
+  ClientCharge charge(memory);
+  ASSERT_TRUE(charge.try_set_bytes(tier_bytes / 8));
+  store.charge_metadata(static_cast<int64_t>(tier_bytes / 4 * 3));
+  ASSERT_TRUE(charge.try_set_bytes(tier_bytes / 8 + tier_bytes / 64));
+  EXPECT_FALSE(memory.has_space(1));
+}
+
 TEST_F(ClientMemoryTest, RefusedOpenHasNoEffectAndACloseMakesRoom) {
   const TestFile file = cluster.add_file("data");
   const EntryName new_name = cluster.make_name();

@@ -49,15 +49,6 @@ TEST_P(FaultyNodeTest, PausedNodeRejoinsUnderANewLeaseId) {
   EXPECT_EQ(cluster.get_membership(faulty).get_lease_id(), LeaseId{3});
 }
 
-TEST_P(FaultyNodeTest, UnhealthyNodeIsEvictedUntilItRecovers) {
-  cluster.set_healthy(faulty, false);
-  ASSERT_TRUE(cluster.wait_for_eviction(faulty, eviction_timeout));
-  cluster.run_for(10s);
-  EXPECT_EQ(cluster.get_view(observer).get_epoch(), Epoch{2});
-  cluster.set_healthy(faulty, true);
-  EXPECT_TRUE(cluster.wait_for_all_leases());
-}
-
 TEST_P(FaultyNodeTest, NodeThatCanOnlySendIsEvicted) {
   for (const NodeId peer : cluster.get_running_nodes()) {
     cluster.get_network().set_link_blocked(peer, faulty, true);

@@ -52,7 +52,6 @@ class MembershipCluster {
 
   /// Crashes `node`, and sends the exit notice as its supervisor does.
   void crash_node_with_notice(NodeId node);
-  void set_healthy(NodeId node, bool is_healthy) { nodes_[node.value].is_healthy = is_healthy; }
   void block_link(NodeId first, NodeId second);
   void isolate_node(NodeId node);
 
@@ -82,7 +81,6 @@ class MembershipCluster {
   struct NodeState {
     std::unique_ptr<Process> process;
     uint64_t start_count = 0;
-    bool is_healthy = true;
     Epoch last_eviction;
   };
 

@@ -37,7 +37,6 @@ class RandomFaultRun {
     network_.unblock_all_links();
     for (const NodeId node : cluster_.get_running_nodes()) {
       cluster_.get_executor(node).set_paused(false);
-      cluster_.set_healthy(node, true);
     }
   }
 
@@ -66,7 +65,7 @@ class RandomFaultRun {
         [&] { cluster_.isolate_node(node); },
         [&] { block_used_link(node, draw_node()); },
         [&] { cluster_.get_executor(node).set_paused(true); },
-        [&] { cluster_.set_healthy(node, false); },
+        [&] { drop_renewals(node); },
         [&] { crash_node(node); },
         [&] { restart_nodes(); },
     })();
@@ -79,6 +78,14 @@ class RandomFaultRun {
          .duplicate_probability = simulation_.draw_element({0.0, 0.2}),
          .reorder_probability = simulation_.draw_element({0.0, 0.2, 0.9}),
          .maximum_reorder_delay = 8s});
+  }
+
+  void drop_renewals(NodeId node) {
+    network_.set_frame_filter([node](const FrameSummary& frame) {
+      const bool is_lost =
+          frame.source == node && frame.message_type == get_message_type<RenewalRequest>();
+      return is_lost ? FrameAction::kDrop : FrameAction::kDeliver;
+    });
   }
 
   void drop_vote_messages() {

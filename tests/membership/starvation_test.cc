@@ -94,6 +94,19 @@ TEST(StarvationTest, NodeThatHasLostItsLeaseRejoinsOnlyAfterItsRecovery) {
   });
 }
 
+TEST(StarvationTest, RetiredNodeRejoinsAfterAPartitionWhileItIsStillStarved) {
+  ThrottledCluster cluster({.completes_backfills = true});
+  cluster.expected_eviction_count = 1;
+  cluster.throttle_node(kNonVoter);
+  ASSERT_TRUE(cluster.wait_for_retirement(kNonVoter));
+  cluster.throttle_node(kNonVoter, 10ms);
+  cluster.isolate_node(kNonVoter);
+  ASSERT_TRUE(cluster.wait_for_eviction(kNonVoter, 5s));
+  cluster.get_network().unblock_all_links();
+  EXPECT_TRUE(cluster.wait_for_all_leases(40s));
+  EXPECT_TRUE(cluster.get_view(kObserver).is_retired(kNonVoter));
+}
+
 TEST(StarvationTest, DaemonThatIsLateBecauseOfItsOwnWorkStays) {
   const auto is_correct = [](ThrottledCluster& cluster) {
     cluster.throttle_node(kNonVoter);

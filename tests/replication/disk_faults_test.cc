@@ -158,6 +158,15 @@ TEST(DiskFaultRuleTest, IdleFailedDiskIsFoundAndIsUsedAgainAfterItsRecovery) {
   EXPECT_EQ(store.count_unreadable_files(kClient), 0);
 }
 
+TEST(DiskFaultRuleTest, DiskThatKeepsReturningWrongBytesIsRetired) {
+  SpilledStore store;
+  store.set_faults(kFaultyNode, {.read_bit_flip_probability = 0.5});
+  ASSERT_TRUE(store.wait_for_retirement(true, 20s));
+  store.cluster.restore_protection();
+  store.cluster.crash_and_evict(kBackup);
+  EXPECT_EQ(store.count_unreadable_files(kClient), 0);
+}
+
 TEST(DiskFaultRuleTest, FailureOfADiskEndsAlsoInAStoreOfTwoNodes) {
   ClusterOptions options = make_spilling_options();
   options.node_count = 2;
@@ -231,7 +240,7 @@ TEST(DiskFaultRuleTest, FullDiskCausesNoErrorWhileItsShardsMoveSlowly) {
   ASSERT_EQ(store.add_files(120), 0);
   for (const NodeId node : store.cluster.get_live_nodes()) {
     store.set_faults(node, {.available_bytes = node == kFaultyNode ? 0 : UINT64_MAX,
-                            .bytes_per_second = 256 * kKiB});
+                            .bytes_per_second = 128 * kKiB});
   }
   for (int index = 0; index < 200; ++index) {
     const EntryName name{kRootDirectory, fmt::format("small{}", index)};

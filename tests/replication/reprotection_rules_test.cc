@@ -208,6 +208,20 @@ TEST(ReprotectionRuleTest, MergeOfALocalOverlayNeedsNoSpaceForItsData) {
   EXPECT_FALSE(run_with_bug("merge_copies_local_overlay", is_readable));
 }
 
+TEST(ReprotectionTest, MergeKeepsEveryPageOfALocalOverlay) {
+  LocalOverlayCluster cluster;
+  std::vector<EntryName> names;
+  for (int index = 0; names.size() * cluster.contents.size() < 3 * kMaxPageBytes; ++index) {
+    const EntryName name{kRootDirectory, fmt::format("result{}", index)};
+    if (get_entry_shard(cluster.get_layout(), name) != get_inode_shard(cluster.file.id)) continue;
+    cluster.client.store_file(names.emplace_back(name), cluster.contents).get();
+  }
+  cluster.crash_and_evict(kBackup);
+  for (const EntryName& name : names) {
+    ASSERT_TRUE(cluster.observer.load_file(name).get() == cluster.contents) << name.name;
+  }
+}
+
 TEST(ReprotectionTest, LaterOverlaySupersedesALocalOverlay) {
   LocalOverlayCluster cluster;
   // The backup's eviction gives the shard another backup, whose overlay follows the local one.

@@ -325,9 +325,9 @@ TEST(StoreTest, HungDiskIsReportedAndWritersResumeInOrder) {
     fixture.shard->write_blocks(FileId{writer}, make_blocks(0, Bytes(kMiB)));
     fixture.executor.spawn(append_after_memory_wait(*fixture.store, writer, finished));
   }
-  EXPECT_FALSE(fixture.store->is_disk_hung(5s));
+  EXPECT_EQ(fixture.store->get_disk_health().state, DiskState::kHealthy);
   fixture.simulation.run_for(6s);
-  EXPECT_TRUE(fixture.store->is_disk_hung(5s));
+  EXPECT_EQ(fixture.store->get_disk_health().state, DiskState::kStalled);
   EXPECT_TRUE(finished.empty());
 
   fixture.disk.set_faults({});
@@ -335,7 +335,7 @@ TEST(StoreTest, HungDiskIsReportedAndWritersResumeInOrder) {
   EXPECT_GT(fixture.get_usage().memory_used_bytes, kSmallOptions.memory_bytes);
   fixture.finish_background_work();
   EXPECT_EQ(finished, (std::vector<uint64_t>{0, 1, 2, 3}));
-  EXPECT_FALSE(fixture.store->is_disk_hung(5s));
+  EXPECT_EQ(fixture.store->get_disk_health().state, DiskState::kHealthy);
 }
 
 }  // namespace
