@@ -14,7 +14,9 @@ State: fixed
 - **Test:** `tests/cluster/test_slurm_nodes.py::test_daemons_do_not_depend_on_srun`; seen to fail without the
   fix. The tester's reboot under real Slurm now keeps the store. `test_down_has_slurm_end_a_stopped_daemon`
   covers the cancellation.
-- **Cost:** Supervisors log to `node-RANK.log` under Slurm. Outside a job, `srun` holds the allocation, so it
+- **Cost:** A job ends 2.8 s later (4 runs), while `slurmstepd` tries to reach `srun`. The monitor holds the
+  ports of `srun`, because another `srun` there would take the step's messages for its own.
+  Supervisors log to `node-RANK.log` under Slurm. Outside a job, `srun` holds the allocation, so it
   stays, and can still end the step.
 - **Failed attempts:** Not built: a stopped `srun` resumes at Slurm's `SIGCONT`, just before the grace period,
   and one step for each node needs 256 `srun` processes.

@@ -13,6 +13,7 @@
 #include "daemon/srun_link.h"
 #include "launcher/bring_up_tracker.h"
 #include "launcher/mount_paths.h"
+#include "launcher/reserved_ports.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 #include "runtime/socket.h"
@@ -104,7 +105,12 @@ class MonitorProcess {
   /// Despite --no-kill, srun kills its whole step when its connection to one node is reset, as
   /// after a reboot, and its helper process does so when srun dies. The tasks need neither of the
   /// two.
-  void end_srun() { launchers_.front().kill_group(); }
+  void end_srun() {
+    SpawnedProcess& srun = launchers_.front();
+    const std::vector<Address> addresses = find_listening_addresses(srun.get_pid());
+    srun.kill_group();
+    srun_ports_ = ReservedPorts(addresses);
+  }
 
   /// Has Slurm end the daemons that the teardown has not reached.
   void cancel_remaining_tasks() const {
@@ -160,6 +166,7 @@ class MonitorProcess {
       const int descriptor = wait_for_input({signals_.get_descriptor(), owner_.get_descriptor()},
                                             get_steady_time() + kLauncherPollInterval);
       if (descriptor < 0) {
+        srun_ports_.close_connections();
         if (is_plan_orphaned()) report_owner_exit();
       } else if (descriptor == signals_.get_descriptor()) {
         signals_.take_signal();
@@ -203,12 +210,17 @@ class MonitorProcess {
     if (get_steady_time() < next_search_time_) return false;
     const Result<NodeTable> search = state_->refresh_store();
     next_search_time_ = get_steady_time() + kSearchInterval;
+    if (search) {
+      unanswered_search_count_ = 0;
+      return false;
+    }
     // While the owner lives, its COMMAND must get errors from the mounts.
-    if (has_owner() || (!have_launchers_exited() && !is_plan_orphaned())) return false;
+    if (has_owner() && state_->get_cleanup_list().has_remaining_mount()) return false;
+    if (!have_launchers_exited() && !is_plan_orphaned()) return false;
     // A node without power never answers. The slots prove that no daemon is paused on this host.
     const bool had_local_node = !launched_store_->get_local_nodes().empty();
     const bool is_unanswered =
-        !search && state_->find_slot_holders().empty() &&
+        state_->find_slot_holders().empty() &&
         (have_most_nodes_exited(search) || (had_local_node && has_job_left_host()));
     unanswered_search_count_ = is_unanswered ? unanswered_search_count_ + 1 : 0;
     return search.get_code() == ESRCH || unanswered_search_count_ == kMaxUnansweredSearchCount;
@@ -240,6 +252,7 @@ class MonitorProcess {
   std::vector<SpawnedProcess> launchers_;
   std::optional<StoreAccess> launched_store_;
   std::string slurm_step_id_;  ///< Is set if the step runs without its srun.
+  ReservedPorts srun_ports_;
   OwnerExitPolicy policy_;
   TimePoint next_search_time_;
   TimePoint next_report_time_;

@@ -55,6 +55,8 @@ def test_daemons_do_not_depend_on_srun(start_slurm):
     job = start_job(slurm)
     assert "srun" not in slurm.hosts["node0"].find_processes().values()
     assert "mayfly" in slurm.run_client("squeue", "--steps", "--format=%j")
+    listeners = slurm.run_as_user("ss", "--listening", "--tcp", "--processes", node_name="node0")
+    assert "mayfly-monitor" in listeners.stdout  # No other srun can take over the ports.
     (slurm.shared_directory / "proceed").touch()
     assert_job_completes(slurm, job)
 
@@ -115,3 +117,10 @@ def test_last_node_cleans_up_when_its_job_is_cancelled(start_slurm):
     directory = slurm.hosts["node0"].get_external_path("/tmp")
     wait_until(lambda: not slurm.find_leftovers() and not any(directory.glob("mayfly*")), 120,
                poll_seconds=0.5)
+
+
+def test_down_on_another_node_terminates_the_command(start_slurm):
+    job = start_slurm(2).submit_job("--nodes=2", script="""
+        mayfly run --interface eth0 --memory 128M --disk 0 -- sh -c '
+          srun --overlap --nodes 1 --ntasks 1 --nodelist node1 mayfly down; sleep 600'""")
+    job.wait_for_output("mayfly: exit code 125", timeout_seconds=90)
