@@ -27,7 +27,6 @@ def log_disk(store, tmp_path):
 
 
 @needs_root
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the fix is incomplete")
 def test_job_completes_although_the_store_can_start_no_thread(tmp_path, monkeypatch):
     user = pwd.getpwnam("nobody")
     script = """echo started; until [ -e "$0/proceed" ]; do sleep 0.1; done
