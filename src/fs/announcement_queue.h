@@ -5,12 +5,11 @@
 
 namespace mayfly {
 
-/// A modification or close of a file, which is announced at `due_time` unless a sync or the last
-/// close has followed. Its destruction cancels it.
+/// The close of a descriptor. If a handle that has modified the file is still unreleased at
+/// `due_time`, it has a duplicate, and is announced as open again. Its destruction cancels it.
 struct PendingAnnouncement : ListHook {
   FileId file;
   uint64_t serial = 0;
-  bool is_close = false;
   TimePoint due_time;
 };
 

@@ -1,15 +1,8 @@
 #pragma once
 
-#include "base/task.h"
 #include "metadata/attributes.h"
 
 namespace mayfly {
-
-/// The shared `flock` lock of a reader of the `CacheObserver`.
-struct ObservedLock {
-  FileId file;
-  CallingProcess process;
-};
 
 /// Keeps a copy of what `FileCache` exports, for readers that bypass the executor. The copy is
 /// current while the node's lease lasts. Methods run on the executor.

@@ -12,14 +12,15 @@ enum class HandleState : uint8_t {
   kUnmodified,  ///< Or released.
   kUnclosed,
   kClosed,  ///< A descriptor has been closed since the last one, but it may have duplicates.
+  kClosedByOpener,  ///< See `FileSystem::flush_last_descriptor`.
 };
 
 /// Tracks whether this node's handles that have modified a file are still open.
 ///
-/// An ordinary close waits for no message, so the primary counts an evicted node's file as open
-/// only if the node has *announced* that. Invariant: a close that leaves no unclosed handle
-/// withdraws the announcement, and reports that before it returns. Each `serial` exceeds all that
-/// this node has used.
+/// The primary counts an evicted node's file as open if the node has *announced* that, which it
+/// does with its modifications. Invariant: a close that leaves no unclosed handle withdraws the
+/// announcement, and reports that before it returns. Each `serial` exceeds all that this node has
+/// used.
 ///
 /// A poll is stricter, because a duplicate descriptor or a mapping may still write: it counts a
 /// handle's modifications as unclosed until the handle is released.
@@ -29,11 +30,13 @@ class CloseTracker {
     const auto add_handle = [this](HandleState counted, int increment) {
       if (counted != HandleState::kUnmodified) modified_handle_count_ += increment;
       if (counted == HandleState::kUnclosed) unclosed_handle_count_ += increment;
+      if (counted == HandleState::kClosed) unconfirmed_handle_count_ += increment;
     };
     add_handle(state, -1);
     add_handle(next, 1);
     state = next;
-    if (next == HandleState::kClosed) record_append(state, 0, 0, false);
+    if (next == HandleState::kClosed || next == HandleState::kClosedByOpener)
+      record_append(state, 0, 0, false);
     if (next == HandleState::kUnmodified) {
       std::erase_if(first_appends_, [&](const Append& append) { return append.handle == &state; });
     }
@@ -45,7 +48,9 @@ class CloseTracker {
   /// Follows the `set_state` of a close.
   void record_close(uint64_t serial) {
     close_serial_ = serial;
-    if (unclosed_handle_count_ == 0) set_open(false, serial);
+    if (unclosed_handle_count_ > 0) return;
+    set_open_state(unconfirmed_handle_count_ > 0 ? OpenState::kUnknown : OpenState::kClosed,
+                   serial);
   }
 
   /// Records a completed append. Any other modification counts as one at offset 0, from its start.
@@ -63,15 +68,15 @@ class CloseTracker {
 
   /// Returns whether the announcement is new.
   bool announce_open_handles(uint64_t serial) {
-    return has_modified_handles() && set_open(true, serial);
+    return has_modified_handles() && set_open_state(OpenState::kOpen, serial);
   }
 
-  bool has_unreported_change() const { return open_serial_ > reported_serial_; }
+  bool has_unreported_change() const { return awaited_serial_ > reported_serial_; }
 
   void add_to_report(SyncReport& report) const {
     report.has_unclosed_writes = has_modified_handles();
     report.open_serial = open_serial_;
-    report.is_open = is_open_;
+    report.open_state = open_state_;
     if (first_appends_.empty()) return;
     report.closed_size = std::ranges::min(first_appends_, {}, &Append::offset).offset;
     report.generation = std::ranges::min(first_appends_, {}, &Append::generation).generation;
@@ -89,19 +94,22 @@ class CloseTracker {
     uint64_t generation = 0;
   };
 
-  bool set_open(bool is_open, uint64_t serial) {
-    if (is_open_ == is_open) return false;
-    is_open_ = is_open;
+  bool set_open_state(OpenState open_state, uint64_t serial) {
+    if (open_state_ == open_state) return false;
+    if (open_state_ == OpenState::kOpen || open_state == OpenState::kOpen) awaited_serial_ = serial;
+    open_state_ = open_state;
     open_serial_ = serial;
     return true;
   }
 
   int modified_handle_count_ = 0;
   int unclosed_handle_count_ = 0;
+  int unconfirmed_handle_count_ = 0;
   uint64_t close_serial_ = 0;
   uint64_t open_serial_ = 0;
+  uint64_t awaited_serial_ = 0;  ///< Of the last change from or to `OpenState::kOpen`.
   uint64_t reported_serial_ = 0;
-  bool is_open_ = false;
+  OpenState open_state_ = OpenState::kUnknown;
   std::vector<Append> first_appends_;  ///< One for each unreleased handle.
 };
 

@@ -310,8 +310,16 @@ class ClusterFileSystem final : public FileSystem {
     co_return co_await call_handle<Empty>(handle, &OpenFile::allocate, allocation, usage);
   }
 
+  Task<Result<Attributes>> truncate_file(FileHandle handle, AttributeChange change) override {
+    return call_handle<Attributes>(handle, &OpenFile::truncate, std::move(change));
+  }
+
   Task<Status> flush_file(FileHandle handle) override {
-    return call_handle<Empty>(handle, &OpenFile::flush);
+    return call_handle<Empty>(handle, &OpenFile::flush, HandleState::kClosed);
+  }
+
+  Task<Status> flush_last_descriptor(FileHandle handle) override {
+    return call_handle<Empty>(handle, &OpenFile::flush, HandleState::kClosedByOpener);
   }
 
   Task<Status> sync_file(FileHandle handle) override {
@@ -495,7 +503,7 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<OpenedFile>> open_created(FileRef file, OpenOptions options) {
     const Attributes attributes = file->get_attributes();
     const FileHandle writer = add_handle(std::move(file), true, co_await CurrentProcess());
-    handles_.at(writer)->record_emptying();
+    handles_.at(writer)->record_creation();
     if (options.is_writable) co_return OpenedFile{writer, attributes};
     const Result<OpenedFile> reader = co_await open_file(attributes.id, {});
     std::ignore = co_await close_file(writer);

@@ -94,9 +94,6 @@ class FileCache {
   bool export_file(FileId id);
   void withdraw_attributes(FileState& file);
 
-  /// The observer's readers lock through the mount.
-  std::vector<ObservedLock> list_observed_locks() const { return {}; }  // NOLINT
-
   std::optional<LockOwner> find_delegated_lock(const FindDelegatedLock& query);
 
  private:

@@ -27,7 +27,6 @@ struct FileActivity {
     bool is_delegated = false;  ///< It has a shared `flock` lock that only this node knows of.
     bool is_sent = false;       ///< The primary may have a lock of the owner.
     bool may_exclude_readers = false;  ///< That may be an exclusive `flock` lock.
-    bool is_observed = false;          ///< It stands for an `ObservedLock` from an ended lease id.
     bool is_revoked = false;           ///< See fs/lock_fence.h.
   };
 
@@ -93,11 +92,6 @@ struct FileState : ListHook {
   bool may_have_exclusive_flock() const {
     return activity && std::ranges::any_of(activity->lock_holders,
                                            &FileActivity::LockHolder::may_exclude_readers);
-  }
-
-  bool has_observed_lock() const {
-    return activity &&
-           std::ranges::any_of(activity->lock_holders, &FileActivity::LockHolder::is_observed);
   }
 
   bool has_unpublished_entry_changes() const {

@@ -26,9 +26,6 @@ struct OpenOptions {
   bool truncates = false;     ///< O_TRUNC.
   bool is_exclusive = false;  ///< O_EXCL; for `create_file` only.
   bool ignores_size = false;  ///< Attributes as of `get_attributes_for_opening` suffice.
-  /// The handle serves one request, for a file that the client has open already, so `open_file`
-  /// never refuses it for lack of memory.
-  bool is_transient = false;
   /// `create_file` opens an existing file only if its mode grants this access to `user`.
   int required_access = 0;
   uid_t user = 0;
@@ -200,11 +197,18 @@ class FileSystem {
   /// little for the part of the range beyond the size. It never shrinks the file.
   virtual Task<Status> allocate_range(FileHandle handle, Allocation allocation) = 0;
 
+  /// As `set_attributes` with a size, for `ftruncate`: it counts as a write through `handle`.
+  virtual Task<Result<Attributes>> truncate_file(FileHandle handle, AttributeChange change) = 0;
+
   /// Publishes the size and mtime that result from this node's completed writes. It stands for
   /// the close of a descriptor, which `close_file` follows unless there are duplicates.
   virtual Task<Status> flush_file(FileHandle handle) = 0;
 
-  /// As `flush_file`, for an fsync: the handle's modifications remain unclosed.
+  /// As `flush_file`, if the process that has opened and written the file closes it. The file then
+  /// counts as closed even if this node is evicted just before `close_file`.
+  virtual Task<Status> flush_last_descriptor(FileHandle handle) = 0;
+
+  /// As `flush_file`, for an fsync. It covers all of this node's handles, which remain unclosed.
   virtual Task<Status> sync_file(FileHandle handle) { return flush_file(handle); }
 
   /// Flushes and releases `handle`, which is invalid afterwards even if the flush fails. Releases

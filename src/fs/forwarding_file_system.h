@@ -130,7 +130,15 @@ class ForwardingFileSystem : public FileSystem {
   Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
     return target_.allocate_range(handle, allocation);
   }
+  Task<Result<Attributes>> truncate_file(FileHandle handle, AttributeChange change) override {
+    return target_.truncate_file(handle, std::move(change));
+  }
+
   Task<Status> flush_file(FileHandle handle) override { return target_.flush_file(handle); }
+  Task<Status> flush_last_descriptor(FileHandle handle) override {
+    return target_.flush_last_descriptor(handle);
+  }
+
   Task<Status> sync_file(FileHandle handle) override { return target_.sync_file(handle); }
   Task<Status> close_file(FileHandle handle) override { return target_.close_file(handle); }
   Task<Status> set_lock(FileHandle handle, FileLock lock, std::stop_token wait) override {

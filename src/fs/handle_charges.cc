@@ -28,7 +28,6 @@ class ChargingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) override {
-    if (options.is_transient) return get_target().open_file(file, options);
     return charge_open(get_target().open_file(file, options), options.is_writable);
   }
 

@@ -13,23 +13,7 @@ namespace {
 
 using LockHolder = FileActivity::LockHolder;
 
-/// A reader of the `CacheObserver` unlocks without a message.
-constexpr Duration kObserverPollInterval = 200ms;
-
-/// Sets the owner ids of the observer's readers apart from handles.
-constexpr uint64_t kObservedOwnerBit = uint64_t{1} << 63;
-
-LockOwner make_owner(const ObservedLock& lock) {
-  return {LockKind::kFlock, kObservedOwnerBit | static_cast<uint32_t>(lock.process.id)};
-}
-
-/// Returns whether `holder` stands for a reader of the observer that has unlocked since.
-bool has_reader_unlocked(const Client& client, const FileState& file, const LockHolder& holder) {
-  return holder.is_observed &&
-         std::ranges::none_of(client.cache.list_observed_locks(), [&](const ObservedLock& lock) {
-           return lock.file == file.get_id() && make_owner(lock) == holder.owner;
-         });
-}
+constexpr Duration kRevokedLockPollInterval = 200ms;
 
 bool is_unconfirmed(const Client& client, const LockHolder& holder) {
   return !holder.is_revoked && holder.lease != LeaseId{} &&
@@ -61,8 +45,6 @@ Task<Status> confirm_holder(Client& client, FileState& file, LockHolder expected
       co_return Error{kConflict};
     }
     revoke_holder(file, *holder);
-  } else if (holder->is_observed) {
-    holders.erase(holder);
   } else {
     holder->lease = scope.lease;
     holder->lease_end.reset();
@@ -75,8 +57,6 @@ Task<> watch_locks(Client& client, FileRef file) {
   FileActivity& activity = file->get_activity();
   std::vector<LockHolder>& holders = activity.lock_holders;
   for (Backoff backoff(client.node);;) {
-    std::erase_if(holders,
-                  std::bind_front(has_reader_unlocked, std::cref(client), std::cref(*file)));
     const auto holder =
         std::ranges::find_if(holders, std::bind_front(is_unconfirmed, std::cref(client)));
     const LeaseId lease = client.node.membership.get_lease_id();
@@ -85,7 +65,7 @@ Task<> watch_locks(Client& client, FileRef file) {
         co_await backoff.wait();
       }
     } else if (std::ranges::any_of(holders, &LockHolder::is_revoked)) {
-      co_await activity.changed.wait(client.node.executor.get_time() + kObserverPollInterval);
+      co_await activity.changed.wait(client.node.executor.get_time() + kRevokedLockPollInterval);
     } else {
       break;
     }
@@ -111,20 +91,6 @@ void confirm_all_locks(Client& client) {
       // No primary knows of it, and nobody asks an evicted node for it.
       if (holder.local_grant) revoke_holder(*file, holder);
     }
-    confirm_locks(client, *file);
-  }
-  for (const ObservedLock& lock : client.cache.list_observed_locks()) {
-    // The id comes from a client's memory.
-    if (get_inode_shard(lock.file).value >= client.node.layout.shard_count) continue;
-    const FileRef file = client.cache.get_file(lock.file);
-    std::vector<LockHolder>& holders = file->get_activity().lock_holders;
-    if (std::ranges::count(holders, make_owner(lock), &LockHolder::owner) > 0) continue;
-    holders.push_back({.owner = make_owner(lock),
-                       .lease = client.last_lease,
-                       .lease_end = client.node.get_epoch(),
-                       .session = lock.process.find_session(),
-                       .is_delegated = true,
-                       .is_observed = true});
     confirm_locks(client, *file);
   }
 }
@@ -157,9 +123,7 @@ Status check_fence(const Client& client, CallingProcess process) {
   for (const auto& [id, file] : client.files_with_stale_locks) {
     for (const LockHolder& holder : file->activity->lock_holders) {
       if (!holder.session || session.value_or(*holder.session) != holder.session) continue;
-      if (!has_reader_unlocked(client, *file, holder)) {
-        RETURN_IF_ERROR(check_holder(client, *file, holder));
-      }
+      RETURN_IF_ERROR(check_holder(client, *file, holder));
     }
   }
   return {};
@@ -168,8 +132,7 @@ Status check_fence(const Client& client, CallingProcess process) {
 Status check_writeback_fence(const Client& client, const FileState& file) {
   if (client.files_with_stale_locks.empty()) return {};
   for (const LockHolder& holder : file.activity->lock_holders) {
-    if (!has_reader_unlocked(client, file, holder))
-      RETURN_IF_ERROR(check_holder(client, file, holder));
+    RETURN_IF_ERROR(check_holder(client, file, holder));
   }
   for (const CallingProcess opener : file.activity->writable_openers) {
     RETURN_IF_ERROR(check_fence(client, opener));

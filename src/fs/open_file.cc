@@ -72,7 +72,10 @@ auto OpenFile::retry_with_locks(RetryLimits limits, Attempt attempt) {
 
 void OpenFile::mark_modified() {
   has_unsynced_modifications_ = true;
-  file_->get_activity().syncs.closes.set_state(state_, HandleState::kUnclosed);
+  SyncTracker& syncs = file_->get_activity().syncs;
+  syncs.add_unsynced_handle(handle_.value);
+  syncs.closes.set_state(state_, HandleState::kUnclosed);
+  syncs.closes.announce_open_handles(++client_.modification_count);
 }
 
 void OpenFile::record_append(uint64_t offset) {
@@ -96,7 +99,14 @@ Task<T> OpenFile::run_write(Task<T> write) {
   co_return result;
 }
 
-void OpenFile::record_emptying() {
+template <typename T>
+Task<T> OpenFile::run_as_writer(Task<T> truncate, RequestScope scope) {
+  CO_RETURN_IF_ERROR(co_await register_writer(client_, *file_, {}, scope));
+  co_return co_await truncate;
+}
+
+void OpenFile::record_creation() {
+  file_->get_activity().syncs.confirm_report({.announced_serial = kCreationSerial});
   record_modification(client_, *file_);
   mark_modified();
   record_append(0);
@@ -108,9 +118,10 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
   if (is_writable_) CO_RETURN_IF_ERROR(co_await wait_for_kill_reports(*file_, limits.deadline));
   const auto attempt = [&](RequestScope scope) -> Task<Result<Attributes>> {
     if (options.truncates && !has_truncated) {
-      CO_RETURN_IF_ERROR(co_await truncate_to_zero(client_, *file_, scope));
+      Task<Status> truncate = truncate_to_zero(client_, *file_, scope);
+      if (is_writable_) truncate = run_write(run_as_writer(std::move(truncate), scope));
+      CO_RETURN_IF_ERROR(co_await truncate);
       has_truncated = true;
-      if (is_writable_) record_emptying();
     }
     // EROFS would tell the caller that the file still has its data.
     if (has_truncated) scope.is_refusable = false;
@@ -149,10 +160,7 @@ Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryL
 Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
                              const ByteMask* mask, RetryLimits limits) {
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
-  if (bytes.empty()) {
-    record_emptying();  // A front end marks a handle as unsynced in this way.
-    co_return {};
-  }
+  if (bytes.empty()) co_return {};
   const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
   const auto attempt = [&](RequestScope scope) -> Task<Status> {
     if (mask != nullptr) CO_RETURN_IF_ERROR(check_writeback_fence(client_, *file_));
@@ -183,6 +191,14 @@ Task<Status> OpenFile::allocate(Allocation allocation, FileSystemUsage usage, Re
   co_return co_await run_write(retry_with_locks(limits, attempt));
 }
 
+Task<Result<Attributes>> OpenFile::truncate(AttributeChange change, RetryLimits limits) {
+  if (!is_writable_) co_return Error{EBADF};
+  const auto attempt = [&](RequestScope scope) {
+    return run_as_writer(change_attributes(client_, *file_, change, scope), scope);
+  };
+  co_return co_await run_write(retry_with_locks(limits, attempt));
+}
+
 Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
   // If the request does not end the registration, the primary's polls of the unnamed file do.
   if (std::exchange(is_writable_, false)) {
@@ -199,8 +215,9 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
   });
 }
 
-Task<Status> OpenFile::flush(RetryLimits limits) {
-  record_handle_close(client_, *file_, state_, HandleState::kClosed);
+Task<Status> OpenFile::flush(HandleState next_state, RetryLimits limits) {
+  record_handle_close(client_, *file_, state_, next_state);
+  if (is_writable_) file_->get_activity().syncs.record_close(handle_.value);
   return sync_modifications(limits);
 }
 
@@ -208,6 +225,8 @@ Task<Status> OpenFile::sync(RetryLimits limits) {
   if (state_ != HandleState::kUnmodified) {
     file_->get_activity().syncs.closes.announce_open_handles(++client_.modification_count);
   }
+  if (file_->activity && file_->activity->writable_handle_count > 0)
+    file_->activity->syncs.record_sync();
   return sync_modifications(limits);
 }
 
@@ -215,7 +234,6 @@ Task<Status> OpenFile::sync_modifications(RetryLimits limits) {
   record_flush(client_, *file_, handle_, LockKind::kFlock);
   if (!is_writable_ || !std::exchange(has_unsynced_modifications_, false))
     return publish_sync(limits);
-  file_->get_activity().syncs.record_sync();
   const std::optional<uint32_t> kill_count = std::exchange(kill_count_, std::nullopt);
   return kill_count ? clear_mark_and_flush(*kill_count, limits) : publish_sync(limits);
 }
@@ -234,7 +252,7 @@ Task<Status> OpenFile::publish_sync(RetryLimits limits) {
     };
     if (is_needless()) co_return {};
     const Status status = co_await flush_writes(client_, *file_, scope);
-    co_return is_needless() ? Status() : status;
+    co_return is_needless() || !must_publish_sync(client_, *file_) ? Status() : status;
   });
 }
 
@@ -315,10 +333,8 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   const bool has_locks = !get_lock_owners(*file_, handle_).empty();
   if (!is_writable_ && !has_locks) co_return {};
   FileActivity& activity = file_->get_activity();
-  if (is_writable_ &&
-      (--activity.writable_handle_count == 0 || (has_unsynced_modifications_ && !is_opening_))) {
-    activity.syncs.record_sync();
-  }
+  activity.syncs.record_close(handle_.value);
+  if (is_writable_ && --activity.writable_handle_count == 0) activity.syncs.record_sync();
   record_handle_close(client_, *file_, state_, HandleState::kUnmodified);
   record_close(client_, *file_, handle_);
   const bool has_visible_effect = has_locks || (!is_opening_ && must_publish_sync(client_, *file_));

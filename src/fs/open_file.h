@@ -15,8 +15,8 @@ class OpenFile {
   /// Registers the handle with the inode's primary, and returns the current attributes.
   Task<Result<Attributes>> open(OpenOptions options, RetryLimits limits);
 
-  /// Records that the handle's open has created or truncated the file.
-  void record_emptying();
+  /// Records that the handle's open has created the file.
+  void record_creation();
 
   // See the methods of `FileSystem`.
   Task<Result<ReadResult>> read(uint64_t offset, uint64_t length, RetryLimits limits);
@@ -24,8 +24,9 @@ class OpenFile {
                      RetryLimits limits);
   Task<Result<uint64_t>> append(std::span<const std::byte> bytes, RetryLimits limits);
   Task<Status> allocate(Allocation allocation, FileSystemUsage usage, RetryLimits limits);
+  Task<Result<Attributes>> truncate(AttributeChange change, RetryLimits limits);
   Task<Status> link(LinkFile request, RetryLimits limits);
-  Task<Status> flush(RetryLimits limits);
+  Task<Status> flush(HandleState next_state, RetryLimits limits);
   Task<Status> sync(RetryLimits limits);
   Task<Status> set_lock(FileLock lock, std::stop_token wait, RetryLimits limits);
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock, RetryLimits limits);
@@ -42,6 +43,10 @@ class OpenFile {
   Task<T> run_write(Task<T> write);
 
   void remove_writable_opener();
+  /// Awaits `truncate` once the primary knows that the file has unsynced modifications.
+  template <typename T>
+  Task<T> run_as_writer(Task<T> truncate, RequestScope scope);
+
   void mark_modified();
   void record_append(uint64_t offset);
   Task<Status> sync_modifications(RetryLimits limits);
@@ -56,7 +61,7 @@ class OpenFile {
   bool is_writable_;
   const CallingProcess opener_;  ///< Stands for the caller of a writeback or a background write.
   bool is_opening_ = false;      ///< Stays set if `open` fails, so that `close` does not wait.
-  /// Only the flush of such a handle counts as a sync: another one may be in the middle of writing.
+  /// Only the flush of such a handle clears the marks of dead writers.
   bool has_unsynced_modifications_ = false;
   HandleState state_ = HandleState::kUnmodified;
   /// The inode's `kill_count` if it had a dead writer at the open, until the mark is cleared.

@@ -86,15 +86,23 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
-    return call_handle(&FileSystem::append_file, handle, bytes);
+    return change_unless_failed(&FileSystem::append_file, handle, bytes);
   }
 
   Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
-    return call_handle(&FileSystem::allocate_range, handle, allocation);
+    return change_unless_failed(&FileSystem::allocate_range, handle, allocation);
+  }
+
+  Task<Result<Attributes>> truncate_file(FileHandle handle, AttributeChange change) override {
+    return call_handle(&FileSystem::truncate_file, handle, std::move(change));
   }
 
   Task<Status> flush_file(FileHandle handle) override {
     return flush_queue(&FileSystem::flush_file, handle);
+  }
+
+  Task<Status> flush_last_descriptor(FileHandle handle) override {
+    return flush_queue(&FileSystem::flush_last_descriptor, handle);
   }
 
   Task<Status> sync_file(FileHandle handle) override {
@@ -125,6 +133,15 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
   std::invoke_result_t<Method, FileSystem&, FileHandle, Arguments...> call_handle(
       Method method, FileHandle handle, Arguments... arguments) {
     return call_after_writes(queues_.get_file(handle), method, handle, std::move(arguments)...);
+  }
+
+  /// As `call_handle`, but fails as a write does once a deferred write has failed.
+  template <typename Method, typename Argument>
+  std::invoke_result_t<Method, FileSystem&, FileHandle, Argument> change_unless_failed(
+      Method method, FileHandle handle, Argument argument) {
+    co_await queues_.wait_for_writes(queues_.get_file(handle));
+    CO_RETURN_IF_ERROR(queues_.get_status(handle));
+    co_return co_await std::invoke(method, get_target(), handle, argument);
   }
 
   Task<Status> flush_queue(Task<Status> (FileSystem::*method)(FileHandle), FileHandle handle) {

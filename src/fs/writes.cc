@@ -9,9 +9,8 @@
 namespace mayfly {
 namespace {
 
-/// Writes beside the inode publish themselves, so a small file's close waits for no message. It
-/// does once they have been unsynced for this long, so that an eviction is known to have
-/// interrupted them. The preload library's `kMaxSilentCloseAge` must stay well below it.
+/// The release of a handle follows the close of its last descriptor at once. If its node is evicted
+/// within this delay after another close, the file has `WriteInterruption::kUnknown`.
 constexpr Duration kAnnouncementDelay = 200ms;
 
 /// Runs `change` while no other `AddWriter` or removal is in flight, since they must not reorder.
@@ -39,16 +38,14 @@ std::optional<AddWriter> plan_registration(const Client& client, FileState& file
       range.begin < range.end && (request.chunk_count > 1 || may_be_in_local_range);
   const bool may_write = activity.is_writer && !activity.is_placement_unknown &&
                          !request.local_range && request.chunk_count <= file.inode.chunk_limit &&
-                         (activity.is_polled || !request.needs_polling);
+                         (activity.is_polled || !request.needs_polling) &&
+                         !activity.syncs.needs_announcement();
   return may_write ? std::nullopt : std::optional(request);
 }
 
 Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, RequestScope scope) {
   std::optional<AddWriter> request = plan_registration(client, file, range);
   if (!request) co_return {};
-  // The flush of such a write sends a message anyway.
-  if (request->local_range || request->chunk_count > 1)
-    file.activity->syncs.announce_modifications();
   request->sync = file.activity->syncs.make_report();
   if (request->local_range && !file.inode.local_range) ++client.local_range_count;
   if (request->local_range && !is_bug_planted("write_ignores_unknown_placement")) {
@@ -59,29 +56,23 @@ Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, R
                       co_await client.shards.call(file.get_shard(), *request, scope));
   if (!pending.is_valid_for(file.get_id()) || grant.hold == Hold::kNone) co_return Error{kConflict};
   FileCache::install_inode(pending, file, std::move(grant));
+  file.get_activity().syncs.confirm_report(request->sync);
   file.get_activity().is_writer = true;
   file.get_activity().is_polled |= request->needs_polling;
   file.get_activity().is_placement_unknown = false;
   co_return {};
 }
 
-// A sole survivor accepts no report, and counts its own files as synced and closed.
-
-bool must_report_open_state(const Client& client, const FileState& file) {
-  return file.activity->syncs.closes.has_unreported_change() &&
-         !client.node.membership.is_sole_survivor() && !is_bug_planted("open_state_not_reported");
-}
-
+/// A sole survivor accepts no report, and counts its own files as synced and closed.
 bool must_report_sync(const Client& client, const FileState& file) {
   const SyncTracker& syncs = file.activity->syncs;
-  return must_report_open_state(client, file) ||
-         (syncs.has_unreported_sync() && !client.node.membership.is_sole_survivor() &&
-          !is_bug_planted("announced_sync_not_reported") &&
-          (syncs.has_open_announcement() || file.inode.attributes.has_lost_writer));
+  return (syncs.has_unreported_sync() || syncs.closes.has_unreported_change()) &&
+         !client.node.membership.is_sole_survivor() &&
+         !is_bug_planted("announced_sync_not_reported");
 }
 
-/// Announces what is still unsynced or open after the modification or the close `serial`.
-Task<> send_announcement(Client& client, FileId id, uint64_t serial, bool is_close) {
+/// Announces the handles that are still open after the close `serial`.
+Task<> send_announcement(Client& client, FileId id, uint64_t serial) {
   const FileRef file = client.cache.get_file(id);
   FileActivity* activity = file->activity.get();
   if (activity == nullptr || activity->writable_handle_count == 0 ||
@@ -89,11 +80,8 @@ Task<> send_announcement(Client& client, FileId id, uint64_t serial, bool is_clo
     co_return;
   }
   SyncTracker& syncs = activity->syncs;
-  if (is_close ? !syncs.closes.is_last_close(serial) : !syncs.needs_announcement(serial)) co_return;
-  // A deferring writer does not report its syncs.
-  if (!is_close && !activity->may_defer_flushes) {
-    syncs.announce_modifications();
-  } else if (!syncs.closes.announce_open_handles(++client.modification_count)) {
+  if (!syncs.closes.is_last_close(serial) ||
+      !syncs.closes.announce_open_handles(++client.modification_count)) {
     co_return;
   }
   const PublishWrites request{.file = id, .sync = syncs.make_report()};
@@ -112,19 +100,16 @@ Task<> serve_announcements(Client& client) {
       continue;
     }
     entry.unlink();
-    executor.spawn(send_announcement(client, entry.file, entry.serial, entry.is_close));
+    executor.spawn(send_announcement(client, entry.file, entry.serial));
   }
   client.announcements.has_task = false;
 }
 
-/// Replaces the file's pending announcement of the same kind, which `serial` has made obsolete.
-void schedule_announcement(Client& client, FileState& file, uint64_t serial, bool is_close) {
-  SyncTracker& syncs = file.get_activity().syncs;
-  PendingAnnouncement& entry =
-      is_close ? syncs.close_announcement : syncs.modification_announcement;
+/// Replaces the file's pending announcement, which the close `serial` has made obsolete.
+void schedule_announcement(Client& client, FileState& file, uint64_t serial) {
+  PendingAnnouncement& entry = file.get_activity().syncs.close_announcement;
   entry.unlink();
-  entry = {
-      {}, file.get_id(), serial, is_close, client.node.executor.get_time() + kAnnouncementDelay};
+  entry = {{}, file.get_id(), serial, client.node.executor.get_time() + kAnnouncementDelay};
   client.announcements.entries.push_back(entry);
   if (!std::exchange(client.announcements.has_task, true)) {
     client.node.executor.spawn(serve_announcements(client));
@@ -152,7 +137,7 @@ Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, Req
     if (!request.progress) co_return {};
   } else {
     if (activity.may_defer_flushes && client.cache.has_hold(file, Hold::kHeld) &&
-        !must_report_open_state(client, file)) {
+        !must_report_sync(client, file)) {
       if (activity.unpublished) activity.unpublished->is_deferred = true;
       co_return {};
     }
@@ -223,8 +208,6 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
   }
   if (!reply) {
     // The write may have changed the inode, or left data beyond the published size, all the same.
-    if (reply.get_code() == ETIMEDOUT && !request.progress)
-      file.get_activity().syncs.announce_modifications();
     file.hold = std::min(file.hold, Hold::kHeld);
     co_return reply.get_error();
   }
@@ -297,10 +280,7 @@ Task<Status> erase_chunks(Client& client, FileState& file, FileRange range, Writ
 }  // namespace
 
 void record_modification(Client& client, FileState& file) {
-  const uint64_t serial = ++client.modification_count;
-  if (file.get_activity().syncs.record_modification(serial)) {
-    schedule_announcement(client, file, serial, /*is_close=*/false);
-  }
+  file.get_activity().syncs.record_modification(++client.modification_count);
 }
 
 void record_handle_close(Client& client, FileState& file, HandleState& state, HandleState next) {
@@ -310,7 +290,7 @@ void record_handle_close(Client& client, FileState& file, HandleState& state, Ha
   closes.set_state(state, next);
   closes.record_close(serial);
   if (closes.has_modified_handles()) {
-    schedule_announcement(client, file, serial, /*is_close=*/true);
+    schedule_announcement(client, file, serial);
   }
 }
 

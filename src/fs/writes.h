@@ -12,7 +12,7 @@ struct AppendReservation {
   uint64_t generation = 0;
 };
 
-/// Records a create, an O_TRUNC open, or the begin or end of a write, as unsynced.
+/// Records a create, or the begin or end of a write or truncate, as unsynced.
 void record_modification(Client& client, FileState& file);
 
 /// Records the close of a descriptor (`HandleState::kClosed`) or the release of the handle with

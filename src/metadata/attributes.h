@@ -29,7 +29,8 @@ enum class WriteInterruption : uint8_t {
   kNone,
   /// Its process or node died with the file open, after a sync of all its modifications.
   kAfterSync,
-  /// Its node was evicted, and may have had unsynced writes that it had not announced.
+  /// Its node was evicted, with a writable handle that had no modifications since its open or since
+  /// the close of a descriptor, which may have had a duplicate.
   kUnknown,
   /// A process with unsynced modifications died from a signal. While this mark lasts,
   /// `Attributes::sync_count` does not change.
@@ -74,7 +75,7 @@ struct Attributes {
   /// for any file with a writer. If two such results do not have it, and have equal `sync_count`,
   /// `truncate_count` and `size`, the contents did not change between them.
   bool has_unsynced_writes = false;
-  /// A node was evicted while it was known to have unsynced writes. It is cleared like
+  /// A node was evicted while it had unsynced writes. It is cleared like
   /// `interruption`.
   bool has_lost_writer = false;
   WriteInterruption interruption = WriteInterruption::kNone;

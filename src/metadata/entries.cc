@@ -124,6 +124,8 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const Create
               .symlink_target = request.symlink_target};
   if (request.type == FileType::kRegular) {
     inode.writers.push_back(operation.get_sender());
+    inode.writer_syncs.push_back(
+        {.writer = operation.get_sender(), .announced_serial = kCreationSerial});
     inode.sync_count = 0;
   }
   if (request.type == FileType::kDirectory) {

@@ -18,6 +18,7 @@
 #include <variant>
 
 #include "metadata/attributes.h"
+#include "metadata/sync_report.h"
 #include "placement/chunk_map.h"
 #include "replication/request.h"
 
@@ -106,7 +107,7 @@ struct WriterSync {
   uint64_t announced_serial = 0;
   uint64_t progress_serial = 0;
   uint64_t open_serial = 0;
-  bool is_open = false;
+  OpenState open_state = OpenState::kUnknown;
   bool needs_polling = false;  ///< See `AddWriter`.
 };
 
@@ -150,7 +151,7 @@ struct Inode {
   std::vector<WriterSync> writer_syncs;
   std::vector<NodeId> lost_writers;
   std::vector<NodeId> unconfirmed_writers;  ///< See `WriteInterruption::kUnknown`.
-  std::vector<NodeId> unclosed_writers;     ///< Evicted with `WriterSync::is_open`.
+  std::vector<NodeId> unclosed_writers;     ///< Evicted with `OpenState::kOpen`.
   bool has_killed_writer = false;
   bool has_killed_synced_writer = false;
   uint32_t kill_count = 0;            ///< How often one of these five has recorded a death.

@@ -19,7 +19,7 @@ bool erase_eviction(Inode& inode, NodeId node) {
 
 /// Applies the report of a node that has returned. Returns whether that has cleared a record.
 bool confirm_close(Inode& inode, NodeId node, const SyncReport& report) {
-  if (report.open_serial == 0 || report.is_open) return false;
+  if (report.open_serial == 0 || report.open_state == OpenState::kOpen) return false;
   const bool was_unclosed = std::erase(inode.unclosed_writers, node) > 0;
   if (report.has_unsynced_writes || !erase_eviction(inode, node)) return was_unclosed;
   count_sync(inode);
@@ -61,7 +61,7 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
   }
   if (has_new_open_state) {
     sync.open_serial = report.open_serial;
-    sync.is_open = report.is_open;
+    sync.open_state = report.open_state;
     confirm_close(inode, writer.node, report);
   }
   if (has_new_sync) {
@@ -95,7 +95,7 @@ bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& rep
   // Any other removal of the registration has counted as a sync.
   if (!erase_eviction(inode, node)) return has_closed;
   count_sync(inode);
-  if (report.is_open) record_eviction(inode, inode.unclosed_writers, node);
+  if (report.open_state == OpenState::kOpen) record_eviction(inode, inode.unclosed_writers, node);
   return true;
 }
 
@@ -145,8 +145,7 @@ void apply_writer_change(Inode& inode, const AttributeChange& change) {
 
 void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
   const WriterSync sync = get_writer_sync(inode, writer);
-  const bool may_have_deferred_close =
-      std::erase(inode.deferring_writers, writer) > 0 && !is_bug_planted("deferring_writer_lost");
+  std::erase(inode.deferring_writers, writer);
   std::erase(inode.writers, writer);
   erase_writer_sync(inode, writer);
   if (exit == WriterExit::kClosed) {
@@ -155,14 +154,17 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
     if (inode.sync_count == 0 && inode.lost_writers.empty()) count_sync(inode);
     return;
   }
-  const bool is_lost =
-      !may_have_deferred_close && (sync.announced_serial > sync.synced_serial ||
-                                   exit == WriterExit::kEvictedWithUnpublishedWrites);
-  // The node may have overwritten data, and closed the file, without a report.
+  const bool is_lost = sync.announced_serial > sync.synced_serial;
+  if (is_bug_planted("unannounced_writes_count_as_closed")) return count_sync(inode);
+  // The node may have overwritten data.
   if (!is_lost || inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
-  if (sync.is_open) record_eviction(inode, inode.unclosed_writers, writer.node);
-  if (!is_lost && (inode.is_synced || is_bug_planted("unannounced_writes_count_as_closed"))) return;
-  record_eviction(inode, is_lost ? inode.lost_writers : inode.unconfirmed_writers, writer.node);
+  if (is_lost) {
+    record_eviction(inode, inode.lost_writers, writer.node);
+  } else if (sync.open_state == OpenState::kOpen && !is_bug_planted("open_state_not_reported")) {
+    record_eviction(inode, inode.unclosed_writers, writer.node);
+  } else if (sync.open_state != OpenState::kClosed && !(inode.is_synced && inode.is_closed)) {
+    record_eviction(inode, inode.unconfirmed_writers, writer.node);
+  }
 }
 
 }  // namespace mayfly

@@ -33,7 +33,6 @@ void apply_writer_change(Inode& inode, const AttributeChange& change);
 enum class WriterExit : uint8_t {
   kClosed,
   kEvicted,
-  kEvictedWithUnpublishedWrites,
 };
 
 /// Ends the registration of `writer`.

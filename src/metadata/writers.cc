@@ -88,15 +88,14 @@ bool update_placement(Inode& inode, const std::optional<LocalRange>& requested,
   return true;
 }
 
-/// Reloads `inode`, raises its size to the end of the stored data, and returns whether it grew.
-Task<Result<bool>> extend_over_chunks(MetadataShard& shard, FileId file, Inode& inode,
-                                      uint64_t offset) {
+/// Reloads `inode`, and raises its size to the end of the stored data.
+Task<Status> extend_over_chunks(MetadataShard& shard, FileId file, Inode& inode, uint64_t offset) {
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await measure_size(shard, file, inode, offset));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
-  if (size <= inode.size || is_bug_planted("size_not_rebuilt")) co_return false;
+  if (size <= inode.size || is_bug_planted("size_not_rebuilt")) co_return {};
   inode.size = size;
   inode.mtime_ns = inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
-  co_return true;
+  co_return {};
 }
 
 /// Keeps only the writers in `kept`, and stores the result of a `poll`. The requests that measure
@@ -108,18 +107,15 @@ Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
   const auto is_removed = [&](LeasedNode writer) { return !contains_node(kept, writer); };
   const bool asks_all_shards =
       std::ranges::any_of(inode.writers, is_removed) && !is_bug_planted("overwrites_not_fenced");
-  CO_ASSIGN_OR_RETURN(
-      const bool has_grown,
+  CO_RETURN_IF_ERROR(
       co_await extend_over_chunks(shard, file, inode, asks_all_shards ? 0 : inode.size));
-  const WriterExit eviction = has_grown && inode.writers.size() == 1
-                                  ? WriterExit::kEvictedWithUnpublishedWrites
-                                  : WriterExit::kEvicted;
   for (const LeasedNode writer : std::vector(inode.writers)) {
     if (!is_removed(writer)) continue;
     // It may have overwritten data without publishing it.
     inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
     if (contains_node(inode.deferring_writers, writer)) inode.mtime_ns = inode.ctime_ns;
-    remove_writer(inode, writer, is_evicted(shard, writer) ? eviction : WriterExit::kClosed);
+    remove_writer(inode, writer,
+                  is_evicted(shard, writer) ? WriterExit::kEvicted : WriterExit::kClosed);
   }
   if (poll) {
     inode.is_synced = !poll->has_unsynced_writes;

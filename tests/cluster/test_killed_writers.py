@@ -16,7 +16,7 @@ from support.system import BIN_DIRECTORY
 
 # Each case runs in a process of its own, and writes the result that has its name.
 CASES = """
-import ctypes, mmap, os, subprocess, sys, threading, time
+import ctypes, fcntl, mmap, os, subprocess, sys, threading, time
 
 def create(flags=os.O_WRONLY):
     return os.open(path, flags | os.O_CREAT)
@@ -89,7 +89,29 @@ def write_beside_killed_child():
     os.pwrite(descriptor, b"more", 4)
     os.close(descriptor)
 
+def fork_beside_killed_rank():
+    pipe = os.pipe()
+    if (rank := os.fork()) == 0:
+        os.read(pipe[0], 1)
+        write()
+        die()
+    descriptor = write()
+    os.write(pipe[1], b"x")
+    os.waitpid(rank, 0)
+    run_child(lambda: None)
+    os.pwrite(descriptor, b"more", 4)
+    os.close(descriptor)
+
+def empty_after_lock():
+    descriptor = write()
+    fcntl.lockf(descriptor, fcntl.LOCK_EX)
+    os.close(descriptor)
+    create(os.O_WRONLY | os.O_TRUNC)
+    die()
+
 PARTIAL = {
+    "forking_survivor": fork_beside_killed_rank,
+    "emptied_after_lock": empty_after_lock,
     "write_only": lambda: (write(), die()),
     "read_write": lambda: (write(os.O_RDWR), die()),
     "append": lambda: (write(os.O_WRONLY | os.O_APPEND), die()),
@@ -169,6 +191,22 @@ os.kill(node["pid"], 9)
 os._exit(0)
 """
 
+# It makes a record durable whenever the archive has the last.
+SYNCED_JOURNAL = """
+import os, sys, time
+
+os.makedirs(directory := os.environ["MAYFLY_ROOT"] + "/state", exist_ok=True)
+os.chdir(directory)
+is_synchronous = sys.argv[1] == "synchronous"
+journal = os.open("journal", os.O_WRONLY | os.O_CREAT | os.O_DSYNC * is_synchronous)
+for record in [b"1", b"2", b"3"]:
+    os.pwrite(journal, record, 0)
+    if not is_synchronous:
+        os.fsync(os.open("journal", os.O_RDONLY))
+    while not os.path.exists(sys.argv[2]) or open(sys.argv[2], "rb").read() != record:
+        time.sleep(0.02)
+"""
+
 SUPERSEDED_PATHS = {"complete/rewritten"}
 NEW_PID_NAMESPACE = ["unshare", "--pid", "--fork", "--kill-child"]
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="PID namespaces need root")
@@ -192,12 +230,6 @@ def run_cases(store, tmp_path, options, number, command_code, expected_code):
     return result, paths, {path for path in paths if path.startswith("partial/")}
 
 
-def skip_if_signal_may_be_unknown(options):
-    version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
-    if "--no-preload" not in options and version < (6, 16):
-        pytest.skip("the exit status of a reaped process needs Linux 6.16")
-
-
 @INTERFACES
 def test_successful_job_publishes_files_of_terminated_writers(store, tmp_path, options):
     result, paths, killed_paths = run_cases(store, tmp_path, options, signal.SIGTERM, 0, 0)
@@ -211,7 +243,6 @@ def test_successful_job_publishes_files_of_terminated_writers(store, tmp_path, o
 
 @INTERFACES
 def test_only_termination_requests_replace_a_result(store, tmp_path, options):
-    skip_if_signal_may_be_unknown(options)
     requests, crashes = ["TERM", "INT", "HUP", "PIPE"], ["KILL", "SEGV", "ABRT", "BUS", "USR1"]
     archive = tmp_path / "archive"
     archive.mkdir()
@@ -231,8 +262,6 @@ def test_only_termination_requests_replace_a_result(store, tmp_path, options):
 @pytest.mark.parametrize("number, command_code", [
     (signal.SIGKILL, 0), (signal.SIGKILL, 3), (signal.SIGTERM, 3)])
 def test_only_files_of_killed_writers_are_partial(store, tmp_path, options, number, command_code):
-    if command_code == 0:
-        skip_if_signal_may_be_unknown(options)
     result, paths, partial_paths = run_cases(store, tmp_path, options, number, command_code, 123)
     assert set(re.findall(r'warning: ".*/archive/(.*)": ', result.stderr)) == SUPERSEDED_PATHS
     assert result.stderr.count("warning") == len(SUPERSEDED_PATHS)
@@ -275,7 +304,9 @@ RUN_CHILD = 'subprocess.run(["true"], close_fds=False)'
     (100, "os.fsync(descriptor)"),
     (100, f"os.fsync(descriptor); {RUN_CHILD}"),
     (100, "os.close(os.dup(descriptor)); time.sleep(2)"),
-], ids=["child", "sync", "immediate", "sync_and_child", "duplicate"])
+    (100, ""),
+    (100, "os.close(descriptor); os.write(os.open(node['mount'] + '/out/half', os.O_RDWR), b'y')"),
+], ids=["child", "sync", "immediate", "sync_and_child", "duplicate", "unsynced", "overwrite"])
 def test_open_file_of_a_lost_node_is_partial(store, tmp_path, options, size, steps):
     run_writer_on_lost_node(store, tmp_path, options, size, steps, 123)
     assert not (tmp_path / "archive/half").exists()
@@ -328,3 +359,16 @@ def test_torn_shared_checkpoint_is_not_committed(store, tmp_path, options, comma
     assert (archive / "shared").read_bytes() == b"1" * 2000
     (partial,) = archive.glob(".mayfly-partial/*/shared")
     assert partial.read_bytes() == b"2" * 1000 + b"1" * 1000
+
+
+@pytest.mark.parametrize("method", ["synchronous", "other_descriptor"])
+def test_open_journal_is_committed_after_each_sync(store, tmp_path, method):
+    journal = tmp_path / "archive/journal"
+    store.run_job(2, "--checkpoint", "/state", journal.parent, "--", sys.executable, "-c",
+                  SYNCED_JOURNAL, method, journal)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a FLUSH does not tell the close of a duplicate from the last one")
+def test_file_is_partial_just_after_the_close_of_a_duplicate(store, tmp_path):
+    run_writer_on_lost_node(store, tmp_path, [], 100, "os.close(os.dup(descriptor))", 123)

@@ -21,12 +21,13 @@ TEST_F(MessageCountTest, OnlyTheFirstOpenSendsARequest) {
   }
 }
 
-TEST_F(MessageCountTest, CreateAndSmallWriteAreOneReplicatedRequestEach) {
+TEST_F(MessageCountTest, CreateSmallWriteAndFlushAreOneReplicatedRequestEach) {
   client.create_file(cluster.make_name()).get();
   cluster.take_requests();
   const FileHandle handle = client.create_file(cluster.make_name()).get();
   EXPECT_EQ(cluster.take_requests().size(), 2);
   client.write_file(handle, 0, "data").get();
+  EXPECT_EQ(cluster.take_requests().size(), 2);
   client.call(&FileSystem::flush_file, handle).get();
   EXPECT_EQ(cluster.take_requests().size(), 2);
 }

@@ -141,7 +141,7 @@ TEST(SoleSurvivorTest, UnlockOfAWriterFailsIfItCannotPublishTheWrites) {
   EXPECT_EQ(client.set_lock(handle, {}).get_code(), EIO);
 }
 
-TEST(SoleSurvivorTest, FlushedOverwriteBetweenTwoSoleSurvivalsChangesTheSyncCount) {
+TEST(SoleSurvivorTest, OverwriteBetweenTwoSoleSurvivalsChangesTheSyncCount) {
   const auto has_changed_sync_count = [] {
     TestCluster cluster({.node_count = 2});
     const TestClient& client = cluster.observer;
@@ -158,9 +158,8 @@ TEST(SoleSurvivorTest, FlushedOverwriteBetweenTwoSoleSurvivalsChangesTheSyncCoun
     };
     const auto overwrite_file = [&](const std::string& contents) {
       client.write_file(handle, 0, contents).get();
-      client.call(&FileSystem::sync_file, handle).get();
     };
-    overwrite_file("old");  // Only the first fsync of a handle is reported.
+    overwrite_file("old");
     const uint32_t first_count = collect_as_survivor();
     overwrite_file("new");
     return collect_as_survivor() != first_count;

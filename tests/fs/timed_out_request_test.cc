@@ -75,7 +75,8 @@ TEST(TimedOutLockTest, DoesNotOutliveItsHandle) {
     const FileLock lock{{LockKind::kFlock}, {LockType::kExclusive}};
     // An older request stays in flight, so that the unlock does not make the lock obsolete.
     cluster.filter_requests<PublishWrites>(kClient, FrameAction::kDrop);
-    cluster.client.store_file(cluster.make_name(kOtherShard), "data").get();
+    std::ignore = cluster.client.store_file(cluster.make_name(kOtherShard), "data");
+    cluster.run_briefly();
     // The other request takes the first slot, so that the unlock does not reuse that of the lock.
     cluster.filter_requests<SetAttributes>(kClient, FrameAction::kDrop);
     cluster.filter_requests<SetLock>(kClient, FrameAction::kHold);

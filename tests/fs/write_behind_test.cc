@@ -109,6 +109,8 @@ TEST_F(WriteBehindTest, FailureReachesEveryLaterCallAndMarksTheFile) {
   writer.write_file(handle, 0, "lost").get();
   EXPECT_EQ(writer.call(&FileSystem::flush_file, handle).get_code(), EIO);
   EXPECT_EQ(writer.write_file(handle, 0, "late").get_code(), EIO);
+  std::ignore = writer.set_lock(handle, {}).get_code();  // The unlock ends the fence.
+  EXPECT_EQ(writer.append_file(handle, "late").get_code(), EIO);
   EXPECT_EQ(writer.close_file(handle).get_code(), EIO);
   EXPECT_TRUE(observer.look_up(file.name).get().is_damaged);
   EXPECT_EQ(observer.load_file(file.name).get_code(), EIO);

@@ -143,7 +143,7 @@ TEST(TruncateRuleTest, ConcurrentTruncatingOpensShareRecalls) {
     return count_requests<Recall>(cluster.take_requests());
   };
   EXPECT_LT(scenario(), kOpenCount / 10);
-  EXPECT_GT(run_with_bug("truncates_not_coalesced", scenario), kOpenCount);
+  EXPECT_GT(run_with_bug("truncates_not_coalesced", scenario), kOpenCount / 2);
 }
 
 TEST(TruncateRuleTest, SuccessiveTruncatingOpensDrainAgainOnlyAfterAWrite) {

@@ -105,7 +105,6 @@ TEST(LostWriterTest, IsSetForUnsyncedWrites) {
   for (const bool is_small : {false, true}) {
     NewFile file;
     file.write_at(is_small ? 0 : file.remote_offset);
-    if (is_small) file.cluster.run_for(1s);
     file.cluster.crash_and_evict(kClient);
     const Attributes attributes = file.collect_attributes();
     EXPECT_TRUE(attributes.has_lost_writer);
@@ -142,7 +141,7 @@ TEST(LostWriterTest, IsNotSetOnceASyncHasReturned) {
       run_with_bug("announced_sync_not_reported", [&] { return scenario(1s); }).has_lost_writer);
 }
 
-TEST(LostWriterTest, IsNotSetAfterADeferredFlush) {
+TEST(LostWriterTest, IsNotSetAfterTheFlushOfASharedFile) {
   const auto scenario = [] {
     NewFile file;
     for (const NodeId node : {kSpare, kBackup, kClient}) {
@@ -156,7 +155,7 @@ TEST(LostWriterTest, IsNotSetAfterADeferredFlush) {
     return file.collect_attributes().has_lost_writer;
   };
   EXPECT_FALSE(scenario());
-  EXPECT_TRUE(run_with_bug("deferring_writer_lost", scenario));
+  EXPECT_TRUE(run_with_bug("announced_sync_not_reported", scenario));
 }
 
 TEST(LostWriterTest, IsClearedByTheResumedNodeOrAnotherWriter) {
@@ -197,17 +196,62 @@ TEST(UnsyncedWritesTest, CloseOfAnotherHandleDoesNotSyncThem) {
   EXPECT_TRUE(file.collect_attributes().has_unsynced_writes);
 }
 
-TEST(InterruptionTest, IsUnknownAfterAnEvictionUnlessThePrimaryKnewOfTheClose) {
-  for (const bool is_polled : {false, true}) {
-    NewFile file;
-    file.write_at(0);
-    file.flush_file();
-    if (is_polled) file.collect_attributes();
-    file.cluster.crash_and_evict(kClient);
-    const Attributes attributes = file.collect_attributes();
-    EXPECT_EQ(attributes.interruption,
-              is_polled ? WriteInterruption::kNone : WriteInterruption::kUnknown);
-    EXPECT_FALSE(attributes.has_unclosed_writes);
+TEST(UnsyncedWritesTest, CloseOfAnotherWriterOnTheNodeDoesNotSyncThem) {
+  NewFile file;
+  const TestClient& client = file.cluster.client;
+  const FileHandle other = client.open_file(file.id, kWritable).get();
+  file.write_at(0);
+  client.write_file(other, 1, "y").get();
+  client.close_file(other).get();
+  EXPECT_TRUE(file.collect_attributes().has_unsynced_writes);
+}
+
+TEST(UnsyncedWritesTest, SyncThroughAReadOnlyHandleCoversThem) {
+  NewFile file;
+  const TestClient& client = file.cluster.client;
+  file.write_at(0);
+  client.call(&FileSystem::sync_file, client.open_file(file.id).get()).get();
+  EXPECT_FALSE(file.collect_attributes().has_unsynced_writes);
+  EXPECT_TRUE(file.collect_attributes().has_unclosed_writes);
+}
+
+TEST(UnsyncedWritesTest, TruncateThroughAHandleIsUnsynced) {
+  NewFile file;
+  file.write_at(0);
+  file.flush_file();
+  file.cluster.client.call(&FileSystem::truncate_file, file.handle, {.size = 0}).get();
+  EXPECT_TRUE(file.collect_attributes().has_unsynced_writes);
+  file.cluster.crash_and_evict(kClient);
+  EXPECT_TRUE(file.collect_attributes().has_lost_writer);
+}
+
+TEST(LostWriterTest, IsSetIfTheNodeDiesDuringATruncatingOpen) {
+  NewFile file;
+  file.write_at(0);
+  file.cluster.client.close_file(file.handle).get();
+  file.cluster.run_briefly();
+  file.cluster.filter_replies<SetAttributes>(kPrimary, FrameAction::kHold);
+  std::ignore = file.cluster.client.open_file(file.id, kTruncating);
+  file.cluster.run_briefly();
+  file.cluster.crash_and_evict(kClient);
+  EXPECT_EQ(file.collect_attributes().size, 0);
+  EXPECT_TRUE(file.collect_attributes().has_lost_writer);
+}
+
+TEST(InterruptionTest, IsUnknownOnlyIfTheClosedDescriptorMayHaveADuplicate) {
+  for (const bool is_last : {false, true}) {
+    for (const bool is_polled : {false, true}) {
+      NewFile file;
+      file.write_at(0);
+      const auto flush = is_last ? &FileSystem::flush_last_descriptor : &FileSystem::flush_file;
+      file.cluster.client.call(flush, file.handle).get();
+      if (is_polled) file.collect_attributes();
+      file.cluster.crash_and_evict(kClient);
+      const Attributes attributes = file.collect_attributes();
+      EXPECT_EQ(attributes.interruption,
+                is_last ? WriteInterruption::kNone : WriteInterruption::kUnknown);
+      EXPECT_FALSE(attributes.has_unclosed_writes);
+    }
   }
 }
 
@@ -219,7 +263,7 @@ bool is_unclosed_after_crash(bool is_shared, const std::function<void(NewFile&)>
       file.cluster.get_client(node).open_file(file.id, kWritable).get();
     }
     file.write_at(file.remote_offset);
-    file.flush_file();  // The client defers its later flushes.
+    file.flush_file();  // The client may defer its later flushes.
   }
   file.write_at(0);
   steps(file);

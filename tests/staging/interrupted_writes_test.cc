@@ -21,7 +21,7 @@ const Transfer checkpoint_transfer{.direction = Direction::kStageOut,
 const Transfer results_transfer{Direction::kStageOut, "/output", "/results"};
 const Contents old_generation = {{"rank0", "old0"}, {"rank1", "old1"}};
 
-enum class Death : uint8_t { kCrash, kTermination, kNode };
+enum class Death : uint8_t { kCrash, kTermination, kNode, kNodeAfterFlush };
 
 /// A job that has restored `old_generation`, and has closed the result "whole".
 class InterruptedJob : public DrainCluster {
@@ -99,7 +99,10 @@ class InterruptedJob : public DrainCluster {
 
   void end_writer(Death death, const std::string& path, FileHandle handle,
                   AttributeChange mark = {.marks_killed_writer = true}) {
-    if (death == Death::kNode) {
+    if (death == Death::kNodeAfterFlush) {
+      EXPECT_TRUE(run_task(get_writer().flush_file(handle), kWriter));
+    }
+    if (death == Death::kNode || death == Death::kNodeAfterFlush) {
       get_nodes().crash_node(kWriter);
     } else {
       mark_file(path, death, std::move(mark));
@@ -162,7 +165,7 @@ TEST(KilledWriterTest, CrashOutweighsATerminationInEitherOrder) {
 TEST_P(InterruptedWritesTest, ResultOfASuccessfulJobGetsItsNameUnlessItsWriterCrashed) {
   InterruptedJob job;
   job.interrupt_result(GetParam());
-  if (GetParam() == Death::kCrash) {
+  if (GetParam() != Death::kTermination) {
     EXPECT_FALSE(job.finish_job());
     EXPECT_TRUE(job.has_partial_result());
     return;
@@ -275,9 +278,17 @@ TEST(KilledCheckpointWriterTest, LogDoesNotBlockCommits) {
   EXPECT_EQ(job.read_archive("/saved"), (Contents{{"rank0", "new0"}, {"rank1", "old1"}}));
 }
 
+TEST(UnconfirmedCloseTest, ResultOfASuccessfulJobGetsItsNameAndAWarning) {
+  InterruptedJob job;
+  job.interrupt_result(Death::kNodeAfterFlush);
+  EXPECT_TRUE(check_success(job.finish_job()));
+  EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));
+  EXPECT_THAT(job.get_files().read_log(), HasSubstr(kHalfWarning));
+}
+
 TEST(UnconfirmedCloseTest, FileIsCommittedOnceTheProgramHasGoneOn) {
   InterruptedJob job;
-  job.interrupt_overwrite(Death::kNode, "/state/rank1");
+  job.interrupt_overwrite(Death::kNodeAfterFlush, "/state/rank1");
   job.get_simulation().run_for(30s);
   ASSERT_TRUE(job.write_file("/state/rank0", "new0"));
   job.get_simulation().run_for(20s);

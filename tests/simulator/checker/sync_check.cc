@@ -29,13 +29,33 @@ bool is_synced(const FileHistory& file, const Operation& modification,
          });
 }
 
+/// Returns whether a create that returned no handle may have made the file of `observer`.
+bool may_have_unclosed_create(const FileHistory& file, const Operation& observer) {
+  const Tick first_use_tick = file.operations.front()->end.tick;
+  std::set<EntryKey> names = find_possible_names(*file.history, observer.attributes->id);
+  for (size_t previous_count = 0; std::exchange(previous_count, names.size()) < names.size();) {
+    for (const Operation& rename : file.history->operations) {
+      if (rename.kind == kRename && rename.may_take_effect() &&
+          rename.start.tick < first_use_tick && names.contains(rename.new_entry)) {
+        names.insert(rename.entry);
+      }
+    }
+  }
+  return std::ranges::any_of(file.history->operations, [&](const Operation& create) {
+    return create.kind == kCreate && !create.has_succeeded() && create.may_take_effect() &&
+           create.start.tick < first_use_tick && names.contains(create.entry);
+  });
+}
+
 Status check_lost_writer(const FileHistory& file, const Operation& observer) {
   const auto is_unsynced = [&](const Operation* operation) {
     return is_modification(*operation) && operation->start.tick < observer.end.tick &&
            !is_synced(file, *operation);
   };
-  if (!file.possible_truncates.empty() || std::ranges::any_of(file.operations, is_unsynced))
+  if (!file.possible_truncates.empty() || std::ranges::any_of(file.operations, is_unsynced) ||
+      may_have_unclosed_create(file, observer)) {
     return {};
+  }
   return make_error(EINVAL, "sync: all writes were synced, but a writer is lost in {}",
                     observer.to_string());
 }
@@ -45,8 +65,10 @@ Status check_unclosed_writes(const FileHistory& file, const Operation& observer)
     return is_modification(*operation) && operation->start.tick < observer.end.tick &&
            !is_synced(file, *operation, &observer);
   };
-  if (!file.possible_truncates.empty() || std::ranges::any_of(file.operations, is_unclosed))
+  if (!file.possible_truncates.empty() || std::ranges::any_of(file.operations, is_unclosed) ||
+      may_have_unclosed_create(file, observer)) {
     return {};
+  }
   return make_error(EINVAL, "sync: all writes were closed, but some are unclosed in {}",
                     observer.to_string());
 }

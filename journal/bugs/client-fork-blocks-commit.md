@@ -1,0 +1,12 @@
+# A new, open log blocked commits for 30 s once its preloaded writer had forked
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** A job that was killed 5 s after closing its checkpoint had none in the archive, in every run.
+- **Cause:** Replacing the placeholder counted as a sync, after which the file was no longer left out as new.
+- **Fix:** Every descriptor is the kernel's, and shared memory serves only reads: see [real
+  descriptors](../real-descriptors.md).
+- **Test:** `tests/cluster/test_killed_writers.py::test_open_journal_is_committed_after_each_sync`. Its program has
+  such a log.
+- **Cost:** See that entry.
