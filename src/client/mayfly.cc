@@ -1,10 +1,12 @@
 #include "client/mayfly.h"
 
 #include <fcntl.h>
+#include <sys/queue.h>
 
 #include <cstdio>
 #include <cstdlib>
 
+#include "client/append.h"
 #include "client/call_scope.h"
 #include "client/file.h"
 #include "client/rename.h"
@@ -18,9 +20,27 @@ struct mayfly_file {
   const pid_t process = ::getpid();
   FileDescriptor descriptor;
   std::optional<client::File> shared;  ///< Set if reads can use shared memory.
+  LIST_ENTRY(mayfly_file) hook = {};
 };
 
 namespace {
+
+pthread_mutex_t open_files_mutex = PTHREAD_MUTEX_INITIALIZER;
+LIST_HEAD(FileList, mayfly_file) open_files = {};
+
+void lock_open_files() { ::pthread_mutex_lock(&open_files_mutex); }
+void unlock_open_files() { ::pthread_mutex_unlock(&open_files_mutex); }
+
+/// The child cannot use its parent's files, and must not keep them open after `mayfly_close`.
+void close_inherited_files() {
+  mayfly_file* file = nullptr;
+  LIST_FOREACH(file, &open_files, hook) { file->descriptor.reset(); }
+  unlock_open_files();
+}
+
+[[gnu::constructor]] void register_fork_handlers() {
+  ::pthread_atfork(lock_open_files, unlock_open_files, close_inherited_files);
+}
 
 /// Returns the result of `system_call()`, or its negated error. Keeps errno.
 auto call_kernel(auto system_call) {
@@ -73,6 +93,9 @@ int mayfly_open(const char* path, int flags, mode_t mode, mayfly_file** file) {
     return descriptor;
   }
   opened.descriptor.reset(descriptor);
+  lock_open_files();
+  LIST_INSERT_HEAD(&open_files, &opened, hook);
+  unlock_open_files();
   if (const auto mounted = client::find_mounted_file(descriptor)) opened.shared.emplace(*mounted);
   *file = &opened;
   return 0;
@@ -80,6 +103,9 @@ int mayfly_open(const char* path, int flags, mode_t mode, mayfly_file** file) {
 
 int mayfly_close(mayfly_file* file) {
   if (file == nullptr) return -EBADF;
+  lock_open_files();
+  LIST_REMOVE(file, hook);
+  unlock_open_files();
   const int result = get_descriptor(file) < 0
                          ? -EBADF
                          : call_kernel([file] { return ::close(file->descriptor.release()); });
@@ -99,7 +125,11 @@ int64_t mayfly_pread(mayfly_file* file, void* buffer, size_t length, int64_t off
 }
 
 int64_t mayfly_pwrite(mayfly_file* file, const void* buffer, size_t length, int64_t offset) {
-  return call_kernel([&] { return ::pwrite(get_descriptor(file), buffer, length, offset); });
+  const int descriptor = get_descriptor(file);
+  const auto write_bytes = [&](const void* bytes, size_t size) {
+    return ::pwrite(descriptor, bytes, size, offset);
+  };
+  return call_kernel([&] { return client::write_buffer(descriptor, buffer, length, write_bytes); });
 }
 
 int mayfly_fsync(mayfly_file* file) {

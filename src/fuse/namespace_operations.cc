@@ -6,7 +6,6 @@
 
 #include <absl/time/time.h>
 
-#include "fuse/client_interface.h"
 #include "fuse/lock_conversion.h"
 
 namespace mayfly {
@@ -28,9 +27,6 @@ Result<T> translate_removed_directory(Result<T> result) {
 
 Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId directory,
                                                       std::string name) {
-  if (const auto file = parse_reopen_name(name); file && directory == kRootDirectory) {
-    co_return make_entry_reply(co_await resolver_.begin_reopen(caller, *file));
-  }
   if (name.size() > kMaxNameLength) co_return Error{ENAMETOOLONG};
   CO_RETURN_IF_ERROR(
       translate_removed_directory(co_await resolver_.check_access(caller, directory, X_OK)));
@@ -49,7 +45,7 @@ Task<Result<SymlinkReply>> NamespaceOperations::read_symlink(Caller caller, File
 
 Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, FileId file,
                                                              struct stat values, int fields,
-                                                             bool has_handle) {
+                                                             std::optional<FileHandle> handle) {
   const auto is_set = [fields](int field) { return (fields & field) != 0; };
   if ((is_set(FUSE_SET_ATTR_UID) && values.st_uid != ::geteuid()) ||
       (is_set(FUSE_SET_ATTR_GID) && values.st_gid != ::getegid())) {
@@ -58,7 +54,7 @@ Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, File
   AttributeChange change;
   if (is_set(FUSE_SET_ATTR_MODE)) change.mode = values.st_mode & ALLPERMS;
   if (is_set(FUSE_SET_ATTR_SIZE)) {
-    if (!has_handle) CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, file, W_OK));
+    if (!handle) CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, file, W_OK));
     change.size = values.st_size;
   }
   const int64_t now_ns = executor_.get_wall_time_ns();
@@ -77,7 +73,8 @@ Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, File
     std::ignore = co_await page_cache_.write_back_locked_file(file);
   }
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await file_system_.set_attributes(file, change));
+                      co_await (handle ? file_system_.truncate_file(*handle, change)
+                                       : file_system_.set_attributes(file, change)));
   resolver_.get_retained_attributes().record_attributes(attributes);
   co_return attributes;
 }
@@ -104,6 +101,10 @@ Task<Result<EntryReply>> NamespaceOperations::make_node(Caller caller, FileId di
 Task<Result<EntryReply>> NamespaceOperations::make_directory(Caller caller, FileId directory,
                                                              std::string name, mode_t mode) {
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  // Linux leaves the inheritance of this bit to the server.
+  CO_ASSIGN_OR_RETURN(const Attributes parent,
+                      co_await file_system_.get_attributes_for_opening(directory));
+  mode |= parent.mode & S_ISGID;
   co_return make_entry_reply(
       co_await file_system_.make_directory(directory, std::move(name), mode & ALLPERMS));
 }

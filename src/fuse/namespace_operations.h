@@ -28,10 +28,10 @@ class NamespaceOperations {
   Task<Result<EntryReply>> look_up(Caller caller, FileId directory, std::string name);
   Task<Result<SymlinkReply>> read_symlink(Caller caller, FileId file);
 
-  /// Applies the `values` that the FUSE_SET_ATTR bits in `fields` select. `has_handle` is true for
+  /// Applies the `values` that the FUSE_SET_ATTR bits in `fields` select. `handle` is set for
   /// ftruncate, which depends on the descriptor's access mode and not on the file's mode.
   Task<Result<Attributes>> set_attributes(Caller caller, FileId file, struct stat values,
-                                          int fields, bool has_handle);
+                                          int fields, std::optional<FileHandle> handle);
 
   /// Creates a regular file, a FIFO or a socket; fails with EPERM if `mode` names a device.
   Task<Result<EntryReply>> make_node(Caller caller, FileId directory, std::string name,

@@ -39,18 +39,6 @@ Task<Result<std::string>> PathResolver::read_symlink(Caller caller, FileId file)
   co_return co_await file_system_.read_symlink(file);
 }
 
-Task<Result<Attributes>> PathResolver::begin_reopen(Caller caller, FileId file) {
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file));
-  if (attributes.type != FileType::kRegular) co_return Error{ENOENT};
-  record_retry(caller, {.attributes = attributes, .is_reopened = true});
-  co_return attributes;
-}
-
-bool PathResolver::is_reopening(Caller caller, FileId file) const {
-  const PinnedInode* pinned = find_pinned_inode(caller, file);
-  return pinned != nullptr && pinned->is_reopened;
-}
-
 Task<Status> PathResolver::check_access(Caller caller, FileId file, int access) {
   CO_ASSIGN_OR_RETURN(
       const Attributes attributes,

@@ -30,12 +30,6 @@ class PathResolver {
   Task<Result<Attributes>> get_attributes(Caller caller, FileId file);
   Task<Result<std::string>> read_symlink(Caller caller, FileId file);
 
-  /// Looks up a reopen name (see client_interface.h).
-  Task<Result<Attributes>> begin_reopen(Caller caller, FileId file);
-
-  /// Returns whether `caller` has reached `file` by its reopen name, and needs no permission.
-  bool is_reopening(Caller caller, FileId file) const;
-
   /// Applies `check_permission` to the current mode of `file`.
   Task<Status> check_access(Caller caller, FileId file, int access);
 
@@ -54,7 +48,6 @@ class PathResolver {
     Attributes attributes;
     std::string symlink_target;
     std::optional<FileHandle> handle;
-    bool is_reopened = false;
   };
 
   struct Retry {

@@ -1,8 +1,6 @@
 #include "fuse/process_probe.h"
 
 #include <fcntl.h>
-#include <sys/ioctl.h>
-#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -24,16 +22,6 @@ constexpr size_t kMaxThreadCount = 256;
 constexpr size_t kExitCodeIndex = 49;
 
 using TextBuffer = std::array<char, 2 * kKiB>;
-
-/// The first 64 bytes of `struct pidfd_info`. Older kernel headers lack it and the constants below.
-struct PidfdInfo {
-  uint64_t mask = 0;
-  std::array<uint32_t, 13> identifiers = {};
-  int32_t exit_code = 0;
-};
-constexpr int kPeerPidfdOption = 77;                        // SO_PEERPIDFD
-constexpr auto kPidfdGetInfo = _IOWR(0xFF, 11, PidfdInfo);  // PIDFD_GET_INFO
-constexpr uint64_t kPidfdInfoExit = 1 << 3;                 // PIDFD_INFO_EXIT
 
 ThreadState classify_exit(int wait_status) {
   if (!WIFSIGNALED(wait_status)) return ThreadState::kExited;
@@ -109,20 +97,6 @@ ThreadState read_mapper_state(pid_t process) {
   if (::readlink(fmt::format("/proc/{}/exe", process).c_str(), &first_byte, 1) >= 0)
     return ThreadState::kRunning;
   return errno == ENOENT ? read_thread_state(process) : ThreadState::kUnknown;
-}
-
-ThreadState read_reaped_peer_state(int socket) {
-  int descriptor = -1;
-  socklen_t length = sizeof(descriptor);
-  if (::getsockopt(socket, SOL_SOCKET, kPeerPidfdOption, &descriptor, &length) != 0) {
-    return ThreadState::kUnknown;
-  }
-  const FileDescriptor pidfd(descriptor);
-  PidfdInfo info{.mask = kPidfdInfoExit};
-  if (::ioctl(pidfd.get(), kPidfdGetInfo, &info) != 0 || (info.mask & kPidfdInfoExit) == 0) {
-    return ThreadState::kUnknown;
-  }
-  return classify_exit(info.exit_code);
 }
 
 Task<std::shared_ptr<const ProcessProbe::Thread>> ProcessProbe::load_thread(pid_t thread) {

@@ -28,10 +28,6 @@ ThreadState read_thread_state(pid_t thread);
 /// Unlike the above, it may be called for a running process that has mappings of the mount.
 ThreadState read_mapper_state(pid_t process);
 
-/// Returns how the peer of the Unix `socket` has ended, if its parent has reaped it. Before Linux
-/// 6.16 the result is `kUnknown`.
-ThreadState read_reaped_peer_state(int socket);
-
 /// Answers questions about the callers of FUSE requests from /proc. For a thread that it has seen
 /// recently, `get_process_id` makes no system call and `get_state` makes one. Methods run on the
 /// executor.

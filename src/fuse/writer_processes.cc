@@ -9,9 +9,10 @@ WriterProcesses::Handle* WriterProcesses::find_handle(FileHandle handle) {
   return found == handles_.end() ? nullptr : &found->second;
 }
 
-Task<> WriterProcesses::add_handle(FileHandle handle, pid_t thread) {
+Task<> WriterProcesses::add_handle(FileId file, FileHandle handle, pid_t thread) {
   const pid_t opener = co_await probe_.get_process_id(thread);
   handles_[handle] = {.opener = opener};
+  file_handles_.emplace(file, handle);
 }
 
 void WriterProcesses::record_emptying(FileHandle handle) {
@@ -21,6 +22,7 @@ void WriterProcesses::record_emptying(FileHandle handle) {
 
 ThreadState WriterProcesses::remove_handle(FileId file, FileHandle handle) {
   mappers_.erase({file, handle});
+  file_handles_.erase({file, handle});
   const auto removed = handles_.extract(handle);
   return removed && removed.mapped().is_unwritten ? removed.mapped().holder_state
                                                   : ThreadState::kUnknown;
@@ -39,11 +41,13 @@ Task<> WriterProcesses::record_write(FileHandle handle, pid_t thread) {
 
 void WriterProcesses::record_write_of_opener(FileHandle handle) { add_writer(handle, 0); }
 
-void WriterProcesses::record_sync(FileHandle handle) {
-  Handle* const found = find_handle(handle);
-  if (found == nullptr) return;
-  for (auto& [process, writer] : found->writers) writer.is_synced = true;
-  found->is_unwritten = false;
+void WriterProcesses::record_sync(FileId file) {
+  for (auto item = file_handles_.lower_bound({file, FileHandle()});
+       item != file_handles_.end() && item->first == file; ++item) {
+    Handle& handle = handles_.at(item->second);
+    for (auto& [process, writer] : handle.writers) writer.is_synced = true;
+    handle.is_unwritten = false;
+  }
 }
 
 auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Flush> {
@@ -63,7 +67,10 @@ auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Fl
   const bool is_synced = writer->second.is_synced;
   writer->second.is_open = false;
   if (state != ThreadState::kRunning) found->writers.erase(writer);
-  if (!is_killed(state)) co_return {};
+  const bool is_first_close =
+      !std::exchange(found->was_closed, true) && process == found->opener && !found->is_unwritten;
+  if (!is_killed(state))
+    co_return {is_first_close ? FlushCause::kFirstCloseOfOpener : FlushCause::kClose};
   co_return {is_synced ? FlushCause::kKilledSyncedWriter : FlushCause::kKilledWriter, state};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "fs/file_system.h"
@@ -16,7 +17,8 @@ namespace mayfly {
 class WriterProcesses {
  public:
   enum class FlushCause : uint8_t {
-    kClose,  ///< Or `execve`, or an exit that no signal caused.
+    kClose,               ///< Or `execve`, or an exit that no signal caused.
+    kFirstCloseOfOpener,  ///< A `kClose` of a process that has also written the file.
     kKilledWriter,
     kKilledSyncedWriter,  ///< An fsync has followed all its modifications.
     kNonWriter,  ///< It has only inherited the descriptor, and a writer has yet to close it.
@@ -27,7 +29,7 @@ class WriterProcesses {
     ThreadState state = ThreadState::kUnknown;  ///< Of a killed writer.
   };
 
-  Task<> add_handle(FileHandle handle, pid_t thread);
+  Task<> add_handle(FileId file, FileHandle handle, pid_t thread);
 
   /// Records that the process that opened `handle` has created or truncated the file.
   void record_emptying(FileHandle handle);
@@ -40,7 +42,7 @@ class WriterProcesses {
   /// For a write whose request names no thread: from a mapping, or through shared memory.
   void record_write_of_opener(FileHandle handle);
 
-  void record_sync(FileHandle handle);
+  void record_sync(FileId file);
   Task<Flush> classify_flush(FileHandle handle, pid_t thread);
 
   /// Records a FLUSH of a handle that may be mapped. The death of its opener may then send no
@@ -62,6 +64,7 @@ class WriterProcesses {
     pid_t opener = 0;
     absl::flat_hash_map<pid_t, Writer> writers;
     bool is_unwritten = false;  ///< The open emptied the file, and no write or fsync has followed.
+    bool was_closed = false;    ///< By a writer.
     ThreadState holder_state = ThreadState::kUnknown;  ///< The maximum over the non-writers.
   };
 
@@ -70,6 +73,7 @@ class WriterProcesses {
 
   ProcessProbe probe_;
   absl::flat_hash_map<FileHandle, Handle> handles_;
+  absl::btree_set<std::pair<FileId, FileHandle>> file_handles_;
   absl::btree_map<std::pair<FileId, FileHandle>, pid_t> mappers_;
 };
 

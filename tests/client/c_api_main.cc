@@ -113,6 +113,9 @@ TEST_F(CApiTest, ChildOfForkOpensItsOwnFiles) {
   mayfly_file* file = nullptr;
   ASSERT_EQ(mayfly_open("file", O_WRONLY | O_CREAT, 0644, &file), 0);
   run_in_child([&] {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      EXPECT_NE(std::filesystem::read_symlink(entry), directory / "file");
+    }
     EXPECT_EQ(mayfly_pwrite(file, "child", 5, 0), -EBADF);
     EXPECT_EQ(mayfly_close(file), -EBADF);
     exercise_api("child", 1000);

@@ -110,6 +110,7 @@ def empty_after_lock():
     die()
 
 PARTIAL = {
+    "resized": lambda: (os.close(write()), os.ftruncate(os.open(path, os.O_RDWR), 0), die()),
     "forking_survivor": fork_beside_killed_rank,
     "emptied_after_lock": empty_after_lock,
     "write_only": lambda: (write(), die()),
@@ -312,6 +313,12 @@ def test_open_file_of_a_lost_node_is_partial(store, tmp_path, options, size, ste
     assert not (tmp_path / "archive/half").exists()
     (partial,) = tmp_path.glob("archive/.mayfly-partial/*/half")
     assert partial.stat().st_size == size
+
+
+@INTERFACES
+def test_close_is_confirmed_despite_the_immediate_loss_of_its_node(store, tmp_path, options):
+    run_writer_on_lost_node(store, tmp_path, options, 100, "os.close(descriptor)", 0)
+    assert "warning" not in read_report(tmp_path / "report")["half"]
 
 
 @INTERFACES

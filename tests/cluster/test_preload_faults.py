@@ -166,8 +166,8 @@ def map_descriptor(descriptor):
 @pytest.mark.parametrize(
     "function, arguments",
     [(fcntl.lockf, [fcntl.LOCK_EX]), (fcntl.flock, [fcntl.LOCK_EX]), (os.fchmod, [0o600]),
-     (os.posix_fallocate, [0, 9]), (map_descriptor, []), (os.lseek, [0, os.SEEK_DATA])],
-    ids=["lockf", "flock", "fchmod", "posix_fallocate", "mmap", "lseek"],
+     (os.posix_fallocate, [0, 9]), (os.lseek, [0, os.SEEK_DATA])],
+    ids=["lockf", "flock", "fchmod", "posix_fallocate", "lseek"],
 )
 def test_daemon_exit_fails_calls_that_need_the_mount(live_store, start_client, function, arguments):
     client = start_client()

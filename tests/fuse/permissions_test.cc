@@ -30,10 +30,12 @@ class PermissionsTest : public SimulatedStoreTest {
 };
 
 TEST_F(PermissionsTest, ReadOnlyFileChangesOnlyThroughAnOpenDescriptor) {
+  const FileHandle handle =
+      local.run_task(local_files.open_file(file, {.is_writable = true}))->handle;
   set_mode(file, 0400);
   EXPECT_EQ(get_code(files.open_file(kUser, file, O_RDWR)), EACCES);
-  EXPECT_EQ(get_code(names.set_attributes(kUser, file, {}, FUSE_SET_ATTR_SIZE, false)), EACCES);
-  EXPECT_EQ(get_code(names.set_attributes(kUser, file, {}, FUSE_SET_ATTR_SIZE, true)), 0);
+  EXPECT_EQ(get_code(names.set_attributes(kUser, file, {}, FUSE_SET_ATTR_SIZE, {})), EACCES);
+  EXPECT_EQ(get_code(names.set_attributes(kUser, file, {}, FUSE_SET_ATTR_SIZE, handle)), 0);
   EXPECT_EQ(get_code(files.open_file(kUser, file, O_RDONLY)), 0);
 }
 

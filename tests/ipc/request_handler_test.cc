@@ -10,16 +10,8 @@ namespace {
 
 class OpenKernelFiles final : public KernelFiles {
  public:
-  bool is_file_open(FileId) const override { return false; }
-  bool has_readers(FileId) const override { return false; }
   bool may_be_mapped(FileId) const override { return false; }
   bool has_handle(FileId, FileHandle) const override { return true; }
-  void record_handle_emptying(FileHandle) override {}
-  void record_handle_write(FileHandle) override {}
-  void record_handle_sync(FileHandle) override {}
-  Task<Status> write_back_pages(FileRange) override { co_return {}; }
-  Task<Status> revalidate_pages(FileId) override { co_return {}; }
-  Task<Status> report_write(FileRange) override { co_return {}; }
 };
 
 /// A client of `kClient` has a shared lock on `file`.

@@ -48,6 +48,26 @@ TEST_F(PreloadTest, AppendOfManySegmentsIsAtomic) {
   }
 }
 
+TEST_F(PreloadTest, UnalignedAppendOfTheMaximumLengthIsAtomic) {
+  constexpr size_t kRecordLength = 1 << 20;
+  const auto append_records = [&](const std::filesystem::path& root, char letter) {
+    const FileDescriptor file(::open((root / "log").c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
+    const std::string record(kRecordLength + 1, letter);
+    for (int index = 0; index < 8; ++index)
+      write_text(file.get(), std::string_view(record).substr(1));
+  };
+  {
+    const std::jthread remote_writer(append_records, peer_directory, 'a');
+    append_records(directory, 'b');
+  }
+  const std::string contents = load_on_peer("log");
+  ASSERT_EQ(contents.size(), 16 * kRecordLength);
+  for (size_t offset = 0; offset < contents.size(); offset += kRecordLength) {
+    ASSERT_GE(contents.find_first_not_of(contents[offset], offset), offset + kRecordLength);
+  }
+  EXPECT_EQ(::unlink("log"), 0);
+}
+
 TEST_F(PreloadTest, AppendFlagOfOneCallOverwritesNothing) {
   store_file("log", "");
   const std::array files = {FileDescriptor(::open("log", O_WRONLY)),
@@ -55,10 +75,11 @@ TEST_F(PreloadTest, AppendFlagOfOneCallOverwritesNothing) {
   std::string expected;
   for (char letter = 'a'; letter < 'g'; ++letter) {
     const iovec segment = {&letter, 1};
-    const int error = get_error(::pwritev2(files[letter % 2].get(), &segment, 1, 0, RWF_APPEND));
-    if (error != EOPNOTSUPP) expected += letter;
+    ASSERT_EQ(::pwritev2(files[letter % 2].get(), &segment, 1, 0, RWF_APPEND), 1);
+    expected += letter;
   }
-  EXPECT_EQ(load_on_peer("log"), expected);
+  ASSERT_EQ(::pwrite(files[0].get(), "x", 1, 0), 1);
+  EXPECT_EQ(load_on_peer("log"), "x" + expected.substr(1));
 }
 
 TEST_F(PreloadTest, RenameOnTwoNodesHasOneWinner) {

@@ -108,6 +108,13 @@ TEST_F(StoreTest, AppliesUmask) {
   EXPECT_EQ(std::filesystem::status("child").permissions(), std::filesystem::perms(0750));
 }
 
+TEST_F(StoreTest, DirectoryInheritsTheSetgidBit) {
+  ASSERT_EQ(::chmod(".", 02770), 0);
+  ASSERT_EQ(::mkdir("child", 0700), 0);
+  EXPECT_EQ(std::filesystem::status(peer_directory / "child").permissions(),
+            std::filesystem::perms(02700));
+}
+
 TEST_F(StoreTest, ChecksPermissions) {
   const int expected_error = ::geteuid() == 0 ? 0 : EACCES;
   ASSERT_EQ(::mkdir("child", 0700), 0);
