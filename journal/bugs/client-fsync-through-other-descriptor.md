@@ -7,6 +7,6 @@ State: fixed
 - **Cause:** Only the handle that had written could sync.
 - **Fix:** An `fsync` covers all handles of the file on its node. As on NFS, it does not cover other nodes.
 - **Test:** `UnsyncedWritesTest.SyncThroughAReadOnlyHandleCoversThem` in `tests/metadata/sync_rules_test.cc`;
-  `tests/cluster/test_killed_writers.py::test_open_journal_is_committed_after_each_sync`. The tester's case failed
+  `tests/cluster/test_killed_writers.py::test_open_journal_is_committed_after_each_sync`. The second case failed
   without the fix.
 - **Cost:** One request for such an `fsync`.

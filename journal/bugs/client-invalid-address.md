@@ -1,6 +1,6 @@
 # An invalid buffer or path raised `SIGSEGV`, not `EFAULT`
 
-State: fixed
+State: fixed from Linux 5.14 on
 
 - **Found by:** the library's own documentation.
 - **Symptom:** In every preloaded call on the store.

@@ -4,6 +4,7 @@ complete, and the files of processes that end in any other way must."""
 import os
 import re
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -379,3 +380,25 @@ def test_open_journal_is_committed_after_each_sync(store, tmp_path, method):
                    reason="a FLUSH does not tell the close of a duplicate from the last one")
 def test_file_is_partial_just_after_the_close_of_a_duplicate(store, tmp_path):
     run_writer_on_lost_node(store, tmp_path, [], 100, "os.close(os.dup(descriptor))", 123)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the death of a process that feeds the writer through a pipe is not seen")
+def test_file_whose_feeder_was_killed_is_partial(store, tmp_path):
+    script = "cd $MAYFLY_ROOT; mkdir out; sh -c 'echo half; kill -9 $$' | cat > out/half"
+    store.run_job(2, "--stage-out", "/out", tmp_path / "archive", "--", "sh", "-c", script,
+                  expected_code=123)
+
+
+@requires_root
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a death outside the daemon's PID namespace counts as a close")
+def test_killed_writer_outside_the_pid_namespace_is_detected(store, tmp_path):
+    script = 'cd $MAYFLY_ROOT; pwd; until [ -e "$0" ]; do sleep 0.05; done'
+    job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/", tmp_path / "archive",
+                          "--", "sh", "-c", script, tmp_path / "done",
+                          command_prefix=[*NEW_PID_NAMESPACE, "--mount-proc"])
+    path = f"/proc/{job.pid}/root{job.stdout.readline().strip()}/half"
+    subprocess.run(["sh", "-c", 'exec > "$0"; echo half; kill -9 $$', path], timeout=60)
+    (tmp_path / "done").touch()
+    wait_for_exit(job, expected_code=123)

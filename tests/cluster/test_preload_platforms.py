@@ -110,6 +110,11 @@ def test_only_known_replaced_functions_differ_between_symbol_versions(version):
         pytest.param([], [], id="defaults"),
         pytest.param([], ["env", "ASAN_OPTIONS=detect_leaks=0"], id="options_in_environment"),
         pytest.param(["-DOWN_OPTIONS"], [], id="options_in_program"),
+        pytest.param(
+            ["-DOWN_OPTIONS"], ["env", "ASAN_OPTIONS=detect_leaks=0"], id="options_in_both",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                    reason="both sources of verify_asan_link_order are replaced"),
+        ),
     ],
 )
 def test_address_sanitizer_finds_overflow(start_store, tmp_path, compiler_options, command_prefix):

@@ -1,0 +1,14 @@
+# A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed
+
+State: open
+
+- **Found by:** an earlier independent check (a model).
+- **Symptom:** The half file gets its final name and an `ok` line without a warning, in every run.
+- **Cause:** The pipe's reader sees an end of file and closes a valid file. Requests from outside the namespace have
+  thread 0, and nothing else in them shows a signal.
+- **Fix:** None: the mount receives the same requests as for an exit. [An earlier attempt](../killed-writers.md) to
+  refuse the second kind of writer broke containers that share a daemon.
+- **Test:** `test_file_whose_feeder_was_killed_is_partial` and
+  `test_killed_writer_outside_the_pid_namespace_is_detected` in `tests/cluster/test_killed_writers.py`, both
+  expected failures.
+- **Cost:** None.
