@@ -10,4 +10,6 @@ State: fixed
   while a copy is leaving one of its holders, up to the I/O timeout.
 - **Test:** `DiskFaultRuleTest.FullDiskCausesNoErrorWhileItsShardsMoveSlowly` in `tests/replication`. It
   failed without the fix.
+- **Failed attempts:** at 12 Mbit/s, the migration now [gets the node evicted](core-saturated-link-evicts.md).
+  Writes are then slow, but none failed.
 - **Cost:** In a nearly full store, `ENOSPC` can come later than after 10 s.

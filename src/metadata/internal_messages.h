@@ -56,6 +56,7 @@ struct LinkEntry {
   Entry entry;
   bool may_replace = true;
   EntryCondition condition;
+  bool is_name_longer = false;  ///< Than the source name, so that a new entry needs space.
   Status vote;  ///< The source's verdict. An error is the result unless a decision exists.
 };
 

@@ -55,6 +55,7 @@ Task<Status> run_intent(MetadataShard& shard, TransactionId id, const RenameInte
                  .entry = {entry.file, entry.type, entry.link_id},
                  .may_replace = intent.may_replace,
                  .condition = intent.condition};
+  link.is_name_longer = intent.target.name.size() > intent.source.name.size();
   if (moves_directory) {
     next_stage.moved_directory = entry.file;
     link.vote = co_await begin_directory_move(shard, entry.file, {id, new_parent});
@@ -81,6 +82,10 @@ Task<Status> serve_request(MetadataOperation operation, const LinkEntry& request
   CO_RETURN_IF_ERROR(target);
   CO_RETURN_IF_ERROR(request.vote);
   CO_RETURN_IF_ERROR(co_await check_condition(shard, target->entry, request.condition));
+  if (request.is_name_longer && !target->entry) {
+    CO_RETURN_IF_ERROR(co_await operation.attempt.reserve_space(
+        estimate_metadata_space(request.target.name.size())));
+  }
 
   Mutation mutation;
   std::optional<TransactionId> unlink_intent;

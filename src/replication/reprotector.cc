@@ -237,12 +237,7 @@ bool Reprotector::may_fallback_copies_return(ShardId shard) const {
 }
 
 bool Reprotector::is_short_of_space() const {
-  const Space limit = ledger_.get_application_limit();
-  // The applications of a node whose disk has filled may use its reserve meanwhile.
-  if (context_.store.get_usage().is_disk_capacity_reduced) {
-    return !ledger_.has_repair_space({limit.total_bytes / 128});
-  }
-  return ledger_.get_unused_space().total_bytes < limit.total_bytes / 4;
+  return ledger_.get_unused_space().total_bytes < ledger_.get_application_limit().total_bytes / 4;
 }
 
 }  // namespace mayfly

@@ -320,7 +320,8 @@ bool SpaceLedger::has_space(Space amount, bool is_overwrite) const {
   if (!is_overwrite) {
     // A disk that fills takes the reserve with it. Writers need not wait until migrations have
     // restored all of that.
-    const bool is_shedding_copies = usage.is_disk_capacity_reduced && is_space_pending_;
+    const bool is_shedding_copies = usage.is_disk_capacity_reduced && is_space_pending_ &&
+                                    !is_bug_planted("full_disk_keeps_reserve");
     return is_shedding_copies ? has_repair_space(amount) : has_application_space(amount);
   }
   // Backfill may take all of the repair space. Until an overwrite has freed the old blocks, the

@@ -14,6 +14,8 @@ NODE_COUNT = 6
 NON_VOTER_RANK = 5
 # Longer than the detection and eviction of a degraded node.
 OBSERVATION_SECONDS = 10
+# The measurement of a busy node can take 18 s, and other tests share the machine.
+STALL_LIMIT_SECONDS = 40
 
 
 def drop_large_packets(cluster, rank):
@@ -54,6 +56,8 @@ def test_degraded_node_is_evicted_once_until_it_recovers(start_cluster, degrade_
     recording.wait_for_progress()
     recording.check_promises(reader_ranks=[rank, other_ranks[0]])
     bulk_writes.check_promises()
+    for load in (recording, bulk_writes):
+        load.check_stalls(STALL_LIMIT_SECONDS)
     assert cluster.read_evicted_ranks() == [rank]
 
 

@@ -10,6 +10,8 @@ pytest_plugins = ["fault_fixtures"]
 
 FAULTY_RANK = 2
 CRASHED_RANK = 3
+# Twice the documented 10 s, since other tests share the machine.
+STALL_LIMIT_SECONDS = 20
 
 
 @pytest.fixture
@@ -30,6 +32,7 @@ def crash_node_and_check(cluster, recordings):
     cluster.wait_until_evicted([CRASHED_RANK])
     for recording in recordings:
         recording.check_promises(divides_read_back=True)
+        recording.check_stalls(STALL_LIMIT_SECONDS)
 
 
 @pytest.mark.parametrize("fault", ["failed", "hung", "read_only"])

@@ -97,6 +97,22 @@ TEST(FullStoreTest, UnlinkedFileKeepsItsSpaceUntilLastCloseOrEviction) {
   EXPECT_EQ(cluster.count_data_bytes(), 0);
 }
 
+TEST(FullStoreTest, RefusesOnlyARenameThatAddsALongerName) {
+  TestCluster cluster;
+  const EntryName first{kRootDirectory, "a"};
+  const EntryName second{kRootDirectory, "b"};
+  const EntryName existing{kRootDirectory, std::string(200, 'c')};
+  for (const EntryName& name : {first, existing}) cluster.client.store_file(name, name.name).get();
+  for (const NodeId node : cluster.get_live_nodes()) {
+    cluster.get_node(node).get_store().charge_metadata(60 * kMiB);
+  }
+  const EntryName longer{kRootDirectory, std::string(200, 'd')};
+  EXPECT_EQ(cluster.client.rename_entry(first, longer).get_code(), ENOSPC);
+  EXPECT_EQ(cluster.client.rename_entry(first, second).get_code(), 0);
+  EXPECT_EQ(cluster.client.rename_entry(second, existing).get_code(), 0);
+  EXPECT_EQ(cluster.observer.load_file(existing).get(), "a");
+}
+
 TEST(FullStoreTest, RefusedAppendLeavesNoHole) {
   FullCluster cluster;
   const FileHandle handle = cluster.client.create_file(FullCluster::get_name(0)).get();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "membership/membership_cluster.h"
@@ -326,6 +327,26 @@ TEST(LastVoterTest, UnilateralDecisionVanishesWithItsNode) {
     ASSERT_TRUE(wait_for_epoch(cluster, {1}, {3}));
     EXPECT_EQ(cluster.take_violation().empty(), bug.empty());
   }
+}
+
+TEST(ExpectedFailureTest, SurvivorOfTwoServesReadsAfterADeathDuringAJoin) {
+  MembershipCluster cluster({.node_count = 3});
+  crash_lowest_ranks(cluster, 1);
+  cluster.start_node({0});
+  ASSERT_TRUE(wait_for_epoch(cluster, {2}, {3}));
+  cluster.isolate_node({2});
+  cluster.crash_node({2});
+  cluster.run_for(60s);
+  const Membership& survivor = cluster.get_membership({1});
+  const bool can_read = survivor.has_lease() || survivor.is_sole_survivor();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read), "can_read");
+}
+
+TEST(ExpectedFailureTest, StoreOutlivesThreeOfItsFiveVoters) {
+  MembershipCluster cluster;
+  ASSERT_TRUE(cluster.wait_for_all_leases());
+  for (const uint32_t rank : {0, 1, 2}) cluster.crash_node({rank});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.wait_for_all_leases(60s)), "all_leases");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Detection of disk faults, and what applications see of them.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
@@ -23,7 +24,8 @@ ClusterOptions make_spilling_options() {
 
 /// A store that is 15% full, with most of its data on the disks.
 struct SpilledStore {
-  SpilledStore() {
+  explicit SpilledStore(ClusterOptions options = make_spilling_options())
+      : cluster(std::move(options)) {
     for (const NodeId node : cluster.get_live_nodes()) set_faults(node, kFastDisk);
     EXPECT_EQ(add_files(48), 0);
   }
@@ -66,7 +68,7 @@ struct SpilledStore {
         [&] { return get_view().is_retired(kFaultyNode) == is_retired; }, timeout);
   }
 
-  TestCluster cluster{make_spilling_options()};
+  TestCluster cluster;
   std::vector<EntryName> names;
   Duration max_latency{};
 };
@@ -235,18 +237,35 @@ TEST(DiskFaultRuleTest, GrantsDoNotOverfillTheMemoryOfANodeWhoseDiskFills) {
   }
 }
 
-TEST(DiskFaultRuleTest, FullDiskCausesNoErrorWhileItsShardsMoveSlowly) {
-  SpilledStore store;
-  ASSERT_EQ(store.add_files(120), 0);
-  for (const NodeId node : store.cluster.get_live_nodes()) {
-    store.set_faults(node, {.available_bytes = node == kFaultyNode ? 0 : UINT64_MAX,
-                            .bytes_per_second = 128 * kKiB});
-  }
-  for (int index = 0; index < 200; ++index) {
+/// Fills the disk of a half-full store with slow links. Returns the first error of later writes.
+int write_after_filling_disk(SpilledStore& store, uint64_t link_bytes_per_second) {
+  EXPECT_EQ(store.add_files(120), 0);
+  store.set_faults(kFaultyNode, {.available_bytes = 0});
+  store.cluster.get_network().limit_links(link_bytes_per_second);
+  int code = 0;
+  for (int index = 0; index < 100 && code == 0; ++index) {
     const EntryName name{kRootDirectory, fmt::format("small{}", index)};
-    ASSERT_EQ(store.cluster.observer.store_file(name, make_contents(kBlockSize)).get_code(), 0);
+    code = store.cluster.observer.store_file(name, make_contents(kBlockSize)).get_code();
   }
-  EXPECT_TRUE(store.cluster.get_node(kFaultyNode).get_store().get_usage().is_disk_capacity_reduced);
+  return code;
+}
+
+TEST(DiskFaultRuleTest, FullDiskCausesNoErrorWhileItsShardsMoveSlowly) {
+  const auto scenario = [] {
+    ClusterOptions options = make_spilling_options();
+    options.shard_count = 5 * kShardsPerNode;
+    options.io_timeout = 2s;
+    SpilledStore store(options);
+    return write_after_filling_disk(store, 5 * kMiB);
+  };
+  EXPECT_EQ(scenario(), 0);
+  EXPECT_EQ(run_with_bug("full_disk_keeps_reserve", scenario), ENOSPC);
+}
+
+TEST(ExpectedFailureTest, MigrationThatSaturatesAVerySlowLinkEvictsNobody) {
+  SpilledStore store;
+  write_after_filling_disk(store, 256 * kKiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store.get_view().get_eviction_count(), 0), "eviction_count");
 }
 
 TEST(DiskFaultRuleTest, ReadersOfAHungDiskWaitOnce) {

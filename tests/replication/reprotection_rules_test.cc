@@ -1,5 +1,6 @@
 // Each test runs one scenario with and without a rule of re-protection.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
@@ -259,6 +260,17 @@ TEST(ReprotectionTest, ShardWaitsForItsLastInSyncCopy) {
   cluster.rejoin_node(kBackup);
   EXPECT_EQ(cluster.client.load_file(file.name).get(), "data");
   EXPECT_TRUE(cluster.compare_copies());
+}
+
+TEST(ExpectedFailureTest, FullNodeTakesOverAfterACrashDuringItsEviction) {
+  SyncingCluster cluster;
+  cluster.client.store_file(cluster.file.name, make_contents(cluster.get_layout().chunk_size))
+      .get();
+  cluster.fill_store(kPrimary);
+  cluster.crash_and_evict(kBackup);
+  cluster.resume_node(kPrimary);
+  const int code = cluster.observer.load_file(cluster.file.name).get_code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, 0), fmt::format("Which is: {}", EIO));
 }
 
 }  // namespace

@@ -44,6 +44,9 @@ void draw_storage(Simulation& simulation, Scenario& scenario) {
       scenario.is_space_limited ? simulation.draw_element({0, 0, 256}) * kKiB : 64 * kMiB;
   scenario.file_span = 4 * scenario.cluster.chunk_size;
   scenario.has_only_large_writes = true;
+  if (scenario.is_space_limited && simulation.draw_bool(0.3)) {
+    scenario.cluster.extra_store_bytes[{1}] = scenario.cluster.budget.store_bytes;
+  }
   if (scenario.cluster.disk_bytes > 0 && simulation.draw_bool(0.6)) {
     scenario.faults.insert(scenario.faults.end(), scenario.faults.size() + 1, Fault::kDiskFault);
   }

@@ -7,6 +7,7 @@ import sys
 from collections.abc import Collection
 
 from ..promise_checker.checks import Scenario, check_history
+from ..promise_checker.checks.stalls import LOCK_WAITING_KINDS
 from ..promise_checker.history import Operation, load_history
 from ..promise_checker.workloads.own_files import NewSmallFiles
 from .cluster import EXECUTABLE, Cluster
@@ -90,6 +91,14 @@ class Recording:
         if not any(operation.is_final and operation.reads for operation in history):
             raise AssertionError(f"no read-back in {self.log_directory} returned any data")
         return history
+
+    def check_stalls(self, limit_seconds: float) -> None:
+        """Raises if a node without a fault had a longer call, apart from waits for locks."""
+        faulty_ranks = {*self._cluster.crashed_ranks, *self._cluster.disconnected_ranks}
+        for operation in load_history(self.log_directory):
+            if (operation.node not in faulty_ranks and operation.kind not in LOCK_WAITING_KINDS
+                    and operation.end and operation.end - operation.start > limit_seconds):
+                raise AssertionError(f"{operation} took longer than {limit_seconds} s")
 
     def _get_host_rank(self, rank: int) -> int:
         return rank - rank % 2 if self._shares_nodes else rank

@@ -1,0 +1,11 @@
+# In a full store, a crash during the eviction of the other holder leaves the shard unavailable
+
+State: open
+
+- **Found by:** the simulator.
+- **Symptom:** 2 of 12,000 seeds with three tiny nodes. Two tries on real daemons did not show it. The shard
+  gives `EIO` until other files are deleted.
+- **Cause:** The returning node must store all changes that it missed, and they can exceed its reserve.
+- **Fix:** None built; [failed-disks.md](../failed-disks.md) has the rejected ones.
+- **Test:** `ExpectedFailureTest.FullNodeTakesOverAfterACrashDuringItsEviction` in `tests/replication`.
+- **Cost:** None.

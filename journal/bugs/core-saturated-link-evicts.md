@@ -1,0 +1,15 @@
+# A healthy node whose link or processors are saturated can be evicted
+
+State: open
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** At 12 Mbit/s, the migrations from a node with a full disk got it evicted after about 10 s (3 of
+  3 runs), and writes then took up to 7 s. On separate machines with failed or saturated links, calls took 19
+  to 28 s or gave `EIO`, and bring-up on 1,000 machines missed its deadline. 256 daemons on 6 cores once lost
+  all leases during a storm.
+- **Cause:** A node that moves less than 4 MiB/s does not count as loaded, so its slow echoes look like a
+  fault. Renewals share links and processors with data.
+- **Fix:** None. Pacing the migrations unless the node is full did not prevent the eviction, and was removed
+  again.
+- **Test:** `ExpectedFailureTest.MigrationThatSaturatesAVerySlowLinkEvictsNobody` in `tests/replication`.
+- **Cost:** None.

@@ -1,0 +1,49 @@
+// Open bugs, each with a file in journal/bugs. A test here fails once its bug is fixed.
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+
+namespace mayfly {
+namespace {
+
+TEST(ExpectedFailureTest, TwoSeparatedMembersAgreeOnAnUnacknowledgedName) {
+  TestCluster cluster({.node_count = 2});
+  cluster.add_directory({kObserver, kSpare});
+  const EntryName name = cluster.make_name({kObserver, kSpare});
+  cluster.partition_nodes({kSpare});
+  ASSERT_EQ(cluster.observer.make_directory(name).get_code(), EIO);
+  const int own_code = cluster.observer.look_up(name).get_code();
+  const int peer_code = cluster.get_client(kSpare).look_up(name).get_code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(own_code, peer_code), "peer_code");
+}
+
+TEST(ExpectedFailureTest, WritesToAnUnavailableShardDelayNoOtherWrite) {
+  ClusterOptions options = make_test_options();
+  options.budget.client_bytes = kBlockSize;
+  TestCluster cluster(options);
+  const TestClient& client = cluster.client;
+  const FileHandle unavailable = client.create_file(cluster.make_name()).get();
+  const FileHandle intact = client.create_file(cluster.make_name(kOtherShard)).get();
+  cluster.pause_node(kPrimary);
+  cluster.pause_and_evict(kBackup);
+  const auto stalled_write = client.write_file(unavailable, 0, make_contents(kBlockSize));
+  const auto write = client.write_file(intact, 0, "data");
+  cluster.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(write.is_ready()), "is_ready");
+}
+
+TEST(ExpectedFailureTest, UnlinkedFileOfASilentlyDeadNodeReturnsItsSpace) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file(make_contents(kBlockSize));
+  cluster.client.open_file(file.id, kWritable).get();
+  cluster.observer.unlink_file(file.name).get();
+  cluster.crash_node(kClient);
+  cluster.run_for(2min);
+  const StoreUsage usage = cluster.get_node(kPrimary).get_store().get_usage();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(usage.primary_data_bytes, 0), "primary_data_bytes");
+}
+
+}  // namespace
+}  // namespace mayfly
