@@ -205,9 +205,16 @@ Task<> PrecopyTable::remove_unused_locations(const Attempt& attempt,
       const auto attributes = co_await environment_.file_system.get_attributes(*directory);
       item.second.is_deleted =
           attributes ? !attributes->is_linked : attributes.get_code() == ESTALE;
-      // The node that walks the directory now may use the location.
-      if (attributes && !item.second.is_deleted) unused_locations_.erase(path);
-      if (!item.second.is_deleted) continue;
+      // The node that walks the directory now may use the location, unless the primary of an
+      // ancestor has found that unused. A refused directory is walked by its parent's node.
+      auto ancestor = unused_locations_.find(path);
+      while (ancestor != unused_locations_.end() && ancestor->second.directory) {
+        ancestor = unused_locations_.find(get_parent_path(ancestor->first));
+      }
+      if (!item.second.is_deleted && ancestor == unused_locations_.end()) {
+        if (attributes) unused_locations_.erase(path);
+        continue;
+      }
     }
     // By now, what remains is that of a node that has died.
     const bool removes_entries = item.second.is_deleted && request.has_copied_all_files() &&
