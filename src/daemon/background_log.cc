@@ -13,7 +13,7 @@
 #include <spdlog/sinks/sink.h>
 #include <spdlog/spdlog.h>
 
-#include "base/units.h"
+#include "daemon/system.h"
 #include "fuse/descriptor_table.h"
 
 namespace mayfly {
@@ -21,7 +21,10 @@ namespace {
 
 constexpr size_t kMaxBacklogBytes = 256 * kKiB;
 /// A caller waits this long for an idle writer, so that the last line before an exit is kept.
-constexpr Duration kWriteTimeout = 10ms;
+constexpr Duration kWriteTimeout = 200ms;
+/// After a longer wait than this, no caller waits for `kSlowLogInterval`.
+constexpr Duration kSlowWriteTime = 50ms;
+constexpr Duration kSlowLogInterval = 5s;
 
 /// The system call is raw because ThreadSanitizer's wrapper assumes one table for all threads.
 void write_to_standard_error(std::string_view text) {
@@ -45,7 +48,12 @@ class BackgroundSink final : public spdlog::sinks::sink {
     backlog_.append(line.data(), line.size());
     if (std::exchange(is_writing_, true)) return;
     changed_.notify_all();
+    const TimePoint start_time = get_steady_time();
+    if (start_time < next_wait_time_) return;
     changed_.wait_for(lock, kWriteTimeout, [this] { return !is_writing_; });
+    if (get_steady_time() - start_time > kSlowWriteTime) {
+      next_wait_time_ = start_time + kSlowLogInterval;
+    }
   }
 
   void flush() override {}
@@ -74,6 +82,7 @@ class BackgroundSink final : public spdlog::sinks::sink {
   spdlog::pattern_formatter formatter_;
   std::string backlog_;
   size_t dropped_line_count_ = 0;
+  TimePoint next_wait_time_;
   bool is_writing_ = false;
 };
 
