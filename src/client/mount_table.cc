@@ -32,13 +32,17 @@ class LazyConnection {
   alignas(Connection) std::array<std::byte, sizeof(Connection)> storage_ = {};
 };
 
-pthread_once_t mount_list_once = PTHREAD_ONCE_INIT;
+constinit Mutex mount_list_mutex;
 std::atomic<bool> has_mount_list = false;
 constinit MountList mount_list;
 constinit std::array<LazyConnection, MountList::kMaxMountCount> connections;
 
 void load_mount_list() {
-  mount_list.read_file(FileDescriptor(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)).get());
+  const std::lock_guard lock(mount_list_mutex);
+  if (has_mount_list) return;
+  const FileDescriptor file(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+  if (!file && (errno == EMFILE || errno == ENFILE)) return;  // The next call tries again.
+  mount_list.read_file(file.get());
   has_mount_list = true;
 }
 
@@ -61,6 +65,7 @@ void reset_after_fork() {
   const CallScope scope;
   CallScope::adopt_process();
   PrivateDescriptor::close_inherited();
+  std::construct_at(&mount_list_mutex);
   if (!has_mount_list) mount_list.clear();
   for (size_t index = 0; index < mount_list.get_entries().size(); ++index) {
     std::construct_at(&connections[index]);
@@ -77,7 +82,7 @@ void reset_after_fork() {
 bool has_mounts() {
   if (!has_mount_list && CallScope::is_available()) {
     const CallScope scope;
-    ::pthread_once(&mount_list_once, load_mount_list);
+    load_mount_list();
   }
   return has_mount_list && !mount_list.get_entries().empty();
 }

@@ -23,5 +23,5 @@ function(mayfly_link_glibc_stubs target)
 endfunction()
 
 mayfly_add_glibc_stub(dl 2 dlerror dlsym dlvsym)
-mayfly_add_glibc_stub(pthread 0 pthread_once pthread_rwlock_timedrdlock pthread_rwlock_unlock
+mayfly_add_glibc_stub(pthread 0 pthread_rwlock_timedrdlock pthread_rwlock_unlock
                       pthread_rwlock_timedwrlock pthread_sigmask pthread_testcancel)

@@ -142,3 +142,15 @@ def test_bind_mounts_and_later_submounts_are_obeyed(start_store, tmp_path):
                     tmp_path / "view"], check=True, timeout=60)
     assert os.listdir(mounts[1] / "hidden") == []
     assert (mounts[1] / "file").read_text() == "kept\n"
+
+
+def test_first_open_at_the_descriptor_limit_keeps_directory_locks(start_store):
+    mounts = start_store(2).mounts
+    command = [*PRELOAD_PREFIX, "flock", mounts[0], "sh", "-c", "echo; read line"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        # Perl's first open takes the last free descriptor.
+        script = """open(my $directory, '<', $ARGV[0]) or exit 2; close STDIN;
+                    exit(flock($directory, 6) ? 1 : 0)"""
+        subprocess.run(["prlimit", "--nofile=4", "env", f"LD_PRELOAD={PRELOAD_LIBRARY}", "perl",
+                        "-e", script, mounts[1]], stdin=subprocess.DEVNULL, check=True, timeout=60)
