@@ -147,7 +147,11 @@ Status run_staging_command(const Arguments& arguments) {
     ASSIGN_OR_RETURN(const MountSurvey survey, survey_store_nodes(store, directory, options));
     transfer.mount = survey.mount;
     if (transfer.direction == Direction::kStageIn || options.is_dry_run) return {};
-    return OverlappedStageIn(connector, {}, options).wait_until_replaceable(directory);
+    if (survey.mount && survey.mount->existing_directory != directory) return {};  // It is new.
+    ASSIGN_OR_RETURN(const bool is_replaceable,
+                     OverlappedStageIn(connector, {}, options).wait_until_replaceable(directory));
+    transfer.keeps_existing_files = !is_replaceable;
+    return {};
   };
   return run_transfers(connector, arguments.transfers, options);
 }

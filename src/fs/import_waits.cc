@@ -67,15 +67,6 @@ std::vector<FileRange> split_access(const Layout& layout, FileId file, uint64_t 
   return ranges;
 }
 
-Task<Status> read_source(ImportSource& source, SourceFile file, FileRange range,
-                         ImportSource::BlockHandler on_blocks) {
-  const std::stop_source promotion;
-  promotion.request_stop();
-  CO_RETURN_IF_ERROR(co_await source.read_range(std::move(file), range.begin, range.end,
-                                                promotion.get_token(), std::move(on_blocks)));
-  co_return {};
-}
-
 /// Replaces `range` within `blocks` with the data of `source`.
 Task<Status> overlay_source(Client& client, const SourceFile& source, FileRange range,
                             Duration timeout, BlockList& blocks) {
@@ -84,9 +75,9 @@ Task<Status> overlay_source(Client& client, const SourceFile& source, FileRange 
     append_blocks(*merged, std::move(piece));
     co_return {};
   };
-  const Status status =
-      co_await run_detached(read_source(*client.importer->source, source, range, on_blocks),
-                            client.shards.make_deadline(timeout));
+  const Status status = co_await run_detached(
+      client.importer->source->read_unstored_range(source, range.begin, range.end, on_blocks),
+      client.shards.make_deadline(timeout));
   if (!status) co_return Error{EIO, status.get_error().to_string()};
   append_blocks(*merged, slice_blocks(blocks, range.end, kMaxFileSize));
   blocks = std::move(*merged);
@@ -118,7 +109,12 @@ Task<Status> wait_for_part(Client& client, ImportPart part, ImportAccess access,
 Task<Status> wait_before_write(Client& client, FileId file, uint64_t offset, uint64_t length,
                                Duration timeout) {
   constexpr ImportAccess kAccess = ImportAccess::kChange;
-  for (const FileRange& range : split_access(client.node.layout, file, offset, length)) {
+  if (length == 0 || offset > kMaxFileSize || length > kMaxFileSize - offset) co_return {};
+  // The range of a `fallocate` may have any number of chunks.
+  const uint64_t chunk_size = client.node.layout.chunk_size;
+  for (uint64_t begin = offset / chunk_size * chunk_size;
+       begin < offset + length && may_be_importing(client, file); begin += chunk_size) {
+    const FileRange range{file, begin, begin + chunk_size};
     CO_RETURN_IF_ERROR(
         check_arrival(co_await wait_for_chunk(client, range, kAccess, timeout), kAccess));
   }

@@ -54,6 +54,17 @@ class ImportSource {
   /// range is a hole in `file`'s version, `on_blocks` is not called even if the call fails.
   virtual Task<Result<uint64_t>> read_range(SourceFile file, uint64_t begin, uint64_t end,
                                             std::stop_token promotion, BlockHandler on_blocks) = 0;
+
+  /// As a promoted `read_range`, for data that the store cannot take. It does not wait for calls of
+  /// `read_range`, whose `on_blocks` may wait for a dead node for ever.
+  virtual Task<Status> read_unstored_range(SourceFile file, uint64_t begin, uint64_t end,
+                                           BlockHandler on_blocks) {
+    const std::stop_source promotion;
+    promotion.request_stop();
+    CO_RETURN_IF_ERROR(co_await read_range(std::move(file), begin, end, promotion.get_token(),
+                                           std::move(on_blocks)));
+    co_return {};
+  }
 };
 
 }  // namespace mayfly

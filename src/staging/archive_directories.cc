@@ -4,6 +4,8 @@
 
 #include <filesystem>
 
+#include "staging/transfer.h"
+
 namespace mayfly::staging {
 namespace {
 
@@ -21,12 +23,15 @@ Status sync_new_entry(Archive& archive, const std::filesystem::path& path, const
   if (!creation && creation.get_code() != EEXIST) return creation;
   // An existing directory may come from a lost attempt, but may also have an unreadable parent.
   const Status status = archive.sync_directory(path.parent_path(), {});
-  return creation ? status : Status();
+  return creation || (is_archive_fault(status.get_code()) && status.get_code() != EROFS) ? status
+                                                                                         : Status();
 }
 
 /// Calls `create`, and again after creating the ancestors of `path` if they are missing.
 template <typename Create>
 Status create_with_ancestors(Archive& archive, const std::filesystem::path& path, Create create) {
+  // An earlier call may have created the parent, and failed to sync its entry.
+  RETURN_IF_ERROR(sync_new_entry(archive, path.parent_path(), Error{EEXIST}));
   Status status = create();
   if (status.get_code() == ENOENT && path.has_relative_path()) {
     RETURN_IF_ERROR(create_ancestors(archive, path));
@@ -38,7 +43,7 @@ Status create_with_ancestors(Archive& archive, const std::filesystem::path& path
 }  // namespace
 
 Status create_directory(Archive& archive, const std::string& path, uint32_t store_mode) {
-  const uint32_t mode = get_writable_mode(store_mode, store_mode);
+  const uint32_t mode = store_mode | S_IRWXU | (is_read_only(store_mode) ? S_ISVTX : 0);
   RETURN_IF_ERROR(archive.make_directory(path, mode & (ACCESSPERMS | S_ISVTX)));
   // mkdir ignores these two bits.
   const uint32_t id_bits = store_mode & (S_ISUID | S_ISGID);
@@ -50,8 +55,15 @@ Status create_directory(Archive& archive, const std::string& path, uint32_t stor
 
 Status create_ancestors(Archive& archive, const std::string& path) {
   const std::filesystem::path parent = std::filesystem::path(path).parent_path();
-  return create_with_ancestors(archive, parent,
-                               [&] { return archive.make_directory(parent, std::nullopt); });
+  return create_with_ancestors(archive, parent, [&]() -> Status {
+    if (parent.filename() != kPartialDirectoryName)
+      return archive.make_directory(parent, std::nullopt);
+    // Everybody who can stage out to ARCHIVE_DIR needs it, whatever the first user's umask is.
+    ASSIGN_OR_RETURN(const ArchiveAttributes outer,
+                     archive.get_attributes(parent.parent_path() / "."));
+    return archive.make_directory(parent,
+                                  (outer.preserved.mode & (ACCESSPERMS | S_ISVTX)) | S_IRWXU);
+  });
 }
 
 Status create_root_directory(Archive& archive, const std::string& path, uint32_t store_mode) {
@@ -59,8 +71,20 @@ Status create_root_directory(Archive& archive, const std::string& path, uint32_t
       archive, path, [&] { return create_directory(archive, path, store_mode | S_IRWXU); });
 }
 
-uint32_t get_writable_mode(uint32_t archive_mode, uint32_t store_mode) {
-  return archive_mode | S_IRWXU | (is_read_only(store_mode) ? S_ISVTX : 0);
+Result<std::optional<uint32_t>> unlock_directory(Archive& archive, const std::string& path,
+                                                 uint32_t archive_mode, uint32_t store_mode) {
+  constexpr uint32_t kUnlockedBits = S_ISUID | S_ISVTX | S_IWUSR;
+  if (!is_read_only(archive_mode)) {
+    const bool is_unlocked =
+        (archive_mode & kUnlockedBits) == kUnlockedBits && (store_mode & S_ISUID) == 0;
+    return is_unlocked ? std::optional(archive_mode & ~kUnlockedBits) : std::nullopt;
+  }
+  Status status = archive.set_mode(path, archive_mode | S_IRWXU | kUnlockedBits);
+  // A site may forbid the setuid bit, although it has no effect on a directory.
+  if (!status) status = archive.set_mode(path, archive_mode | S_IRWXU);
+  if (status.get_code() == EPERM) return std::nullopt;
+  RETURN_IF_ERROR(status);
+  return archive_mode;
 }
 
 Status make_directory_writable(Archive& archive, const std::string& path) {

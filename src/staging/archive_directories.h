@@ -25,8 +25,11 @@ Status create_ancestors(Archive& archive, const std::string& path);
 /// never provisional.
 Status create_root_directory(Archive& archive, const std::string& path, uint32_t store_mode);
 
-/// Returns the mode with which a read-only directory that has `archive_mode` can be filled.
-uint32_t get_writable_mode(uint32_t archive_mode, uint32_t store_mode);
+/// Makes the existing directory `path`, which has `archive_mode`, writable if it is the user's own.
+/// Returns the mode to restore once it is filled, if that differs. Until then it has the sticky and
+/// the setuid bit, by which a repeated call recognizes it.
+Result<std::optional<uint32_t>> unlock_directory(Archive& archive, const std::string& path,
+                                                 uint32_t archive_mode, uint32_t store_mode);
 
 /// Gives the directory `path` all of its owner's permissions, unless it is missing or another
 /// user's.

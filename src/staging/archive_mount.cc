@@ -2,16 +2,19 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <filesystem>
 #include <fstream>
 
 #include "base/file_descriptor.h"
+#include "staging/path_aliases.h"
 #include "staging/paths.h"
 
 namespace mayfly {
@@ -51,6 +54,19 @@ Result<std::string> find_mount_point(const std::string& path, const FileDescript
   return mount_point.native();
 }
 
+/// Returns the number of mounts at each mount point, without those of stores.
+std::map<std::string, uint32_t> count_mount_layers() {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> table(
+      ::setmntent("/proc/self/mounts", "re"), ::endmntent);
+  std::map<std::string, uint32_t> counts;
+  std::array<char, size_t{4} * PATH_MAX> buffer{};
+  for (mntent entry{};
+       table && ::getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr;) {
+    if (std::string_view(entry.mnt_type) != "fuse.mayfly") ++counts[entry.mnt_dir];
+  }
+  return counts;
+}
+
 Result<std::pair<uint64_t, uint64_t>> get_device_and_inode(const std::string& path) {
   struct statx status{};
   if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
@@ -62,7 +78,16 @@ Result<std::pair<uint64_t, uint64_t>> get_device_and_inode(const std::string& pa
 
 Status compare_with_this_node(const ArchiveMount& expected, const Result<ArchiveMount>& actual) {
   RETURN_IF_ERROR(actual);
-  return compare_archive_mounts(expected, *actual);
+  RETURN_IF_ERROR(compare_archive_mounts(expected, *actual));
+  for (const std::string& path : expected.inner_mount_points) {
+    const FileDescriptor directory = open_directory(path);
+    if (!directory && errno != ENOENT) continue;  // A copy that uses it fails in the same way.
+    if (!directory ||
+        get_mount_id(directory) == get_mount_id(open_directory(get_parent_path(path)))) {
+      return make_error(ENOMEDIUM, "{:?} is a mount point only on other nodes", path);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -97,9 +122,24 @@ Result<ArchiveMount> describe_archive_mount(const std::string& archive_directory
     return make_system_error(code, fmt::format("{:?}", path.native()));
   }
   ASSIGN_OR_RETURN(std::string mount_point, find_mount_point(path, directory));
-  return ArchiveMount{path, status.st_ino, std::move(mount_point),
+  const uint32_t layer_count = count_mount_layers()[mount_point];
+  return ArchiveMount{path,
+                      status.st_ino,
+                      std::move(mount_point),
                       static_cast<uint64_t>(file_system.f_type),
-                      find_line("/proc/sys/kernel/random/boot_id", "")};
+                      find_line("/proc/sys/kernel/random/boot_id", ""),
+                      layer_count};
+}
+
+std::vector<std::string> list_inner_mount_points(const std::string& archive_directory) {
+  const std::string resolved_directory = resolve_path(archive_directory);
+  std::vector<std::string> paths;
+  for (const auto& [path, layer_count] : count_mount_layers()) {
+    if (path != resolved_directory && is_path_within(path, resolved_directory)) {
+      paths.push_back(join_path(archive_directory, strip_directory(path, resolved_directory)));
+    }
+  }
+  return paths;
 }
 
 Status compare_archive_mounts(const ArchiveMount& expected, const ArchiveMount& actual) {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -17,6 +18,8 @@ struct ArchiveMount {
   std::string mount_point;
   uint64_t file_system_type = 0;  ///< The `f_type` of `statfs`.
   std::string boot_id;            ///< Identifies the kernel.
+  uint32_t layer_count = 1;       ///< How many mounts `mount_point` has on top of each other.
+  std::vector<std::string> inner_mount_points;  ///< Below the archive directory, in order.
 
   friend bool operator==(const ArchiveMount&, const ArchiveMount&) = default;
 };
@@ -29,6 +32,10 @@ bool is_node_local(uint64_t file_system_type);
 
 /// Returns how this node sees the absolute `archive_directory`, which need not exist. It blocks.
 Result<ArchiveMount> describe_archive_mount(const std::string& archive_directory);
+
+/// Returns the mount points that this node has below the absolute `archive_directory`, in order,
+/// without those of stores. They start with that path. It blocks.
+std::vector<std::string> list_inner_mount_points(const std::string& archive_directory);
 
 /// Fails with ENOMEDIUM unless `actual` is the file system of `expected`. Both describe the same
 /// `existing_directory`, possibly on different nodes.

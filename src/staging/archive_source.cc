@@ -161,6 +161,23 @@ class ArchiveSource final : public ImportSource {
     };
     VersionReader reader(environment_.archive, std::move(file), {begin, end},
                          get_piece_size(is_background ? slot_count_ : demanded_read_count_));
+    CO_RETURN_IF_ERROR(co_await read_pieces(reader, promotion, on_blocks));
+    co_return reader.get_hole_end();
+  }
+
+  Task<Status> read_unstored_range(SourceFile file, uint64_t begin, uint64_t end,
+                                   BlockHandler on_blocks) override {
+    const Credit slot = co_await unstored_reads_.acquire(1);
+    VersionReader reader(environment_.archive, std::move(file), {begin, end},
+                         get_piece_size(demanded_read_count_));
+    const std::stop_source promotion;
+    promotion.request_stop();
+    co_return co_await read_pieces(reader, promotion.get_token(), on_blocks);
+  }
+
+ private:
+  Task<Status> read_pieces(VersionReader& reader, std::stop_token promotion,
+                           const BlockHandler& on_blocks) {
     Status status;
     while (status && reader.get_max_piece_length() > 0) {
       Result<BlockList> blocks = co_await environment_.throttle.run_function(
@@ -170,11 +187,9 @@ class ArchiveSource final : public ImportSource {
       if (blocks && !blocks->empty()) status = co_await on_blocks(*std::move(blocks));
     }
     if (reader.is_open()) co_await environment_.runner.run_callback([&] { reader.close_file(); });
-    CO_RETURN_IF_ERROR(status);
-    co_return reader.get_hole_end();
+    co_return status;
   }
 
- private:
   /// The buffers and the blocks of `read_count` reads take a quarter of the budget.
   uint64_t get_piece_size(uint32_t read_count) const {
     return std::clamp(std::bit_floor(environment_.memory_bytes / 8 / read_count), kBlockSize,
@@ -216,6 +231,7 @@ class ArchiveSource final : public ImportSource {
   const size_t page_size_;
   CreditPool background_entries_{slot_count_};
   CreditPool demanded_entries_{slot_count_};
+  CreditPool unstored_reads_{demanded_read_count_};
   AdmissionQueue background_reads_{environment_.executor, {.concurrency = slot_count_}};
   AdmissionQueue demanded_reads_{environment_.executor, {.concurrency = demanded_read_count_}};
 };
@@ -224,8 +240,11 @@ class ArchiveSource final : public ImportSource {
 
 std::string encode_source_filter(const Transfer& transfer) {
   const std::string& directory = transfer.archive_directory;
+  // Each pending directory stores the result, and the survey has found the inner mounts everywhere.
+  std::optional<ArchiveMount> mount = transfer.mount;
+  if (mount) mount->inner_mount_points.clear();
   return encode(SourceFilter{directory.size() + (directory.ends_with('/') ? 0 : 1), transfer.filter,
-                             transfer.mount})
+                             mount})
       .bytes;
 }
 

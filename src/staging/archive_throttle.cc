@@ -71,7 +71,9 @@ Task<> ArchiveThrottle::run_callback(ArchiveOperation operation, Callback functi
   }
   std::optional<PermitId> permit;
   if (!options_.limits.is_unlimited()) permit = co_await acquire_permit(operation, promotion);
+  ++started_count_;
   co_await runner_.run_callback(std::move(function));
+  ++finished_count_;
   if (permit) release_permit(*permit);
   thread_queue_.release_slot();
   if (has_background_slot) background_queue_.release_slot();

@@ -64,6 +64,10 @@ class ArchiveThrottle {
     std::exchange(drain_promotion_, {}).request_stop();
   }
 
+  /// Count the operations that have been admitted, and those that have returned.
+  uint64_t get_started_count() const { return started_count_; }
+  uint64_t get_finished_count() const { return finished_count_; }
+
  private:
   using PermitId = Id<struct PermitTag, uint64_t>;
   struct RequestPermit;
@@ -92,6 +96,8 @@ class ArchiveThrottle {
   AdmissionQueue grantor_queue_;
   std::map<PermitId, Permit> permits_;  ///< At most one for each thread.
   uint64_t request_count_ = 0;
+  uint64_t started_count_ = 0;
+  uint64_t finished_count_ = 0;
   uint64_t application_io_count_ = 0;
   TimePoint application_active_until_ = TimePoint::min();
   TimePoint demand_active_until_ = TimePoint::min();

@@ -60,6 +60,19 @@ Duration ArchiveWait::get_time_left(Duration start_time, bool has_fallback) {
   return std::min(time_left, (usable - std::max(waited, total_wait_time_)) / 2);
 }
 
+bool ArchiveWait::has_used_share(double fraction) {
+  const std::optional<Duration> remaining = driver_.get_remaining_time();
+  const Duration used = get_running_time();
+  return has_fallback_directory() && remaining &&
+         used >= (used + *remaining - kReportDuration) * fraction;
+}
+
+bool ArchiveWait::is_too_slow(const Progress& progress, Duration elapsed) {
+  if (elapsed < kUrgentStallTimeout || !has_used_share(0.5)) return false;
+  const std::chrono::duration<double> needed(estimate_remaining_seconds(progress, elapsed));
+  return needed > driver_.get_remaining_time().value_or(Duration::max());
+}
+
 void ArchiveWait::reset_backoff() {
   fault_time_.reset();
   retry_delay_ = {};

@@ -34,6 +34,14 @@ class ArchiveWait {
   /// Returns whether the operation has made no progress for too long. Shows messages meanwhile.
   bool check_stall();
 
+  /// Returns whether there is a fallback directory, and the stage-out has taken `fraction` of the
+  /// time that the job had left for it.
+  bool has_used_share(double fraction);
+
+  /// Returns whether a job on the archive must leave its files to the fallback: the archive has had
+  /// its half of the time, and would not finish in the other.
+  bool is_too_slow(const Progress& progress, Duration elapsed);
+
   /// Makes later operations on the archive wait only briefly, unless they are skipped.
   void mark_archive_hung() { is_archive_hung_ = true; }
   bool is_archive_hung() const { return is_archive_hung_; }

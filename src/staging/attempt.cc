@@ -33,7 +33,10 @@ Status Attempt::check_mount() const {
 /// The mount can vanish during a call, which then fails with an error such as ENOENT.
 Error Attempt::classify_error(const Error& error) const {
   if (job_.transfer.direction != Direction::kStageOut) return error;
-  if (is_archive_fault(error.code)) return {kArchiveFault, error.to_string()};
+  if (is_archive_fault(error.code)) {
+    if (error.code != ENOSPC && error.code != EDQUOT) has_found_archive_broken_ = true;
+    return {kArchiveFault, error.to_string()};
+  }
   const Status status = check_mount();
   return status ? error : Error{kArchiveFault, status.get_error().to_string()};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "staging/environment.h"
 #include "staging/messages.h"
 
@@ -70,7 +72,16 @@ class Attempt : public ListHook {
   /// Fails if the transfer's mount is missing on this node. It blocks.
   Status check_mount() const;
 
+  /// Returns whether a call of this stage-out has had an archive fault other than lack of space.
+  bool has_found_archive_broken() const { return has_found_archive_broken_; }
+
   void mark_revoked() { is_revoked_ = true; }
+
+  /// Revokes the attempt, and lets its successor start although it has not ended. Its pending calls
+  /// are then fenced like those of an evicted node.
+  void mark_abandoned() { is_revoked_ = is_abandoned_ = true; }
+  bool is_abandoned() const { return is_abandoned_; }
+
   bool has_lease_ended() const { return environment_.membership.get_lease_id() != lease_; }
 
   /// Fails with ECANCELED, from then on, if the attempt is revoked, if this node knows that it or
@@ -98,6 +109,8 @@ class Attempt : public ListHook {
   const LeaseId lease_;
   mutable bool is_revoked_ = false;
   size_t name_change_count_ = 0;
+  bool is_abandoned_ = false;
+  mutable std::atomic<bool> has_found_archive_broken_ = false;
 };
 
 }  // namespace mayfly::staging

@@ -32,6 +32,9 @@ class CheckpointDirectory {
   Status remove_other_fences(Archive& archive) const;
   Status remove_fence(Archive& archive) const;
 
+  /// As `create_fence`, but in a full archive it renames the fence of an ended writer.
+  Status create_or_adopt_fence(Archive& archive) const;
+
   /// Durably commits `manifest`, whose hidden files must be durable. After a failure it may or may
   /// not be committed.
   Status commit_manifest(Archive& archive, const Manifest& manifest) const;

@@ -118,6 +118,9 @@ class Scanner {
       co_return {};
     }
     if (path.size() >= PATH_MAX) co_return classify_error(Status(Error{ENAMETOOLONG}), path);
+    if (std::ranges::count(checkpoint_.reserved_paths, path) != 0) {
+      co_return classify_error(Status(Error{EEXIST, std::string(kNameConflictMessage)}), path);
+    }
     Result<Attributes> attributes = co_await examine_entry(directory, listed);
     if (attributes.get_code() == ENOENT) co_return {};
     CO_RETURN_IF_ERROR(classify_error(attributes, path));

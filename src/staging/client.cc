@@ -14,6 +14,8 @@
 namespace mayfly {
 namespace {
 
+using PathList = std::vector<std::string>;
+
 /// Runs the jobs of one command, and collects their records.
 class TransferRunner {
  public:
@@ -37,10 +39,23 @@ class TransferRunner {
   void run_transfer(Transfer transfer, const PathSelection& selection) {
     archive_directories_.insert(transfer.archive_directory);
     if (job_status_) job_status_ = options_.prepare_transfer(transfer);
-    if (job_status_) job_status_ = run_parts(transfer, selection);
+    std::vector<PathList> parts = selection.split_into_parts(transfer.filter);
+    if (job_status_) job_status_ = run_parts(transfer, parts);
     if (job_status_) return;
+    // A retry must copy exactly what was selected.
     writer_.begin_transfer(transfer.archive_directory);
-    writer_.add_event(make_unlisted_record("", job_status_.get_error().to_string()));
+    FileRecord record = make_unlisted_record("", job_status_.get_error().to_string());
+    record.filter_digest = transfer.filter.compute_digest();
+    for (const PathList& paths : parts) {
+      for (const std::string& path : paths) {
+        record.path = path;
+        if (!path.empty()) {
+          record.type = EntryType::kOther;
+          record.error = job_status_.get_error().to_string();
+        }
+        writer_.add_event(record);
+      }
+    }
   }
 
   Status finish_report() {
@@ -53,7 +68,8 @@ class TransferRunner {
   }
 
  private:
-  Status run_parts(const Transfer& transfer, const PathSelection& selection) {
+  /// Empties each of `parts` that it has finished.
+  Status run_parts(const Transfer& transfer, std::vector<PathList>& parts) {
     ProgressRenderer renderer(options_.output,
                               staging::make_transfer_label(transfer, options_.is_dry_run),
                               options_.runtime.get_time());
@@ -67,14 +83,16 @@ class TransferRunner {
             },
         .on_message = [&](std::string_view message) { renderer.show_message(message); }};
     const auto mode = options_.is_dry_run ? staging::JobMode::kDryRun : staging::JobMode::kCopy;
-    for (std::vector<std::string>& paths : selection.split_into_parts()) {
+    for (PathList& paths : parts) {
       writer_.begin_transfer(transfer.archive_directory);
-      ASSIGN_OR_RETURN(
-          const staging::Totals part_totals,
-          staging::run_job(connector_,
-                           {.transfer = transfer, .mode = mode, .selected_paths = std::move(paths)},
-                           options_, observer));
-      totals.add_totals(part_totals);
+      const Result<staging::Totals> part_totals = staging::run_job(
+          connector_, {.transfer = transfer, .mode = mode, .selected_paths = paths}, options_,
+          observer);
+      // Each of `paths` gets a failed line, which must be its only one.
+      if (!part_totals && !paths.front().empty()) writer_.add_event(Retraction{});
+      RETURN_IF_ERROR(part_totals);
+      totals.add_totals(*part_totals);
+      paths.clear();
     }
     failure_count_ += totals.failure_count;
     staging::show_totals(renderer, totals, options_.is_dry_run, options_.runtime.get_time());

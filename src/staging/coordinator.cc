@@ -47,10 +47,13 @@ Task<> CoordinatedJob::wait_until_ended() {
 
 Task<Result<JobUpdate>> CoordinatedJob::poll_update() {
   unpolled_tick_count_ = 0;
-  if (!std::exchange(is_polled_, true)) polled_.notify_all();
-  if (!outcome_ && events_.size() < kMaxQueuedEventCount / 2) {
+  ++poll_count_;
+  if (!std::exchange(is_polled_, true) || poll_count_ <= awaited_poll_count_) polled_.notify_all();
+  if (!outcome_ && poll_count_ >= awaited_poll_count_ &&
+      events_.size() < kMaxQueuedEventCount / 2) {
     co_await update_ready_.wait(environment_.executor.get_time() + kUpdateInterval);
   }
+  ++update_count_;
   JobUpdate update{std::exchange(events_, {}), progress_,
                    is_node_available(environment_.membership)};
   polled_.notify_all();
@@ -205,12 +208,22 @@ Task<Status> CoordinatedJob::accept_events(NodeId sender, PublishEvents request)
   co_return {};
 }
 
+// A client polls only after it has received the previous update.
+Task<Status> CoordinatedJob::confirm_client() {
+  const uint64_t awaited_count = awaited_poll_count_ = update_count_ + 2;
+  update_ready_.notify_all();
+  while (poll_count_ < awaited_count && !outcome_ && root_.check_active()) co_await polled_.wait();
+  co_return poll_count_ < awaited_count ? Error{ECANCELED} : Status();
+}
+
 Coordinator::Coordinator(const StagingEnvironment& environment, Worker& worker)
     : environment_(environment), worker_(worker) {
   environment.endpoint.handle_calls<PublishEvents>(
       [this](CallContext& context, PublishEvents request) {
         return route_events(context.sender, std::move(request));
       });
+  environment.endpoint.handle_calls<ConfirmClient>(
+      [this](CallContext&, ConfirmClient request) { return route_confirmation(request); });
   environment.endpoint.handle_messages<AddProgress>([this](NodeId, const AddProgress& message) {
     const auto found = jobs_.find(message.root_attempt);
     if (found != jobs_.end()) found->second->progress_.add_counters(message.increment);
@@ -229,6 +242,13 @@ Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_job(const OpenJob& req
 Task<> Coordinator::run_and_remove_job(AttemptId root_attempt) {
   co_await jobs_.at(root_attempt)->supervise_job();
   jobs_.erase(root_attempt);
+}
+
+Task<Status> Coordinator::route_confirmation(ConfirmClient request) {
+  const auto found = jobs_.find(request.root_attempt);
+  if (found == jobs_.end()) co_return Error{ECANCELED};
+  const std::shared_ptr<CoordinatedJob> job = found->second;
+  co_return co_await job->confirm_client();
 }
 
 Task<Status> Coordinator::route_events(NodeId sender, PublishEvents request) {

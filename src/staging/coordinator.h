@@ -42,6 +42,7 @@ class CoordinatedJob {
   Task<Result<Totals>> measure_tree(AttemptId measuring_attempt);
   Task<Status> count_files(AttemptId measuring_attempt);
   Task<Status> accept_events(NodeId sender, PublishEvents request);
+  Task<Status> confirm_client();
 
   const StagingEnvironment& environment_;
   Worker& worker_;
@@ -53,6 +54,9 @@ class CoordinatedJob {
   bool is_polled_ = false;
   bool is_cancellation_requested_ = false;
   size_t unpolled_tick_count_ = 0;
+  uint64_t poll_count_ = 0;
+  uint64_t update_count_ = 0;
+  uint64_t awaited_poll_count_ = 0;  ///< By `confirm_client`. Earlier polls return at once.
   std::optional<Result<Totals>> outcome_;
   Progress progress_;
   std::vector<ReportEvent> events_;
@@ -74,6 +78,7 @@ class Coordinator {
  private:
   Task<> run_and_remove_job(AttemptId root_attempt);
   Task<Status> route_events(NodeId sender, PublishEvents request);
+  Task<Status> route_confirmation(ConfirmClient request);
 
   const StagingEnvironment& environment_;
   Worker& worker_;

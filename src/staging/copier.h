@@ -27,6 +27,9 @@ class DirectoryCopier {
   /// Returns one entry of the source. It replaces `read_entries` if only some are selected.
   virtual Task<Result<ListedEntry>> look_up_entry(const std::string& name) = 0;
 
+  /// Fails if the destination cannot have the source's entry `name` beside the others.
+  virtual Task<Status> claim_name(const std::string& /*name*/) { co_return {}; }
+
   /// Ensures that the lost `attempt` to copy `entries` cannot take effect any more.
   virtual Task<> discard_attempt(AttemptId attempt, const std::vector<ListedEntry>& entries) = 0;
 

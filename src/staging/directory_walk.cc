@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "base/task_group.h"
+#include "staging/control_links.h"
 #include "staging/temporary_name.h"
 
 namespace mayfly::staging {
@@ -50,7 +51,9 @@ class DirectoryWalk {
     if (!has_report() && !listing_status && is_missing(listing_status)) co_return totals_;
     FileRecord record{.path = path_, .type = EntryType::kDirectory};
     if (!listing_status) {
-      ++totals_.unlisted_directory_count;
+      // A subdirectory that has been renamed is a change of the tree, which is then walked again.
+      ++(!path_.empty() && is_missing(listing_status) ? totals_.tree_digest
+                                                      : totals_.unlisted_directory_count);
       record = make_unlisted_record(path_, listing_status.get_error().to_string());
     } else if (!destination_status_) {
       record = make_failed_record(path_, EntryType::kDirectory, destination_status_.get_error());
@@ -72,9 +75,25 @@ class DirectoryWalk {
     return mode_ != JobMode::kMeasure && (code == ENOENT || code == ESTALE || code == ENOTDIR);
   }
 
+  /// If only new copies have failed, the remaining precopies are outdated, and may take the space
+  /// that those need. Only a failed COMMAND or the commit of a checkpoint has a use for them.
+  Task<bool> may_discard_outdated_precopies() const {
+    const Transfer& transfer = attempt_.get_job().transfer;
+    if (mode_ != JobMode::kCopy || transfer.precopy_directory.empty() ||
+        !transfer.accepts_unconfirmed_closes || has_other_failure_ ||
+        totals_.kept_precopy_count != 0 || totals_.open_file_count != 0) {
+      co_return false;
+    }
+    const auto checkpoints = co_await attempt_.call_archive(
+        [&](Archive& archive) { return read_control_links(archive, transfer.precopy_directory); });
+    co_return checkpoints && checkpoints->empty();
+  }
+
   Task<Status> finish_destination(bool is_listed) {
+    bool needs_precopies = totals_.failure_count != 0;
+    if (needs_precopies) needs_precopies = !co_await may_discard_outdated_precopies();
     const Result<uint64_t> kept_count = co_await directory_->finish_precopies(
-        is_listed && totals_.failure_count == 0 && is_everything(selected_paths_));
+        is_listed && !needs_precopies && is_everything(selected_paths_));
     CO_RETURN_IF_ERROR(co_await directory_->finish_destination());
     CO_RETURN_IF_ERROR(kept_count);
     totals_.kept_precopy_count += *kept_count;
@@ -146,12 +165,18 @@ class DirectoryWalk {
     }
     totals_.tree_digest += hash_name(path, entry.inode);
     ++(is_directory ? totals_.found_directory_count : totals_.found_file_count);
+    Status name_status;
+    if (has_report() && std::ranges::count(attempt_.get_job().transfer.reserved_paths, path) != 0) {
+      name_status = Error{EEXIST, std::string(kNameConflictMessage)};
+    } else if (has_destination_) {
+      name_status = co_await directory_->claim_name(entry.name);
+    }
     if (is_directory)
       co_return co_await start_subdirectory(std::move(path), {entry.inode},
-                                            std::move(selected_paths));
-    if (has_report() && std::ranges::count(attempt_.get_job().transfer.reserved_paths, path) != 0) {
-      const FileRecord record =
-          make_failed_record(path, entry.type, {EEXIST, std::string(kNameConflictMessage)});
+                                            std::move(selected_paths),
+                                            name_status ? destination_status_ : name_status);
+    if (!name_status) {
+      const FileRecord record = make_failed_record(path, entry.type, name_status.get_error());
       std::ignore = co_await publish_records(std::vector(1, record));  // Fails only if cancelled.
       co_return;
     }
@@ -210,6 +235,10 @@ class DirectoryWalk {
     std::vector<ReportEvent> events;
     for (FileRecord& record : records) {
       totals_.add_record(record, attempt_.get_job());
+      has_other_failure_ |= record.error && !record.lacks_space;
+      if (record.type == EntryType::kDirectory) {
+        record.filter_digest = attempt_.get_job().transfer.filter.compute_digest();
+      }
       events.emplace_back(std::move(record));
     }
     if (!has_report()) co_return {};
@@ -218,14 +247,15 @@ class DirectoryWalk {
 
   // Each directory may have one subdirectory in progress whatever the node's count is, because the
   // others that are counted may be its ancestors.
-  Task<> start_subdirectory(std::string path, FileId directory, PathList selected_paths) {
+  Task<> start_subdirectory(std::string path, FileId directory, PathList selected_paths,
+                            Status destination_status) {
     while (subdirectory_count_ > 0 && context_.sent_directory_count >= context_.window_size) {
       co_await subdirectories_.wait_for_capacity(subdirectory_count_);
     }
-    subdirectories_.spawn(
-        add_subdirectory({std::move(path), directory_->get_store_directory(), destination_status_,
-                          std::move(selected_paths), directory_->get_precopy_location()},
-                         directory));
+    subdirectories_.spawn(add_subdirectory(
+        {std::move(path), directory_->get_store_directory(), std::move(destination_status),
+         std::move(selected_paths), directory_->get_precopy_location()},
+        directory));
   }
 
   Task<Status> add_subdirectory(DirectoryWork work, FileId directory) {
@@ -235,6 +265,7 @@ class DirectoryWalk {
     --context_.sent_directory_count;
     --subdirectory_count_;
     CO_RETURN_IF_ERROR(totals);
+    has_other_failure_ |= totals->first_failure && !totals->first_failure->lacks_space;
     totals_.add_totals(*totals);
     co_return {};
   }
@@ -269,6 +300,7 @@ class DirectoryWalk {
   const std::unique_ptr<DirectoryCopier> directory_;
   Status destination_status_;
   bool has_destination_ = false;
+  bool has_other_failure_ = false;  ///< One without `FileRecord::lacks_space`.
   std::vector<ListedEntry> pending_files_;
   TaskGroup batches_;
   TaskGroup subdirectories_;

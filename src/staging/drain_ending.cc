@@ -45,6 +45,12 @@ Task<std::vector<UncommittedFiles>> end_drain(const StageOutPlan& plan, StageOut
         !co_await wait.wait_before_retry("cannot commit a checkpoint: " + state->error, true)) {
       break;
     }
+    // Only the stage-out can tell whether the archive is too slow. A failed job needs its commit.
+    const bool has_checkpoint = std::ranges::any_of(plan.transfers, &Transfer::is_checkpoint);
+    if (has_checkpoint ? plan.unfinished_cause.empty() && wait.has_used_share(0.5)
+                       : wait.has_used_share(0.25)) {
+      break;
+    }
     if (state->error.empty() && wait.check_stall()) {
       driver.show_message("stage-out: the archive does not respond; ending the drain");
       wait.mark_archive_hung();

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/planted_bug.h"
+#include "staging/archive_directories.h"
 #include "staging/archive_wait.h"
 #include "staging/carried_report.h"
 #include "staging/child_call.h"
@@ -16,6 +17,7 @@
 #include "staging/name_conflicts.h"
 #include "staging/path_aliases.h"
 #include "staging/paths.h"
+#include "staging/posix_archive.h"
 
 namespace mayfly::staging {
 namespace {
@@ -31,8 +33,10 @@ bool is_any_failure(const FileRecord&) { return true; }
 /// A directory's failure may be the consequence of a fault below it.
 bool may_be_archive_fault(const FileRecord& record) {
   return record.error_code == kArchiveFault || record.error_code == kConflict ||
-         record.type == EntryType::kDirectory;
+         (record.type == EntryType::kDirectory && !is_name_conflict(record));
 }
+
+bool may_be_transient(const FileRecord& record) { return !is_name_conflict(record); }
 
 bool is_closed_file(const FileRecord& record) {
   return record.type != EntryType::kDirectory && !is_unclosed(record);
@@ -57,11 +61,10 @@ Transfer redirect_transfer(const Transfer& transfer, std::string destination) {
 /// Other users may have access to the parent, but not to the archive.
 Status create_private_directory(const std::string& path, const std::optional<ArchiveMount>& mount) {
   if (mount) RETURN_IF_ERROR(MountChecker().check_mount(*mount));
-  std::error_code ignored;  // The next call reports it.
-  std::filesystem::create_directories(std::filesystem::path(path).parent_path(), ignored);
-  if (::mkdir(path.c_str(), S_IRWXU) == 0 || errno == EEXIST) return {};
-  const int code = errno;
-  return make_system_error(code, fmt::format("cannot create the fallback directory {:?}", path));
+  const Status status = create_root_directory(get_posix_archive(), path, S_IRWXU);
+  if (status) return {};
+  return make_error(status.get_code(), "cannot create the fallback directory {:?}: {}", path,
+                    status.get_error().to_string());
 }
 
 class FinalStageOut {
@@ -172,7 +175,7 @@ class FinalStageOut {
     if (round_index == 0) {
       co_return co_await run_pass(state, PassKind::kArchive, transfer, select_everything());
     }
-    const auto predicate = round_index == 1 ? is_any_failure : may_be_archive_fault;
+    const auto predicate = round_index == 1 ? may_be_transient : may_be_archive_fault;
     const PathSelection selection = co_await select_paths(state, predicate);
     if (!selection.is_empty()) state.has_retried_paths = !selection.contains_path("");
     RecordCounts counts = co_await run_pass(state, PassKind::kArchive, transfer, selection);
@@ -254,7 +257,7 @@ class FinalStageOut {
     Transfer listing = redirect_transfer(state.transfer, "/.mayfly-listing");
     listing.mount.reset();
     listing.is_fallback = true;
-    co_await run_pass(state, PassKind::kListing, std::move(listing), select_everything());
+    co_await run_pass(state, PassKind::kListing, std::move(listing), state.selection);
   }
 
   Transfer make_fallback_transfer(const Transfer& transfer, std::string_view subdirectory) const {
@@ -329,23 +332,35 @@ class FinalStageOut {
       if (status) return ledger.end_pass(selection);
       FileRecord record = make_unlisted_record("", status.get_error().to_string());
       record.error_code = status.get_code();
+      record.filter_digest = transfer.filter.compute_digest();
       ledger.add_event(record);
-      state.needs_listing =
-          state.needs_listing || (!transfer.is_fallback && status.get_code() == kArchiveFault);
+      state.needs_listing |= !transfer.is_fallback &&
+                             (status.get_code() == kArchiveFault || status.get_code() == ECANCELED);
       return ledger.end_pass({});
     });
   }
 
   /// Fails with `kArchiveFault` if the job makes no progress for too long. `ledger` may be null.
   Task<Result<Totals>> run_job(TransferLedger* ledger, OpenJob request) {
-    if (wait_.is_abandoned()) co_return Error{ECANCELED, "staging was interrupted"};
-    if (!can_run_jobs()) co_return job_status_.get_error();
+    // The user who interrupts the copy still has to learn which files it lacks.
+    const bool is_listing = request.mode == JobMode::kDryRun;
+    const auto is_cancelled = [&] {
+      return is_listing ? !driver_.is_responsible() : wait_.is_abandoned();
+    };
+    if (is_cancelled()) co_return Error{ECANCELED, "staging was interrupted"};
+    if (job_failure_count_ >= kMaxJobFailureCount) co_return job_status_.get_error();
     const bool uses_archive = !request.transfer.is_fallback;
     const std::string destination = request.transfer.archive_directory;
-    const Error hang_error = make_error(kArchiveFault, "{:?} does not respond", destination);
+    const Error hang_error =
+        make_error(kArchiveFault, "{:?} does not respond, or is too slow", destination);
     if (uses_archive && wait_.should_skip_archive()) co_return hang_error;
     wait_.begin_operation(destination, uses_archive && has_fallback());
-    if (!uses_archive) wait_.use_full_timeout();
+    if (wait_.is_abandoned()) {
+      wait_.mark_archive_hung();
+    } else if (!uses_archive) {
+      wait_.use_full_timeout();
+    }
+    const Duration start_time = wait_.get_running_time();
     std::string last_progress;
     bool is_stalled = false;
     const JobWatcher watcher{
@@ -357,11 +372,13 @@ class FinalStageOut {
             [&](const Progress& progress) {
               if (std::exchange(last_progress, encode(progress).bytes) != last_progress)
                 wait_.record_progress();
+              is_stalled |= uses_archive &&
+                            wait_.is_too_slow(progress, wait_.get_running_time() - start_time);
             },
         .should_cancel =
             [&] {
               is_stalled = is_stalled || wait_.check_stall();
-              return is_stalled || wait_.is_abandoned();
+              return is_stalled || is_cancelled();
             }};
     Result<Totals> totals = co_await driver_.run_job(request, watcher);
     if (!totals && is_stalled) {
@@ -415,13 +432,13 @@ class FinalStageOut {
     const RecordCounts counts = sum_counts();
     if (counts.failure_count == 0 && counts.warning_count == 0) return;
     uint64_t lost_count = 0;
-    std::ignore =
-        get_report_lines()([&](const ReportLine& line) {  // The report has the same error.
-          if (!line.record.warning.empty()) driver_.show_message(describe_warning(line));
-          if (!line.record.error || line.record.marks_unfinished_job) return;
-          driver_.show_message(describe_failure(line));
-          if (!line.record.saved_copy && line.record.type != EntryType::kDirectory) ++lost_count;
-        });
+    const Status status = get_report_lines()([&](const ReportLine& line) {
+      if (!line.record.warning.empty()) driver_.show_message(describe_warning(line));
+      if (!line.record.error || line.record.marks_unfinished_job) return;
+      driver_.show_message(describe_failure(line));
+      if (!line.record.saved_copy && line.record.type != EntryType::kDirectory) ++lost_count;
+    });
+    if (!status) driver_.show_message("stage-out: " + status.get_error().to_string());
     if (lost_count == 0) return;
     driver_.show_message(
         fmt::format("stage-out: giving up {} named above as failed and not saved; teardown "

@@ -102,11 +102,8 @@ void reserve_report_path(Transfer& transfer, const std::string& report_path) {
     const auto parent = find_relative_path(file.parent_path() / ".", transfer.archive_directory);
     if (!parent) continue;
     const std::string path = join_path(*parent, file.filename().native());
-    if (transfer.direction == Direction::kStageIn) {
-      transfer.filter.exclude_path(path);
-    } else {
-      transfer.reserved_paths.push_back(path);
-    }
+    const bool is_stage_in = transfer.direction == Direction::kStageIn;
+    (is_stage_in ? transfer.filter.excluded_paths : transfer.reserved_paths).push_back(path);
   }
 }
 

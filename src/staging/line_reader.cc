@@ -1,5 +1,7 @@
 #include "staging/line_reader.h"
 
+#include <iostream>
+
 #include "base/units.h"
 
 namespace mayfly {
@@ -14,11 +16,12 @@ LineReader::LineReader(std::string_view description, const std::string& path, ch
     : name_(fmt::format("{} {:?}", description, path)),
       delimiter_(delimiter),
       buffer_(kMaxLineLength),
-      input_(path == "-" ? "/dev/stdin" : path),
-      open_error_code_(errno) {}
+      file_(path == "-" ? "" : path),
+      open_error_code_(path == "-" || file_.is_open() ? 0 : errno),
+      input_(path == "-" ? std::cin : file_) {}
 
 Result<std::optional<std::string_view>> LineReader::read_line() {
-  if (!input_.is_open()) return make_system_error(open_error_code_, "cannot read the " + name_);
+  if (open_error_code_ != 0) return make_system_error(open_error_code_, "cannot read the " + name_);
   while (input_.getline(buffer_.data(), kMaxLineLength, delimiter_)) {
     ++line_number_;
     std::string_view line(buffer_.data(), input_.gcount() - (input_.eof() ? 0 : 1));
@@ -31,7 +34,8 @@ Result<std::optional<std::string_view>> LineReader::read_line() {
     }
     if (line.find_first_not_of(" \t") != std::string_view::npos) return line;
   }
-  if (input_.bad()) return make_system_error(errno, "cannot read the " + name_);
+  if (input_.bad() || (&input_ == &std::cin && std::ferror(stdin) != 0))
+    return make_system_error(errno, "cannot read the " + name_);
   if (input_.eof()) return std::nullopt;
   ++line_number_;
   return make_line_error(fmt::format("longer than {} bytes", kMaxLineLength));

@@ -29,8 +29,9 @@ class LineReader {
   const std::string name_;
   const char delimiter_;
   std::vector<char> buffer_;
-  std::ifstream input_;
+  std::ifstream file_;
   const int open_error_code_;
+  std::istream& input_;  ///< `file_` or standard input.
   uint64_t line_number_ = 0;
 };
 

@@ -17,9 +17,10 @@ constexpr Duration kRetryDelay = 100ms;
 /// Returns whether a node that sees `other` has a mount that one that sees `mount` lacks.
 bool is_covered_by(const ArchiveMount& mount, const ArchiveMount& other) {
   if (is_node_local(other.file_system_type) && other.boot_id != mount.boot_id) return false;
+  if (is_node_local(mount.file_system_type) && !is_node_local(other.file_system_type)) return true;
   const auto get_depth = [](const ArchiveMount& view) {
-    return std::pair(split_path(view.mount_point).size(),
-                     view.file_system_type != AUTOFS_SUPER_MAGIC);
+    return std::tuple(split_path(view.mount_point).size(), view.layer_count,
+                      view.file_system_type != AUTOFS_SUPER_MAGIC);
   };
   return get_depth(other) > get_depth(mount);
 }
@@ -57,6 +58,10 @@ Result<MountSurvey> survey_archive_mount(const DaemonConnector& connector,
     // This host may export the file system, and need no mount for it.
     if (local_mount) RETURN_IF_ERROR(MountChecker().check_mount(other));
     if (!local_mount) survey.mount = other;
+  }
+  if (survey.mount && !reply.inner_mount_points.empty()) {
+    survey.mount->inner_mount_points = reply.inner_mount_points;
+    if (local_mount) RETURN_IF_ERROR(MountChecker().check_mount(*survey.mount));
   }
   survey.is_missing_on_a_node = (survey.mount && reply.has_failed_node) ||
                                 std::ranges::any_of(reply.mounts, [&](const ArchiveMount& other) {

@@ -1,5 +1,7 @@
 #include "staging/node_queries.h"
 
+#include <set>
+
 #include "base/task_group.h"
 #include "staging/mount_handover.h"
 
@@ -35,8 +37,12 @@ void add_mount(std::vector<ArchiveMount>& mounts, const ArchiveMount& mount) {
 
 Task<Result<DescribeArchiveMount::Reply>> describe_mount(const StagingEnvironment& environment,
                                                          std::string path) {
-  const Result<ArchiveMount> mount = co_await environment.throttle.run_function(
-      {ArchivePriority::kDemand}, [&] { return describe_archive_mount(path); });
+  const Result<ArchiveMount> mount =
+      co_await environment.throttle.run_function({ArchivePriority::kForeground}, [&] {
+        Result<ArchiveMount> mount = describe_archive_mount(path);
+        if (mount) mount->inner_mount_points = list_inner_mount_points(path);
+        return mount;
+      });
   co_return mount ? std::optional(*mount) : std::nullopt;
 }
 
@@ -64,14 +70,21 @@ Task<Result<SurveyArchiveMounts::Reply>> NodeQueries::survey_mounts(std::string 
   const DescribeArchiveMount request{std::move(path)};
   const CallOptions options{.deadline = environment_.executor.get_time() + kImportRequestTimeout};
   SurveyArchiveMounts::Reply survey;
+  std::set<std::vector<std::string>> inner_lists;
   std::ignore =
       co_await run_concurrently(nodes.size(), nodes.size(), [&](size_t index) -> Task<Status> {
         const auto reply = co_await environment_.endpoint.call(nodes[index], request, options);
         survey.has_silent_node |= !reply;
         survey.has_failed_node |= reply && !*reply;
-        if (reply && *reply) add_mount(survey.mounts, **reply);
+        if (!reply || !*reply) co_return {};
+        add_mount(survey.mounts, **reply);
+        inner_lists.insert((*reply)->inner_mount_points);
         co_return {};
       });
+  std::set<std::string> inner_paths;
+  for (const auto& paths : inner_lists) inner_paths.insert(paths.begin(), paths.end());
+  survey.inner_mount_points.assign(inner_paths.begin(), inner_paths.end());
+  survey.has_failed_node |= inner_lists.size() > 1;
   co_return survey;
 }
 

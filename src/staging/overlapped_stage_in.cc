@@ -1,7 +1,8 @@
 #include "staging/overlapped_stage_in.h"
 
+#include <unistd.h>
+
 #include <filesystem>
-#include <fstream>
 
 #include "staging/archive_source.h"
 #include "staging/path_aliases.h"
@@ -14,6 +15,8 @@ namespace {
 constexpr Duration kReplyTimeout = staging::kImportRequestTimeout + 1s;
 /// How long a request is repeated while daemons or shards are unavailable.
 constexpr Duration kUnavailableTimeout = 60s;
+/// How long a stage-out waits for input while the store is nearly full or read-only.
+constexpr Duration kRefusalTimeout = 5s;
 constexpr Duration kSleepInterval = 10ms;
 constexpr Duration kMaxPollInterval = 1s;
 /// The filter is stored with each pending directory, and sent with each entry.
@@ -153,18 +156,24 @@ void OverlappedStageIn::show_summary(const ImportState& state) const {
 Status OverlappedStageIn::report_failures(const std::string& report_path) {
   ASSIGN_OR_RETURN(const auto reply, call_daemon(staging::QueryImportState{}));
   if (reply.state.shards_with_failures.empty()) return {};
-  std::ofstream report;
-  if (!report_path.empty()) report.open(report_path, std::ios::app);
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> report(std::fopen(report_path.c_str(), "ae"),
+                                                         std::fclose);
   uint64_t failure_count = 0;
   RETURN_IF_ERROR(visit_failures(reply.state, [&](const ImportFailure& failure) {
     const ReportLine line = make_report_line(failure);
     std::fprintf(options_.output, "%s\n", describe_failure(line).c_str());
-    if (report.is_open()) report << format_report_line(line) << '\n';
+    if (report) std::fprintf(report.get(), "%s\n", format_report_line(line).c_str());
     ++failure_count;
     return Status();
   }));
-  return make_error(EIO, "stage-in failed for {}{}", format_count(failure_count, "path"),
-                    report.flush() ? "" : "; they could not be added to the report");
+  // A stream cannot be synced.
+  const bool is_added = report && std::fflush(report.get()) == 0 &&
+                        std::ferror(report.get()) == 0 &&
+                        (::fsync(::fileno(report.get())) == 0 || errno == EINVAL) &&
+                        std::fclose(report.release()) == 0;
+  return make_error(
+      EIO, "stage-in failed for {}{}", format_count(failure_count, "path"),
+      is_added || report_path.empty() ? "" : "; they could not be added to the report");
 }
 
 Status OverlappedStageIn::visit_failures(
@@ -180,11 +189,11 @@ Status OverlappedStageIn::visit_failures(
   return {};
 }
 
-Status OverlappedStageIn::wait_until_replaceable(const std::string& archive_directory) {
+Result<bool> OverlappedStageIn::wait_until_replaceable(const std::string& archive_directory) {
   ASSIGN_OR_RETURN(const auto inputs, call_daemon(staging::ListImportDirectories{}));
   const auto input =
       std::ranges::find_if(inputs, std::bind_front(are_directories_nested, archive_directory));
-  if (input == inputs.end()) return {};
+  if (input == inputs.end()) return true;
   const std::string overlap =
       fmt::format("the stage-out to {:?} overlaps the input {:?}", archive_directory, *input);
   TimePoint writable_time = options_.runtime.get_time();
@@ -195,20 +204,20 @@ Status OverlappedStageIn::wait_until_replaceable(const std::string& archive_dire
       if (!previous)
         std::fprintf(options_.output, "mayfly: %s; waiting for the stage-in\n", overlap.c_str());
       if (!reply.may_refuse_data) writable_time = options_.runtime.get_time();
-      if (options_.runtime.get_time() - writable_time > kUnavailableTimeout) {
-        return make_error(ENOSPC, "{}, which cannot arrive in a full or read-only store", overlap);
-      }
+      if (options_.runtime.get_time() - writable_time > kRefusalTimeout) return false;
       RETURN_IF_ERROR(sleep_unless_interrupted(kMaxPollInterval / 4));
     } else if (reply.state == previous) {
       break;
     }
     previous = reply.state;
   }
-  return visit_failures(*previous, [&](const ImportFailure& failure) -> Status {
-    if (!failure.type || !are_directories_nested(failure.source_path, archive_directory)) return {};
-    return make_error(EIO, "{}, of which {:?} has not arrived: {}", overlap, failure.source_path,
-                      failure.error);
-  });
+  bool has_failed_input = false;
+  RETURN_IF_ERROR(visit_failures(*previous, [&](const ImportFailure& failure) {
+    has_failed_input |=
+        failure.type && are_directories_nested(failure.source_path, archive_directory);
+    return Status();
+  }));
+  return !has_failed_input;
 }
 
 ReportLine OverlappedStageIn::make_report_line(const ImportFailure& failure) const {

@@ -30,9 +30,9 @@ class OverlappedStageIn {
   /// Fails if there is one.
   Status report_failures(const std::string& report_path);
 
-  /// Returns once a stage-out to the absolute `archive_directory` cannot replace a file that an
-  /// import of any client still needs. Fails if such a file has failed or cannot arrive.
-  Status wait_until_replaceable(const std::string& archive_directory);
+  /// Returns true once a stage-out to the absolute `archive_directory` cannot replace a file that
+  /// an import of any client still needs. Returns false if such a file has failed or cannot arrive.
+  Result<bool> wait_until_replaceable(const std::string& archive_directory);
 
  private:
   template <typename Request>

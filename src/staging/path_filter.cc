@@ -4,9 +4,8 @@
 
 #include <algorithm>
 
-#include <absl/strings/str_replace.h>
-
 #include "base/units.h"
+#include "staging/checksum.h"
 
 namespace mayfly {
 namespace {
@@ -106,15 +105,16 @@ Status PathFilter::add_rule(bool is_include, std::string_view text) {
                     rules.size(), kMaxRuleBytes / kKiB);
 }
 
-void PathFilter::exclude_path(std::string_view path) {
-  std::string pattern = fmt::format("/{}", path);
-  if (path.find_first_of("*?[") != std::string_view::npos) {
-    absl::StrReplaceAll({{"\\", "\\\\"}, {"*", "\\*"}, {"?", "\\?"}, {"[", "\\["}}, &pattern);
+std::string PathFilter::compute_digest() const {
+  std::string text;
+  for (const Rule& rule : rules) {
+    text += fmt::format("{:d}{}{}", rule.is_include, rule.pattern, '\0');
   }
-  rules.insert(rules.begin(), {false, std::move(pattern)});
+  return fmt::format("{:016x}", compute_crc64(text));
 }
 
 bool PathFilter::is_excluded(std::string_view path, bool is_directory) const {
+  if (std::ranges::count(excluded_paths, path) != 0) return true;
   const auto rule = std::ranges::find_if(
       rules, [&](const Rule& rule) { return match_pattern(rule.pattern, path, is_directory); });
   return rule != rules.end() && !rule->is_include;

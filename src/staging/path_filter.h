@@ -16,13 +16,14 @@ struct PathFilter {
   };
 
   std::vector<Rule> rules;
+  std::vector<std::string> excluded_paths;  ///< Exact ones, whatever `rules` say.
 
   /// Appends the value of `--include` or `--exclude`. The prefixes "+ " and "- " override
   /// `is_include`, and "!" removes all earlier rules. Fails if the rules exceed 64 KiB.
   Status add_rule(bool is_include, std::string_view text);
 
-  /// Excludes exactly `path`, whatever the other rules say.
-  void exclude_path(std::string_view path);
+  /// Returns a text that identifies `rules`.
+  std::string compute_digest() const;
 
   /// Returns whether the first rule that matches `path`, which is relative to the staged directory,
   /// excludes it. The caller does not descend into an excluded directory.

@@ -32,11 +32,23 @@ bool PathSelection::contains_path(std::string_view path) const {
   return paths_.contains(path) || (!path.empty() && contains_path(get_parent_path(path)));
 }
 
-std::vector<std::vector<std::string>> PathSelection::split_into_parts() const {
+std::vector<std::vector<std::string>> PathSelection::split_into_parts(
+    const PathFilter& filter) const {
+  const auto is_reached = [&](std::string path) {
+    do {
+      path = get_parent_path(path);
+      if (!path.empty() && filter.is_excluded(path, true)) return false;
+    } while (!paths_.contains(path));
+    return true;
+  };
+  PathSelection nested;
   std::vector<std::vector<std::string>> parts;
   size_t part_bytes = kMaxPartBytes;
   for (const std::string& path : paths_) {
-    if (!path.empty() && contains_path(get_parent_path(path))) continue;
+    if (!path.empty() && contains_path(get_parent_path(path))) {
+      if (!is_reached(path)) nested.paths_.insert(path);
+      continue;
+    }
     if (part_bytes >= kMaxPartBytes) {
       parts.emplace_back();
       part_bytes = 0;
@@ -44,6 +56,8 @@ std::vector<std::vector<std::string>> PathSelection::split_into_parts() const {
     parts.back().push_back(path);
     part_bytes += sizeof(std::string) + path.size();
   }
+  if (!nested.is_empty())
+    std::ranges::move(nested.split_into_parts(filter), std::back_inserter(parts));
   return parts;
 }
 
@@ -80,6 +94,7 @@ Result<PathSelection> select_failed_paths(const std::string& report_path,
   }
   ReportReader reader(report_path);
   PathSelection selection;
+  const std::string filter_digest = transfer.filter.compute_digest();
   bool has_line = false;
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader.read_line());
@@ -90,7 +105,18 @@ Result<PathSelection> select_failed_paths(const std::string& report_path,
     const bool lacks_sha256 =
         transfer.computes_sha256 && record.type == EntryType::kRegular && record.sha256.empty();
     if (record.marks_unfinished_job) continue;
-    if (record.error || lacks_sha256) RETURN_IF_ERROR(selection.add_path(record.path));
+    if (!record.error && !lacks_sha256) continue;
+    if (record.filter_digest.empty()) {
+      const bool is_directory = record.type == EntryType::kDirectory;
+      if (!record.path.empty() && transfer.filter.is_excluded(record.path, is_directory)) continue;
+    } else if (record.filter_digest != filter_digest) {
+      // The report does not name the files below it, so it could not say which are still missing.
+      return make_error(
+          EINVAL,
+          "{:?} has failed with other --include and --exclude options; --retry needs the same",
+          join_path(transfer.archive_directory, record.path));
+    }
+    RETURN_IF_ERROR(selection.add_path(record.path));
   }
   if (has_line) return selection;
   return make_error(EINVAL, "the report {:?} has no line for the archive directory {:?}",

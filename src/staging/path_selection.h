@@ -20,8 +20,9 @@ class PathSelection {
   /// Returns whether the normalized `path` or one of its ancestors was added.
   bool contains_path(std::string_view path) const;
 
-  /// Divides the paths into lists that fit into one message each. No path lies within another.
-  std::vector<std::vector<std::string>> split_into_parts() const;
+  /// Divides the paths into lists that fit into one message each. No path lies within another of
+  /// its list. A path is left out if the walk of an ancestor reaches it despite `filter`.
+  std::vector<std::vector<std::string>> split_into_parts(const PathFilter& filter = {}) const;
 
  private:
   std::set<std::string, std::less<>> paths_;
@@ -34,7 +35,9 @@ Result<PathSelection> read_file_list(const std::string& list_path, char delimite
 Status read_filter_rules(const std::string& list_path, bool is_include, PathFilter& filter);
 
 /// Returns the paths that the report lists for the archive directory of the normalized `transfer`
-/// as failed, or without a checksum that `transfer` needs. Fails if it has no line of `transfer`.
+/// as failed, or without a checksum that `transfer` needs. It leaves out the files that the filter
+/// excludes. Fails if the report has no line of `transfer`, or has a directory that failed with
+/// another filter.
 Result<PathSelection> select_failed_paths(const std::string& report_path, const Transfer& transfer);
 
 /// Adds the lines of the report to `writer`, except those that `selection` of `transfer` repeats.

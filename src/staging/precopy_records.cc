@@ -50,8 +50,9 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
   ASSIGN_OR_RETURN(record.checksum, get_checksum(object, "checksum"));
   ASSIGN_OR_RETURN(record.sha256, get_sha256(object));
   record.is_open = object.value("open", Json()) == true;
-  record.is_unconfirmed = object.value("interruption", Json()) == "unconfirmed";
   record.has_superseded_death = object.value("interruption", Json()) == "superseded";
+  // Other releases write further values, such as "after_sync". None of them is a close.
+  record.is_unconfirmed = object.contains("interruption") && !record.has_superseded_death;
   record.keeps_replaced_file = object.value("appended", Json()) == true;
   record.was_name_free = object.value("name_free", Json()) == true;
   if (!object.contains("replaced_size")) return {};

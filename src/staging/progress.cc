@@ -44,6 +44,21 @@ void Progress::add_counters(const Progress& other) {
   hashed_bytes += other.hashed_bytes;
 }
 
+double estimate_remaining_seconds(const Progress& progress, Duration elapsed) {
+  const auto file_count =
+      static_cast<double>(progress.total_file_count.value_or(progress.found_file_count));
+  const auto started_count =
+      static_cast<double>(std::max(progress.finished_file_count, progress.opened_file_count));
+  const double waiting_count = std::max(file_count - started_count, 0.0);
+  if (progress.copied_bytes == 0 || progress.opened_file_count == 0) {
+    return progress.finished_file_count == 0 ? 0
+                                             : to_seconds(elapsed) * waiting_count / started_count;
+  }
+  const double total_bytes =
+      static_cast<double>(progress.opened_bytes) * (1 + waiting_count / started_count);
+  return to_seconds(elapsed) * (total_bytes / static_cast<double>(progress.copied_bytes) - 1);
+}
+
 std::string format_count(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }

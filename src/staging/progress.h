@@ -22,6 +22,10 @@ struct Progress {
   void add_counters(const Progress& other);
 };
 
+/// Returns how many more seconds a job takes at the rate with which it has made `progress` in
+/// `elapsed`, or 0 before it has a rate.
+double estimate_remaining_seconds(const Progress& progress, Duration elapsed);
+
 /// Returns a text such as "1.5 GiB".
 std::string format_bytes(double byte_count);
 

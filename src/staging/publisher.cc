@@ -5,6 +5,17 @@ namespace {
 
 constexpr Duration kProgressInterval = 250ms;
 
+/// Repeats `request` until it has an outcome, and revokes `attempt` if that is an error.
+template <typename Request>
+Task<> call_coordinator(Endpoint& endpoint, Attempt& attempt, Request request) {
+  while (attempt.check_active()) {
+    const Status status = co_await endpoint.call(attempt.get_job().coordinator, request);
+    if (status) co_return;
+    if (status.get_code() != kOutcomeUnknown) co_return attempt.mark_revoked();
+    co_await sleep_for(kCancellationPollInterval);
+  }
+}
+
 }  // namespace
 
 Task<Status> Publisher::publish_events(Attempt& attempt, std::vector<ReportEvent> events,
@@ -24,13 +35,13 @@ Task<Status> Publisher::publish_events(Attempt& attempt, std::vector<ReportEvent
 Task<> Publisher::send_events(Attempt& attempt, CreditPool& mutex, PublishEvents request) {
   const Credit lock = co_await mutex.acquire(1);
   request.sequence = ++last_sequence_;
-  while (attempt.check_active()) {
-    const Status status =
-        co_await environment_.endpoint.call(attempt.get_job().coordinator, request);
-    if (status) co_return;
-    if (status.get_code() != kOutcomeUnknown) co_return attempt.mark_revoked();
-    co_await sleep_for(kCancellationPollInterval);
-  }
+  co_await call_coordinator(environment_.endpoint, attempt, std::move(request));
+}
+
+Task<Status> Publisher::confirm_client(Attempt& attempt) {
+  co_await call_coordinator(environment_.endpoint, attempt,
+                            ConfirmClient{attempt.get_lineage().front()});
+  co_return attempt.check_active();
 }
 
 void Publisher::add_progress(const Attempt& attempt, const Progress& increment) {

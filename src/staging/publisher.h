@@ -6,6 +6,15 @@
 
 namespace mayfly::staging {
 
+/// Succeeds once the job's client has shown that it was alive after this request was sent.
+struct ConfirmClient {
+  static constexpr std::string_view kName = "staging.ConfirmClient";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  AttemptId root_attempt;
+};
+
 /// Sends the report events and the progress of this node's attempts to their coordinators.
 class Publisher {
  public:
@@ -16,6 +25,9 @@ class Publisher {
   /// `attempt` is cancelled.
   Task<Status> publish_events(Attempt& attempt, std::vector<ReportEvent> events,
                               std::optional<AttemptId> revoked_attempt = {});
+
+  /// Calls `ConfirmClient`. Fails only if `attempt` is cancelled.
+  Task<Status> confirm_client(Attempt& attempt);
 
   /// Accumulates `increment` and sends it soon, unreliably.
   void add_progress(const Attempt& attempt, const Progress& increment);

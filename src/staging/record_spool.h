@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdio>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <variant>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "staging/report_format.h"
 
 namespace mayfly {
@@ -19,8 +21,8 @@ using ReportEvent = std::variant<FileRecord, Retraction>;
 using LineHandler = std::function<void(const ReportLine&)>;
 
 /// Keeps records in an unlinked file in the temporary directory, since a later event may retract
-/// them; only the retractions stay in memory. Errors are deferred to `read_lines`. The methods
-/// block.
+/// them. The retractions stay in memory, and so do the records that the file does not take. The
+/// methods block.
 class RecordSpool {
  public:
   /// Assigns the following events to a new transfer.
@@ -31,8 +33,6 @@ class RecordSpool {
   Status read_lines(const LineHandler& on_line) const;
 
  private:
-  using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
-
   struct SpooledRetraction {
     std::string path;
     uint64_t record_count = 0;  ///< The number of the transfer's records that precede it.
@@ -43,10 +43,12 @@ class RecordSpool {
     std::vector<SpooledRetraction> retractions;
   };
 
-  Status create_file();
+  void flush_tail();
 
-  File file_{nullptr, std::fclose};
-  Status status_;
+  FileDescriptor file_;
+  std::vector<size_t> page_sizes_;  ///< Of the parts of `file_`, each of which has whole records.
+  uint64_t file_size_ = 0;
+  std::deque<std::string> tail_pages_;  ///< They follow those of `file_`.
   std::vector<SpooledTransfer> transfers_;
 };
 

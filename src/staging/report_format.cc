@@ -40,6 +40,7 @@ Status parse_outcome(const Json& object, FileRecord& record) {
   if (status == "failed") {
     ASSIGN_OR_RETURN(record.error, get_string(object, "error"));
     ASSIGN_OR_RETURN(record.saved_copy, get_saved_copy(object));
+    if (object.value("filter", Json()).is_string()) record.filter_digest = object["filter"];
     record.marks_unfinished_job = object.value("unfinished", Json()) == true;
     return {};
   }
@@ -89,6 +90,7 @@ std::string format_report_line(const ReportLine& line) {
     object["saved_checksum"] = format_checksum(copy->checksum);
     object["partial"] = copy->is_partial;
   }
+  if (!record.filter_digest.empty()) object["filter"] = record.filter_digest;
   if (record.marks_unfinished_job) object["unfinished"] = true;
   if (!line.job_label.empty()) object["job"] = line.job_label;
   object["version"] = kFormatVersion;

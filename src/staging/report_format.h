@@ -48,6 +48,11 @@ struct FileRecord {
   std::optional<SavedCopy> saved_copy;
   bool marks_unfinished_job = false;
   std::string warning;  ///< Why a file that has its final name may be incomplete; usually empty.
+  /// The archive had no space for a new copy. A report does not store it.
+  bool lacks_space = false;
+  /// `PathFilter::compute_digest` of the transfer, for a failed path that may have entries below
+  /// it.
+  std::string filter_digest;
 
   bool is_valid() const { return type <= EntryType::kOther && method <= CopyMethod::kSkipped; }
   friend bool operator==(const FileRecord&, const FileRecord&) = default;

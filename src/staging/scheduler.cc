@@ -2,6 +2,8 @@
 
 #include "base/planted_bug.h"
 #include "base/task_group.h"
+#include "staging/archive_files.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
@@ -9,8 +11,51 @@ namespace {
 constexpr size_t kMaxRemoteFailureCount = 3;
 constexpr size_t kBroadcastConcurrency = 16;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kAbandonmentPollInterval = 500ms;
+
+/// Fails if the receiver cannot write a file for `job` because of an archive fault other than lack
+/// of space.
+struct ProbeWrite {
+  static constexpr std::string_view kName = "staging.ProbeWrite";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  Job job;
+};
+
+Task<Status> probe_write(const StagingEnvironment& environment, Job job) {
+  const Attempt probe(environment, job, Lineage(1, {environment.executor.get_random()}));
+  const std::string name = TemporaryName{job.id, probe.get_id()}.to_string();
+  const std::string path = join_path(
+      job.mode == JobMode::kCopy ? job.transfer.archive_directory : job.transfer.precopy_directory,
+      name);
+  const Status status = co_await probe.call_archive([&](Archive& archive) {
+    Status status = write_text(archive, path, 0, name);
+    std::ignore = archive.unlink_file(path);
+    return status;
+  });
+  co_return probe.has_found_archive_broken() ? status : Status();
+}
+
+bool has_copied_nothing(const WorkResult& result) {
+  const Totals& totals = result.totals;
+  return totals.copied_file_count + totals.precopied_file_count + totals.skipped_file_count == 0 &&
+         std::ranges::all_of(result.records,
+                             [](const FileRecord& record) { return record.error.has_value(); });
+}
 
 }  // namespace
+
+struct Scheduler::ServedWork {
+  ServedWork(const StagingEnvironment& environment, RunWork request)
+      : attempt(environment, std::move(request.job), std::move(request.lineage)),
+        work(std::move(request.work)) {}
+
+  Attempt attempt;
+  Work work;
+  std::optional<Result<WorkResult>> result;
+  Condition finished;
+};
 
 Scheduler::Scheduler(const StagingEnvironment& environment, Publisher& publisher,
                      WorkHandler work_handler)
@@ -18,6 +63,9 @@ Scheduler::Scheduler(const StagingEnvironment& environment, Publisher& publisher
   Endpoint& endpoint = environment.endpoint;
   endpoint.handle_calls<RunWork>([this](CallContext& context, RunWork request) {
     return serve_work(context.sender, std::move(request));
+  });
+  endpoint.handle_calls<ProbeWrite>([this](CallContext&, ProbeWrite request) {
+    return probe_write(environment_, std::move(request.job));
   });
   endpoint.handle_calls<ClaimWork>(
       [this](CallContext&, ClaimWork request) { return serve_claim(request); });
@@ -96,36 +144,84 @@ Task<bool> Scheduler::broadcast_revocation(AttemptId attempt,
 Task<Result<WorkResult>> Scheduler::serve_work(NodeId sender, RunWork request) {
   if (request.worker_lease != environment_.membership.get_lease_id()) co_return Error{kLeaseEnded};
   if (!std::holds_alternative<DirectoryWork>(request.work)) {
-    co_return co_await claim_and_run_work(sender, request);
+    co_return co_await run_until_abandoned(sender, std::move(request));
   }
   // A directory waits for its subdirectories, so queueing them could deadlock.
   if (directory_attempt_count_ >= get_staging_concurrency(environment_.memory_bytes)) {
     co_return Error{EBUSY};
   }
   ++directory_attempt_count_;
-  Result<WorkResult> result = co_await claim_and_run_work(sender, request);
+  Result<WorkResult> result = co_await run_until_abandoned(sender, std::move(request));
   --directory_attempt_count_;
   co_return result;
 }
 
-Task<Result<WorkResult>> Scheduler::claim_and_run_work(NodeId sender, RunWork& request) {
-  Attempt attempt(environment_, std::move(request.job), std::move(request.lineage));
-  register_attempt(attempt);
+Task<Result<WorkResult>> Scheduler::run_until_abandoned(NodeId sender, RunWork request) {
+  const Job& job = request.job;
+  if (hang_detector_.is_hung() && !job.transfer.is_fallback && job.mode != JobMode::kMeasure &&
+      sender != environment_.endpoint.get_self()) {
+    co_return Error{kArchiveFault};
+  }
+  const auto served = std::make_shared<ServedWork>(environment_, std::move(request));
+  register_attempt(served->attempt);
+  hang_detector_.start_watching();
+  environment_.executor.spawn(store_result(sender, served));
+  while (!served->result && !served->attempt.is_abandoned()) {
+    co_await served->finished.wait(environment_.executor.get_time() + kAbandonmentPollInterval);
+  }
+  if (!served->result) co_return Error{kArchiveFault};
+  co_return *std::move(served->result);
+}
+
+Task<> Scheduler::store_result(NodeId sender, std::shared_ptr<ServedWork> served) {
+  served->result = co_await claim_and_run_work(sender, served->attempt, served->work);
+  served->attempt.unlink();
+  served->finished.notify_all();
+}
+
+Task<Result<WorkResult>> Scheduler::claim_and_run_work(NodeId sender, Attempt& attempt,
+                                                       const Work& work) {
   // The sender of refused work finally runs it itself, so one node's missing mount fails no file.
   const Job& job = attempt.get_job();
-  if (job.transfer.mount && job.mode != JobMode::kMeasure &&
-      sender != environment_.endpoint.get_self()) {
+  const bool may_refuse = job.transfer.mount && job.mode != JobMode::kMeasure &&
+                          sender != environment_.endpoint.get_self();
+  if (may_refuse) {
     CO_RETURN_IF_ERROR(co_await attempt.call_archive([](Archive&) { return Status(); }));
+    if (co_await is_archive_broken(attempt, sender)) co_return Error{kArchiveFault};
   }
   // Without the claim, a delayed or duplicated request could run after its job has ended.
   const Status claim = co_await environment_.endpoint.call(sender, ClaimWork{attempt.get_id()});
   if (!is_bug_planted("staging_ignores_claim")) CO_RETURN_IF_ERROR(claim);
-  Result<WorkResult> result = co_await work_handler_(attempt, request.work);
+  Result<WorkResult> result = co_await work_handler_(attempt, work);
+  if (attempt.has_found_archive_broken()) {
+    suspect_directories_.insert(job.transfer.archive_directory);
+    if (may_refuse && result && has_copied_nothing(*result) &&
+        co_await is_archive_broken(attempt, sender)) {
+      attempt.mark_revoked();
+    }
+  }
   // Errors that an eviction caused must lead to a successor, not to failed files.
   const Status status = co_await attempt.confirm_lease();
   if (attempt.has_lease_ended()) co_return Error{kLeaseEnded};
   CO_RETURN_IF_ERROR(status);
   co_return result;
+}
+
+/// One node's client of the archive can fail alone, for example by becoming read-only. After such
+/// an error, this node leaves its work to `sender` while only that can write a file.
+Task<bool> Scheduler::is_archive_broken(const Attempt& attempt, NodeId sender) {
+  const Job& job = attempt.get_job();
+  const std::string& directory = job.transfer.archive_directory;
+  if (job.mode == JobMode::kDryRun || job.transfer.direction == Direction::kStageIn ||
+      !suspect_directories_.contains(directory)) {
+    co_return false;
+  }
+  if (co_await probe_write(environment_, job)) {
+    suspect_directories_.erase(directory);
+    co_return false;
+  }
+  const ProbeWrite request{job};
+  co_return (co_await environment_.endpoint.call(sender, request)).is_ok();
 }
 
 Task<Status> Scheduler::serve_claim(ClaimWork request) {
@@ -141,7 +237,8 @@ Task<Status> Scheduler::serve_claim(ClaimWork request) {
 Task<Result<RevokeAttempt::Reply>> Scheduler::serve_revocation(RevokeAttempt request) {
   RevokeAttempt::Reply reply{.epoch = environment_.membership.get_view().get_epoch()};
   for (Attempt& attempt : attempts_) {
-    if (std::ranges::count(attempt.get_lineage(), request.attempt) == 0) continue;
+    if (std::ranges::count(attempt.get_lineage(), request.attempt) == 0 || attempt.is_abandoned())
+      continue;
     reply.may_change_name |= attempt.check_active() || attempt.is_changing_name();
     attempt.mark_revoked();
     reply.is_running = true;

@@ -2,7 +2,9 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
+#include "staging/hang_detector.h"
 #include "staging/publisher.h"
 
 namespace mayfly::staging {
@@ -39,10 +41,15 @@ class Scheduler {
   Task<Status> fence_attempt(const Attempt& attempt);
 
  private:
+  struct ServedWork;
+
   NodeId choose_node(ShardId shard, size_t failure_count) const;
   Task<bool> broadcast_revocation(AttemptId attempt, bool RevokeAttempt::Reply::* is_busy);
   Task<Result<WorkResult>> serve_work(NodeId sender, RunWork request);
-  Task<Result<WorkResult>> claim_and_run_work(NodeId sender, RunWork& request);
+  Task<Result<WorkResult>> run_until_abandoned(NodeId sender, RunWork request);
+  Task<> store_result(NodeId sender, std::shared_ptr<ServedWork> served);
+  Task<Result<WorkResult>> claim_and_run_work(NodeId sender, Attempt& attempt, const Work& work);
+  Task<bool> is_archive_broken(const Attempt& attempt, NodeId sender);
   Task<Status> serve_claim(ClaimWork request);
   Task<Result<RevokeAttempt::Reply>> serve_revocation(RevokeAttempt request);
 
@@ -50,8 +57,11 @@ class Scheduler {
   Publisher& publisher_;
   const WorkHandler work_handler_;
   IntrusiveList<Attempt> attempts_;
+  HangDetector hang_detector_{environment_, attempts_};
   std::map<AttemptId, const Attempt*> unclaimed_attempts_;  ///< The values are their parents.
   size_t directory_attempt_count_ = 0;
+  std::set<std::string>
+      suspect_directories_;  ///< Archive directories that have failed on this node.
 };
 
 }  // namespace mayfly::staging

@@ -48,7 +48,9 @@ struct SurveyArchiveMounts {
   struct Reply {
     std::vector<ArchiveMount> mounts;  ///< Some of the answers, which differ from each other.
     bool has_silent_node = false;
-    bool has_failed_node = false;  ///< `path` has an error there, such as ESTALE.
+    /// `path` has an error there, such as ESTALE, or the node lacks one of `inner_mount_points`.
+    bool has_failed_node = false;
+    std::vector<std::string> inner_mount_points;  ///< Those of any node.
   };
 
   std::string path;

@@ -162,19 +162,27 @@ class StageInCopier final : public Copier {
           ASSIGN_OR_RETURN(target, archive.read_symlink(location.archive_path));
           return archive.get_attributes(location.archive_path);
         }));
-    CO_RETURN_IF_ERROR(co_await call_store(
-        "symlink",
-        attempt_.change_name(replace_with_symlink(location, target, source.preserved.mtime_ns))));
+    CO_ASSIGN_OR_RETURN(const EntryCondition condition, co_await observe_entry(location));
+    CO_RETURN_IF_ERROR(co_await change_name(
+        "symlink", replace_with_symlink(location, condition, target, source.preserved.mtime_ns)));
     co_return make_symlink_record(target);
   }
 
-  Task<Status> replace_with_symlink(const Location& location, const std::string& target,
-                                    int64_t mtime_ns) {
-    auto symlink = co_await file_system_.make_symlink(location.directory, location.name, target);
-    if (symlink.get_code() == EEXIST) {
-      CO_RETURN_IF_ERROR(co_await file_system_.unlink_file(location.directory, location.name));
-      symlink = co_await file_system_.make_symlink(location.directory, location.name, target);
+  /// Fails with kConflict if `change` finds its condition violated.
+  Task<Status> change_name(std::string_view operation, Task<Status> change) {
+    const Status status = co_await call_store(operation, attempt_.change_name(std::move(change)));
+    if (status.get_code() != ECANCELED) co_return status;
+    co_return Error{kConflict, "the destination changed in the store during the copy"};
+  }
+
+  Task<Status> replace_with_symlink(const Location& location, EntryCondition condition,
+                                    const std::string& target, int64_t mtime_ns) {
+    if (condition.file) {
+      CO_RETURN_IF_ERROR(
+          co_await file_system_.unlink_file_if(location.directory, location.name, condition));
     }
+    const auto symlink =
+        co_await file_system_.make_symlink(location.directory, location.name, target);
     CO_RETURN_IF_ERROR(symlink);
     const AttributeChange change{.mtime_ns = mtime_ns};
     CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(symlink->id, change));
@@ -189,6 +197,8 @@ class StageInCopier final : public Copier {
     CO_RETURN_IF_ERROR(entry);
     if (entry->type == FileType::kDirectory)
       co_return make_system_error(EISDIR, "open in the store");
+    // A file that was written after the command has been killed is not its to replace.
+    CO_RETURN_IF_ERROR(co_await context_.publisher.confirm_client(attempt_));
     co_return EntryCondition{.file = entry->id, .ctime_ns = entry->ctime_ns};
   }
 
@@ -202,7 +212,15 @@ class StageInCopier final : public Copier {
       CO_ASSIGN_OR_RETURN(auto record, co_await copy_small_file(location, source, attributes));
       if (record) co_return *std::move(record);
     }
-    CO_ASSIGN_OR_RETURN(const EntryCondition condition, co_await observe_entry(location));
+    CO_ASSIGN_OR_RETURN(EntryCondition condition, co_await observe_entry(location));
+    if (condition.file) {
+      // Below a third of the capacity, there is space for two versions of all files at once.
+      CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await file_system_.get_usage());
+      if (usage.available_bytes < usage.capacity_bytes / 3 * 2) {
+        CO_RETURN_IF_ERROR(co_await change_name("unlink", free_old_version(location, condition)));
+        condition = {.must_be_absent = true};
+      }
+    }
     CO_RETURN_IF_ERROR(attempt_.check_active());
     const Result<FileRecord> record = co_await use_store_file(
         file_system_,
@@ -213,11 +231,26 @@ class StageInCopier final : public Copier {
         });
     // The store may have space for only one version.
     if (record.get_code() == ENOSPC && condition.file &&
-        co_await attempt_.change_name(
-            file_system_.unlink_file_if(location.directory, location.name, condition))) {
+        co_await change_name("unlink", free_old_version(location, condition))) {
       co_return Error{kConflict, record.get_error().to_string()};
     }
     co_return record;
+  }
+
+  /// Unlinks `condition.file`, and truncates it if that was its last name, because an unlink frees
+  /// the data only later.
+  Task<Status> free_old_version(const Location& location, EntryCondition condition) {
+    const Result<OpenedFile> file = co_await file_system_.open_file(*condition.file, {});
+    const Status status =
+        co_await file_system_.unlink_file_if(location.directory, location.name, condition);
+    if (!file) co_return status;
+    const Result<Attributes> attributes = co_await file_system_.collect_attributes(*condition.file);
+    if (status && attributes && !attributes->is_linked) {
+      const AttributeChange truncation{.size = 0};
+      std::ignore = co_await file_system_.set_attributes(*condition.file, truncation);
+    }
+    std::ignore = co_await file_system_.close_file(file->handle);
+    co_return status;
   }
 
   /// The new inode gets its name only once it is complete. So a failed or cancelled copy has
@@ -233,13 +266,9 @@ class StageInCopier final : public Copier {
                         co_await copy_contents(work, source, file.handle));
     CO_RETURN_IF_ERROR(co_await call_store("close", file_system_.flush_file(file.handle)));
     CO_RETURN_IF_ERROR(co_await finish_file(work, source, attributes));
-    const Status status = co_await call_store(
-        "link", attempt_.change_name(file_system_.link_file(file.handle, location.directory,
-                                                            location.name, "", condition)));
-    if (status.get_code() == ECANCELED) {
-      co_return Error{kConflict, "the destination changed in the store during the copy"};
-    }
-    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(co_await change_name(
+        "link",
+        file_system_.link_file(file.handle, location.directory, location.name, "", condition)));
     co_return FileRecord{.size = attributes.size, .checksum = checksum.get_value()};
   }
 

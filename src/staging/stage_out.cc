@@ -16,6 +16,12 @@ bool is_intact(Archive& archive, const std::string& path, const VerifiedCopy& co
   return *attributes == copy.attributes && attributes->inode == copy.attributes.inode;
 }
 
+/// A `kArchiveFault`, which may come from another node, has its errno value only as text.
+bool is_space_fault(const Error& error) {
+  return error.code == kArchiveFault && (error.message.ends_with(Error{ENOSPC}.to_string()) ||
+                                         error.message.ends_with(Error{EDQUOT}.to_string()));
+}
+
 class StageOutCopier final : public Copier {
  public:
   StageOutCopier(WorkerContext& context, Attempt& attempt, FileSystem& file_system)
@@ -33,6 +39,7 @@ class StageOutCopier final : public Copier {
     CO_ASSIGN_OR_RETURN(const Attributes source,
                         co_await writer_.get_stable_attributes({entry.inode}));
     CO_ASSIGN_OR_RETURN(FileRecord record, co_await publish_file(batch, entry, source));
+    if (record.error) co_return record;
     if (source.interruption == WriteInterruption::kUnknown) {
       record.warning = kUnconfirmedCloseWarning;
     } else if (source.interruption == WriteInterruption::kSuperseded) {
@@ -81,6 +88,13 @@ class StageOutCopier final : public Copier {
     }
     if (job_.mode == JobMode::kDryRun)
       co_return FileRecord{.type = entry.type, .size = source.size};
+    if (job_.transfer.keeps_existing_files) {
+      CO_ASSIGN_OR_RETURN(const auto existing,
+                          co_await attempt_.call_archive(
+                              [&](Archive& archive) { return find_entry(archive, path); }));
+      if (existing)
+        co_return Error{EEXIST, "the file in the archive may be input that has not arrived"};
+    }
     const TemporaryName name{job_.id, attempt_.get_id(), hash_name(entry.name)};
     const std::string temporary_path = join_path(directory, name.to_string());
     CO_ASSIGN_OR_RETURN(const std::optional<AdoptedPrecopy> precopy,
@@ -93,6 +107,10 @@ class StageOutCopier final : public Copier {
         return keeps_precopy ? archive.rename_file(temporary_path, precopy->path)
                              : archive.unlink_file(temporary_path);
       });
+    }
+    if (!precopy && !record && is_space_fault(record.get_error())) {
+      record = make_failed_record("", entry.type, record.get_error());
+      record->lacks_space = true;
     }
     co_return record;
   }
@@ -109,10 +127,9 @@ class StageOutCopier final : public Copier {
     CO_RETURN_IF_ERROR(co_await writer_.check_unchanged(source));
     CO_RETURN_IF_ERROR(co_await writer_.confirm_no_successor());
     const Transfer& transfer = job_.transfer;
-    std::string warning;
     const Status status = co_await attempt_.call_archive([&](Archive& archive) -> Status {
       if (source.began_with_append && !transfer.replaced_directory.empty()) {
-        ASSIGN_OR_RETURN(warning,
+        ASSIGN_OR_RETURN(copy->warning,
                          keep_replaced_result(archive, transfer.archive_directory, path,
                                               transfer.replaced_directory, kAppendedResultWarning));
       }
@@ -122,9 +139,7 @@ class StageOutCopier final : public Copier {
     if (status.get_code() == ENOENT) co_return Error{kConflict, "the temporary file was removed"};
     CO_RETURN_IF_ERROR(status);
     renamed_copies_.push_back({source.id, path, *copy});
-    FileRecord record = copy->make_record(method);
-    record.warning = std::move(warning);
-    co_return record;
+    co_return copy->make_record(method);
   }
 
   /// Renames a current and unmodified precopy of `source` to `temporary_path`, where a successor

@@ -6,6 +6,7 @@
 
 #include "base/planted_bug.h"
 #include "staging/archive_directories.h"
+#include "staging/case_collisions.h"
 #include "staging/hidden_names.h"
 #include "staging/precopy_cleanup.h"
 #include "staging/store_directory.h"
@@ -36,7 +37,8 @@ class StageOutDirectory final : public StoreDirectory {
         attempt_(attempt),
         control_directory_(attempt.get_job().transfer.precopy_directory),
         is_root_(work.path.empty()),
-        archive_path_(attempt.get_archive_path(work.path)) {}
+        archive_path_(attempt.get_archive_path(work.path)),
+        case_collisions_(file_system, attempt, work) {}
 
   Task<Status> create_destination() override {
     if (!control_directory_.empty()) CO_RETURN_IF_ERROR(co_await publish_hidden_directory());
@@ -57,6 +59,10 @@ class StageOutDirectory final : public StoreDirectory {
     CO_ASSIGN_OR_RETURN(ListedEntry entry, co_await StoreDirectory::look_up_entry(name));
     co_await unlink_foreign_temporary_files(name);
     co_return entry;
+  }
+
+  Task<Status> claim_name(const std::string& name) override {
+    return case_collisions_.claim_name(get_store_directory(), name);
   }
 
   Task<Result<uint64_t>> finish_precopies(bool is_complete) override {
@@ -134,14 +140,13 @@ class StageOutDirectory final : public StoreDirectory {
                         co_await attempt_.call_archive([&](Archive& archive) {
                           return ensure_subdirectory(archive, archive_path_, get_attributes().mode);
                         }));
-    if (!mode || (*mode & S_IRWXU) == S_IRWXU) co_return {};
+    if (!mode || (*mode & (S_IRWXU | S_ISUID)) == S_IRWXU) co_return {};
     // After a pause, `mode` may be the final mode that a successor has set.
     CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
-    const Status status = co_await attempt_.call_archive([&](Archive& archive) {
-      return archive.set_mode(archive_path_, get_writable_mode(*mode, get_attributes().mode));
-    });
-    if (status) original_mode_ = mode;
-    co_return status.get_code() == EPERM ? Status() : status;
+    CO_ASSIGN_OR_RETURN(original_mode_, co_await attempt_.call_archive([&](Archive& archive) {
+      return unlock_directory(archive, archive_path_, *mode, get_attributes().mode);
+    }));
+    co_return {};
   }
 
   /// Unlinks what this job's earlier attempts left. Another job may still be running, so its files
@@ -150,6 +155,7 @@ class StageOutDirectory final : public StoreDirectory {
     const std::string hidden_prefix = get_hidden_name_prefix(control_directory_);
     return visit_entries(archive, archive_path_, [&](const ListedEntry& entry) -> Status {
       has_hidden_entries_ |= !control_directory_.empty() && entry.name.starts_with(hidden_prefix);
+      case_collisions_.add_archived_name(entry.name);
       const std::optional<TemporaryName> name = parse_temporary_name(entry.name);
       if (!name) return {};
       if (name->job == attempt_.get_job().id ||
@@ -190,6 +196,7 @@ class StageOutDirectory final : public StoreDirectory {
   const std::string& control_directory_;
   const bool is_root_;
   const std::string archive_path_;
+  CaseCollisions case_collisions_;
   bool has_hidden_entries_ = false;
   std::optional<uint32_t> original_mode_;  ///< Set while the directory is made writable.
   std::multimap<uint64_t, TemporaryName> foreign_temporaries_;  ///< By name hash.

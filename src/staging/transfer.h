@@ -39,6 +39,8 @@ struct Transfer {
   /// The paths, relative to `archive_directory`, that the job's reports will replace. A stage-out
   /// fails the files that have them.
   std::vector<std::string> reserved_paths;
+  /// A stage-out fails the files whose names exist, because an import may still need those.
+  bool keeps_existing_files = false;
 
   bool is_valid() const { return direction <= Direction::kStageOut; }
 };

@@ -138,8 +138,9 @@ std::optional<FileRecord> TransferLedger::convert_record(FileRecord record) cons
     return record;
   }
   if (pass_kind_ == PassKind::kListing) {
-    return make_failed_record(record.path, record.type,
-                              {kArchiveFault, "the archive did not respond"});
+    return make_failed_record(
+        record.path, record.type,
+        {kArchiveFault, "the stage-out ended before the archive had confirmed a copy"});
   }
   const bool is_partial = pass_kind_ == PassKind::kPartial;
   const std::string path = join_path(pass_destination_, record.path);
@@ -159,11 +160,12 @@ std::optional<FileRecord> TransferLedger::convert_record(FileRecord record) cons
 RecordCounts TransferLedger::end_pass(const PathSelection& covered_paths) {
   const Result<RecordCounts> pass_counts = count_records(pass_records_);
   const uint64_t old_count = counts_.verified_count + counts_.failure_count;
-  if (!pass_counts || old_count == 0) {
+  if (old_count == 0) {
     counts_ = pass_counts ? *pass_counts : streamed_counts_;
     records_ = std::make_shared<RecordSpool>(std::move(pass_records_));
     return counts_;
   }
+  if (!pass_counts) return streamed_counts_;
   Result<RecordSpool> merged = merge_pass(
       covered_paths, old_count + pass_counts->verified_count + pass_counts->failure_count);
   // Without the merge, the earlier records remain true, although they may name too many failures.

@@ -25,7 +25,8 @@ FileRecord VerifiedCopy::make_record(CopyMethod method) const {
           .size = attributes.size,
           .checksum = checksum,
           .sha256 = sha256,
-          .method = method};
+          .method = method,
+          .warning = warning};
 }
 
 std::optional<VerifiedCopy> PublishedCopies::find_copy(const Attributes& source,

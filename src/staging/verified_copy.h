@@ -14,7 +14,8 @@ struct VerifiedCopy {
   /// While the archive file has these, nothing has modified or replaced it.
   ArchiveAttributes attributes;
   uint64_t checksum = 0;
-  std::string sha256;  ///< Empty if it was not computed.
+  std::string sha256;   ///< Empty if it was not computed.
+  std::string warning;  ///< That of its publication.
 
   /// Returns whether this is what `transfer` would write for the store file `source` now.
   bool is_current(const Attributes& source, const Transfer& transfer) const;

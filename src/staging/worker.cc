@@ -145,8 +145,9 @@ Task<Result<FileRecord>> Worker::copy_with_retries(const Attempt& attempt, Copie
   while (true) {
     CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
     Result<FileRecord> result = co_await copier.copy_file(batch, entry);
-    if (result || attempt.get_job().is_pass()) co_return result;
-    const std::optional<Duration> delay = policy.get_next_delay(result.get_code());
+    const int code = result ? result->error_code : result.get_code();
+    if (code == 0 || attempt.get_job().is_pass()) co_return result;
+    const std::optional<Duration> delay = policy.get_next_delay(code);
     if (!delay) co_return result;
     file_slot = {};
     co_await sleep_for(*delay);

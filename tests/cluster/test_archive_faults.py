@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import stat
 import struct
@@ -13,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from support.posix import MIB
+from support.precopies import wait_until_saved
 from support.staging import (
     assert_report_matches,
     compute_checksum,
@@ -130,6 +132,60 @@ def test_archive_that_stays_full_ends_with_the_lost_files_named(store, tmp_path,
     assert f'failed: "{archive}/results/large"' in job.log.read_text()
     assert "giving up 1 file" in job.log.read_text()
     assert summary["traffic"]["staged_out_bytes"] == 7
+
+
+@pytest.mark.parametrize("old_name", ["volume", "intermediate"])
+def test_outdated_precopy_makes_way_in_a_full_archive(store, tmp_path, archive, old_name):
+    job = Job(store, tmp_path, archive, "--archive-timeout", "20s")
+    write_files(job.directory, {old_name: 10 * MIB})
+    wait_until_saved(archive, {old_name: (job.directory / old_name).read_bytes()})
+    (job.directory / "volume").write_bytes(b"v" * (10 * MIB))
+    (job.directory / "intermediate").unlink(missing_ok=True)
+    job.end_command()
+    job.wait_for_exit(0)
+    assert (archive / "results/volume").read_bytes() == b"v" * (10 * MIB)
+    assert not list(archive.rglob(".*"))
+
+
+def test_full_temporary_directory_hides_no_failure(store, tmp_path, archive):
+    (archive / "filler").write_bytes(bytes(16 * MIB))
+    store.environment["TMPDIR"] = str(archive)
+    (tmp_path / "results/blocked").mkdir(parents=True)
+    job = Job(store, tmp_path, tmp_path, "--report", tmp_path / "report")
+    names = {"blocked", *(f"{index:0250}" for index in range(600))}
+    write_files(job.directory, dict.fromkeys(names, 0))
+    job.end_command()
+    job.wait_for_exit(123)
+    assert re.findall(r'^failed: ".*/(\w+)"', job.log.read_text(), re.MULTILINE) == ["blocked"]
+    assert read_report(tmp_path / "report").keys() == names
+
+
+def test_failure_survives_a_retry_with_a_full_temporary_directory(store, tmp_path, archive):
+    store.environment["TMPDIR"] = str(tmp_path / "tmp")
+    (tmp_path / "tmp").mkdir()
+    (archive / "results/blocked").mkdir(parents=True)
+    (archive / "filler").write_bytes(bytes(15 * MIB))
+    job = Job(store, tmp_path, archive, "--staging", "blocking")
+    write_files(job.directory, {"blocked": 1, "volume": 3 * MIB})
+    job.end_command()
+    wait_until(lambda: job.log.read_text().count("retrying for up to") >= 2, 60)
+    (tmp_path / "tmp").rename(tmp_path / "old")
+    (tmp_path / "tmp").symlink_to("/proc")
+    (archive / "filler").unlink()
+    job.wait_for_exit(123)
+    assert f'failed: "{archive}/results/blocked"' in job.log.read_text()
+
+
+def test_interrupted_stage_out_names_the_files_that_it_discards(store, tmp_path):
+    job = Job(store, tmp_path, tmp_path, "--staging", "blocking", "--archive-bandwidth", "500K")
+    names = {f"slice{index}" for index in range(100)}
+    write_files(job.directory, dict.fromkeys(names, 100_000))
+    job.end_command()
+    wait_until((tmp_path / "results").exists)
+    job.process.send_signal(signal.SIGINT)
+    job.wait_for_exit(123)
+    failed_names = re.findall(r'^failed: ".*/(slice\d+)"', job.log.read_text(), re.MULTILINE)
+    assert {*failed_names, *os.listdir(tmp_path / "results")} >= names
 
 
 @both_staging_modes

@@ -161,6 +161,16 @@ def test_stage_in_that_waited_for_leases_can_be_repeated(start_store, tmp_path):
         assert read_tree(store.mounts[1] / name) == read_tree(source)
 
 
+def test_stage_in_can_be_repeated_in_a_nearly_full_store(start_store, tmp_path):
+    store = start_store(3, "--disk", "0")
+    usage = os.statvfs(store.mounts[0])
+    file_count = round(usage.f_bavail * usage.f_frsize * 0.85 / (5 * MIB))
+    source = write_files(tmp_path / "input", {str(index): 5 * MIB for index in range(file_count)})
+    for _ in range(6):
+        store.run_cli("stage-in", source, "/raw")
+    assert read_tree(store.mounts[1] / "raw") == read_tree(source)
+
+
 def test_full_store_keeps_no_partial_file(start_store, tmp_path, report):
     store = start_store(2, "--memory", "96M", "--disk", "0")
     source = write_files(tmp_path / "input", {"large": 128 * MIB})

@@ -1,13 +1,15 @@
 """Selection, retries, checksum lists and archive limits, on real daemons."""
 
 import random
+import socket
 import subprocess
 import time
 
 import pytest
 
 from support.staging import read_failures, read_report, read_tree, write_files
-from support.store import Store
+from support.store import Store, wait_for_exit
+from support.system import BIN_DIRECTORY, wait_until
 
 NAMES = [
     *("a.tif", "b.h5", ".hidden", "c d", "x[1]", "back\\slash", "star*", "tmp", "é.tif"),
@@ -69,12 +71,31 @@ def test_patterns_select_what_rsync_selects(filled_store, source, tmp_path):
         (["--exclude=deep/", "--files-from"], "scan1/deep/er/c.tif\na.tif\n"),
         (["--exclude-from"], "; note\r\n+ /a.tif\r\n\r\n*.tif\r\ntmp/\r\n"),
         (["--include-from"], "*/\n*.h5\n- *\n"),
+        (["--exclude=tmp/", "--files-from"], "scan1\nscan1/tmp/a.tif\n"),
     ],
-    ids=range(7),
+    ids=range(8),
 )
 def test_lists_select_what_rsync_selects(filled_store, source, tmp_path, options, contents):
     (tmp_path / "list").write_text(contents)
     assert_same_as_rsync(filled_store, source, tmp_path, [*options, tmp_path / "list"])
+
+
+@pytest.mark.parametrize("kind", ["file", "socket"])
+def test_list_on_standard_input_starts_at_its_offset(filled_store, tmp_path, kind):
+    if kind == "file":
+        (tmp_path / "list").write_text("a.tif\nb.h5\n")
+        stream = open(tmp_path / "list", "rb", buffering=0)
+    else:
+        sender, receiver = socket.socketpair()
+        with sender:
+            sender.sendall(b"a.tif\nb.h5\n")
+        stream = open(receiver.detach(), "rb", buffering=0)
+    with stream:
+        stream.readline()
+        output = subprocess.check_output(
+            [BIN_DIRECTORY / "mayfly", "stage-out", "--state-dir", filled_store.state_directory,
+             "/data", tmp_path / "out", "--dry-run", "--files-from", "-"], stdin=stream, timeout=60)
+    assert output == b"b.h5\n"
 
 
 def test_relative_store_path_is_refused_where_it_is_ambiguous(filled_store, tmp_path):
@@ -140,6 +161,47 @@ def test_retry_copies_only_failed_files_and_completes_the_report(filled_store, s
     assert read_tree(output) == read_tree(source)
     assert read_report(report).keys() == set(NAMES)
     filled_store.run_cli("verify", report)
+
+
+def test_retry_keeps_the_failed_lines_that_its_filter_excludes(filled_store, tmp_path):
+    output, report = tmp_path / "out", tmp_path / "report"
+    for name in ("a.tif", "b.h5"):
+        (output / name).mkdir(parents=True)
+    stage_out = ("stage-out", "/data", output, "--report", report)
+    filled_store.run_cli(*stage_out, expected_code=1)
+    for name in ("a.tif", "b.h5"):
+        (output / name).rmdir()
+    filled_store.run_cli(*stage_out, "--retry", report, "--exclude", "*.h5")
+    assert read_failures(report).keys() == {"b.h5"}
+    filled_store.run_cli(*stage_out, "--retry", report)
+    assert read_report(report).keys() == set(NAMES) and not read_failures(report)
+
+
+def test_retry_of_a_directory_needs_the_same_filter(filled_store, tmp_path):
+    output, report = write_files(tmp_path / "out", {"scan1": 0}), tmp_path / "report"
+    stage_out = ("stage-out", "/data", output, "--report", report)
+    filled_store.run_cli(*stage_out, "--exclude=*.h5", expected_code=1)
+    (output / "scan1").unlink()
+    for options in ([], ["--exclude=*.tif"]):
+        result = filled_store.run_cli(*stage_out, "--retry", report, *options, expected_code=1)
+        assert "needs the same" in result.stderr
+    filled_store.run_cli(*stage_out, "--retry", report, "--exclude=*.h5")
+    assert read_report(report).keys() == {name for name in NAMES if not name.endswith(".h5")}
+
+
+def test_retry_of_an_interrupted_file_list_copies_only_that_list(start_store, tmp_path):
+    store = start_store(2, "--archive-bandwidth", "8M")
+    write_files(store.mounts[0], {"listed": 16 << 20, "unlisted": 10})
+    output, report = tmp_path / "out", tmp_path / "report"
+    (tmp_path / "list").write_text("listed\n")
+    stage_out = ("stage-out", "/", output, "--report", report)
+    command = store.spawn_cli(*stage_out, "--files-from", tmp_path / "list")
+    wait_until(output.exists)
+    command.terminate()
+    wait_for_exit(command, 1)
+    store.run_cli(*stage_out, "--retry", report)
+    assert read_report(report).keys() == {"listed"} and not (output / "unlisted").exists()
+    store.run_cli("verify", report)
 
 
 def test_sha256sum_accepts_the_checksum_list(filled_store, tmp_path):

@@ -59,6 +59,23 @@ def test_results_with_the_paths_of_reports_are_saved_elsewhere(store, archive):
         assert (archive / line.get("saved_path", name)).read_text() == name
 
 
+def test_checkpoint_file_with_the_path_of_the_summary_is_not_committed(store, archive):
+    script = 'mkdir "$MAYFLY_ROOT/state"; printf state > "$MAYFLY_ROOT/state/sum.json"'
+    store.run_job(2, "--checkpoint", "/state", archive, "--summary", archive / "sum.json",
+                  "--", "sh", "-c", script, expected_code=123)
+    assert list(read_contents(archive / ".mayfly-partial").values()) == [b"state"]
+
+
+def test_partial_directory_is_as_accessible_as_its_parent(store, archive):
+    archive.chmod(0o2770)
+    script = 'mkdir "$MAYFLY_ROOT/out"; echo result > "$MAYFLY_ROOT/out/report"'
+    store.run_job(2, "--stage-out", "/out", archive, "--report", archive / "report",
+                  "--", "sh", "-c", script, expected_code=123, umask=0o022)
+    (job_directory,) = (archive / ".mayfly-partial").iterdir()
+    assert job_directory.parent.stat().st_mode == archive.stat().st_mode
+    assert job_directory.stat().st_mode & 0o777 == 0o700
+
+
 def test_stage_out_command_fails_the_result_with_the_path_of_its_report(start_store, archive):
     store = start_store(2)
     write_contents(store.mounts[0], {"report": b"result", "other": b"result"})
@@ -86,6 +103,21 @@ def test_stage_out_keeps_input_that_has_not_arrived(request, store, archive, kin
         options += ["--stage-out", "/data", request.getfixturevalue("bind_mount")]
     store.run_job(3, *options, "--", "sh", "-c", script)
     assert read_contents(archive) == {"original": original, "scan": b"new"}
+
+
+def test_sole_survivor_stages_out_beside_input_that_cannot_arrive(store, archive):
+    original = (write_files(archive, {"scan": 24 * MIB}) / "scan").read_bytes()
+    job = store.spawn_cli("run", *store.get_options(2), "--archive-bandwidth", "1M",
+                          "--stage-in", archive, "/raw", "--", "sh", "-c", "echo; sleep 600")
+    job.stdout.readline()
+    write_contents(store.get_mounts()[0] / "out", {"volume": b"result", "scan": b"new"})
+    store.run_cli("stage-out", "/out", archive / "first")
+    store.kill_node(1)
+    store.run_cli("stage-out", "/out", archive, expected_code=1)
+    assert (archive / "volume").read_bytes() == b"result"
+    assert (archive / "scan").read_bytes() == original
+    job.terminate()
+    job.wait(120)
 
 
 @pytest.mark.parametrize("size", [10, 5 * MIB])

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from support.staging import read_report, write_files
+from support.staging import read_report, read_tree, write_files
 from support.system import wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting requires root")
@@ -16,8 +16,8 @@ UNMOUNTING_SRUN = """#!/bin/bash
 while [[ $1 == --* ]]; do shift; done
 for rank in 0 1 2; do
   if [[ ${CHANGED_RANKS:-0} != *$rank* ]]; then "$@" --rank $rank & continue; fi
-  unshare --mount --propagation unchanged sh -c "${CHANGE:-umount --lazy}"' "$0" && exec "$@"' \\
-    "$ARCHIVE" "$@" --rank $rank &
+  unshare --mount --uts --propagation unchanged \\
+    sh -c "${CHANGE:-umount --lazy}"' "$0" && exec "$@"' "$ARCHIVE" "$@" --rank $rank &
 done
 wait
 """
@@ -79,3 +79,33 @@ def test_job_does_not_start_if_only_other_hosts_have_the_mount(store, archive, d
                            "echo", "started", expected_code=122 if direction == "in" else 2)
     assert "the archive is not mounted on" in result.stderr
     assert not result.stdout and not os.listdir(mount_point)
+
+
+def test_job_does_not_start_if_other_hosts_have_a_mount_on_top(store, archive):
+    server = write_files(archive.parent / "server", {"scan": 10})
+    store.environment |= {"CHANGED_RANKS": "1 2", "CHANGE": f"mount --bind {server}"}
+    result = store.run_job(3, "--launcher", "slurm", "--stage-out", "/", archive / "results",
+                           "--", "true", expected_code=2)
+    assert "the archive is not mounted on" in result.stderr
+
+
+def test_login_host_without_the_mount_does_not_restart_a_checkpoint(store, archive):
+    write_files(archive, {"state/step": 10})
+    mount_point = archive.parent / "mount_point"
+    mount_point.mkdir()
+    store.environment |= {"CHANGED_RANKS": "0 1 2", "ARCHIVE": str(mount_point),
+                          "CHANGE": f"hostname compute && mount --bind {archive}"}
+    result = store.run_job(3, "--launcher", "slurm", "--checkpoint", "/state",
+                           mount_point / "state", "--", "true", expected_code=2)
+    assert "the archive is not mounted on" in result.stderr
+
+
+def test_node_without_a_mount_below_the_directory_leaves_it_to_the_others(store, archive):
+    write_files(archive, {f"{index}/scan": 10 for index in range(20)})
+    expected = {path.replace("scan", name) for path in read_tree(archive)
+                for name in ("scan", "volume")}
+    store.environment["CHANGED_RANKS"] = "2"
+    script = 'for path in "$MAYFLY_ROOT"/data/archive/*; do mv "$path/scan" "$path/volume"; done'
+    store.run_job(3, "--launcher", "slurm", "--stage-in", archive.parent, "/data",
+                  "--stage-out", "/data", archive.parent, "--", "sh", "-c", script)
+    assert read_tree(archive).keys() == expected

@@ -334,5 +334,67 @@ TEST_F(StageOutTest, InterruptionStopsTheJobAndLeavesNoTemporaryFile) {
   for (const auto& [path, entry] : get_output()) EXPECT_TRUE(input.contains(path)) << path;
 }
 
+TEST_F(StageOutTest, DirectoryThatIsRenamedAfterItsParentWasListedIsCopied) {
+  FileSystem& file_system = get_file_system();
+  const FileId parent = run_task(file_system.make_directory(kRootDirectory, "scans", 0755))->id;
+  constexpr int kDirectoryCount = 60;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    ASSERT_TRUE(run_task(file_system.make_directory(parent, fmt::format("{}.tmp", index), 0755)));
+    ASSERT_TRUE(
+        run_task(write_store_file(file_system, fmt::format("/scans/{}.tmp/a", index), "a")));
+  }
+  const auto rename_all = [&]() -> Task<Status> {
+    for (int index = 0; index < kDirectoryCount; ++index) {
+      CO_RETURN_IF_ERROR(co_await file_system.rename_entry(parent, fmt::format("{}.tmp", index),
+                                                           parent, std::to_string(index), false));
+    }
+    co_return {};
+  };
+  int create_count = 0;
+  run_at_operations(
+      [&](const Operation& operation) { return operation.name == "creat" && ++create_count == 1; },
+      std::ref(rename_all));
+  EXPECT_TRUE(check_success(run_transfer({Direction::kStageOut, "/output", "/scans"})));
+  const Tree output = get_output();
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    ASSERT_TRUE(output.contains(fmt::format("{}/a", index)));
+  }
+}
+
+TEST_F(StageOutTest, ReadOnlyDirectoriesGetTheirModesBackAfterACrash) {
+  Tree directories = get_input();
+  std::erase_if(directories,
+                [](const auto& item) { return item.second.type != EntryType::kDirectory; });
+  for (auto& [path, entry] : directories) entry.attributes.mode = 0550;
+  get_archive().add_tree("/output", directories);
+  int chmod_count = 0;
+  set_archive_hook([&](const Operation& operation) {
+    if (operation.name == "chmod" &&
+        get_input().at(strip_directory(operation.path, "/output")).attributes.mode == 0750 &&
+        ++chmod_count == 1) {
+      get_simulation().schedule_event(
+          0s, [this, node = get_calling_node()] { get_nodes().crash_node(node); });
+    }
+    return Status();
+  });
+  ASSERT_TRUE(check_success(stage_out()));
+  const Tree output = get_output();
+  for (const auto& [path, entry] : directories) EXPECT_EQ(output.at(path).attributes.mode, 0550);
+}
+
+TEST_F(StageOutTest, SkippedFileKeepsTheWarningOfItsPublication) {
+  FileSystem& file_system = get_file_system();
+  const FileHandle handle = *run_task(open_and_write_file(file_system, "/data/table", ""));
+  ASSERT_TRUE(run_task(file_system.append_file(handle, std::as_bytes(std::span("second")))));
+  ASSERT_TRUE(run_task(file_system.close_file(handle)));
+  get_archive().add_tree("/output", {{"table", {.attributes = {0644}, .contents = "first"}}});
+  Transfer transfer{Direction::kStageOut, "/output", "/data/table"};
+  transfer.replaced_directory = "/replaced";
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(check_success(run_transfer(transfer)));
+    EXPECT_THAT(get_files().read_report().at(0).record.warning, HasSubstr("/replaced/table"));
+  }
+}
+
 }  // namespace
 }  // namespace mayfly

@@ -268,6 +268,38 @@ TEST_P(FinalStageOutTest, OtherNodesWriteForOneWithoutTheMount) {
   EXPECT_TRUE(compare_output());
 }
 
+TEST_P(FinalStageOutTest, OtherNodesWriteForOneWithAReadOnlyMount) {
+  set_fault([&](const Operation& operation) {
+    const bool writes = operation.name != "lstat" && operation.name != "opendir";
+    return writes && get_calling_node() == NodeId{2} ? Error{EROFS} : Status();
+  });
+  run_stage_out();
+  EXPECT_TRUE(compare_output());
+}
+
+TEST_P(FinalStageOutTest, OtherNodesWriteForOneWhoseCallsHang) {
+  int call_count = 0;
+  set_fault([&](const Operation&) {
+    if (get_calling_node() == NodeId{2} && ++call_count > 50) hang_current_call();
+    return Status();
+  });
+  run_stage_out();
+  EXPECT_TRUE(compare_output());
+  EXPECT_LT(get_elapsed_time(), 1min);
+}
+
+TEST_P(FinalStageOutTest, EntriesOfNewAncestorsAreSyncedAfterAFault) {
+  get_archive().add_tree("/output", {});
+  get_plan().transfers.front().archive_directory = "/output/a/b/c";
+  set_fault([&](const Operation& operation) {
+    const bool fails = operation.name == "fsync" && operation.path == "/output";
+    return fails && get_elapsed_time() < 1min ? Error{EIO} : Status();
+  });
+  run_stage_out();
+  EXPECT_THAT(get_failures(), IsEmpty());
+  EXPECT_THAT(get_archive().get_unsynced_paths(), IsEmpty());
+}
+
 TEST_P(FinalStageOutTest, OtherNodesWriteForTheFirstOnesWithoutTheMount) {
   const auto is_mounted = [](NodeId node) { return node.value >= 2; };
   set_mount_check([&](NodeId node) { return is_mounted(node) ? Status() : Error{ENOMEDIUM}; });

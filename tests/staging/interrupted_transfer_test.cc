@@ -1,7 +1,9 @@
-// What a transfer can still do after its client has ended.
+// Transfers that are cancelled, or lose their coordinator.
 
 #include <gmock/gmock.h>
 
+#include "staging/hidden_names.h"
+#include "staging/owner_stage_out.h"
 #include "staging/session_messages.h"
 #include "staging/staging_cluster.h"
 
@@ -55,6 +57,25 @@ TEST_P(InterruptedStageInTest, CanBeRepeatedAtOnce) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedStageInTest, testing::Range<uint64_t>(0, 8));
 
+TEST(KilledStageInTest, ReplacesNoLaterFileBeforeTheDaemonHasNoticed) {
+  StagingCluster cluster(3, 1, {.bytes_per_second = 256 * kKiB});
+  DaemonChannel channel = *cluster.open_channel({0});
+  const staging::OpenJob request{{1}, {Direction::kStageIn, "/input", "/"}, {1}};
+  ASSERT_TRUE(call_session(channel, request, 2s));
+  ASSERT_TRUE(call_session(channel, staging::PollJob{}, 2s));
+  std::vector<std::string> names;
+  for (const auto& [path, entry] : cluster.get_input()) {
+    if (entry.type != EntryType::kRegular || path.find('/') != std::string::npos) continue;
+    ASSERT_TRUE(cluster.run_task(write_store_file(cluster.get_file_system(), "/" + path, "new")));
+    names.push_back("/" + path);
+  }
+  cluster.get_simulation().run_for(30s);
+  for (const std::string& name : names) {
+    EXPECT_TRUE(*cluster.run_task(read_store_file(cluster.get_file_system(), name)) == "new")
+        << name;
+  }
+}
+
 TEST(OrphanedCopyTest, SoleSurvivorEndsTheCopiesOfItsDeadCoordinator) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
     StagingCluster cluster(2, seed);
@@ -76,6 +97,42 @@ TEST(OrphanedCopyTest, SoleSurvivorEndsTheCopiesOfItsDeadCoordinator) {
     })));
     EXPECT_TRUE(compare_trees(cluster.get_output(), cluster.get_input()));
   }
+}
+
+/// Runs the final stage-out of a job with a drain and a fallback directory, whose results take an
+/// archive of 32 KiB/s about 7 minutes.
+staging::StageOutOutcome stage_out_to_slow_archive(Duration time_left) {
+  StagingCluster cluster(4, 1, {.bytes_per_second = 32 * kKiB});
+  for (int index = 0; index < 1600; ++index) {
+    EXPECT_TRUE(cluster.run_task(write_store_file(
+        cluster.get_file_system(), fmt::format("/{}", index), std::string(4 * kKiB, 'x'))));
+  }
+  StageOutPlan plan{.transfers = {{Direction::kStageOut, "/output", "/"}},
+                    .drain_id = 1,
+                    .policy = {.fallback_directory = cluster.get_files().get_path("fallback")}};
+  plan.transfers[0].precopy_directory = "/" + staging::make_precopy_directory_name(1);
+  DaemonChannel channel = *cluster.open_channel({0});
+  EXPECT_TRUE(call_session(
+      channel, staging::RenewPlan{.sequence = 1, .plan = plan, .host_name = "host0"}, 2s));
+  DrainClient drain(cluster.make_connector(), cluster.make_client_options());
+  EXPECT_TRUE(drain.start_drain(false));
+  Simulation& simulation = cluster.get_simulation();
+  simulation.run_for(5s);
+  const TimePoint end_time = simulation.get_time() + time_left;
+  staging::StageOutOutcome outcome =
+      run_stage_out_as_owner(cluster.make_connector(), drain, plan, cluster.make_client_options(),
+                             [&] { return end_time - simulation.get_time(); });
+  EXPECT_LT(simulation.get_time(), end_time);
+  return outcome;
+}
+
+TEST(SlowArchiveTest, FallbackGetsWhatTheArchiveCannotTakeBeforeTheJobEnds) {
+  const staging::RecordCounts counts = stage_out_to_slow_archive(4min).counts;
+  EXPECT_EQ(counts.verified_count + counts.fallback_count, 1600U);
+}
+
+TEST(SlowArchiveTest, CopyThatWillEndInTimeMayTakeMoreThanHalfOfIt) {
+  EXPECT_TRUE(check_success(stage_out_to_slow_archive(11min).status));
 }
 
 }  // namespace

@@ -192,6 +192,22 @@ TEST_F(OverlappedStageInTest, ReportHasEveryFileOfAnUnreadableArchive) {
   EXPECT_EQ(finish_stage_in().size(), 1000U);
 }
 
+TEST_F(OverlappedStageInTest, ErasedRangeOfAnyLengthStaysErased) {
+  TreeEntry file = cluster.make_random_file(3 * kMiB);
+  archive.add_tree("/input", {{"volume", file}});
+  ASSERT_TRUE(check_success(stage_in.begin_imports()));
+  FileSystem& file_system = cluster.get_file_system();
+  const FileHandle handle =
+      cluster.run_task(file_system.open_file(*resolve_path("/data/volume"), {.is_writable = true}))
+          ->handle;
+  const Allocation hole{kMiB + 1, kMiB + kBlockSize, true, true, true};
+  ASSERT_TRUE(cluster.run_task(file_system.allocate_range(handle, hole)));
+  ASSERT_TRUE(cluster.run_task(file_system.close_file(handle)));
+  EXPECT_THAT(finish_stage_in(), ElementsAre());
+  file.contents.replace(hole.offset, hole.length, hole.length, '\0');
+  EXPECT_TRUE(*read_file("/data/volume", {1}) == file.contents);
+}
+
 TEST_F(OverlappedStageInTest, MissingArchiveDirectoryFailsAtOnce) {
   fail_operation("opendir", "/input", ENOENT);
   EXPECT_EQ(stage_in.begin_imports().get_code(), ENOENT);
@@ -219,6 +235,39 @@ TEST_F(OverlappedStageInTest, FilesThatHaveArrivedCostNoImportRequest) {
   EXPECT_TRUE(compare_trees(cluster.read_store(), cluster.get_input()));
   EXPECT_EQ(resolve_path("/data/absent").get_code(), ENOENT);
   EXPECT_TRUE(cluster.run_task(write_store_file(cluster.get_file_system(), "/data/small", "own")));
+}
+
+Task<> read_and_count(FileSystem& file_system, std::string path, size_t* read_count) {
+  const Result<std::string> contents = co_await read_store_file(file_system, std::move(path));
+  EXPECT_TRUE(contents) << contents.get_error().to_string();
+  ++*read_count;
+}
+
+TEST(OverlappedSurvivorTest, ReadsFromTheArchiveWhileImportsWaitForTheDeadNode) {
+  StagingCluster cluster(2, 1, {.bytes_per_second = kMiB});
+  Tree tree;
+  for (int index = 0; index < 40; ++index) {
+    tree[std::to_string(index)] = cluster.make_random_file(64 * kKiB);
+  }
+  cluster.get_archive().add_tree("/raw", tree);
+  OverlappedStageIn stage_in(cluster.make_connector(), {{Direction::kStageIn, "/raw", "/data"}},
+                             cluster.make_client_options());
+  ASSERT_TRUE(check_success(stage_in.begin_imports()));
+  // This waits for the listing.
+  ASSERT_EQ(
+      cluster.run_task(resolve_store_path(cluster.get_file_system(), "/data/none")).get_code(),
+      ENOENT);
+  size_t read_count = 0;
+  Executor& executor = cluster.get_nodes().get_node({0}).get_executor();
+  executor.post([&] {
+    for (const auto& [name, entry] : tree) {
+      executor.spawn(read_and_count(cluster.get_file_system(), "/data/" + name, &read_count));
+    }
+  });
+  cluster.get_simulation().run_for(500ms);
+  cluster.get_nodes().crash_node({1});
+  EXPECT_TRUE(cluster.get_simulation().run_until([&] { return read_count == tree.size(); }, 1min))
+      << read_count;
 }
 
 TEST(OverlapSupportTest, RefusesNestedDestinationsAndAStageOutOverTheInput) {

@@ -4,6 +4,7 @@
 
 #include "staging/checkpoint_commit.h"
 #include "staging/drain_cluster.h"
+#include "staging/hidden_names.h"
 #include "staging/paths.h"
 #include "staging/posix_archive.h"
 
@@ -82,6 +83,36 @@ TEST_F(RepeatedRecoveryTest, ResultThatIsReplacedFasterThanItsCopyIsSaved) {
     ASSERT_TRUE(recover_contents().contains("model")) << version;
   }
   EXPECT_GE(recover_contents()["model"].front(), 't');
+}
+
+TEST_F(RepeatedRecoveryTest, DeadWriterOfAnEarlierReleaseKeepsItsWarning) {
+  SimulatedArchive archive = get_archive().make_copy();
+  for (auto& [path, entry] : archive.get_tree("")) {
+    if (path.find("/files-") == std::string::npos) continue;
+    entry.contents.insert(1, R"("interruption":"after_sync",)");
+    archive.add_tree("/", {{path, entry}});
+  }
+  ASSERT_TRUE(
+      check_success(recover_archive_directory(archive, "/output", make_recovery_options())));
+  EXPECT_THAT(get_files().read_report().back().record.warning, testing::HasSubstr("incomplete"));
+}
+
+TEST(RepeatedCommitTest, RecoveryFreesAFullArchiveOfUncommittedFiles) {
+  DrainCluster cluster;
+  ASSERT_TRUE(cluster.start_job({{.direction = Direction::kStageOut,
+                                  .archive_directory = "/saved",
+                                  .store_path = "/",
+                                  .is_checkpoint = true}}));
+  SimulatedArchive archive = cluster.get_archive().make_copy();
+  const std::string name = staging::make_hidden_name(staging::kCheckpointControlName, 1);
+  archive.add_tree("/saved", {{name, cluster.make_random_file(1)}});
+  archive.set_faults({.before_operation = [&](const Operation& operation) {
+    const bool needs_space = operation.name == "mkdir" || operation.name == "write";
+    return needs_space && archive.get_tree("/saved").contains(name) ? Error{ENOSPC} : Status();
+  }});
+  EXPECT_TRUE(
+      check_success(recover_archive_directory(archive, "/saved", cluster.make_recovery_options())));
+  EXPECT_FALSE(archive.get_tree("/saved").contains(name));
 }
 
 TEST(RepeatedCommitTest, RemovalsDoNotFollowTheSymlinkThatReplacedTheirDirectory) {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "staging/attempt.h"
+
+namespace mayfly::staging {
+
+/// Keeps a stage-out from merging the names of one directory in an archive that ignores case.
+class CaseCollisions {
+ public:
+  /// The arguments must outlive the object.
+  CaseCollisions(FileSystem& file_system, const Attempt& attempt, const DirectoryWork& work);
+
+  /// Call it for the entries of the archive's directory, before `claim_name`.
+  void add_archived_name(const std::string& name);
+
+  /// Fails if the archive would take `name` for one that was claimed before, or for another name of
+  /// the store's `directory` that it has already.
+  Task<Status> claim_name(FileId directory, const std::string& name);
+
+ private:
+  Task<Result<bool>> has_other_spelling(FileId directory, const std::string& name);
+  Result<bool> probe_archive(Archive& archive) const;
+
+  FileSystem& file_system_;
+  const Attempt& attempt_;
+  const DirectoryWork& work_;
+  std::optional<bool> ignores_case_;
+  absl::flat_hash_map<uint64_t, uint64_t> name_hashes_;  ///< By the hash of the folded name.
+  /// The archive's spelling of each selected name, or "". By the hash of the folded name.
+  std::map<uint64_t, std::string> archived_names_;
+};
+
+}  // namespace mayfly::staging

@@ -1,0 +1,116 @@
+"""Known bugs of stage-out and recovery."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from support.precopies import kill_job, read_contents, wait_until_saved, write_contents
+from support.store import wait_for_exit
+from support.system import wait_until
+
+# The first process that is about to create a file in a directory "paused" writes its pid to
+# $PID_FILE, and stops.
+PAUSING_LIBRARY_SOURCE = r"""
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int open(const char *path, int flags, int mode) {
+  FILE *file = strstr(path, "/paused/.mayfly-") ? fopen(getenv("PID_FILE"), "wx") : NULL;
+  if (file && fprintf(file, "%d", getpid()) > 0 && fclose(file) == 0) raise(SIGSTOP);
+  int descriptor = syscall(SYS_openat, -100, path, flags, mode);
+  if (file) truncate(getenv("PID_FILE"), 0);
+  return descriptor;
+}
+"""
+# Every mkdir below a directory "hung" blocks in the first process that tries one.
+HANGING_LIBRARY_SOURCE = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int mkdir(const char *path, int mode) {
+  static int is_hung;
+  if (strstr(path, "/hung/") && (is_hung |= fopen(getenv("PID_FILE"), "wx") != NULL))
+    for (;;) pause();
+  return syscall(SYS_mkdirat, -100, path, mode);
+}
+"""
+
+
+def build_environment(tmp_path, source):
+    subprocess.run(["clang-19", "-w", "-shared", "-fPIC", "-x", "c", "-o", tmp_path / "a.so", "-"],
+                   input=source.encode(), check=True)
+    return {"LD_PRELOAD": str(tmp_path / "a.so"), "PID_FILE": str(tmp_path / "pid")}
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@expect_failure("only an eviction moves the role of the coordinator")
+def test_other_nodes_stage_out_if_the_archive_hangs_on_the_coordinator(store, tmp_path):
+    store.environment = build_environment(tmp_path, HANGING_LIBRARY_SOURCE)
+    store.run_job(3, "--staging", "blocking", "--archive-timeout", "20s", "--stage-out", "/",
+                  tmp_path / "hung/results", "--", "sh", "-c", 'echo 1 > "$MAYFLY_ROOT/a"')
+
+
+@expect_failure("nobody removes the precopies of a dead node when their files are deleted")
+def test_recovery_omits_files_deleted_after_the_death_of_their_node(store, tmp_path):
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    job = store.spawn_cli("run", *store.get_options(3), "--stage-out", "/out", archive,
+                          "--", "sh", "-c", "echo; while kill -0 $PPID; do sleep 0.2; done")
+    job.stdout.readline()
+    directory = store.get_mounts()[0] / "out"
+    deleted = {f"old{index}": b"old%d" % index for index in range(60)}
+    write_contents(directory, deleted)
+    wait_until_saved(archive, deleted)
+    store.kill_node(2)
+    for name in deleted:
+        (directory / name).unlink()
+    for index in range(6):  # Each takes another pass.
+        write_contents(directory, {f"new{index}": b"new%d" % index})
+        wait_until_saved(archive, {f"new{index}": b"new%d" % index})
+    kill_job(store, job)
+    store.run_cli("recover", archive)
+    assert not deleted.keys() & read_contents(archive).keys()
+
+
+@expect_failure("the archive cannot refuse a system call that a paused node had decided on")
+def test_resumed_node_leaves_the_mtime_of_a_directory_alone(start_store, tmp_path):
+    pid_file = tmp_path / "pid"
+    store = start_store(3, environment=build_environment(tmp_path, PAUSING_LIBRARY_SOURCE))
+    write_contents(store.mounts[0], {"paused/volume": b"result"})
+    store.run_cli("stage-out", "/", tmp_path / "archive")
+    mtime_ns = (tmp_path / "archive/paused").stat().st_mtime_ns
+    os.kill(int(pid_file.read_text()), signal.SIGCONT)
+    wait_until(lambda: not pid_file.read_text())
+    assert (tmp_path / "archive/paused").stat().st_mtime_ns == mtime_ns
+
+
+@expect_failure("a sticky directory looks like one that an earlier attempt has created")
+def test_existing_sticky_directory_keeps_its_mode(start_store, tmp_path):
+    store = start_store(2)
+    (store.mounts[0] / "scan").mkdir(0o555)
+    (tmp_path / "archive/scan").mkdir(parents=True)
+    (tmp_path / "archive/scan").chmod(0o1700)
+    store.run_cli("stage-out", "/", tmp_path / "archive")
+    assert (tmp_path / "archive/scan").stat().st_mode & 0o7777 == 0o1700
+
+
+@expect_failure("the exit code is COMMAND's, but a signalled job counts as unfinished")
+def test_job_that_exits_with_0_after_sigterm_verifies(store, tmp_path):
+    script = ('trap "exit 0" TERM; mkdir "$MAYFLY_ROOT/out"; echo 1 > "$MAYFLY_ROOT/out/a"; echo;'
+              "while :; do sleep 0.1; done")
+    job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/out", tmp_path / "archive",
+                          "--report", tmp_path / "report", "--", "sh", "-c", script)
+    job.stdout.readline()
+    job.terminate()
+    if wait_for_exit(job, None).returncode == 0:
+        store.run_cli("verify", tmp_path / "report")
