@@ -1,5 +1,7 @@
 # Descriptors of the preload library
 
+[Real descriptors](real-descriptors.md) have since replaced this design.
+
 ## Problem
 
 The main job opens a file, reads 48 KB and closes it, hundreds of millions of times. `open` must

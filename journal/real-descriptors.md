@@ -43,4 +43,8 @@ Everything but a read costs what it does through FUSE. The last comparison of th
 
 The main job took 3.85 s against 5.43 s there. That comparison was not repeated.
 
+Three preloaded Python processes on three nodes created 6,400, 6,700 and 7,800 empty files a second, against 12,800,
+16,600 and 20,000 before. The runs alternated on a shared machine (load average above 50 on 32 cores), and include the
+cost of [waiting closes](bugs/client-half-file-of-dead-node.md).
+
 A killed process whose daemon is paused is reaped only when the daemon resumes, as without the library.
