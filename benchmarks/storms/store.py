@@ -79,7 +79,10 @@ class Store:
             supervisor.terminate()
         for supervisor in self._supervisors:
             supervisor.communicate(timeout=TIMEOUT_SECONDS)
-        if self.hosts.count == 1 and (self.directory / "state").exists():
+        if self.hosts.count > 1:
+            # A dead mount stays while other hosts run. Without the table, `down` spares them.
+            (self.directory / "state/store.nodes").unlink(missing_ok=True)
+        if (self.directory / "state").exists():
             self._run_command("down")
 
     def get_status(self) -> Any:
