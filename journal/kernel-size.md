@@ -1,5 +1,7 @@
 # The kernel's size of an open file
 
+This design was removed; see [page-cache-correction.md](page-cache-correction.md).
+
 Trials ran on Linux 7.3 on a busy machine, and under emulation on Debian's 6.1 and 5.10. The
 explanations come from the source of 6.1.
 

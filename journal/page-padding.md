@@ -1,5 +1,7 @@
 # Keeping the padding of cached pages out of `read`
 
+This design was removed; see [page-cache-correction.md](page-cache-correction.md).
+
 Trials ran on Linux 7.3, on 32 cores with a load of 30 to 170. The explanations come from the source of
 Linux 6.12 (Debian's), `fs/fuse/notify.c` of mainline, and Lustre 2.18.0.
 

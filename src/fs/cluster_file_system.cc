@@ -3,7 +3,6 @@
 #include "fs/damage.h"
 #include "fs/data_search.h"
 #include "fs/directory_changes.h"
-#include "fs/following.h"
 #include "fs/import_waits.h"
 #include "fs/killed_writers.h"
 #include "fs/listing.h"
@@ -228,6 +227,7 @@ class ClusterFileSystem final : public FileSystem {
     if (options.is_writable && client_.shards.is_store_read_only()) co_return Error{EROFS};
     const FileHandle handle =
         add_handle(std::move(file), options.is_writable, co_await CurrentProcess());
+    handles_.at(handle)->add_writable_opener(options);
     const Result<Attributes> attributes =
         co_await translate_errors(handles_.at(handle)->open(options, make_limits()));
     if (attributes) co_return OpenedFile{handle, *attributes};
@@ -279,15 +279,8 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
-    while (true) {
-      const Status status = co_await call_on_range<Empty>(handle, offset, bytes.size(),
-                                                          &OpenFile::write, offset, bytes, &mask);
-      if (status || !client_.shards.is_store_read_only()) co_return status;
-      if (!co_await wait_for_writable_store() || !handles_.contains(handle)) co_return status;
-      // An abandoned attempt must not take effect after this one.
-      const FileRef file = client_.cache.get_file(handles_.at(handle)->get_state().get_id());
-      if (!co_await wait_for_local_writes(client_, *file, make_limits().deadline)) co_return status;
-    }
+    return call_on_range<Empty>(handle, offset, bytes.size(), &OpenFile::write, offset, bytes,
+                                &mask);
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
@@ -354,20 +347,6 @@ class ClusterFileSystem final : public FileSystem {
 
   RetryLimits make_limits() const {
     return {client_.shards.make_deadline(io_timeout_), required_lease_};
-  }
-
-  /// Returns false at the timeout, which all callers share while the store stays read-only.
-  Task<bool> wait_for_writable_store() {
-    constexpr Duration kTimeout = 30s;
-    const TimePoint lease_expiry = client_.node.membership.get_lease_expiry();
-    if (std::exchange(read_only_lease_expiry_, lease_expiry) != lease_expiry) {
-      read_only_deadline_ = client_.shards.make_deadline(std::min(kTimeout, io_timeout_));
-    }
-    while (client_.shards.is_store_read_only()) {
-      if (read_only_deadline_.has_passed()) co_return false;
-      co_await sleep_for(100ms);
-    }
-    co_return true;
   }
 
   /// Retries `attempt(client, arguments..., scope)`.
@@ -503,6 +482,7 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<OpenedFile>> open_created(FileRef file, OpenOptions options) {
     const Attributes attributes = file->get_attributes();
     const FileHandle writer = add_handle(std::move(file), true, co_await CurrentProcess());
+    handles_.at(writer)->add_writable_opener(options);
     handles_.at(writer)->record_creation();
     if (options.is_writable) co_return OpenedFile{writer, attributes};
     const Result<OpenedFile> reader = co_await open_file(attributes.id, {});
@@ -530,8 +510,6 @@ class ClusterFileSystem final : public FileSystem {
   const std::optional<LeaseId> required_lease_;
   absl::flat_hash_map<FileHandle, std::shared_ptr<OpenFile>> handles_;
   Condition handle_released_;
-  std::optional<TimePoint> read_only_lease_expiry_;  ///< Identifies a period as the sole survivor.
-  Deadline read_only_deadline_;
 };
 
 }  // namespace

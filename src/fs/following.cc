@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 
 namespace mayfly {
+namespace {
 
 Task<Status> wait_for_local_writes(Client& client, FileState& file, Deadline deadline) {
   // Nothing notifies the waiters when this node becomes the sole survivor.
@@ -19,6 +20,8 @@ Task<Status> wait_for_local_writes(Client& client, FileState& file, Deadline dea
   }
   co_return {};
 }
+
+}  // namespace
 
 bool is_following(const FileState& file) {
   const uint32_t writable_count = file.activity ? file.activity->writable_handle_count : 0;

@@ -13,9 +13,6 @@ namespace mayfly {
 /// node has only writable handles: each process of a shared file would have all writers polled.
 bool is_following(const FileState& file);
 
-/// Waits for the writes to `file` that this node has begun, including those that have timed out.
-Task<Status> wait_for_local_writes(Client& client, FileState& file, Deadline deadline);
-
 /// Returns whether a range of `file` before `end` that has no data now may belong to a write or an
 /// append in flight.
 bool may_have_unfilled_range(const Client& client, const FileState& file, uint64_t end);

@@ -47,10 +47,15 @@ OpenFile::OpenFile(Client& client, FileHandle handle, FileRef file, bool is_writ
       is_writable_(is_writable),
       opener_(opener) {
   ++(is_writable ? file_->get_activity().writable_handle_count : file_->read_only_handle_count);
-  if (is_writable) file_->activity->writable_openers.push_back(opener);
+}
+
+void OpenFile::add_writable_opener(const OpenOptions& options) {
+  is_opener_listed_ = is_writable_ && options.required_access != W_OK;
+  if (is_opener_listed_) file_->activity->writable_openers.push_back(opener_);
 }
 
 void OpenFile::remove_writable_opener() {
+  if (!std::exchange(is_opener_listed_, false)) return;
   std::vector<CallingProcess>& openers = file_->activity->writable_openers;
   openers.erase(std::ranges::find(openers, opener_.id, &CallingProcess::id));
 }
@@ -328,7 +333,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   if (kill_count_ && has_unsynced_modifications_) {
     co_await clear_killed_writer(client_, *file_, *kill_count_, limits);
   }
-  if (is_writable_) remove_writable_opener();
+  remove_writable_opener();
   if (!is_writable_) --file_->read_only_handle_count;
   const bool has_locks = !get_lock_owners(*file_, handle_).empty();
   if (!is_writable_ && !has_locks) co_return {};

@@ -18,6 +18,9 @@ class OpenFile {
   /// Records that the handle's open has created the file.
   void record_creation();
 
+  /// Makes the opener's fence apply to all writebacks of the file, if `options` allow a mapping.
+  void add_writable_opener(const OpenOptions& options);
+
   // See the methods of `FileSystem`.
   Task<Result<ReadResult>> read(uint64_t offset, uint64_t length, RetryLimits limits);
   Task<Status> write(uint64_t offset, std::span<const std::byte> bytes, const ByteMask* mask,
@@ -59,6 +62,7 @@ class OpenFile {
   const FileHandle handle_;
   FileRef file_;
   bool is_writable_;
+  bool is_opener_listed_ = false;
   const CallingProcess opener_;  ///< Stands for the caller of a writeback or a background write.
   bool is_opening_ = false;      ///< Stays set if `open` fails, so that `close` does not wait.
   /// Only the flush of such a handle clears the marks of dead writers.

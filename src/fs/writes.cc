@@ -340,8 +340,15 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
     reservation = {offset, generation};
   }
   const FileRange range{file.get_id(), reservation->offset, reservation->offset + bytes.size()};
-  const Status status =
-      co_await write_chunks(client, file, generation, range.begin, bytes, nullptr, scope);
+  // One chunk at a time, so that no stored part follows a refused one.
+  Status status;
+  for (uint64_t offset = range.begin; status && offset < range.end;) {
+    const uint64_t chunk_size = client.node.layout.chunk_size;
+    const uint64_t length = std::min(range.end - offset, chunk_size - offset % chunk_size);
+    status = co_await write_chunks(client, file, generation, offset,
+                                   bytes.subspan(offset - range.begin, length), nullptr, scope);
+    offset += length;
+  }
   if (status.get_code() == ENOSPC) {
     // Otherwise the next append would leave the range as zeros in the file.
     std::ignore =

@@ -51,6 +51,10 @@ Status FuseChannel::start_reading() {
   return watch_device(executor_.get_thread_count() - 1);
 }
 
+uint64_t FuseChannel::get_request_id() {
+  return parse_message<Empty>({current_buffer->get(), sizeof(fuse_in_header)}).header.unique;
+}
+
 FuseChannel::Payload FuseChannel::retain_payload(std::span<std::byte> bytes) {
   const auto keep_buffer = [&] {
     if (is_current_buffer_in_file) release_resident_pages(current_buffer->get(), kBufferSize);

@@ -37,6 +37,9 @@ class FuseChannel {
 
   Status start_reading();
 
+  /// Returns the id of the current message. Call it inside the handler.
+  static uint64_t get_request_id();
+
   /// Extends the life of `bytes`, a part of the current message. Call it inside the handler.
   Payload retain_payload(std::span<std::byte> bytes);
 

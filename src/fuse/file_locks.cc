@@ -28,7 +28,9 @@ Task<Status> FileLocks::set_lock(KernelFile file, FileLock lock, std::stop_token
   const bool is_unlock = lock.range.type == LockType::kUnlocked;
   Status prepared;
   if (lock.range.type != LockType::kExclusive) {
+    if (is_unlock) co_await discard_fenced_stores(file);
     prepared = co_await page_cache_.write_back_file(file.id);
+    if (prepared) prepared = page_cache_.check_writebacks(file, /*clears_error=*/true);
     const bool is_modified = page_cache_.get_mapped_pages().take_modification(file.id);
     if (prepared && is_modified && keeps_presence_lock(file.id, lock)) {
       prepared = co_await reserve_file(file.id);
@@ -39,6 +41,7 @@ Task<Status> FileLocks::set_lock(KernelFile file, FileLock lock, std::stop_token
   }
   CO_RETURN_IF_ERROR(co_await apply_lock(file, lock, std::move(wait)));
   if (is_unlock) co_return prepared;
+  ever_locked_files_.insert(file.id);
 
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await file_system_.get_attributes(file.id));
   CO_RETURN_IF_ERROR(co_await check_reservation(file, lock, attributes));
@@ -64,10 +67,21 @@ Task<Status> FileLocks::revalidate_shared_memory(FileId locked_file, LockOwner o
 }
 
 Task<Status> FileLocks::release_process_locks(KernelFile file, uint64_t owner) {
-  return apply_lock(file, {{LockKind::kPosix, owner}}, {});
+  co_await discard_fenced_stores(file);
+  co_return co_await apply_lock(file, {{LockKind::kPosix, owner}}, {});
+}
+
+Task<> FileLocks::discard_fenced_stores(KernelFile file) {
+  const absl::btree_set<FileId>& mappable = page_cache_.get_mapped_pages().get_mappable_files();
+  if (mappable.empty() || !ever_locked_files_.contains(file.id)) co_return;
+  // An empty read applies the fence of the handle and of the caller's session.
+  if (co_await file_system_.read_file(file.handle, 0, 0)) co_return;
+  const std::vector files(mappable.begin(), mappable.end());
+  for (const FileId mapped : files) std::ignore = co_await page_cache_.write_back_file(mapped);
 }
 
 Task<> FileLocks::remove_handle(KernelFile file) {
+  if (!page_cache_.is_file_open(file.id)) ever_locked_files_.erase(file.id);
   const auto locked = files_.find(file.id);
   if (locked == files_.end()) co_return;
   absl::erase_if(locked->second.presence_locks,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "fuse/page_cache.h"
 
@@ -26,6 +27,10 @@ class FileLocks {
   /// Releases the `fcntl` locks of a process that closes a descriptor. The kernel has already
   /// written the pages back.
   Task<Status> release_process_locks(KernelFile file, uint64_t owner);
+
+  /// Precedes an unlock or the close of `file`, either of which may end a fence. The stores that
+  /// were made under a revoked lock must reach the fence first, whatever their file.
+  Task<> discard_fenced_stores(KernelFile file);
 
   /// Call it after closing the handle of `file`, which releases the locks of open file
   /// descriptions.
@@ -55,6 +60,7 @@ class FileLocks {
   FileSystem& file_system_;
   PageCache& page_cache_;
   absl::flat_hash_map<FileId, LockedFile> files_;
+  absl::flat_hash_set<FileId> ever_locked_files_;  ///< Until their last close.
   CreditPool reservation_mutex_{1};
 };
 

@@ -33,6 +33,7 @@ Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId dire
   CO_ASSIGN_OR_RETURN(
       const Attributes attributes,
       translate_removed_directory(co_await resolver_.look_up(caller, directory, name)));
+  CO_RETURN_IF_ERROR(co_await resolver_.check_moved_file(caller, directory, name, attributes));
   if (attributes.type != FileType::kDirectory) co_return EntryReply{attributes};
   co_return EntryReply{
       attributes, entry_cache_.grant_timeout(caller, {directory, std::move(name)}, attributes.id)};
@@ -65,7 +66,8 @@ Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, File
   };
   change.mtime_ns = get_time(FUSE_SET_ATTR_MTIME, FUSE_SET_ATTR_MTIME_NOW, values.st_mtim);
   change.atime_ns = get_time(FUSE_SET_ATTR_ATIME, FUSE_SET_ATTR_ATIME_NOW, values.st_atim);
-  if (!change.mode && !change.size && !change.mtime_ns && !change.atime_ns) {
+  const bool sets_owner = is_set(FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID);  // It changes the ctime.
+  if (!change.mode && !change.size && !change.mtime_ns && !change.atime_ns && !sets_owner) {
     co_return co_await resolver_.get_attributes(caller, file);
   }
   // A later writeback of earlier stores would replace the mtime. A failed one marks the file.

@@ -9,6 +9,7 @@ Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, 
   while (true) {
     Result<Attributes> attributes = co_await file_system_.look_up_for_opening(directory, name);
     if (attributes) retained_attributes_.record_attributes(*attributes);
+    if (!attributes) forget_last_lookup(caller);
     if (!attributes || !should_pin) co_return attributes;
     Result<PinnedInode> pinned = co_await pin_inode(*attributes);
     if (pinned.get_code() == ESTALE) continue;
@@ -16,6 +17,26 @@ Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, 
     record_retry(caller, *std::move(pinned));
     co_return attributes;
   }
+}
+
+Task<Status> PathResolver::check_moved_file(Caller caller, FileId directory, std::string name,
+                                            Attributes attributes) {
+  constexpr size_t kMaxThreadCount = 4096;
+  auto previous = last_lookups_.extract(caller.thread);
+  if (previous && previous.mapped().file == attributes.id &&
+      (previous.mapped().directory != directory || previous.mapped().name != name)) {
+    Lookup& lookup = previous.mapped();
+    const auto source = co_await file_system_.look_up_for_opening(lookup.directory, lookup.name);
+    if (!source || source->id != attributes.id) {
+      // If the kernel had the name cached, it sends a second lookup before it repeats the call.
+      if (!std::exchange(lookup.was_refused, true)) last_lookups_.insert(std::move(previous));
+      co_return Error{kRepeatCall};
+    }
+  }
+  if (last_lookups_.size() >= kMaxThreadCount) last_lookups_.clear();
+  if (caller.thread != 0)
+    last_lookups_[caller.thread] = {directory, std::move(name), attributes.id};
+  co_return {};
 }
 
 Task<Result<Attributes>> PathResolver::get_attributes(Caller caller, FileId file) {

@@ -43,7 +43,24 @@ class PathResolver {
 
   RetainedAttributes& get_retained_attributes() { return retained_attributes_; }
 
+  /// Stands for an ESTALE that begins no retry.
+  static constexpr int kRepeatCall = ERESTART;
+
+  /// Follows a successful lookup. Fails with `kRepeatCall` if the caller's previous request found
+  /// the same file under a name that it has lost since. If those are the two lookups of a `rename`,
+  /// the kernel would take the names for hard links, and report success without a request.
+  Task<Status> check_moved_file(Caller caller, FileId directory, std::string name,
+                                Attributes attributes);
+  void forget_last_lookup(Caller caller) { last_lookups_.erase(caller.thread); }
+
  private:
+  struct Lookup {
+    FileId directory;
+    std::string name;
+    FileId file;
+    bool was_refused = false;
+  };
+
   struct PinnedInode {
     Attributes attributes;
     std::string symlink_target;
@@ -65,6 +82,7 @@ class PathResolver {
   Executor& executor_;
   FileSystem& file_system_;
   absl::flat_hash_map<pid_t, Retry> retries_;
+  absl::flat_hash_map<pid_t, Lookup> last_lookups_;
   RetainedAttributes retained_attributes_;
 };
 

@@ -110,6 +110,7 @@ void FuseRequest::send_reply(const CreateReply& reply) {
 }
 
 void FuseRequest::send_reply(const ReadReply& reply) {
+  if (reply.is_sent) return ::fuse_reply_none(request_.release());
   std::vector<iovec> parts = make_io_vector(reply);
   std::vector<std::byte> copy;
   if (parts.size() >= IOV_MAX) {  // libfuse adds one part for the header.

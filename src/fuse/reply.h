@@ -38,6 +38,7 @@ struct ReadReply {
   uint64_t offset = 0;
   ReadResult data;
   std::shared_ptr<void> transfer;  ///< See `MappedPages::PageData`.
+  bool is_sent = false;            ///< By `Notifier::send_blocking_reply`.
 };
 
 struct ListingReply {

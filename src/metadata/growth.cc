@@ -4,6 +4,7 @@
 
 #include "base/planted_bug.h"
 #include "metadata/inodes.h"
+#include "metadata/orphans.h"
 #include "metadata/writer_syncs.h"
 #include "metadata/writers.h"
 
@@ -24,9 +25,10 @@ bool apply_polled_progress(Inode& inode, LeasedNode writer, const WriteProgress&
   return true;
 }
 
-Task<Status> poll_progress(MetadataShard& shard, FileId file) {
+Task<Status> poll_progress(MetadataShard& shard, FileId file, bool is_for_append = false) {
   CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
-  const std::vector<LeasedNode> writers = inode.writers;
+  const std::vector<LeasedNode> writers =
+      is_for_append ? std::vector{inode.last_appender} : inode.writers;
   CO_ASSIGN_OR_RETURN(const auto replies,
                       co_await shard.get_holders().call_writers(ReportProgress{file}, writers));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
@@ -79,6 +81,35 @@ Task<Status> collect_progress(MetadataOperation operation, FileId file) {
   co_return co_await shard.get_coalescer().share_request(
       RequestCoalescer::make_key<ReportProgress>(file), {},
       [&] { return poll_progress(shard, file); });
+}
+
+bool has_pending_append(MetadataOperation operation, const Inode& inode,
+                        const ReserveAppend& request) {
+  // A refusal takes at most 10 s. An append that has timed out is never reported.
+  constexpr Duration kMaxAppendAge = 15s;
+  const MetadataShard& shard = operation.shard;
+  const Duration age(shard.get_context().executor.get_wall_time_ns() - inode.last_append_time_ns);
+  return inode.append_end > std::max(inode.size, request.minimum_offset) &&
+         inode.last_appender != operation.get_sender() && std::chrono::abs(age) < kMaxAppendAge &&
+         std::ranges::count(inode.writers, inode.last_appender) > 0 &&
+         !is_evicted(shard, inode.last_appender) &&
+         (inode.has_refused_append || is_space_short(shard)) &&
+         !is_bug_planted("appends_overlap_in_full_store");
+}
+
+Task<Status> wait_for_pending_append(MetadataOperation operation, const ReserveAppend& request) {
+  constexpr Duration kTimeout = 500ms;
+  MetadataShard& shard = operation.shard;
+  const TimePoint start_time = shard.get_context().executor.get_time();
+  for (bool has_polled = false;; has_polled = true) {
+    CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(request.file));
+    const Duration elapsed = shard.get_context().executor.get_time() - start_time;
+    if (!has_pending_append(operation, inode, request) || elapsed > kTimeout) co_return {};
+    if (has_polled) co_await sleep_for(std::clamp<Duration>(elapsed / 8, 50us, 2ms));
+    CO_RETURN_IF_ERROR(co_await shard.get_coalescer().share_request(
+        RequestCoalescer::make_key<ReserveAppend>(request.file), {},
+        [&] { return poll_progress(shard, request.file, /*is_for_append=*/true); }));
+  }
 }
 
 }  // namespace mayfly

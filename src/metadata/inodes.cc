@@ -191,6 +191,8 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   MetadataShard& shard = operation.shard;
   const auto& [file, change] = request;
   CO_ASSIGN_OR_RETURN(const Inode on_arrival, shard.load_inode(file));
+  // A later flush would replace the new mtime with that of another node's earlier write.
+  if (change.mtime_ns) CO_RETURN_IF_ERROR(co_await collect_progress(operation, file));
   const FileLatch latch = co_await shard.latch_file(file);
   CO_ASSIGN_OR_RETURN(Inode inode, co_await collect_flushes(shard, file));
   if (change.size) CO_RETURN_IF_ERROR(check_regular_file(inode.type));

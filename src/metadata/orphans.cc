@@ -25,11 +25,6 @@ constexpr Duration kDelayCheckInterval = 1s;
 
 RecordKey<Users> make_users_key(FileId file) { return {make_key('U', file.value)}; }
 
-bool is_space_short(const MetadataShard& shard) {
-  const SpaceLedger& ledger = shard.get_primary().get_ledger();
-  return !fits_in(ledger.get_application_limit() * kShortSpaceFraction, ledger.get_unused_space());
-}
-
 /// Returns the holders and writers of `file`, and `others`: sorted, and each node at most once.
 Users collect_users(const MetadataShard& shard, FileId file, const Inode& inode, Users others) {
   std::ranges::copy(inode.writers, std::back_inserter(others));
@@ -86,6 +81,11 @@ std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation
 }
 
 }  // namespace
+
+bool is_space_short(const MetadataShard& shard) {
+  const SpaceLedger& ledger = shard.get_primary().get_ledger();
+  return !fits_in(ledger.get_application_limit() * kShortSpaceFraction, ledger.get_unused_space());
+}
 
 std::optional<TransactionId> free_or_orphan_inode(MetadataShard& shard, Mutation& mutation,
                                                   FileId file, Inode& inode) {

@@ -135,6 +135,9 @@ struct Inode {
   uint64_t emptied_generation = 0;  ///< The generation that the last truncate to size 0 began.
   uint64_t chunk_limit = 1;  ///< No chunk from this index on holds data. Writers raise it first.
   uint64_t append_end = 0;   ///< The end of the last range that was assigned to an append.
+  LeasedNode last_appender;
+  int64_t last_append_time_ns = 0;
+  bool has_refused_append = false;
   bool began_with_append = false;  ///< See `Attributes`.
   std::optional<LocalRange> local_range;
   /// Until this is set, only the creator has written, and it may extend `local_range`.

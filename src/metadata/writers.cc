@@ -218,6 +218,7 @@ Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
 }
 
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_pending_append(operation, request));
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
   if (may_have_unpublished_writes(inode, operation.get_sender())) {
     CO_RETURN_IF_ERROR(co_await collect_progress(operation, request.file));
@@ -230,9 +231,12 @@ Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveA
     CO_ASSIGN_OR_RETURN(inode, co_await collect_flushes(operation.shard, request.file));
   }
   if (inode.is_unwritten) co_return Error{kConflict};  // Only `AddWriter` recalls the shared holds.
+  if (has_pending_append(operation, inode, request)) co_return Error{kConflict};
   const uint64_t offset = std::max({inode.size, inode.append_end, request.minimum_offset});
   if (offset > kMaxFileSize || request.length > kMaxFileSize - offset) co_return Error{EFBIG};
   inode.append_end = offset + request.length;
+  inode.last_appender = operation.get_sender();
+  inode.last_append_time_ns = operation.shard.get_context().executor.get_wall_time_ns();
   inode.began_with_append |= offset == 0 && inode.generation == 0;
   const uint64_t chunk_size = operation.shard.get_context().layout.chunk_size;
   raise_chunk_limit(inode, divide_rounding_up(inode.append_end, chunk_size));
@@ -243,8 +247,9 @@ Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveA
 
 Task<Status> serve_request(MetadataOperation operation, const CancelAppend& request) {
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.range.file));
-  if (inode.generation != request.generation || inode.append_end != request.range.end) co_return {};
-  inode.append_end = request.range.begin;
+  if (inode.generation != request.generation) co_return {};
+  if (inode.append_end == request.range.end) inode.append_end = request.range.begin;
+  inode.has_refused_append = true;
   Mutation mutation;
   put_inode(mutation, request.range.file, inode);
   co_return operation.attempt.submit_with_reply(std::move(mutation));

@@ -9,7 +9,7 @@ import struct
 import pytest
 
 from support.client import write_file
-from support.posix import map_file, open_descriptor, run_in_parallel, send_contents
+from support.posix import MIB, map_file, open_descriptor, run_in_parallel, send_contents
 from support.system import wait_until
 
 pytest_plugins = ["posix_fixtures"]
@@ -133,3 +133,13 @@ def test_parent_follows_another_nodes_move(directories):
     with open_descriptor(directories[0] / "old/child", os.O_RDONLY) as child:
         (directories[1] / "old/child").rename(directories[1] / "new/child")
         assert os.stat("..", dir_fd=child).st_ino == (directories[1] / "new").stat().st_ino
+
+
+@expect_failure("fallocate reserves no space")
+def test_write_into_an_allocated_range_succeeds_in_a_full_store(start_store):
+    mount = start_store(2, "--disk", "0").mounts[0]
+    with open_descriptor(mount / "file", os.O_WRONLY | os.O_CREAT) as writer:
+        os.posix_fallocate(writer, 0, 32 * MIB)
+    while has_succeeded(write_file, mount / "filler", b"x" * MIB, "ab"):
+        pass
+    assert has_succeeded(write_file, mount / "file", b"x" * (32 * MIB), "r+b")

@@ -12,7 +12,7 @@ PAGE_CACHE_TESTS = {
     "test_posix_locks.py": ["locked_counter_in_a_mapping and whole_file"],
     "test_posix_mixed_access.py": ["mixed_access and page_cache-0"],
     "test_posix_mmap.py": ["preloaded_append_descriptor", "refresh_an_existing_mapping"],
-    "test_posix_pinned_pages.py": ["read_directly and (grow_file-local or elsewhere-remote)"],
+    "test_posix_pinned_pages.py": ["read_directly and (grow_file-local or same_page-remote)"],
     "test_posix_sizes.py": ["locked_append and flock", "another_nodes_truncate"],
     "test_posix_links.py": ["remote_name_is_removed and unlink-read_write"],
     "test_page_cache.py": ["the_kernels_size", "unsynced_stores", "set_after_the_store"],

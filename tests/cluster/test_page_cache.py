@@ -1,5 +1,6 @@
 """Sequences of calls in which the kernel's pages or size differ from the store's."""
 
+import ctypes
 import errno
 import mmap
 import os
@@ -11,7 +12,7 @@ import pytest
 
 from support.client import write_file
 from support.posix import (KEEP_SIZE, MIB, PUNCH_HOLE, allocate_range, expect_errno, map_file,
-                           open_descriptor)
+                           open_descriptor, send_contents)
 
 pytest_plugins = ["posix_fixtures"]
 pytestmark = pytest.mark.sanitizer
@@ -38,6 +39,77 @@ def test_write_beyond_the_kernels_size_keeps_the_bytes_before_it(paths):
         header[0] = ord("m")
         header.flush()
     assert paths[2].read_bytes() == b"m" + b"h" * 99 + b"r" * 100 + b"w" * 100
+
+
+def test_zeros_can_be_stored_once_a_write_has_raised_the_kernels_size(paths):
+    paths[0].write_bytes(b"h" * 4000)
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        os.ftruncate(descriptor, 96)
+        write_file(paths[1], b"r" * 8, "ab")
+        assert mapping[0] == ord("h")
+        os.pwrite(descriptor, b"w", MIB)
+        mapping[96:104] = bytes(8)
+        mapping.flush()
+    assert paths[2].read_bytes()[96:104] == bytes(8)
+
+
+def test_writeback_ignores_the_zeros_that_a_lower_size_has_left(paths):
+    paths[1].write_bytes(b"h" * MIB)
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor, mmap.mmap(descriptor, 1) as header:
+        assert header[0] == ord("h")
+        os.truncate(paths[1], 100)
+        with open(os.memfd_create("sent"), "rb") as output:
+            assert os.sendfile(output.fileno(), descriptor, MIB // 2, 1) == 0
+        write_file(paths[1], b"r" * 100, "ab")
+        os.ftruncate(descriptor, MIB)
+        header[0] = ord("m")
+        header.flush()
+    assert paths[2].read_bytes()[:200] == b"m" + b"h" * 99 + b"r" * 100
+
+
+def test_sendfile_is_as_current_as_the_preceding_read(paths):
+    paths[0].write_bytes(b"old")
+    with open_descriptor(paths[0], os.O_RDWR) as reader:
+        for contents in (b"newer", b"later"):
+            write_file(paths[1], contents, "r+b")
+            assert os.pread(reader, 10, 0) == send_contents(reader) == contents
+
+
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="it has the numbers of system calls")
+def test_asynchronous_read_succeeds_after_a_writeback(paths):
+    io_setup, io_destroy, io_getevents, io_submit = 206, 207, 208, 209
+    call_kernel, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
+    buffer, event = ctypes.create_string_buffer(4), (ctypes.c_long * 4)()
+    paths[0].write_bytes(b"data")
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        mapping[0] = ord("D")
+        mapping.flush()
+        request = ctypes.c_char_p(
+            struct.pack("20xIQQ24x", descriptor, ctypes.addressof(buffer), len(buffer)))
+        assert call_kernel(io_setup, 1, ctypes.byref(context)) == 0
+        assert call_kernel(io_submit, context, 1, ctypes.byref(request)) == 1
+        assert call_kernel(io_getevents, context, 1, 1, event, None) == 1
+        assert call_kernel(io_destroy, context) == 0
+    assert (event[2], buffer.raw) == (4, b"Data")
+
+
+def test_io_uring_read_ends_at_the_end_of_the_file(paths):
+    io_uring_setup, io_uring_enter, read_opcode, entries_offset = 425, 426, 22, 0x10000000
+    call_kernel, parameters = ctypes.CDLL(None).syscall, (ctypes.c_uint32 * 30)()
+    ring = call_kernel(io_uring_setup, 1, parameters)
+    if ring < 0:
+        pytest.skip("the kernel refuses io_uring")
+    tail_offset, completions_offset = parameters[11], parameters[25]
+    buffer = ctypes.create_string_buffer(16)
+    paths[0].write_bytes(b"data")
+    with open(ring, "rb", 0), open_descriptor(paths[0], os.O_RDONLY) as reader:
+        with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=entries_offset) as entries:
+            struct.pack_into("B3xiQQI", entries, 0, read_opcode, reader, 0,
+                             ctypes.addressof(buffer), len(buffer))
+            struct.pack_into("I", queues, tail_offset, 1)
+            assert call_kernel(io_uring_enter, ring, 1, 1, 1, None, None) == 1
+            [length] = struct.unpack_from("8xi", queues, completions_offset)
+    assert buffer.raw[:length] == b"data"
 
 
 def test_hole_beyond_the_end_keeps_a_later_write(paths):
@@ -82,6 +154,18 @@ def test_store_into_an_outdated_word_fails_instead_of_tearing_it(paths):
     paths[0].unlink()
 
 
+def test_failed_writeback_fails_the_writers_close_and_no_read(paths):
+    paths[0].write_bytes(b"aa")
+    with expect_errno(errno.EIO), open_descriptor(paths[0], os.O_RDWR) as writer:
+        with open_descriptor(paths[0], os.O_RDONLY) as reader, mmap.mmap(writer, 0) as mapping:
+            assert mapping[:] == b"aa"
+            write_file(paths[1], b"bb", "r+b")
+            mapping[:] = b"ca"
+            contents = os.pread(reader, 2, 0)
+    assert contents == b"bb"
+    paths[0].unlink()
+
+
 def test_writeback_keeps_an_mtime_that_was_set_after_the_store(paths):
     paths[0].write_bytes(b"old")
     with map_file(paths[0]) as mapping:
@@ -103,3 +187,10 @@ def test_open_file_becomes_executable(paths):
     with open_descriptor(paths[0], os.O_RDONLY):
         paths[1].chmod(0o755)
         assert subprocess.run([paths[0]]).returncode == 0
+
+
+def test_chown_to_the_same_owner_changes_the_ctime(paths):
+    paths[0].touch()
+    old_ctime_ns = paths[1].stat().st_ctime_ns
+    os.chown(paths[0], os.geteuid(), os.getegid())
+    assert paths[1].stat().st_ctime_ns > old_ctime_ns

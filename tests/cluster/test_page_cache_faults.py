@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import resource
 import time
 
 import pytest
@@ -88,7 +89,7 @@ def sync_mapping():
     mappings[0].flush()
 
 
-@pytest.mark.parametrize("lock_name", ["file", "lock"])
+@pytest.mark.parametrize("lock_name", ["file", "unlocked", "closed"])
 def test_fenced_writeback_fails_its_writer_and_the_stage_out_only(start_store, tmp_path, lock_name):
     store = start_store(3)
     (store.mounts[0] / "file").write_bytes(b"closed")
@@ -98,12 +99,45 @@ def test_fenced_writeback_fails_its_writer_and_the_stage_out_only(start_store, t
         with open_descriptor(store.mounts[0] / lock_name, os.O_RDONLY) as waiter:
             fcntl.flock(waiter, fcntl.LOCK_EX)
         store.resume_node(1)
+        if lock_name == "file":
+            (store.mounts[0] / "file").chmod(0o600)
+            holder.call(os.stat, "file")
         with expect_errno(errno.EIO):
-            if lock_name == "file":
-                holder.call(fcntl.flock, descriptor, fcntl.LOCK_UN)
+            if lock_name == "closed":
+                holder.call(os.close, descriptor)
+                time.sleep(2)  # The RELEASE follows `close`, and ends the fence.
             else:
-                holder.call(sync_mapping)
+                holder.call(fcntl.flock, descriptor, fcntl.LOCK_UN)
+            assert lock_name != "file"
+            holder.call(sync_mapping)
     assert [(mount / "file").read_bytes() for mount in store.mounts] == [b"closed"] * 3
     write_file(store.mounts[0] / "file", b"!", "ab")  # It clears the mark of the evicted writer.
     result = store.run_cli("stage-out", "/file", tmp_path / "archive", expected_code=1)
     assert "a writeback of mapped pages" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="an unlink ignores the descriptors of an evicted node")
+def test_open_file_outlasts_an_unlink_during_a_pause(start_store):
+    store = start_store(3)
+    (store.mounts[0] / "file").write_bytes(b"data")
+    with Client(store.mounts[1]) as reader:
+        descriptor = reader.call(os.open, "file", os.O_RDONLY)
+        store.pause_node(1)
+        store.wait_until_protected(2)
+        (store.mounts[0] / "file").unlink()
+        store.resume_node(1)
+        contents = None
+        with contextlib.suppress(OSError):
+            contents = reader.call(os.pread, descriptor, 4, 0)
+    assert contents == b"data"
+
+
+def test_node_opens_more_files_than_its_daemon_has_descriptors(start_store):
+    store = start_store(2)
+    resource.prlimit(store.get_node(0)["pid"], resource.RLIMIT_NOFILE, (350, 350))
+    with contextlib.ExitStack() as stack:
+        for index in range(400):
+            for flags in (os.O_WRONLY | os.O_CREAT, os.O_RDONLY):
+                stack.enter_context(open_descriptor(store.mounts[0] / str(index), flags))
+        assert len(os.listdir(store.mounts[0])) == 400

@@ -7,12 +7,14 @@ import os
 import random
 import resource
 import struct
+import threading
 import time
+from pathlib import Path
 
 import pytest
 
 from support.client import read_file, write_file
-from support.posix import KIB, MIB, map_file, open_descriptor, send_contents
+from support.posix import KIB, MIB, map_file, open_descriptor, run_in_parallel, send_contents
 
 pytest_plugins = ["posix_fixtures"]
 
@@ -170,6 +172,17 @@ def test_reads_and_stats_succeed_while_the_file_is_reopened_and_truncated(paths)
                 sleep_briefly()
 
 
+@pytest.mark.parametrize("resize_file", [
+    os.ftruncate, lambda descriptor, size: os.posix_fallocate(descriptor, 0, size),
+], ids=["ftruncate", "fallocate"])
+def test_page_reads_succeed_while_two_nodes_change_the_size(paths, open_file, resize_file):
+    local, remote = (open_file(path, os.O_RDWR) for path in paths[:2])
+    with repeat_in_processes(lambda: (resize_file(local, random.randint(1, 9999)), sleep_briefly()),
+                             lambda: (os.ftruncate(remote, 0), sleep_briefly())):
+        for _ in count_rounds():
+            send_contents(local)
+
+
 def test_read_agrees_with_the_size_after_a_truncating_open_beside_a_write(paths, open_file):
     descriptor = open_file(paths[0], os.O_RDWR)
     reader = open_file(paths[0], os.O_RDONLY)
@@ -228,6 +241,41 @@ def test_link_succeeds_while_the_file_is_reopened(paths):
             os.unlink(paths[0].with_name("link"))
 
 
+def test_link_succeeds_while_another_name_is_removed(directories, paths):
+    def link_and_unlink(name):
+        os.link(paths[0], directories[0] / name / "link")
+        os.unlink(directories[0] / name / "link")
+
+    paths[0].touch()
+    for name in "ab":
+        (directories[0] / name).mkdir()
+    with repeat_in_processes(lambda: link_and_unlink("a"), paths[0].stat):
+        for _ in count_rounds():
+            link_and_unlink("b")
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("separator", ["/", "-"], ids=["other_directory", "same_directory"])
+@pytest.mark.parametrize("create_task", [Path.touch, Path.mkdir])
+def test_one_of_concurrent_equal_renames_succeeds(directories, separator, create_task):
+    def claim_tasks(directory):
+        indexes = []
+        for index in range(200):
+            barrier.wait(120)
+            time.sleep(random.random() * 0.001)
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(*(f"{directory}/{state}{separator}{index}" for state in ("old", "new")))
+                indexes.append(index)
+        return indexes
+
+    barrier = threading.Barrier(len(directories))
+    for state in ("old", "new"):
+        (directories[0] / state).mkdir()
+    for index in range(200):
+        create_task(directories[0] / f"old{separator}{index}")
+    assert sorted(sum(run_in_parallel(claim_tasks, directories), [])) == list(range(200))
+
+
 def test_reads_continue_while_a_process_with_many_open_files_exits(directories, open_file):
     """The kernel has 256 slots for RELEASE and readahead requests."""
     input_paths = [directories[0] / f"input{index}" for index in range(3000)]
@@ -255,3 +303,18 @@ def test_reads_continue_while_a_process_with_many_open_files_exits(directories, 
         process.join(300)
         assert process.exitcode == 0
         time.sleep(0.5)
+
+
+@may_read_padding_if_cached
+def test_extending_writes_are_stored_while_their_page_is_written_back(paths, open_file):
+    """The cached mode fails only from Linux 6.17 on, where it is never the default."""
+    def update_header():
+        with mmap.mmap(writer, 1) as header:
+            header[0] = ord("h")
+
+    writer = open_file(paths[0], os.O_RDWR)
+    os.write(writer, b"h")
+    with repeat_in_processes(update_header):
+        for _ in range(400):
+            os.write(writer, b"r" * 10)
+    assert paths[1].read_bytes() == b"h" + b"r" * 4000

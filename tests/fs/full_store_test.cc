@@ -291,5 +291,28 @@ TEST(FullStoreRuleTest, RetryOfALinkInProgressIsNotRefused) {
   EXPECT_EQ(run_with_bug("pending_transaction_refused", link_while_filling), ENOSPC);
 }
 
+TEST(FullStoreTest, RefusedAppendsLeaveNoZerosBetweenThoseOfAnotherNode) {
+  const auto count_zeros = [] {
+    ClusterOptions options = FullCluster::make_options();
+    options.chunk_size = 64 * kBlockSize;
+    FullCluster cluster(options);
+    for (size_t index = 0; index < 4; ++index)
+      cluster.client.unlink_file(FullCluster::get_name(index)).get();
+    cluster.run_for(5s);
+    const EntryName name = FullCluster::get_name(4);
+    const FileHandle refused = cluster.client.create_file(name).get();
+    const FileHandle accepted = cluster.observer.create_file(name).get();
+    for (int count = 0; count < 10; ++count) {
+      const auto append = cluster.client.append_file(refused, std::string(40 * kBlockSize, 'x'));
+      cluster.run_for(count * 100us);
+      cluster.observer.append_file(accepted, "record").get_code();
+      append.get_code();
+    }
+    return std::ranges::count(cluster.observer.read_file(accepted, kFileSize, kMiB).get(), '\0');
+  };
+  EXPECT_EQ(count_zeros(), 0);
+  EXPECT_GT(run_with_bug("appends_overlap_in_full_store", count_zeros), 0);
+}
+
 }  // namespace
 }  // namespace mayfly

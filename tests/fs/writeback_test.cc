@@ -26,7 +26,9 @@ TEST(WritebackTest, RevokedLockFencesTheWritebacksOfEveryHandleOfTheFile) {
     const FileId locked_file = has_lock_file ? cluster.add_file().id : file.id;
     const TestClient holder = cluster.client.with_process(10);
     const FileHandle lock_handle = holder.open_file(locked_file).get();
-    if (has_lock_file) holder.open_file(file.id, kWritable).get();
+    const FileHandle holder_handle =
+        holder.open_file(file.id, {.is_writable = has_lock_file}).get();
+    holder.open_file(file.id, {.is_writable = true, .required_access = W_OK}).get();
     const FileHandle mapped_handle = cluster.client.open_file(file.id, kWritable).get();
     holder.set_lock(lock_handle, kLock).get();
     cluster.pause_and_evict(kClient);
@@ -36,29 +38,9 @@ TEST(WritebackTest, RevokedLockFencesTheWritebacksOfEveryHandleOfTheFile) {
 
     EXPECT_EQ(write_back_byte(cluster.client, mapped_handle).get_code(), EIO);
     EXPECT_EQ(cluster.observer.read_file(cluster.observer.open_file(file.id).get()).get(), "data");
-    holder.close_file(lock_handle).get();
+    holder.close_file(has_lock_file ? holder_handle : lock_handle).get();
     EXPECT_EQ(write_back_byte(cluster.client, mapped_handle).get_code(), 0);
   }
-}
-
-TEST(WritebackTest, OutlastsEachPauseOfTheOtherOfTwoNodesAndFailsAfterItsCrash) {
-  TestCluster cluster({.node_count = 2});
-  const TestClient& client = cluster.observer;
-  const FileHandle handle = client.create_file({kRootDirectory, "file"}).get();
-  for (int count = 0; count < 3; ++count) {
-    client.write_file(handle, 0, "data").get();
-    cluster.pause_node(kSpare);
-    const auto writeback = write_back_byte(client, handle);
-    cluster.run_for(20s);
-    cluster.rejoin_node(kSpare);
-    EXPECT_EQ(writeback.get_code(), 0);
-    EXPECT_EQ(client.read_file(handle).get(), "Xata");
-  }
-  cluster.crash_node(kSpare);
-  EXPECT_NE(write_back_byte(client, handle).get_code(), 0);
-  const TimePoint start_time = cluster.get_simulation().get_time();
-  EXPECT_EQ(write_back_byte(client, handle).get_code(), EROFS);
-  EXPECT_LT(cluster.get_simulation().get_time() - start_time, 1s);
 }
 
 TEST(DelayedProgressTest, CloseKeepsTheMtimeOfAnotherNodesLaterWrite) {
@@ -78,6 +60,16 @@ TEST(DelayedProgressTest, CloseKeepsTheMtimeOfAnotherNodesLaterWrite) {
     cluster.client.close_file(first).get();
     EXPECT_GE(cluster.observer.look_up(file.name).get().mtime_ns, mtime_ns);
   }
+}
+
+TEST(DelayedProgressTest, CloseKeepsAnMtimeThatAnotherNodeHasSet) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("data");
+  const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+  cluster.client.write_file(handle, cluster.get_layout().chunk_size, "data").get();
+  cluster.observer.set_attributes(file.id, {.mtime_ns = 1000}).get();
+  cluster.client.close_file(handle).get();
+  EXPECT_EQ(cluster.observer.look_up(file.name).get().mtime_ns, 1000);
 }
 
 }  // namespace

@@ -1,0 +1,16 @@
+# Before Linux 6.6, a `read` that overlaps a change of the size can return zeros
+
+State: open
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** 1 of 12 runs of 3 s with three readers, under load, while another node rewrote and shortened
+  the file.
+- **Cause:** the kernel zeroes the last page while a reader copies it. Also, the daemon waits until that page
+  is unreferenced before it changes the size, but a mapped page never is.
+- **Fix:** none: those kernels cannot map a descriptor that bypasses the page cache, and OPEN does not
+  announce a mapping.
+- **Test:** `tests/cluster/test_page_cache_races.py::test_reader_gets_no_zeros_during_remote_rewrites`; an
+  expected failure.
+- **Cost:** none.
+- **Failed attempts:** following the reading threads through `/proc`. A busy process that had once read the
+  file delayed each append by 0.55 to 2.6 s.

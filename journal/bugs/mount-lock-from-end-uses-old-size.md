@@ -1,0 +1,13 @@
+# A lock with `SEEK_END` uses the size that its node last saw
+
+State: open
+
+- **Found by:** reasoning about the design.
+- **Symptom:** every run. By reasoning, a new descriptor can also inherit the `F_OFD_SETLK` locks of one that
+  was just closed.
+- **Cause:** `flock64_to_posix_lock` reads the inode's size without a request. A lock's owner is the address
+  of the open file, which the kernel can reuse before its RELEASE arrives.
+- **Fix:** none; no request carries the missing facts.
+- **Test:** `tests/cluster/test_fuse_limits.py::test_lock_from_the_end_uses_the_current_size`; an expected
+  failure.
+- **Cost:** none.

@@ -1,0 +1,10 @@
+# `fstat` of an `O_PATH` descriptor, or of an old FIFO, gives `ESTALE` after the unlink
+
+State: open
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** every run.
+- **Cause:** the kernel sends no OPEN for either, so nothing keeps the inode.
+- **Fix:** none.
+- **Test:** `tests/cluster/test_fuse_limits.py::test_path_descriptor_outlasts_an_unlink`; an expected failure.
+- **Cost:** none.

@@ -1,0 +1,12 @@
+# A store of the value that an outdated mapped page already holds is dropped
+
+State: open
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** every run: another node's bytes stay, although `msync` succeeds.
+- **Cause:** `fuse_send_writepage` sends whole pages, and nothing records which bytes were stored. The same
+  page results from disjoint slabs, which must merge.
+- **Fix:** none. `fstat` or a lock before the store refreshes the page.
+- **Test:** `tests/cluster/test_fuse_limits.py::test_store_of_the_value_in_an_outdated_page_is_written`; an
+  expected failure.
+- **Cost:** none.

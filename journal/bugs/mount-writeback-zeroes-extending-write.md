@@ -1,0 +1,14 @@
+# In the cached mode from Linux 6.17, an extending `pwrite` is stored as zeros if its page is written back meanwhile
+
+State: open
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** 17 of 20 files.
+- **Cause:** the kernel's writeback zeroes the page beyond its size, which the write raises only after its
+  reply.
+- **Fix:** those kernels always get the direct mode, also under Yama. It remains with
+  `MAYFLY_FUSE_DIRECT_READS=0`.
+- **Test:**
+  `tests/cluster/test_page_cache_races.py::test_extending_writes_are_stored_while_their_page_is_written_back`;
+  an expected failure.
+- **Cost:** under Yama on those kernels, a process with a shared mapping can get `EINTR` from `read`.
