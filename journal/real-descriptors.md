@@ -47,4 +47,6 @@ Three preloaded Python processes on three nodes created 6,400, 6,700 and 7,800 e
 16,600 and 20,000 before. The runs alternated on a shared machine (load average above 50 on 32 cores), and include the
 cost of [waiting closes](bugs/client-half-file-of-dead-node.md).
 
+Removing an uncached file costs two requests, not one, since the kernel looks it up first.
+
 A killed process whose daemon is paused is reaped only when the daemon resumes, as without the library.

@@ -16,8 +16,7 @@ from support.unprivileged import get_unprivileged_prefix
 
 BUILD_DIRECTORY = BIN_DIRECTORY.parent
 GLIBC_FLOOR = (2, 34)
-SYSTEM_LIBRARIES = {"libc.so.6", "libdl.so.2", "libgcc_s.so.1", "libm.so.6", "libpthread.so.0",
-                    "librt.so.1"}
+SYSTEM_LIBRARIES = {"libc.so.6", "libdl.so.2", "libgcc_s.so.1", "libm.so.6", "libpthread.so.0"}
 
 C_PROGRAM = """
 #include <fcntl.h>
