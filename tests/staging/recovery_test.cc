@@ -142,7 +142,17 @@ TEST_F(RecoveryTest, FollowsRenamesRewritesAndDeletions) {
   EXPECT_EQ(recover_contents(), read_store_contents());
 }
 
-// The tree has no other entry, because each of the hour's 20,000 passes lists all of it.
+TEST_F(RecoveryTest, FileThatIsRewrittenForAnHourIsNeverAMinuteOld) {
+  if (MAYFLY_IS_SANITIZED) GTEST_SKIP() << "each of the hour's 20,000 passes lists the whole tree";
+  for (int index = 0; index < 720; ++index) {
+    ASSERT_TRUE(write_file("/data/small", std::to_string(index)));
+    get_simulation().run_for(5s);
+    if (index % 100 != 99) continue;
+    EXPECT_GT(std::stoi(recover_contents().at("small")), index - kRecoveryDeadline / 5s);
+  }
+}
+
+// The tree has no other entry, so that sanitizer builds can run this too.
 TEST(RecoveryAgeTest, FileThatIsRewrittenForAnHourIsNeverAMinuteOld) {
   DrainCluster cluster;
   ASSERT_TRUE(
