@@ -209,6 +209,7 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
   if (std::exchange(is_writable_, false)) {
     --file_->get_activity().writable_handle_count;
     ++file_->read_only_handle_count;
+    file_->activity->syncs.record_close(handle_.value);
     remove_writable_opener();
     record_handle_close(client_, *file_, state_, HandleState::kUnmodified);
   }

@@ -59,6 +59,12 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
   if (!has_new_sync && !has_new_open_state && report.announced_serial <= sync.announced_serial) {
     return false;
   }
+  if (report.announced_serial > 0 && !inode.annotation.empty()) {
+    inode.annotation.clear();
+    // Conditions and downloads that began with the annotation must notice.
+    ++inode.ctime_ns;
+    ++inode.registration_count;
+  }
   if (has_new_open_state) {
     sync.open_serial = report.open_serial;
     sync.open_state = report.open_state;

@@ -180,10 +180,6 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
     inode.writers.push_back(sender);
     ++inode.registration_count;
   }
-  if (!inode.annotation.empty()) {  // Such a file has had no writer.
-    inode.annotation.clear();
-    inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
-  }
   const bool has_new_placement = update_placement(
       inode, is_new ? std::nullopt : request.local_range, shard.get_context().layout.chunk_size);
   const bool has_new_report = apply_sync_report(inode, sender, request.sync);

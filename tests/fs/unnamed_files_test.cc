@@ -103,11 +103,14 @@ TEST_F(UnnamedFilesTest, ConditionDetectsAWriteToAnInodeInAnotherShard) {
   EXPECT_EQ(observer.load_file(name).get(), "new");
 }
 
-TEST_F(UnnamedFilesTest, WriterOnTheSameNodeDropsTheAnnotation) {
+TEST_F(UnnamedFilesTest, OnlyAWriteOnTheSameNodeDropsTheAnnotation) {
   const OpenedFile opened = write_unnamed_file(file.name, "new");
   link_file(opened, file.name).get();
   EXPECT_EQ(get_annotation(observer, opened.attributes.id), "note");
-  client.open_file(opened.attributes.id, kWritable).get();
+  client.close_file(client.open_file(opened.attributes.id, kWritable).get()).get();
+  const FileHandle handle = client.open_file(opened.attributes.id, kWritable).get();
+  EXPECT_EQ(get_annotation(observer, opened.attributes.id), "note");
+  client.write_file(handle, 0, "x").get();
   EXPECT_EQ(get_annotation(observer, opened.attributes.id), "");
 }
 
