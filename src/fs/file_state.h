@@ -17,9 +17,12 @@ struct FileActivity {
     LockOwner owner;
     FileHandle handle;
     LeaseId lease;  ///< Under which the locks were granted; 0 while the first request is pending.
-    std::optional<Epoch> lease_end;  ///< The epoch that ended `lease`, for a delegated lock.
-    std::optional<int> session;      ///< Of the process that locked.
-    std::vector<LockRange> ranges;   ///< Those that the owner was granted and has not unlocked.
+    std::optional<Epoch> lease_end;      ///< The epoch that ended `lease`, for a delegated lock.
+    std::optional<int> session;          ///< Of the process that locked.
+    std::vector<LockRange> ranges;       ///< Those that the owner was granted and has not unlocked.
+    std::vector<LockRange> held_ranges;  ///< The same, without those whose unlock has begun.
+    uint32_t process_id = 0;             ///< Of the last granted request.
+    uint32_t unlock_count = 0;           ///< Of unlocks in flight.
     std::shared_ptr<const Empty> local_grant;  ///< Set if some may be local; see survivor_locks.h.
     TimePoint flush_time;
     bool is_closing = false;    ///< The release of `handle` is in progress.

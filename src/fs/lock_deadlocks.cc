@@ -105,8 +105,12 @@ Task<Result<FindLockWait::Reply>> LockWait::find_edge(Client& client, uint64_t o
   const SetLock request{oldest->second->file_, oldest->second->lock_, LockMode::kTest};
   const RequestScope scope{client.node.membership.get_lease_id(),
                            client.shards.make_deadline(kCallTimeout)};
-  CO_ASSIGN_OR_RETURN(const SetLock::Reply reply,
+  CO_ASSIGN_OR_RETURN(SetLock::Reply reply,
                       co_await client.shards.call(get_inode_shard(request.file), request, scope));
+  if (!reply.conflict && request.lock.range.type == LockType::kExclusive) {
+    CO_ASSIGN_OR_RETURN(reply.conflict, co_await client.survivor_locks.find_conflict(
+                                            request.file, request.lock, scope));
+  }
   if (!reply.conflict || find_wait(client, id) == nullptr) co_return std::nullopt;
   co_return FindLockWait::Edge{id, reply.conflict->node, reply.conflict->lock.owner.id};
 }

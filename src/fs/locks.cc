@@ -21,6 +21,10 @@ constexpr Duration kUnlockPollInterval = 100ms;
 /// The release of a local lock wakes no waiter.
 constexpr Duration kLocalLockPollInterval = 20ms;
 
+bool is_refused(const Client& client, const RequestScope& scope) {
+  return scope.is_refusable && client.shards.is_store_read_only();
+}
+
 std::span<LockHolder> get_holders(const FileState& file) {
   return file.activity ? file.activity->lock_holders : std::span<LockHolder>();
 }
@@ -46,6 +50,18 @@ void remove_holder(FileState& file, LockOwner owner) {
   file.get_activity().changed.notify_all();
 }
 
+void record_grant(LockHolder& holder, const FileLock& lock) {
+  holder.ranges = overlay_lock_range(holder.ranges, lock.range);
+  holder.held_ranges = overlay_lock_range(holder.held_ranges, lock.range);
+  holder.process_id = lock.process_id;
+}
+
+void record_unlock(LockHolder& holder, LockRange range) {
+  // Local locks may have been taken since the unlock began.
+  holder.ranges =
+      holder.local_grant ? holder.held_ranges : overlay_lock_range(holder.ranges, range);
+}
+
 /// Returns whether `owner` has ceased to hold locks through `handle` by `deadline`.
 Task<bool> wait_for_release(FileState& file, LockOwner owner, FileHandle handle,
                             TimePoint deadline) {
@@ -58,14 +74,16 @@ Task<bool> wait_for_release(FileState& file, LockOwner owner, FileHandle handle,
 
 /// The id of an F_OFD_SETLK owner encodes a kernel address, which the next open may reuse before
 /// the release arrives. An owner that outlasts the wait is a process with several descriptors.
-Task<Status> wait_for_previous_owner(FileState& file, FileHandle handle, LockOwner owner,
-                                     RequestScope scope) {
+Task<Status> wait_for_previous_owner(const Client& client, FileState& file, FileHandle handle,
+                                     LockOwner owner, RequestScope scope) {
   const LockHolder* holder = find_holder(file, owner);
   const FileHandle previous_handle = holder->handle;
   co_await wait_for_release(file, owner, previous_handle, holder->flush_time + kReleaseTimeout);
-  while ((holder = find_holder(file, owner)) && holder->handle != handle && holder->is_closing) {
+  while ((holder = find_holder(file, owner)) && holder->handle != handle && holder->is_closing &&
+         !is_refused(client, scope)) {
     if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
-    co_await file.get_activity().changed.wait(scope.deadline.get_earliest_time());
+    co_await file.get_activity().changed.wait(client.node.executor.get_time() +
+                                              kUnlockPollInterval);
   }
   co_return {};
 }
@@ -82,14 +100,20 @@ bool try_delegated_lock(Client& client, FileState& file, FileHandle handle, cons
   }
   LockHolder& holder = add_holder(file, lock.owner, handle, process);
   holder.lease = client.node.membership.get_lease_id();
-  holder.ranges = {lock.range};
+  record_grant(holder, lock);
   holder.is_delegated = true;
   return true;
 }
 
 void record_reply(Client& client, FileState& file, LockHolder& holder, const FileLock& lock,
                   const SetLock::Reply& reply, LeaseId lease) {
-  if (!reply.conflict) holder.ranges = overlay_lock_range(holder.ranges, lock.range);
+  if (lock.range.type == LockType::kUnlocked) {
+    record_unlock(holder, lock.range);
+  } else if (!reply.conflict) {
+    const LockRange stored{LockType::kUnlocked, lock.range.begin, lock.range.end};
+    if (overlay_lock_range(holder.held_ranges, stored).empty()) holder.local_grant.reset();
+    record_grant(holder, lock);
+  }
   // A refused conversion keeps the old lock.
   holder.is_delegated = holder.is_delegated && reply.conflict;
   holder.is_sent = reply.owner_has_locks;
@@ -98,7 +122,8 @@ void record_reply(Client& client, FileState& file, LockHolder& holder, const Fil
     // A revocation erases all locks of an owner, so the reply confirms them for its lease id.
     if (!holder.is_delegated) holder.lease = lease;
   } else if (holder.ranges.empty()) {
-    return remove_holder(file, holder.owner);
+    if (holder.unlock_count <= 1) remove_holder(file, holder.owner);
+    return;
   } else if (!holder.is_delegated && holder.lease != lease) {
     revoke_holder(file, holder);  // The owner has unlocked only a part of what it has lost.
   }
@@ -108,10 +133,6 @@ void record_reply(Client& client, FileState& file, LockHolder& holder, const Fil
 }
 
 bool is_file_gone(int code) { return code == ESTALE || code == ENODATA; }
-
-bool is_refused(const Client& client, const RequestScope& scope) {
-  return scope.is_refusable && client.shards.is_store_read_only();
-}
 
 /// An unlock goes on after its call has returned in a read-only store, or with EIO. It must not
 /// release a lock that `owner` takes later.
@@ -180,14 +201,18 @@ Task<Result<SetLock::Reply>> send_unlock(Client& client, FileState& file, FileHa
   LockHolder* holder = find_holder(file, request.lock.owner);
   if (holder != nullptr && holder->local_grant && !holder->is_sent &&
       !file.get_activity().unpublished && client.node.membership.is_sole_survivor()) {
-    holder->ranges = overlay_lock_range(holder->ranges, request.lock.range);
+    record_unlock(*holder, request.lock.range);
     if (holder->ranges.empty()) remove_holder(file, request.lock.owner);
     co_return SetLock::Reply{};
   }
+  if (holder != nullptr) ++holder->unlock_count;
   set_unlocking(file, request.lock.owner, true);
   Result<SetLock::Reply> reply = co_await send_lock(client, file, handle, request, scope);
   const bool is_retried = reply.get_code() == kLeaseEnded || reply.get_code() == kConflict;
-  set_unlocking(file, request.lock.owner, is_retried);
+  holder = find_holder(file, request.lock.owner);
+  const bool has_other_unlock =
+      holder != nullptr && holder->unlock_count > 0 && --holder->unlock_count > 0;
+  set_unlocking(file, request.lock.owner, is_retried || has_other_unlock);
   co_return reply;
 }
 
@@ -204,13 +229,18 @@ Task<Result<SetLock::Reply>> send_shared_lock(Client& client, FileState& file, F
   const CallingProcess process = co_await CurrentProcess();
   const auto conflict = co_await client.survivor_locks.test_as_survivor(request.file, lock, scope);
   if (conflict.get_code() == kConflict) co_return conflict.get_error();
-  // An unlock that has begun meanwhile would release the new lock later.
-  const LockHolder* known = find_holder(file, lock.owner);
-  if (!conflict || *conflict || (known != nullptr && known->is_unlocking)) co_return reply;
-  if (known != nullptr && known->is_delegated) co_return SetLock::Reply{};
+  if (!conflict || *conflict) co_return reply;
+  if (const LockHolder* known = find_holder(file, lock.owner)) {
+    // The stored lock would stay exclusive.
+    const auto is_downgraded = [&](const LockRange& range) {
+      return range.type == LockType::kExclusive && range.overlaps(lock.range);
+    };
+    if (std::ranges::any_of(known->held_ranges, is_downgraded)) co_return reply;
+    if (known->is_delegated && !known->held_ranges.empty()) co_return SetLock::Reply{};
+  }
   LockHolder& holder = add_holder(file, lock.owner, handle, process);
   holder.lease = scope.lease;
-  holder.ranges = overlay_lock_range(holder.ranges, lock.range);
+  record_grant(holder, lock);
   client.survivor_locks.mark_local(holder);
   co_return SetLock::Reply{};
 }
@@ -266,17 +296,28 @@ Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& fi
   const bool is_posix = lock.owner.kind == LockKind::kPosix;
   if (const LockHolder* known = find_holder(file, lock.owner);
       is_posix && known != nullptr && known->handle != handle) {
-    CO_RETURN_IF_ERROR(co_await wait_for_previous_owner(file, handle, lock.owner, scope));
+    CO_RETURN_IF_ERROR(co_await wait_for_previous_owner(client, file, handle, lock.owner, scope));
   }
   const bool is_unlock = lock.range.type == LockType::kUnlocked;
   if (mode != LockMode::kTest) {
-    if (!is_unlock) CO_RETURN_IF_ERROR(co_await wait_for_unlock(client, file, lock.owner, scope));
-    const LockHolder* holder = find_holder(file, lock.owner);
+    // No earlier unlock releases a local lock.
+    if (!is_unlock) {
+      const Status status = co_await wait_for_unlock(client, file, lock.owner, scope);
+      if (status.get_code() != EROFS || lock.range.type != LockType::kShared) {
+        CO_RETURN_IF_ERROR(status);
+      }
+    }
+    LockHolder* holder = find_holder(file, lock.owner);
+    // Between two attempts of one unlock, `is_unlocking` is set and none is in flight.
+    if (holder != nullptr && is_unlock &&
+        (!holder->is_unlocking || holder->unlock_count > 0 || !holder->local_grant)) {
+      holder->held_ranges = overlay_lock_range(holder->held_ranges, lock.range);
+    }
     if (holder != nullptr && !is_unlock) CO_RETURN_IF_ERROR(check_holder(client, file, *holder));
     const CallingProcess process = co_await CurrentProcess();
     if (try_delegated_lock(client, file, handle, lock, process)) co_return std::nullopt;
     if (lock.is_flock(LockType::kUnlocked) && holder != nullptr && !holder->is_sent &&
-        !file.get_activity().unpublished) {
+        holder->held_ranges.empty() && !file.get_activity().unpublished) {
       remove_holder(file, lock.owner);
       co_return std::nullopt;
     }
@@ -346,6 +387,7 @@ void record_close(const Client& client, FileState& file, FileHandle handle) {
     if (holder.handle != handle) continue;
     holder.flush_time = client.node.executor.get_time();
     holder.is_closing = true;
+    holder.held_ranges.clear();
   }
 }
 

@@ -35,7 +35,7 @@ void SurvivorLocks::record_view() {
 
 Result<FindLocalLock::Reply> SurvivorLocks::serve_query(NodeId sender, const FindLocalLock& query) {
   if (!node_.membership.has_lease()) return Error{kNotServing};
-  FindLocalLock::Reply reply{find_own_conflict(sender, query.file, query.lock)};
+  FindLocalLock::Reply reply{find_own_conflict(sender, query.file, query.lock, false)};
   if (grant_.use_count() == 1 && node_.get_view().get_member_count() > kMinMemberCount) {
     reply.finished_epoch = node_.get_epoch();
   }
@@ -43,17 +43,21 @@ Result<FindLocalLock::Reply> SurvivorLocks::serve_query(NodeId sender, const Fin
 }
 
 std::optional<FileLock> SurvivorLocks::find_own_conflict(NodeId requester, FileId file,
-                                                         const FileLock& lock) {
-  if (grant_.use_count() == 1 || lock.range.type != LockType::kExclusive) return std::nullopt;
+                                                         const FileLock& lock,
+                                                         bool includes_stored_locks) {
+  if (grant_.use_count() == 1 && !includes_stored_locks) return std::nullopt;
   const FileRef state = cache_.get_file(file);
   for (const FileActivity::LockHolder& holder : state->get_activity().lock_holders) {
     const bool is_requester = requester == node_.get_self() && holder.owner == lock.owner;
-    if (!holder.local_grant || holder.is_revoked || is_requester ||
+    if ((!holder.local_grant && !includes_stored_locks) || holder.is_revoked || is_requester ||
         holder.owner.kind != lock.owner.kind) {
       continue;
     }
-    for (const LockRange& range : holder.ranges) {
-      if (range.overlaps(lock.range)) return FileLock{holder.owner, range};
+    for (const LockRange& range : holder.held_ranges) {
+      if (range.overlaps(lock.range) &&
+          std::max(range.type, lock.range.type) == LockType::kExclusive) {
+        return FileLock{holder.owner, range, holder.process_id};
+      }
     }
   }
   return std::nullopt;
@@ -101,7 +105,7 @@ Task<Result<SurvivorLocks::Conflict>> SurvivorLocks::test_as_survivor(FileId fil
                       co_await shards_.call(get_inode_shard(file), TestLock{file, lock}, scope));
   if (!shards_.is_store_read_only()) co_return Error{kConflict};
   if (stored && !is_bug_planted("survivor_ignores_stored_locks")) co_return stored;
-  const std::optional<FileLock> own = find_own_conflict(node_.get_self(), file, lock);
+  const std::optional<FileLock> own = find_own_conflict(node_.get_self(), file, lock, true);
   co_return own ? Conflict({node_.get_self(), *own}) : std::nullopt;
 }
 

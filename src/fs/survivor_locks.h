@@ -63,7 +63,8 @@ class SurvivorLocks {
 
   void record_view();
   Result<FindLocalLock::Reply> serve_query(NodeId sender, const FindLocalLock& query);
-  std::optional<FileLock> find_own_conflict(NodeId requester, FileId file, const FileLock& lock);
+  std::optional<FileLock> find_own_conflict(NodeId requester, FileId file, const FileLock& lock,
+                                            bool includes_stored_locks);
 
   const NodeContext& node_;
   ShardClient& shards_;

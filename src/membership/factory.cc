@@ -33,6 +33,8 @@ class MembershipService final : public Membership {
            !consensus_.has_accepted_member_change();
   }
 
+  bool has_exited(NodeId node) const override { return context_.processes.has_exited(node); }
+
   void add_observer(ViewObserver observer) override {
     context_.log.add_observer(std::move(observer));
   }

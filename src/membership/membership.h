@@ -42,6 +42,9 @@ class Membership {
   /// accepted has two members, both voters. It may then serve reads from its in-sync copies.
   virtual bool is_sole_survivor() const = 0;
 
+  /// Returns whether the incarnation that `node` has in the view is known here to have exited.
+  virtual bool has_exited(NodeId node) const = 0;
+
   /// Calls `observer` for every epoch, in order, as soon as `get_view()` has advanced to it.
   /// Calls to evicted nodes have been failed by then.
   virtual void add_observer(ViewObserver observer) = 0;

@@ -17,7 +17,8 @@ struct ConfirmLocks {
 };
 
 /// Returns a stored lock that conflicts with `lock`. Unlike `LockMode::kTest` it revokes nothing,
-/// so a sole survivor can serve it.
+/// so a sole survivor can serve it. It ignores the locks of an exited daemon, and those of the
+/// sender, whose unlocks may be pending.
 struct TestLock {
   MAYFLY_SHARD_REQUEST("metadata.test_lock", kMetadata, kReadRecords);
   using Reply = std::optional<SetLock::Conflict>;

@@ -50,7 +50,8 @@ bool are_ranges_ordered(std::span<const LockRange> ranges) {
 /// Returns a lock that conflicts with `request`. With `revocations`, it skips the revocable locks
 /// and makes that mutation erase them.
 std::optional<SetLock::Conflict> find_conflict(MetadataOperation operation, const SetLock& request,
-                                               Mutation* revocations) {
+                                               Mutation* revocations,
+                                               bool is_for_survivor = false) {
   const FileLock& lock = request.lock;
   const EvictionLog& evictions = operation.shard.get_evictions();
   std::optional<SetLock::Conflict> conflict;
@@ -60,6 +61,10 @@ std::optional<SetLock::Conflict> find_conflict(MetadataOperation operation, cons
       const NodeId node = other.holder.node;
       const bool is_requester = node == operation.get_sender().node && other.owner == lock.owner;
       if (is_requester || evictions.is_dead(other.holder)) return true;
+      if (is_for_survivor && (node == operation.get_sender().node ||
+                              operation.shard.get_context().membership.has_exited(node))) {
+        return true;
+      }
       const auto range = std::ranges::find_if(other.ranges, [&](const LockRange& held) {
         return held.overlaps(lock.range) && (is_exclusive(held) || is_exclusive(lock.range));
       });
@@ -219,7 +224,8 @@ Task<Result<bool>> serve_request(MetadataOperation operation, const ConfirmLocks
 
 Task<Result<TestLock::Reply>> serve_request(MetadataOperation operation, const TestLock& request) {
   CO_RETURN_IF_ERROR(operation.shard.load_inode(request.file));
-  co_return find_conflict(operation, {request.file, request.lock}, nullptr);
+  co_return find_conflict(operation, {request.file, request.lock}, nullptr,
+                          /*is_for_survivor=*/true);
 }
 
 bool is_locked_by_other_node(MetadataOperation operation, FileId file) {

@@ -138,6 +138,76 @@ TEST_P(SurvivorLocksTest, EvictionEndsALocalLockAndFencesItsHolder) {
   EXPECT_EQ(scenario.reader.read_file(scenario.handle).get_code(), EIO);
 }
 
+TEST_P(SurvivorLocksTest, OwnerLocksAgainWhileItsUnlockIsPending) {
+  for (const bool reopens : {false, true}) {
+    LastNodeScenario scenario(GetParam());
+    const TestClient& reader = scenario.reader;
+    ASSERT_EQ(scenario.lock_locally(kExclusive), 0);
+    scenario.lose_peer();
+    FileHandle handle = scenario.handle;
+    if (reopens) {
+      reader.close_file(handle).get();
+      handle = reader.open_file(scenario.file.id).get();
+    } else {
+      ASSERT_EQ(scenario.lock_locally(kUnlocked), 0);
+    }
+    ASSERT_EQ(reader.set_lock(handle, scenario.make_lock(kShared)).get_code(), 0);
+    scenario.cluster.rejoin_node(kSpare);
+    scenario.cluster.run_for(1s);
+    EXPECT_EQ(scenario.lock_remotely(kExclusive).get_code(), EAGAIN);
+    reader.close_file(handle).get();
+    EXPECT_EQ(scenario.lock_remotely(kExclusive).get_code(), 0);
+  }
+}
+
+TEST_P(SurvivorLocksTest, OwnExclusiveLockExcludesUntilItsUnlock) {
+  LastNodeScenario scenario(GetParam());
+  ASSERT_EQ(scenario.lock_locally(kExclusive), 0);
+  scenario.lose_peer();
+  EXPECT_EQ(scenario.lock_locally(kShared), EROFS);
+  EXPECT_EQ(scenario.lock_locally(kShared, 2), EROFS);
+  ASSERT_EQ(scenario.lock_locally(kUnlocked), 0);
+  EXPECT_EQ(scenario.lock_locally(kShared, 2), 0);
+}
+
+TEST_P(SurvivorLocksTest, LockOfAnExitedPeerDoesNotExclude) {
+  LastNodeScenario scenario(GetParam());
+  scenario.lock_remotely(kExclusive).get();
+  scenario.cluster.crash_node(kSpare, /*announces_exit=*/true);
+  scenario.cluster.run_for(10s);
+  EXPECT_EQ(scenario.lock_locally(kShared), 0);
+}
+
+TEST_P(SurvivorLocksTest, UpgradedLocalLockSurvivesAnEviction) {
+  LastNodeScenario scenario(GetParam(), 3);
+  scenario.lose_peer();
+  ASSERT_EQ(scenario.lock_locally(kShared), 0);
+  scenario.cluster.resume_node(LastNodeScenario::kThirdNode);
+  scenario.cluster.rejoin_node(kSpare);
+  ASSERT_EQ(scenario.lock_locally(kExclusive), 0);
+  scenario.cluster.pause_and_evict(kObserver);
+  scenario.cluster.rejoin_node(kObserver);
+  EXPECT_EQ(scenario.reader.read_file(scenario.handle).get_code(), 0);
+}
+
+TEST(SurvivorPosixLocksTest, LocalLocksNameTheirProcessAndTakePartInDeadlocks) {
+  LastNodeScenario scenario(LockKind::kPosix);
+  const TestClient& reader = scenario.reader;
+  scenario.lose_peer();
+  for (const uint64_t owner : {1, 2}) {
+    reader.set_lock(scenario.handle, {{LockKind::kPosix, owner}, {kShared}, 42}).get();
+  }
+  scenario.cluster.rejoin_node(kSpare);
+  const FileLock lock = scenario.make_lock(kExclusive);
+  EXPECT_EQ(reader.call(&FileSystem::test_lock, scenario.handle, lock).get()->process_id, 42);
+  const std::stop_source interruption;
+  const auto first = reader.set_lock(scenario.handle, lock, interruption.get_token());
+  scenario.cluster.run_briefly();
+  const auto second =
+      reader.set_lock(scenario.handle, scenario.make_lock(kExclusive, 2), interruption.get_token());
+  EXPECT_EQ(second.get_code(), EDEADLK);
+}
+
 TEST_P(SurvivorLocksTest, QueriesEndAfterAThirdMemberHasJoined) {
   LastNodeScenario scenario(GetParam(), 3);
   scenario.cluster.rejoin_node(LastNodeScenario::kThirdNode);
