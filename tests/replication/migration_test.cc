@@ -140,6 +140,8 @@ TEST(MigrationTest, BackupAcknowledgesNothingThatOnlyTheTargetHasApplied) {
   const auto run_scenario = [] {
     MigrationScenario scenario;
     TestCluster& cluster = scenario.cluster;
+    // The first write of a handle is announced, which is a mutation of its own.
+    cluster.client.write_file(scenario.handle, 0, "old").get();
     scenario.begin_migration();
     cluster.get_network().set_frame_filter(make_reordering_filter());
     const auto start_write = [&](uint64_t offset, const std::string& data) {

@@ -177,13 +177,11 @@ int fail_over_and_store_file(TestCluster& cluster) {
   return cluster.observer.store_file(name, "other").get_code();
 }
 
-/// Leaves a write as the shard's last mutation. Only the first fsync sends an announcement, and
-/// without the second one, another would follow.
+/// Leaves a write as the shard's last mutation. The report of an fsync or a close would follow it.
 void write_new_file(const TestCluster& cluster, const EntryName& name) {
   const FileHandle handle = cluster.client.create_file(name).get();
   for (const char* content : {"old!", "data"}) {
     cluster.client.write_file(handle, 0, content).get();
-    cluster.client.call(&FileSystem::sync_file, handle).get();
   }
 }
 
@@ -219,6 +217,8 @@ TEST(ReadRepairTest, MergeInvalidatesAWriteThatOnlyTheFailedDiskHeld) {
     TestCluster cluster(make_spilling_options());
     const TestFile file = cluster.add_file("old");
     const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+    // The first write of a handle is announced, which is a mutation of its own.
+    cluster.client.write_file(handle, 0, "old").get();
     cluster.get_network().set_link_blocked(kBackup, kPrimary, true);
     const auto write = cluster.client.write_file(handle, 0, "new");
     cluster.run_briefly();

@@ -84,6 +84,8 @@ TEST(ReprotectionRuleTest, PromotedBackupReplicatesBeforeAnsweringRetry) {
     TestCluster cluster;
     const TestFile file = cluster.add_file("old");
     const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+    // The first write of a handle is announced, which is a mutation of its own.
+    cluster.client.write_file(handle, 0, "old").get();
     cluster.filter_replies<Replicate>(kBackup, kDrop);
     cluster.filter_requests<Backfill>(kBackup, kDrop);
     const auto write = cluster.client.write_file(handle, 0, "new");
