@@ -144,7 +144,8 @@ bool View::can_apply_step(MigrationStep step) const {
   const auto& [primary, backup, primary_since, state] = get_assignment(step.shard);
   if (state != ShardState::kProtected || node == primary.node || node == backup.node) return false;
   if (is_handover) return step.target.created == backup.created && is_storage_member(backup.node);
-  if (!is_open_to_migrations()) return false;
+  // While shards are syncing, `Rebalancer` proposes only migrations that make space for them.
+  if (count_shards(ShardState::kWaiting) > 0) return false;
   const uint32_t primary_host = get_host_index(primary.node);
   if (get_host_index(node) == primary_host && get_host_index(backup.node) != primary_host) {
     return false;

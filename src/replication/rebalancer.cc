@@ -13,6 +13,7 @@ constexpr Duration kBusyInterval = 50ms;
 constexpr Duration kIdleInterval = 500ms;
 /// An accepted offer normally appears in the view within this time.
 constexpr Duration kProposalTimeout = 200ms;
+constexpr Duration kReprotectionStallTimeout = 10s;
 constexpr size_t kMaxOfferCount = 8;
 /// A copy whose migrations fail is offered again after at most 14 minutes.
 constexpr int kMaxRetryExponent = 12;
@@ -61,6 +62,10 @@ Rebalancer::Rebalancer(const NodeContext& context, SpaceLedger& ledger, const Re
   context.membership.add_observer([this](const ViewChange& change, std::span<const ShardId>) {
     is_reprotecting_ = (is_reprotecting_ || change.changes_storage_members()) &&
                        !context_.get_view().is_open_to_migrations();
+    const TimePoint now = context_.executor.get_time();
+    if (change.changes_storage_members() || (!change.synced.empty() && now < stall_time_)) {
+      stall_time_ = now + kReprotectionStallTimeout;
+    }
   });
 }
 
@@ -70,13 +75,15 @@ Task<> Rebalancer::run_rounds() {
   const auto has_surplus = [&] { return is_short_of_space() || get_copy_surplus(self) > 0; };
   for (RoundSchedule schedule;;) {
     co_await sleep_for(has_surplus() && !schedule.is_at_rest() ? kBusyInterval : kIdleInterval);
-    if (!view.is_open_to_migrations() || !context_.membership.has_lease()) {
+    if (!(view.is_open_to_migrations() || is_blocking_backfill()) ||
+        !context_.membership.has_lease()) {
       ledger_.set_space_pending(!is_reprotecting_ && context_.membership.has_lease());
       schedule = {};
       continue;
     }
     if (is_short_of_space()) schedule.record_free_space(get_free_bytes());
-    ledger_.set_space_pending(view.get_storage_member_count() > kMinMemberCount &&
+    ledger_.set_space_pending(!is_reprotecting_ &&
+                              view.get_storage_member_count() > kMinMemberCount &&
                               schedule.expects_success());
     if (has_surplus() && view.get_migration_balance(self) == 0 &&
         schedule.is_due(context_.executor.get_time())) {
@@ -156,8 +163,11 @@ Status Rebalancer::accept_offer(const OfferBackup& offer) {
   if (context_.store.get_usage().is_disk_capacity_reduced && !offer.min_free_bytes) {
     return Error{ENOSPC};
   }
+  if (is_reprotecting_ && now < stall_time_) return Error{ENOSPC};
   const Space required = accepted_space_ + offer.space;
-  if (!ledger_.has_application_space(required)) return Error{ENOSPC};
+  const bool has_space = is_reprotecting_ ? ledger_.has_backfill_space(required)
+                                          : ledger_.has_application_space(required);
+  if (!has_space) return Error{ENOSPC};
   const uint64_t free_bytes = get_free_bytes() - required.total_bytes;
   const bool stays_half_empty = free_bytes > ledger_.get_application_limit().total_bytes / 2;
   const bool evens_free_space = offer.min_free_bytes && free_bytes > *offer.min_free_bytes;
@@ -211,7 +221,8 @@ double Rebalancer::get_copy_surplus(NodeId node) const {
 }
 
 bool Rebalancer::is_handover_due() const {
-  if (!is_short_of_space() || is_bug_planted("full_disk_keeps_primaries")) return false;
+  if (is_reprotecting_ || !is_short_of_space() || is_bug_planted("full_disk_keeps_primaries"))
+    return false;
   const View& view = context_.get_view();
   const size_t primary_count = list_shards(&ShardAssignment::primary).size();
   if (primary_count <= list_shards(&ShardAssignment::backup).size()) return false;
@@ -220,7 +231,17 @@ bool Rebalancer::is_handover_due() const {
          primary_count > mean_count * 3 / 2 + kMaxMigrationsPerNode;
 }
 
-uint64_t Rebalancer::get_free_bytes() const { return ledger_.get_unused_space().total_bytes; }
+uint64_t Rebalancer::get_free_bytes() const {
+  const StoreUsage usage = context_.store.get_usage();
+  return (is_reprotecting_ ? usage.capacity - usage.used : ledger_.get_unused_space()).total_bytes;
+}
+
+bool Rebalancer::is_blocking_backfill() const {
+  const Space reserve = context_.store.get_usage().capacity - ledger_.get_application_limit();
+  return is_reprotecting_ && context_.executor.get_time() >= stall_time_ &&
+         get_free_bytes() < reserve.total_bytes / 4 &&
+         !is_bug_planted("stalled_reprotection_blocks_migrations");
+}
 
 bool Rebalancer::is_short_of_space() const {
   return get_free_bytes() < ledger_.get_application_limit().total_bytes / 3;

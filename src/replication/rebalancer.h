@@ -13,6 +13,10 @@ namespace mayfly {
 ///
 /// A node that is short of space also hands over primaries, if its disk has filled early or if
 /// failovers have given it far more than its share of them.
+///
+/// During re-protection, backups move only if it has stalled, and only from a node that has no
+/// space for backfill. The node with space may be unable to take the syncing shards, because it
+/// holds their primaries or fallback copies.
 class Rebalancer {
  public:
   Rebalancer(const NodeContext& context, SpaceLedger& ledger, const ReplicaSet& replicas);
@@ -43,8 +47,10 @@ class Rebalancer {
   /// Returns the copies that `node` will hold after the migrations in the view, minus the mean.
   double get_copy_surplus(NodeId node) const;
   bool is_handover_due() const;
+  /// During re-protection, the result includes the unused reserve.
   uint64_t get_free_bytes() const;
   bool is_short_of_space() const;
+  bool is_blocking_backfill() const;
 
   const NodeContext& context_;
   SpaceLedger& ledger_;
@@ -54,6 +60,7 @@ class Rebalancer {
   /// From a change of the storage members until all shards are protected. At other times, shards
   /// are syncing only because of handovers.
   bool is_reprotecting_ = false;
+  TimePoint stall_time_;  ///< When re-protection counts as stalled, unless a shard syncs earlier.
   absl::btree_map<ShardId, MoveAttempts> move_attempts_;
 };
 

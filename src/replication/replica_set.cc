@@ -7,6 +7,15 @@
 #include "replication/space.h"
 
 namespace mayfly {
+namespace {
+
+/// During re-protection, a migration makes space for backfill, so it may use the reserve.
+bool has_migration_space(const View& view, const SpaceLedger& ledger, Space amount) {
+  return view.is_open_to_migrations() ? ledger.has_application_space(amount)
+                                      : ledger.has_backfill_space(amount);
+}
+
+}  // namespace
 
 ReplicaSet::ReplicaSet(const NodeContext& context, SpaceLedger& ledger)
     : context_(context),
@@ -184,7 +193,8 @@ Task<Result<Replicate::Reply>> ReplicaSet::serve(CallContext& call, Replicate re
   const bool has_blocks = request.mutation.has_blocks();
   // Nobody has secured space on a target, but it may refuse, since the shard does not need it.
   if (is_migration_target(request.copy) &&
-      !ledger_.has_application_space(estimate_mutation_space(request.mutation))) {
+      !has_migration_space(context_.get_view(), ledger_,
+                           estimate_mutation_space(request.mutation))) {
     co_return Error{ENOSPC};
   }
   const std::shared_ptr<Migration> migration = shards_.at(request.copy.shard).migration;
@@ -208,8 +218,9 @@ Task<Result<Backfill::Reply>> ReplicaSet::serve(CallContext& call, Backfill requ
 Task<Status> ReplicaSet::store_backfill(NodeId sender, Backfill request) {
   CO_ASSIGN_OR_RETURN(const auto replica, co_await find_backup(sender, request.copy));
   const Space space = estimate_mutation_space(request.page);
-  const bool has_space = is_migration_target(request.copy) ? ledger_.has_application_space(space)
-                                                           : ledger_.has_backfill_space(space);
+  const bool has_space = is_migration_target(request.copy)
+                             ? has_migration_space(context_.get_view(), ledger_, space)
+                             : ledger_.has_backfill_space(space);
   if (!has_space) {
     ledger_.recall_grants();
     co_return Error{ENOSPC};

@@ -241,7 +241,6 @@ void SpaceLedger::record_view(const ViewChange& change) {
   } else if (!final_backfill_ || change.changes_storage_members()) {
     final_backfill_ = Space();
   }
-  if (change.changes_storage_members()) update_max_capacity();
 }
 
 void SpaceLedger::record_peer_capacity(NodeId peer, Space capacity) {
@@ -251,14 +250,12 @@ void SpaceLedger::record_peer_capacity(NodeId peer, Space capacity) {
 
 // Each node's reserve is in proportion to its capacity, so together they cover a node of their mean
 // capacity. The largest is left out, since it may be the other holder of most of this node's
-// shards.
+// shards. Evicted peers still count, so that the limit does not fall while their copies arrive.
 void SpaceLedger::update_max_capacity() {
   for (const auto component : {&Space::total_bytes, &Space::metadata_bytes}) {
     std::vector<uint64_t> sizes;
-    for (const auto& [peer, capacity] : peer_capacities_) {
-      if (context_.get_view().is_storage_member(peer)) sizes.push_back(capacity.*component);
-    }
-    if (sizes.empty()) return;
+    sizes.reserve(peer_capacities_.size());
+    for (const auto& [peer, capacity] : peer_capacities_) sizes.push_back(capacity.*component);
     if (sizes.size() > 1) sizes.erase(std::ranges::max_element(sizes));
     const uint64_t mean = std::reduce(sizes.begin(), sizes.end()) / sizes.size();
     max_capacity_.*component = mean < nominal_capacity_.*component ? mean : UINT64_MAX;

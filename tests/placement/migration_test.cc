@@ -48,12 +48,12 @@ TEST_F(ViewMigrationTest, CommitOfAnAbortedMigrationDoesNotApplyToItsSuccessor) 
   EXPECT_FALSE(view.can_apply_step(commit));
 }
 
-TEST_F(ViewMigrationTest, EvictionAbortsMigrationsAndBlocksNewOnes) {
+TEST_F(ViewMigrationTest, EvictionAbortsMigrationsAndAllowsNewOnes) {
   const MigrationStep commit = begin_migration({0}, {1});
   view.apply_change({.evicted = {NodeId{1}}, .migration_steps = {commit}});
   EXPECT_EQ(view.get_assignment(commit.shard).backup.node, NodeId{0});
   EXPECT_EQ(view.find_migration_target(commit.shard), std::nullopt);
-  EXPECT_FALSE(view.can_apply_step(make_begin_step({0}, {2})));
+  EXPECT_TRUE(view.can_apply_step(make_begin_step({0}, {2})));
 }
 
 TEST_F(ViewMigrationTest, NodeIsNeverSourceAndTargetAtOnce) {

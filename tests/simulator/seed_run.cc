@@ -12,6 +12,7 @@
 #include "simulator/fault_injector.h"
 #include "simulator/final_checks.h"
 #include "simulator/imported_input.h"
+#include "simulator/shard_contents.h"
 #include "simulator/workload.h"
 
 namespace mayfly {
@@ -212,8 +213,32 @@ class SeedRun {
     }
   }
 
+  /// A shard with a corrupt block stays syncing while a silently dead node has a fallback copy.
+  /// Restarts one such node, and returns whether there was any.
+  bool restart_holder_of_intact_block() {
+    if (!history_.may_have_corrupt_blocks || !cluster_.is_stable()) return false;
+    const View& view = cluster_.get_latest_view();
+    for (const NodeId node : list_silently_dead_nodes()) {
+      for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
+        const ShardAssignment assignment = view.get_assignment(shard);
+        if (assignment.state != ShardState::kSyncing ||
+            std::ranges::count(view.get_fallback_copies(shard), node, &CopyId::node) == 0) {
+          continue;
+        }
+        auto& primary = cluster_.get_node(assignment.primary.node);
+        auto read = read_shard_contents(*primary.get_stack().find_copy(shard, assignment.primary));
+        if (primary.run_task(std::move(read)).get_code() != EIO) continue;
+        cluster_.restart_node(node);
+        return true;
+      }
+    }
+    return false;
+  }
+
   Status wait_for_protection() {
-    if (cluster_.wait_until_protected(kRecoveryTimeout)) return {};
+    do {
+      if (cluster_.wait_until_protected(kRecoveryTimeout)) return {};
+    } while (restart_holder_of_intact_block());
     return make_error(ETIMEDOUT, "recovery: the healed cluster is not protected in {}",
                       describe_view(cluster_.get_latest_view()));
   }
@@ -258,8 +283,7 @@ class SeedRun {
     return is_found;
   }
 
-  /// A node that has crashed silently keeps the unlinked files that it had open until its restart.
-  Status restart_users_of_orphans() {
+  std::vector<NodeId> list_silently_dead_nodes() const {
     std::vector<NodeId> silent_nodes;
     for (NodeId node; node.value < scenario_.cluster.node_count; ++node.value) {
       if (cluster_.is_alive(node)) continue;
@@ -267,6 +291,12 @@ class SeedRun {
           std::prev(history_.lease_ends.upper_bound({node, history_.latest_epoch}));
       if (!history_.daemon_ends.contains(*eviction)) silent_nodes.push_back(node);
     }
+    return silent_nodes;
+  }
+
+  /// A node that has crashed silently keeps the unlinked files that it had open until its restart.
+  Status restart_users_of_orphans() {
+    const std::vector<NodeId> silent_nodes = list_silently_dead_nodes();
     if (silent_nodes.empty() || !has_orphan()) return {};
     for (const NodeId node : silent_nodes) cluster_.restart_node(node);
     RETURN_IF_ERROR(wait_for_availability());

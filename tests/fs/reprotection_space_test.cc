@@ -1,0 +1,61 @@
+#include <gtest/gtest.h>
+
+#include "fixture/test_cluster.h"
+#include "replication/messages.h"
+
+namespace mayfly {
+namespace {
+
+constexpr uint64_t kStoreBytes = 2 * kMiB;
+
+ClusterOptions make_small_store_options(uint32_t node_count) {
+  ClusterOptions options = make_test_options();
+  options.node_count = node_count;
+  options.shard_count = 20 * node_count;
+  options.chunk_size = kBlockSize;
+  options.budget.store_bytes = kStoreBytes;
+  options.rebalances = true;
+  return options;
+}
+
+/// Stops at the first error.
+void store_files(const TestCluster& cluster, size_t max_file_count) {
+  for (size_t index = 0; index < max_file_count; ++index) {
+    const EntryName name{kRootDirectory, std::to_string(index)};
+    if (cluster.observer.store_file(name, make_contents(5 * kBlockSize)).get_code() != 0) return;
+  }
+}
+
+TEST(ReprotectionSpaceTest, CrashKeepsTheLimitOfNodesThatAreLargerThanOnePeer) {
+  ClusterOptions options = make_small_store_options(4);
+  for (const uint32_t rank : {0, 2, 3}) options.extra_store_bytes[{rank}] = 3 * kStoreBytes;
+  TestCluster cluster(options);
+  store_files(cluster, 8);
+  const auto get_capacity = [&] {
+    return cluster.observer.call(&FileSystem::get_usage).get().capacity_bytes;
+  };
+  const uint64_t old_capacity = get_capacity();
+  cluster.crash_and_evict(kBackup);
+  EXPECT_GT(get_capacity(), old_capacity / 2);
+}
+
+TEST(ReprotectionSpaceTest, MigrationsMakeSpaceForStalledBackfill) {
+  const auto scenario = [] {
+    TestCluster cluster(make_small_store_options(5));
+    store_files(cluster, SIZE_MAX);
+    for (const NodeId node : cluster.get_live_nodes()) {
+      cluster.filter_requests<Backfill>(node, FrameAction::kDrop);
+    }
+    cluster.pause_and_evict(kPrimary);
+    cluster.crash_and_evict(kBackup);
+    cluster.clear_filters();
+    cluster.run_for(5s);
+    cluster.resume_node(kPrimary);
+    return cluster.wait_until_protected(60s);
+  };
+  EXPECT_TRUE(scenario());
+  EXPECT_FALSE(run_with_bug("stalled_reprotection_blocks_migrations", scenario));
+}
+
+}  // namespace
+}  // namespace mayfly
