@@ -210,8 +210,8 @@ Task<Result<SetLock::Reply>> send_unlock(Client& client, FileState& file, FileHa
   Result<SetLock::Reply> reply = co_await send_lock(client, file, handle, request, scope);
   const bool is_retried = reply.get_code() == kLeaseEnded || reply.get_code() == kConflict;
   holder = find_holder(file, request.lock.owner);
-  const bool has_other_unlock =
-      holder != nullptr && holder->unlock_count > 0 && --holder->unlock_count > 0;
+  if (holder != nullptr && holder->unlock_count > 0) --holder->unlock_count;
+  const bool has_other_unlock = holder != nullptr && holder->unlock_count > 0;
   set_unlocking(file, request.lock.owner, is_retried || has_other_unlock);
   co_return reply;
 }
