@@ -30,7 +30,8 @@ and without one a chain of n ranks costs n^2 calls a second. So the limit is 16 
 and so on, of the probes. The test finds a cycle of 100 within 20 s.
 
 FUSE does not say whether a lock is an `F_OFD_SETLKW` one, for which Linux skips the search. Lustre's
-`ll_file_flc2policy` does not distinguish them either.
+`ll_file_flc2policy` does not distinguish them either. Before it returns `EDEADLK`, the daemon reads the
+command from `/proc/TID/syscall`.
 
 ### `seekdir`
 

@@ -1,5 +1,6 @@
 """flock and fcntl locks between nodes. One process is a separate lock owner on each mount."""
 
+import concurrent.futures
 import errno
 import fcntl
 import mmap
@@ -168,6 +169,21 @@ def test_killed_process_releases_its_lock(paths, descriptors, function):
             getattr(fcntl, function)(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
         holder.kill()
     getattr(fcntl, function)(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="Yama may hide the system call from the daemon")
+def test_cycle_of_ofd_lock_waits_gives_no_edeadlk(descriptors):
+    """Each description holds one byte and waits for the other, until another thread unlocks."""
+    for index in (0, 1):
+        call_ofd_lock(descriptors[index], fcntl.F_OFD_SETLK, index, 1)
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        waits = [pool.submit(call_ofd_lock, descriptors[index], fcntl.F_OFD_SETLKW, 1 - index, 1)
+                 for index in (0, 1)]
+        concurrent.futures.wait(waits, timeout=4)
+        for index in (0, 1):
+            unlock = FLOCK_STRUCT.pack(fcntl.F_UNLCK, os.SEEK_SET, index, 1, 0)
+            fcntl.fcntl(descriptors[index], fcntl.F_OFD_SETLK, unlock)
+        assert [wait.result() for wait in waits] == [fcntl.F_WRLCK] * 2
 
 
 @pytest.mark.sanitizer

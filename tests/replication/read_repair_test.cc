@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
@@ -290,6 +291,14 @@ TEST(ReadRepairTest, ReprotectionStopsWaitingForASilentNodeOnceTheCorruptFileIsD
   ASSERT_FALSE(cluster.wait_until_protected(20s));
   cluster.client.unlink_file(file.name).get();
   EXPECT_TRUE(cluster.wait_until_protected());
+}
+
+TEST(ExpectedFailureTest, ShardWithACorruptBlockIsReprotectedAfterASilentDeath) {
+  TestCluster cluster;
+  corrupt_data(cluster, kBackup, cluster.add_file("data").id);
+  cluster.crash_node(kPrimary);
+  const bool is_protected = cluster.wait_until_protected(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_protected), "is_protected");
 }
 
 TEST(ReadRepairTest, WholeFileWhoseDataAMergeInvalidatedIsNotAcknowledged) {
