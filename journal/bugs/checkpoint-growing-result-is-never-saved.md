@@ -11,3 +11,5 @@ State: fixed
   without the fix.
 - **Cost:** Space for the clone. A file that changes even during its clone, or has no space for one, is still not
   saved.
+- **Failed attempts:** the first fix checked the space for each clone alone, and concurrent clones gave the program
+  `ENOSPC`. Each node now has a share.

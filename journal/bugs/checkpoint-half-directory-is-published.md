@@ -11,5 +11,8 @@ State: fixed
   fail without the fix.
 - **Cost:** One fsync for each such pass of a job with a checkpoint. Files that follow in a directory which a pass
   has completed are still published one by one.
-- **Failed attempts:** The design review proposed to publish a pass only once the next has completed. That only
+- **Failed attempts:** the first fix journaled a pass only if paths had changed, so a restart set a committed directory
+  aside after a `chmod` (`DirectoryWhoseModeHasChangedIsPublished`). It also counted a pass that had seen the empty
+  directory under its temporary name; a rename now starts a new location.
+  The design review proposed to publish a pass only once the next has completed. That only
   moves the boundary, because no pass is a snapshot.

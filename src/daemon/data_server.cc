@@ -136,11 +136,11 @@ class DataServer {
     node_.emplace(*executor_, *endpoint_, *membership_, *store_,
                   NodeOptions{layout, budget, options_.settings.io_timeout,
                               block_memory_.mapping.get_bytes()});
-    if (write_behind_bytes > 0) {
-      write_behind_ =
-          create_write_behind_file_system(*executor_, node_->get_file_system(), write_behind_bytes);
-    }
     create_staging(layout);
+    if (write_behind_bytes > 0) {
+      write_behind_ = create_write_behind_file_system(
+          *executor_, staging_->get_application_file_system(), write_behind_bytes);
+    }
   }
 
   void create_staging(const Layout& layout) {
@@ -171,7 +171,8 @@ class DataServer {
         .on_plan_finished = [this] { send_to_supervisor(TearDownNode{}); },
         .notify_supervisor =
             [this](SupervisorNotice notice) { send_to_supervisor(std::move(notice)); },
-        .get_application_io_count = get_application_io_count});
+        .get_application_io_count = get_application_io_count,
+        .io_timeout = options_.settings.io_timeout});
   }
 
   void send_to_supervisor(const DataProcessMessage& message) const {
@@ -179,7 +180,7 @@ class DataServer {
   }
 
   FileSystem& get_application_file_system() {
-    return write_behind_ ? *write_behind_ : node_->get_file_system();
+    return write_behind_ ? *write_behind_ : staging_->get_application_file_system();
   }
 
   Status create_s3_server() {

@@ -105,7 +105,11 @@ Task<Status> ArchiveWriter::check_unchanged(const Attributes& source) {
 
 Task<Result<VerifiedCopy>> ArchiveWriter::write_copy(const Attributes& source,
                                                      const std::string& path) {
-  if (source.type == FileType::kSymlink) co_return co_await write_symlink(source, path);
+  if (source.type == FileType::kSymlink) {
+    CO_ASSIGN_OR_RETURN(const std::string target,
+                        co_await call_store("readlink", file_system_.read_symlink(source.id)));
+    co_return co_await write_symlink(source, target, path);
+  }
   context_.publisher.add_progress(attempt_, {.opened_file_count = 1, .opened_bytes = source.size});
   CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
   CO_ASSIGN_OR_RETURN(VerifiedCopy copy,
@@ -141,9 +145,8 @@ Task<Status> ArchiveWriter::confirm_no_successor() {
 }
 
 Task<Result<VerifiedCopy>> ArchiveWriter::write_symlink(const Attributes& source,
+                                                        const std::string& target,
                                                         const std::string& path) {
-  CO_ASSIGN_OR_RETURN(const std::string target,
-                      co_await call_store("readlink", file_system_.read_symlink(source.id)));
   CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
   co_return co_await attempt_.call_archive([&](Archive& archive) -> Result<VerifiedCopy> {
     RETURN_IF_ERROR(archive.make_symlink(path, target));

@@ -23,6 +23,10 @@ class ArchiveWriter {
   /// Creates `path` as a durable copy of `source`, a regular file or a symlink.
   Task<Result<VerifiedCopy>> write_copy(const Attributes& source, const std::string& path);
 
+  /// As `write_copy`, for a symlink to `target` that need not exist any more.
+  Task<Result<VerifiedCopy>> write_symlink(const Attributes& source, const std::string& target,
+                                           const std::string& path);
+
   /// Writes and verifies chunks of a file that `write_copy` has created on any node.
   Task<Result<FileChecksum>> copy_chunks(const ChunkWork& work);
 
@@ -35,7 +39,6 @@ class ArchiveWriter {
     ArchiveAttributes attributes;
   };
 
-  Task<Result<VerifiedCopy>> write_symlink(const Attributes& source, const std::string& path);
   Task<Result<VerifiedCopy>> write_contents(const Attributes& source, LazyArchiveFile& file);
   Task<Result<WrittenChunks>> write_chunks(const ChunkWork& work, LazyArchiveFile& file,
                                            std::optional<PreservedAttributes> attributes);

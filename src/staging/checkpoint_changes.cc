@@ -34,7 +34,7 @@ std::string get_pattern(std::string path) {
 std::string find_newest_path(const Snapshot& snapshot, const std::set<std::string>& ignored_paths) {
   const Snapshot::value_type* newest = nullptr;
   const auto get_order = [](const SnapshotEntry& entry) {
-    return std::pair(entry.ctime_ns, entry.attributes.mtime_ns);
+    return std::pair(entry.get_order(), entry.attributes.mtime_ns);
   };
   for (const Snapshot::value_type& item : snapshot) {
     if (!is_file(item.second) || ignored_paths.contains(item.first)) continue;

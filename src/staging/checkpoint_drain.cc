@@ -20,9 +20,6 @@ constexpr size_t kMaxFailureCount = 3;
 constexpr size_t kMaxFinalScanCount = 40;
 constexpr size_t kMaxUncommittedPathCount = 64;
 constexpr size_t kMaxWarningPathCount = 64;
-constexpr size_t kMaxHoldTryCount = 8;
-/// Two scans, the policy, two manifests and the writer each have an entry.
-constexpr uint64_t kBytesPerEntry = 2 * kKiB;
 
 }  // namespace
 
@@ -32,8 +29,7 @@ void CheckpointDrain::warn(std::string_view topic, std::string_view text) {
 }
 
 Task<Status> CheckpointDrain::run_generations() {
-  TaskGroup scanner(context_.environment.executor);
-  scanner.spawn(scan_repeatedly());
+  background_tasks_.spawn(scan_repeatedly());
   const JobBody body = [this](Attempt& attempt) -> Task<Result<Totals>> {
     CO_RETURN_IF_ERROR(co_await commit_repeatedly(attempt));
     co_return Totals();
@@ -49,11 +45,11 @@ Task<Status> CheckpointDrain::run_generations() {
       if (error_.empty()) delay = kMinRetryDelay;
       error_ = result.get_error().to_string();
       const bool is_running = context_.get_phase() == DrainPhase::kRunning;
-      const bool may_wait = is_running || (is_ready() && result.get_code() == kArchiveFault);
+      const bool may_wait = is_running || (cutter_ && result.get_code() == kArchiveFault);
       is_waiting_for_archive_ = result.get_code() == kArchiveFault;
       failure_count = may_wait ? 0 : failure_count + 1;
       has_failed_ = failure_count == kMaxFailureCount;
-      if (is_ready()) {
+      if (cutter_) {
         warn(has_failed_ ? "failure" : "error",
              fmt::format("cannot commit: {}{}", error_, has_failed_ ? "" : "; retrying"));
       }
@@ -64,7 +60,8 @@ Task<Status> CheckpointDrain::run_generations() {
   }
   is_finished_ = true;
   context_.changed.notify_all();
-  co_return co_await scanner.join();
+  if (cutter_) cutter_->stop_rounds();
+  co_return co_await background_tasks_.join();
 }
 
 Task<Status> CheckpointDrain::scan_repeatedly() {
@@ -73,9 +70,7 @@ Task<Status> CheckpointDrain::scan_repeatedly() {
     const TimePoint start_time = executor.get_time();
     const DrainPhase phase = context_.get_phase();
     if (policy_) {
-      ++started_scan_count_;
       scan_status_ = co_await scan_once();
-      ++finished_scan_count_;
       if (phase >= DrainPhase::kCommandFailed) ++final_scan_count_;
       scanned_.notify_all();
     }
@@ -91,15 +86,18 @@ Task<Status> CheckpointDrain::scan_repeatedly() {
 }
 
 Task<Status> CheckpointDrain::scan_once() {
+  const TimePoint start_time = context_.environment.executor.get_time();
+  // The final commit must not change how the later scans classify its files.
+  if (context_.get_phase() == DrainPhase::kCommandSucceeded && !committed_at_success_)
+    committed_at_success_ = cutter_->get_committed();
   Result<CheckpointScan> scan =
       co_await scan_checkpoint(context_.environment.file_system, checkpoint_,
-                               context_.get_phase() == DrainPhase::kCommandSucceeded);
-  Status status =
-      scan ? charge_.set_bytes((scan->synced.size() + scan->unsynced.size()) * kBytesPerEntry)
-           : scan.get_error();
+                               committed_at_success_ ? &*committed_at_success_ : nullptr);
+  Status status = scan ? charge_.set_bytes(scan->estimate_memory_bytes()) : scan.get_error();
   const TimePoint now = context_.environment.executor.get_time();
   const bool had_obstacle = policy_->get_obstacle().has_value();
   if (status) {
+    cutter_->get_change_order().order_scan(*scan, start_time);
     policy_->add_scan(*std::move(scan), now);
   } else {
     policy_->add_failed_scan(status.get_code() == kConflict ? "it keeps changing"
@@ -109,11 +107,13 @@ Task<Status> CheckpointDrain::scan_once() {
   if (!policy_->is_stable()) last_change_time_ = now;
   if (!policy_->is_stable() || had_obstacle != obstacle.has_value()) ++state_count_;
   if (!obstacle) last_acceptance_time_ = now;
-  if (now - last_acceptance_time_ > kObstacleWarningDelay) {
-    warn("obstacle",
-         fmt::format("not committed for {} s: {}", (now - last_acceptance_time_) / 1s, *obstacle));
-  }
+  if (now - last_acceptance_time_ > kObstacleWarningDelay) warn_about_obstacle(*obstacle);
   co_return status;
+}
+
+void CheckpointDrain::warn_about_obstacle(std::string_view obstacle) {
+  const Duration duration = context_.environment.executor.get_time() - last_acceptance_time_;
+  warn("obstacle", fmt::format("not committed for {} s: {}", duration / 1s, obstacle));
 }
 
 /// A change is followed closely, so that the pause after a marker is not missed.
@@ -137,31 +137,87 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
   if (!previous || previous->owner != context_.plan.drain_id) {
     CO_RETURN_IF_ERROR(co_await begin_manifest(attempt, writer, previous));
   }
-  if (!policy_) {
-    policy_.emplace(writer.get_committed().entries, writer.get_committed().marker_pattern,
-                    checkpoint_.marker);
+  const Manifest& committed = writer.get_committed();
+  if (!cutter_) {
+    if (checkpoint_.marker.rules.empty())
+      policy_.emplace(committed.entries, committed.marker_pattern, committed.is_marker_confirmed);
+    background_tasks_.spawn(cutter_.emplace(context_, checkpoint_, committed).run_rounds());
     last_change_time_ = last_acceptance_time_ = context_.environment.executor.get_time();
     error_.clear();
     context_.changed.notify_all();
   }
+  record_commit(committed);
+  if (policy_) {
+    CO_RETURN_IF_ERROR(co_await commit_inferred_states(attempt, writer));
+  } else {
+    CO_RETURN_IF_ERROR(co_await commit_marked_states(attempt, writer));
+  }
+  co_return co_await writer.finish_directory();
+}
+
+Task<Status> CheckpointDrain::commit_marked_states(const Attempt& attempt,
+                                                   CheckpointWriter& writer) {
+  const Executor& executor = context_.environment.executor;
+  for (TimePoint check_time = last_acceptance_time_; !context_.has_command_ended();) {
+    CO_RETURN_IF_ERROR(attempt.check_active());
+    ++round_count_;
+    if (const std::shared_ptr<Cut> cut = cutter_->find_ready_cut()) {
+      const Status status = co_await commit_cut(writer, cut);
+      CO_RETURN_IF_ERROR(ignore_error(status, kFileNotClosed));
+      if (status) check_time = last_acceptance_time_ = executor.get_time();
+      if (status || context_.has_command_ended()) continue;
+      warn("skipped", fmt::format("a generation is skipped: {}", status.get_error().to_string()));
+    } else if (executor.get_time() - check_time > kObstacleWarningDelay) {
+      check_time = executor.get_time();
+      std::ignore = co_await cutter_->cut_current_state();
+      if (!cutter_->get_obstacle().empty()) warn_about_obstacle(cutter_->get_obstacle());
+    } else {
+      co_await cutter_->wait_for_round(kCancellationPollInterval);
+    }
+  }
+  co_return co_await commit_final_cut(attempt, writer);
+}
+
+Task<Status> CheckpointDrain::commit_final_cut(const Attempt& attempt, CheckpointWriter& writer) {
+  Result<CheckpointScan> scan = co_await cutter_->cut_current_state();
+  const auto has_open_file = [&] {
+    return scan && !(scan->unsynced.empty() && scan->unwritten_paths.empty());
+  };
+  for (size_t scan_count = 1;
+       scan.get_code() == kConflict || (has_open_file() && ++scan_count < kMaxFinalScanCount);) {
+    CO_RETURN_IF_ERROR(attempt.check_active());
+    co_await sleep_for(2 * kMinScanDelay);
+    scan = co_await cutter_->cut_current_state();
+  }
+  const std::string obstacle = cutter_->get_obstacle();
+  if (const std::shared_ptr<Cut> cut = cutter_->find_ready_cut())
+    CO_RETURN_IF_ERROR(co_await commit_cut(writer, cut));
+  if (scan && obstacle.empty()) {
+    record_final_commit(*scan);
+    co_return {};
+  }
+  warn("end", fmt::format("the last state is not committed: {}", obstacle));
+  if (scan && scan->get_all_entries().empty()) uncommitted_paths_.clear();
+  co_return {};
+}
+
+Task<Status> CheckpointDrain::commit_inferred_states(Attempt& attempt, CheckpointWriter& writer) {
   for (std::optional<uint64_t> tried_state; !context_.has_command_ended();) {
     CO_RETURN_IF_ERROR(attempt.check_active());
     ++round_count_;
     Status status;
     if (!policy_->get_obstacle() && tried_state != state_count_) {
       tried_state = state_count_;
-      status = co_await commit_snapshot(writer, make_snapshot(writer), false);
+      status = co_await commit_scanned_state(attempt, writer);
       if (status) continue;
       tried_state.reset();
     } else if (policy_->accepts_any_instant(context_.environment.executor.get_time())) {
       status = co_await commit_instant(writer);
-      co_await writer.release_files();
     }
     CO_RETURN_IF_ERROR(ignore_error(status, kFileNotClosed));
     co_await scanned_.wait(context_.environment.executor.get_time() + kCancellationPollInterval);
   }
-  CO_RETURN_IF_ERROR(co_await commit_final_state(writer));
-  co_return co_await writer.finish_directory();
+  co_return co_await commit_final_state(attempt, writer);
 }
 
 /// Records which files of the store the archive already has, so that they are not written back.
@@ -227,10 +283,12 @@ Status CheckpointDrain::compare_with_restored(const Manifest& previous, const Ch
     if (restored != next.copies.end() && restored->second.size == copy.size &&
         restored->second.mtime_ns == copy.mtime_ns) {
       restored->second.checksum = copy.checksum;
+      next.entries.at(path).is_log = previous.entries.at(path).is_log;
     } else {
       changed_paths.push_back(path);
     }
   }
+  next.is_marker_confirmed = previous.is_marker_confirmed;
   if (changed_paths.empty()) next.marker_pattern = previous.marker_pattern;
   if (changed_paths.empty()) return {};
   warn("restore",
@@ -242,84 +300,78 @@ Status CheckpointDrain::compare_with_restored(const Manifest& previous, const Ch
 }
 
 Snapshot CheckpointDrain::make_snapshot(const CheckpointWriter& writer) const {
-  const Snapshot& committed = writer.get_committed().entries;
-  Snapshot snapshot = policy_->get_scan().synced;
-  for (const auto& [path, entry] : policy_->get_scan().unsynced) {
-    if (const auto found = committed.find(path); found != committed.end()) snapshot.insert(*found);
-  }
-  return snapshot;
+  return policy_->get_scan().make_snapshot(writer.get_committed().entries);
 }
 
-/// Returns false if that scan has failed, or COMMAND has ended.
-Task<bool> CheckpointDrain::wait_for_new_scan() {
-  const uint64_t started_count = started_scan_count_;
-  while (finished_scan_count_ <= started_count && context_.is_active()) co_await scanned_.wait();
-  co_return context_.is_active() && scan_status_ && !context_.has_command_ended();
-}
-
-/// Commits the state at the end of one scan of a directory that never stands still. That scan has
-/// missed some earlier changes, which the next one finds by their ctimes.
+/// Commits a cut of a directory that never stands still.
 Task<Status> CheckpointDrain::commit_instant(CheckpointWriter& writer) {
-  // A file can be replaced before it is opened, but then its successor will last for a while.
-  for (size_t try_count = 0; try_count < kMaxHoldTryCount; ++try_count) {
-    if (!co_await wait_for_new_scan()) co_return {};
-    if (!policy_->accepts_any_instant(context_.environment.executor.get_time())) continue;
-    Snapshot snapshot = make_snapshot(writer);
-    const int64_t instant_ns = context_.environment.executor.get_wall_time_ns();
-    CO_ASSIGN_OR_RETURN(const bool is_held, co_await writer.hold_snapshot(snapshot));
-    if (!is_held) continue;
-    policy_->accept_instant();
-    if (!co_await wait_for_new_scan()) co_return {};
-    for (const auto& [path, entry] : policy_->get_scan().synced) {
-      const auto [current, is_new] = snapshot.insert({path, entry});
-      const bool is_directory = entry.type == EntryType::kDirectory;
-      if (is_directory != (current->second.type == EntryType::kDirectory)) co_return {};
-      if (is_directory || entry.ctime_ns <= instant_ns) {
-        current->second = entry;
-      } else if (is_new) {
-        snapshot.erase(current);
-      }
-    }
-    last_acceptance_time_ = context_.environment.executor.get_time();
-    co_return co_await commit_snapshot(writer, std::move(snapshot), true);
-  }
-  co_return {};
+  // The scans report an error that lasts.
+  if (!co_await cutter_->cut_current_state()) co_return {};
+  policy_->accept_instant();
+  last_acceptance_time_ = context_.environment.executor.get_time();
+  const std::shared_ptr<Cut> cut = cutter_->find_ready_cut();
+  const Status status = co_await commit_cut(writer, cut);
+  cutter_->release_cut(cut);
+  co_return status;
 }
 
-Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Snapshot snapshot,
-                                              bool may_omit_files) {
+Task<Status> CheckpointDrain::commit_cut(CheckpointWriter& writer, std::shared_ptr<Cut> cut) {
+  const auto is_superseded = [&, checked_state = state_count_]() mutable {
+    if (!policy_) return context_.has_command_ended() && cutter_->find_ready_cut() != cut;
+    return has_new_final_state(checked_state);
+  };
+  Manifest next{
+      .directory_mode = cut->directory_mode, .cut_serial = cut->serial, .entries = cut->entries};
+  cut->is_in_use = true;
+  const Status status =
+      co_await commit_snapshot(writer, std::move(next), cut->files, is_superseded);
+  cut->is_in_use = false;
+  if (status || status.get_code() == kFileNotClosed) cutter_->release_cut(cut);
+  co_return status;
+}
+
+Task<Status> CheckpointDrain::commit_scanned_state(Attempt& attempt, CheckpointWriter& writer) {
+  const Manifest next{.directory_mode = policy_->get_scan().directory_mode,
+                      .marker_pattern = policy_->get_marker_pattern(),
+                      .is_marker_confirmed = policy_->is_marker_confirmed(),
+                      .entries = make_snapshot(writer)};
+  const auto is_superseded = [&, checked_state = state_count_]() mutable {
+    return has_new_final_state(checked_state) && make_snapshot(writer) != next.entries;
+  };
+  HeldFiles files(context_.worker.get_context(), attempt);
+  const Status status = co_await commit_snapshot(writer, next, files, is_superseded);
+  co_await files.release_all();
+  co_return status;
+}
+
+/// After COMMAND's end, the remaining time belongs to its last state, so the commit ends early once
+/// `is_superseded` returns true.
+Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest next,
+                                              HeldFiles& files,
+                                              std::function<bool()> is_superseded) {
   const Manifest& committed = writer.get_committed();
+  const bool has_all_results = std::ranges::all_of(
+      committed.results, [](const auto& item) { return item.second.warning.empty(); });
   // COMMAND may have closed the results that the last commit lacks.
-  if (snapshot == committed.entries &&
-      (committed.result_warnings.empty() || !context_.has_command_ended())) {
+  if (next.entries == committed.entries && (has_all_results || !context_.has_command_ended())) {
     error_.clear();
     co_return {};
   }
   const TimePoint start_time = context_.environment.executor.get_time();
-  Manifest next{.owner = committed.owner,
-                .directory_mode = policy_->get_scan().directory_mode,
-                .marker_pattern = policy_->get_marker_pattern(),
-                .precopy_directories = committed.precopy_directories,
-                .report_path = committed.report_path};
-  // After COMMAND's end, the remaining time belongs to its last state.
-  const auto is_superseded = [&, checked_state = state_count_]() mutable {
-    return has_final_scan() && std::exchange(checked_state, state_count_) != state_count_ &&
-           !get_final_obstacle() && make_snapshot(writer) != snapshot;
-  };
-  CO_ASSIGN_OR_RETURN(const uint64_t byte_count,
-                      co_await writer.copy_snapshot(snapshot, may_omit_files, is_superseded));
-  CO_ASSIGN_OR_RETURN(const auto saved_files, co_await save_results());
-  for (size_t index = 0; const ResultDrain& results : results_) {
-    const UnsavedRecord& unsaved = saved_files[index++].unsaved;
-    if (unsaved.file_count == 0) continue;
-    next.result_warnings[get_last_component(results.get_transfer().precopy_directory)] =
-        unsaved.format_warning(results.get_transfer().archive_directory);
-  }
-  next.entries = std::move(snapshot);
+  next.owner = committed.owner;
+  next.precopy_directories = committed.precopy_directories;
+  next.report_path = committed.report_path;
+  // The results do not wait for the copy: the program may delete them after its next generation.
+  TaskGroup result_tasks(context_.environment.executor);
+  result_tasks.spawn(save_results(next));
+  const Result<uint64_t> byte_count =
+      co_await writer.copy_snapshot(next.entries, files, std::move(is_superseded));
+  if (!byte_count && !files.has_protection_check()) co_await files.release_all();
+  const Status result_status = co_await result_tasks.join();
+  CO_RETURN_IF_ERROR(byte_count);
+  CO_RETURN_IF_ERROR(result_status);
   CO_RETURN_IF_ERROR(co_await writer.commit_snapshot(std::move(next)));
-  for (size_t index = 0; ResultDrain & results : results_) {
-    results.record_commit(checkpoint_, saved_files[index++]);
-  }
+  record_commit(committed);
   error_.clear();
   commit_duration_ = context_.environment.executor.get_time() - start_time;
   ++context_.progress_count;
@@ -327,26 +379,37 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Snapshot
                        context_.has_command_ended() ? 0s : kCommitMessageInterval,
                        fmt::format("checkpoint {:?}: committed {}, {} new", checkpoint_.store_path,
                                    format_count(writer.get_committed().copies.size(), "file"),
-                                   format_bytes(static_cast<double>(byte_count))));
+                                   format_bytes(static_cast<double>(*byte_count))));
   co_return {};
 }
 
 /// A job that resumes from the checkpoint does not compute the earlier results again.
-Task<Result<std::vector<ResultDrain::SavedFiles>>> CheckpointDrain::save_results() {
-  std::vector<ResultDrain::SavedFiles> saved_files;
+Task<Status> CheckpointDrain::save_results(Manifest& next) {
   for (ResultDrain& results : results_) {
-    Result<ResultDrain::SavedFiles> saved = co_await results.save_closed_files();
+    results.begin_commit(checkpoint_);
+    Result<CommittedResults> saved = co_await results.save_closed_files();
     // The loss of a node fails single files.
     if (!saved && saved.get_code() != ECANCELED) saved = co_await results.save_closed_files();
     CO_RETURN_IF_ERROR(saved);
-    saved_files.push_back(*saved);
+    next.results[get_last_component(results.get_transfer().precopy_directory)] = *saved;
   }
-  co_return saved_files;
+  co_return {};
+}
+
+void CheckpointDrain::record_commit(const Manifest& committed) {
+  cutter_->set_committed(committed.entries);
+  for (ResultDrain& results : results_) results.record_commit(checkpoint_, committed);
 }
 
 bool CheckpointDrain::has_final_scan() const {
   const bool is_settled = policy_->is_stable() && policy_->get_scan().unsynced.empty();
   return final_scan_count_ >= (is_settled ? 2 : kMaxFinalScanCount);
+}
+
+/// Returns whether COMMAND's last state may be committed, once for each `state_count_`.
+bool CheckpointDrain::has_new_final_state(uint64_t& checked_state) const {
+  return has_final_scan() && std::exchange(checked_state, state_count_) != state_count_ &&
+         !get_final_obstacle();
 }
 
 std::optional<std::string> CheckpointDrain::get_final_obstacle() const {
@@ -355,7 +418,7 @@ std::optional<std::string> CheckpointDrain::get_final_obstacle() const {
                                                    : std::optional(context_.plan.command_ending));
 }
 
-Task<Status> CheckpointDrain::commit_final_state(CheckpointWriter& writer) {
+Task<Status> CheckpointDrain::commit_final_state(Attempt& attempt, CheckpointWriter& writer) {
   while (!has_final_scan()) {
     if (!context_.is_active()) co_return Error{ECANCELED};
     co_await scanned_.wait();
@@ -368,16 +431,18 @@ Task<Status> CheckpointDrain::commit_final_state(CheckpointWriter& writer) {
     }
     co_return {};
   }
-  std::vector<std::string> unsynced_paths;
-  for (const auto& [path, entry] : policy_->get_scan().unsynced) unsynced_paths.push_back(path);
-  CO_RETURN_IF_ERROR(co_await commit_snapshot(writer, make_snapshot(writer), false));
-  if (unsynced_paths.size() <= kMaxUncommittedPathCount) uncommitted_paths_ = unsynced_paths;
-  warn_about_interrupted_files();
+  const CheckpointScan scan = policy_->get_scan();
+  CO_RETURN_IF_ERROR(co_await commit_scanned_state(attempt, writer));
+  record_final_commit(scan);
   co_return {};
 }
 
-void CheckpointDrain::warn_about_interrupted_files() {
-  const std::set<std::string>& paths = policy_->get_scan().interrupted_paths;
+void CheckpointDrain::record_final_commit(const CheckpointScan& scan) {
+  if (scan.unsynced.size() <= kMaxUncommittedPathCount) {
+    uncommitted_paths_.clear();
+    for (const auto& [path, entry] : scan.unsynced) uncommitted_paths_.push_back(path);
+  }
+  const std::set<std::string>& paths = scan.interrupted_paths;
   if (paths.empty()) return;
   const auto end = std::ranges::next(paths.begin(), kMaxWarningPathCount, paths.end());
   warn("interrupted",

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "staging/checkpoint_cutter.h"
 #include "staging/checkpoint_policy.h"
 #include "staging/checkpoint_writer.h"
 #include "staging/memory_charge.h"
@@ -9,8 +10,9 @@
 
 namespace mayfly::staging {
 
-/// Scans one checkpoint directory all the time, and commits its latest acceptable state whenever
-/// the archive has taken the previous one.
+/// Commits the latest acceptable state of one checkpoint directory whenever the archive has taken
+/// the previous one. With declared markers those states are cuts. Otherwise it scans the directory
+/// all the time.
 class CheckpointDrain {
  public:
   /// The arguments must outlive the object.
@@ -22,13 +24,13 @@ class CheckpointDrain {
   Task<Status> run_generations();
 
   /// Returns whether the manifest describes the restored files, so that COMMAND may change them.
-  bool is_ready() const { return policy_.has_value(); }
+  bool is_ready() const { return cutter_ && cutter_->has_started(); }
 
   /// Returns whether the drain has ended or will not start, for the reason `get_error`.
   bool has_failed() const { return has_failed_; }
 
   /// Returns the archive fault that the drain is waiting out, why it has not started, or "".
-  std::string get_error() const { return is_waiting_for_archive_ || !is_ready() ? error_ : ""; }
+  std::string get_error() const { return is_waiting_for_archive_ || !cutter_ ? error_ : ""; }
 
   /// Returns how long the last generation took to copy and commit.
   Duration get_commit_duration() const { return commit_duration_; }
@@ -44,19 +46,27 @@ class CheckpointDrain {
   Task<Status> scan_once();
   Duration get_scan_delay(Duration scan_duration) const;
   Task<Status> commit_repeatedly(Attempt& attempt);
+  Task<Status> commit_inferred_states(Attempt& attempt, CheckpointWriter& writer);
+  Task<Status> commit_marked_states(const Attempt& attempt, CheckpointWriter& writer);
+  Task<Status> commit_final_cut(const Attempt& attempt, CheckpointWriter& writer);
+  Task<Status> commit_cut(CheckpointWriter& writer, std::shared_ptr<Cut> cut);
+  Task<Status> commit_scanned_state(Attempt& attempt, CheckpointWriter& writer);
   Task<Status> begin_manifest(const Attempt& attempt, CheckpointWriter& writer,
                               const std::optional<Manifest>& previous);
   Task<Result<Snapshot>> select_archived_entries(const Attempt& attempt, Snapshot entries);
   Status compare_with_restored(const Manifest& previous, const CheckpointScan& scan,
                                Manifest& next);
   Snapshot make_snapshot(const CheckpointWriter& writer) const;
-  Task<bool> wait_for_new_scan();
   Task<Status> commit_instant(CheckpointWriter& writer);
-  Task<Status> commit_snapshot(CheckpointWriter& writer, Snapshot snapshot, bool may_omit_files);
-  Task<Result<std::vector<ResultDrain::SavedFiles>>> save_results();
-  Task<Status> commit_final_state(CheckpointWriter& writer);
-  void warn_about_interrupted_files();
+  Task<Status> commit_snapshot(CheckpointWriter& writer, Manifest next, HeldFiles& files,
+                               std::function<bool()> is_superseded);
+  Task<Status> save_results(Manifest& next);
+  Task<Status> commit_final_state(Attempt& attempt, CheckpointWriter& writer);
+  void record_commit(const Manifest& committed);
+  void record_final_commit(const CheckpointScan& scan);
+  void warn_about_obstacle(std::string_view obstacle);
   bool has_final_scan() const;
+  bool has_new_final_state(uint64_t& checked_state) const;
   std::optional<std::string> get_final_obstacle() const;
   void warn(std::string_view topic, std::string_view text);
 
@@ -64,12 +74,13 @@ class CheckpointDrain {
   const Transfer& checkpoint_;
   std::list<ResultDrain>& results_;
   MemoryCharge charge_{context_.environment};
-  std::optional<CheckpointPolicy> policy_;
+  TaskGroup background_tasks_{context_.environment.executor};
+  std::optional<CheckpointCutter> cutter_;
+  std::optional<CheckpointPolicy> policy_;  ///< Only without declared markers.
+  std::optional<Snapshot> committed_at_success_;
   Condition scanned_;
   Status scan_status_;
   uint64_t round_count_ = 0;
-  uint64_t started_scan_count_ = 0;
-  uint64_t finished_scan_count_ = 0;
   uint64_t state_count_ = 0;        ///< Changes with the scanned state and its obstacle.
   size_t final_scan_count_ = 0;     ///< The scans that began after COMMAND's end.
   TimePoint last_change_time_;      ///< Of `state_count_`.

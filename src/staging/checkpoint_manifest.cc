@@ -38,6 +38,7 @@ Json format_entry(const Manifest& manifest, const std::string& path, const Snaps
   if (entry.type == EntryType::kDirectory) return object;
   set_copy(object, manifest.copies.at(path));
   object["store_mtime_ns"] = entry.attributes.mtime_ns;
+  if (entry.is_log) object["log"] = true;
   object["store_file"] = entry.contents.file.value;
   object["store_sync_count"] = entry.contents.sync_count;
   object["store_truncate_count"] = entry.contents.truncate_count;
@@ -51,6 +52,7 @@ Status parse_entry(const Json& object, Manifest& manifest) {
   RETURN_IF_ERROR(read_integer(object, "store_mode", entry.attributes.mode));
   if (entry.type == EntryType::kDirectory) return {};
   RETURN_IF_ERROR(read_copy(object, manifest.copies[path]));
+  entry.is_log = object.value("log", Json()) == true;
   entry.contents.size = manifest.copies[path].size;
   RETURN_IF_ERROR(read_integer(object, "store_mtime_ns", entry.attributes.mtime_ns));
   RETURN_IF_ERROR(read_integer(object, "store_file", entry.contents.file.value));
@@ -87,6 +89,9 @@ Status parse_summary(const Json& object, Manifest& manifest) {
   if (object.contains("marker")) {
     ASSIGN_OR_RETURN(manifest.marker_pattern, get_path(object, "marker"));
   }
+  manifest.is_marker_confirmed = object.value("marker_confirmed", Json()) != false;
+  if (object.contains("store_cut"))
+    RETURN_IF_ERROR(read_integer(object, "store_cut", manifest.cut_serial));
   if (object.contains("report")) {
     ASSIGN_OR_RETURN(manifest.report_path, get_path(object, "report"));
   }
@@ -95,13 +100,19 @@ Status parse_summary(const Json& object, Manifest& manifest) {
 
 }  // namespace
 
+CommittedResults Manifest::find_results(const std::string& precopy_directory) const {
+  const auto found = results.find(get_last_component(precopy_directory));
+  return found == results.end() ? CommittedResults() : found->second;
+}
+
 std::string format_manifest(const Manifest& manifest) {
   std::string text;
   for (const std::string& directory : manifest.precopy_directories) {
     Json object{{"record", "precopies"}};
     set_path(object, "path", directory);
-    const auto warning = manifest.result_warnings.find(get_last_component(directory));
-    if (warning != manifest.result_warnings.end()) object["warning"] = warning->second;
+    const CommittedResults results = manifest.find_results(directory);
+    if (results.first_pass != UINT64_MAX) object["first_pass"] = results.first_pass;
+    if (!results.warning.empty()) object["warning"] = results.warning;
     add_line(text, object);
   }
   for (const auto& [path, entry] : manifest.entries) {
@@ -117,6 +128,8 @@ std::string format_manifest(const Manifest& manifest) {
   if (manifest.directory_mode) summary["store_mode"] = *manifest.directory_mode;
   if (!manifest.marker_pattern.empty()) set_path(summary, "marker", manifest.marker_pattern);
   if (!manifest.report_path.empty()) set_path(summary, "report", manifest.report_path);
+  if (!manifest.marker_pattern.empty()) summary["marker_confirmed"] = manifest.is_marker_confirmed;
+  if (manifest.cut_serial != 0) summary["store_cut"] = manifest.cut_serial;
   add_line(text, summary);
   return text;
 }
@@ -135,9 +148,12 @@ Result<Manifest> read_manifest(Archive& archive, const std::string& path) {
       return make_field_error(object, "record", "precopies, entry, operation or summary");
     }
     ASSIGN_OR_RETURN(manifest.precopy_directories.emplace_back(), get_path(object, "path"));
+    CommittedResults& results =
+        manifest.results[get_last_component(manifest.precopy_directories.back())];
+    if (object.contains("first_pass"))
+      RETURN_IF_ERROR(read_integer(object, "first_pass", results.first_pass));
     if (!object.contains("warning")) return {};
-    const std::string name = get_last_component(manifest.precopy_directories.back());
-    ASSIGN_OR_RETURN(manifest.result_warnings[name], get_string(object, "warning"));
+    ASSIGN_OR_RETURN(results.warning, get_string(object, "warning"));
     return {};
   }));
   if (!has_summary) return make_error(EINVAL, "the manifest {:?} is incomplete", path);

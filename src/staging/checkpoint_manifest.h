@@ -25,8 +25,13 @@ struct SnapshotEntry {
   EntryType type = EntryType::kRegular;
   ContentVersion contents;
   PreservedAttributes attributes;
-  int64_t ctime_ns = 0;  ///< Orders the files. A manifest does not store it.
+  // A manifest does not store these two.
+  int64_t ctime_ns = 0;
+  int64_t order_ns = 0;  ///< On the steady clock of the drain's leader. See `ChangeOrder`.
+  bool is_log = false;   ///< A marker has been committed while the file was being written.
 
+  /// The ctime decides only among the changes that no node could announce to this leader.
+  std::pair<int64_t, int64_t> get_order() const { return {order_ns, ctime_ns}; }
   bool is_valid() const { return type <= EntryType::kSymlink; }
   bool operator==(const SnapshotEntry& other) const {
     return type == other.type && (type == EntryType::kDirectory ||
@@ -55,15 +60,24 @@ struct CommitOperation {
   ArchivedCopy removed_copy;
 };
 
+/// What a commit has of one stage-out.
+struct CommittedResults {
+  uint64_t first_pass = UINT64_MAX;  ///< See `PassOptions::first_committed_pass`.
+  std::string warning;               ///< Names the files that it lacks; or empty.
+};
+
 struct Manifest {
+  CommittedResults find_results(const std::string& precopy_directory) const;
+
   uint64_t owner = 0;  ///< The `StageOutPlan::drain_id` of the job whose store `entries` refer to.
   uint64_t generation = 0;
   std::optional<uint32_t> directory_mode;  ///< That of the directory itself, in the store.
   std::string marker_pattern;              ///< See `CheckpointPolicy`.
+  bool is_marker_confirmed = true;         ///< That marker has ended two generations.
   /// Those of the job's stage-outs, whose closed files are a part of each generation. Absolute.
   std::vector<std::string> precopy_directories;
-  /// The warnings about results that this generation lacks, by the name of their precopy directory.
-  std::map<std::string, std::string> result_warnings;
+  std::map<std::string, CommittedResults> results;  ///< By the name of the precopy directory.
+  uint64_t cut_serial = 0;  ///< Of the round whose cut this generation is, or 0.
   std::string report_path;  ///< That of the last job that had one.
   Snapshot entries;
   std::map<std::string, ArchivedCopy> copies;  ///< For each entry but the directories.

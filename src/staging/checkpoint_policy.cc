@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/planted_bug.h"
+#include "staging/paths.h"
 
 namespace mayfly::staging {
 namespace {
@@ -28,20 +29,18 @@ std::string describe_change(const std::string& path) {
 }  // namespace
 
 CheckpointPolicy::CheckpointPolicy(Snapshot committed, std::string marker_pattern,
-                                   PathFilter declared_marker)
-    : declared_marker_(std::move(declared_marker)),
-      marker_pattern_(has_declared_marker() ? "" : std::move(marker_pattern)),
+                                   bool is_marker_confirmed)
+    : marker_pattern_(std::move(marker_pattern)),
+      is_marker_confirmed_(is_marker_confirmed && !marker_pattern_.empty()),
       last_synced_(committed),
       accepted_(std::move(committed)) {}
 
 bool CheckpointPolicy::is_marker(const std::string& path) const {
-  if (path.empty()) return false;
-  return has_declared_marker() ? declared_marker_.is_excluded(path, false)
-                               : get_pattern(path) == marker_pattern_;
+  return !path.empty() && get_pattern(path) == marker_pattern_;
 }
 
 bool CheckpointPolicy::ends_with_marker() const {
-  return (has_declared_marker() || may_end_with_marker_) && is_marker(newest_path_);
+  return may_end_with_marker_ && is_marker(newest_path_);
 }
 
 void CheckpointPolicy::add_scan(CheckpointScan scan, TimePoint now) {
@@ -72,15 +71,17 @@ void CheckpointPolicy::begin_state(const CheckpointScan& next, TimePoint now) {
     if (const auto found = last_synced_.find(path); found != last_synced_.end())
       synced.insert(*found);
   }
-  if (!is_accepted_ && !has_declared_marker() && marker_pattern_.empty())
-    infer_missed_marker(synced);
+  if (!is_accepted_ && marker_pattern_.empty()) infer_missed_marker(synced);
   versions_.add_scan(last_synced_, synced);
   versions_since_marker_.add_scan(last_synced_, synced);
-  std::set<std::string> logs = versions_.get_logs();
-  if (has_declared_marker())
-    std::erase_if(logs, [this](const auto& path) { return is_marker(path); });
+  const std::set<std::string>& logs = versions_.get_logs();
   const SnapshotChanges step = compare_snapshots(last_synced_, synced, {}, logs);
-  if (std::ranges::any_of(step.changed_paths,
+  // During a failover, the marker may be written and removed between two scans.
+  const auto is_marker_name = [this](const std::string& name) {
+    return get_pattern(name) == get_last_component(marker_pattern_);
+  };
+  if (std::ranges::any_of(next.announced_names, is_marker_name) ||
+      std::ranges::any_of(step.changed_paths,
                           [this](const auto& path) { return is_marker(path); })) {
     versions_since_marker_.reset_counts();
   }
@@ -106,7 +107,7 @@ void CheckpointPolicy::begin_state(const CheckpointScan& next, TimePoint now) {
 void CheckpointPolicy::infer_missed_marker(const Snapshot& next) {
   if (versions_.has_second_version() || is_bug_planted("checkpoint_misses_first_marker")) return;
   std::set<std::string> ignored_paths = versions_.get_logs();
-  std::optional<int64_t> overwritten_ctime_ns;
+  std::optional<std::pair<int64_t, int64_t>> overwritten_order;
   for (const auto& [path, entry] : next) {
     const auto old = last_synced_.find(path);
     const bool is_overwritten =
@@ -115,18 +116,19 @@ void CheckpointPolicy::infer_missed_marker(const Snapshot& next) {
             : old->second != entry && !accepted_.contains(path);
     if (entry.type == EntryType::kDirectory || !is_overwritten) continue;
     ignored_paths.insert(path);
-    overwritten_ctime_ns = std::min(overwritten_ctime_ns.value_or(INT64_MAX), entry.ctime_ns);
+    overwritten_order = std::min(overwritten_order.value_or(entry.get_order()), entry.get_order());
   }
-  if (!overwritten_ctime_ns) return;
+  if (!overwritten_order) return;
   for (const auto& [path, entry] : next) {
-    if (entry.ctime_ns > *overwritten_ctime_ns) ignored_paths.insert(path);
+    if (entry.get_order() > *overwritten_order) ignored_paths.insert(path);
   }
   const std::string path = find_newest_path(next, ignored_paths);
   if (accepted_.contains(path) || !may_be_marker(next, path)) return;
   // A file that is older than the first versions was written before them, and marks nothing.
   const bool follows_first_versions = std::ranges::all_of(last_synced_, [&](const auto& item) {
     return item.second.type == EntryType::kDirectory || !ignored_paths.contains(item.first) ||
-           next.at(item.first) == item.second || item.second.ctime_ns <= next.at(path).ctime_ns;
+           next.at(item.first) == item.second ||
+           item.second.get_order() <= next.at(path).get_order();
   });
   if (!follows_first_versions) return;
   marker_pattern_ = get_pattern(path);
@@ -157,7 +159,7 @@ void CheckpointPolicy::track_unsynced_files(TimePoint now) {
 /// Returns whether the newest file may be a marker, and has followed the unsynced file `path`.
 bool CheckpointPolicy::precedes_marker(const std::string& path) const {
   return (may_end_with_marker_ || is_marker(newest_path_)) &&
-         scan_.unsynced.at(path).ctime_ns < scan_.synced.at(newest_path_).ctime_ns;
+         scan_.unsynced.at(path).get_order() < scan_.synced.at(newest_path_).get_order();
 }
 
 bool CheckpointPolicy::has_new_unsynced_file(TimePoint min_time) const {
@@ -172,8 +174,8 @@ bool CheckpointPolicy::has_paused(TimePoint now, Duration initial_pause, Duratio
 
 /// A file that begins each generation is followed by writes, or by the shorter pause.
 void CheckpointPolicy::learn_marker(TimePoint now) {
-  if (has_declared_marker() || !marker_pattern_.empty() || !may_end_with_marker_ ||
-      changes_.changed_paths.empty() || has_new_unsynced_file(state_start_time_)) {
+  if (!marker_pattern_.empty() || !may_end_with_marker_ || changes_.changed_paths.empty() ||
+      has_new_unsynced_file(state_start_time_)) {
     return;
   }
   const bool is_overwritten_alone =
@@ -232,7 +234,9 @@ std::optional<std::string> CheckpointPolicy::find_open_part_obstacle(
     const auto changed = is_pattern_written.find(get_pattern(path));
     const bool replaces_removed_part = changed != is_pattern_written.end() && !changed->second;
     const bool may_be_part =
-        precedes_marker(path) && !file.is_log &&
+        precedes_marker(path) &&
+        (changed != is_pattern_written.end() ||
+         (!file.is_log && (is_marker_alone || !scan_.abandoned_paths.contains(path)))) &&
         (is_marker_alone || now.value_or(last_scan_time_) - file.marker_time < kUnsyncedTimeout);
     if (replaces_removed_part || may_be_part) {
       return fmt::format("{:?} has not been closed or synced, but {:?} has", path, newest_path_);
@@ -250,7 +254,7 @@ std::optional<std::string> CheckpointPolicy::find_unconfirmed_obstacle() const {
     const auto accepted = accepted_.find(path);
     const bool has_program_gone_on =
         (ends_with_marker() && path != newest_path) ||
-        Duration(scan_.synced.at(newest_path).ctime_ns - entry.ctime_ns) >= kUnsyncedTimeout;
+        Duration(scan_.synced.at(newest_path).order_ns - entry.order_ns) >= kUnsyncedTimeout;
     if (has_program_gone_on || (accepted != accepted_.end() && accepted->second == entry)) continue;
     return fmt::format("the node that wrote {:?} failed, and may not have closed it", path);
   }
@@ -260,9 +264,6 @@ std::optional<std::string> CheckpointPolicy::find_unconfirmed_obstacle() const {
 std::optional<std::string> CheckpointPolicy::find_marker_obstacle(
     std::optional<TimePoint> now) const {
   if (ends_with_marker() || is_bug_planted("checkpoint_ignores_marker")) return std::nullopt;
-  if (has_declared_marker()) {
-    return fmt::format("its newest file {:?} matches no --checkpoint-marker", newest_path_);
-  }
   if (marker_pattern_.empty() || (changes_.destroyed_path.empty() && !has_missed_generation_)) {
     return std::nullopt;
   }
@@ -290,7 +291,7 @@ std::optional<std::string> CheckpointPolicy::find_sibling_obstacle(
   const std::string& pattern = changes_.mixed_pattern;
   const bool is_doubtful =
       !pattern.empty() || (changes_.has_unequal_siblings && !ends_with_marker());
-  if (!is_doubtful || has_declared_marker() || is_bug_planted("checkpoint_ignores_siblings")) {
+  if (!is_doubtful || is_bug_planted("checkpoint_ignores_siblings")) {
     return std::nullopt;
   }
   const auto known = are_siblings_overwritten_together_.find(pattern);
@@ -320,17 +321,20 @@ std::optional<std::string> CheckpointPolicy::find_obstacle(TimePoint now) const 
   if (auto obstacle = find_unsynced_obstacle(now)) return obstacle;
   if (is_accepted_) return std::nullopt;
   if (auto obstacle = find_generation_obstacle(now)) return obstacle;
-  const bool needs_no_pause =
-      ends_with_marker() && (has_declared_marker() || changes_.changed_paths.size() > 1);
+  const bool needs_no_pause = ends_with_marker() && changes_.changed_paths.size() > 1;
   if (needs_no_pause || has_paused(now, kInitialPause, kPauseHalfLife)) return std::nullopt;
   return describe_change(newest_path_);
 }
 
+/// A file that is overwritten in place may have been closed by an exception.
 bool CheckpointPolicy::has_replaced_all_but_marker() const {
-  const std::set<std::string> changed(changes_.changed_paths.begin(), changes_.changed_paths.end());
   return std::ranges::all_of(accepted_, [&](const auto& item) {
     const auto& [path, entry] = item;
-    return entry.type == EntryType::kDirectory || changed.contains(path) || is_marker(path) ||
+    const auto current = scan_.synced.find(path);
+    const bool is_replaced = current == scan_.synced.end()
+                                 ? !scan_.unsynced.contains(path)
+                                 : current->second.contents.file != entry.contents.file;
+    return entry.type == EntryType::kDirectory || is_replaced || is_marker(path) ||
            versions_.get_logs().contains(path);
   });
 }
@@ -343,15 +347,15 @@ std::optional<std::string> CheckpointPolicy::get_final_obstacle(
   if (!failure) return find_open_part_obstacle(std::nullopt);
   // A program that was not interrupted would have written a real marker.
   const bool is_marker_disproved =
-      !has_declared_marker() && !is_marker_confirmed_ && !has_missed_generation_ &&
-      !newest_path_.empty() && has_replaced_all_but_marker() &&
+      !is_marker_confirmed_ && !has_missed_generation_ && !newest_path_.empty() &&
+      has_replaced_all_but_marker() &&
       failure->is_voluntary_after(scan_.synced.at(newest_path_).ctime_ns);
   return find_generation_obstacle(std::nullopt, !is_marker_disproved);
 }
 
 bool CheckpointPolicy::accepts_any_instant(TimePoint now) const {
   if (!has_scan_ || !waiting_since_ || now - *waiting_since_ < kPauseTimeout ||
-      has_declared_marker() || !marker_pattern_.empty() || newest_path_.empty()) {
+      !marker_pattern_.empty() || newest_path_.empty()) {
     return false;
   }
   const bool is_busy = !is_stable_ || now - state_start_time_ < kMaxBusyPause;

@@ -10,13 +10,13 @@ namespace mayfly::staging {
 ///
 /// A state that the directory had at one instant is what a crash leaves on a local disk. The rules
 /// here keep a whole checkpoint from being replaced by such a state while the program is still
-/// writing the next one. With a declared marker they are exact. Otherwise they infer where the
-/// program's generations end, and docs/checkpoints.md lists them.
+/// writing the next one. They infer where the generations of a program without a declared marker
+/// end, and docs/checkpoints.md lists them.
 class CheckpointPolicy {
  public:
-  /// `committed` ends with the marker of `marker_pattern`, unless that is empty. If
-  /// `declared_marker` has rules, the paths that it excludes are the markers instead.
-  CheckpointPolicy(Snapshot committed, std::string marker_pattern, PathFilter declared_marker);
+  /// `committed` ends with the marker of `marker_pattern`, unless that is empty.
+  CheckpointPolicy(Snapshot committed, std::string marker_pattern,
+                   bool is_marker_confirmed = false);
 
   /// `now` is the end of the scan.
   void add_scan(CheckpointScan scan, TimePoint now);
@@ -49,6 +49,7 @@ class CheckpointPolicy {
 
   /// Returns the pattern of the inferred marker, or "".
   const std::string& get_marker_pattern() const { return marker_pattern_; }
+  bool is_marker_confirmed() const { return is_marker_confirmed_; }
 
  private:
   struct UnsyncedFile {
@@ -61,7 +62,6 @@ class CheckpointPolicy {
     bool is_log = false;  ///< It has stayed open until another version of that marker.
   };
 
-  bool has_declared_marker() const { return !declared_marker_.rules.empty(); }
   bool is_marker(const std::string& path) const;
   bool ends_with_marker() const;
   void begin_state(const CheckpointScan& next, TimePoint now);
@@ -84,7 +84,6 @@ class CheckpointPolicy {
                                                       bool needs_marker = true) const;
   std::optional<std::string> find_obstacle(TimePoint now) const;
 
-  const PathFilter declared_marker_;
   std::string marker_pattern_;
   bool is_marker_confirmed_ = false;  ///< It has ended two generations.
   std::map<std::string, bool> are_siblings_overwritten_together_;  ///< By pattern.

@@ -43,14 +43,12 @@ Task<Result<Attributes>> get_exact_attributes(FileSystem& file_system, FileId fi
 
 class Scanner {
  public:
-  Scanner(FileSystem& file_system, const Transfer& checkpoint, bool accepts_terminated_writers)
-      : file_system_(file_system),
-        checkpoint_(checkpoint),
-        accepts_terminated_writers_(accepts_terminated_writers) {}
+  Scanner(FileSystem& file_system, const Transfer& checkpoint, const Snapshot* committed)
+      : file_system_(file_system), checkpoint_(checkpoint), committed_(committed) {}
 
   Task<Result<CheckpointScan>> scan_tree() {
     const Result<Attributes> root = co_await look_up_root();
-    if (root.get_code() == ENOENT) co_return CheckpointScan();
+    if (root.get_code() == ENOENT) co_return std::move(scan_);
     CO_RETURN_IF_ERROR(classify_error(root, ""));
     scan_.directory_mode = root->mode;
     next_level_.emplace_back("", root->id);
@@ -74,9 +72,11 @@ class Scanner {
 
   Task<Result<Attributes>> look_up_root() {
     CO_ASSIGN_OR_RETURN(Attributes root, co_await file_system_.get_attributes(kRootDirectory));
+    scan_.path_directories = {kRootDirectory};
     for (const std::string& name : split_path(checkpoint_.store_path)) {
       CO_ASSIGN_OR_RETURN(root, co_await file_system_.look_up(root.id, name));
       if (root.type != FileType::kDirectory) co_return Error{ENOTDIR};
+      scan_.path_directories.push_back(root.id);
     }
     co_return root;
   }
@@ -128,7 +128,10 @@ class Scanner {
       co_return classify_error(Status(Error{EIO, "a writeback of the file failed"}), path);
     }
     if (type == EntryType::kDirectory) next_level_.emplace_back(path, attributes->id);
-    if (accepts_terminated_writers_) attributes = accept_terminated_writer(*attributes);
+    if (committed_ != nullptr &&
+        !may_replace_committed_bytes(*committed_, path, get_content_version(*attributes))) {
+      attributes = accept_terminated_writer(*attributes);
+    }
     if (is_abandoned(*attributes)) scan_.abandoned_paths.insert(path);
     if (is_synced(*attributes) && attributes->interruption == WriteInterruption::kUnknown) {
       scan_.unconfirmed_paths.insert(path);
@@ -136,6 +139,8 @@ class Scanner {
     if (is_synced(*attributes) && attributes->interruption != WriteInterruption::kNone) {
       scan_.interrupted_paths.insert(path);
     }
+    if (is_synced(*attributes) && attributes->has_writer && attributes->size == 0)
+      scan_.unwritten_paths.insert(path);
     (is_synced(*attributes) ? scan_.synced : scan_.unsynced)[std::move(path)] = {
         type,
         get_content_version(*attributes),
@@ -146,16 +151,40 @@ class Scanner {
 
   FileSystem& file_system_;
   const Transfer& checkpoint_;
-  const bool accepts_terminated_writers_;
+  const Snapshot* const committed_;
   CheckpointScan scan_;
   std::vector<std::pair<std::string, FileId>> next_level_;
 };
 
 }  // namespace
 
+Snapshot CheckpointScan::get_all_entries() const {
+  Snapshot entries = synced;
+  entries.insert(unsynced.begin(), unsynced.end());
+  return entries;
+}
+
+Snapshot CheckpointScan::make_snapshot(const Snapshot& committed) const {
+  Snapshot snapshot = synced;
+  for (const auto& [path, entry] : unsynced) {
+    if (const auto found = committed.find(path); found != committed.end()) snapshot.insert(*found);
+  }
+  return snapshot;
+}
+
+bool may_replace_committed_bytes(const Snapshot& committed, const std::string& path,
+                                 const ContentVersion& contents) {
+  const auto found = committed.find(path);
+  if (found == committed.end() || found->second.is_log) return false;
+  const ContentVersion& old = found->second.contents;
+  return old.size != 0 &&
+         (old.file != contents.file || old.truncate_count != contents.truncate_count ||
+          old.size >= contents.size);
+}
+
 Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint,
-                                             bool accepts_terminated_writers) {
-  Scanner scanner(file_system, checkpoint, accepts_terminated_writers);
+                                             const Snapshot* committed) {
+  Scanner scanner(file_system, checkpoint, committed);
   co_return co_await scanner.scan_tree();
 }
 
@@ -167,6 +196,18 @@ Task<Status> check_contents(FileSystem& file_system, ContentVersion expected) {
     // Only a scan that has accepted the terminated writer yields the resulting `sync_count`.
     const Attributes accepted = accept_terminated_writer(*current);
     if (is_synced(accepted) && get_content_version(accepted) == expected) co_return {};
+  }
+  co_return Error{kFileNotClosed, "the file changed during the copy"};
+}
+
+Task<Status> check_open_file(FileSystem& file_system, ContentVersion expected,
+                             std::optional<int64_t> mtime_ns) {
+  const Result<Attributes> current =
+      co_await call_store("stat", get_exact_attributes(file_system, expected.file));
+  if (current.get_code() != ESTALE) CO_RETURN_IF_ERROR(current);
+  if (current && current->truncate_count == expected.truncate_count && !current->is_damaged &&
+      current->mtime_ns == mtime_ns.value_or(current->mtime_ns)) {
+    co_return {};
   }
   co_return Error{kFileNotClosed, "the file changed during the copy"};
 }

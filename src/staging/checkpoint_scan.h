@@ -17,16 +17,44 @@ struct CheckpointScan {
   std::set<std::string> abandoned_paths;    ///< The unsynced files whose writer has died.
   std::set<std::string> unconfirmed_paths;  ///< The synced ones with `WriteInterruption::kUnknown`.
   std::set<std::string> interrupted_paths;  ///< The synced ones with any `WriteInterruption`.
+  std::set<std::string> unwritten_paths;    ///< The synced ones that are empty and have a writer.
+  /// The last components of the entries whose changes nodes have announced since the previous scan.
+  std::set<std::string> announced_names;
+  /// The store's root, and the directories from there to the checkpoint's, as far as they exist.
+  std::vector<FileId> path_directories;
+
+  FileId get_directory(const std::string& path) const {
+    return path.empty() ? path_directories.back() : synced.at(path).contents.file;
+  }
+
+  Snapshot get_all_entries() const;
+
+  /// Returns `synced`, and the versions that the `unsynced` files have in `committed`.
+  Snapshot make_snapshot(const Snapshot& committed) const;
+
+  /// Scans or cuts, the policy, two manifests and the writer each have a copy of an entry.
+  uint64_t estimate_memory_bytes() const { return (synced.size() + unsynced.size()) * 2 * kKiB; }
 };
 
 /// Fails with kConflict if a directory vanished during the scan. An entry that cannot be examined
-/// fails the scan, so that it is never taken for a deleted one. With `accepts_terminated_writers`,
-/// a file with `WriteInterruption::kTerminated` that has no writer left counts as closed.
+/// fails the scan, so that it is never taken for a deleted one. If `committed` is set, a file with
+/// `WriteInterruption::kTerminated` that has no writer left counts as closed, unless its writes may
+/// have replaced bytes of `committed`.
 Task<Result<CheckpointScan>> scan_checkpoint(FileSystem& file_system, const Transfer& checkpoint,
-                                             bool accepts_terminated_writers = false);
+                                             const Snapshot* committed = nullptr);
+
+/// Returns whether the unsynced `contents` of `path` may have replaced bytes of a whole version in
+/// `committed`. A log only grows.
+bool may_replace_committed_bytes(const Snapshot& committed, const std::string& path,
+                                 const ContentVersion& contents);
 
 /// Fails with kFileNotClosed unless the file still has the contents `expected`. It need not have
 /// its name any more.
 Task<Status> check_contents(FileSystem& file_system, ContentVersion expected);
+
+/// As `check_contents`, but the file may have unsynced writes. If `mtime_ns` is absent, it accepts
+/// all changes other than truncation and damage.
+Task<Status> check_open_file(FileSystem& file_system, ContentVersion expected,
+                             std::optional<int64_t> mtime_ns);
 
 }  // namespace mayfly::staging

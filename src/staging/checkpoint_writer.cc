@@ -14,6 +14,8 @@ namespace mayfly::staging {
 namespace {
 
 constexpr size_t kStoreConcurrency = 64;
+/// A copy is repeated after the file's clone, a join and the loss of a node.
+constexpr size_t kMaxCopyCount = 4;
 
 Error make_change_error() { return {kFileNotClosed, "the checkpoint changed during the copy"}; }
 
@@ -157,13 +159,6 @@ Snapshot CheckpointWriter::select_uncopied_files(const Snapshot& snapshot) const
   return files;
 }
 
-Task<Result<bool>> CheckpointWriter::hold_snapshot(const Snapshot& snapshot) {
-  const Snapshot files = select_uncopied_files(snapshot);
-  CO_ASSIGN_OR_RETURN(const auto missing_paths, co_await held_files_.open_files(files));
-  const bool holds_all_files = missing_paths.empty();
-  co_return holds_all_files;
-}
-
 Task<Status> CheckpointWriter::remove_obsolete_entries(const Snapshot& snapshot) {
   std::vector<HiddenEntry> obsolete_entries;
   std::erase_if(hidden_entries_, [&](const auto& item) {
@@ -182,15 +177,16 @@ Task<Status> CheckpointWriter::remove_obsolete_entries(const Snapshot& snapshot)
   co_return {};
 }
 
-Task<Status> CheckpointWriter::copy_file(const std::string& path, const SnapshotEntry& entry) {
+Task<Status> CheckpointWriter::copy_file(HeldFiles& held_files, const std::string& path,
+                                         const SnapshotEntry& entry) {
   const std::string archive_path =
       join_path(get_location(get_parent_path(path)),
                 make_hidden_name(directory_.get_control_directory(),
                                  context_.environment.executor.get_random()));
-  const Result<VerifiedCopy> copy = co_await run_snapshot_work(
-      context_, attempt_, {entry, held_files_.find_clone(path, entry), archive_path});
-  co_await held_files_.release_file(path, entry);
+  const Result<VerifiedCopy> copy =
+      co_await held_files.copy_file(attempt_, path, entry, archive_path);
   if (copy) {
+    co_await held_files.release_file(path, entry);
     hidden_entries_[path] = {
         entry,
         archive_path,
@@ -203,48 +199,26 @@ Task<Status> CheckpointWriter::copy_file(const std::string& path, const Snapshot
   co_return make_error(copy.get_code(), "{:?}: {}", path, copy.get_error().to_string());
 }
 
-Task<Status> CheckpointWriter::copy_files(Snapshot& snapshot, bool may_omit_files,
-                                          const std::function<bool()>& is_superseded) {
-  Snapshot files = select_uncopied_files(snapshot);
-  const auto omit_files = [&](const std::vector<std::string>& paths) -> Status {
-    if (!paths.empty() && !may_omit_files) return make_change_error();
-    for (const std::string& path : paths) {
-      files.erase(path);
-      snapshot.erase(path);
-      const auto committed = committed_.entries.find(path);
-      if (committed != committed_.entries.end()) snapshot.insert(*committed);
-    }
-    return {};
-  };
-  CO_ASSIGN_OR_RETURN(std::vector<std::string> changed_paths,
-                      co_await held_files_.open_files(files));
-  CO_RETURN_IF_ERROR(omit_files(changed_paths));
-  if (clones_files_) {
-    CO_ASSIGN_OR_RETURN(changed_paths, co_await held_files_.clone_files(files));
-    CO_RETURN_IF_ERROR(omit_files(changed_paths));
-  }
+Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
+                                                       HeldFiles& held_files,
+                                                       std::function<bool()> is_superseded) {
+  const Snapshot files = select_uncopied_files(snapshot);
+  const bool is_protected = held_files.has_protection_check();
+  CO_RETURN_IF_ERROR(co_await held_files.open_files(files));
+  if (clones_files_ && !is_protected) CO_RETURN_IF_ERROR(co_await held_files.clone_files(files));
   CO_RETURN_IF_ERROR(co_await remove_obsolete_entries(snapshot));
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot));
   CO_RETURN_IF_ERROR(co_await make_parents_writable(files));
-  changed_paths.clear();
   auto next = files.begin();
   const auto copy_next = [&](size_t) -> Task<Status> {
-    if (is_superseded()) co_return make_change_error();
     const auto& [path, entry] = *next++;
-    const Status status = co_await copy_file(path, entry);
-    if (status.get_code() != kFileNotClosed || !may_omit_files) co_return status;
-    changed_paths.push_back(path);
-    co_return {};
+    for (size_t copy_count = 1; !is_superseded(); ++copy_count) {
+      const Status status = co_await copy_file(held_files, path, entry);
+      if (status.get_code() != kFileNotClosed || copy_count == kMaxCopyCount) co_return status;
+    }
+    co_return make_change_error();
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(files.size(), context_.window_size, copy_next));
-  co_return omit_files(changed_paths);
-}
-
-Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(Snapshot& snapshot, bool may_omit_files,
-                                                       std::function<bool()> is_superseded) {
-  const Status status = co_await copy_files(snapshot, may_omit_files, is_superseded);
-  co_await release_files();
-  CO_RETURN_IF_ERROR(status);
   uint64_t byte_count = 0;
   for (const auto& [path, hidden] : hidden_entries_) byte_count += hidden.copy.size;
   co_return byte_count;

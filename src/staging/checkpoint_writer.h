@@ -24,16 +24,10 @@ class CheckpointWriter {
 
   const Manifest& get_committed() const { return committed_; }
 
-  /// Keeps what `snapshot` has changed readable until `release_files`. Returns whether all of that
-  /// still exists.
-  Task<Result<bool>> hold_snapshot(const Snapshot& snapshot);
-  Task<> release_files() { return held_files_.release_all(); }
-
-  /// Copies what `snapshot` has changed to hidden names, returns the number of bytes, and releases
-  /// the files. Fails with kFileNotClosed once `is_superseded` returns true. So it does if a file
-  /// has changed since, unless `may_omit_files`: `snapshot` then gets that file's committed
-  /// version.
-  Task<Result<uint64_t>> copy_snapshot(Snapshot& snapshot, bool may_omit_files,
+  /// Copies what `snapshot` has changed to hidden names, through `held_files`, and returns the
+  /// number of bytes. Fails with kFileNotClosed if a file has changed, or once `is_superseded` is
+  /// true.
+  Task<Result<uint64_t>> copy_snapshot(const Snapshot& snapshot, HeldFiles& held_files,
                                        std::function<bool()> is_superseded);
 
   /// Commits `next`, whose entries have just been copied, and applies it. Fills its `copies`.
@@ -56,9 +50,8 @@ class CheckpointWriter {
   Task<Status> create_directories(const Snapshot& snapshot);
   Task<Status> make_parents_writable(const Snapshot& files);
   std::string get_location(const std::string& directory) const;
-  Task<Status> copy_file(const std::string& path, const SnapshotEntry& entry);
-  Task<Status> copy_files(Snapshot& snapshot, bool may_omit_files,
-                          const std::function<bool()>& is_superseded);
+  Task<Status> copy_file(HeldFiles& held_files, const std::string& path,
+                         const SnapshotEntry& entry);
   Task<Status> complete_import(const SnapshotEntry& entry);
   Task<Status> restrict_directory(std::string path, uint32_t old_mode, uint32_t mode);
   Task<Status> restrict_directories(const Manifest& next);
@@ -69,7 +62,6 @@ class CheckpointWriter {
   bool& clones_files_;
   const std::string& path_;
   const CheckpointDirectory directory_;
-  HeldFiles held_files_{context_, attempt_};
   bool has_created_directory_ = false;
   Manifest committed_;
   std::map<std::string, HiddenEntry> hidden_entries_;  ///< A failed snapshot leaves some for reuse.

@@ -4,6 +4,7 @@
 
 #include "base/task_group.h"
 #include "staging/precopy_cleanup.h"
+#include "staging/retained_precopies.h"
 
 namespace mayfly::staging {
 namespace {
@@ -135,6 +136,13 @@ Task<Result<Totals>> CoordinatedJob::stage_out_with_precopies() {
     if (!root_.get_job().transfer.accepts_unconfirmed_closes &&
         archive.create_file(join_path(directory, kUnfinishedFileName), S_IRUSR)) {
       std::ignore = archive.sync_directory(directory, {});
+    }
+    if (!root_.get_job().transfer.accepts_unconfirmed_closes &&
+        root_.get_job().transfer.has_committed_precopies) {
+      const Result<RetainedPrecopies> retained = find_retained_precopies(archive, directory);
+      if (!retained || retained->has_needed_precopy) {
+        std::ignore = archive.create_file(join_path(directory, kRetainingFileName), S_IRUSR);
+      }
     }
     return archive.create_file(join_path(directory, kPublishingFileName), S_IRUSR).is_ok();
   });

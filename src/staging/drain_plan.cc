@@ -42,6 +42,8 @@ Status check_checkpoint_paths(const std::vector<Transfer>& transfers) {
 void enable_drain(StageOutPlan& plan, const ClientRuntime& runtime) {
   if (plan.drain_id == 0) plan.drain_id = make_drain_id(runtime);
   for (Transfer& transfer : plan.transfers) {
+    transfer.has_committed_precopies =
+        std::ranges::any_of(plan.transfers, &Transfer::is_checkpoint);
     // Only the final stage-out decides whether and how ARCHIVE_DIR is created.
     transfer.precopy_directory =
         transfer.is_checkpoint

@@ -46,6 +46,7 @@ struct StagingEnvironment {
   /// Returns `TrafficCounters::application_io_count`.
   std::function<uint64_t()> get_application_io_count = [] { return 0; };
   std::string host_name = get_local_host_name();
+  Duration io_timeout = 60s;  ///< Bounds each wait of an application's call for a checkpoint.
 };
 
 /// Returns the number of files that a node copies at once, which is also a suitable thread count.

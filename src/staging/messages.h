@@ -107,6 +107,10 @@ struct SnapshotWork {
   SnapshotEntry entry;
   std::optional<FileId> clone;
   std::string archive_path;
+  /// The sender will check that nothing has overwritten the original, which may thus be appended
+  /// to.
+  bool is_protected = false;
+  std::string symlink_target;
 
   bool is_valid() const { return clone || !archive_path.empty(); }
 };

@@ -52,7 +52,8 @@ class PrecopyDirectory final : public StoreDirectory {
     }
     if (location_.is_hidden) location_.path = join_path(parent, get_hidden_name());
     const DirectoryRecord record{location_.path, location_.is_hidden ? name : "",
-                                 get_attributes().mode, job.pass.number};
+                                 get_attributes().mode, job.pass.number,
+                                 get_store_directory().value};
     if (table_.mark_directory_found(get_store_directory(), record.location, record.name)) {
       co_return {};
     }
@@ -370,13 +371,22 @@ class Precopier final : public Copier {
   Task<Result<VerifiedCopy>> write_precopy_from_clone(const Attributes& source,
                                                       const BatchWork& batch,
                                                       const std::string& name, std::string path) {
+    // The clones of all nodes together leave the program at least as much space as they take.
+    const Result<FileSystemUsage> usage = co_await file_system_.get_usage();
+    const uint64_t node_count = environment_.membership.get_view().get_member_count();
+    uint64_t& cloned_bytes = context_.cloned_result_bytes;
+    if (!usage || cloned_bytes + source.size > usage->available_bytes / (2 * node_count)) {
+      co_return co_await write_precopy(source, batch, name, path);
+    }
+    cloned_bytes += source.size;
     const SnapshotEntry entry{
         .contents = {source.id, source.sync_count, source.truncate_count, source.size}};
     const Snapshot files{{name, entry}};
     HeldFiles held_files(context_, attempt_);
     const auto clone_and_write = [&]() -> Task<Result<VerifiedCopy>> {
-      CO_ASSIGN_OR_RETURN(const auto missing_paths, co_await held_files.open_files(files));
-      if (missing_paths.empty()) CO_RETURN_IF_ERROR(co_await held_files.clone_files(files));
+      // `write_precopy` finds out why a file cannot be opened.
+      if (co_await held_files.open_files(files))
+        CO_RETURN_IF_ERROR(co_await held_files.clone_files(files));
       const std::optional<FileId> clone = held_files.find_clone(name, entry);
       if (!clone) co_return co_await write_precopy(source, batch, name, path);
       Attributes cloned = source;
@@ -390,6 +400,7 @@ class Precopier final : public Copier {
     };
     Result<VerifiedCopy> copy = co_await clone_and_write();
     co_await held_files.release_all();
+    cloned_bytes -= source.size;
     co_return copy;
   }
 

@@ -19,6 +19,12 @@ std::string finish_line(Json& object) {
   return dump_json(object) + '\n';
 }
 
+Status read_precopy_id(const Json& object, uint64_t& id) {
+  ASSIGN_OR_RETURN(const std::string text, get_string(object, "id"));
+  if (std::from_chars(text.data(), text.data() + text.size(), id, 16).ec == std::errc()) return {};
+  return make_field_error(object, "id", "16 hexadecimal digits");
+}
+
 Status parse_record(const Json& object, JobRecord& record) {
   ASSIGN_OR_RETURN(record.archive_directory, get_path(object, "archive"));
   if (record.archive_directory == ".") record.archive_directory.clear();
@@ -32,15 +38,14 @@ Status parse_record(const Json& object, DirectoryRecord& record) {
   ASSIGN_OR_RETURN(record.location, get_relative_path(object, "location"));
   ASSIGN_OR_RETURN(record.name, get_relative_path(object, "name"));
   RETURN_IF_ERROR(read_integer(object, "mode", record.mode));
+  if (object.contains("store_directory"))
+    RETURN_IF_ERROR(read_integer(object, "store_directory", record.store_directory));
   return read_integer(object, "pass", record.pass);
 }
 
 Status parse_record(const Json& object, PrecopyRecord& record) {
   ASSIGN_OR_RETURN(record.location, get_relative_path(object, "location"));
-  ASSIGN_OR_RETURN(const std::string id, get_string(object, "id"));
-  if (std::from_chars(id.data(), id.data() + id.size(), record.id, 16).ec != std::errc()) {
-    return make_field_error(object, "id", "16 hexadecimal digits");
-  }
+  RETURN_IF_ERROR(read_precopy_id(object, record.id));
   ASSIGN_OR_RETURN(record.name, get_relative_path(object, "name"));
   RETURN_IF_ERROR(read_integer(object, "pass", record.pass));
   ASSIGN_OR_RETURN(record.attributes.type, get_type(object));
@@ -69,6 +74,11 @@ Status parse_record(const Json& object, UnsavedRecord& record) {
 Status parse_record(const Json& object, PassRecord& record) {
   RETURN_IF_ERROR(read_integer(object, "first_pass", record.first_pass));
   return read_integer(object, "completed_pass", record.completed_pass);
+}
+
+Status parse_record(const Json& object, RetentionRecord& record) {
+  RETURN_IF_ERROR(read_precopy_id(object, record.id));
+  return read_integer(object, "saving_pass", record.saving_pass);
 }
 
 Status parse_record(const Json& object, ModeRecord& record) {
@@ -116,6 +126,7 @@ std::string format_record(const DirectoryRecord& record) {
   set_relative_path(object, "location", record.location);
   set_relative_path(object, "name", record.name);
   object["mode"] = record.mode;
+  if (record.store_directory != 0) object["store_directory"] = record.store_directory;
   object["pass"] = record.pass;
   return finish_line(object);
 }
@@ -152,6 +163,16 @@ std::string format_record(const PassRecord& record) {
 Result<std::vector<PassRecord>> read_pass_records(Archive& archive,
                                                   const std::string& precopy_directory) {
   return read_records<PassRecord>(archive, precopy_directory, kPassJournalPrefix);
+}
+
+std::string format_record(const RetentionRecord& record) {
+  Json object{{"id", fmt::format("{:016x}", record.id)}, {"saving_pass", record.saving_pass}};
+  return finish_line(object);
+}
+
+Result<std::vector<RetentionRecord>> read_retention_records(Archive& archive,
+                                                            const std::string& precopy_directory) {
+  return read_records<RetentionRecord>(archive, precopy_directory, kRetentionJournalPrefix);
 }
 
 Status write_mode_record(Archive& archive, const std::string& precopy_directory,

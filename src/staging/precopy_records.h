@@ -15,6 +15,9 @@ inline constexpr std::string_view kUnfinishedFileName = "unfinished";
 inline constexpr std::string_view kUnsavedFileName = "unsaved.jsonl";
 inline constexpr std::string_view kDirectoryJournalPrefix = "directories-";
 inline constexpr std::string_view kFileJournalPrefix = "files-";
+inline constexpr std::string_view kRetentionJournalPrefix = "retained-";
+/// Is created before the final stage-out if that must leave precopies for the restart.
+inline constexpr std::string_view kRetainingFileName = "retaining";
 inline constexpr std::string_view kPassJournalPrefix = "passes-";
 
 struct JobRecord {
@@ -30,6 +33,7 @@ struct DirectoryRecord {
   std::string name;
   uint32_t mode = 0;
   uint64_t pass = 0;
+  uint64_t store_directory = 0;  ///< Its inode, or 0 if that is not recorded.
 };
 
 /// What stays the same when a file in the archive gets another mode or owner, or is migrated.
@@ -77,6 +81,12 @@ struct PassRecord {
   uint64_t completed_pass = 0;  ///< It has saved every closed file that it found. 0 for none.
 };
 
+/// A precopy whose file is gone. It counts only while a commit relies on `saving_pass`.
+struct RetentionRecord {
+  uint64_t id = 0;
+  uint64_t saving_pass = 0;
+};
+
 /// The mode of a directory before a recovery made it writable.
 struct ModeRecord {
   std::string location;
@@ -88,10 +98,13 @@ std::string format_record(const JobRecord& record);
 std::string format_record(const DirectoryRecord& record);
 std::string format_record(const PrecopyRecord& record);
 std::string format_record(const PassRecord& record);
+std::string format_record(const RetentionRecord& record);
 
 // These block.
 Result<std::vector<PassRecord>> read_pass_records(Archive& archive,
                                                   const std::string& precopy_directory);
+Result<std::vector<RetentionRecord>> read_retention_records(Archive& archive,
+                                                            const std::string& precopy_directory);
 Status write_mode_record(Archive& archive, const std::string& precopy_directory,
                          const ModeRecord& record);
 Result<std::vector<ModeRecord>> read_mode_records(Archive& archive,

@@ -15,6 +15,7 @@
 #include "staging/precopy_records.h"
 #include "staging/progress.h"
 #include "staging/replaced_results.h"
+#include "staging/retained_precopies.h"
 #include "staging/temporary_name.h"
 #include "staging/verified_copy.h"
 
@@ -83,7 +84,7 @@ class PrecopyRecovery {
     RETURN_IF_ERROR(read_latest_records());
     ASSIGN_OR_RETURN(original_modes_, read_mode_records(archive_, directory_));
     ASSIGN_OR_RETURN(const auto passes, read_pass_records(archive_, directory_));
-    if (options_.needs_whole_directories && !publishing_ && !passes.empty()) {
+    if (!passes.empty()) {
       last_completed_pass_ =
           std::ranges::max(passes, {}, &PassRecord::completed_pass).completed_pass;
     }
@@ -156,6 +157,9 @@ class PrecopyRecovery {
   /// Keeps each precopy under its latest name, and sorts the records by name.
   Status read_latest_records() {
     ASSIGN_OR_RETURN(records_, read_precopy_records(archive_, directory_));
+    ASSIGN_OR_RETURN(const auto retained, find_retained_precopies(archive_, directory_));
+    std::erase_if(records_,
+                  [&](const auto& record) { return retained.obsolete_ids.contains(record.id); });
     std::ranges::sort(records_, std::greater(), [](const PrecopyRecord& record) {
       return std::pair(record.id, record.pass);
     });
@@ -213,7 +217,8 @@ class PrecopyRecovery {
   /// hidden or has been set aside in place of `final_path`.
   Result<bool> is_directory_incomplete(const std::string& journal_path,
                                        const std::string& final_path, bool is_hidden) const {
-    if (completed_locations_.contains(journal_path) || final_path == archive_directory_ ||
+    if (!options_.needs_whole_directories || publishing_ ||
+        completed_locations_.contains(journal_path) || final_path == archive_directory_ ||
         is_path_within(final_path, superseded_directory_)) {
       return false;
     }
@@ -244,16 +249,25 @@ class PrecopyRecovery {
     ASSIGN_OR_RETURN(
         const bool is_incomplete,
         is_directory_incomplete(journal_path, location.final_path, hidden.has_value()));
-    if (is_incomplete && !has_precopies_below(journal_path)) return {};
-    if (is_replaced || is_incomplete) {
+    const auto successor = completed_directories_.find(location.final_path);
+    const bool has_successor =
+        successor != completed_directories_.end() && successor->second != record.store_directory;
+    if ((is_incomplete || has_successor) && !has_precopies_below(journal_path)) return {};
+    if (is_replaced || is_incomplete || has_successor) {
       const std::string path = location.final_path;
-      location.final_path = get_superseded_path(path);
-      if (hidden) {
-        RETURN_IF_ERROR(set_aside(hidden_path, path,
-                                  is_replaced ? "a file has replaced the directory"
-                                              : "the job had not saved the whole directory"));
+      const std::string suffix = has_successor ? fmt::format(".{:x}", record.pass) : "";
+      location.final_path = get_superseded_path(path) + suffix;
+      if (hidden && !(has_successor && archive_.remove_directory(hidden_path))) {
+        const char* cause = is_replaced     ? "a file has replaced the directory"
+                            : has_successor ? "another directory has replaced it"
+                                            : "the job had not saved the whole directory";
+        RETURN_IF_ERROR(set_aside(hidden_path, path, cause, suffix));
       }
       hidden.reset();
+    }
+    if (record.store_directory != 0 && completed_locations_.contains(journal_path) &&
+        location.final_path != archive_directory_) {
+      completed_directories_.try_emplace(location.final_path, record.store_directory);
     }
     const bool is_root = location.final_path == archive_directory_;
     ASSIGN_OR_RETURN(const auto existing,
@@ -374,9 +388,9 @@ class PrecopyRecovery {
   }
 
   /// Keeps `hidden_path`, which does not become `path` because of `cause`.
-  Status set_aside(const std::string& hidden_path, const std::string& path,
-                   std::string_view cause) const {
-    const std::string kept_path = get_superseded_path(path);
+  Status set_aside(const std::string& hidden_path, const std::string& path, std::string_view cause,
+                   const std::string& suffix = "") const {
+    const std::string kept_path = get_superseded_path(path) + suffix;
     RETURN_IF_ERROR(create_root_directory(archive_, superseded_directory_, S_IRWXU));
     RETURN_IF_ERROR(create_ancestors(archive_, kept_path));
     RETURN_IF_ERROR(archive_.rename_file(hidden_path, kept_path));
@@ -498,8 +512,9 @@ class PrecopyRecovery {
   std::vector<ModeRecord> original_modes_;  ///< Those that earlier recoveries have changed.
   uint64_t last_completed_pass_ = UINT64_MAX;
   std::set<std::string> completed_locations_;  ///< Those that a pass up to that one has found.
-  std::set<std::string> used_locations_;       ///< Those of `records_`, once they are needed.
-  std::set<std::string> directory_paths_;      ///< Final ones. A file with such a path was deleted.
+  std::map<std::string, uint64_t> completed_directories_;  ///< The newest inode of each final path.
+  std::set<std::string> used_locations_;   ///< Those of `records_`, once they are needed.
+  std::set<std::string> directory_paths_;  ///< Final ones. A file with such a path was deleted.
   std::optional<ArchiveAttributes> publishing_;  ///< Set if the final stage-out had begun.
   bool rejects_unconfirmed_closes_ = false;      ///< The final stage-out did.
   std::map<std::string, Location> locations_;    ///< By the journals' path.

@@ -72,7 +72,7 @@ auto PrecopyTable::find_renamed(FileId file, const std::string& location) const
        found != entries_.end() && found->first.first == file; ++found) {
     const Entry& entry = found->second;
     if (entry.sweep_count != sweep_count_ && *entry.location == location &&
-        !is_needed_by_commit(entry)) {
+        !is_needed_by_commit(entry.saving_pass)) {
       return entry;
     }
   }
@@ -99,10 +99,10 @@ std::vector<Precopy> PrecopyTable::find_current(const Attributes& source,
 
 Status PrecopyTable::reserve_entries() {
   const bool has_sha256 = !entries_.empty() && entries_.begin()->second.precopy.sha256;
-  return charge_.set_bytes((entries_.size() + kReservedEntryCount) *
-                               (kEntryBytes + (has_sha256 ? kSha256Bytes : 0)) +
-                           (locations_.size() + directories_.size() + unused_locations_.size()) *
-                               (kEntryBytes + max_location_length_));
+  return charge_.set_bytes(
+      (entries_.size() + kReservedEntryCount) * (kEntryBytes + (has_sha256 ? kSha256Bytes : 0)) +
+      (locations_.size() + directories_.size() + unused_locations_.size() + retained_.size()) *
+          (kEntryBytes + max_location_length_));
 }
 
 void PrecopyTable::put_entry(FileId file, const BatchWork& batch, std::string_view name,
@@ -163,7 +163,6 @@ Task<Status> PrecopyTable::add_directory(const Attempt& attempt, FileId director
 
 bool PrecopyTable::is_obsolete(const EntryMap::value_type& item,
                                const SweepPrecopies& request) const {
-  if (is_needed_by_commit(item.second)) return false;
   const auto& [file, name_hash] = item.first;
   const InodeHint inode = environment_.peek_inode(file);
   if (inode.is_deleted && request.has_copied_all_files()) return true;
@@ -228,6 +227,17 @@ Task<> PrecopyTable::remove_unused_locations(const Attempt& attempt,
   }
 }
 
+Task<> PrecopyTable::record_retained_precopies(const Attempt& attempt) {
+  std::string lines;
+  for (RetainedPrecopy& precopy : retained_) {
+    if (!std::exchange(precopy.is_recorded, true)) lines += format_record(precopy.record);
+  }
+  if (lines.empty()) co_return;
+  if (co_await retention_journal_.append_lines(attempt, environment_.executor, std::move(lines)))
+    co_return;
+  for (RetainedPrecopy& precopy : retained_) precopy.is_recorded = false;
+}
+
 Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
   if (request.job.pass.number <= last_swept_pass_) co_return;
   last_swept_pass_ = request.job.pass.number;
@@ -240,8 +250,14 @@ Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
       locations_.at(*entry.location).sweep_count = sweep_count_;
       return false;
     }
-    file_paths.push_back(
-        join_path(*entry.location, make_hidden_name(control_directory, entry.precopy.id)));
+    retained_.push_back(
+        {{entry.precopy.id, entry.saving_pass},
+         join_path(*entry.location, make_hidden_name(control_directory, entry.precopy.id))});
+    return true;
+  });
+  std::erase_if(retained_, [&](const RetainedPrecopy& precopy) {
+    if (is_needed_by_commit(precopy.record.saving_pass)) return false;
+    file_paths.push_back(precopy.path);
     return true;
   });
   sweep_directories();
@@ -254,6 +270,7 @@ Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
   std::ignore = reserve_entries();
   // What a failure leaves is removed by the final stage-out.
   const Attempt attempt(environment_, request.job, Lineage(1));
+  co_await record_retained_precopies(attempt);
   for (const std::string& path : file_paths) {
     std::ignore =
         co_await attempt.call_archive([&](Archive& archive) { return archive.unlink_file(path); });

@@ -115,12 +115,18 @@ class PrecopyTable {
     std::optional<FileId> directory;
     uint64_t pass = 0;  ///< One that did not find the directory.
   };
+  struct RetainedPrecopy {
+    RetentionRecord record;
+    std::string path;
+    bool is_recorded = false;
+  };
   using EntryMap = absl::btree_multimap<std::pair<FileId, uint64_t>, Entry>;
 
-  bool is_needed_by_commit(const Entry& entry) const {
-    return entry.saving_pass != 0 && entry.saving_pass >= pass_.first_committed_pass;
+  bool is_needed_by_commit(uint64_t saving_pass) const {
+    return saving_pass != 0 && saving_pass >= pass_.first_committed_pass;
   }
   bool is_obsolete(const EntryMap::value_type& item, const SweepPrecopies& request) const;
+  Task<> record_retained_precopies(const Attempt& attempt);
   void sweep_directories();
   Task<> remove_unused_locations(const Attempt& attempt, const SweepPrecopies& request);
   const std::string* intern_location(const BatchWork& batch);
@@ -132,6 +138,7 @@ class PrecopyTable {
   absl::btree_map<FileId, DirectoryEntry> directories_;
   /// The hidden locations that are still to be removed, children first.
   std::map<std::string, UnusedLocation, std::greater<>> unused_locations_;
+  std::vector<RetainedPrecopy> retained_;  ///< Obsolete, but a commit needs them.
   std::set<FileId> cloned_files_;
   PassOptions pass_;  ///< The latest.
   CreditPool removal_mutex_{1};
@@ -139,6 +146,7 @@ class PrecopyTable {
   size_t max_location_length_ = 0;
   uint32_t sweep_count_ = 0;
   uint64_t last_swept_pass_ = 0;
+  PrecopyJournal retention_journal_{kRetentionJournalPrefix};
   PrecopyJournal file_journal_{kFileJournalPrefix};
   PrecopyJournal directory_journal_{kDirectoryJournalPrefix};
 };

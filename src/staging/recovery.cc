@@ -92,8 +92,8 @@ class Recovery {
     for (const std::string& precopy_directory : manifest->precopy_directories) {
       RETURN_IF_ERROR(add_stage_out(precopy_directory));
     }
-    for (const auto& [name, warning] : manifest->result_warnings) {
-      if (!has_stage_out(name)) print_line(warning);
+    for (const auto& [name, results] : manifest->results) {
+      if (!results.warning.empty() && !has_stage_out(name)) print_line(results.warning);
     }
     return true;
   }

@@ -91,15 +91,17 @@ Task<Status> ResultDrain::run_passes() {
   }
 }
 
-auto ResultDrain::save_closed_files() -> Task<Result<SavedFiles>> {
+Task<Result<CommittedResults>> ResultDrain::save_closed_files() {
   const uint64_t first_pass = last_pass_ + 1;
   for (size_t pass_count = 1;; ++pass_count) {
     CO_ASSIGN_OR_RETURN(const Totals totals, co_await run_pass(true));
     if (totals.first_failure) co_return make_pass_error(transfer_, totals);
-    if (pass_count < kMinSavingPassCount) continue;
-    if (totals.open_file_count == 0 || pass_count == kMaxSavingPassCount) {
+    if ((pass_count >= kMinSavingPassCount && totals.open_file_count == 0) ||
+        pass_count == kMaxSavingPassCount) {
       CO_ASSIGN_OR_RETURN(const UnsavedRecord unsaved, co_await record_unsaved_files(totals));
-      co_return SavedFiles{std::max(first_pass, first_pass_), unsaved};
+      co_return CommittedResults{
+          std::max(first_pass, first_pass_),
+          unsaved.file_count == 0 ? "" : unsaved.format_warning(transfer_.archive_directory)};
     }
     co_await sleep_for(kOpenFileDelay);
   }
@@ -155,7 +157,8 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   pass_start_time_.reset();
   if (!totals || totals->first_failure || totals->unlisted_directory_count != 0) {
     recorded_tree_digest_ = 0;
-  } else if (has_checkpoints() && totals->tree_digest != recorded_tree_digest_) {
+  } else if (has_checkpoints() &&
+             (totals->tree_digest != recorded_tree_digest_ || totals->copied_file_count != 0)) {
     CO_RETURN_IF_ERROR(co_await call_archive(
         [this](Archive& archive) { return append_pass_record(archive, last_pass_); }));
     recorded_tree_digest_ = totals->tree_digest;

@@ -16,17 +16,19 @@ class ResultDrain {
   /// Returns after COMMAND has ended, or when the context is no longer active.
   Task<Status> run_passes();
 
-  struct SavedFiles {
-    uint64_t first_pass = 0;
-    UnsavedRecord unsaved;
-  };
-
   /// Succeeds once every file that is closed now can be recovered from the archive.
-  Task<Result<SavedFiles>> save_closed_files();
+  Task<Result<CommittedResults>> save_closed_files();
 
-  /// Notes that the last commit of `checkpoint` relies on `saved`, and no longer on earlier files.
-  void record_commit(const Transfer& checkpoint, const SavedFiles& saved) {
-    first_committed_passes_[checkpoint.store_path] = saved.first_pass;
+  /// Keeps the precopies that the next `save_closed_files` finds, for a commit of `checkpoint`.
+  void begin_commit(const Transfer& checkpoint) {
+    uint64_t& pass = first_committed_passes_[checkpoint.store_path];
+    pass = std::min(pass, last_pass_ + 1);
+  }
+
+  /// Notes that `checkpoint` needs only the precopies of its last commit, `manifest`.
+  void record_commit(const Transfer& checkpoint, const Manifest& manifest) {
+    first_committed_passes_[checkpoint.store_path] =
+        manifest.find_results(transfer_.precopy_directory).first_pass;
   }
 
   const Transfer& get_transfer() const { return transfer_; }

@@ -3,6 +3,7 @@
 #include "staging/archive_source.h"
 #include "staging/node_queries.h"
 #include "staging/plan_guard.h"
+#include "staging/watching_file_system.h"
 
 namespace mayfly {
 namespace staging {
@@ -72,6 +73,8 @@ struct StagingService::Components {
   staging::Coordinator coordinator{environment, worker};
   staging::PlanGuard plan_guard{environment, worker, coordinator};
   staging::NodeQueries queries{environment, plan_guard};
+  std::unique_ptr<FileSystem> application_file_system =
+      staging::create_watching_file_system(environment.file_system, worker.get_context().watches);
   std::unique_ptr<ImportSource> import_source = staging::create_archive_source(environment);
 };
 
@@ -81,6 +84,10 @@ StagingService::StagingService(StagingEnvironment environment)
 }
 
 StagingService::~StagingService() = default;
+
+FileSystem& StagingService::get_application_file_system() {
+  return *components_->application_file_system;
+}
 
 bool StagingService::has_stage_out_plan() const { return components_->plan_guard.has_plan(); }
 

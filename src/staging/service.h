@@ -27,6 +27,9 @@ class StagingService {
 
   std::unique_ptr<StagingSession> open_session();
 
+  /// Returns the file system through which all mutations of applications must go.
+  FileSystem& get_application_file_system();
+
   /// Returns whether this node holds the stage-out plan of a `mayfly run`.
   bool has_stage_out_plan() const;
 

@@ -55,6 +55,8 @@ Task<Result<VerifiedCopy>> write_to_archive(WorkerContext& context, Attempt& att
       .mtime_ns = entry.attributes.mtime_ns,
       .version = UINT64_MAX};
   ArchiveWriter writer(context, attempt, file_system);
+  if (entry.type == EntryType::kSymlink)
+    co_return co_await writer.write_symlink(source, work.symlink_target, work.archive_path);
   co_return co_await writer.write_copy(source, work.archive_path);
 }
 
@@ -64,8 +66,14 @@ Task<Result<VerifiedCopy>> copy_snapshot_file(WorkerContext& context, Attempt& a
                                               FileSystem& file_system, const SnapshotWork& work) {
   const ContentVersion& contents = work.entry.contents;
   const bool is_cloning = work.archive_path.empty();
-  const bool reads_original = is_cloning || !work.clone;
-  if (reads_original) CO_RETURN_IF_ERROR(co_await check_contents(file_system, contents));
+  const bool reads_original = work.entry.type == EntryType::kRegular && (is_cloning || !work.clone);
+  const auto check_original = [&] {
+    if (work.is_protected) return check_open_file(file_system, contents, std::nullopt);
+    return work.entry.is_log
+               ? check_open_file(file_system, contents, work.entry.attributes.mtime_ns)
+               : check_contents(file_system, contents);
+  };
+  if (reads_original) CO_RETURN_IF_ERROR(co_await check_original());
   Result<VerifiedCopy> copy;
   if (!is_cloning) {
     copy = co_await write_to_archive(context, attempt, file_system, work);
@@ -74,11 +82,10 @@ Task<Result<VerifiedCopy>> copy_snapshot_file(WorkerContext& context, Attempt& a
              !status) {
     copy = status.get_error();
   }
-  // A symlink cannot change, and a change explains any other error.
-  const bool needs_check =
-      copy ? work.entry.type == EntryType::kRegular : attempt.check_active().is_ok();
+  // A change explains any other error.
+  const bool needs_check = copy || attempt.check_active();
   if (reads_original && needs_check && !is_bug_planted("checkpoint_ignores_changes")) {
-    CO_RETURN_IF_ERROR(co_await check_contents(file_system, contents));
+    CO_RETURN_IF_ERROR(co_await check_original());
   }
   co_return copy;
 }

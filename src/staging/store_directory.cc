@@ -45,9 +45,11 @@ Task<Result<ListedEntry>> StoreDirectory::look_up_entry(const std::string& name)
 }
 
 std::string StoreDirectory::get_hidden_name() const {
-  const std::string identity =
+  const Transfer& transfer = attempt_.get_job().transfer;
+  std::string identity =
       fmt::format("{} {} {}", work_.store_parent.value, cursor_.directory.value, attributes_.mode);
-  return make_hidden_name(attempt_.get_job().transfer.precopy_directory, hash_name(identity));
+  if (transfer.has_committed_precopies) identity += " " + get_last_component(work_.path);
+  return make_hidden_name(transfer.precopy_directory, hash_name(identity));
 }
 
 /// Returns the parent directory if the transfer's store path names a regular file.

@@ -41,6 +41,9 @@ struct Transfer {
   std::vector<std::string> reserved_paths;
   /// A stage-out fails the files whose names exist, because an import may still need those.
   bool keeps_existing_files = false;
+  /// Is set for the stage-outs of a job with a checkpoint. A renamed directory gets new precopies,
+  /// because a commit may need the old ones under their names.
+  bool has_committed_precopies = false;
 
   bool is_valid() const { return direction <= Direction::kStageOut; }
 };

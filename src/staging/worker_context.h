@@ -2,6 +2,7 @@
 
 #include "base/data_map.h"
 #include "staging/archive_files.h"
+#include "staging/checkpoint_watch.h"
 #include "staging/job_lock.h"
 #include "staging/precopy_table.h"
 #include "staging/range_reader.h"
@@ -65,11 +66,13 @@ struct WorkerContext {
   PublishedCopies published_copies;
   PrecopyTables precopies;
   JobLocks locks;
+  CheckpointWatches watches{environment};
   const size_t concurrency;
   const size_t window_size;  ///< The limit on this node's outstanding calls of each kind of work.
   const size_t page_size;    ///< The number of directory entries that are distributed together.
   const size_t pass_page_size;  ///< The same in a background pass.
   size_t sent_directory_count = 0;
+  uint64_t cloned_result_bytes = 0;
   WorkPools archive_pools;
   WorkPools fallback_pools;  ///< Calls that hang in the archive never return their credit.
 };

@@ -25,3 +25,20 @@ def test_generation_without_a_marker_that_was_seen_once(store, tmp_path, ending,
     store.run_job(2, "--checkpoint", "/state", archive, "--", "bash", "-c", SCRIPT.format(ending),
                   archive, expected_code=143 if expected_generation == b"2" else 123)
     assert (archive / "model").read_bytes()[:1] == expected_generation
+
+
+def test_failure_after_an_overwrite_in_place_keeps_the_generation(store, tmp_path):
+    archive = tmp_path / "archive"
+    store.run_job(2, "--checkpoint", "/state", archive, "--", "bash", "-c",
+                  SCRIPT.format("echo half > state/model; exit 1"), archive, expected_code=123)
+    assert (archive / "model").read_bytes()[:1] == b"1"
+
+
+def test_resumed_job_knows_that_its_marker_has_ended_two_generations(store, tmp_path):
+    archive = tmp_path / "archive"
+    options = ["--checkpoint", "/state", archive, "--", "bash", "-c"]
+    store.run_job(2, *options, SCRIPT.format("""save 2; echo 2 > state/config.json
+        until grep -q 2 $0/config.json; do sleep 0.05; done"""), archive)
+    store.run_job(2, *options, "cd $MAYFLY_ROOT; rm state/model; echo half > state/model; exit 137",
+                  expected_code=123)
+    assert (archive / "model").read_bytes()[:1] == b"2"

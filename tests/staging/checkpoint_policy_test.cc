@@ -17,9 +17,6 @@ constexpr Duration kScanInterval = 20ms;
 /// A directory that is scanned every 20 ms. Each file holds the number of its generation.
 class ScannedDirectory {
  public:
-  explicit ScannedDirectory(std::string_view declared_marker = "")
-      : policy_({}, "", make_filter(declared_marker)) {}
-
   /// Replaces the file by a new one.
   void write_file(const std::string& path, int generation, uint64_t size = 100'000) {
     scan_.synced[path] = {.contents = {FileId{++change_count_}, 1, 0, size},
@@ -40,6 +37,7 @@ class ScannedDirectory {
   }
 
   void remove_file(const std::string& path) {
+    scan_.announced_names.insert(path);
     scan_.synced.erase(path);
     current_.erase(path);
   }
@@ -56,6 +54,7 @@ class ScannedDirectory {
   void pause(Duration duration) {
     for (; duration > 0s; duration -= kScanInterval) {
       policy_.add_scan(scan_, now_ += kScanInterval);
+      scan_.announced_names.clear();
       if (!policy_.get_obstacle() && (accepted_.empty() || accepted_.back() != current_)) {
         accepted_.push_back(current_);
       }
@@ -82,13 +81,7 @@ class ScannedDirectory {
   }
 
  private:
-  static PathFilter make_filter(std::string_view pattern) {
-    PathFilter filter;
-    if (!pattern.empty()) MAYFLY_CHECK(filter.add_rule(false, pattern).is_ok());
-    return filter;
-  }
-
-  CheckpointPolicy policy_;
+  CheckpointPolicy policy_{{}, ""};
   CheckpointScan scan_;
   TimePoint now_;
   uint64_t change_count_ = 0;
@@ -120,20 +113,6 @@ TEST(CheckpointPolicyTest, StalledGenerationNeverReplacesOneWithAMarker) {
     }
     EXPECT_THAT(directory.get_mixed_states(), ElementsAre());
     EXPECT_FALSE(directory.is_accepted_after_failure());
-  }
-}
-
-TEST(CheckpointPolicyTest, DeclaredMarkerAloneEndsAGeneration) {
-  ScannedDirectory directory("manifest*");
-  for (int generation = 0; generation < 3; ++generation) {
-    for (const char* name : {"settings", "model", "optimizer"}) {
-      directory.write_file(name, generation, 10);
-      directory.pause(1min);
-      EXPECT_FALSE(directory.is_accepted());
-    }
-    directory.write_file("manifest.json", generation, 1'000'000);
-    directory.pause(2 * kScanInterval);
-    EXPECT_TRUE(directory.is_accepted());
   }
 }
 
@@ -199,6 +178,17 @@ TEST(CheckpointPolicyTest, VoluntaryEndDisprovesAMarkerThatWasSeenOnce) {
   }
 }
 
+TEST(CheckpointPolicyTest, RewrittenMarkerStillWaitsForAnOpenSibling) {
+  ScannedDirectory directory;
+  directory.write_file("part0", 0);
+  directory.open_file("part1");
+  for (int index = 0; index < 2; ++index) {
+    directory.write_marker(0);
+    directory.pause(2s);
+    EXPECT_FALSE(directory.is_accepted());
+  }
+}
+
 TEST(CheckpointPolicyTest, IndependentWorkersAreCommittedAfterOneHasFinished) {
   ScannedDirectory directory;
   for (int generation = 0; generation < 6; ++generation) {
@@ -223,8 +213,8 @@ TEST(CheckpointPolicyRuleTest, SiblingsWithoutAMarkerAreCommittedTogether) {
   });
 }
 
-testing::AssertionResult close_parts_after_marker(std::string_view declared_marker) {
-  ScannedDirectory directory(declared_marker);
+testing::AssertionResult close_parts_after_marker() {
+  ScannedDirectory directory;
   for (int generation = 0; generation < 3; ++generation) {
     const auto get_path = [generation](int age, int index) {
       return fmt::format("step{}/part{}", generation - age, index);
@@ -246,40 +236,33 @@ testing::AssertionResult close_parts_after_marker(std::string_view declared_mark
 }
 
 TEST(CheckpointPolicyRuleTest, MarkerWaitsForThePartsThatPrecedeIt) {
-  expect_rule_is_needed("checkpoint_ignores_open_parts",
-                        [] { return close_parts_after_marker(""); });
-  EXPECT_TRUE(close_parts_after_marker("DONE"));
+  expect_rule_is_needed("checkpoint_ignores_open_parts", close_parts_after_marker);
 }
 
 TEST(CheckpointPolicyTest, FirstMarkerIsNeverCommittedWithoutItsOnlyPart) {
-  for (const std::string_view declared_marker : {"", "DONE"}) {
-    ScannedDirectory directory(declared_marker);
-    directory.open_file("state");
-    directory.pause(1min);
-    directory.write_marker(0);
-    directory.pause(1min);
-    EXPECT_FALSE(directory.is_accepted());
-    EXPECT_FALSE(directory.is_accepted_after_failure({.has_exited = true}));
-    EXPECT_FALSE(directory.is_accepted_after_success());
-    directory.close_file("state", 0);
-    directory.pause(1s);
-    EXPECT_TRUE(directory.is_accepted());
-  }
+  ScannedDirectory directory;
+  directory.open_file("state");
+  directory.pause(1min);
+  directory.write_marker(0);
+  directory.pause(1min);
+  EXPECT_FALSE(directory.is_accepted());
+  EXPECT_FALSE(directory.is_accepted_after_failure({.has_exited = true}));
+  EXPECT_FALSE(directory.is_accepted_after_success());
+  directory.close_file("state", 0);
+  directory.pause(1s);
+  EXPECT_TRUE(directory.is_accepted());
 }
 
-TEST(CheckpointPolicyTest, OnlyTheFirstMarkerWaitsForALogAndNoneForTheNextGeneration) {
-  for (const Duration first_pause : {1s, 31s}) {
-    ScannedDirectory directory("DONE");
-    for (const char* path : {"log0", "log1"}) directory.open_file(path);
-    directory.write_file("step0/part", 0);
-    directory.write_marker(0);
-    directory.pause(first_pause);
-    EXPECT_EQ(directory.is_accepted(), first_pause > 30s);
-    directory.write_file("step1/part", 1);
-    directory.write_marker(1);
-    directory.open_file("step2/part");
-    directory.pause(2 * kScanInterval);
-    EXPECT_TRUE(directory.is_accepted());
+TEST(CheckpointPolicyTest, MarkerThatIsWrittenAndRemovedBetweenTwoScansStillCounts) {
+  ScannedDirectory directory;
+  write_parts(directory, 0, 3, 0s);
+  directory.write_marker(0);
+  directory.pause(5s);
+  for (int generation = 1; generation < 3; ++generation) {
+    directory.remove_file("DONE");
+    write_parts(directory, generation, 3, 0s);
+    directory.pause(2s);
+    EXPECT_FALSE(directory.is_accepted());
   }
 }
 

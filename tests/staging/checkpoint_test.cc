@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "base/planted_bug.h"
-#include "staging/drain_cluster.h"
 #include "staging/drain_plan.h"
+#include "staging/marker_cluster.h"
 #include "staging/paths.h"
 
 namespace mayfly {
@@ -213,8 +213,7 @@ TEST_P(PlantedCheckpointBugTest, SeedsDetectIt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Rules, PlantedCheckpointBugTest,
-                         testing::Values("checkpoint_ignores_marker", "checkpoint_ignores_changes",
-                                         "checkpoint_forgets_commit"));
+                         testing::Values("checkpoint_ignores_marker", "checkpoint_forgets_commit"));
 
 /// A running job that has restored `kRestored` from /saved.
 class RestoredCluster : public DrainCluster {
@@ -383,6 +382,21 @@ TEST(CheckpointRuleTest, FileThatIsBeingRewrittenAtTheEndGoesToThePartialDirecto
     EXPECT_EQ(get_contents(partial).at("rank1"), "ne");
     return cluster.get_saved_files().at("rank0") == "old0" ? testing::AssertionSuccess()
                                                            : testing::AssertionFailure();
+  });
+}
+
+TEST(CheckpointRuleTest, FileThatIsOverwrittenDuringItsCopyIsNotCommitted) {
+  expect_rule_is_needed("checkpoint_ignores_changes", []() -> testing::AssertionResult {
+    MarkerCluster cluster({.marker = "", .limits = {20 * kKiB}});
+    const size_t size = 8 * cluster.get_nodes().get_layout().chunk_size;
+    cluster.save_file("part", std::string(size, '1'));
+    cluster.get_simulation().run_for(3s);
+    cluster.run_call(
+        overwrite_store_file(cluster.get_survivor(), "/state/part", std::string(size, '2')));
+    EXPECT_TRUE(cluster.get_simulation().run_until(
+        [&] { return cluster.get_archive().get_attributes("/saved/part").is_ok(); }, 10min));
+    const std::string part = cluster.get_checkpoint_after(0s)["part"];
+    return testing::AssertionResult(part == std::string(size, part[0]));
   });
 }
 

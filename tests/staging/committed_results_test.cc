@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "staging/drain_cluster.h"
 #include "staging/hidden_names.h"
+#include "staging/marker_cluster.h"
 #include "staging/paths.h"
 
 namespace mayfly {
@@ -36,11 +36,11 @@ class ResultCluster : public DrainCluster {
                                                               get_last_component(path), 0755)));
   }
 
-  void commit_step(const std::string& step) {
+  void commit_step(const std::string& step, Duration delay = 5s) {
     ASSERT_TRUE(write_file("/state/step", step));
     ASSERT_TRUE(get_simulation().run_until(
         [&] { return get_archive().get_tree("/saved")["step"].contents == step; }, 2min));
-    get_simulation().run_for(5s);
+    get_simulation().run_for(delay);
   }
 
   Status restart_job(SimulatedArchive& archive) {
@@ -73,6 +73,51 @@ TEST_F(CommittedResultsTest, DeletedAndRenamedResultsStayUntilTheNextCommit) {
             (Contents{{"new", "renamed"}, {"old", "renamed"}, {"slabs/0", "slab"}}));
   commit_step("2");
   EXPECT_EQ(get_results_after_kill(), (Contents{{"new", "renamed"}}));
+}
+
+TEST_F(CommittedResultsTest, FailedJobLeavesTheDeletedResultsOfItsLastCommit) {
+  for (const std::string name : {"slab", "log"}) ASSERT_TRUE(write_file("/results/" + name, name));
+  commit_step("1");
+  ASSERT_TRUE(run_on_survivor(remove_store_entry(get_survivor(), "/results/slab")));
+  get_simulation().run_for(2s);
+  EXPECT_TRUE(check_success(finish_job(false)));
+  EXPECT_EQ(get_results_after_kill(), (Contents{{"log", "log"}, {"slab", "slab"}}));
+}
+
+TEST_F(CommittedResultsTest, ResultThatWasDeletedBeforeTheLastCommitIsNotPublished) {
+  ASSERT_TRUE(write_file("/results/INCOMPLETE", ""));
+  commit_step("1");
+  ASSERT_TRUE(run_on_survivor(remove_store_entry(get_survivor(), "/results/INCOMPLETE")));
+  get_simulation().run_for(2s);
+  commit_step("2", 0s);
+  EXPECT_EQ(get_results_after_kill(), Contents());
+}
+
+TEST_F(CommittedResultsTest, RenamedDirectoryKeepsItsCommittedNameAndReplacesAnotherAsAWhole) {
+  make_directory("/results/volume");
+  for (const std::string name : {"a", "b"}) ASSERT_TRUE(write_file("/results/volume/" + name, "1"));
+  commit_step("1");
+  ASSERT_TRUE(
+      run_on_survivor(rename_store_file(get_survivor(), "/results/volume", "/results/old")));
+  get_simulation().run_for(5s);
+  EXPECT_EQ(get_results_after_kill(),
+            (Contents{{"old/a", "1"}, {"old/b", "1"}, {"volume/a", "1"}, {"volume/b", "1"}}));
+  make_directory("/results/volume");
+  ASSERT_TRUE(write_file("/results/volume/a", "2"));
+  get_simulation().run_for(5s);
+  EXPECT_EQ(get_results_after_kill(),
+            (Contents{{"old/a", "1"}, {"old/b", "1"}, {"volume/a", "2"}}));
+}
+
+TEST_F(CommittedResultsTest, DirectoryWhoseModeHasChangedIsPublished) {
+  make_directory("/results/volume");
+  ASSERT_TRUE(write_file("/results/volume/a", "1"));
+  get_simulation().run_for(5s);
+  ASSERT_TRUE(
+      run_on_survivor(get_survivor().set_attributes(find_file("/results/volume"), {.mode = 0750})));
+  get_simulation().run_for(5s);
+  commit_step("1");
+  EXPECT_EQ(get_results_after_kill(), (Contents{{"volume/a", "1"}}));
 }
 
 TEST_F(CommittedResultsTest, NewHardLinkDoesNotTakeThePrecopyOfAnotherName) {
@@ -180,6 +225,17 @@ TEST_F(CommittedResultsTest, RestartFreesAnArchiveThatUncommittedFilesFill) {
     return is_full && operation.name == "mkdir" ? Error{ENOSPC} : Status();
   }});
   EXPECT_TRUE(check_success(restart_job(archive)));
+}
+
+TEST(SlowCommitTest, ResultThatIsDeletedDuringTheCopyOfItsCheckpointStays) {
+  ResultCluster cluster({20 * kKiB});
+  ASSERT_TRUE(cluster.write_file("/results/slab", "slab"));
+  ASSERT_TRUE(cluster.write_file("/state/data", std::string(200 * kKiB, 'x')));
+  cluster.get_simulation().run_for(10s);
+  ASSERT_FALSE(cluster.get_archive().get_attributes("/saved/data"));
+  ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), "/results/slab")));
+  cluster.get_simulation().run_for(1min);
+  EXPECT_EQ(cluster.get_results_after_kill(), (Contents{{"slab", "slab"}}));
 }
 
 TEST(GrowingResultTest, ResultThatIsAppendedToDuringEveryCopyIsSaved) {

@@ -24,6 +24,8 @@ Status DrainCluster::renew_plan() {
 Status DrainCluster::start_job(std::vector<Transfer> transfers) {
   plan_ = {.transfers = std::move(transfers), .drain_id = get_simulation().get_random() | 1};
   for (Transfer& transfer : plan_.transfers) {
+    transfer.has_committed_precopies =
+        std::ranges::any_of(plan_.transfers, &Transfer::is_checkpoint);
     const bool exists = get_archive().get_attributes(transfer.archive_directory).is_ok();
     transfer.precopy_directory =
         transfer.is_checkpoint

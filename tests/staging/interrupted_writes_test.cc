@@ -189,13 +189,12 @@ TEST_P(InterruptedWritesTest, LaterWriteWithoutATruncateLeavesAWarning) {
   EXPECT_FALSE(has_warning());
 }
 
-TEST(KilledCheckpointWriterTest, OverwriteIsCommittedOnlyAfterATerminationAndASuccess) {
+TEST(KilledCheckpointWriterTest, OverwriteIsNotCommittedAfterATerminationAndASuccess) {
   InterruptedJob job;
   job.interrupt_overwrite(Death::kTermination, "/state/rank1");
   EXPECT_EQ(job.read_archive("/saved"), old_generation);
-  EXPECT_TRUE(check_success(job.finish_job()));
-  EXPECT_EQ(job.read_archive("/saved"), (Contents{{"rank0", "old0"}, {"rank1", "ned1"}}));
-  EXPECT_THAT(job.get_files().read_log(), HasSubstr("before a confirmed close: \"rank1\"\n"));
+  EXPECT_FALSE(job.finish_job());
+  EXPECT_EQ(job.read_archive("/saved"), old_generation);
 }
 
 TEST(KilledCheckpointWriterTest, OverwriteIsNotCommittedAfterACrashAndASuccess) {

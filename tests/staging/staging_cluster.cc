@@ -88,6 +88,7 @@ std::shared_ptr<void> StagingCluster::attach_services(SimulatedNode& node) {
       .get_application_io_count =
           [&node] { return node.get_stack().get_counters().application_io_count; },
       .host_name = fmt::format("host{}", node.get_id())});
+  file_systems_[node.get_id()] = &services->service->get_application_file_system();
   return services;
 }
 

@@ -26,7 +26,7 @@ class StagingCluster {
   SimulatedCluster& get_nodes() { return nodes_; }
   SimulatedArchive& get_archive() { return archive_; }
   const ReportFiles& get_files() const { return files_; }
-  FileSystem& get_file_system(NodeId node = {}) { return nodes_.get_node(node).get_file_system(); }
+  FileSystem& get_file_system(NodeId node = {}) { return *file_systems_.at(node); }
 
   /// Returns the node that executes the current operation of the archive.
   NodeId get_calling_node() const { return calling_node_; }
@@ -101,6 +101,7 @@ class StagingCluster {
   std::function<Status(NodeId)> check_mount_ = [](NodeId) { return Status(); };
   std::set<NodeId> finished_nodes_;
   std::vector<SupervisorNotice> notices_;
+  std::map<NodeId, FileSystem*> file_systems_;  ///< Those of applications.
   SimulatedCluster nodes_;
 };
 

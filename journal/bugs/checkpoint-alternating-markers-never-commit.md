@@ -1,0 +1,12 @@
+# Two alternating markers beside an open log were never committed
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** No commit in 75 s (2 of 2 runs).
+- **Cause:** Each change of the marker's name restarted the wait for the log.
+- **Fix:** Any repeated marker shows the file to be a log. The call that completes a marker waits for a cut; see
+  [checkpoint-cuts.md](../checkpoint-cuts.md).
+- **Test:** `tests/staging/declared_marker_test.cc`, `AlternatingMarkersShowThatAFileIsALog`; the tester's own case
+  failed before the fix and passes after it.
+- **Cost:** Each marker waits for a round.

@@ -1,0 +1,12 @@
+# A race took a marker for a log
+
+State: fixed
+
+- **Found by:** CI.
+- **Symptom:** Seen in 4% of runs: a scan found the marker between the shell's close of a duplicate and its write.
+- **Cause:** The write then looked like an append.
+- **Fix:** Growth from 0 bytes had already been exempted. A declared marker is now complete only after its write or
+  release.
+- **Test:** `tests/staging/checkpoint_policy_test.cc`, `MarkerThatIsSeenBeforeItsWriteIsNoLog`, and
+  `tests/staging/declared_marker_test.cc`, `UnwrittenMarkerIsCompleteOnlyOnceItIsReleased`; not run without the fix.
+- **Cost:** A shell's marker takes two rounds.

@@ -1,0 +1,40 @@
+# Checkpoints are cut at the marker's own call
+
+## Problem
+
+An independent tester (a model) found 14 ways in which a commit was wrong or never came. They shared two causes.
+The leader polled the directory and reconstructed afterwards, from the ctimes of several hosts, which file was the
+newest. And it assembled a state from several scans. Each earlier fix had added a heuristic, and some of those
+heuristics were the new bugs.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Order by the scan that first finds a change | A scan is no snapshot: it can find the marker before the part that preceded it |
+| Hybrid logical clocks in the inodes | Ranks synchronize through MPI, which carries no clock |
+| Lock all mutations of the store during a scan | One round, but it stalls the results, and waits for writes that wait for the archive |
+| Lock only the directory's inodes | Chosen. It needs a second scan to prove that the set is complete |
+| An `overwrite_count` in the inode, to recognize appends | A node cannot tell an append from its cached size. The cut's sizes, sent to all nodes, can |
+| Clone every cut before the marker returns | Each generation would pay. Chosen instead: an overwrite waits for the clone of its own file |
+
+[docs/checkpoints.md](../docs/checkpoints.md#cuts) has the protocol. Details that were decided by reasoning:
+
+- The leader answers an overwrite at once with "not yet". A waiting handler would hold the receive credit that the
+  clone's own calls need.
+- A round uses only the markers whose calls are still waiting. After a timeout the program has gone on, and a late
+  cut would be a mixed generation.
+- A shell closes a duplicate before it writes, and FUSE releases asynchronously. So an empty marker is cut at the
+  first close, and becomes ready at the release.
+- Removals after the marker are committed only if the generation has added as many files with such names. "Older
+  than the previous marker" was not enough: a generation may end with two markers.
+- Without a declared marker the inference stays. Its order now comes from a message that each node sends to the
+  leader before a change.
+
+## Not solved
+
+- A successor has the cut's list, but neither its open files nor its clones. It commits the cut only if the files are
+  unchanged.
+- Wall clocks are still compared in three places: among changes that precede a new leader, between a write and the
+  termination signal (both only without a declared marker), and among the mtimes of one job's earlier reports.
+- The cost of a round was not measured on many hosts.

@@ -1,0 +1,292 @@
+#include "staging/checkpoint_cutter.h"
+
+#include "base/planted_bug.h"
+
+namespace mayfly::staging {
+namespace {
+
+using Outcome = UnlockDirectory::Outcome;
+
+/// The removals of one old generation share a round.
+constexpr Duration kRemovalDelay = 200ms;
+constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kMaxRoundDelay = 1s;
+
+Job make_job(const StagingEnvironment& environment, const Transfer& checkpoint) {
+  Job job{{environment.executor.get_random()},
+          checkpoint,
+          environment.endpoint.get_self(),
+          environment.membership.get_lease_id(),
+          JobMode::kCheckpoint};
+  job.transfer.mount.reset();  // A clone needs no archive.
+  return job;
+}
+
+Task<Status> release_files(std::shared_ptr<Cut> cut) {
+  co_await cut->files.release_all();
+  co_return {};
+}
+
+}  // namespace
+
+Cut::Cut(CutState state, WorkerContext& context, Attempt& attempt)
+    : CutState(std::move(state)),
+      membership(context.environment.membership),
+      files(context, attempt, [this](FileId file) {
+        check_membership();
+        return is_protected(file);
+      }) {}
+
+void Cut::check_membership() {
+  has_protection = has_protection && join_count == get_join_count(membership.get_view());
+}
+
+CheckpointCutter::CheckpointCutter(DrainContext& context, const Transfer& checkpoint,
+                                   const Manifest& committed)
+    : context_(context),
+      checkpoint_(checkpoint),
+      attempt_(context.environment, make_job(context.environment, checkpoint),
+               {{executor_.get_random()}}),
+      committed_(committed.entries),
+      latest_cut_(std::make_shared<Cut>(CutState{committed.entries}, worker_context_, attempt_)) {
+  latest_cut_->serial = serial_ = committed.cut_serial;
+}
+
+Task<Status> CheckpointCutter::run_rounds() {
+  worker_context_.watches.set_listener(checkpoint_.store_path, this);
+  co_await adopt_replica();
+  while (context_.is_active() && !is_stopped_) {
+    const TimePoint start_time = executor_.get_time();
+    if (start_time < get_next_round_time()) {
+      co_await changed_.wait(
+          std::min(get_next_round_time(), start_time + kCancellationPollInterval));
+      continue;
+    }
+    const bool has_conflict = (co_await run_round(false)).get_code() == kConflict;
+    // The program gets as much time as the rounds take.
+    const Duration duration = executor_.get_time() - start_time;
+    co_await sleep_for(
+        std::clamp(duration, has_conflict ? kRetryDelay : Duration::zero(), kMaxRoundDelay));
+  }
+  // A commit that is still running relies on the listener.
+  while (!is_stopped_) co_await changed_.wait();
+  worker_context_.watches.set_listener(checkpoint_.store_path, nullptr);
+  if (context_.has_command_ended()) {
+    DirectoryLock lock(context_.environment, checkpoint_, serial_);
+    co_await lock.release_lock(Outcome::kLast);
+  }
+  while (!cuts_.empty()) release_cut(cuts_.back());
+  co_return co_await tasks_.join();
+}
+
+void CheckpointCutter::stop_rounds() {
+  is_stopped_ = true;
+  changed_.notify_all();
+}
+
+/// The predecessor's last cut can still be committed if its files have not changed.
+Task<> CheckpointCutter::adopt_replica() {
+  const Credit lock = co_await round_mutex_.acquire(1);
+  const CutReplica& replica =
+      worker_context_.watches.get_watch(checkpoint_.store_path).get_replica();
+  if (replica.serial <= latest_cut_->serial || is_bug_planted("cut_dies_with_leader")) co_return;
+  const auto cut = std::make_shared<Cut>(CutState{replica.entries}, worker_context_, attempt_);
+  cut->serial = replica.serial;
+  cut->directory_mode = replica.directory_mode;
+  for (auto& [path, entry] : cut->entries) entry.order_ns = policy_.is_marker(path) ? 1 : 0;
+  co_await add_cut(cut);
+}
+
+TimePoint CheckpointCutter::get_next_round_time() const {
+  if (watched_join_count_ != get_join_count(context_.environment.membership.get_view()))
+    return TimePoint::min();
+  TimePoint time = requested_time_;
+  for (const auto& cut : cuts_) {
+    if (!cut->open_parts.empty()) time = std::min(time, cut->open_part_deadline);
+  }
+  return time;
+}
+
+void CheckpointCutter::request_round(const RequestRound& request) {
+  // Once the next generation has begun, only its marker or COMMAND's end yields a cut.
+  if (request.last_round.serial < serial_ || (request.follows_removal && !obstacle_.empty()))
+    return;
+  const Duration delay = request.follows_removal ? kRemovalDelay : Duration::zero();
+  requested_time_ = std::min(requested_time_, executor_.get_time() + delay);
+  changed_.notify_all();
+}
+
+Task<Result<CheckpointScan>> CheckpointCutter::cut_current_state() { return run_round(true); }
+
+Task<Result<CheckpointScan>> CheckpointCutter::run_round(bool cuts_any_state) {
+  const Credit mutex = co_await round_mutex_.acquire(1);
+  const View& view = context_.environment.membership.get_view();
+  serial_ =
+      1 + std::max({serial_, uint64_t{view.get_epoch().value} << 32,
+                    worker_context_.watches.get_watch(checkpoint_.store_path).get_last_serial()});
+  requested_time_ = TimePoint::max();
+  watched_join_count_ = get_join_count(view);
+  DirectoryLock lock(context_.environment, checkpoint_, serial_);
+  Result<CheckpointScan> scan = co_await cut_locked_directory(lock, cuts_any_state);
+  const bool has_conflict = scan.get_code() == kConflict;
+  if (!scan) obstacle_ = scan.get_error().to_string();
+  // The open parts of a cut cannot be examined either.
+  for (const auto& cut : cuts_) {
+    if (!scan && !has_conflict) cut->open_part_deadline = TimePoint::max();
+  }
+  if (has_conflict) watched_join_count_ = 0;
+  co_await lock.release_lock(scan           ? Outcome::kComplete
+                             : has_conflict ? Outcome::kRepeat
+                                            : Outcome::kSkipped);
+  if (!has_conflict && !std::exchange(has_started_, true)) context_.changed.notify_all();
+  changed_.notify_all();
+  co_return scan;
+}
+
+Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(DirectoryLock& lock,
+                                                                    bool cuts_any_state) {
+  const bool has_succeeded =
+      cuts_any_state && context_.get_phase() == DrainPhase::kCommandSucceeded;
+  CO_ASSIGN_OR_RETURN(const std::vector<CutTrigger> triggers, co_await lock.acquire_lock());
+  CO_ASSIGN_OR_RETURN(CheckpointScan scan, co_await lock.scan_directory(
+                                               [&](const CheckpointScan& scan) {
+                                                 return list_inodes(scan, cuts_any_state);
+                                               },
+                                               has_succeeded ? &committed_ : nullptr));
+  if (!has_declared_marker() && !cuts_any_state) co_return scan;
+  if (has_declared_marker()) CO_RETURN_IF_ERROR(charge_.set_bytes(scan.estimate_memory_bytes()));
+  is_confirming_ = true;
+  const Status confirmation = co_await lock.confirm_lock();
+  is_confirming_ = false;
+  CO_RETURN_IF_ERROR(confirmation);
+  latest_cut_->check_membership();
+  const MarkerPolicy::Round round{scan, triggers, *latest_cut_, committed_, executor_.get_time()};
+  for (const auto& cut : cuts_) {
+    MarkerPolicy::resolve_open_files(*cut, round);
+    cut->files.update_entries(cut->entries);
+  }
+  Result<CutState> state = choose_cut(round, has_succeeded);
+  obstacle_ = state ? "" : state.get_error().to_string();
+  if (state) {
+    state->has_protection = true;
+    const auto cut = std::make_shared<Cut>(*std::move(state), worker_context_, attempt_);
+    cut->serial = serial_;
+    cut->directory_mode = scan.directory_mode;
+    co_await add_cut(cut);
+  }
+  release_superseded_cuts();
+  const std::shared_ptr<Cut> ready = find_ready_cut();
+  if (ready && has_declared_marker() && !std::exchange(ready->is_replicated, true) &&
+      ready->entries != committed_) {
+    CutReplica replica{ready->serial, ready->directory_mode, ready->entries};
+    co_await replicate_cut(context_.environment, checkpoint_.store_path, std::move(replica));
+  }
+  co_return scan;
+}
+
+std::vector<WatchedInode> CheckpointCutter::list_inodes(const CheckpointScan& scan,
+                                                        bool cuts_any_state) const {
+  std::map<FileId, WatchedInode> inodes;
+  uint32_t depth = 0;
+  for (const FileId directory : scan.path_directories) inodes[directory].depth = depth++;
+  for (const auto& [path, entry] : scan.get_all_entries()) {
+    WatchedInode& inode = inodes[entry.contents.file];
+    if (entry.type == EntryType::kDirectory) {
+      inode.depth = depth - 1;
+      continue;
+    }
+    inode.is_marker = inode.is_marker || policy_.is_marker(path);
+    inode.is_awaited = scan.unsynced.contains(path) || scan.unwritten_paths.contains(path);
+    if (has_declared_marker() || cuts_any_state) inode.protected_size = entry.contents.size;
+  }
+  std::vector<std::shared_ptr<Cut>> cuts = cuts_;
+  if (has_declared_marker()) cuts.push_back(latest_cut_);
+  for (const auto& cut : cuts) {
+    for (const FileId file : cut->empty_markers) inodes[file].is_awaited = true;
+    for (const auto& [path, entry] : cut->entries) {
+      if (entry.type != EntryType::kRegular || !cut->is_protected(entry.contents.file)) continue;
+      uint64_t& size = inodes[entry.contents.file].protected_size;
+      size = std::max(size, entry.contents.size);
+    }
+  }
+  std::vector<WatchedInode> list;
+  list.reserve(inodes.size());
+  for (const auto& [id, inode] : inodes) list.emplace_back(inode).id = id;
+  return list;
+}
+
+Result<CutState> CheckpointCutter::choose_cut(const MarkerPolicy::Round& round,
+                                              bool has_succeeded) {
+  if (!has_declared_marker()) return CutState{round.scan.make_snapshot(committed_)};
+  if (has_succeeded) return policy_.cut_after_success(round);
+  ASSIGN_OR_RETURN(std::optional<CutState> cut, policy_.cut_at_marker(round));
+  if (cut) return *std::move(cut);
+  return policy_.amend_cut(round);
+}
+
+Task<> CheckpointCutter::add_cut(std::shared_ptr<Cut> cut) {
+  Snapshot files = cut->entries;
+  std::erase_if(files, [this](const auto& item) {
+    const auto committed = committed_.find(item.first);
+    return committed != committed_.end() && committed->second == item.second;
+  });
+  is_confirming_ = true;
+  // The commit opens the remaining files, and reports why it cannot.
+  std::ignore = co_await cut->files.open_files(files);
+  is_confirming_ = false;
+  cuts_.push_back(latest_cut_ = std::move(cut));
+}
+
+std::shared_ptr<Cut> CheckpointCutter::find_ready_cut() const {
+  const auto found =
+      std::find_if(cuts_.rbegin(), cuts_.rend(), [](const auto& cut) { return cut->is_ready(); });
+  return found == cuts_.rend() ? nullptr : *found;
+}
+
+Task<> CheckpointCutter::wait_for_round(Duration timeout) {
+  co_await changed_.wait(executor_.get_time() + timeout);
+}
+
+/// Of the cuts that wait for open files, the oldest stays too: workers with markers of their own
+/// may have a part open at every marker.
+void CheckpointCutter::release_superseded_cuts() {
+  const std::shared_ptr<Cut> ready = find_ready_cut();
+  bool has_waiting_cut = false;
+  for (const auto& cut : std::vector(cuts_)) {
+    if (cut->is_in_use || cut == ready) continue;
+    const bool is_waiting = !cut->is_void && (!ready || cut->serial > ready->serial);
+    if (is_waiting && (!std::exchange(has_waiting_cut, true) || cut == latest_cut_)) continue;
+    release_cut(cut);
+  }
+}
+
+void CheckpointCutter::release_cut(std::shared_ptr<Cut> cut) {
+  if (std::erase(cuts_, cut) != 0) tasks_.spawn(release_files(std::move(cut)));
+}
+
+bool CheckpointCutter::preserve_file(FileId file) {
+  if (is_confirming_) return false;
+  bool is_preserved = true;
+  for (const auto& cut : std::vector(cuts_)) {
+    if (cut->overwritten_files.contains(file)) continue;
+    if (cut->cloning_files.insert(file).second) tasks_.spawn(clone_file(cut, file));
+    is_preserved = is_preserved && cut->overwritten_files.contains(file);
+  }
+  if (is_preserved) latest_cut_->overwritten_files.insert(file);
+  return is_preserved;
+}
+
+Task<Status> CheckpointCutter::clone_file(std::shared_ptr<Cut> cut, FileId file) {
+  // Without a clone, the commit finds the file changed.
+  const Snapshot entries = cut->files.find_entries(file);
+  if (!entries.empty()) std::ignore = co_await cut->files.clone_files(entries);
+  cut->overwritten_files.insert(file);
+  cut->cloning_files.erase(file);
+  co_return {};
+}
+
+void CheckpointCutter::record_change(const AnnounceChange& change) {
+  change_order_.record_change(change.inode, change.name, executor_.get_time());
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,100 @@
+#pragma once
+
+#include "base/task_group.h"
+#include "staging/change_order.h"
+#include "staging/directory_lock.h"
+#include "staging/drain_context.h"
+#include "staging/held_files.h"
+#include "staging/marker_policy.h"
+
+namespace mayfly::staging {
+
+/// A cut with the files that the last commit lacks.
+struct Cut : CutState {
+  Cut(CutState state, WorkerContext& context, Attempt& attempt);
+
+  /// Ends the protection if a node has joined since the cut.
+  void check_membership();
+
+  const Membership& membership;
+  const uint64_t join_count = get_join_count(membership.get_view());
+  HeldFiles files;
+  uint64_t serial = 0;  ///< Of its round.
+  std::optional<uint32_t> directory_mode;
+  std::set<FileId> cloning_files;
+  bool is_in_use = false;  ///< It is being committed, so a later cut does not release it.
+  bool is_replicated = false;
+};
+
+/// Runs the rounds of one checkpoint directory while this node leads the drain, and keeps their
+/// cuts readable until they are committed or superseded. It never waits for the archive.
+class CheckpointCutter final : public CutListener {
+ public:
+  /// The references must outlive the cutter.
+  CheckpointCutter(DrainContext& context, const Transfer& checkpoint, const Manifest& committed);
+
+  /// Serves the nodes until `stop_rounds`, or until the context is no longer active.
+  Task<Status> run_rounds();
+  void stop_rounds();
+
+  /// Returns whether all nodes watch the directory.
+  bool has_started() const { return has_started_; }
+
+  ChangeOrder& get_change_order() { return change_order_; }
+  const Snapshot& get_committed() const { return committed_; }
+  void set_committed(Snapshot entries) { committed_ = std::move(entries); }
+
+  /// Returns why the latest round has yielded no cut, or "".
+  const std::string& get_obstacle() const { return obstacle_; }
+
+  /// Runs a round that cuts the current state: without declared markers in any case, and otherwise
+  /// if the `MarkerPolicy` allows it. Returns that state.
+  Task<Result<CheckpointScan>> cut_current_state();
+
+  /// Returns the latest cut that may be committed, or null.
+  std::shared_ptr<Cut> find_ready_cut() const;
+  Task<> wait_for_round(Duration timeout);
+
+  /// Forgets `cut`, which has been committed or never can be.
+  void release_cut(std::shared_ptr<Cut> cut);
+
+  void request_round(const RequestRound& request) override;
+  bool preserve_file(FileId file) override;
+  void record_change(const AnnounceChange& change) override;
+
+ private:
+  bool has_declared_marker() const { return !checkpoint_.marker.rules.empty(); }
+  Task<> adopt_replica();
+  TimePoint get_next_round_time() const;
+  Task<Result<CheckpointScan>> run_round(bool cuts_any_state);
+  Task<Result<CheckpointScan>> cut_locked_directory(DirectoryLock& lock, bool cuts_any_state);
+  std::vector<WatchedInode> list_inodes(const CheckpointScan& scan, bool cuts_any_state) const;
+  Result<CutState> choose_cut(const MarkerPolicy::Round& round, bool has_succeeded);
+  Task<> add_cut(std::shared_ptr<Cut> cut);
+  void release_superseded_cuts();
+  Task<Status> clone_file(std::shared_ptr<Cut> cut, FileId file);
+
+  DrainContext& context_;
+  const Transfer& checkpoint_;
+  WorkerContext& worker_context_ = context_.worker.get_context();
+  Executor& executor_ = context_.environment.executor;
+  Attempt attempt_;
+  MemoryCharge charge_{context_.environment};
+  MarkerPolicy policy_{checkpoint_.marker};
+  ChangeOrder change_order_{executor_.get_time()};
+  Snapshot committed_;
+  std::vector<std::shared_ptr<Cut>> cuts_;  ///< The uncommitted ones, oldest first.
+  std::shared_ptr<Cut> latest_cut_;         ///< Also if it has been committed.
+  TaskGroup tasks_{executor_};
+  CreditPool round_mutex_{1};
+  Condition changed_;
+  uint64_t serial_ = 0;
+  uint64_t watched_join_count_ = 0;              ///< That of the last round that reached all nodes.
+  TimePoint requested_time_ = TimePoint::max();  ///< When the nodes expect the next round.
+  std::string obstacle_;
+  bool is_confirming_ = false;  ///< A cut has been scanned, and is not among `cuts_` yet.
+  bool has_started_ = false;
+  bool is_stopped_ = false;
+};
+
+}  // namespace mayfly::staging

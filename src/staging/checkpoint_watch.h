@@ -1,0 +1,146 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "staging/attempt.h"
+#include "staging/cut_messages.h"
+
+namespace mayfly::staging {
+
+/// What a mutation changes: a file, or with `name` an entry of a directory.
+struct MutationTarget {
+  FileId inode;
+  std::string_view name;
+};
+
+/// A mutation is in flight from `CheckpointWatches::admit_mutation` until this is destroyed.
+struct WatchedMutation : ListHook {
+  explicit WatchedMutation(MutationTarget target, MutationTarget source = {})
+      : target(target), source(source) {}
+
+  MutationTarget target;
+  MutationTarget source;  ///< Of a rename.
+};
+
+/// A cut that a holder of the plan keeps for the leader's successor.
+struct CutReplica {
+  uint64_t serial = 0;
+  std::optional<uint32_t> directory_mode;
+  Snapshot entries;
+};
+
+/// One node's side of the rounds of one checkpoint directory.
+///
+/// The node learns the directory's inodes from each round, and between rounds from its own lookups
+/// and creates, because an application reaches a new inode only through those.
+class CheckpointWatch {
+ public:
+  /// The references must outlive the watch.
+  CheckpointWatch(const StagingEnvironment& environment, const std::string& store_path,
+                  const IntrusiveList<WatchedMutation>& mutations)
+      : environment_(environment),
+        mutations_(mutations),
+        round_{store_path},
+        components_(split_path(store_path)) {}
+
+  Task<Result<std::vector<CutTrigger>>> lock_directory(NodeId leader, LockDirectory request);
+  Task<Status> watch_inodes(WatchInodes request);
+  void unlock_directory(const UnlockDirectory& request);
+  void add_replica_part(ReplicateCut request);
+
+  uint64_t get_last_serial() const { return round_.serial; }
+  const CutReplica& get_replica() const { return replica_; }
+
+  bool covers_target(MutationTarget target) const;
+
+  /// Notes that `entry` names `file`.
+  void add_entry(MutationTarget entry, FileId file, FileType type);
+
+  /// Returns whether `mutation`, which changes no byte before `offset`, may begin now.
+  bool admits_mutation(const WatchedMutation& mutation, uint64_t offset);
+
+  /// Waits for a change of the condition for which `admits_mutation` has returned false.
+  Task<Status> wait_for_admission(FileId file);
+
+  /// Tells the leader that `target` is about to change, if it infers the generations.
+  Task<> announce_change(MutationTarget target);
+
+  /// Waits for a round, if `trigger` concerns a marker or an awaited file. After the I/O timeout,
+  /// the state is skipped.
+  Task<> wait_for_round(CutTrigger trigger);
+
+  void record_removal(MutationTarget entry);
+
+ private:
+  struct Inode {
+    WatchedInode state;
+    uint64_t serial = 0;  ///< Of the round that listed it, or that preceded its lookup.
+  };
+  struct PendingTrigger : ListHook {
+    CutTrigger trigger;
+    uint64_t serial = 0;  ///< Of the round that has been told of it.
+    bool is_served = false;
+  };
+
+  const WatchedInode* find_inode(FileId id) const;
+  bool covers_mutation(const WatchedMutation& mutation) const {
+    return covers_target(mutation.target) || covers_target(mutation.source);
+  }
+  bool is_leader_alive() const;
+  /// Once this returns false, it does until the next round.
+  bool check_lock();
+  Task<Status> drain_mutations(uint64_t serial);
+  void request_round(bool follows_removal);
+
+  const StagingEnvironment& environment_;
+  const IntrusiveList<WatchedMutation>& mutations_;
+  RoundId round_;
+  const std::vector<std::string> components_;
+  NodeId leader_;
+  LeaseId leader_lease_;
+  std::optional<TimePoint> lock_expiry_;
+  PathFilter marker_names_;  ///< Excludes the last components of the markers' paths.
+  absl::flat_hash_map<FileId, Inode> inodes_;
+  size_t added_inode_count_ = 0;
+  bool has_reported_removal_ = false;
+  IntrusiveList<PendingTrigger> triggers_;
+  Condition unlocked_;
+  CutReplica replica_;
+  CutReplica partial_replica_;
+};
+
+/// What the leader does for the nodes' requests.
+class CutListener {
+ public:
+  virtual ~CutListener() = default;
+
+  virtual void request_round(const RequestRound& request) = 0;
+  virtual bool preserve_file(FileId file) = 0;
+  virtual void record_change(const AnnounceChange& change) = 0;
+};
+
+/// This node's watches and, where it is the leader, its listeners.
+class CheckpointWatches {
+ public:
+  explicit CheckpointWatches(const StagingEnvironment& environment);
+
+  /// A watch is never destroyed.
+  CheckpointWatch& get_watch(const std::string& store_path);
+  std::map<std::string, CheckpointWatch>& get_watches() { return watches_; }
+
+  /// `listener` may be null.
+  void set_listener(const std::string& store_path, CutListener* listener) {
+    listeners_[store_path] = listener;
+  }
+
+  /// Waits until all watches admit `mutation`, which changes no byte before `offset`.
+  Task<Status> admit_mutation(WatchedMutation& mutation, uint64_t offset = UINT64_MAX);
+
+ private:
+  const StagingEnvironment& environment_;
+  IntrusiveList<WatchedMutation> mutations_;
+  std::map<std::string, CheckpointWatch> watches_;  ///< By store path.
+  std::map<std::string, CutListener*> listeners_;
+};
+
+}  // namespace mayfly::staging

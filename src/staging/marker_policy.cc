@@ -1,0 +1,285 @@
+#include "staging/marker_policy.h"
+
+#include "base/planted_bug.h"
+#include "staging/checkpoint_changes.h"
+#include "staging/paths.h"
+
+namespace mayfly::staging {
+namespace {
+
+using Kind = CutTrigger::Kind;
+
+/// A file that stays open for this long after a marker is no part of its generation.
+constexpr Duration kOpenPartTimeout = 30s;
+/// Calls that complete one marker twice, such as a close and a `utimensat`, are closer than this.
+constexpr Duration kMinGenerationTime = 500ms;
+
+bool is_file(const SnapshotEntry& entry) { return entry.type != EntryType::kDirectory; }
+
+std::string get_name_pattern(const std::string& path) {
+  return get_pattern(get_last_component(path));
+}
+
+const SnapshotEntry* find_entry(const Snapshot& snapshot, const std::string& path) {
+  const auto found = snapshot.find(path);
+  return found == snapshot.end() ? nullptr : &found->second;
+}
+
+bool is_untruncated(const SnapshotEntry& old, const SnapshotEntry& entry) {
+  return old.contents.file == entry.contents.file &&
+         old.contents.truncate_count == entry.contents.truncate_count;
+}
+
+/// Returns whether `entry` begins with the bytes that `path` has in `cut`.
+bool extends_cut(const CutState& cut, const std::string& path, const SnapshotEntry& entry) {
+  const SnapshotEntry* old = find_entry(cut.entries, path);
+  return old != nullptr && is_untruncated(*old, entry) && cut.is_protected(entry.contents.file);
+}
+
+/// Returns whether the unsynced writes of `entry` may have replaced committed bytes.
+bool replaces_committed_bytes(const MarkerPolicy::Round& round, const std::string& path,
+                              const SnapshotEntry& entry) {
+  const SnapshotEntry* old = find_entry(round.committed, path);
+  return may_replace_committed_bytes(round.committed, path, entry.contents) ||
+         (old != nullptr && !old->is_log &&
+          round.previous.overwritten_files.contains(entry.contents.file));
+}
+
+}  // namespace
+
+// A shell closes a duplicate before the program writes, which leaves an open file synced and empty.
+bool MarkerPolicy::is_open(const CheckpointScan& scan, const std::string& path) const {
+  return scan.unsynced.contains(path) || (scan.unwritten_paths.contains(path) && !is_marker(path));
+}
+
+std::map<std::string, Kind> MarkerPolicy::find_completed_markers(const Round& round) const {
+  std::map<FileId, Kind> kinds;
+  for (const CutTrigger& trigger : round.triggers) {
+    Kind& kind = kinds.try_emplace(trigger.file, trigger.kind).first->second;
+    kind = std::min(kind, trigger.kind);
+  }
+  std::erase_if(kinds, [](const auto& item) { return item.second == Kind::kClose; });
+  const bool is_root_renamed = std::ranges::any_of(
+      round.scan.path_directories, [&](FileId directory) { return kinds.contains(directory); });
+  std::map<std::string, Kind> markers;
+  for (const auto& [path, entry] : round.scan.synced) {
+    if (kinds.empty() || !is_file(entry) || !is_marker(path)) continue;
+    if (is_root_renamed) markers[path] = Kind::kMarker;
+    for (std::string ancestor = path; !ancestor.empty(); ancestor = get_parent_path(ancestor)) {
+      const auto found = kinds.find(round.scan.synced.at(ancestor).contents.file);
+      if (found != kinds.end()) markers[path] = found->second;
+    }
+  }
+  return markers;
+}
+
+bool MarkerPolicy::is_known_log(const Round& round, const std::string& path,
+                                const SnapshotEntry& entry) const {
+  const FileId file = entry.contents.file;
+  const auto known = open_files_.find(file);
+  if (known != open_files_.end() && known->second.is_log &&
+      known->second.contents.truncate_count == entry.contents.truncate_count &&
+      !round.previous.overwritten_files.contains(file)) {
+    return true;
+  }
+  return extends_cut(round.previous, path, entry) && !round.previous.open_parts.contains(file) &&
+         round.previous.entries.at(path).contents.size != 0;
+}
+
+auto MarkerPolicy::track_open_file(const Round& round, const std::string& path,
+                                   const SnapshotEntry& entry, const std::string& marker_pattern,
+                                   bool has_closed_sibling) const -> OpenFile {
+  OpenFile file{entry.contents, round.time};
+  file.contents.size = 0;
+  const auto known = open_files_.find(entry.contents.file);
+  if (known != open_files_.end() && known->second.contents == file.contents) file = known->second;
+  const bool is_marker_repeated = !file.marker_patterns.insert(marker_pattern).second;
+  // A worker with a marker of its own may overwrite its part while another writes two markers.
+  const bool is_next_marker_enough =
+      is_marker_repeated && !has_closed_sibling && !replaces_committed_bytes(round, path, entry);
+  file.is_log = file.is_log || is_known_log(round, path, entry) ||
+                round.time - file.first_time >=
+                    (is_next_marker_enough ? kMinGenerationTime : kOpenPartTimeout);
+  if (file.is_log) file.marker_patterns.clear();
+  return file;
+}
+
+void MarkerPolicy::assign_generations(CutState& cut, const Round& round) const {
+  std::map<FileId, const SnapshotEntry*> old_files;
+  for (const auto& [path, entry] : round.previous.entries) old_files[entry.contents.file] = &entry;
+  bool has_new_part = false;
+  for (auto& [path, entry] : cut.entries) {
+    if (!is_file(entry)) continue;
+    const SnapshotEntry* old = old_files[entry.contents.file];
+    const bool is_old =
+        old != nullptr &&
+        (*old == entry || (old->contents.size != 0 && extends_cut(round.previous, path, entry)));
+    // A marker is the newest file of its generation.
+    entry.order_ns =
+        is_old ? old->order_ns : round.time.time_since_epoch().count() + (is_marker(path) ? 1 : 0);
+    entry.is_log =
+        entry.is_log || (is_old && old->is_log) || round.scan.abandoned_paths.contains(path);
+    has_new_part = has_new_part || (!is_old && !is_marker(path));
+    if (!round.previous.entries.contains(path)) ++cut.superseded_counts[get_name_pattern(path)];
+  }
+  if (has_new_part) return;
+  // One generation may end with several markers.
+  for (const auto& [pattern, count] : round.previous.superseded_counts)
+    cut.superseded_counts.try_emplace(pattern, count);
+}
+
+/// A file is a part if it has a sibling that is no log, or if the generation has nothing else.
+bool MarkerPolicy::may_open_parts_be_logs(const CutState& cut, const Snapshot& committed) const {
+  std::set<std::string> part_patterns;
+  bool has_new_part = false;
+  for (const auto& [path, entry] : committed) {
+    if (!cut.entries.contains(path)) part_patterns.insert(get_pattern(path));
+  }
+  for (const auto& [path, entry] : cut.entries) {
+    if (!is_file(entry) || cut.open_parts.contains(entry.contents.file) || is_marker(path))
+      continue;
+    part_patterns.insert(get_pattern(path));
+    const SnapshotEntry* old = find_entry(committed, path);
+    has_new_part = has_new_part || old == nullptr || *old != entry;
+  }
+  return has_new_part && std::ranges::none_of(cut.entries, [&](const auto& item) {
+           return cut.open_parts.contains(item.second.contents.file) &&
+                  (part_patterns.contains(get_pattern(item.first)) || is_marker(item.first));
+         });
+}
+
+Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) {
+  const std::map<std::string, Kind> markers = find_completed_markers(round);
+  if (markers.empty()) return std::nullopt;
+  const std::string marker_pattern = get_pattern(markers.begin()->first);
+  CutState cut;
+  std::set<std::string> closed_patterns;
+  for (const auto& [path, entry] : round.scan.synced) {
+    if (!is_open(round.scan, path)) closed_patterns.insert(get_pattern(path));
+  }
+  std::map<FileId, OpenFile> open_files;
+  for (auto& [path, entry] : round.scan.get_all_entries()) {
+    const FileId file = entry.contents.file;
+    if (round.scan.abandoned_paths.contains(path) && !is_known_log(round, path, entry)) {
+      if (replaces_committed_bytes(round, path, entry)) {
+        return make_error(kFileNotClosed, "the writer of {:?} died before closing or syncing it",
+                          path);
+      }
+      if (!round.committed.contains(path)) continue;
+    } else if (is_open(round.scan, path)) {
+      if (is_marker(path) && !round.committed.contains(path)) continue;
+      open_files[file] = track_open_file(round, path, entry, marker_pattern,
+                                         closed_patterns.contains(get_pattern(path)));
+      entry.is_log = true;  // Unless its close replaces this entry.
+      if ((!open_files[file].is_log || is_marker(path)) &&
+          !is_bug_planted("cut_ignores_open_parts"))
+        cut.open_parts.insert(file);
+    }
+    cut.entries.emplace_hint(cut.entries.end(), path, entry);
+  }
+  for (const auto& [path, kind] : markers) {
+    if (kind == Kind::kEmptyMarker) cut.empty_markers.insert(cut.entries.at(path).contents.file);
+  }
+  open_files_ = std::move(open_files);
+  if (!cut.open_parts.empty() && may_open_parts_be_logs(cut, round.committed))
+    cut.open_part_deadline = round.time + kOpenPartTimeout;
+  assign_generations(cut, round);
+  return cut;
+}
+
+Result<CutState> MarkerPolicy::cut_after_success(const Round& round) const {
+  CutState cut{round.scan.synced};
+  for (const auto& [path, entry] : round.scan.unsynced) {
+    const bool is_log = is_known_log(round, path, entry);
+    if (!is_log && (round.previous.open_parts.contains(entry.contents.file) ||
+                    replaces_committed_bytes(round, path, entry))) {
+      return make_error(kFileNotClosed, "{:?} has writes that are neither closed nor synced", path);
+    }
+    if (is_log || round.committed.contains(path)) cut.entries[path] = entry;
+  }
+  assign_generations(cut, round);
+  return cut;
+}
+
+Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
+  const auto make_change_error = [](const std::string& path) {
+    return make_error(kFileNotClosed, "no --checkpoint-marker has followed the change of {:?}",
+                      path);
+  };
+  const CutState& previous = round.previous;
+  for (const auto& [path, entry] : previous.entries) {
+    const FileId file = entry.contents.file;
+    if (!previous.open_parts.contains(file) && !previous.empty_markers.contains(file)) continue;
+    return make_error(kFileNotClosed,
+                      "{:?} was open at the last marker, and has not been completed", path);
+  }
+  CutState cut{.superseded_counts = previous.superseded_counts};
+  std::map<std::string, int64_t> newest_orders;  // By name pattern.
+  for (const auto& [path, entry] : round.scan.get_all_entries()) {
+    const SnapshotEntry* old = find_entry(previous.entries, path);
+    if (old == nullptr && !is_file(entry)) continue;  // It belongs to the next generation.
+    if (old == nullptr) return make_change_error(path);
+    const bool is_unchanged = *old == entry && !round.scan.unsynced.contains(path);
+    const bool is_extended = extends_cut(previous, path, entry) &&
+                             (old->contents.size == entry.contents.size || !is_marker(path));
+    if (!is_unchanged && !is_extended) return make_change_error(path);
+    SnapshotEntry& amended = cut.entries[path] = entry;
+    amended.order_ns = old->order_ns;
+    amended.is_log = old->is_log;
+    if (!is_file(entry)) continue;
+    int64_t& newest_order_ns = newest_orders[get_name_pattern(path)];
+    newest_order_ns = std::max(newest_order_ns, old->order_ns);
+  }
+  for (const auto& [path, entry] : previous.entries) {
+    if (!is_file(entry) || cut.entries.contains(path)) continue;
+    const auto newest = newest_orders.find(get_name_pattern(path));
+    const bool is_lock_file =
+        newest == newest_orders.end() && entry.contents.size == 0 && !is_marker(path);
+    if (is_lock_file) continue;
+    if (newest == newest_orders.end() || newest->second <= entry.order_ns ||
+        cut.superseded_counts[newest->first] == 0) {
+      return make_change_error(path);
+    }
+    --cut.superseded_counts[newest->first];
+  }
+  return cut;
+}
+
+void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) {
+  for (const CutTrigger& trigger : round.triggers) {
+    if (cut.is_void || !cut.empty_markers.contains(trigger.file)) continue;
+    cut.is_void = trigger.kind != Kind::kClose;
+    if (!cut.is_void) cut.empty_markers.erase(trigger.file);
+  }
+  if (cut.is_void || cut.open_parts.empty()) return;
+  std::set<FileId> open_parts;
+  std::map<FileId, SnapshotEntry> closed_parts;
+  for (const auto& [path, entry] : round.scan.get_all_entries()) {
+    const FileId file = entry.contents.file;
+    if (!cut.open_parts.contains(file)) continue;
+    if (round.scan.abandoned_paths.contains(path)) {
+      cut.is_void = cut.is_void || cut.open_part_deadline == TimePoint::max() ||
+                    replaces_committed_bytes(round, path, entry);
+    } else if (round.scan.unsynced.contains(path) || round.scan.unwritten_paths.contains(path)) {
+      open_parts.insert(file);
+    } else {
+      closed_parts[file] = entry;
+    }
+  }
+  // A close may update a part's header, but if closed files are overwritten too, the next
+  // generation has begun.
+  const auto is_closed_part = [&](FileId file) { return closed_parts.contains(file); };
+  cut.is_void = cut.is_void || (std::ranges::any_of(cut.overwritten_files, is_closed_part) &&
+                                !std::ranges::includes(cut.open_parts, cut.overwritten_files));
+  if (cut.is_void) return;
+  for (auto& [path, entry] : cut.entries) {
+    const auto closed = closed_parts.find(entry.contents.file);
+    if (closed == closed_parts.end()) continue;
+    closed->second.order_ns = entry.order_ns;
+    entry = closed->second;
+    cut.overwritten_files.erase(closed->first);
+  }
+  cut.open_parts = round.time < cut.open_part_deadline ? open_parts : std::set<FileId>();
+}
+
+}  // namespace mayfly::staging

@@ -1,0 +1,329 @@
+#include "staging/watching_file_system.h"
+
+#include "fs/forwarding_file_system.h"
+
+namespace mayfly::staging {
+namespace {
+
+using Kind = CutTrigger::Kind;
+
+class WatchingFileSystem final : public ForwardingFileSystem {
+ public:
+  WatchingFileSystem(FileSystem& target, CheckpointWatches& watches)
+      : ForwardingFileSystem(target), watches_(watches) {}
+
+  Task<Result<Attributes>> look_up(FileId directory, std::string name) override {
+    return run_lookup(&FileSystem::look_up, directory, std::move(name));
+  }
+
+  Task<Result<Attributes>> look_up_for_reading(FileId directory, std::string name) override {
+    return run_lookup(&FileSystem::look_up_for_reading, directory, std::move(name));
+  }
+
+  Task<Result<Attributes>> look_up_for_opening(FileId directory, std::string name) override {
+    return run_lookup(&FileSystem::look_up_for_opening, directory, std::move(name));
+  }
+
+  Task<Result<std::vector<DirectoryEntry>>> read_directory(DirectoryCursor& cursor) override {
+    CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
+                        co_await get_target().read_directory(cursor));
+    for (const DirectoryEntry& entry : entries)
+      add_entry({cursor.directory, entry.name}, entry.id, entry.type);
+    co_return entries;
+  }
+
+  Task<Result<Attributes>> set_attributes(FileId file, AttributeChange change) override {
+    if (change.mtime_ns) co_await announce_change({file});
+    Result<Attributes> result =
+        co_await run_mutation(WatchedMutation({file}), change.size ? 0 : kNoOffset,
+                              [&] { return get_target().set_attributes(file, change); });
+    if (result && change.mtime_ns && !change.size && result->type != FileType::kDirectory) {
+      co_await wait_for_rounds({file, Kind::kMarker});
+    }
+    co_return result;
+  }
+
+  Task<Result<Attributes>> make_directory(FileId directory, std::string name,
+                                          uint32_t mode) override {
+    Result<Attributes> result =
+        co_await run_mutation(WatchedMutation({directory, name}), kNoOffset,
+                              [&] { return get_target().make_directory(directory, name, mode); });
+    if (result) add_entry({directory, name}, result->id, result->type);
+    co_return result;
+  }
+
+  Task<Result<Attributes>> make_symlink(FileId directory, std::string name,
+                                        std::string target) override {
+    co_return co_await set_entry({directory, name}, {}, [&] {
+      return get_target().make_symlink(directory, name, std::move(target));
+    });
+  }
+
+  Task<Result<Attributes>> make_link(FileId directory, std::string name, FileId file) override {
+    co_return co_await set_entry({directory, name}, {},
+                                 [&] { return get_target().make_link(directory, name, file); });
+  }
+
+  Task<Status> create_whole_file(FileId directory, std::string name, WholeFile file) override {
+    co_return co_await set_entry({directory, name}, {}, [&] {
+      return get_target().create_whole_file(directory, name, file);
+    });
+  }
+
+  Task<Status> link_file(FileHandle handle, FileId directory, std::string name,
+                         std::string annotation, EntryCondition condition) override {
+    co_return co_await set_entry({directory, name}, {}, [&] {
+      return get_target().link_file(handle, directory, name, std::move(annotation), condition);
+    });
+  }
+
+  Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
+                            std::string new_name, bool may_replace) override {
+    const Status status = co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
+      return get_target().rename_entry(directory, name, new_directory, new_name, may_replace);
+    });
+    record_removal({directory, name});
+    co_return status;
+  }
+
+  Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
+                              std::string new_name, EntryCondition condition) override {
+    co_return co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
+      return get_target().rename_file_if(directory, name, new_directory, new_name, condition);
+    });
+  }
+
+  Task<Status> remove_unannotated_directory(FileId directory, std::string name) override {
+    co_return co_await remove_entry({directory, name}, [&] {
+      return get_target().remove_unannotated_directory(directory, name);
+    });
+  }
+
+  Task<Status> unlink_file(FileId directory, std::string name) override {
+    co_return co_await remove_entry({directory, name},
+                                    [&] { return get_target().unlink_file(directory, name); });
+  }
+
+  Task<Status> unlink_file_if(FileId directory, std::string name,
+                              EntryCondition condition) override {
+    co_return co_await remove_entry(
+        {directory, name}, [&] { return get_target().unlink_file_if(directory, name, condition); });
+  }
+
+  Task<Status> remove_directory(FileId directory, std::string name) override {
+    co_return co_await remove_entry({directory, name},
+                                    [&] { return get_target().remove_directory(directory, name); });
+  }
+
+  Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
+                                       OpenOptions options) override {
+    const MutationTarget entry{directory, name};
+    // If another file gets the name in between, its `truncate_count` invalidates the cut.
+    FileId truncated_file;
+    if (options.truncates && !options.is_exclusive && is_watched(entry)) {
+      const Result<Attributes> existing =
+          co_await get_target().look_up_for_opening(directory, name);
+      if (existing) truncated_file = existing->id;
+    }
+    Result<OpenedFile> opened = co_await run_mutation(
+        WatchedMutation({truncated_file}, entry), 0,
+        [&] { return get_target().create_file(directory, name, mode, options); });
+    if (opened) {
+      add_entry(entry, opened->attributes.id, FileType::kRegular);
+      add_handle(*opened, options.truncates || opened->attributes.sync_count == 0);
+    }
+    co_return opened;
+  }
+
+  Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) override {
+    return options.is_writable || options.truncates ? open_for_writing(file, options)
+                                                    : get_target().open_file(file, options);
+  }
+
+  Task<Status> write_file(FileHandle handle, uint64_t offset,
+                          std::span<const std::byte> bytes) override {
+    return run_write(handle, offset, !bytes.empty(),
+                     [=, this] { return get_target().write_file(handle, offset, bytes); });
+  }
+
+  Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
+                                  std::span<const std::byte> bytes, const ByteMask& mask) override {
+    return run_write(handle, offset, true, [=, this, &mask] {
+      return get_target().write_masked_bytes(handle, offset, bytes, mask);
+    });
+  }
+
+  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
+    return run_write(handle, kNoOffset, true,
+                     [=, this] { return get_target().append_file(handle, bytes); });
+  }
+
+  Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
+    return run_write(handle, allocation.erases_data ? allocation.offset : kNoOffset, true,
+                     [=, this] { return get_target().allocate_range(handle, allocation); });
+  }
+
+  Task<Result<Attributes>> truncate_file(FileHandle handle, AttributeChange change) override {
+    return run_write(handle, 0, change.size != 0,
+                     [=, this] { return get_target().truncate_file(handle, change); });
+  }
+
+  Task<Status> flush_file(FileHandle handle) override {
+    return run_sync(&FileSystem::flush_file, handle, false);
+  }
+
+  Task<Status> flush_last_descriptor(FileHandle handle) override {
+    return run_sync(&FileSystem::flush_last_descriptor, handle, false);
+  }
+
+  Task<Status> sync_file(FileHandle handle) override {
+    return run_sync(&FileSystem::sync_file, handle, false);
+  }
+
+  Task<Status> close_file(FileHandle handle) override {
+    return run_sync(&FileSystem::close_file, handle, true);
+  }
+
+ private:
+  static constexpr uint64_t kNoOffset = UINT64_MAX;
+
+  using LookupMethod = decltype(&FileSystem::look_up);
+  using SyncMethod = decltype(&FileSystem::sync_file);
+
+  enum class HandleState : uint8_t {
+    kSynced,
+    kEmptied,      ///< It has created or truncated the file, and has not written since.
+    kSyncedEmpty,  ///< A close or sync has followed `kEmptied`.
+    kWritten,
+  };
+  struct WritableHandle {
+    FileId file;
+    HandleState state = HandleState::kSynced;
+  };
+
+  bool has_watches() const { return !watches_.get_watches().empty(); }
+
+  bool is_watched(MutationTarget target) const {
+    return std::ranges::any_of(watches_.get_watches(),
+                               [&](const auto& item) { return item.second.covers_target(target); });
+  }
+
+  void add_entry(MutationTarget entry, FileId file, FileType type) {
+    for (auto& [path, watch] : watches_.get_watches()) watch.add_entry(entry, file, type);
+  }
+
+  void add_handle(const OpenedFile& opened, bool is_emptied) {
+    handles_[opened.handle] = {opened.attributes.id,
+                               is_emptied ? HandleState::kEmptied : HandleState::kSynced};
+  }
+
+  void record_removal(MutationTarget entry) {
+    for (auto& [path, watch] : watches_.get_watches()) watch.record_removal(entry);
+  }
+
+  Task<> announce_change(MutationTarget target) {
+    for (auto& [path, watch] : watches_.get_watches()) co_await watch.announce_change(target);
+  }
+
+  Task<> wait_for_rounds(CutTrigger trigger) {
+    for (auto& [path, watch] : watches_.get_watches()) co_await watch.wait_for_round(trigger);
+  }
+
+  Task<Result<Attributes>> run_lookup(LookupMethod method, FileId directory, std::string name) {
+    return has_watches() ? look_up_and_watch(method, directory, std::move(name))
+                         : (get_target().*method)(directory, std::move(name));
+  }
+
+  Task<Result<Attributes>> look_up_and_watch(LookupMethod method, FileId directory,
+                                             std::string name) {
+    Result<Attributes> attributes = co_await (get_target().*method)(directory, name);
+    if (attributes) add_entry({directory, name}, attributes->id, attributes->type);
+    co_return attributes;
+  }
+
+  /// `call` changes no byte before `offset`.
+  template <typename Call>
+  std::invoke_result_t<Call> run_mutation(WatchedMutation targets, uint64_t offset, Call call) {
+    WatchedMutation mutation = targets;  // A parameter would outlive the coroutine's body.
+    CO_RETURN_IF_ERROR(co_await watches_.admit_mutation(mutation, offset));
+    co_return co_await call();
+  }
+
+  /// `call` gives `entry` a complete file or directory.
+  template <typename Call>
+  std::invoke_result_t<Call> set_entry(MutationTarget entry, MutationTarget source, Call call) {
+    co_await announce_change(entry);
+    auto result = co_await run_mutation(WatchedMutation(entry, source), kNoOffset, call);
+    if (!result || !is_watched(entry)) co_return result;
+    const Result<Attributes> file =
+        co_await look_up_for_opening(entry.inode, std::string(entry.name));
+    if (file) co_await wait_for_rounds({file->id, Kind::kMarker});
+    co_return result;
+  }
+
+  template <typename Call>
+  Task<Status> remove_entry(MutationTarget entry, Call call) {
+    co_await announce_change(entry);
+    const Status status = co_await run_mutation(WatchedMutation(entry), kNoOffset, call);
+    record_removal(entry);
+    co_return status;
+  }
+
+  Task<Result<OpenedFile>> open_for_writing(FileId file, OpenOptions options) {
+    Result<OpenedFile> opened =
+        co_await run_mutation(WatchedMutation({file}), options.truncates ? 0 : kNoOffset,
+                              [&] { return get_target().open_file(file, options); });
+    if (opened) add_handle(*opened, options.truncates);
+    co_return opened;
+  }
+
+  template <typename Call>
+  std::invoke_result_t<Call> run_write(FileHandle handle, uint64_t offset, bool has_data,
+                                       Call call) {
+    return has_watches() ? watch_write(handle, offset, has_data, std::move(call)) : call();
+  }
+
+  template <typename Call>
+  std::invoke_result_t<Call> watch_write(FileHandle handle, uint64_t offset, bool has_data,
+                                         Call call) {
+    const auto found = handles_.find(handle);
+    if (found == handles_.end()) co_return co_await call();
+    const auto [file, state] = found->second;
+    if (state != HandleState::kWritten) {
+      found->second.state = has_data ? HandleState::kWritten : HandleState::kEmptied;
+      if (has_data) co_await announce_change({file});
+    }
+    co_return co_await run_mutation(WatchedMutation({file}), offset, std::move(call));
+  }
+
+  Task<Status> run_sync(SyncMethod method, FileHandle handle, bool releases_handle) {
+    using enum HandleState;
+    const auto call = [&] { return (get_target().*method)(handle); };
+    const auto found = handles_.find(handle);
+    if (found == handles_.end()) co_return co_await call();
+    const auto [file, state] = found->second;
+    found->second.state = state == kEmptied || state == kSyncedEmpty ? kSyncedEmpty : kSynced;
+    if (releases_handle) handles_.erase(found);
+    if (state == kEmptied) co_await announce_change({file});
+    CO_RETURN_IF_ERROR(co_await run_mutation(WatchedMutation({file}), kNoOffset, call));
+    if (state == kWritten || state == kEmptied) {
+      const bool is_complete = state == kWritten || releases_handle;
+      co_await wait_for_rounds({file, is_complete ? Kind::kMarker : Kind::kEmptyMarker});
+    } else if (releases_handle) {
+      co_await wait_for_rounds({file, Kind::kClose});
+    }
+    co_return {};
+  }
+
+  CheckpointWatches& watches_;
+  absl::flat_hash_map<FileHandle, WritableHandle> handles_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileSystem> create_watching_file_system(FileSystem& file_system,
+                                                        CheckpointWatches& watches) {
+  return std::make_unique<WatchingFileSystem>(file_system, watches);
+}
+
+}  // namespace mayfly::staging

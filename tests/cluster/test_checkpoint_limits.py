@@ -1,0 +1,117 @@
+"""Known cases in which a restart does not get what the program had saved."""
+
+import sys
+
+import pytest
+
+from support.precopies import kill_job
+from support.staging import read_report
+from support.system import wait_until
+
+PRELUDE = """
+import glob, os, subprocess, sys, time
+from pathlib import Path
+archive = Path(sys.argv[1])
+os.chdir(os.environ["MAYFLY_ROOT"])
+os.makedirs("state", exist_ok=True)
+os.mkdir("results")
+def wait_for_commit(name, text):
+    path = archive / "state" / name
+    while not path.exists() or path.read_text() != text:
+        time.sleep(0.05)
+"""
+
+
+def expect_failure(reason, strict=True):
+    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+def spawn_job(store, tmp_path):
+    def spawn_program(program, *options):
+        return store.spawn_cli("run", *store.get_options(2), "--stage-out", "/results",
+                               tmp_path / "results", "--checkpoint", "/state", tmp_path / "state",
+                               *options, "--", sys.executable, "-c", PRELUDE + program, tmp_path)
+    return spawn_program
+
+
+@pytest.fixture
+def run_job(spawn_job):
+    return lambda *arguments: spawn_job(*arguments).communicate(timeout=120)
+
+
+@expect_failure("a closed result whose descriptor a child has inherited is not published")
+def test_restart_publishes_a_result_that_an_idle_child_has_open(store, spawn_job, run_job,
+                                                                tmp_path):
+    job = spawn_job("""
+with open("results/volume", "w") as file:
+    child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.fileno()])
+    file.write("whole")
+Path("state/DONE").write_text("1")
+time.sleep(300)""", "--checkpoint-marker", "DONE")
+    wait_until((tmp_path / "state/DONE").exists)
+    kill_job(store, job)
+    run_job("")
+    assert (tmp_path / "results/volume").exists()
+
+
+@expect_failure("a commit lacks a result that is deleted before its first precopy is complete",
+                strict=False)
+def test_commit_has_a_result_that_is_deleted_after_the_marker(run_job, tmp_path):
+    run_job("""
+Path("results/slab").write_bytes(b"x" * (16 << 20))
+Path("state/DONE").write_text("1")
+os.unlink("results/slab")
+sys.exit(1)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "8M")
+    run_job("")
+    assert (tmp_path / "results/slab").exists()
+
+
+@expect_failure("without a declared marker, a pause inside a generation is taken for its end")
+def test_generation_without_a_marker_is_not_mixed_with_the_next(run_job, tmp_path):
+    run_job("""
+for name in ["model", "optimizer"]:
+    Path("state", name).write_text("1" * 1000)
+wait_for_commit("optimizer", "1" * 1000)
+Path("state/model").write_text("2" * 1000)
+sys.exit(1)""")
+    assert (tmp_path / "state/model").read_text()[0] == "1"
+
+
+@expect_failure("without a declared marker, a file that was written once is taken for the marker")
+def test_generation_in_place_is_committed_after_a_file_that_was_written_once(run_job, tmp_path):
+    run_job("""
+Path("state/model").write_text("1" * 1000)
+Path("state/config").write_text("{}")
+wait_for_commit("config", "{}")
+Path("state/model").write_text("2" * 1000)
+sys.exit(99)""")
+    assert (tmp_path / "state/model").read_text()[0] == "2"
+
+
+@expect_failure("without a declared marker, an open log loses its synced records", strict=False)
+def test_inferred_commit_has_the_synced_records_of_a_log(store, spawn_job, tmp_path):
+    job = spawn_job("""
+Path("state/journal").write_text("header" * 100)
+Path("state/DONE").write_text("1")
+wait_for_commit("DONE", "1")
+journal = open("state/journal", "ab", buffering=0)
+journal.write(b"synced")
+os.fsync(journal.fileno())
+journal.write(b"more")
+time.sleep(2)
+Path("state/DONE").write_text("2")
+time.sleep(300)""")
+    marker = tmp_path / "state/DONE"
+    try:
+        wait_until(lambda: marker.exists() and marker.read_text() == "2")
+    finally:
+        kill_job(store, job)
+    assert "synced" in (tmp_path / "state/journal").read_text()
+
+
+@expect_failure("a resumed job's report omits an attempt that had no --report")
+def test_report_has_an_attempt_without_a_report(run_job, tmp_path):
+    run_job('Path("results/first").touch(); Path("state/DONE").touch(); sys.exit(1)')
+    run_job('Path("results/second").touch()', "--report", tmp_path / "report")
+    assert "first" in read_report(tmp_path / "report")

@@ -1,0 +1,64 @@
+"""Real programs' ways of completing a declared marker, through the mounts."""
+
+import sys
+
+import pytest
+
+# Each command completes the marker DONE for the generation in $1, in the directory `state`.
+MARKER_COMMANDS = {
+    "redirection": "echo $1 > state/DONE",
+    "empty": ": > state/DONE",
+    "touch": "touch state/DONE",
+    "rename": "echo $1 > state/next; mv state/next state/DONE",
+    "symlink": "ln -sf part$1 state/DONE",
+    "hard_link": "echo $1 > marker$1; ln -f marker$1 state/DONE",
+    "directory": "mkdir next; touch next/DONE; mv next state/step$1",
+}
+# The fourth generation begins at once, and stays incomplete.
+SCRIPT = """
+cd $MAYFLY_ROOT; mkdir state; other=${{MAYFLY_MOUNTS##*:}}
+save() {{ echo $1 > $other/state/part0; echo $1 > state/part1; {}; }}
+save 1; save 2; save 3; echo 4 > $other/state/part0; exit 1
+"""
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("method", MARKER_COMMANDS)
+def test_failed_job_commits_the_state_at_its_last_marker(store, tmp_path, method):
+    archive = tmp_path / "archive"
+    store.run_job(2, "--checkpoint", "/state", archive, "--checkpoint-marker", "DONE",
+                  "--no-preload", "--", "bash", "-ec", SCRIPT.format(MARKER_COMMANDS[method]),
+                  expected_code=123)
+    assert [(archive / name).read_text() for name in ["part0", "part1"]] == ["3\n", "3\n"]
+
+
+# Each worker overwrites its part in place and then its own marker, and never waits for another.
+INDEPENDENT_WORKERS = """
+import itertools, os, pathlib, signal, sys, threading, time
+mounts = os.environ["MAYFLY_MOUNTS"].split(":")
+os.mkdir(f"{mounts[0]}/state")
+def run_worker(rank):
+    state = pathlib.Path(mounts[rank % len(mounts)], "state")
+    for step in itertools.count():
+        descriptor = os.open(state / f"part{rank}", os.O_WRONLY | os.O_CREAT)
+        for _ in range(4):
+            os.write(descriptor, b"%8d" % step * 1000)
+        os.close(descriptor)
+        (state / f"DONE{rank}").write_text(str(step))
+for rank in range(6):
+    threading.Thread(target=run_worker, args=(rank,)).start()
+marker = pathlib.Path(sys.argv[1], "DONE0")
+while not marker.exists() or int(marker.read_text()) < 20:
+    time.sleep(0.05)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def test_independent_workers_are_committed_with_whole_parts(store, tmp_path):
+    archive = tmp_path / "archive"
+    store.run_job(3, "--checkpoint", "/state", archive, "--checkpoint-marker", "DONE*", "--",
+                  sys.executable, "-c", INDEPENDENT_WORKERS, archive, expected_code=None)
+    assert int((archive / "DONE0").read_text()) >= 20
+    for rank in range(6):
+        [step] = set((archive / f"part{rank}").read_text().split())
+        assert int(step) - int((archive / f"DONE{rank}").read_text()) in (0, 1)

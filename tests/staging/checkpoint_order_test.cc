@@ -1,0 +1,101 @@
+// What decides the order of a checkpoint's changes, with and without a declared marker.
+
+#include "staging/marker_cluster.h"
+
+namespace mayfly {
+namespace {
+
+using Contents = MarkerCluster::Contents;
+
+class CheckpointOrderTest : public testing::TestWithParam<const char*>, public MarkerCluster {
+ protected:
+  CheckpointOrderTest() : MarkerCluster({.marker = GetParam()}) {}
+};
+
+TEST_P(CheckpointOrderTest, ClockOffsetsAndStepsChangeNoCommit) {
+  set_clock_offset({3}, 1h);
+  Contents expected;
+  for (int generation = 1; generation <= 3; ++generation) {
+    for (const uint32_t rank : {1, 3}) {
+      save_file(rank == 1 ? "model" : "optimizer",
+                std::string(1000, static_cast<char>('0' + generation)), {rank});
+      if (generation > 1) EXPECT_EQ(get_checkpoint_after(10s), expected);
+    }
+    save_file("DONE", std::to_string(generation));
+    expected = get_checkpoint_after(2s);
+    EXPECT_EQ(expected["DONE"], std::to_string(generation));
+    set_clock_offset({1}, generation * -1h);
+  }
+}
+
+TEST_P(CheckpointOrderTest, TerminatedWriterDoesNotReplaceACommittedFileAfterSuccess) {
+  save_file("model", "whole");
+  save_file("DONE", "1");
+  const Contents expected = get_checkpoint_after(5s);
+  const FileHandle handle = open_file("model", "ha");
+  mark_killed_writer("model", true);
+  run_call(get_survivor().close_file(handle));
+  EXPECT_FALSE(finish_job());
+  EXPECT_EQ(get_checkpoint_after(0s), expected);
+}
+
+TEST_P(CheckpointOrderTest, NewFileOfADeadWriterDoesNotBlockTheLastCommit) {
+  const FileHandle handle = open_file("log", "started");
+  mark_killed_writer("log", true);
+  run_call(get_survivor().close_file(handle));
+  get_simulation().run_for(1s);
+  save_file("model", std::string(1000, '1'));
+  save_file("DONE", "1");
+  std::ignore = finish_job(false);
+  EXPECT_EQ(get_checkpoint_after(0s)["DONE"], "1");
+}
+
+INSTANTIATE_TEST_SUITE_P(Markers, CheckpointOrderTest, testing::Values("DONE", ""));
+
+/// Moves the directory "token" from parent to parent, and replaces a counter after each move.
+Task<> rename_directories(FileSystem& file_system) {
+  for (int index = 0;; ++index) {
+    const std::string path = fmt::format("/state/a/b/c/d/e/f/{}/token", index * 7 % 20);
+    const std::string new_path = fmt::format("/state/a/b/c/d/e/f/{}/token", (index + 1) * 7 % 20);
+    EXPECT_TRUE(co_await rename_store_file(file_system, path, new_path));
+    EXPECT_TRUE(co_await write_store_file(file_system, "/part0", std::to_string(index)));
+    EXPECT_TRUE(co_await rename_store_file(file_system, "/part0", "/state/count0"));
+  }
+}
+
+TEST(CheckpointInstantTest, DirectoryThatKeepsMovingIsCommittedWholeAndOnce) {
+  expect_rule_is_needed("cut_ignores_lock", []() -> testing::AssertionResult {
+    MarkerCluster cluster({.marker = ""});
+    cluster.set_clock_offset(SeededFault::kSurvivor, -1h);
+    // A scan polls the writer of each open file, so it takes longer than several moves.
+    for (std::string path; const char name : std::string_view("abcdef")) {
+      cluster.run_call(make_store_directory(cluster.get_survivor(), "/state/" + path + name));
+      path += {name, '/'};
+      cluster.run_call(cluster.get_survivor().sync_file(
+          cluster.open_file(path + "log", std::string(1000, '-'))));
+    }
+    for (int index = 0; index < 20; ++index)
+      cluster.run_call(make_store_directory(cluster.get_survivor(),
+                                            fmt::format("/state/a/b/c/d/e/f/{}", index)));
+    cluster.run_call(make_store_directory(cluster.get_survivor(), "/state/a/b/c/d/e/f/0/token"));
+    for (const char* path :
+         {"a/b/c/d/e/f/0/token/data0", "a/b/c/d/e/f/0/token/data1", "count0", "count1"})
+      cluster.save_file(path, "-1");
+    cluster.spawn_on_survivor(rename_directories(cluster.get_survivor()));
+    for (int commit_count = 0; commit_count < 3; ++commit_count) {
+      Contents checkpoint = cluster.get_checkpoint_after(11s);
+      const int index = checkpoint.size() == 10 ? std::stoi(checkpoint["count0"]) : -1;
+      const auto has_token_after = [&](int rename_count) {
+        return checkpoint.contains(
+            fmt::format("a/b/c/d/e/f/{}/token/data0", rename_count * 7 % 20));
+      };
+      if (index < 0 || !(has_token_after(index + 1) || has_token_after(index + 2))) {
+        return testing::AssertionFailure() << testing::PrintToString(checkpoint);
+      }
+    }
+    return testing::AssertionSuccess();
+  });
+}
+
+}  // namespace
+}  // namespace mayfly

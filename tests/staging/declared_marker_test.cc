@@ -1,0 +1,273 @@
+// Which states of a checkpoint with a declared marker are committed.
+
+#include <gmock/gmock.h>
+
+#include "staging/marker_cluster.h"
+
+namespace mayfly {
+namespace {
+
+using Contents = MarkerCluster::Contents;
+using testing::HasSubstr;
+
+constexpr ArchiveLimits kSlowArchive{20 * kKiB};
+
+/// Returns contents that a slow archive takes 10 s to copy and verify.
+std::string make_large_part(char generation) { return std::string(100 * kKiB, generation); }
+
+class DeclaredMarkerTest : public testing::Test, public MarkerCluster {
+ protected:
+  /// Writes two parts and the marker, and returns them.
+  Contents save_generation(const std::string& generation) {
+    for (const char* name : {"part0", "part1", "DONE"}) save_file(name, generation);
+    return {{"DONE", generation}, {"part0", generation}, {"part1", generation}};
+  }
+
+  void close_file(FileHandle handle) { run_call(get_survivor().close_file(handle)); }
+};
+
+TEST_F(DeclaredMarkerTest, MarkerAloneEndsAGeneration) {
+  Contents expected;
+  for (const std::string generation : {"1", "2", "3"}) {
+    for (const char* name : {"settings", "model"}) {
+      save_file(name, generation);
+      EXPECT_EQ(get_checkpoint_after(1min), expected);
+    }
+    save_file("DONE", generation);
+    expected = {{"DONE", generation}, {"model", generation}, {"settings", generation}};
+    EXPECT_EQ(get_checkpoint_after(1s), expected);
+  }
+  EXPECT_THAT(read_output(), HasSubstr("no --checkpoint-marker has followed"));
+}
+
+TEST_F(DeclaredMarkerTest, PartThatGrowsInPlaceIsNoLog) {
+  for (const std::string generation : {"1", "22", "333"}) {
+    for (const std::string name : {"part0", "part1", "DONE"})
+      run_call(overwrite_store_file(get_survivor(), "/state/" + name, generation));
+    get_simulation().run_for(2s);
+  }
+  run_call(overwrite_store_file(get_survivor(), "/state/part0", "4444"));
+  EXPECT_EQ(get_checkpoint_after(2min)["part0"], "333");
+  EXPECT_FALSE(finish_job(false));
+  EXPECT_EQ(get_checkpoint_after(0s)["part0"], "333");
+}
+
+TEST_F(DeclaredMarkerTest, RemovalOfTheCurrentGenerationIsNotCommitted) {
+  const Contents expected = save_generation("1");
+  for (const std::string name : {"part0", "part1"}) {
+    run_call(remove_store_entry(get_survivor(), "/state/" + name));
+    EXPECT_EQ(get_checkpoint_after(5s), expected);
+  }
+  EXPECT_FALSE(finish_job(false));
+  EXPECT_EQ(get_checkpoint_after(0s), expected);
+}
+
+TEST_F(DeclaredMarkerTest, RemovalOfAnEarlierGenerationIsCommitted) {
+  for (const std::string step : {"1", "2"}) {
+    save_file("model" + step, step);
+    save_file("DONE", step);
+  }
+  get_simulation().run_for(5s);
+  run_call(remove_store_entry(get_survivor(), "/state/model1"));
+  EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", "2"}, {"model2", "2"}}));
+}
+
+TEST_F(DeclaredMarkerTest, RenameCompletesAMarker) {
+  save_file("IN_PROGRESS", "1");
+  save_file("part", "1");
+  run_call(rename_store_file(get_survivor(), "/state/IN_PROGRESS", "/state/DONE"));
+  EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", "1"}, {"part", "1"}}));
+  run_call(make_store_directory(get_survivor(), "/next"));
+  for (const std::string name : {"DONE", "part"}) ASSERT_TRUE(write_file("/next/" + name, "2"));
+  run_call(rename_store_file(get_survivor(), "/state", "/previous"));
+  run_call(rename_store_file(get_survivor(), "/next", "/state"));
+  EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", "2"}, {"part", "2"}}));
+}
+
+TEST_F(DeclaredMarkerTest, UnwrittenMarkerIsCompleteOnlyOnceItIsReleased) {
+  const Contents first = save_generation("1");
+  save_file("part0", "2");
+  const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), "/state/DONE"));
+  const FileHandle marker =
+      run_on_survivor(get_survivor().open_file(file, {.is_writable = true, .truncates = true}))
+          ->handle;
+  run_call(get_survivor().flush_file(marker));
+  EXPECT_EQ(get_checkpoint_after(2min), first);
+  save_file("part0", "3");  // The kernel releases a handle after its close has returned.
+  close_file(marker);
+  EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", ""}, {"part0", "2"}, {"part1", "1"}}));
+}
+
+TEST_F(DeclaredMarkerTest, CommitHasTheSyncedRecordsOfAnOpenLog) {
+  const FileHandle log = open_file("journal", "-");
+  for (uint64_t step = 1; step < 5; ++step) {
+    run_call(write_text_at(get_survivor(), log, 2 * step - 1, "s"));
+    run_call(get_survivor().sync_file(log));
+    if (step > 1) run_call(write_text_at(get_survivor(), log, 2 * step, "u"));
+    save_file("DONE", std::to_string(step));
+    if (step == 1) run_call(write_text_at(get_survivor(), log, 2 * step, "u"));
+    Contents checkpoint = get_checkpoint_after(2s);
+    EXPECT_EQ(checkpoint["DONE"], std::to_string(step));
+    EXPECT_GE(checkpoint["journal"].size(), 2 * step);
+  }
+}
+
+TEST_F(DeclaredMarkerTest, FirstMarkerIsNeverCommittedWithoutItsOnlyPart) {
+  const FileHandle part = open_file("model", "ha");
+  save_file("DONE", "1");
+  EXPECT_EQ(get_checkpoint_after(2min), Contents());
+  run_call(write_text_at(get_survivor(), part, 2, "lf"));
+  close_file(part);
+  EXPECT_EQ(get_checkpoint_after(2s), (Contents{{"DONE", "1"}, {"model", "half"}}));
+}
+
+TEST(DeclaredMarkerEndTest, MarkerWithAnOpenPartIsNotCommittedAtTheEnd) {
+  for (const bool has_succeeded : {false, true}) {
+    MarkerCluster cluster;
+    cluster.open_file("model", "ha");
+    cluster.save_file("DONE", "1");
+    EXPECT_FALSE(cluster.finish_job(has_succeeded));
+    EXPECT_EQ(cluster.get_checkpoint_after(0s), Contents());
+  }
+}
+
+TEST_F(DeclaredMarkerTest, RewrittenMarkerStillWaitsForAnOpenSibling) {
+  const Contents first = save_generation("1");
+  save_file("part2", "2");
+  open_file("part3", "2");
+  for (int index = 0; index < 2; ++index) {
+    save_file("DONE", "2");
+    EXPECT_EQ(get_checkpoint_after(2s), first);
+  }
+  EXPECT_EQ(get_checkpoint_after(2min), first);
+}
+
+TEST_F(DeclaredMarkerTest, OnlyTheFirstMarkerWaitsForALog) {
+  open_file("log", "started");
+  save_generation("1");
+  EXPECT_EQ(get_checkpoint_after(25s), Contents());
+  EXPECT_EQ(get_checkpoint_after(10s)["DONE"], "1");
+  save_generation("2");
+  open_file("part0", "3");
+  EXPECT_EQ(get_checkpoint_after(2s),
+            (Contents{{"DONE", "2"}, {"log", "started"}, {"part0", "2"}, {"part1", "2"}}));
+}
+
+TEST(DeclaredMarkerLogTest, AlternatingMarkersShowThatAFileIsALog) {
+  MarkerCluster cluster({.marker = "restart.*"});
+  cluster.open_file("log", "started");
+  for (const char* name : {"restart.a", "restart.b", "restart.a"}) {
+    cluster.save_file(name, "state");
+    cluster.get_simulation().run_for(2s);
+  }
+  EXPECT_EQ(cluster.get_checkpoint_after(0s).size(), 3U);
+}
+
+TEST(DeclaredMarkerLogTest, TruncatedRestoredLogDoesNotBlockCommits) {
+  MarkerCluster cluster({.restored = {{"DONE", "0"}, {"log", "first attempt"}}});
+  cluster.open_file("log", "second");
+  for (int step = 1; step <= 20; ++step) {
+    cluster.save_file("DONE", std::to_string(step));
+    cluster.get_simulation().run_for(2s);
+  }
+  EXPECT_EQ(cluster.get_checkpoint_after(0s), (Contents{{"DONE", "20"}, {"log", "second"}}));
+}
+
+TEST(DeclaredMarkerLogTest, RestoredLogMayFollowTheLastMarkerOfAFailedJob) {
+  MarkerCluster cluster({.restored = {{"DONE", "1"}, {"history", "1"}}});
+  cluster.save_file("DONE", "2");
+  cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/history", "2"));
+  EXPECT_TRUE(check_success(cluster.finish_job(false)));
+  EXPECT_EQ(cluster.get_checkpoint_after(0s), (Contents{{"DONE", "2"}, {"history", "12"}}));
+}
+
+Task<> append_rows(FileSystem& file_system) {
+  while (co_await append_to_store_file(file_system, "/state/log", "row")) co_await sleep_for(5ms);
+}
+
+TEST_F(DeclaredMarkerTest, BusyLogDoesNotBlockCommits) {
+  spawn_on_survivor(append_rows(get_survivor()));
+  for (const std::string generation : {"1", "2", "3"}) {
+    save_generation(generation);
+    EXPECT_EQ(get_checkpoint_after(2s)["DONE"], generation);
+  }
+}
+
+TEST(DeclaredMarkerCopyTest, SymlinkThatIsReplacedDuringItsCommitKeepsItsTarget) {
+  MarkerCluster cluster({.marker = "latest", .limits = kSlowArchive});
+  for (int step = 0; step < 20; ++step) {
+    for (int rank = 0; rank < 100; ++rank)
+      cluster.save_file(fmt::format("a{}-{}", step, rank), std::string(kKiB, 'x'));
+    cluster.run_call(
+        replace_store_symlink(cluster.get_survivor(), "/state/latest", fmt::format("a{}-0", step)));
+    cluster.get_simulation().run_for(1s);
+  }
+  Contents checkpoint = cluster.get_checkpoint_after(0s);
+  EXPECT_EQ(checkpoint[checkpoint["latest"]].size(), kKiB);
+}
+
+TEST(DeclaredMarkerFaultTest, DeathOfANodeWithASyncedOpenFileEndsNoGenerationAndHidesNone) {
+  for (const std::string open_name : {"DONE", "part1"}) {
+    MarkerCluster cluster({.limits = kSlowArchive});
+    const NodeId victim{3};
+    Contents expected;
+    for (const std::string name : {"part0", "part1", "DONE"}) {
+      const NodeId node = name == open_name ? victim : SeededFault::kSurvivor;
+      const FileHandle handle =
+          cluster.open_file(name, expected[name] = make_large_part('1'), node);
+      EXPECT_TRUE(cluster.run_task(cluster.get_file_system(node).sync_file(handle), node));
+    }
+    if (open_name == "DONE") cluster.save_file("part0", "2");
+    cluster.get_nodes().crash_node(victim);
+    EXPECT_TRUE(cluster.get_checkpoint_after(2min) == expected) << open_name;
+  }
+}
+
+TEST(DeclaredMarkerRuleTest, OverwriteWaitsForAClone) {
+  expect_rule_is_needed("cut_ignores_overwrites", [] {
+    MarkerCluster cluster({.limits = kSlowArchive});
+    cluster.save_file("part", make_large_part('1'));
+    cluster.save_file("DONE", "1");
+    const NodeId writer{1};
+    EXPECT_TRUE(cluster.run_task(
+        overwrite_store_file(cluster.get_file_system(writer), "/state/part", make_large_part('2')),
+        writer));
+    return testing::AssertionResult(cluster.get_checkpoint_after(1min)["part"] ==
+                                    make_large_part('1'));
+  });
+}
+
+TEST(DeclaredMarkerRuleTest, SuccessorCommitsTheCutOfADeadLeader) {
+  expect_rule_is_needed("cut_dies_with_leader", [] {
+    MarkerCluster cluster({.limits = kSlowArchive});
+    cluster.save_file("part1", make_large_part('1'));
+    cluster.save_file("DONE", "1");
+    cluster.get_nodes().crash_node({0});
+    cluster.save_file("part2", "2");
+    return testing::AssertionResult(cluster.get_checkpoint_after(1min) ==
+                                    Contents{{"DONE", "1"}, {"part1", make_large_part('1')}});
+  });
+}
+
+TEST(DeclaredMarkerRuleTest, MarkerWaitsForThePartsThatPrecedeIt) {
+  expect_rule_is_needed("cut_ignores_open_parts", []() -> testing::AssertionResult {
+    MarkerCluster cluster;
+    Contents expected;
+    for (const std::string generation : {"1", "2", "3"}) {
+      const std::array parts = {cluster.open_file("part0", generation),
+                                cluster.open_file("part1", generation)};
+      cluster.save_file("DONE", generation);
+      for (const FileHandle part : parts) {
+        if (cluster.get_checkpoint_after(40s) != expected) return testing::AssertionFailure();
+        cluster.run_call(write_text_at(cluster.get_survivor(), part, 1, "end"));
+        cluster.run_call(cluster.get_survivor().close_file(part));
+      }
+      expected = {
+          {"DONE", generation}, {"part0", generation + "end"}, {"part1", generation + "end"}};
+    }
+    return testing::AssertionResult(cluster.get_checkpoint_after(2s) == expected);
+  });
+}
+
+}  // namespace
+}  // namespace mayfly
