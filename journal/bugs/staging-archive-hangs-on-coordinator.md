@@ -14,3 +14,4 @@ State: open
   `tests/cluster/test_staging_known_bugs.py::test_other_nodes_stage_out_if_the_archive_hangs_on_the_coordinator`, an
   expected failure.
 - **Cost:** none.
+- **Also open:** a node on which writes hang while `stat` returns is awaited like a slow one.

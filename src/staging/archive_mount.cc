@@ -13,6 +13,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include <absl/hash/hash.h>
+
 #include "base/file_descriptor.h"
 #include "staging/path_aliases.h"
 #include "staging/paths.h"
@@ -76,14 +78,29 @@ Result<std::pair<uint64_t, uint64_t>> get_device_and_inode(const std::string& pa
                                        status.stx_ino);
 }
 
+bool is_mount_point(const std::string& path, const FileDescriptor& directory) {
+  return directory &&
+         get_mount_id(directory) != get_mount_id(open_directory(get_parent_path(path)));
+}
+
+/// Returns the device and inode numbers of `path`, mixed with those of `inner_paths`.
+Result<std::pair<uint64_t, uint64_t>> identify_mounts(const std::string& path,
+                                                      const std::vector<std::string>& inner_paths) {
+  ASSIGN_OR_RETURN(auto numbers, get_device_and_inode(path));
+  for (const std::string& inner_path : inner_paths) {
+    if (const auto inner = get_device_and_inode(inner_path))
+      numbers.first = absl::HashOf(numbers.first, *inner);
+  }
+  return numbers;
+}
+
 Status compare_with_this_node(const ArchiveMount& expected, const Result<ArchiveMount>& actual) {
   RETURN_IF_ERROR(actual);
   RETURN_IF_ERROR(compare_archive_mounts(expected, *actual));
   for (const std::string& path : expected.inner_mount_points) {
     const FileDescriptor directory = open_directory(path);
     if (!directory && errno != ENOENT) continue;  // A copy that uses it fails in the same way.
-    if (!directory ||
-        get_mount_id(directory) == get_mount_id(open_directory(get_parent_path(path)))) {
+    if (!is_mount_point(path, directory)) {
       return make_error(ENOMEDIUM, "{:?} is a mount point only on other nodes", path);
     }
   }
@@ -135,7 +152,8 @@ std::vector<std::string> list_inner_mount_points(const std::string& archive_dire
   const std::string resolved_directory = resolve_path(archive_directory);
   std::vector<std::string> paths;
   for (const auto& [path, layer_count] : count_mount_layers()) {
-    if (path != resolved_directory && is_path_within(path, resolved_directory)) {
+    if (path != resolved_directory && is_path_within(path, resolved_directory) &&
+        is_mount_point(path, open_directory(path))) {
       paths.push_back(join_path(archive_directory, strip_directory(path, resolved_directory)));
     }
   }
@@ -172,7 +190,7 @@ auto MountChecker::find_directory(const ArchiveMount& expected) -> std::optional
 
 Status MountChecker::check_mount(const ArchiveMount& expected) {
   if (const std::optional<CheckedDirectory> checked = find_directory(expected)) {
-    const auto numbers = get_device_and_inode(checked->path);
+    const auto numbers = identify_mounts(checked->path, expected.inner_mount_points);
     if (numbers && *numbers == checked->device_and_inode) return {};
   }
   const Result<ArchiveMount> actual = describe_archive_mount(expected.existing_directory);
@@ -181,7 +199,7 @@ Status MountChecker::check_mount(const ArchiveMount& expected) {
                       status.get_error().to_string());
   }
   // Another inode number means that the mount has changed since it was described.
-  const auto numbers = get_device_and_inode(actual->existing_directory);
+  const auto numbers = identify_mounts(actual->existing_directory, expected.inner_mount_points);
   if (!numbers || numbers->second != actual->inode) return {};
   const std::lock_guard lock(mutex_);
   if (directories_.size() == kMaxCheckedDirectoryCount) directories_.clear();

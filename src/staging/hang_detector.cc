@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kTickInterval = 1s;
 // Ticks, unlike the clock, stand still while the job is suspended.
 constexpr size_t kMaxStalledTickCount = 15;
+constexpr size_t kOwnProbeTick = 10;
 constexpr Duration kProbeTimeout = 2s;
 
 /// Succeeds if the archive that has `path` responds to the receiver.
@@ -25,6 +26,12 @@ struct ProbeArchive {
 bool writes_to_archive(const Attempt& attempt) {
   const Transfer& transfer = attempt.get_job().transfer;
   return transfer.direction == Direction::kStageOut && !transfer.is_fallback;
+}
+
+Task<> stat_path(const StagingEnvironment& environment, std::string path, bool* is_probing) {
+  std::ignore = co_await environment.throttle.run_function(
+      {ArchivePriority::kForeground}, [&] { return environment.archive.get_attributes(path); });
+  *is_probing = false;
 }
 
 }  // namespace
@@ -50,6 +57,16 @@ Task<> HangDetector::watch_attempts() {
         std::exchange(last_call_count, call_count) == call_count && has_running_call;
     stalled_tick_count_ = is_stalled ? stalled_tick_count_ + 1 : 0;
     is_hung_ &= is_stalled;
+    // If the archive only takes long for a call such as fsync, this one returns and ends the stall.
+    if (stalled_tick_count_ >= kOwnProbeTick && !is_probing_) {
+      for (const Attempt& attempt : attempts_) {
+        if (!writes_to_archive(attempt) || is_probing_) continue;
+        is_probing_ = true;
+        stalled_tick_count_ = kOwnProbeTick;
+        environment_.executor.spawn(
+            stat_path(environment_, attempt.get_job().transfer.archive_directory, &is_probing_));
+      }
+    }
     if (stalled_tick_count_ >= kMaxStalledTickCount) co_await abandon_attempts();
   } while (!attempts_.empty() || stalled_tick_count_ != 0);
   is_watching_ = false;
@@ -80,9 +97,7 @@ Task<> HangDetector::abandon_attempts() {
 
 Task<Status> HangDetector::probe_archive(std::string path) {
   if (stalled_tick_count_ != 0 || std::exchange(is_probing_, true)) co_return Error{EBUSY};
-  std::ignore = co_await environment_.throttle.run_function(
-      {ArchivePriority::kForeground}, [&] { return environment_.archive.get_attributes(path); });
-  is_probing_ = false;
+  co_await stat_path(environment_, std::move(path), &is_probing_);
   co_return {};
 }
 

@@ -1,5 +1,7 @@
 #include "staging/stage_in.h"
 
+#include <set>
+
 namespace mayfly::staging {
 namespace {
 
@@ -214,9 +216,9 @@ class StageInCopier final : public Copier {
     }
     CO_ASSIGN_OR_RETURN(EntryCondition condition, co_await observe_entry(location));
     if (condition.file) {
-      // Below a third of the capacity, there is space for two versions of all files at once.
+      // A nearly full store has no space for two versions.
       CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await file_system_.get_usage());
-      if (usage.available_bytes < usage.capacity_bytes / 3 * 2) {
+      if (usage.available_bytes < usage.capacity_bytes / 5) {
         CO_RETURN_IF_ERROR(co_await change_name("unlink", free_old_version(location, condition)));
         condition = {.must_be_absent = true};
       }
@@ -229,28 +231,19 @@ class StageInCopier final : public Copier {
         [&](const OpenedFile& file) {
           return fill_and_link(location, source, attributes, file, condition);
         });
-    // The store may have space for only one version.
-    if (record.get_code() == ENOSPC && condition.file &&
-        co_await change_name("unlink", free_old_version(location, condition))) {
+    if (record.get_code() == ENOSPC && condition.file) {
+      CO_RETURN_IF_ERROR(co_await change_name("unlink", free_old_version(location, condition)));
+    }
+    // An unlink frees the data only later, and other copies may hold that space for a while.
+    if (record.get_code() == ENOSPC && freed_names_.contains(location.name)) {
       co_return Error{kConflict, record.get_error().to_string()};
     }
     co_return record;
   }
 
-  /// Unlinks `condition.file`, and truncates it if that was its last name, because an unlink frees
-  /// the data only later.
   Task<Status> free_old_version(const Location& location, EntryCondition condition) {
-    const Result<OpenedFile> file = co_await file_system_.open_file(*condition.file, {});
-    const Status status =
-        co_await file_system_.unlink_file_if(location.directory, location.name, condition);
-    if (!file) co_return status;
-    const Result<Attributes> attributes = co_await file_system_.collect_attributes(*condition.file);
-    if (status && attributes && !attributes->is_linked) {
-      const AttributeChange truncation{.size = 0};
-      std::ignore = co_await file_system_.set_attributes(*condition.file, truncation);
-    }
-    std::ignore = co_await file_system_.close_file(file->handle);
-    co_return status;
+    freed_names_.insert(location.name);
+    return file_system_.unlink_file_if(location.directory, location.name, condition);
   }
 
   /// The new inode gets its name only once it is complete. So a failed or cancelled copy has
@@ -376,6 +369,7 @@ class StageInCopier final : public Copier {
   WorkerContext& context_;
   Attempt& attempt_;
   FileSystem& file_system_;
+  std::set<std::string> freed_names_;  ///< Of this batch.
 };
 
 }  // namespace

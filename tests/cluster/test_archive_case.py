@@ -67,3 +67,15 @@ def test_archive_that_tells_the_names_apart_gets_all_of_them(start_store, tmp_pa
     write_contents(store.mounts[0], RESULTS)
     store.run_cli("stage-out", "/", tmp_path / "archive")
     assert read_contents(tmp_path / "archive") == RESULTS
+
+
+@pytest.mark.parametrize("kind", ["two_stage_outs", "checkpoint"])
+def test_other_collisions_fail_the_job(request, store, archive, kind):
+    options = (["--checkpoint", "/a", archive] if kind == "checkpoint" else
+               ["--stage-out", "/a/Dark", archive, "--stage-out", "/a/dark", archive])
+    script = 'mkdir "$MAYFLY_ROOT/a"; cd "$MAYFLY_ROOT/a"; echo 1 > Dark; echo 2 > dark'
+    exit_code = store.run_job(2, *options, "--", "sh", "-c", script, expected_code=None).returncode
+    assert exit_code in (0, 123)
+    request.applymarker(pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="only the names of one walk are compared"))
+    assert exit_code == 123

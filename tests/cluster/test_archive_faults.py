@@ -201,6 +201,22 @@ def test_nothing_is_written_below_a_missing_mount(store, tmp_path, archive, stag
     assert_report_matches(archive / "report", expected)
 
 
+def test_nothing_is_written_below_an_inner_mount_that_vanishes(store, tmp_path, archive):
+    inner = archive / "results/slices"
+    inner.mkdir(parents=True)
+    run_tool("mount", "-t", "tmpfs", "-o", "mode=755", "none", inner)
+    job = Job(store, tmp_path, archive)
+    write_files(job.directory, {str(index): index + 1 for index in range(30)})
+    wait_until_saved(archive, {path.name: path.read_bytes() for path in job.directory.iterdir()})
+    with unmount_temporarily(inner, tmp_path / "spare"):
+        expected = job.write_results()
+        job.end_command()
+        wait_until(lambda: "keeping the store" in job.log.read_text() or os.listdir(inner), 60)
+        assert not os.listdir(inner)
+    job.wait_for_exit(0)
+    assert read_tree(archive / "results") == expected
+
+
 def test_mount_that_stays_missing_leads_to_the_fallback(store, tmp_path, archive):
     job = Job(store, tmp_path, archive, "--report", archive / "report", "--archive-timeout", "1s",
               "--fallback-dir", tmp_path / "fallback")

@@ -45,6 +45,23 @@ int close(int descriptor) {{
   return fails ? (errno = EDQUOT, -1) : result;
 }}
 """
+SLOW_SYNC_LIBRARY_SOURCE = f"""
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {{
+  struct stat status;
+  if (fstat(descriptor, &status) == 0 && status.st_size == {20 * MIB}) sleep(18);
+  return syscall(SYS_fsync, descriptor);
+}}
+"""
+
+
+def start_with_library(start_store, tmp_path, source):
+    library = tmp_path / "fault.so"
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-x", "c", "-o", library, "-"],
+                   input=source.encode(), check=True)
+    return start_store(3, environment={"LD_PRELOAD": str(library)})
 
 
 def signal_node_during(store, arguments, destination, rank, signal_number):
@@ -166,8 +183,11 @@ def test_stage_in_can_be_repeated_in_a_nearly_full_store(start_store, tmp_path):
     usage = os.statvfs(store.mounts[0])
     file_count = round(usage.f_bavail * usage.f_frsize * 0.85 / (5 * MIB))
     source = write_files(tmp_path / "input", {str(index): 5 * MIB for index in range(file_count)})
-    for _ in range(6):
-        store.run_cli("stage-in", source, "/raw")
+    store.run_cli("stage-in", source, "/raw")
+    with open(store.mounts[1] / "raw/0", "rb") as reader:
+        for _ in range(5):
+            store.run_cli("stage-in", source, "/raw")
+        assert reader.read() == (source / "0").read_bytes()
     assert read_tree(store.mounts[1] / "raw") == read_tree(source)
 
 
@@ -177,6 +197,13 @@ def test_full_store_keeps_no_partial_file(start_store, tmp_path, report):
     store.run_cli("stage-in", source, "/raw", "--report", report, expected_code=1)
     assert "No space left" in read_failures(report)["large"]
     assert os.listdir(store.mounts[0] / "raw") == []
+
+
+def test_slow_fsync_is_not_taken_for_a_hang(start_store, tmp_path, output):
+    store = start_with_library(start_store, tmp_path, SLOW_SYNC_LIBRARY_SOURCE)
+    write_files(store.mounts[0], {"volume": 20 * MIB})
+    store.run_cli("stage-out", "/", output)
+    assert "does not respond" not in store.read_logs()
 
 
 def test_full_or_read_only_archive(start_store, tmp_path, small_archive, report):
@@ -199,13 +226,7 @@ def test_full_or_read_only_archive(start_store, tmp_path, small_archive, report)
     (FAILING_CLOSE_LIBRARY_SOURCE, "close in the archive: Disk quota exceeded"),
 ], ids=["read", "close"])
 def test_archive_that_returns_corrupt_bytes(start_store, tmp_path, output, report, source, error):
-    library = tmp_path / "corrupt.so"
-    subprocess.run(
-        ["clang-19", "-shared", "-fPIC", "-x", "c", "-o", library, "-"],
-        input=source.encode(),
-        check=True,
-    )
-    store = start_store(3, environment={"LD_PRELOAD": str(library)})
+    store = start_with_library(start_store, tmp_path, source)
     write_files(store.mounts[0], {"corrupt": CORRUPTED_SIZE, "intact": CORRUPTED_SIZE + 1})
     store.run_cli("stage-out", "/", output, "--report", report, expected_code=1)
     assert read_failures(report) == {"corrupt": error}

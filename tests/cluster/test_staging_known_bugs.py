@@ -49,19 +49,26 @@ def build_environment(tmp_path, source):
     return {"LD_PRELOAD": str(tmp_path / "a.so"), "PID_FILE": str(tmp_path / "pid")}
 
 
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+@pytest.fixture
+def expect_failure(request):
+    """A function to call just before the assertion that shows the bug."""
+    return lambda reason: request.applymarker(
+        pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
-@expect_failure("only an eviction moves the role of the coordinator")
-def test_other_nodes_stage_out_if_the_archive_hangs_on_the_coordinator(store, tmp_path):
+def test_other_nodes_stage_out_if_the_archive_hangs_on_the_coordinator(
+        store, tmp_path, expect_failure):
     store.environment = build_environment(tmp_path, HANGING_LIBRARY_SOURCE)
-    store.run_job(3, "--staging", "blocking", "--archive-timeout", "20s", "--stage-out", "/",
-                  tmp_path / "hung/results", "--", "sh", "-c", 'echo 1 > "$MAYFLY_ROOT/a"')
+    result = store.run_job(3, "--staging", "blocking", "--archive-timeout", "20s",
+                           "--stage-out", "/", tmp_path / "hung/results",
+                           "--", "sh", "-c", 'echo 1 > "$MAYFLY_ROOT/a"', expected_code=None)
+    assert result.returncode in (0, 123)
+    expect_failure("only an eviction moves the role of the coordinator")
+    assert result.returncode == 0
 
 
-@expect_failure("nobody removes the precopies of a dead node when their files are deleted")
-def test_recovery_omits_files_deleted_after_the_death_of_their_node(store, tmp_path):
+def test_recovery_omits_files_deleted_after_the_death_of_their_node(
+        store, tmp_path, expect_failure):
     archive = tmp_path / "archive"
     archive.mkdir()
     job = store.spawn_cli("run", *store.get_options(3), "--stage-out", "/out", archive,
@@ -79,11 +86,11 @@ def test_recovery_omits_files_deleted_after_the_death_of_their_node(store, tmp_p
         wait_until_saved(archive, {f"new{index}": b"new%d" % index})
     kill_job(store, job)
     store.run_cli("recover", archive)
+    expect_failure("nobody removes the precopies of a dead node when their files are deleted")
     assert not deleted.keys() & read_contents(archive).keys()
 
 
-@expect_failure("the archive cannot refuse a system call that a paused node had decided on")
-def test_resumed_node_leaves_the_mtime_of_a_directory_alone(start_store, tmp_path):
+def test_resumed_node_leaves_the_mtime_of_a_directory_alone(start_store, tmp_path, expect_failure):
     pid_file = tmp_path / "pid"
     store = start_store(3, environment=build_environment(tmp_path, PAUSING_LIBRARY_SOURCE))
     write_contents(store.mounts[0], {"paused/volume": b"result"})
@@ -91,26 +98,28 @@ def test_resumed_node_leaves_the_mtime_of_a_directory_alone(start_store, tmp_pat
     mtime_ns = (tmp_path / "archive/paused").stat().st_mtime_ns
     os.kill(int(pid_file.read_text()), signal.SIGCONT)
     wait_until(lambda: not pid_file.read_text())
+    expect_failure("the archive cannot refuse a system call that a paused node had decided on")
     assert (tmp_path / "archive/paused").stat().st_mtime_ns == mtime_ns
 
 
-@expect_failure("a sticky directory looks like one that an earlier attempt has created")
-def test_existing_sticky_directory_keeps_its_mode(start_store, tmp_path):
+def test_existing_sticky_directory_keeps_its_mode(start_store, tmp_path, expect_failure):
     store = start_store(2)
     (store.mounts[0] / "scan").mkdir(0o555)
     (tmp_path / "archive/scan").mkdir(parents=True)
     (tmp_path / "archive/scan").chmod(0o1700)
     store.run_cli("stage-out", "/", tmp_path / "archive")
+    expect_failure("a sticky directory looks like one that an earlier attempt has created")
     assert (tmp_path / "archive/scan").stat().st_mode & 0o7777 == 0o1700
 
 
-@expect_failure("the exit code is COMMAND's, but a signalled job counts as unfinished")
-def test_job_that_exits_with_0_after_sigterm_verifies(store, tmp_path):
+def test_job_that_exits_with_0_after_sigterm_verifies(store, tmp_path, expect_failure):
     script = ('trap "exit 0" TERM; mkdir "$MAYFLY_ROOT/out"; echo 1 > "$MAYFLY_ROOT/out/a"; echo;'
               "while :; do sleep 0.1; done")
     job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/out", tmp_path / "archive",
                           "--report", tmp_path / "report", "--", "sh", "-c", script)
     job.stdout.readline()
     job.terminate()
-    if wait_for_exit(job, None).returncode == 0:
-        store.run_cli("verify", tmp_path / "report")
+    exit_code = wait_for_exit(job, None).returncode
+    verification = store.run_cli("verify", tmp_path / "report", expected_code=None)
+    expect_failure("the exit code is COMMAND's, but a signalled job counts as unfinished")
+    assert exit_code != 0 or verification.returncode == 0
