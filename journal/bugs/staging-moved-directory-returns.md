@@ -1,12 +1,12 @@
-# Recovery brought back empty directories that the job had moved out of its results
+# An empty directory that was moved out of the results could return in a recovery
 
 State: fixed
 
-- **Found by:** a simulated test, when waiting closes changed its timing.
-- **Symptom:** In 1 of 8 simulated runs, for good.
-- **Cause:** A busy primary refuses a directory, which its parent's node then walks. That node gave up the precopy's
-  location as soon as it learned that the directory still existed somewhere.
-- **Fix:** It removes the location if it has found that of an ancestor unused.
-- **Test:** `RecoveryRuleTest.DeletedAndMovedDirectoriesDoNotReturn` in `tests/staging/recovery_test.cc`. It failed
-  without the fix.
-- **Cost:** None.
+- **Found by:** the simulator.
+- **Symptom:** `RecoveryRuleTest.DeletedAndMovedDirectoriesDoNotReturn` failed after unrelated changes of message
+  timing.
+- **Cause:** If a directory's primary had always refused to walk it, only another node knew its hidden location.
+  That node forgot it, assuming that the primary had taken over.
+- **Fix:** The node asks the primary, and then all others, and removes the location if none uses it.
+- **Test:** that test, which failed without the fix.
+- **Cost:** one call for each directory whose walker changes, and one for each node if it has moved.

@@ -17,6 +17,38 @@ constexpr uint64_t kSha256Bytes = 144;
 /// The entries that running batches may add.
 constexpr uint64_t kReservedEntryCount = 32;
 
+/// Calls `PrecopyTable::uses_location` on the receiver.
+struct QueryLocationUse {
+  static constexpr std::string_view kName = "staging.QueryLocationUse";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = bool;
+
+  std::string precopy_directory;
+  FileId directory;
+  std::string location;
+};
+
+/// A directory is walked by its primary, or by any other node if that has refused it.
+Task<Result<bool>> is_used_by_any_node(const StagingEnvironment& environment,
+                                       QueryLocationUse query) {
+  std::vector<NodeId> nodes = get_participants(environment);
+  const NodeId primary = environment.membership.get_view()
+                             .get_assignment(get_inode_shard(query.directory))
+                             .primary.node;
+  std::ranges::partition(nodes, [&](NodeId node) { return node == primary; });
+  for (const NodeId node : nodes) {
+    CO_ASSIGN_OR_RETURN(const bool is_used, co_await environment.endpoint.call(node, query));
+    if (is_used) co_return true;
+  }
+  co_return false;
+}
+
+Task<Result<bool>> serve_location_query(const std::map<std::string, PrecopyTable>& tables,
+                                        QueryLocationUse query) {
+  const auto found = tables.find(query.precopy_directory);
+  co_return found != tables.end() && found->second.uses_location(query.directory, query.location);
+}
+
 uint64_t hash_attributes(const ArchiveAttributes& attributes) {
   ArchiveAttributes stable = attributes;
   stable.allocated_bytes = 0;
@@ -204,15 +236,12 @@ Task<> PrecopyTable::remove_unused_locations(const Attempt& attempt,
       const auto attributes = co_await environment_.file_system.get_attributes(*directory);
       item.second.is_deleted =
           attributes ? !attributes->is_linked : attributes.get_code() == ESTALE;
-      // The node that walks the directory now may use the location, unless the primary of an
-      // ancestor has found that unused. A refused directory is walked by its parent's node.
-      auto ancestor = unused_locations_.find(path);
-      while (ancestor != unused_locations_.end() && ancestor->second.directory) {
-        ancestor = unused_locations_.find(get_parent_path(ancestor->first));
-      }
-      if (!item.second.is_deleted && ancestor == unused_locations_.end()) {
-        if (attributes) unused_locations_.erase(path);
-        continue;
+      if (!item.second.is_deleted) {
+        // A node that walks the directory now takes the location over.
+        const QueryLocationUse query{request.job.transfer.precopy_directory, *directory, path};
+        const Result<bool> is_used = co_await is_used_by_any_node(environment_, query);
+        if (is_used && *is_used) unused_locations_.erase(path);
+        if (!is_used || *is_used) continue;
       }
     }
     // By now, what remains is that of a node that has died.

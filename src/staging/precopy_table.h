@@ -88,6 +88,12 @@ class PrecopyTable {
   bool mark_directory_found(FileId directory, std::string_view location_suffix,
                             std::string_view name);
 
+  /// Returns whether a recent pass has used `location` for `directory` on this node.
+  bool uses_location(FileId directory, const std::string& location) const {
+    const auto found = directories_.find(directory);
+    return found != directories_.end() && found->second.location == location;
+  }
+
   /// Keeps the sweeps from removing `location`, which a directory is about to use again.
   Task<> keep_location(std::string location);
 
