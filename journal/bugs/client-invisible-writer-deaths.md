@@ -12,3 +12,6 @@ State: open
   `test_killed_writer_outside_the_pid_namespace_is_detected` in `tests/cluster/test_killed_writers.py`, both
   expected failures.
 - **Cost:** None.
+
+The death of a process that writes only through a mapping, and has just started threads or inherited it, can go
+unseen too. It has no test.

@@ -76,7 +76,6 @@ auto OpenFile::retry_with_locks(RetryLimits limits, Attempt attempt) {
 }
 
 void OpenFile::mark_modified() {
-  has_unsynced_modifications_ = true;
   SyncTracker& syncs = file_->get_activity().syncs;
   syncs.add_unsynced_handle(handle_.value);
   syncs.closes.set_state(state_, HandleState::kUnclosed);
@@ -96,6 +95,8 @@ Task<T> OpenFile::run_write(Task<T> write) {
   if constexpr (!kIsAppend) record_append(0);
   T result = co_await track_write(client_, *file_, std::move(write));
   mark_modified();
+  // A truncate repairs nothing, unless it empties the file and so clears the marks itself.
+  has_unsynced_modifications_ |= !std::is_same_v<T, Result<Attributes>>;
   if constexpr (kIsAppend) {
     record_append(result ? *result : 0);
   } else {

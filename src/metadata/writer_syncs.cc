@@ -80,6 +80,16 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
   return true;
 }
 
+void begin_registration(Inode& inode, NodeId node, const SyncReport& report) {
+  constexpr NodeId kRestartedNode{UINT32_MAX};
+  if (report.open_serial != 0) return;
+  for (auto* nodes : {&inode.lost_writers, &inode.unconfirmed_writers, &inode.unclosed_writers}) {
+    if (std::erase(*nodes, node) > 0 && std::ranges::count(*nodes, kRestartedNode) == 0) {
+      nodes->push_back(kRestartedNode);
+    }
+  }
+}
+
 bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial) {
   WriterSync sync = get_writer_sync(inode, writer);
   if (serial <= sync.progress_serial) return false;

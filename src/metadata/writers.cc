@@ -178,6 +178,7 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
   const bool is_new = !contains_node(inode.writers, sender);
   if (is_new) {
     inode.writers.push_back(sender);
+    begin_registration(inode, sender.node, request.sync);
     ++inode.registration_count;
   }
   const bool has_new_placement = update_placement(

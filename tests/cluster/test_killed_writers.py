@@ -290,10 +290,10 @@ def test_recovery_warns_about_a_file_that_a_later_writer_has_closed(store, tmp_p
 
 
 def run_writer_on_lost_node(store, tmp_path, options, size, steps, expected_code):
-    store.run_job(3, *options, "--stage-out", "/out", tmp_path / "archive", "--report",
-                  tmp_path / "report", "--", sys.executable, "-c",
-                  WRITER_ON_LOST_NODE.format(size=size, steps=steps), BIN_DIRECTORY / "mayfly",
-                  "status", expected_code=expected_code)
+    return store.run_job(3, *options, "--stage-out", "/out", tmp_path / "archive", "--report",
+                         tmp_path / "report", "--", sys.executable, "-c",
+                         WRITER_ON_LOST_NODE.format(size=size, steps=steps),
+                         BIN_DIRECTORY / "mayfly", "status", expected_code=expected_code)
 
 
 RUN_CHILD = 'subprocess.run(["true"], close_fds=False)'
@@ -376,18 +376,26 @@ def test_open_journal_is_committed_after_each_sync(store, tmp_path, method):
                   SYNCED_JOURNAL, method, journal)
 
 
+def check_partial_result(result):
+    """Raises an `AssertionError`, which an expected failure excuses, only for exit code 0."""
+    if result.returncode not in (0, 123):
+        raise RuntimeError(f"unexpected exit code {result.returncode}: {result.stderr}")
+    assert result.returncode == 123
+
+
 @pytest.mark.xfail(strict=False, raises=AssertionError,
                    reason="a FLUSH does not tell the close of a duplicate from the last one")
 def test_file_is_partial_just_after_the_close_of_a_duplicate(store, tmp_path):
-    run_writer_on_lost_node(store, tmp_path, [], 100, "os.close(os.dup(descriptor))", 123)
+    check_partial_result(
+        run_writer_on_lost_node(store, tmp_path, [], 100, "os.close(os.dup(descriptor))", None))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="the death of a process that feeds the writer through a pipe is not seen")
 def test_file_whose_feeder_was_killed_is_partial(store, tmp_path):
     script = "cd $MAYFLY_ROOT; mkdir out; sh -c 'echo half; kill -9 $$' | cat > out/half"
-    store.run_job(2, "--stage-out", "/out", tmp_path / "archive", "--", "sh", "-c", script,
-                  expected_code=123)
+    check_partial_result(store.run_job(2, "--stage-out", "/out", tmp_path / "archive", "--", "sh",
+                                       "-c", script, expected_code=None))
 
 
 @requires_root
@@ -401,4 +409,4 @@ def test_killed_writer_outside_the_pid_namespace_is_detected(store, tmp_path):
     path = f"/proc/{job.pid}/root{job.stdout.readline().strip()}/half"
     subprocess.run(["sh", "-c", 'exec > "$0"; echo half; kill -9 $$', path], timeout=60)
     (tmp_path / "done").touch()
-    wait_for_exit(job, expected_code=123)
+    check_partial_result(wait_for_exit(job, expected_code=None))

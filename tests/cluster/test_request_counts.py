@@ -4,6 +4,8 @@ import os
 import subprocess
 from contextlib import ExitStack
 
+import pytest
+
 
 def count_served_requests(store):
     return sum(node["requests_served"] for node in store.get_status()["nodes"])
@@ -40,7 +42,8 @@ def test_find_and_rm_visit_only_the_shards_of_small_directories(start_store):
     assert not (store.mounts[2] / "tree").exists()
 
 
-def test_shared_file_costs_no_request_for_each_open_and_close(start_store):
+@pytest.mark.parametrize("syncs, write_request_count", [(False, 1), (True, 3)])
+def test_shared_file_costs_no_request_for_each_open(start_store, syncs, write_request_count):
     store = start_store()
     offset = 64 << 20  # Writes to the first chunk would publish the size themselves.
     paths = [mount / "checkpoint" for mount in store.mounts]
@@ -53,8 +56,10 @@ def test_shared_file_costs_no_request_for_each_open_and_close(start_store):
         for index in range(64):
             descriptor = os.open(paths[1], os.O_WRONLY | os.O_CREAT)
             os.pwrite(descriptor, b"x", offset + index)
+            if syncs:
+                os.fsync(descriptor)
             os.close(descriptor)
-        assert count_served_requests(store) - previous_count <= 64 + 8
+        assert count_served_requests(store) - previous_count <= 64 * write_request_count + 8
 
         # Node 2 has the file open for writing, so its lookups return an old size.
         descriptor = os.open(paths[2], os.O_WRONLY | os.O_APPEND)

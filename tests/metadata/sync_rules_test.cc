@@ -176,6 +176,40 @@ TEST(LostWriterTest, IsClearedByTheResumedNodeOrAnotherWriter) {
   }
 }
 
+TEST(LostWriterTest, RestartedNodeLeavesAWarning) {
+  NewFile file;
+  file.write_at(0);
+  file.cluster.crash_and_evict(kClient);
+  file.cluster.restart_node(kClient);
+  file.cluster.run_for(10s);
+  const TestClient& client = file.cluster.client;
+  const FileHandle handle = client.open_file(file.id, kWritable).get();
+  client.write_file(handle, 1, "y").get();
+  client.call(&FileSystem::flush_file, handle).get();
+  EXPECT_EQ(file.collect_attributes().interruption, WriteInterruption::kSuperseded);
+}
+
+TEST(LostWriterTest, IsNotClearedByAResize) {
+  NewFile file;
+  file.write_at(0);
+  file.cluster.crash_and_evict(kClient);
+  const TestClient peer = file.cluster.get_client(kSpare);
+  const FileHandle handle = peer.open_file(file.id, kWritable).get();
+  peer.call(&FileSystem::truncate_file, handle, {.size = 1}).get();
+  peer.close_file(handle).get();
+  EXPECT_TRUE(file.collect_attributes().has_lost_writer);
+}
+
+TEST(LostWriterTest, IsSetOnASoleSurvivor) {
+  TestCluster cluster({.node_count = 2});
+  const TestClient writer = cluster.get_client(kSpare);
+  const EntryName name{kRootDirectory, "file"};
+  writer.write_file(writer.create_file(name).get(), 0, "x").get();
+  cluster.crash_node(kSpare);
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.observer.look_up(name).get().has_lost_writer);
+}
+
 TEST(LostWriterTest, OverwriteBeforeAnEvictionChangesTheSyncCount) {
   NewFile file;
   file.write_at(0);

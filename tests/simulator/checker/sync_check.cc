@@ -31,6 +31,10 @@ bool is_synced(const FileHistory& file, const Operation& modification,
 
 /// Returns whether a create that returned no handle may have made the file of `observer`.
 bool may_have_unclosed_create(const FileHistory& file, const Operation& observer) {
+  const auto is_creator = [](const Operation* create) {
+    return create->kind == kCreate && create->is_exclusive && create->has_succeeded();
+  };
+  if (std::ranges::any_of(file.operations, is_creator)) return false;
   const Tick first_use_tick = file.operations.front()->end.tick;
   std::set<EntryKey> names = find_possible_names(*file.history, observer.attributes->id);
   for (size_t previous_count = 0; std::exchange(previous_count, names.size()) < names.size();) {
@@ -47,10 +51,22 @@ bool may_have_unclosed_create(const FileHistory& file, const Operation& observer
   });
 }
 
+/// Returns whether a sole survivor may have answered `observer` before the other node had closed
+/// `modification`. It treats that node as evicted.
+bool is_lost_to_survivor(const FileHistory& file, const Operation& modification,
+                         const Operation& observer) {
+  const auto has_answered = [&](const SoleSurvival& survival) {
+    return survival.node != modification.node && survival.begin <= observer.end.time &&
+           observer.start.time <= survival.end;
+  };
+  return std::ranges::any_of(file.history->sole_survivals, has_answered) &&
+         !is_synced(file, modification, &observer);
+}
+
 Status check_lost_writer(const FileHistory& file, const Operation& observer) {
   const auto is_unsynced = [&](const Operation* operation) {
     return is_modification(*operation) && operation->start.tick < observer.end.tick &&
-           !is_synced(file, *operation);
+           (!is_synced(file, *operation) || is_lost_to_survivor(file, *operation, observer));
   };
   if (!file.possible_truncates.empty() || std::ranges::any_of(file.operations, is_unsynced) ||
       may_have_unclosed_create(file, observer)) {
