@@ -37,4 +37,8 @@ heuristics were the new bugs.
   unchanged.
 - Wall clocks are still compared in three places: among changes that precede a new leader, between a write and the
   termination signal (both only without a declared marker), and among the mtimes of one job's earlier reports.
-- The cost of a round was not measured on many hosts.
+
+## Cost
+
+With 4 local nodes on a loaded host, writing a marker took a median of 6 ms in a directory of 2 files, also beside
+6 busy writers of a shared file, and 350 ms in one of 5,000 files (one run of 8 s each). It was not measured on many hosts.

@@ -17,4 +17,4 @@ State: fixed
   test file has a case for each.
 - **Test:** `tests/staging/committed_results_test.cc`, `DeletedAndRenamedResultsStayUntilTheNextCommit`; seen to
   fail without the fix.
-- **Cost:** Archive space until the next commit. A committed result that is renamed is copied again. Not measured.
+- **Cost:** Archive space until the next commit. A committed result or any directory that is renamed is copied again. Not measured.

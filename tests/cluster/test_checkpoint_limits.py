@@ -26,6 +26,15 @@ def expect_failure(reason, strict=True):
     return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
 
 
+def wait_for_marker(directory, text):
+    """Its timeout is no AssertionError, so it does not count as an expected failure."""
+    marker = directory / "state/DONE"
+    try:
+        wait_until(lambda: marker.exists() and marker.read_text() == text, 90)
+    except AssertionError as error:
+        raise TimeoutError(f"{marker} was not committed") from error
+
+
 @pytest.fixture
 def spawn_job(store, tmp_path):
     def spawn_program(program, *options):
@@ -37,7 +46,12 @@ def spawn_job(store, tmp_path):
 
 @pytest.fixture
 def run_job(spawn_job):
-    return lambda *arguments: spawn_job(*arguments).communicate(timeout=120)
+    def run_program(*arguments):
+        job = spawn_job(*arguments)
+        _, errors = job.communicate(timeout=120)
+        if job.returncode not in (0, 99, 123):
+            raise RuntimeError(f"the job exited with {job.returncode}: {errors}")
+    return run_program
 
 
 @expect_failure("a closed result whose descriptor a child has inherited is not published")
@@ -49,7 +63,7 @@ with open("results/volume", "w") as file:
     file.write("whole")
 Path("state/DONE").write_text("1")
 time.sleep(300)""", "--checkpoint-marker", "DONE")
-    wait_until((tmp_path / "state/DONE").exists)
+    wait_for_marker(tmp_path, "1")
     kill_job(store, job)
     run_job("")
     assert (tmp_path / "results/volume").exists()
@@ -62,7 +76,7 @@ def test_commit_has_a_result_that_is_deleted_after_the_marker(run_job, tmp_path)
 Path("results/slab").write_bytes(b"x" * (16 << 20))
 Path("state/DONE").write_text("1")
 os.unlink("results/slab")
-sys.exit(1)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "8M")
+sys.exit(99)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "8M")
     run_job("")
     assert (tmp_path / "results/slab").exists()
 
@@ -74,7 +88,7 @@ for name in ["model", "optimizer"]:
     Path("state", name).write_text("1" * 1000)
 wait_for_commit("optimizer", "1" * 1000)
 Path("state/model").write_text("2" * 1000)
-sys.exit(1)""")
+sys.exit(99)""")
     assert (tmp_path / "state/model").read_text()[0] == "1"
 
 
@@ -102,16 +116,13 @@ journal.write(b"more")
 time.sleep(2)
 Path("state/DONE").write_text("2")
 time.sleep(300)""")
-    marker = tmp_path / "state/DONE"
-    try:
-        wait_until(lambda: marker.exists() and marker.read_text() == "2")
-    finally:
-        kill_job(store, job)
+    wait_for_marker(tmp_path, "2")
+    kill_job(store, job)
     assert "synced" in (tmp_path / "state/journal").read_text()
 
 
 @expect_failure("a resumed job's report omits an attempt that had no --report")
 def test_report_has_an_attempt_without_a_report(run_job, tmp_path):
-    run_job('Path("results/first").touch(); Path("state/DONE").touch(); sys.exit(1)')
+    run_job('Path("results/first").touch(); Path("state/DONE").touch(); sys.exit(99)')
     run_job('Path("results/second").touch()', "--report", tmp_path / "report")
     assert "first" in read_report(tmp_path / "report")
