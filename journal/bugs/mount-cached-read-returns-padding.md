@@ -10,7 +10,8 @@ State: open
 - **Fix:** none: those kernels cannot map a descriptor that bypasses the page cache, and OPEN does not
   announce a mapping.
 - **Test:** `tests/cluster/test_page_cache_races.py::test_reader_gets_no_zeros_during_remote_rewrites`; an
-  expected failure.
+  expected failure in the cached mode, as is `test_follower_reads_no_zeros_while_the_file_is_touched`, which
+  passed 6 of 6 runs but has the same race.
 - **Cost:** none.
 - **Failed attempts:** following the reading threads through `/proc`. A busy process that had once read the
   file delayed each append by 0.55 to 2.6 s.

@@ -5,14 +5,17 @@ State: open
 - **Found by:** an independent tester (a model).
 - **Symptom:** silent loss in most runs while the node shortens the file, in 9 of 20 while it maps the file,
   and now and then while any node writes the same page. [The manual](../../docs/semantics.md#mappings) lists
-  the events. A `read` from the same mount is safe.
+  the events. A `read` from the same mount is safe. This is a regression of the page cache correction. Before
+  it, a transfer survived a write to the same page, a truncate beyond the mapping, another node's extension
+  and another `mmap`.
 - **Cause:** `invalidate_inode_pages2` drops pinned pages, and the daemon sees neither the pin nor the
   transfer. `fuse_do_setattr`, `fuse_file_mmap` and `fuse_direct_io` call it themselves.
 - **Fix:** none. A local truncate that extends the file keeps the pages, because the daemon raises the
   kernel's size before it replies.
 - **Test:** `tests/cluster/test_posix_pinned_pages.py::test_transfer_survives_changes`; an expected failure.
-- **Cost:** none.
-- **Failed attempts:** patching pages and replying to a truncate with the old size prevented most cases, and
-  corrupted plain writes; see [the page cache correction](../page-cache-correction.md). While a truncate is
-  pending, `FUSE_I_SIZE_UNSTABLE` keeps the size from being lowered in the same way. An error needs knowledge
-  of the pin.
+- **Cost:** the correction stays, because the old design corrupted plain writes. The cases are races, so their
+  marks are not strict.
+- **Failed attempts:** the old design, patching pages and replying to a truncate with the old size prevented
+  most cases, and corrupted plain writes; see [the page cache correction](../page-cache-correction.md). While
+  a truncate is pending, `FUSE_I_SIZE_UNSTABLE` keeps the size from being lowered in the same way. An error
+  needs knowledge of the pin.

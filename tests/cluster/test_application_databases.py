@@ -117,4 +117,4 @@ def test_short_wal_connections_on_all_nodes_lose_no_commit(paths, command_prefix
 
     assert count_rows() == 0
     clients = [start_client(command_prefix, SQLITE_RECONNECTING_CLIENT, path) for path in paths]
-    assert sum(int(client.communicate()[0]) for client in clients) <= count_rows()
+    assert 0 < sum(int(client.communicate()[0]) for client in clients) <= count_rows()

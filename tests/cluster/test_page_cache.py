@@ -75,22 +75,65 @@ def test_sendfile_is_as_current_as_the_preceding_read(paths):
             assert os.pread(reader, 10, 0) == send_contents(reader) == contents
 
 
-@pytest.mark.skipif(os.uname().machine != "x86_64", reason="it has the numbers of system calls")
-def test_asynchronous_read_succeeds_after_a_writeback(paths):
+def read_asynchronously(descriptor):
+    """Returns the first 16 bytes, read with `io_submit`."""
+    if os.uname().machine != "x86_64":
+        pytest.skip("the numbers of the system calls are those of x86_64")
     io_setup, io_destroy, io_getevents, io_submit = 206, 207, 208, 209
     call_kernel, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
-    buffer, event = ctypes.create_string_buffer(4), (ctypes.c_long * 4)()
+    buffer, event = ctypes.create_string_buffer(16), (ctypes.c_long * 4)()
+    request = ctypes.c_char_p(
+        struct.pack("20xIQQ24x", descriptor, ctypes.addressof(buffer), len(buffer)))
+    results = [call_kernel(io_setup, 1, ctypes.byref(context)),
+               call_kernel(io_submit, context, 1, ctypes.byref(request)),
+               call_kernel(io_getevents, context, 1, 1, event, None),
+               call_kernel(io_destroy, context)]
+    if results != [0, 1, 1, 0] or event[2] < 0:
+        raise RuntimeError(f"the calls returned {results}, and the read {event[2]}")
+    return buffer.raw[:event[2]]
+
+
+def test_asynchronous_read_succeeds_after_a_writeback(paths):
     paths[0].write_bytes(b"data")
     with open_descriptor(paths[0], os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
         mapping[0] = ord("D")
         mapping.flush()
-        request = ctypes.c_char_p(
-            struct.pack("20xIQQ24x", descriptor, ctypes.addressof(buffer), len(buffer)))
-        assert call_kernel(io_setup, 1, ctypes.byref(context)) == 0
-        assert call_kernel(io_submit, context, 1, ctypes.byref(request)) == 1
-        assert call_kernel(io_getevents, context, 1, 1, event, None) == 1
-        assert call_kernel(io_destroy, context) == 0
-    assert (event[2], buffer.raw) == (4, b"Data")
+        assert read_asynchronously(descriptor) == b"Data"
+
+
+@pytest.mark.parametrize("shared_mounts", [
+    "page_cache",
+    pytest.param("direct_reads", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="AIO uses the kernel's size without a request")),
+], indirect=True)
+def test_asynchronous_read_sees_another_nodes_append(request, paths):
+    is_direct = "direct_reads" in request.node.name  # Not all kernels need O_DIRECT for the bug.
+    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT | is_direct * os.O_DIRECT) as descriptor:
+        write_file(paths[1], b"data", "ab")
+        assert read_asynchronously(descriptor) == b"data"
+
+
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY], ids=["read_write", "write"])
+def test_write_replaces_an_earlier_unsynced_store(paths, flags):
+    paths[0].write_bytes(b"a")
+    with map_file(paths[0]) as mapping, open_descriptor(paths[0], flags) as writer:
+        mapping[:] = b"m"
+        os.pwrite(writer, b"w", 0)
+        assert paths[1].read_bytes() == b"w"
+        write_file(paths[1], b"r", "r+b")
+        mapping.flush()
+    assert paths[2].read_bytes() == b"r"
+
+
+def test_store_of_the_old_value_after_a_revalidation_is_written(paths):
+    paths[0].write_bytes(b"a")
+    with map_file(paths[0]) as mapping:
+        assert mapping[:] == b"a"
+        write_file(paths[1], b"r", "r+b")
+        paths[0].stat()
+        mapping[:] = b"a"
+        mapping.flush()
+    assert paths[2].read_bytes() == b"a"
 
 
 def test_io_uring_read_ends_at_the_end_of_the_file(paths):

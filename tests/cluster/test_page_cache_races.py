@@ -1,6 +1,8 @@
 """Calls that race with the daemon's updates of the kernel's pages, size and link count."""
 
 import contextlib
+import ctypes
+import errno
 import mmap
 import multiprocessing
 import os
@@ -19,6 +21,7 @@ from support.posix import KIB, MIB, map_file, open_descriptor, run_in_parallel, 
 pytest_plugins = ["posix_fixtures"]
 
 RACE_SECONDS = 3
+ASSERTION_EXIT_CODE = 3
 
 may_read_padding_if_cached = pytest.mark.parametrize("shared_mounts", [
     pytest.param("page_cache", marks=pytest.mark.xfail(
@@ -39,13 +42,16 @@ def sleep_briefly():
 
 
 @contextlib.contextmanager
-def repeat_in_processes(*functions):
+def repeat_in_processes(*functions, max_seconds=2 * RACE_SECONDS):
     """Unlike threads, they also run during this process's page faults and `msync` calls."""
-    is_stopped = multiprocessing.RawValue("b")
+    is_stopped, end_time = multiprocessing.RawValue("b"), time.monotonic() + max_seconds
 
     def repeat_function(function):
-        while not is_stopped.value:
-            function()
+        try:
+            while not is_stopped.value and time.monotonic() < end_time:
+                function()
+        except AssertionError:
+            os._exit(ASSERTION_EXIT_CODE)
 
     processes = [multiprocessing.Process(target=repeat_function, args=(function,), daemon=True)
                  for function in functions]
@@ -58,7 +64,10 @@ def repeat_in_processes(*functions):
         deadline = time.monotonic() + 120
         for process in processes:
             process.join(deadline - time.monotonic())
-    assert [process.exitcode for process in processes] == [0] * len(processes)
+    exit_codes = {process.exitcode for process in processes}
+    if exit_codes - {0, ASSERTION_EXIT_CODE}:
+        raise RuntimeError(f"a process has hung or raised an error: exit codes {exit_codes}")
+    assert exit_codes == {0}
 
 
 def increment_first_byte(mapping):
@@ -107,6 +116,20 @@ def test_write_at_a_new_end_is_stored_beside_a_reader(paths, open_file, truncati
             sleep_briefly()
             os.pwrite(descriptor, b"r" * 100, 100)
             assert paths[2].read_bytes() == b"h" * 100 + b"r" * 100
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a zeroed write gives EINTR")
+@pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
+def test_write_at_a_new_end_needs_no_repetition(paths, open_file):
+    write_once = ctypes.CDLL(None, use_errno=True).pwrite
+    descriptor = open_file(paths[0], os.O_RDWR)
+    with repeat_in_processes(*[lambda: os.pread(descriptor, KIB, 0)] * 2):
+        for _ in count_rounds():
+            os.truncate(paths[1], 100)
+            sleep_briefly()
+            if write_once(descriptor, b"r", ctypes.c_size_t(1), ctypes.c_long(100)) < 0:
+                assert ctypes.get_errno() != errno.EINTR
+                raise OSError(ctypes.get_errno(), "pwrite failed")
 
 
 def test_write_to_a_mapped_page_replaces_an_earlier_remote_write(paths, open_file):
@@ -297,7 +320,7 @@ def test_reads_continue_while_a_process_with_many_open_files_exits(directories, 
         writer = open_file(directories[1] / name, os.O_WRONLY)
         workers += [make_worker(os.pread, reader, 64 * KIB, 0), make_worker(os.fstat, reader),
                     make_worker(os.pwrite, writer, b"y", 0)]
-    with repeat_in_processes(*workers):
+    with repeat_in_processes(*workers, max_seconds=300):
         process = multiprocessing.Process(target=read_inputs, daemon=True)
         process.start()
         process.join(300)
@@ -305,7 +328,12 @@ def test_reads_continue_while_a_process_with_many_open_files_exits(directories, 
         time.sleep(0.5)
 
 
-@may_read_padding_if_cached
+@pytest.mark.parametrize("shared_mounts", [
+    pytest.param("page_cache", marks=pytest.mark.xfail(
+        tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 17), strict=False,
+        raises=AssertionError, reason="a writeback zeroes the bytes of an extending cached write")),
+    "direct_reads",
+], indirect=True)
 def test_extending_writes_are_stored_while_their_page_is_written_back(paths, open_file):
     """The cached mode fails only from Linux 6.17 on, where it is never the default."""
     def update_header():
@@ -318,3 +346,22 @@ def test_extending_writes_are_stored_while_their_page_is_written_back(paths, ope
         for _ in range(400):
             os.write(writer, b"r" * 10)
     assert paths[1].read_bytes() == b"h" + b"r" * 4000
+
+
+@pytest.mark.xfail(strict=False, raises=(AssertionError, OSError),
+                   reason="truncates starve a remote writer until its I/O timeout")
+def test_allocation_succeeds_during_continuous_remote_truncates(start_store):
+    store = start_store(3, "--io-timeout", "3s", environment={"MAYFLY_FUSE_DIRECT_READS": "0"})
+
+    def has_succeeded(function, *arguments):
+        with contextlib.suppress(OSError):
+            function(*arguments)
+            return True
+
+    with contextlib.ExitStack() as stack:
+        local, remote = (stack.enter_context(open(mount / "file", "w+b")).fileno()
+                         for mount in store.mounts[:2])
+        with repeat_in_processes(lambda: has_succeeded(os.ftruncate, remote, 0),
+                                 lambda: has_succeeded(send_contents, local)):
+            for _ in count_rounds():
+                assert has_succeeded(os.posix_fallocate, local, 0, 5000)

@@ -1,0 +1,14 @@
+# `read` and `write` can fail with `EINTR` without a signal
+
+State: open
+
+- **Found by:** reasoning about the design.
+- **Symptom:** in the cached mode, when the call races with another node's truncate. In the direct mode, when
+  the daemon cannot inspect a reader that may have a mapping, and pages were just written back. A repeated
+  call succeeds. The first replaces wrong bytes; the second is a regression of [the page cache
+  correction](../page-cache-correction.md) under Yama from Linux 6.17.
+- **Cause:** the daemon cannot tell whether the kernel has zeroed or dropped the call's page.
+- **Fix:** none.
+- **Test:** `tests/cluster/test_page_cache_races.py::test_write_at_a_new_end_needs_no_repetition`; an expected
+  failure. Yama was not available.
+- **Cost:** none.
