@@ -6,5 +6,6 @@ State: open
 - **Symptom:** Not observed.
 - **Cause:** A supervisor raises the `oom_score_adj` of remote workers only at its next scan.
 - **Fix:** None was tried. An ordinary user cannot lower the daemons' own value.
-- **Test:** None: it depends on the timing of the scan.
+- **Test:** `tests/cluster/test_out_of_memory.py::test_tasks_are_raised_from_their_start`.
+  It is expected to fail.
 - **Cost:** None.

@@ -6,5 +6,6 @@ State: open
 - **Symptom:** In 1 of 76 test nights. The results were complete.
 - **Cause:** With `--no-kill`, Slurm keeps such a job, and no daemon is left to cancel it.
 - **Fix:** None is possible after the teardown.
-- **Test:** None: Slurm does the same without Mayfly.
+- **Test:** `tests/cluster/test_job_batch_host.py::test_job_ends_if_the_batch_host_dies_after_the_teardown`.
+  It is expected to fail.
 - **Cost:** None.

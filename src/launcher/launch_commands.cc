@@ -127,6 +127,7 @@ Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_des
     for (const char* name : kWorkerTaskVariables) ::unsetenv(name);
     // Otherwise one OOM kill ends the daemons of all nodes. srun has the option only since 24.11.
     ::setenv("SLURM_OOM_KILL_STEP", "0", 1);
+    ::setenv("SLURM_NO_KILL", "set", 1);  // For the srun that mpirun starts in a Slurm job.
   };
   // srun has a helper process, which cancels the step if it outlives srun.
   return SpawnedProcess::start(command, {.output_descriptor = output_descriptor,

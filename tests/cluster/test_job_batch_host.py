@@ -119,18 +119,23 @@ def test_only_a_resumable_job_is_requeued(start_slurm, options, sbatch_option, e
     assert_closed_files_archived(slurm)
 
 
-def test_returning_batch_host_does_not_cancel_the_steps_of_the_requeued_job(start_slurm):
+@pytest.mark.parametrize("fault", ["isolate_node", pytest.param(
+    "pause_node", marks=pytest.mark.xfail(
+        strict=False, raises=AssertionError, reason="COMMAND's old srun cancels the reused id"))])
+def test_returning_batch_host_does_not_cancel_the_steps_of_the_requeued_job(start_slurm, fault):
     slurm = start_slurm(4, KillWait=10, MessageTimeout=3)
     job = slurm.submit_job("--nodes=3-4", "--no-kill", "--requeue", "--exclusive", script="""
         exec mayfly run --interface eth0 --memory 128M --disk 0 --grace-period 2s \\
           --silence-timeout 10s --checkpoint /checkpoint checkpoint -- srun --overlap bash -c '
             echo attempt ${SLURM_RESTART_COUNT:-0}; until [ -e proceed ]; do sleep 0.1; done'""")
     job.wait_for_output("attempt 0", count=4)
-    slurm.isolate_node("node0")
+    getattr(slurm, fault)("node0")
     slurm.remove_node("node0")
     job.wait_for_output("attempt 1", count=3)
+    slurm.resume_node("node0")
     slurm.heal_partitions()
-    job.wait_for_output("the daemons have ended the job while this process was silent")
+    if fault == "isolate_node":
+        job.wait_for_output("the daemons have ended the job while this process was silent")
     wait_until(lambda: "mayfly-monitor" not in slurm.hosts["node0"].find_processes().values(), 120)
     (slurm.shared_directory / "proceed").touch()
     assert job.wait_for_end() == "COMPLETED"
@@ -172,16 +177,18 @@ def test_finished_job_is_not_requeued_if_the_batch_host_dies_in_the_stage_out(st
     job = slurm.submit_job("--nodes=3", "--no-kill", script="""
         exec mayfly run --interface eth0 --memory 128M --disk 0 --archive-bandwidth 1M \
           --stage-out /results results --checkpoint /state state -- sh -c '
-            cd $MAYFLY_ROOT && mkdir -p results state && head -c 5M /dev/urandom > results/volume
+            cd $MAYFLY_ROOT && mkdir -p results state && head -c 20M /dev/urandom > results/volume
             echo computed'""")
     job.wait_for_output("computed")
     # The signal probes end with COMMAND, and the next heartbeats tell the daemons of its success.
+    # The stage-out prints nothing until its end, which the bandwidth delays by 20 s.
     wait_until(lambda: "sleep" not in slurm.hosts["node0"].find_processes().values())
-    time.sleep(3)
+    time.sleep(5)
     remove_batch_host(slurm)
     wait_until(lambda: job.get_field("JobState") != "RUNNING", 120, poll_seconds=0.2)
     assert job.get_field("Restarts") == "0"
-    assert (slurm.shared_directory / "results/volume").stat().st_size == 5 << 20
+    assert "the daemons have run the stage-out" in job.read_output()
+    assert (slurm.shared_directory / "results/volume").stat().st_size == 20 << 20
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
@@ -194,3 +201,13 @@ def test_computing_workers_outlast_a_silence_longer_than_the_timeout(start_slurm
     with contextlib.suppress(AssertionError):
         wait_until(lambda: job.get_field("JobState") != "RUNNING", 120, poll_seconds=0.2)
     assert job.get_field("JobState") == "RUNNING"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no daemon is left to end the job")
+def test_job_ends_if_the_batch_host_dies_after_the_teardown(start_slurm):
+    slurm = start_slurm(2)
+    job = slurm.submit_job("--nodes=2", "--no-kill", script="""
+        mayfly run --interface eth0 --memory 128M --disk 0 -- true; echo ended; sleep 600""")
+    job.wait_for_output("ended")
+    remove_batch_host(slurm)
+    wait_until(lambda: job.get_field("JobState") != "RUNNING", 20, poll_seconds=0.5)

@@ -231,3 +231,15 @@ def test_teardown_spares_a_batch_script_that_has_the_root_variable(start_slurm):
         script="""mayfly run --interface eth0 --memory 128M --disk 0 --mount $MAYFLY_ROOT -- \
             sh -c 'kill $PPID; sleep 60'; echo continued after $?""")
     job.wait_for_output("continued after 143")
+
+
+@needs_freezer
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the step ends with Open MPI's daemons, and Slurm kills its processes")
+def test_checkpoints_are_published_after_scancel_with_the_mpi_launcher(start_slurm):
+    slurm = start_slurm(3, KillWait=30, ProctrackType="proctrack/cgroup")
+    job = submit_workers(slurm, f"exec {RUN_IN_SLURM} --launcher mpi -- srun --overlap bash worker")
+    job.cancel()
+    job.wait_for_end()
+    assert len(list(slurm.shared_directory.glob("results/*"))) == 6
+    assert_results(slurm.shared_directory / "results", range(3))

@@ -85,7 +85,9 @@ def test_node_that_was_paused_during_all_restarts_learns_of_them(store, daemons)
         wait_for_exit(supervisor)
 
 
-def test_restarted_ranks_without_state_form_no_second_store(store, daemons):
+@pytest.mark.parametrize("are_others_paused", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the running nodes can refuse the bring-up"))])
+def test_restarted_ranks_without_state_form_no_second_store(store, daemons, are_others_paused):
     def spawn_rank(rank):
         state = ["--state-dir", store.directory / f"state-{rank}"] * (rank < 2)
         return daemons.spawn_rank(rank, "--min-nodes=2", *state)
@@ -98,6 +100,8 @@ def test_restarted_ranks_without_state_form_no_second_store(store, daemons):
         supervisors[rank].kill()
         wait_until(lambda: not (store.directory / f"state-{rank}").exists())
         store.wait_until_protected(3 - rank)
+    if are_others_paused:
+        signal_processes([supervisor.pid for supervisor in supervisors[2:]], signal.SIGSTOP)
     first, _ = spawn_rank(0), spawn_rank(1)
     assert "the store is already running" in first.stderr.readline()
     wait_for_exit(first, 1)

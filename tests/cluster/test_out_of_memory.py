@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from support.guest import GUEST_TESTS_DIRECTORY, run_pytest_in_guest
 from support.system import wait_until
 
@@ -73,3 +75,11 @@ def test_daemons_do_not_inherit_the_adjustment_of_a_worker(store):
 
 def test_kernel_kills_workers():
     run_pytest_in_guest(GUEST_TESTS_DIRECTORY / "guest_out_of_memory.py")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the scan runs only every 0.1 s")
+def test_tasks_are_raised_from_their_start(start_slurm):
+    job = start_slurm(2).submit_job("--nodes=2", script=f"""
+        mayfly run {STORE_OPTIONS} -- srun --overlap cat /proc/self/oom_score_adj""")
+    job.wait_for_end()
+    assert job.read_output().startswith("1000\n1000\n")

@@ -1,7 +1,11 @@
 """Faults of whole nodes, with their slurmd and workers, under a job of an unprivileged user."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
+from support.slurm import FREEZER_DIRECTORY
 from support.system import wait_until
 
 # Each node writes a result. After the file `proceed` appears, the batch host reads all of them.
@@ -124,3 +128,17 @@ def test_down_on_another_node_terminates_the_command(start_slurm):
         mayfly run --interface eth0 --memory 128M --disk 0 -- sh -c '
           srun --overlap --nodes 1 --ntasks 1 --nodelist node1 mayfly down; sleep 600'""")
     job.wait_for_output("mayfly: exit code 125", timeout_seconds=90)
+
+
+@pytest.mark.skipif(not FREEZER_DIRECTORY.is_dir(), reason="needs the freezer of cgroup v1")
+def test_store_of_the_mpi_launcher_survives_the_removal_of_a_node(start_slurm):
+    slurm = start_slurm(3, ProctrackType="proctrack/cgroup")
+    job = slurm.submit_job("--nodes=3", "--no-kill",
+                           script=SCRIPT.replace("mayfly run", "mayfly run --launcher mpi"))
+    job.wait_for_output("written")
+    slurm.power_off_node("node2")
+    slurm.remove_node("node2")
+    time.sleep(10)  # Slurm ends a step within KillWait.
+    assert "mayfly-data" in slurm.hosts["node1"].find_processes().values()
+    (slurm.shared_directory / "proceed").touch()
+    assert_job_completes(slurm, job)
