@@ -86,7 +86,10 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
     const LeasedNode writer = inode.writers.back();
     // The survivor's own writes have ended too, but it may still close the file.
     if (writer.node == shard.get_context().endpoint.get_self() && !is_evicted(shard, writer)) {
-      apply_sync_report(inode, writer, {.synced_serial = UINT64_MAX, .open_serial = UINT64_MAX});
+      apply_sync_report(inode, writer,
+                        {.synced_serial = UINT64_MAX,
+                         .open_serial = UINT64_MAX,
+                         .open_state = OpenState::kClosed});
     }
     remove_writer(inode, writer, WriterExit::kEvicted);
   }

@@ -210,6 +210,21 @@ TEST(LostWriterTest, IsSetOnASoleSurvivor) {
   EXPECT_TRUE(cluster.observer.look_up(name).get().has_lost_writer);
 }
 
+TEST(InterruptionTest, SoleSurvivorConfirmsItsOwnClose) {
+  TestCluster cluster({.node_count = 2});
+  const TestClient& writer = cluster.observer;
+  const EntryName name{kRootDirectory, "file"};
+  const FileHandle handle = writer.create_file(name).get();
+  writer.write_file(handle, 0, "x").get();
+  writer.call(&FileSystem::sync_file, handle).get();
+  cluster.crash_node(kSpare);
+  cluster.run_for(10s);
+  EXPECT_TRUE(writer.look_up(name).get().has_unclosed_writes);
+  writer.close_file(handle).get();
+  EXPECT_FALSE(writer.look_up(name).get().has_unclosed_writes);
+  EXPECT_EQ(writer.look_up(name).get().interruption, WriteInterruption::kNone);
+}
+
 TEST(LostWriterTest, OverwriteBeforeAnEvictionChangesTheSyncCount) {
   NewFile file;
   file.write_at(0);
