@@ -214,8 +214,8 @@ class IsolatedSlurmCluster(SlurmCluster):
         leftovers = []
         for name, host in self.hosts.items():
             if host.is_running():
-                mounts = self.run_as_user("cat", "/proc/mounts", node_name=name).stdout
-                items = [*host.find_processes().values(), *mounts.splitlines()]
+                mounts = self._list_mounts(name) - self._inherited_mounts[name]
+                items = [*host.find_processes().values(), *mounts]
                 leftovers += [(name, item) for item in items if re.search(r"\bmayfly", item)]
                 leftovers += [(name, path) for path in host.get_external_path("/media").iterdir()]
         return leftovers
@@ -240,8 +240,12 @@ class IsolatedSlurmCluster(SlurmCluster):
             self.hosts[name] = Host(name, namespace, bind_mounts | disk_mount | cgroup_mount)
             stack.callback(self.hosts[name].power_off)
         self._controller = self.hosts.pop("controller")
+        self._inherited_mounts = {name: self._list_mounts(name) for name in self.hosts}
         return ["SlurmctldHost=controller",
                 *(f"NodeName={name} CPUs={CPUS_PER_NODE}" for name in self.node_names)]
+
+    def _list_mounts(self, node_name):
+        return set(self.run_as_user("cat", "/proc/mounts", node_name=node_name).stdout.splitlines())
 
     def _create_freezer_mount(self, stack):
         """Returns the bind mount that gives a host its own part of the freezer hierarchy."""
