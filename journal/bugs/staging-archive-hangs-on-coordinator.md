@@ -15,3 +15,4 @@ State: open
   expected failure.
 - **Cost:** none.
 - **Also open:** a node on which writes hang while `stat` returns is awaited like a slow one.
+  A hung node's calls also keep their permits, and can use up a low `--archive-concurrency`.

@@ -10,3 +10,4 @@ State: fixed
 - **Test:** `tests/cluster/test_staging_options.py::test_retry_keeps_the_failed_lines_that_its_filter_excludes` and
   `test_retry_of_a_directory_needs_the_same_filter`; both fail without the fix.
 - **Cost:** the report field `filter`.
+- **Failed attempts:** the first fix still retried the files below an excluded directory.

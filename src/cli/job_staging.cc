@@ -108,6 +108,7 @@ Status JobStaging::check_paths() {
   RETURN_IF_ERROR(normalize_transfers(plan_.transfers));
   for (Transfer& transfer : plan_.transfers) {
     ASSIGN_OR_RETURN(transfer.mount, inspect_destination(transfer.archive_directory));
+    transfer.store_mounts = list_store_mounts(store_);
     // This process decides what is restored, even if its host is no node.
     if (transfer.is_checkpoint && transfer.mount)
       RETURN_IF_ERROR(MountChecker().check_mount(*transfer.mount));

@@ -23,6 +23,13 @@ std::string read_link_target(const std::filesystem::path& path) {
   return target;
 }
 
+/// Resolving the mount itself would block on a paused node. After a restart it can be a symlink.
+std::string resolve_mount(const std::filesystem::path& mount) {
+  const std::string target = read_link_target(mount);
+  const std::filesystem::path mount_path = target.empty() ? mount : mount.parent_path() / target;
+  return join_path(resolve_path(mount_path.parent_path()), mount_path.filename().native());
+}
+
 /// Fails if `path`, taken as a path on this host, names another directory of the store.
 Status check_store_path(const std::string& path, const std::set<std::filesystem::path>& mounts) {
   const Result<std::string> host_path = make_absolute_path(path);
@@ -41,11 +48,7 @@ Status check_store_path(const std::string& path, const std::set<std::filesystem:
 /// them, so it would destroy a source in the store.
 Status check_outside_mount(const Transfer& transfer, const std::filesystem::path& mount) {
   const std::string directory = resolve_path(transfer.archive_directory);
-  // Resolving the mount itself would block on a paused node. After a restart it can be a symlink.
-  const std::string target = read_link_target(mount);
-  const std::filesystem::path mount_path = target.empty() ? mount : mount.parent_path() / target;
-  const std::string resolved_mount =
-      join_path(resolve_path(mount_path.parent_path()), mount_path.filename().native());
+  const std::string resolved_mount = resolve_mount(mount);
   if (is_path_within(directory, resolved_mount)) {
     return make_error(EINVAL, "the archive directory {} is inside the store's mount {}",
                       transfer.archive_directory, mount.string());
@@ -120,6 +123,19 @@ Result<MountSurvey> survey_store_nodes(const StoreAccess& store,
                               find_destination_mount(store, archive_directory), options);
 }
 
+std::vector<std::string> list_store_mounts(const StoreAccess& store) {
+  // Every call of a job carries them. Only nodes that share a host have different ones.
+  constexpr size_t kMaxMountCount = 16;
+  std::set<std::string> mounts;
+  const auto add_mount = [&](const std::string& mount) {
+    if (mounts.size() < kMaxMountCount && !mount.empty() && mounts.insert(mount).second)
+      mounts.insert(resolve_mount(mount));
+  };
+  add_mount(store.get_nearest_node().mount);
+  for (const NodeDescription& node : store.nodes) add_mount(node.mount);
+  return {mounts.begin(), mounts.end()};
+}
+
 void reserve_report_paths(Transfer& transfer, const Arguments& arguments) {
   const ReportPaths& paths = arguments.staging.report_paths;
   reserve_report_path(transfer, paths.report);
@@ -143,6 +159,7 @@ Status run_staging_command(const Arguments& arguments) {
   options.is_interrupted = [&] { return signals.is_pending(); };
   options.prepare_transfer = [&](Transfer& transfer) -> Status {
     reserve_report_paths(transfer, arguments);
+    transfer.store_mounts = list_store_mounts(store);
     const std::string& directory = transfer.archive_directory;
     ASSIGN_OR_RETURN(const MountSurvey survey, survey_store_nodes(store, directory, options));
     transfer.mount = survey.mount;

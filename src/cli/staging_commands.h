@@ -33,6 +33,9 @@ Result<MountSurvey> survey_store_nodes(const StoreAccess& store,
                                        const std::string& archive_directory,
                                        const StagingClientOptions& options);
 
+/// Returns `Transfer::store_mounts`.
+std::vector<std::string> list_store_mounts(const StoreAccess& store);
+
 /// Calls `reserve_report_path` for each file that the command of `arguments` writes.
 void reserve_report_paths(Transfer& transfer, const Arguments& arguments);
 

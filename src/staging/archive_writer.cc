@@ -6,6 +6,7 @@
 
 #include "base/planted_bug.h"
 #include "staging/archive_directories.h"
+#include "staging/symlink_targets.h"
 
 namespace mayfly::staging {
 namespace {
@@ -104,11 +105,14 @@ Task<Status> ArchiveWriter::check_unchanged(const Attributes& source) {
 }
 
 Task<Result<VerifiedCopy>> ArchiveWriter::write_copy(const Attributes& source,
-                                                     const std::string& path) {
+                                                     const std::string& path,
+                                                     std::string directory_path) {
   if (source.type == FileType::kSymlink) {
     CO_ASSIGN_OR_RETURN(const std::string target,
                         co_await call_store("readlink", file_system_.read_symlink(source.id)));
-    co_return co_await write_symlink(source, target, path);
+    const std::string relocated =
+        relocate_symlink_target(attempt_.get_job().transfer, directory_path, target);
+    co_return co_await write_symlink(source, relocated, path);
   }
   context_.publisher.add_progress(attempt_, {.opened_file_count = 1, .opened_bytes = source.size});
   CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());

@@ -20,8 +20,10 @@ class ArchiveWriter {
   /// makes the result of `write_copy` a copy of one version.
   Task<Status> check_unchanged(const Attributes& source);
 
-  /// Creates `path` as a durable copy of `source`, a regular file or a symlink.
-  Task<Result<VerifiedCopy>> write_copy(const Attributes& source, const std::string& path);
+  /// Creates `path` as a durable copy of `source`, a regular file or a symlink. `directory_path` is
+  /// a symlink's directory within the transfer.
+  Task<Result<VerifiedCopy>> write_copy(const Attributes& source, const std::string& path,
+                                        std::string directory_path = "");
 
   /// As `write_copy`, for a symlink to `target` that need not exist any more.
   Task<Result<VerifiedCopy>> write_symlink(const Attributes& source, const std::string& target,

@@ -37,6 +37,7 @@ Json format_entry(const Manifest& manifest, const std::string& path, const Snaps
   object["store_mode"] = entry.attributes.mode;
   if (entry.type == EntryType::kDirectory) return object;
   set_copy(object, manifest.copies.at(path));
+  if (entry.type == EntryType::kSymlink) object["store_size"] = entry.contents.size;
   object["store_mtime_ns"] = entry.attributes.mtime_ns;
   if (entry.is_log) object["log"] = true;
   object["store_file"] = entry.contents.file.value;
@@ -54,6 +55,8 @@ Status parse_entry(const Json& object, Manifest& manifest) {
   RETURN_IF_ERROR(read_copy(object, manifest.copies[path]));
   entry.is_log = object.value("log", Json()) == true;
   entry.contents.size = manifest.copies[path].size;
+  if (object.contains("store_size"))
+    RETURN_IF_ERROR(read_integer(object, "store_size", entry.contents.size));
   RETURN_IF_ERROR(read_integer(object, "store_mtime_ns", entry.attributes.mtime_ns));
   RETURN_IF_ERROR(read_integer(object, "store_file", entry.contents.file.value));
   RETURN_IF_ERROR(read_integer(object, "store_sync_count", entry.contents.sync_count));

@@ -55,7 +55,8 @@ Transfer redirect_transfer(const Transfer& transfer, std::string destination) {
           .store_path = transfer.store_path,
           .filter = transfer.filter,
           .mount = transfer.mount,
-          .accepts_unconfirmed_closes = transfer.accepts_unconfirmed_closes};
+          .accepts_unconfirmed_closes = transfer.accepts_unconfirmed_closes,
+          .store_mounts = transfer.store_mounts};
 }
 
 /// Other users may have access to the parent, but not to the archive.

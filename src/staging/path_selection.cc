@@ -13,6 +13,15 @@ namespace {
 
 constexpr size_t kMaxPartBytes = 512 * kKiB;
 
+/// Returns whether `filter` excludes the file of `record`, or a directory above it.
+bool is_filtered_out(const PathFilter& filter, const FileRecord& record) {
+  for (std::string path = record.path; !path.empty() && path != "/"; path = get_parent_path(path)) {
+    if (filter.is_excluded(path, path != record.path || record.type == EntryType::kDirectory))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Status PathSelection::add_path(std::string_view path) {
@@ -107,8 +116,7 @@ Result<PathSelection> select_failed_paths(const std::string& report_path,
     if (record.marks_unfinished_job) continue;
     if (!record.error && !lacks_sha256) continue;
     if (record.filter_digest.empty()) {
-      const bool is_directory = record.type == EntryType::kDirectory;
-      if (!record.path.empty() && transfer.filter.is_excluded(record.path, is_directory)) continue;
+      if (is_filtered_out(transfer.filter, record)) continue;
     } else if (record.filter_digest != filter_digest) {
       // The report does not name the files below it, so it could not say which are still missing.
       return make_error(

@@ -349,7 +349,8 @@ class Precopier final : public Copier {
   Task<Result<VerifiedCopy>> write_precopy(const Attributes& source, const BatchWork& batch,
                                            const std::string& name, std::string path) {
     const auto write_and_check = [&](const OpenedFile&) -> Task<Result<VerifiedCopy>> {
-      CO_ASSIGN_OR_RETURN(VerifiedCopy copy, co_await writer_.write_copy(source, path));
+      CO_ASSIGN_OR_RETURN(VerifiedCopy copy,
+                          co_await writer_.write_copy(source, path, batch.directory_path));
       Status status = co_await writer_.check_unchanged(source);
       if (status.get_code() == ENOENT) {
         CO_ASSIGN_OR_RETURN(const bool is_replaced, co_await has_entry(batch, name));

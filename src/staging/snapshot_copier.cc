@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "staging/archive_writer.h"
 #include "staging/checkpoint_scan.h"
+#include "staging/symlink_targets.h"
 
 namespace mayfly::staging {
 namespace {
@@ -55,8 +56,14 @@ Task<Result<VerifiedCopy>> write_to_archive(WorkerContext& context, Attempt& att
       .mtime_ns = entry.attributes.mtime_ns,
       .version = UINT64_MAX};
   ArchiveWriter writer(context, attempt, file_system);
-  if (entry.type == EntryType::kSymlink)
-    co_return co_await writer.write_symlink(source, work.symlink_target, work.archive_path);
+  if (entry.type == EntryType::kSymlink) {
+    // A hidden directory has the depth of the one that it stands in for.
+    const Transfer& transfer = attempt.get_job().transfer;
+    const std::string target = relocate_symlink_target(
+        transfer, get_parent_path(strip_directory(work.archive_path, transfer.archive_directory)),
+        work.symlink_target);
+    co_return co_await writer.write_symlink(source, target, work.archive_path);
+  }
   co_return co_await writer.write_copy(source, work.archive_path);
 }
 

@@ -122,7 +122,10 @@ class StageOutCopier final : public Copier {
     std::optional<VerifiedCopy> copy = precopy ? std::optional(precopy->copy) : std::nullopt;
     const CopyMethod method = copy ? CopyMethod::kPrecopied : CopyMethod::kCopied;
     if (!copy) {
-      CO_ASSIGN_OR_RETURN(copy, co_await writer_.write_copy(source, temporary_path));
+      CO_ASSIGN_OR_RETURN(
+          copy, co_await writer_.write_copy(
+                    source, temporary_path,
+                    get_parent_path(strip_directory(path, job_.transfer.archive_directory))));
     }
     CO_RETURN_IF_ERROR(co_await writer_.check_unchanged(source));
     CO_RETURN_IF_ERROR(co_await writer_.confirm_no_successor());

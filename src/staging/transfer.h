@@ -41,6 +41,7 @@ struct Transfer {
   std::vector<std::string> reserved_paths;
   /// A stage-out fails the files whose names exist, because an import may still need those.
   bool keeps_existing_files = false;
+  std::vector<std::string> store_mounts;  ///< See `relocate_symlink_target`.
   /// Is set for the stage-outs of a job with a checkpoint. A renamed directory gets new precopies,
   /// because a commit may need the old ones under their names.
   bool has_committed_precopies = false;

@@ -165,14 +165,14 @@ def test_retry_copies_only_failed_files_and_completes_the_report(filled_store, s
 
 def test_retry_keeps_the_failed_lines_that_its_filter_excludes(filled_store, tmp_path):
     output, report = tmp_path / "out", tmp_path / "report"
-    for name in ("a.tif", "b.h5"):
+    for name in ("a.tif", "b.h5", "scan2/log"):
         (output / name).mkdir(parents=True)
     stage_out = ("stage-out", "/data", output, "--report", report)
     filled_store.run_cli(*stage_out, expected_code=1)
-    for name in ("a.tif", "b.h5"):
+    for name in ("a.tif", "b.h5", "scan2/log"):
         (output / name).rmdir()
-    filled_store.run_cli(*stage_out, "--retry", report, "--exclude", "*.h5")
-    assert read_failures(report).keys() == {"b.h5"}
+    filled_store.run_cli(*stage_out, "--retry", report, "--exclude=*.h5", "--exclude=scan2/")
+    assert read_failures(report).keys() == {"b.h5", "scan2/log"}
     filled_store.run_cli(*stage_out, "--retry", report)
     assert read_report(report).keys() == set(NAMES) and not read_failures(report)
 

@@ -66,6 +66,17 @@ def test_checkpoint_file_with_the_path_of_the_summary_is_not_committed(store, ar
     assert list(read_contents(archive / ".mayfly-partial").values()) == [b"state"]
 
 
+@pytest.mark.parametrize("option", ["--stage-out", "--checkpoint"])
+def test_symlinks_through_the_mount_outlive_the_job(store, archive, option):
+    script = ('mkdir -p "$MAYFLY_ROOT/out/a/b"; cd "$MAYFLY_ROOT/out"; printf 1 > a/model;'
+              'ln -s "$PWD/a/model" last; ln -s "$PWD/a/model" a/b/last; ln -s /etc other')
+    store.run_job(2, option, "/out", archive, "--", "sh", "-c", script)
+    assert os.readlink(archive / "last") == "a/model"
+    assert os.readlink(archive / "other") == "/etc"
+    assert (archive / "a/b/last").read_text() == "1"
+    store.run_cli("recover", archive)
+
+
 def test_partial_directory_is_as_accessible_as_its_parent(store, archive):
     archive.chmod(0o2770)
     script = 'mkdir "$MAYFLY_ROOT/out"; echo result > "$MAYFLY_ROOT/out/report"'
