@@ -51,6 +51,9 @@ TEST(ReprotectionSpaceTest, MigrationsMakeSpaceForStalledBackfill) {
     cluster.clear_filters();
     cluster.run_for(5s);
     cluster.resume_node(kPrimary);
+    // Re-protection counts as stalled only 10 s after the rejoin.
+    EXPECT_FALSE(cluster.get_simulation().run_until(
+        [&] { return cluster.get_latest_view().has_migrations(); }, 9s));
     return cluster.wait_until_protected(60s);
   };
   EXPECT_TRUE(scenario());

@@ -56,6 +56,19 @@ TEST_F(ViewMigrationTest, EvictionAbortsMigrationsAndAllowsNewOnes) {
   EXPECT_TRUE(view.can_apply_step(make_begin_step({0}, {2})));
 }
 
+TEST_F(ViewMigrationTest, WaitingShardBlocksMigrations) {
+  View large_view({0, 1, 2, 3, 4}, 60);
+  const ShardAssignment assignment = large_view.get_assignment({0});
+  large_view.apply_change({.evicted = {assignment.primary.node, assignment.backup.node}});
+  ASSERT_GT(large_view.count_shards(ShardState::kWaiting), 0);
+  ASSERT_GT(large_view.count_shards(ShardState::kProtected), 0);
+  for (ShardId shard; shard.value < large_view.get_shard_count(); ++shard.value) {
+    for (const NodeId node : large_view.get_members()) {
+      EXPECT_FALSE(large_view.can_apply_step({kBegin, shard, {node}}));
+    }
+  }
+}
+
 TEST_F(ViewMigrationTest, NodeIsNeverSourceAndTargetAtOnce) {
   begin_migration({0}, {1});
   EXPECT_FALSE(view.can_apply_step(make_begin_step({1}, {2})));
