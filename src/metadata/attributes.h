@@ -103,10 +103,9 @@ struct AnnotatedAttributes {
 
 /// What a name must refer to when a request takes effect. The default accepts everything.
 struct EntryCondition {
-  bool must_be_absent = false;   ///< As a regular file: an entry of another type is accepted.
-  bool must_be_regular = false;  ///< An entry of another type gives ENOENT.
+  bool must_be_absent = false;
   std::optional<FileId> file;
-  int64_t ctime_ns = 0;  ///< Of `file`.
+  std::optional<int64_t> ctime_ns;  ///< Of `file`.
 };
 
 /// The fields to change; the others keep their values.

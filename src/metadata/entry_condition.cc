@@ -20,11 +20,10 @@ Task<Result<int64_t>> read_ctime(MetadataShard& shard, FileId file) {
 
 Task<Status> check_condition(MetadataShard& shard, const std::optional<Entry>& entry,
                              const EntryCondition& condition) {
-  const bool is_regular = entry && entry->type == FileType::kRegular;
-  if (condition.must_be_absent && is_regular) co_return Error{ECANCELED};
-  if (condition.must_be_regular && !is_regular) co_return Error{ENOENT};
+  if (condition.must_be_absent && entry) co_return Error{ECANCELED};
   if (!condition.file) co_return {};
   if (!entry || entry->file != condition.file) co_return Error{ECANCELED};
+  if (!condition.ctime_ns) co_return {};
   // After the recall no node reaches the file by this name until the latch ends. So a later change
   // of the inode is one to a file that has already lost its name.
   CO_RETURN_IF_ERROR(co_await shard.get_holders().recall_file(entry->file, RecallScope::kName));

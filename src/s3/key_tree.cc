@@ -31,27 +31,36 @@ Task<Result<Object>> find_marker(FileSystem& file_system, FileId directory) {
   co_return make_object(*found);
 }
 
-/// Evaluates `conditions` now, and returns what must still hold when the write takes effect.
+/// Evaluates `conditions` now, and returns the condition that `entry` is still what it is now.
 Task<Result<EntryCondition>> check_write_conditions(FileSystem& file_system, const EntryName& entry,
                                                     const WriteConditions& conditions) {
-  EntryCondition condition{conditions.must_be_absent};
-  if (!conditions.if_match) co_return condition;
-  CO_ASSIGN_OR_RETURN(const Object object, co_await find_object(file_system, entry));
-  CO_RETURN_IF_ERROR(check_if_match(*conditions.if_match, object));
-  condition.file = object.attributes.id;
-  condition.ctime_ns = object.attributes.ctime_ns;
-  co_return condition;
+  if (!conditions.if_match) {
+    const Result<Attributes> found = co_await file_system.look_up(entry.directory, entry.name);
+    if (found.get_code() == ENOENT) co_return EntryCondition{.must_be_absent = true};
+    CO_RETURN_IF_ERROR(found);
+    if (!conditions.must_be_absent || found->type != FileType::kRegular) {
+      co_return EntryCondition{.file = found->id};
+    }
+  } else {
+    CO_ASSIGN_OR_RETURN(const Object object, co_await find_object(file_system, entry));
+    CO_RETURN_IF_ERROR(check_if_match(*conditions.if_match, object));
+    if (!conditions.must_be_absent) {
+      co_return EntryCondition{.file = object.attributes.id,
+                               .ctime_ns = object.attributes.ctime_ns};
+    }
+  }
+  co_return Error{kPreconditionFailed, "the key exists"};
 }
 
-/// Awaits `write`, again if it fails with ECANCELED and `conditions` still hold.
+/// Awaits `write`, again if it fails with ECANCELED and `conditions` still hold. Without an ETag
+/// to match, each such failure means that another write of the name has succeeded.
 Task<Status> write_conditionally(FileSystem& file_system, const EntryName& entry,
                                  const WriteConditions& conditions, ConditionalWrite write) {
-  for (int attempt = 0; attempt < kMaxConditionalAttempts; ++attempt) {
+  for (int attempt = 0; !conditions.if_match || attempt < kMaxConditionalAttempts; ++attempt) {
     CO_ASSIGN_OR_RETURN(const EntryCondition condition,
                         co_await check_write_conditions(file_system, entry, conditions));
     const Status status = co_await write(condition);
     if (status.get_code() != ECANCELED) co_return status;
-    if (conditions.must_be_absent) co_return Error{kPreconditionFailed, "the key exists"};
   }
   co_return Error{kConditionalRequestConflict, "the object is being changed concurrently"};
 }
@@ -70,10 +79,14 @@ Task<Status> delete_marker(FileSystem& file_system, FileId bucket, std::string_v
 Task<Status> delete_file(FileSystem& file_system, FileId bucket, std::string_view key,
                          WriteConditions conditions) {
   CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_entry(file_system, bucket, key));
-  co_return co_await write_conditionally(file_system, entry, conditions, [&](auto condition) {
-    condition.must_be_regular = true;
-    return file_system.unlink_file_if(entry.directory, entry.name, condition);
-  });
+  const auto unlink_object = [&](EntryCondition condition) -> Task<Status> {
+    // The path is walked again, so the file of `condition` has had the key.
+    CO_ASSIGN_OR_RETURN(const Object object, co_await find_key(file_system, bucket, key));
+    // Otherwise the key has been written since, and this deletion counts as earlier.
+    if (object.attributes.id != condition.file && !conditions.if_match) co_return {};
+    co_return co_await file_system.unlink_file_if(entry.directory, entry.name, condition);
+  };
+  co_return co_await write_conditionally(file_system, entry, conditions, unlink_object);
 }
 
 Task<Status> remove_directories(FileSystem& file_system, FileId parent,

@@ -55,7 +55,8 @@ Task<Result<Object>> find_listed_object(FileSystem& file_system, FileId director
                                         const DirectoryEntry& entry);
 
 /// Awaits `write`, which puts a file at `entry` if its argument holds, until `conditions` have held
-/// at that moment or have failed. Removes a directory without objects that has the name.
+/// at that moment or have failed. It can replace only what `entry` was before its call. Removes a
+/// directory without objects that has the name.
 using ConditionalWrite = std::function<Task<Status>(EntryCondition)>;
 Task<Status> replace_entry(FileSystem& file_system, const EntryName& entry,
                            const WriteConditions& conditions, ConditionalWrite write);

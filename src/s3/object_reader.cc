@@ -33,7 +33,10 @@ Task<Status> ObjectReader::open_file() {
   // The registration of a writer outlasts its close.
   CO_ASSIGN_OR_RETURN(const Attributes collected, co_await file_system.collect_attributes(file));
   CO_ASSIGN_OR_RETURN(auto current, co_await file_system.get_annotated_attributes(file));
-  if (!collected.has_writer) current.attributes = collected;
+  // The times stay those that HEAD reports.
+  const Attributes reported = std::exchange(current.attributes, collected);
+  current.attributes.mtime_ns = reported.mtime_ns;
+  current.attributes.ctime_ns = reported.ctime_ns;
   object_ = make_object(current);
   select_range({0, object_.attributes.size});
   co_return {};
@@ -85,9 +88,14 @@ Task<> ObjectReader::fetch_piece(Context& context, FileHandle handle, ByteRange 
 
 Task<Status> ObjectReader::check_unchanged() const {
   const Attributes& opened = object_.attributes;
+  const auto read_attributes =
+      opened.has_writer ? &FileSystem::collect_attributes : &FileSystem::get_attributes;
   CO_ASSIGN_OR_RETURN(const Attributes current,
-                      co_await context_->file_system.get_attributes(opened.id));
-  if (current.registration_count != opened.registration_count ||
+                      co_await (context_->file_system.*read_attributes)(opened.id));
+  const bool has_idle_writer_written =
+      opened.has_writer && !opened.has_unclosed_writes &&
+      (current.has_unclosed_writes || current.sync_count != opened.sync_count);
+  if (has_idle_writer_written || current.registration_count != opened.registration_count ||
       current.truncate_count != opened.truncate_count) {
     co_return make_change_error();
   }

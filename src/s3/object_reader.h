@@ -34,8 +34,8 @@ class ObjectReader {
   /// Discards what has been read ahead.
   void select_range(ByteRange range);
 
-  /// Returns the next piece. Fails with EIO, at the last piece if not before, if the file has been
-  /// truncated or has got a new writer, so only a writer that had it open can change the result.
+  /// Returns the next piece. Fails with EIO, at the last piece if not before, if the file may have
+  /// changed, unless by a writer that already had unclosed writes when the object was opened.
   Task<Result<Piece>> read_piece();
 
  private:

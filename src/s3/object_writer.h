@@ -34,12 +34,11 @@ class ObjectWriter {
   /// Appends what remains of `reader`, and adds it to `hasher` unless that is null.
   Task<Status> append_object(ObjectReader& reader, ContentHasher* hasher);
 
-  /// Waits until at most `max_count` writes are in flight. Returns the first error of a write.
-  Task<Status> wait_for_writes(size_t max_count) const;
-
   /// Makes the entry refer to the data and `metadata`, atomically and if `conditions` hold. Fails
-  /// with ENOENT if the entry's directory has been removed.
-  Task<Status> publish_object(const ObjectMetadata& metadata, const WriteConditions& conditions);
+  /// with ENOENT if the entry's directory has been removed. `check_path`, if set, must succeed
+  /// before each attempt, and no file that has got the name since then is replaced.
+  Task<Status> publish_object(const ObjectMetadata& metadata, const WriteConditions& conditions,
+                              std::function<Task<Status>()> check_path = {});
 
  private:
   /// Writes in flight share it, since they may outlive the writer.
@@ -54,6 +53,7 @@ class ObjectWriter {
 
   static Task<> complete_write(Task<Status> write, WriteBuffer buffer,
                                std::shared_ptr<Progress> progress);
+  Task<Status> wait_for_writes(size_t max_count) const;
 
   Context* context_;
   EntryName entry_;

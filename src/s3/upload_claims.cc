@@ -1,7 +1,6 @@
 #include "s3/upload_claims.h"
 
 #include "s3/key_tree.h"
-#include "s3/text.h"
 #include "s3/write_steps.h"
 
 namespace mayfly::s3 {
@@ -10,11 +9,11 @@ namespace {
 struct Claim {
   uint64_t index = 0;
   EntryName candidate;
-};
 
-std::string_view get_etag(const EntryName& candidate) {
-  return split_pair(candidate.name, '.').first;
-}
+  EntryName get_withdrawn_entry() const {
+    return {candidate.directory, fmt::format("withdrawn-{}", index)};
+  }
+};
 
 /// Frees the space of a file that will not be published. Removing the upload does so too.
 Task<> empty_file(FileSystem& file_system, EntryName entry) {
@@ -25,7 +24,7 @@ Task<> empty_file(FileSystem& file_system, EntryName entry) {
 /// Returns whether the candidate of `claim` is withdrawn, by this call or an earlier one.
 Task<Result<bool>> withdraw_claim(FileSystem& file_system, const Claim& claim) {
   const FileId directory = claim.candidate.directory;
-  const EntryName withdrawn{directory, fmt::format("withdrawn-{}", claim.index)};
+  const EntryName withdrawn = claim.get_withdrawn_entry();
   const Status status = co_await file_system.rename_file(directory, claim.candidate.name, directory,
                                                          withdrawn.name, /*may_replace=*/false);
   if (!status && status.get_code() != ENOENT) co_return status.get_error();
@@ -52,24 +51,30 @@ Task<Result<Claim>> acquire_claim(FileSystem& file_system, const EntryName& cand
   }
 }
 
-Task<Status> move_to_key(Call& call, const EntryName& candidate) {
+Task<Status> move_to_key(Call& call, const Claim& claim) {
   FileSystem& file_system = call.context.file_system;
   CO_ASSIGN_OR_RETURN(const WriteConditions conditions, parse_write_conditions(call.headers));
   CO_ASSIGN_OR_RETURN(const EntryName entry,
                       co_await create_directories(file_system, call.bucket, call.target.key));
-  CO_RETURN_IF_ERROR(co_await check_key_entry(call, entry));
-  const auto rename_candidate = [&](EntryCondition condition) {
-    return file_system.rename_file_if(candidate.directory, candidate.name, entry.directory,
-                                      entry.name, condition);
+  const auto rename_candidate = [&](EntryCondition condition) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await check_key_entry(call, entry));
+    co_return co_await file_system.rename_file_if(claim.candidate.directory, claim.candidate.name,
+                                                  entry.directory, entry.name, condition);
   };
   CO_RETURN_IF_ERROR(co_await replace_entry(file_system, entry, conditions, rename_candidate));
-  co_return co_await check_key_entry(call, entry);
+  const Status status = co_await check_key_entry(call, entry);
+  if (status.get_code() == kServiceUnavailable) {
+    // The directory has moved, so the candidate may never have had the key.
+    const auto [directory, name] = claim.get_withdrawn_entry();
+    std::ignore = co_await file_system.create_whole_file(directory, name, {.mode = kFileMode});
+  }
+  co_return status;
 }
 
 }  // namespace
 
-EntryName make_candidate_entry(Context& context, const Upload& upload, std::string_view etag) {
-  return {upload.directory.id, fmt::format("{}.{:016x}", etag, context.executor.get_random())};
+EntryName make_candidate_entry(Context& context, const Upload& upload) {
+  return {upload.directory.id, fmt::format("candidate-{:016x}", context.executor.get_random())};
 }
 
 Task<Status> publish_candidate(Call& call, const Upload& upload, const EntryName& candidate) {
@@ -80,10 +85,9 @@ Task<Status> publish_candidate(Call& call, const Upload& upload, const EntryName
   if (!claim || claim->candidate != candidate) {
     co_await empty_file(file_system, candidate);
     CO_RETURN_IF_ERROR(claim);
-    if (get_etag(claim->candidate) == get_etag(candidate)) co_return {};
     co_return make_missing_upload_error(upload.id);
   }
-  const Status status = co_await move_to_key(call, candidate);
+  const Status status = co_await move_to_key(call, *claim);
   if (status) co_return {};
   CO_RETURN_IF_ERROR(co_await withdraw_claim(file_system, *claim));
   co_return status.get_code() == ENOENT ? Error{EAGAIN} : status;

@@ -13,12 +13,11 @@
 
 namespace mayfly::s3 {
 
-/// Returns a new name for a candidate with `etag`.
-EntryName make_candidate_entry(Context& context, const Upload& upload, std::string_view etag);
+/// Returns a new name for a candidate.
+EntryName make_candidate_entry(Context& context, const Upload& upload);
 
-/// Moves `candidate` to the request's key, under the request's conditions, or finds that one with
-/// the same ETag has been published. Fails with NoSuchUpload if the upload has ended otherwise, and
-/// with EAGAIN if a new candidate may succeed.
+/// Moves `candidate` to the request's key, under the request's conditions. Fails with NoSuchUpload
+/// if the upload has been published or closed, and with EAGAIN if a new candidate may succeed.
 Task<Status> publish_candidate(Call& call, const Upload& upload, const EntryName& candidate);
 
 }  // namespace mayfly::s3

@@ -23,7 +23,7 @@ Task<Status> append_part(Call& call, const Upload& upload, const Part& part, Obj
 Task<Result<EntryName>> assemble_candidate(Call& call, const Upload& upload,
                                            const std::vector<Part>& parts,
                                            const ObjectMetadata& metadata) {
-  EntryName entry = make_candidate_entry(call.context, upload, metadata.etag);
+  EntryName entry = make_candidate_entry(call.context, upload);
   CO_ASSIGN_OR_RETURN(auto writer, co_await ObjectWriter::create_object(call.context, entry));
   for (const Part& part : parts) {
     CO_RETURN_IF_ERROR(co_await append_part(call, upload, part, writer));

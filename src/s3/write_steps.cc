@@ -26,12 +26,11 @@ Task<Status> check_key_entry(Call& call, const EntryName& expected) {
 
 Task<Status> finish_object(Call& call, ObjectWriter& writer, const ObjectMetadata& metadata) {
   CO_ASSIGN_OR_RETURN(const WriteConditions conditions, parse_write_conditions(call.headers));
-  CO_RETURN_IF_ERROR(co_await writer.wait_for_writes(0));
   CO_RETURN_IF_ERROR(co_await find_bucket(call.context.file_system, call.target.bucket));
-  CO_RETURN_IF_ERROR(co_await check_key_entry(call, writer.get_entry()));
-  const Status status = co_await writer.publish_object(metadata, conditions);
+  const auto check_path = [&] { return check_key_entry(call, writer.get_entry()); };
+  const Status status = co_await writer.publish_object(metadata, conditions, check_path);
   if (!status) co_return status.get_code() == ENOENT ? make_moved_directory_error() : status;
-  co_return co_await check_key_entry(call, writer.get_entry());
+  co_return co_await check_path();
 }
 
 Task<Result<ObjectReader>> open_copy_source(Call& call) {

@@ -94,3 +94,15 @@ def test_download_includes_deferred_writes_of_its_node(start_store):
                 file.write(bytes(MIB))
             assert len(send_request(client, "GET", f"/bucket/{index}")[1]) == 4 * MIB
         os.unlink(file.name)
+
+
+def test_download_fails_if_a_node_with_an_idle_descriptor_writes(shared_store, s3_clients, bucket):
+    path = shared_store.mounts[0] / bucket / "k"
+    write_ends(path, b"A")
+    with open_descriptor(path, os.O_RDWR):
+        assert len(read_object(s3_clients[1], bucket, "k")) == LARGE_SIZE
+        body = s3_clients[1].get_object(Bucket=bucket, Key="k")["Body"]
+        assert body.read(1) == b"A"
+        write_ends(path, b"B")
+        with pytest.raises(BotoCoreError):
+            body.read()

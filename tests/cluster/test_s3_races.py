@@ -105,3 +105,19 @@ def test_put_over_hard_link_lowers_link_count_before_reply(shared_store, s3_clie
         with open(path) as file, begin_put(s3_clients[0], bucket, f"second{index}", 0, b"") as link:
             assert link.recv(12).endswith(b"200")
             assert os.fstat(file.fileno()).st_nlink == 1
+
+
+def test_completion_that_is_repeated_after_a_move_creates_its_key(shared_store, s3_clients, bucket,
+                                                                  executor):
+    for index in range(200):
+        source = shared_store.mounts[1] / bucket / f"incoming{index}"
+        source.mkdir()
+        upload = Upload(s3_clients[0], bucket, f"{source.name}/k")
+        start_time = time.monotonic()
+        upload.add_part(s3_clients[0], 1, b"data")
+        completion = executor.submit(get_error_code, upload.complete_upload, s3_clients[0])
+        time.sleep(random.uniform(0, 2) * (time.monotonic() - start_time))
+        source.rename(source.with_name(f"done{index}"))
+        if completion.result() is not None:
+            upload.complete_upload(s3_clients[2])
+            assert (source / "k").read_bytes() == b"data"
