@@ -101,9 +101,10 @@ Task<Status> extend_over_chunks(MetadataShard& shard, FileId file, Inode& inode,
 /// Keeps only the writers in `kept`, and stores the result of a `poll`. The requests that measure
 /// the size carry this node's epoch, so they also make the chunks' shards commit the pending writes
 /// of evicted nodes and reject later ones. Overwrites need that too: without a writer, the file's
-/// data is cached by version.
+/// data is cached by version. The writers in `published` have synced and reported all their writes.
 Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
-                          std::span<const LeasedNode> kept, std::optional<SyncReport> poll = {}) {
+                          std::span<const LeasedNode> kept, std::optional<SyncReport> poll = {},
+                          std::span<const LeasedNode> published = {}) {
   const auto is_removed = [&](LeasedNode writer) { return !contains_node(kept, writer); };
   const bool asks_all_shards =
       std::ranges::any_of(inode.writers, is_removed) && !is_bug_planted("overwrites_not_fenced");
@@ -112,8 +113,11 @@ Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
   for (const LeasedNode writer : std::vector(inode.writers)) {
     if (!is_removed(writer)) continue;
     // It may have overwritten data without publishing it.
-    inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
-    if (contains_node(inode.deferring_writers, writer)) inode.mtime_ns = inode.ctime_ns;
+    const bool is_deferring = contains_node(inode.deferring_writers, writer);
+    if (is_deferring || !contains_node(published, writer)) {
+      inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
+    }
+    if (is_deferring) inode.mtime_ns = inode.ctime_ns;
     remove_writer(inode, writer,
                   is_evicted(shard, writer) ? WriterExit::kEvicted : WriterExit::kClosed);
   }
@@ -296,12 +300,17 @@ Task<Status> poll_writers(MetadataShard& shard, FileId file) {
                       co_await shard.get_holders().drain_file(file, inode.writers));
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   std::vector<LeasedNode> active_writers;
+  std::vector<LeasedNode> published_writers;
   bool has_new_report = false;
   SyncReport poll;
   for (const auto& [node, reply] : replies) {
     if (!contains_node(inode.writers, node)) continue;
     has_new_report |= apply_sync_report(inode, node, reply.sync);
     if (reply.may_be_writing) active_writers.push_back(node);
+    if (reply.sync.synced_serial == 0 && !reply.sync.has_unsynced_writes &&
+        !is_evicted(shard, node)) {
+      published_writers.push_back(node);
+    }
     poll.has_unsynced_writes |=
         reply.sync.has_unsynced_writes && !is_bug_planted("unsynced_writes_not_polled");
     if (!reply.sync.has_unclosed_writes) continue;
@@ -317,7 +326,7 @@ Task<Status> poll_writers(MetadataShard& shard, FileId file) {
   }
   // The creator cannot report a create whose reply is on its way.
   poll.has_unsynced_writes |= inode.sync_count == 0 && inode.lost_writers.empty();
-  co_return co_await rebuild_size(shard, file, inode, active_writers, poll);
+  co_return co_await rebuild_size(shard, file, inode, active_writers, poll, published_writers);
 }
 
 }  // namespace mayfly

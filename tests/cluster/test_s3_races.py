@@ -81,7 +81,9 @@ def test_put_beside_deletion_of_its_parent_is_no_internal_error(s3_clients, buck
         assert deletion.result()[0] == 204
 
 
-def test_put_into_moved_directory_is_not_acknowledged(shared_store, s3_clients, bucket):
+@pytest.mark.parametrize("outcome", ["acknowledged", pytest.param("any", marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="a failed PUT can leave its file there"))])
+def test_put_creates_no_file_in_moved_directory(shared_store, s3_clients, bucket, outcome):
     directory = shared_store.mounts[1] / bucket
     for index in range(500):
         source, target = directory / f"incoming{index}", directory / f"done{index}"
@@ -91,6 +93,8 @@ def test_put_into_moved_directory_is_not_acknowledged(shared_store, s3_clients, 
             source.rename(target)
             was_moved = (target / "k").exists()
             is_acknowledged = connection.recv(12).endswith(b"200")
+        if is_acknowledged or outcome == "any":
+            assert was_moved or not (target / "k").exists()
         assert not is_acknowledged or was_moved or (source / "k").exists()
         for parent in (source, target):
             (parent / "k").unlink(missing_ok=True)

@@ -67,6 +67,19 @@ TEST_F(ObjectReaderTest, ChangeIsDetectedWhileAClosedWriterIsStillRegistered) {
   EXPECT_EQ(download.get_code(), EIO);
 }
 
+TEST_F(ObjectReaderTest, DownloadThatOvertakesACloseKeepsTheCtime) {
+  const TestFile file = cluster.add_file();
+  const FileHandle handle = observer.open_file(file.id, kWritable).get();
+  observer.write_file(handle, 0, "DATA").get();
+  observer.call(&FileSystem::sync_file, handle).get();
+  const int64_t expected = client.look_up(file.name).get().ctime_ns;
+  cluster.filter_requests<PublishWrites>(kObserver, FrameAction::kDrop);
+  std::ignore = observer.close_file(handle);
+  cluster.run_briefly();
+  client.start_task(download_object(context, file.name)).get();
+  EXPECT_EQ(client.look_up(file.name).get().ctime_ns, expected);
+}
+
 TEST_F(ObjectReaderTest, HoldsNoBufferWhileItWaitsForAnImport) {
   const TestFile file = cluster.add_file();
   SlowImportFileSystem file_system(client.get_file_system());
