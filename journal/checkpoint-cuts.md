@@ -31,6 +31,16 @@ heuristics were the new bugs.
 - Without a declared marker the inference stays. Its order now comes from a message that each node sends to the
   leader before a change.
 
+## Wrong at first
+
+A second tester and a reviewer (both models) found four defects in the first version:
+
+- Any overwrite of an open part before its close was taken for a header update, so the next generation's bytes were
+  committed. With one marker, that now voids the cut if the file has a committed version.
+- The 30 s timeout made a log of a half-written part, over its committed version.
+- A checkpoint that is its own marker waited for a new log without limit.
+- A waiting cut kept a second deleted generation, and a program that used 38% of the store got `ENOSPC`.
+
 ## Not solved
 
 - A successor has the cut's list, but neither its open files nor its clones. It commits the cut only if the files are

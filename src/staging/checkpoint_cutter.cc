@@ -162,7 +162,7 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(DirectoryLoc
   latest_cut_->check_membership();
   const MarkerPolicy::Round round{scan, triggers, *latest_cut_, committed_, executor_.get_time()};
   for (const auto& cut : cuts_) {
-    MarkerPolicy::resolve_open_files(*cut, round);
+    policy_.resolve_open_files(*cut, round);
     cut->files.update_entries(cut->entries);
   }
   Result<CutState> state = choose_cut(round, has_succeeded);
@@ -231,8 +231,16 @@ Task<> CheckpointCutter::add_cut(std::shared_ptr<Cut> cut) {
     return committed != committed_.end() && committed->second == item.second;
   });
   is_confirming_ = true;
+  // A store that is short of space keeps only one deleted generation.
+  bool has_space = true;
+  if (std::ranges::any_of(cuts_, &Cut::is_in_use)) {
+    uint64_t byte_count = 0;
+    for (const auto& [path, entry] : files) byte_count += entry.contents.size;
+    const Result<FileSystemUsage> usage = co_await context_.environment.file_system.get_usage();
+    has_space = usage && usage->available_bytes >= 2 * byte_count;
+  }
   // The commit opens the remaining files, and reports why it cannot.
-  std::ignore = co_await cut->files.open_files(files);
+  if (has_space) std::ignore = co_await cut->files.open_files(files);
   is_confirming_ = false;
   cuts_.push_back(latest_cut_ = std::move(cut));
 }

@@ -13,6 +13,8 @@ using Kind = CutTrigger::Kind;
 constexpr Duration kOpenPartTimeout = 30s;
 /// Calls that complete one marker twice, such as a close and a `utimensat`, are closer than this.
 constexpr Duration kMinGenerationTime = 500ms;
+/// A larger marker may be the checkpoint itself.
+constexpr uint64_t kMaxPlainMarkerSize = 4 * kKiB;
 
 bool is_file(const SnapshotEntry& entry) { return entry.type != EntryType::kDirectory; }
 
@@ -128,16 +130,25 @@ void MarkerPolicy::assign_generations(CutState& cut, const Round& round) const {
     cut.superseded_counts.try_emplace(pattern, count);
 }
 
-/// A file is a part if it has a sibling that is no log, or if the generation has nothing else.
+/// A file is a part if it has a sibling that is no log, if it has replaced committed bytes, or if
+/// the generation has nothing else.
 bool MarkerPolicy::may_open_parts_be_logs(const CutState& cut, const Snapshot& committed) const {
   std::set<std::string> part_patterns;
   bool has_new_part = false;
+  uint64_t max_marker_size = kMaxPlainMarkerSize;
+  for (const auto& [path, entry] : cut.entries) {
+    if (!cut.open_parts.contains(entry.contents.file)) continue;
+    if (may_replace_committed_bytes(committed, path, entry.contents)) return false;
+    max_marker_size = std::max(max_marker_size, entry.contents.size);
+  }
   for (const auto& [path, entry] : committed) {
     if (!cut.entries.contains(path)) part_patterns.insert(get_pattern(path));
   }
   for (const auto& [path, entry] : cut.entries) {
-    if (!is_file(entry) || cut.open_parts.contains(entry.contents.file) || is_marker(path))
+    if (!is_file(entry) || cut.open_parts.contains(entry.contents.file) ||
+        (is_marker(path) && entry.contents.size <= max_marker_size)) {
       continue;
+    }
     part_patterns.insert(get_pattern(path));
     const SnapshotEntry* old = find_entry(committed, path);
     has_new_part = has_new_part || old == nullptr || *old != entry;
@@ -245,7 +256,7 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
   return cut;
 }
 
-void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) {
+void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
   for (const CutTrigger& trigger : round.triggers) {
     if (cut.is_void || !cut.empty_markers.contains(trigger.file)) continue;
     cut.is_void = trigger.kind != Kind::kClose;
@@ -266,11 +277,19 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) {
       closed_parts[file] = entry;
     }
   }
-  // A close may update a part's header, but if closed files are overwritten too, the next
-  // generation has begun.
-  const auto is_closed_part = [&](FileId file) { return closed_parts.contains(file); };
-  cut.is_void = cut.is_void || (std::ranges::any_of(cut.overwritten_files, is_closed_part) &&
-                                !std::ranges::includes(cut.open_parts, cut.overwritten_files));
+  // A close may update a new part's header, and a worker with a marker of its own may finish its
+  // part. Any other overwrite may belong to the next generation.
+  const auto marker_count = std::ranges::count_if(cut.entries, [this](const auto& item) {
+    return is_file(item.second) && is_marker(item.first);
+  });
+  const bool has_overwritten_closed_file =
+      !std::ranges::includes(cut.open_parts, cut.overwritten_files);
+  for (const auto& [path, entry] : cut.entries) {
+    const FileId file = entry.contents.file;
+    if (!closed_parts.contains(file) || !cut.overwritten_files.contains(file)) continue;
+    cut.is_void = cut.is_void || has_overwritten_closed_file ||
+                  (marker_count == 1 && round.committed.contains(path));
+  }
   if (cut.is_void) return;
   for (auto& [path, entry] : cut.entries) {
     const auto closed = closed_parts.find(entry.contents.file);

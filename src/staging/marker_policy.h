@@ -56,7 +56,7 @@ class MarkerPolicy {
   Result<CutState> amend_cut(const Round& round) const;
 
   /// Updates `cut` with the files that it waits for.
-  static void resolve_open_files(CutState& cut, const Round& round);
+  void resolve_open_files(CutState& cut, const Round& round) const;
 
  private:
   /// A file that has been open, without a sync, at all markers since `first_time`.

@@ -310,6 +310,9 @@ Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
 }
 
 PrecopyTables::PrecopyTables(const StagingEnvironment& environment) : environment_(environment) {
+  environment.endpoint.handle_calls<QueryLocationUse>([this](CallContext&, QueryLocationUse query) {
+    return serve_location_query(tables_, std::move(query));
+  });
   environment.endpoint.handle_messages<SweepPrecopies>([this](NodeId, SweepPrecopies request) {
     PrecopyTable& table = get_table(request.job);
     environment_.executor.spawn(table.sweep_entries(std::move(request)));

@@ -1,6 +1,7 @@
 // Which states of a checkpoint with a declared marker are committed.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "staging/marker_cluster.h"
 
@@ -129,6 +130,41 @@ TEST(DeclaredMarkerEndTest, MarkerWithAnOpenPartIsNotCommittedAtTheEnd) {
     EXPECT_FALSE(cluster.finish_job(has_succeeded));
     EXPECT_EQ(cluster.get_checkpoint_after(0s), Contents());
   }
+}
+
+TEST_F(DeclaredMarkerTest, OpenPartThatIsOverwrittenAfterTheMarkerIsNotCommitted) {
+  const Contents first = save_generation("1");
+  get_simulation().run_for(2s);
+  const std::array parts = {open_file("part0", "2"), open_file("part1", "2")};
+  save_file("DONE", "2");
+  run_call(write_text_at(get_survivor(), parts[0], 0, "3"));
+  for (const FileHandle part : parts) close_file(part);
+  EXPECT_EQ(get_checkpoint_after(2s), first);
+}
+
+TEST_F(DeclaredMarkerTest, OpenPartNeverReplacesItsCommittedVersionByTimeoutAlone) {
+  save_file("model", "whole");
+  save_generation("1");
+  get_simulation().run_for(2s);
+  open_file("model", "ha");
+  save_generation("2");
+  EXPECT_EQ(get_checkpoint_after(2min)["model"], "whole");
+}
+
+TEST(ExpectedFailureTest, NewPartThatStaysOpenAfterTheMarkerIsNoLog) {
+  MarkerCluster cluster;
+  cluster.open_file("model", "ha");
+  for (const char* name : {"optimizer", "DONE"}) cluster.save_file(name, "1");
+  const bool is_committed = cluster.get_checkpoint_after(2min).contains("DONE");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed), "is_committed");
+}
+
+TEST_F(DeclaredMarkerTest, DeathOfALogsWriterKeepsAMarkerThatIsTheCheckpoint) {
+  const FileHandle log = open_file("log", "started");
+  save_file("DONE", make_large_part('1'));
+  mark_killed_writer("log");
+  close_file(log);
+  EXPECT_TRUE(get_checkpoint_after(2s).contains("DONE"));
 }
 
 TEST_F(DeclaredMarkerTest, RewrittenMarkerStillWaitsForAnOpenSibling) {
