@@ -126,3 +126,35 @@ def test_report_has_an_attempt_without_a_report(run_job, tmp_path):
     run_job('Path("results/first").touch(); Path("state/DONE").touch(); sys.exit(99)')
     run_job('Path("results/second").touch()', "--report", tmp_path / "report")
     assert "first" in read_report(tmp_path / "report")
+
+
+@expect_failure("a marker is visible before its cut, so a process that polls it can overtake it")
+def test_part_that_follows_a_visible_marker_is_not_committed_with_it(run_job, tmp_path):
+    run_job("""
+Path("state/part").write_text("1")
+with open("state/DONE", "wb", buffering=0) as marker:
+    marker.write(b"1")
+    Path("state/part").write_text(str(int(Path("state/DONE").read_text()) + 1))
+sys.exit(99)""", "--checkpoint-marker", "DONE")
+    assert [path.read_text() for path in tmp_path.glob("state/part")] in ([], ["1"])
+
+
+@expect_failure("files that are added to a saved directory are published one by one", strict=False)
+def test_restart_does_not_publish_a_success_file_before_its_part(store, spawn_job, run_job,
+                                                                 tmp_path):
+    job = spawn_job("""
+os.makedirs("results/scan/meta")
+Path("state/DONE").write_text("1")
+wait_for_commit("DONE", "1")
+Path("part").write_bytes(b"x" * (16 << 20))
+os.rename("part", "results/scan/part")
+Path("results/scan/meta/_SUCCESS").touch()
+while not any("_SUCCESS" in path.read_text() for path in archive.glob(".mayfly-*/files-*")):
+    time.sleep(0.05)
+print("saved", flush=True)
+time.sleep(300)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "8M")
+    job.stdout.readline()
+    kill_job(store, job)
+    run_job("")
+    scan = tmp_path / "results/scan"
+    assert (scan / "part").exists() or not (scan / "meta/_SUCCESS").exists()

@@ -1,0 +1,11 @@
+# A part that stays open after the marker can count as a log
+
+State: open
+
+- **Found by:** a review of the code (a model).
+- **Symptom:** It is committed without the bytes that the program still buffers: after 30 s if it is new and has no
+  sibling, and otherwise once later markers have followed it.
+- **Cause:** Nothing in the store tells such a part from a log, and a log must not prevent commits.
+- **Fix:** None.
+- **Test:** `tests/staging/declared_marker_test.cc`, `NewPartThatStaysOpenAfterTheMarkerIsNoLog`, expected to fail.
+- **Cost:** None.
