@@ -212,6 +212,26 @@ TEST(RecoveryRuleTest, DeletedAndMovedDirectoriesDoNotReturn) {
   });
 }
 
+// Each node walks two directories at most, so the primaries of the deeper ones refuse them.
+TEST(RecoveryRuleTest, MovedDirectoryThatItsPrimaryNeverWalkedDoesNotReturn) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    DrainCluster cluster(4, seed);
+    FileId parent = kRootDirectory;
+    std::string path;
+    for (int depth = 0; depth < 24; ++depth) {
+      parent =
+          cluster.run_on_survivor(cluster.get_survivor().make_directory(parent, "a", 0755))->id;
+      path += "/a";
+    }
+    ASSERT_TRUE(cluster.start_job({{Direction::kStageOut, "/output", "/a"}}));
+    cluster.get_simulation().run_for(5s);
+    ASSERT_EQ(cluster.recover_copy("/output").get_tree("/output").size(), 23U);
+    ASSERT_TRUE(cluster.run_on_survivor(rename_store_file(cluster.get_survivor(), path, "/b")));
+    cluster.get_simulation().run_for(10s);
+    EXPECT_EQ(cluster.recover_copy("/output").get_tree("/output").size(), 22U) << seed;
+  }
+}
+
 TEST_F(RecoveryTest, FileAndDirectoryReplaceEachOtherBeforeAnySweep) {
   save_nested_file("/data/volume");
   get_archive().set_faults({.before_operation = [](const Operation& operation) {
