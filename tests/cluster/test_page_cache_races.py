@@ -358,10 +358,19 @@ def test_allocation_succeeds_during_continuous_remote_truncates(start_store):
             function(*arguments)
             return True
 
+    def allocate_and_check(descriptor):
+        assert has_succeeded(os.posix_fallocate, descriptor, 0, random.randint(1, 9999))
+
+    def make_worker(function, *arguments):
+        return lambda: (function(*arguments), sleep_briefly())
+
     with contextlib.ExitStack() as stack:
-        local, remote = (stack.enter_context(open(mount / "file", "w+b")).fileno()
-                         for mount in store.mounts[:2])
-        with repeat_in_processes(lambda: has_succeeded(os.ftruncate, remote, 0),
-                                 lambda: has_succeeded(send_contents, local)):
-            for _ in count_rounds():
-                assert has_succeeded(os.posix_fallocate, local, 0, 5000)
+        workers = []
+        for name in map(str, range(6)):  # The race depends on which node has the inode.
+            local, remote = (stack.enter_context(open(mount / name, "w+b")).fileno()
+                             for mount in store.mounts[:2])
+            workers += [make_worker(has_succeeded, os.ftruncate, remote, 0),
+                        make_worker(has_succeeded, send_contents, local),
+                        make_worker(allocate_and_check, local)]
+        with repeat_in_processes(*workers, max_seconds=10):
+            time.sleep(10)
