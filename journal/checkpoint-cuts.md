@@ -33,13 +33,17 @@ heuristics were the new bugs.
 
 ## Wrong at first
 
-A second tester and a reviewer (both models) found four defects in the first version:
+A second tester and a reviewer (both models) found eight defects in the first version:
 
 - Any overwrite of an open part before its close was taken for a header update, so the next generation's bytes were
   committed. With one marker, that now voids the cut if the file has a committed version.
 - The 30 s timeout made a log of a half-written part, over its committed version.
 - A checkpoint that is its own marker waited for a new log without limit.
 - A waiting cut kept a second deleted generation, and a program that used 38% of the store got `ENOSPC`.
+- A marker that was emptied, and closed by a failure, ended half a generation.
+- A part that was open but still wholly in a stdio buffer was committed with its old contents.
+- An `fsync` through a second descriptor did not complete the marker, so its late close cut a later state.
+- A marker that was created with `O_RDONLY` was never complete.
 
 ## Not solved
 

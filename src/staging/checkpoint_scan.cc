@@ -139,8 +139,10 @@ class Scanner {
     if (is_synced(*attributes) && attributes->interruption != WriteInterruption::kNone) {
       scan_.interrupted_paths.insert(path);
     }
-    if (is_synced(*attributes) && attributes->has_writer && attributes->size == 0)
+    if (is_synced(*attributes) && attributes->has_writer &&
+        (attributes->size == 0 || !attributes->has_unclosed_writes)) {
       scan_.unwritten_paths.insert(path);
+    }
     (is_synced(*attributes) ? scan_.synced : scan_.unsynced)[std::move(path)] = {
         type,
         get_content_version(*attributes),

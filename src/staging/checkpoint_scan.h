@@ -17,7 +17,7 @@ struct CheckpointScan {
   std::set<std::string> abandoned_paths;    ///< The unsynced files whose writer has died.
   std::set<std::string> unconfirmed_paths;  ///< The synced ones with `WriteInterruption::kUnknown`.
   std::set<std::string> interrupted_paths;  ///< The synced ones with any `WriteInterruption`.
-  std::set<std::string> unwritten_paths;    ///< The synced ones that are empty and have a writer.
+  std::set<std::string> unwritten_paths;    ///< The synced ones whose writer has not written yet.
   /// The last components of the entries whose changes nodes have announced since the previous scan.
   std::set<std::string> announced_names;
   /// The store's root, and the directories from there to the checkpoint's, as far as they exist.

@@ -51,7 +51,8 @@ bool replaces_committed_bytes(const MarkerPolicy::Round& round, const std::strin
 
 // A shell closes a duplicate before the program writes, which leaves an open file synced and empty.
 bool MarkerPolicy::is_open(const CheckpointScan& scan, const std::string& path) const {
-  return scan.unsynced.contains(path) || (scan.unwritten_paths.contains(path) && !is_marker(path));
+  return scan.unsynced.contains(path) || (scan.unwritten_paths.contains(path) && !is_marker(path) &&
+                                          scan.synced.at(path).contents.size == 0);
 }
 
 std::map<std::string, Kind> MarkerPolicy::find_completed_markers(const Round& round) const {
@@ -66,6 +67,9 @@ std::map<std::string, Kind> MarkerPolicy::find_completed_markers(const Round& ro
   std::map<std::string, Kind> markers;
   for (const auto& [path, entry] : round.scan.synced) {
     if (kinds.empty() || !is_file(entry) || !is_marker(path)) continue;
+    // A program that has emptied its marker may have failed before writing it.
+    const SnapshotEntry* old = find_entry(round.committed, path);
+    if (entry.contents.size == 0 && old != nullptr && old->contents.size != 0) continue;
     if (is_root_renamed) markers[path] = Kind::kMarker;
     for (std::string ancestor = path; !ancestor.empty(); ancestor = get_parent_path(ancestor)) {
       const auto found = kinds.find(round.scan.synced.at(ancestor).contents.file);
@@ -165,8 +169,11 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
   const std::string marker_pattern = get_pattern(markers.begin()->first);
   CutState cut;
   std::set<std::string> closed_patterns;
+  std::set<std::string> rewritten_patterns;
   for (const auto& [path, entry] : round.scan.synced) {
     if (!is_open(round.scan, path)) closed_patterns.insert(get_pattern(path));
+    if (round.previous.entries.contains(path) && !extends_cut(round.previous, path, entry))
+      rewritten_patterns.insert(get_pattern(path));
   }
   std::map<FileId, OpenFile> open_files;
   for (auto& [path, entry] : round.scan.get_all_entries()) {
@@ -185,6 +192,12 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
       if ((!open_files[file].is_log || is_marker(path)) &&
           !is_bug_planted("cut_ignores_open_parts"))
         cut.open_parts.insert(file);
+    } else if (round.scan.unwritten_paths.contains(path) && !is_marker(path) &&
+               rewritten_patterns.contains(get_pattern(path))) {
+      // Its new contents may be in the program's buffer, unless it was open at an earlier marker.
+      OpenFile& open_file = open_files[file] = track_open_file(round, path, entry, "", true);
+      open_file.is_log = false;
+      if (round.time - open_file.first_time < kMinGenerationTime) cut.open_parts.insert(file);
     }
     cut.entries.emplace_hint(cut.entries.end(), path, entry);
   }

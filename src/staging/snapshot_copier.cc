@@ -73,7 +73,10 @@ Task<Result<VerifiedCopy>> copy_snapshot_file(WorkerContext& context, Attempt& a
                                               FileSystem& file_system, const SnapshotWork& work) {
   const ContentVersion& contents = work.entry.contents;
   const bool is_cloning = work.archive_path.empty();
-  const bool reads_original = work.entry.type == EntryType::kRegular && (is_cloning || !work.clone);
+  // An empty file of a cut has nothing to protect, so it may be truncated without a clone.
+  const bool is_known_empty = work.is_protected && contents.size == 0;
+  const bool reads_original =
+      !is_known_empty && work.entry.type == EntryType::kRegular && (is_cloning || !work.clone);
   const auto check_original = [&] {
     if (work.is_protected) return check_open_file(file_system, contents, std::nullopt);
     return work.entry.is_log

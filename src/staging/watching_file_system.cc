@@ -131,13 +131,18 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     if (opened) {
       add_entry(entry, opened->attributes.id, FileType::kRegular);
       add_handle(*opened, options.truncates || opened->attributes.sync_count == 0);
+      if (!options.is_writable && opened->attributes.size == 0) {
+        handles_.erase(opened->handle);  // No write can follow.
+        co_await wait_for_rounds({opened->attributes.id, Kind::kMarker});
+      }
     }
     co_return opened;
   }
 
   Task<Result<OpenedFile>> open_file(FileId file, OpenOptions options) override {
-    return options.is_writable || options.truncates ? open_for_writing(file, options)
-                                                    : get_target().open_file(file, options);
+    return options.is_writable || options.truncates || is_watched({file})
+               ? open_and_track(file, options)
+               : get_target().open_file(file, options);
   }
 
   Task<Status> write_file(FileHandle handle, uint64_t offset,
@@ -177,6 +182,8 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Status> sync_file(FileHandle handle) override {
+    if (const auto found = handles_.find(handle); found != handles_.end())
+      adopt_writes(found->second);
     return run_sync(&FileSystem::sync_file, handle, false);
   }
 
@@ -196,7 +203,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     kSyncedEmpty,  ///< A close or sync has followed `kEmptied`.
     kWritten,
   };
-  struct WritableHandle {
+  struct TrackedHandle {
     FileId file;
     HandleState state = HandleState::kSynced;
   };
@@ -269,9 +276,10 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     co_return status;
   }
 
-  Task<Result<OpenedFile>> open_for_writing(FileId file, OpenOptions options) {
+  Task<Result<OpenedFile>> open_and_track(FileId file, OpenOptions options) {
+    const FileId changed_file = options.is_writable || options.truncates ? file : FileId();
     Result<OpenedFile> opened =
-        co_await run_mutation(WatchedMutation({file}), options.truncates ? 0 : kNoOffset,
+        co_await run_mutation(WatchedMutation({changed_file}), options.truncates ? 0 : kNoOffset,
                               [&] { return get_target().open_file(file, options); });
     if (opened) add_handle(*opened, options.truncates);
     co_return opened;
@@ -296,6 +304,17 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     co_return co_await run_mutation(WatchedMutation({file}), offset, std::move(call));
   }
 
+  /// An fsync covers the writes of all handles of its file.
+  void adopt_writes(TrackedHandle& synced) {
+    if (synced.state == HandleState::kWritten || !is_watched({synced.file})) return;
+    for (auto& [handle, other] : handles_) {
+      if (&other == &synced || other.file != synced.file || other.state != HandleState::kWritten)
+        continue;
+      other.state = HandleState::kSynced;
+      synced.state = HandleState::kWritten;
+    }
+  }
+
   Task<Status> run_sync(SyncMethod method, FileHandle handle, bool releases_handle) {
     using enum HandleState;
     const auto call = [&] { return (get_target().*method)(handle); };
@@ -316,7 +335,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   CheckpointWatches& watches_;
-  absl::flat_hash_map<FileHandle, WritableHandle> handles_;
+  absl::flat_hash_map<FileHandle, TrackedHandle> handles_;
 };
 
 }  // namespace

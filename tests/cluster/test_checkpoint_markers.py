@@ -8,6 +8,7 @@ import pytest
 MARKER_COMMANDS = {
     "redirection": "echo $1 > state/DONE",
     "empty": ": > state/DONE",
+    "read_only": "rm -f state/DONE; flock state/DONE true",
     "touch": "touch state/DONE",
     "rename": "echo $1 > state/next; mv state/next state/DONE",
     "symlink": "ln -sf part$1 state/DONE",

@@ -86,7 +86,7 @@ TEST_F(DeclaredMarkerTest, RenameCompletesAMarker) {
 }
 
 TEST_F(DeclaredMarkerTest, UnwrittenMarkerIsCompleteOnlyOnceItIsReleased) {
-  const Contents first = save_generation("1");
+  const Contents first = save_generation("");
   save_file("part0", "2");
   const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), "/state/DONE"));
   const FileHandle marker =
@@ -96,7 +96,7 @@ TEST_F(DeclaredMarkerTest, UnwrittenMarkerIsCompleteOnlyOnceItIsReleased) {
   EXPECT_EQ(get_checkpoint_after(2min), first);
   save_file("part0", "3");  // The kernel releases a handle after its close has returned.
   close_file(marker);
-  EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", ""}, {"part0", "2"}, {"part1", "1"}}));
+  EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", ""}, {"part0", "2"}, {"part1", ""}}));
 }
 
 TEST_F(DeclaredMarkerTest, CommitHasTheSyncedRecordsOfAnOpenLog) {
@@ -165,6 +165,35 @@ TEST_F(DeclaredMarkerTest, DeathOfALogsWriterKeepsAMarkerThatIsTheCheckpoint) {
   mark_killed_writer("log");
   close_file(log);
   EXPECT_TRUE(get_checkpoint_after(2s).contains("DONE"));
+}
+
+TEST_F(DeclaredMarkerTest, MarkerThatIsOnlyEmptiedEndsNoGeneration) {
+  const Contents first = save_generation("1");
+  get_simulation().run_for(2s);
+  const FileHandle marker = open_file("DONE", "");
+  save_file("part0", "2");
+  close_file(marker);
+  EXPECT_EQ(get_checkpoint_after(2s), first);
+}
+
+TEST_F(DeclaredMarkerTest, MarkerWaitsForAnOpenSiblingThatHasNotBeenWritten) {
+  const Contents first = save_generation("1");
+  get_simulation().run_for(2s);
+  save_file("part0", "2");
+  const FileId part = *run_on_survivor(resolve_store_path(get_survivor(), "/state/part1"));
+  ASSERT_TRUE(run_on_survivor(get_survivor().open_file(part, {.is_writable = true})));
+  save_file("DONE", "2");
+  EXPECT_EQ(get_checkpoint_after(2s), first);
+}
+
+TEST_F(DeclaredMarkerTest, SyncThroughAnotherHandleCompletesTheMarkerOnce) {
+  save_file("part", "1");
+  const FileHandle writer = open_file("DONE", "1");
+  const FileId marker = *run_on_survivor(resolve_store_path(get_survivor(), "/state/DONE"));
+  run_call(get_survivor().sync_file(run_on_survivor(get_survivor().open_file(marker, {}))->handle));
+  save_file("part", "2");
+  close_file(writer);
+  EXPECT_EQ(get_checkpoint_after(2s), (Contents{{"DONE", "1"}, {"part", "1"}}));
 }
 
 TEST_F(DeclaredMarkerTest, RewrittenMarkerStillWaitsForAnOpenSibling) {
