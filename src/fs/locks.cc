@@ -159,7 +159,14 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
   const bool is_known_owner = may_hold_locks(file, owner);
   // The owner is noted first: a request that times out may still take the lock.
   const CallingProcess process = co_await CurrentProcess();
-  LockHolder& holder = add_holder(file, owner, handle, process);
+  const auto get_holder = [&]() -> LockHolder& {
+    // The pending unlock of a closed handle must not bind a later local lock to that handle.
+    LockHolder* known = find_holder(file, owner);
+    const bool keeps_handle =
+        known != nullptr && known->local_grant && request.lock.range.type == LockType::kUnlocked;
+    return keeps_handle ? *known : add_holder(file, owner, handle, process);
+  };
+  LockHolder& holder = get_holder();
   holder.is_sent = true;
   if (request.lock.is_flock(LockType::kExclusive)) {
     holder.may_exclude_readers = true;
@@ -181,12 +188,10 @@ Task<Result<SetLock::Reply>> send_lock(Client& client, FileState& file, FileHand
   if (reply.get_code() == EROFS && !is_known_owner) remove_holder(file, owner);
   // The locks have ended with the file, and the unlock must end their fence.
   if (is_file_gone(reply.get_code()) && request.lock.range.type == LockType::kUnlocked) {
-    record_reply(client, file, add_holder(file, owner, handle, process), request.lock, {},
-                 scope.lease);
+    record_reply(client, file, get_holder(), request.lock, {}, scope.lease);
   }
   CO_RETURN_IF_ERROR(reply);
-  record_reply(client, file, add_holder(file, owner, handle, process), request.lock, *reply,
-               scope.lease);
+  record_reply(client, file, get_holder(), request.lock, *reply, scope.lease);
   if (!reply->owner_has_locks) co_return reply;
   const NodeId primary = client.node.get_view().get_assignment(file.get_shard()).primary.node;
   while (!co_await client.node.membership.wait_for_epoch(reply->epoch, primary,
@@ -290,6 +295,12 @@ Task<Result<bool>> serve_await_unlock(Client& client, AwaitUnlock request) {
   co_return co_await wait_for_release(*file, request.owner, holder->handle, deadline);
 }
 
+void begin_unlock(FileState& file, const FileLock& lock) {
+  if (LockHolder* holder = find_holder(file, lock.owner)) {
+    holder->held_ranges = overlay_lock_range(holder->held_ranges, lock.range);
+  }
+}
+
 Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& file,
                                                    FileHandle handle, FileLock lock, LockMode mode,
                                                    RequestScope scope) {
@@ -308,9 +319,8 @@ Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& fi
       }
     }
     LockHolder* holder = find_holder(file, lock.owner);
-    // Between two attempts of one unlock, `is_unlocking` is set and none is in flight.
-    if (holder != nullptr && is_unlock &&
-        (!holder->is_unlocking || holder->unlock_count > 0 || !holder->local_grant)) {
+    // A local lock may have been granted since `begin_unlock`.
+    if (holder != nullptr && is_unlock && !holder->local_grant) {
       holder->held_ranges = overlay_lock_range(holder->held_ranges, lock.range);
     }
     if (holder != nullptr && !is_unlock) CO_RETURN_IF_ERROR(check_holder(client, file, *holder));

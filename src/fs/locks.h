@@ -42,4 +42,7 @@ void record_flush(const Client& client, FileState& file, FileHandle handle, Lock
 /// Notes that the release of `handle` has begun.
 void record_close(const Client& client, FileState& file, FileHandle handle);
 
+/// Must precede the first `request_lock` of an unlock, which then spares later local locks.
+void begin_unlock(FileState& file, const FileLock& lock);
+
 }  // namespace mayfly

@@ -15,6 +15,7 @@ namespace {
 // Unlocking and unregistering have no deadline: what they abandoned would last as long as the node.
 
 Task<Status> unlock_range(Client& client, FileRef file, FileHandle handle, FileLock lock) {
+  begin_unlock(*file, lock);
   CO_RETURN_IF_ERROR(co_await retry_operation(client.node, {}, [&](RequestScope scope) {
     return request_lock(client, *file, handle, lock, LockMode::kTry, scope);
   }));

@@ -208,6 +208,31 @@ TEST(SurvivorPosixLocksTest, LocalLocksNameTheirProcessAndTakePartInDeadlocks) {
   EXPECT_EQ(second.get_code(), EDEADLK);
 }
 
+TEST(SurvivorPosixLocksTest, PendingClosesSpareALaterLocalLock) {
+  for (const bool is_writable : {false, true}) {
+    for (const bool closes_again : {false, true}) {
+      LastNodeScenario scenario(LockKind::kPosix);
+      const TestClient& reader = scenario.reader;
+      const FileHandle handle =
+          reader.open_file(scenario.file.id, {.is_writable = is_writable}).get();
+      reader.set_lock(handle, scenario.make_lock(kShared)).get();
+      scenario.lose_peer();
+      const auto close_descriptor = [&](FileHandle closed) {
+        // For a writable handle, both calls time out and continue in the background.
+        std::ignore = reader.set_lock(closed, scenario.make_lock(kUnlocked)).get_code();
+        std::ignore = reader.close_file(closed).get_code();
+      };
+      close_descriptor(handle);
+      if (closes_again) close_descriptor(reader.open_file(scenario.file.id).get());
+      ASSERT_EQ(scenario.lock_locally(kShared), 0);
+      scenario.cluster.rejoin_node(kSpare);
+      scenario.cluster.run_for(2s);
+      EXPECT_EQ(scenario.lock_remotely(kExclusive).get_code(), EAGAIN)
+          << "is_writable=" << is_writable << " closes_again=" << closes_again;
+    }
+  }
+}
+
 TEST_P(SurvivorLocksTest, QueriesEndAfterAThirdMemberHasJoined) {
   LastNodeScenario scenario(GetParam(), 3);
   scenario.cluster.rejoin_node(LastNodeScenario::kThirdNode);
