@@ -158,3 +158,12 @@ time.sleep(300)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "8M")
     run_job("")
     scan = tmp_path / "results/scan"
     assert (scan / "part").exists() or not (scan / "meta/_SUCCESS").exists()
+
+
+@expect_failure("a new marker that a failure closes unwritten looks like an empty marker")
+def test_unwritten_new_marker_ends_no_generation(run_job, tmp_path):
+    run_job("""
+with open("state/DONE", "w"):
+    Path("state/part0").write_text("1")
+    sys.exit(99)""", "--checkpoint-marker", "DONE")
+    assert not (tmp_path / "state/DONE").exists()
