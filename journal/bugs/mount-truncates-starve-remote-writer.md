@@ -7,7 +7,7 @@ State: open
   truncates a second.
 - **Cause:** the recall of the next truncate overtakes the reply to `AddWriter`, so the node discards every
   grant.
-- **Fix:** none; it was not tried. The other race tests end their truncates after 6 s.
+- **Fix:** none; it was not tried. The test that found it now ends its truncates after 6 s.
 - **Test:**
   `tests/cluster/test_page_cache_races.py::test_allocation_succeeds_during_continuous_remote_truncates`; an
   expected failure.

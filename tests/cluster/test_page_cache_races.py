@@ -42,7 +42,7 @@ def sleep_briefly():
 
 
 @contextlib.contextmanager
-def repeat_in_processes(*functions, max_seconds=2 * RACE_SECONDS):
+def repeat_in_processes(*functions, max_seconds=300):
     """Unlike threads, they also run during this process's page faults and `msync` calls."""
     is_stopped, end_time = multiprocessing.RawValue("b"), time.monotonic() + max_seconds
 
@@ -200,8 +200,10 @@ def test_reads_and_stats_succeed_while_the_file_is_reopened_and_truncated(paths)
 ], ids=["ftruncate", "fallocate"])
 def test_page_reads_succeed_while_two_nodes_change_the_size(paths, open_file, resize_file):
     local, remote = (open_file(path, os.O_RDWR) for path in paths[:2])
+    # For `max_seconds`, see test_allocation_succeeds_during_continuous_remote_truncates.
     with repeat_in_processes(lambda: (resize_file(local, random.randint(1, 9999)), sleep_briefly()),
-                             lambda: (os.ftruncate(remote, 0), sleep_briefly())):
+                             lambda: (os.ftruncate(remote, 0), sleep_briefly()),
+                             max_seconds=2 * RACE_SECONDS):
         for _ in count_rounds():
             send_contents(local)
 
@@ -320,7 +322,7 @@ def test_reads_continue_while_a_process_with_many_open_files_exits(directories, 
         writer = open_file(directories[1] / name, os.O_WRONLY)
         workers += [make_worker(os.pread, reader, 64 * KIB, 0), make_worker(os.fstat, reader),
                     make_worker(os.pwrite, writer, b"y", 0)]
-    with repeat_in_processes(*workers, max_seconds=300):
+    with repeat_in_processes(*workers):
         process = multiprocessing.Process(target=read_inputs, daemon=True)
         process.start()
         process.join(300)
