@@ -63,7 +63,8 @@ def test_appends_of_two_nodes_are_whole(paths, open_flags, buffer_size):
                 os.writev(writer, buffers)
 
     run_in_parallel(append_records, [0, 1])
-    assert sorted(paths[2].read_bytes().splitlines(True)) == sorted(records * 100)
+    lines = paths[2].read_bytes().splitlines(True)
+    assert [len(lines), *map(lines.count, records)] == [200, 100, 100]
 
 
 @expect_failure("a writeback does not tell which bytes were stored")

@@ -90,7 +90,8 @@ def test_transfer_survives_changes(request, directories, paths, change_file, nod
                 with repeat_in_background(change_and_revalidate):
                     transfer(source_path, mapping)
                 shared_bytes = mapping[-SHARED_SIZE:]
-        assert paths[2].read_bytes()[:MAPPED_SIZE] == expected + shared_bytes
+        is_intact = paths[2].read_bytes()[:MAPPED_SIZE] == expected + shared_bytes
+        assert is_intact  # A verbose pytest would need minutes for the difference.
 
 
 @pytest.mark.sanitizer
