@@ -128,18 +128,6 @@ Status CheckpointDirectory::create_fence(Archive& archive) const {
   return status;
 }
 
-Status CheckpointDirectory::create_or_adopt_fence(Archive& archive) const {
-  Status status = create_fence(archive);
-  if (status.get_code() != ENOSPC && status.get_code() != EDQUOT) return status;
-  RETURN_IF_ERROR(visit_entries(archive, control_directory_, [&](const ListedEntry& entry) {
-    if (!status && entry.name.starts_with(kFencePrefix)) {
-      status = archive.rename_file(join_path(control_directory_, entry.name), fence_);
-    }
-    return Status();
-  }));
-  return status;
-}
-
 Status CheckpointDirectory::remove_other_fences(Archive& archive) const {
   RETURN_IF_ERROR(visit_entries(archive, control_directory_, [&](const ListedEntry& entry) {
     const std::string path = join_path(control_directory_, entry.name);

@@ -28,12 +28,10 @@ class CheckpointDirectory {
   /// been applied.
   Result<std::optional<Manifest>> load_manifest(Archive& archive) const;
 
+  /// In a full archive, `create_fence` renames the fence of an earlier writer.
   Status create_fence(Archive& archive) const;
   Status remove_other_fences(Archive& archive) const;
   Status remove_fence(Archive& archive) const;
-
-  /// As `create_fence`, but in a full archive it renames the fence of an ended writer.
-  Status create_or_adopt_fence(Archive& archive) const;
 
   /// Durably commits `manifest`, whose hidden files must be durable. After a failure it may or may
   /// not be committed.

@@ -65,7 +65,7 @@ class Recovery {
       // In a full archive it is repeated below, once the uncommitted files are gone.
       RETURN_IF_ERROR(ignore_error(ignore_error(claim, ENOSPC), EDQUOT));
     }
-    RETURN_IF_ERROR(directory.create_or_adopt_fence(archive_));
+    RETURN_IF_ERROR(directory.create_fence(archive_));
     RETURN_IF_ERROR(directory.remove_other_fences(archive_));
     ASSIGN_OR_RETURN(const std::optional<Manifest> manifest, directory.load_manifest(archive_));
     if (manifest && !manifest->operations.empty()) {
