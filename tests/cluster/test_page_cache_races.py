@@ -52,7 +52,7 @@ def repeat_in_processes(*functions, max_seconds=300):
                 function()
         except AssertionError:
             os._exit(ASSERTION_EXIT_CODE)
-        os._exit(0)  # The inherited exit handlers belong to the threads of earlier tests.
+        os._exit(0)  # The normal exit fails if xdist runs the test outside the main thread.
 
     processes = [multiprocessing.Process(target=repeat_function, args=(function,), daemon=True)
                  for function in functions]

@@ -34,6 +34,7 @@ def run_pollers(poll, path):
         with open_descriptor(path, os.O_RDONLY) as descriptor:
             while not is_stopped.value:
                 poll(path, descriptor)
+        os._exit(0)  # The normal exit fails if xdist runs the test outside the main thread.
 
     is_stopped = multiprocessing.RawValue("b", False)
     processes = [multiprocessing.Process(target=repeat_poll) for _ in range(6)]

@@ -7,6 +7,7 @@ import mmap
 import os
 import random
 import re
+import select
 import signal
 import socket
 import struct
@@ -221,6 +222,20 @@ def test_client_of_paused_daemon_can_be_terminated(live_store, start_client):
         wait_until(lambda: Path(f"/proc/{client_pid}/statm").read_text().startswith("0 "))
     with pytest.raises(EOFError):
         client.finish_call()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its close waits for the daemon")
+def test_killed_client_of_paused_daemon_exits(live_store, start_client):
+    client = start_client()
+    client.call(verify_round_trip, 0, 1)
+    client.call(os.open, "file0", os.O_RDWR)
+    with open(os.pidfd_open(client.call(os.getpid)), "rb") as process:
+        with pause_process(live_store.get_node(0)["pid"]):
+            signal.pidfd_send_signal(process.fileno(), signal.SIGKILL)
+            exited, _, _ = select.select([process], [], [], 1)
+    with pytest.raises(EOFError):
+        client.finish_call()
+    assert exited
 
 
 @pytest.mark.parametrize("operation", ["pwrite", "open", "unlink"])
