@@ -11,5 +11,6 @@ State: open
   it.
 - **Test:** `tests/cluster/test_s3_races.py::test_put_creates_no_file_in_moved_directory[any]`, an expected
   failure.
+- **Frequency:** the window is short, and that test often misses it.
 - **Cost:** None.
 - **Failed attempts:** See those two files.

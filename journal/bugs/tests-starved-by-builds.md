@@ -13,5 +13,5 @@ State: fixed
 - **Fix:** `scripts/test.sh` has two phases, and the cluster tests run alone in the second. Sanitizer builds
   run the simulated hour on a tree of one file; the release build also runs it on the whole tree.
 - **Test:** The full run itself.
-- **Cost:** A longer run; docs/testing.md has its duration.
+- **Cost:** A longer run.
 - **Failed attempts:** Lower priorities ([test-scheduling.md](../test-scheduling.md)).

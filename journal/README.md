@@ -1,0 +1,510 @@
+# Journal
+
+`bugs/` has one file for each bug: its finder, symptom, cause, fix, test, cost and failed attempts. The other files
+record design decisions and checks as they were at their time; [the manual](../docs) describes the present.
+
+## Open bugs
+
+### Checkpoint
+
+- [A resumed job's report omits an attempt that had no `--report`, or whose report was deleted](bugs/checkpoint-attempt-without-report.md)
+- [Empty markers are ambiguous](bugs/checkpoint-empty-markers.md)
+- [Without a declared marker, generations can be mixed or missed](bugs/checkpoint-inferred-generations.md)
+- [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
+- [A process that polls the marker can begin the next generation before the cut](bugs/checkpoint-marker-visible-before-cut.md)
+- [A part that stays open after the marker can count as a log](bugs/checkpoint-open-part-counts-as-log.md)
+- [Three decisions still compare wall clocks](bugs/checkpoint-remaining-clock-comparisons.md)
+- [A commit lacks a result that is deleted before its first precopy is complete](bugs/checkpoint-result-deleted-before-its-precopy.md)
+- [A restart can publish a `_SUCCESS` file before the parts that preceded it](bugs/checkpoint-success-file-precedes-parts.md)
+
+### Client
+
+- [A sanitized program with its own default options does not start if the job replaces `ASAN_OPTIONS`](bugs/client-asan-link-order.md)
+- [A node that dies just after the close of a duplicate leaves a half file that can get its name](bugs/client-close-of-duplicate.md)
+- [An invalid buffer or path raised `SIGSEGV`, not `EFAULT`](bugs/client-invalid-address.md)
+- [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
+- [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
+
+### Core
+
+- [A shard with a corrupt block keeps one copy after a silent death](bugs/core-corrupt-block-delays-reprotection.md)
+- [With two members, one silent death during a change of the members stops the store](bugs/core-death-during-change-of-two.md)
+- [The store stops for good when a majority of its voters dies](bugs/core-majority-of-voters-lost.md)
+- [Stalled writes and peers take memory outside `--memory`](bugs/core-memory-outside-the-limit.md)
+- [In a full store, a crash during the eviction of the other holder leaves the shard unavailable](bugs/core-merge-without-space.md)
+- [Under Yama, `F_OFD_SETLKW` can still fail with `EDEADLK`](bugs/core-ofd-lock-false-deadlock-under-yama.md)
+- [Unlinked files of a silently dead node keep their space](bugs/core-orphans-of-a-silent-node.md)
+- [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
+- [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
+- [The last two members, or a sole survivor, show changes of names that are later reverted](bugs/core-separated-members-disagree.md)
+- [Two of 30,000 simulator seeds fail](bugs/core-simulator-seeds-unexplained.md)
+- [Writes that wait for an unavailable shard block their node's other writes](bugs/core-stalled-writes-hold-memory.md)
+
+### Mount
+
+- [In the direct mode, an AIO or `io_uring` read ends at the size that its node last saw](bugs/mount-asynchronous-read-ends-at-old-size.md)
+- [Before Linux 6.6, a `read` that overlaps a change of the size can return zeros](bugs/mount-cached-read-returns-padding.md)
+- [`read` and `write` can fail with `EINTR` without a signal](bugs/mount-calls-give-eintr-without-signal.md)
+- [A daemon that dies during an invalidation can leave a reader in state D](bugs/mount-dead-daemon-leaves-reader-blocked.md)
+- [Without the preload library, `flock` on a directory does not exclude other nodes](bugs/mount-directory-flock-is-local.md)
+- [`fallocate` succeeds without reserving space](bugs/mount-fallocate-reserves-nothing.md)
+- [A lock with `SEEK_END` uses the size that its node last saw](bugs/mount-lock-from-end-uses-old-size.md)
+- [After another node moves a directory, `..` and `getcwd` can be wrong](bugs/mount-moved-directory-keeps-parent.md)
+- [`fstat` of an `O_PATH` descriptor, or of an old FIFO, gives `ESTALE` after the unlink](bugs/mount-path-descriptor-is-stale.md)
+- [One pause loses an open file that another node unlinks meanwhile, or a temporary file in a full store](bugs/mount-pause-loses-unlinked-file.md)
+- [Bytes that `O_DIRECT` or `process_vm_writev` puts into a mapping vanish if its page is dropped meanwhile](bugs/mount-pinned-pages-dropped.md)
+- [Without the preload library, `RWF_APPEND` overwrites another node's appends, and `RWF_NOAPPEND` is ignored](bugs/mount-rwf-append-ignored.md)
+- [`sendfile`, `splice`, `copy_file_range` and mappings of an open file miss another node's `close`](bugs/mount-sendfile-and-mappings-are-stale.md)
+- [Programs that use a mapping as shared memory across nodes, under shared `flock` locks, lose updates](bugs/mount-shared-memory-under-flock.md)
+- [Without the preload library, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`](bugs/mount-split-appends-are-torn.md)
+- [A store of the value that an outdated mapped page already holds is dropped](bugs/mount-store-equals-outdated-byte.md)
+- [Continuous truncates on one node starve a writer on another until its I/O timeout](bugs/mount-truncates-starve-remote-writer.md)
+- [In the cached mode from Linux 6.17, an extending `pwrite` is stored as zeros if its page is written back meanwhile](bugs/mount-writeback-zeroes-extending-write.md)
+
+### Operation
+
+- [With `--launcher mpi` under Slurm's `proctrack/cgroup`, a cancellation ends the daemons at once](bugs/operation-cancellation-ends-mpi-step.md)
+- [The kernel can kill the daemons if workers exhaust the memory within 0.1 s of their start](bugs/operation-early-worker-exhausts-memory.md)
+- [Workers on a node that `--min-nodes` has excluded write to its local disk](bugs/operation-excluded-node-exposes-local-disk.md)
+- [With a hung `--disk-dir`, a failed bring-up returns 26 s after its deadline](bugs/operation-hung-disk-delays-failed-bring-up.md)
+- [With `--min-nodes`, a rank that hangs in the ready check can get healthy ranks excluded](bugs/operation-hung-rank-excludes-healthy-ranks.md)
+- [With `--min-nodes`, rebooted nodes form a second store while all running nodes are paused or cut off](bugs/operation-isolated-restarted-nodes-form-second-store.md)
+- [A Slurm job stays active if its batch host dies once the teardown has begun](bugs/operation-job-outlives-batch-host-after-teardown.md)
+- [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
+- [The daemons end a job whose launching host is silent for `--silence-timeout` while no worker does I/O](bugs/operation-silent-host-ends-computing-job.md)
+- [A teardown can leave files, a dead mount or a process](bugs/operation-teardown-leaves-files.md)
+
+### S3
+
+- [A PUT that fails because its directory has moved can leave its file there](bugs/s3-failed-put-leaves-file-in-moved-directory.md)
+
+### Staging
+
+- [A hung archive client on the coordinator stops a stage-out that other nodes could finish](bugs/staging-archive-hangs-on-coordinator.md)
+- [An archive that ignores case still merges files of two stage-outs, of a checkpoint, or in a recovery](bugs/staging-other-case-collisions.md)
+- [`recover` brings back files that the job had deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
+- [A node that resumes after a stage-out can change a directory's mtime or mode](bugs/staging-resumed-node-changes-directory.md)
+- [A COMMAND that exits with 0 after `SIGTERM` gives exit code 0 and a report that does not verify](bugs/staging-signalled-job-exits-with-0.md)
+- [On NFS, a stage-in may read a stale directory](bugs/staging-stage-in-reads-stale-nfs-directory.md)
+- [Stage-out changes the mode of some existing sticky directories](bugs/staging-sticky-directory-changes-mode.md)
+
+## Fixed bugs
+
+### Checkpoint
+
+- [Two alternating markers beside an open log were never committed](bugs/checkpoint-alternating-markers-never-commit.md)
+- [A busy log blocked every commit under a declared marker](bugs/checkpoint-busy-log-blocks-marker.md)
+- [A clock that was 20 ms ahead hid the marker](bugs/checkpoint-clock-offset-hides-marker.md)
+- [A leader with a fast clock made old precopies supersede new ones](bugs/checkpoint-clock-offset-recovers-old-result.md)
+- [With clocks 130 s apart and node-local locks, `recover` took over a running job](bugs/checkpoint-clock-offset-recovers-running-job.md)
+- [After a clock step backwards, half a generation replaced the checkpoint](bugs/checkpoint-clock-step-mixes-generations.md)
+- [Results of the last commit were removed when the program deleted them later](bugs/checkpoint-committed-results-are-swept.md)
+- [A worker's crash in a resumed job committed half a file over the only checkpoint](bugs/checkpoint-crashed-worker-commits-half-generation.md)
+- [The new file of a dead writer prevented the last commit](bugs/checkpoint-dead-log-writer-blocks-last-commit.md)
+- [Of two attempts that appended equal records to a result, one record was lost](bugs/checkpoint-equal-append-is-dropped.md)
+- [A node's death ended a half generation, or hid a whole one](bugs/checkpoint-eviction-changes-newest-file.md)
+- [The daemons requeued a finished job whose batch host died during the final stage-out](bugs/checkpoint-finished-job-requeued.md)
+- [An archive that uncommitted copies had filled failed every recovery](bugs/checkpoint-full-archive-blocks-recovery.md)
+- [In a full store, a commit replaced the only copy of a restored file](bugs/checkpoint-full-store-loses-restored-file.md)
+- [A part that was overwritten and grew counted as a log](bugs/checkpoint-growing-part-counts-as-log.md)
+- [A result that changed during every copy was never saved](bugs/checkpoint-growing-result-is-never-saved.md)
+- [A restart published an atomically renamed directory with `_SUCCESS` alone](bugs/checkpoint-half-directory-is-published.md)
+- [A new hard link could take the precopy of another name of its file](bugs/checkpoint-hard-link-takes-precopy.md)
+- [The commit of a busy directory had states that never existed](bugs/checkpoint-instant-is-not-an-instant.md)
+- [A restart that was killed midway could not be repeated](bugs/checkpoint-killed-restart-is-not-repeatable.md)
+- [A symlink that was replaced during each copy prevented every commit](bugs/checkpoint-latest-link-starves-commits.md)
+- [A race took a marker for a log](bugs/checkpoint-marker-taken-for-log.md)
+- [A failover could make the drain forget an inferred marker](bugs/checkpoint-missed-marker-is-forgotten.md)
+- [On NFS, a deposed leader could remove a file of a later commit](bugs/checkpoint-nfs-removal-bypasses-fence.md)
+- [A restart gave a half-written, open result its name without a warning](bugs/checkpoint-open-result-is-published.md)
+- [`..` in `ARCHIVE_DIR` prevented a restart, or made its report fail](bugs/checkpoint-parent-components-in-paths.md)
+- [Deleting the old parts committed the marker alone](bugs/checkpoint-removal-commits-bare-marker.md)
+- [A marker that got its name by a rename was never the newest file](bugs/checkpoint-renamed-marker-is-not-newest.md)
+- [A `--report` in the checkpoint's `ARCHIVE_DIR` prevented every restart](bugs/checkpoint-report-in-checkpoint-directory.md)
+- [A resumed job's report omitted earlier attempts, and verified](bugs/checkpoint-report-omits-earlier-attempts.md)
+- [A requeued job took over the checkpoint of another, suspended job](bugs/checkpoint-requeued-job-ignores-other-job.md)
+- [After SIGTERM, the restart did not name a synced result that the commit lacked](bugs/checkpoint-restart-hides-missing-result.md)
+- [A restored log that was appended to after the marker hid it](bugs/checkpoint-restored-log-hides-marker.md)
+- [A marker that was written twice no longer waited for an open part](bugs/checkpoint-rewritten-marker-skips-open-part.md)
+- [A second job was not refused while the first restored the checkpoint](bugs/checkpoint-second-job-not-refused.md)
+- [Staged-in files below the checkpoint directory were never copied](bugs/checkpoint-staged-in-files-count-as-committed.md)
+- [A log that was synced before each checkpoint blocked all commits](bugs/checkpoint-synced-log-blocks-commits.md)
+- [A log with one unsynced record lost its synced records beside each declared marker](bugs/checkpoint-synced-log-keeps-old-version.md)
+- [Half a file of a terminated writer replaced the checkpoint if COMMAND exited with 0](bugs/checkpoint-terminated-writer-replaces-checkpoint.md)
+- [A resumed job that truncated its log never committed](bugs/checkpoint-truncated-log-blocks-resumed-job.md)
+
+### Client
+
+- [With `--write-behind`, an append succeeded after a deferred write had failed](bugs/client-append-after-failed-write.md)
+- [`mayfly_close` in a child closed an unrelated descriptor](bugs/client-c-api-closes-other-file.md)
+- [After `mayfly_close`, an idle child kept the file from being staged out](bugs/client-c-api-file-open-in-child.md)
+- [Under the preload library, calls of the C API that needed the mount failed](bugs/client-c-api-under-preload.md)
+- [A result that was closed just before its node died counted as unconfirmed](bugs/client-closed-result-unconfirmed.md)
+- [Direct system calls on a placeholder answered wrongly](bugs/client-direct-system-calls.md)
+- [A wait for `flock` on a directory failed with `EINTR` after a stop](bugs/client-directory-lock-interrupted.md)
+- [Another thread's `write` failed with `EBADF` during `dup2`](bugs/client-dup2-not-atomic.md)
+- [A checkpoint that was only opened with `O_TRUNC` counted as closed](bugs/client-emptied-checkpoint-committed.md)
+- [A new, open log blocked commits for 30 s once its preloaded writer had forked](bugs/client-fork-blocks-commit.md)
+- [An `fsync` through a second descriptor did not count as a sync](bugs/client-fsync-through-other-descriptor.md)
+- [`ftruncate` counted as synced, so an empty file replaced the archive's checkpoint](bugs/client-ftruncate-counts-as-synced.md)
+- [Half a file of a dead node got its final name and an `ok` line](bugs/client-half-file-of-dead-node.md)
+- [A watcher got no events for an open file whose original path no longer led to it](bugs/client-inotify-misses-open-files.md)
+- [The daemon read an invalid `bool` from a client's memory](bugs/client-invalid-bool.md)
+- [The kernel reported wrong names after a process's own `rename`, `unlink` or `rmdir`](bugs/client-kernel-names-stale.md)
+- [A killed writer's half file had no warning if it had synced and then forked](bugs/client-killed-writer-unmarked-after-fork.md)
+- [A file that the last node had closed itself counted as unconfirmed](bugs/client-last-node-close-unconfirmed.md)
+- [On the last node, an `O_RDWR` descriptor could not be mapped or inherited](bugs/client-last-node-placeholder.md)
+- [The last of two nodes published the other's half-written file](bugs/client-last-node-publishes-half-file.md)
+- [On the last node, a preloaded `read` through `O_RDWR` failed with `EROFS`](bugs/client-last-node-read-erofs.md)
+- [The mark of a killed writer arrived after its retry, and made a closed result partial](bugs/client-late-kill-mark.md)
+- [A job script did not see a file system that it had mounted inside the store](bugs/client-later-submount-ignored.md)
+- [io_uring reads failed if liburing arrived with a plug-in](bugs/client-liburing-loaded-later.md)
+- [An appending `writev` of many buffers was torn whenever the preload library left it to FUSE](bugs/client-long-writev.md)
+- [After an eviction, `pread` returned bytes that the same process had overwritten](bugs/client-mirror-hides-own-writes.md)
+- [`mmap` of a store file failed in MPI programs that use UCX](bugs/client-mmap-fails-with-ucx.md)
+- [After a first `open` at the descriptor limit, `flock` on a directory excluded only on its node](bugs/client-mounts-missed-at-descriptor-limit.md)
+- [A surviving rank's close hid a dead node's half slab of a shared file](bugs/client-other-rank-clears-lost-writer.md)
+- [A placeholder could not be replaced at the node's limit of open files](bugs/client-placeholder-at-open-limit.md)
+- [A dead daemon's descriptor was reopened on the next mount at its path](bugs/client-placeholder-revived.md)
+- [A `read` at the end of a file moved a shared offset](bugs/client-read-moves-shared-offset.md)
+- [Preloaded programs changed files through a read-only bind mount](bugs/client-read-only-bind-mount-ignored.md)
+- [A request of a killed, reaped process destroyed a file that its retry had closed](bugs/client-reaped-request-applied-late.md)
+- [A daemon retried a reaped process's write after a partition](bugs/client-reaped-write-retried.md)
+- [An `fcntl` lock from before `exec` was dropped although the process closed nothing](bugs/client-record-lock-lost-after-exec.md)
+- [An `fcntl` lock vanished when another thread used its own descriptor of the file](bugs/client-record-lock-lost-between-threads.md)
+- [Several preloaded processes on different nodes succeeded with the same `rename`](bugs/client-rename-has-two-winners.md)
+- [An `ftruncate` without any write cleared a killed writer's mark](bugs/client-resize-clears-dead-writer.md)
+- [A restarted node's next writer silently cleared the mark of its crashed predecessor](bugs/client-restarted-node-clears-lost-writer.md)
+- [Repeating a revoked shared `flock` succeeded beside another node's exclusive lock](bugs/client-revoked-lock-granted-again.md)
+- [A preloaded `pwritev2` with `RWF_APPEND` overwrote other nodes' records](bugs/client-rwf-append.md)
+- [A preloaded `sendfile` was not as current as `read`](bugs/client-sendfile-stale.md)
+- [A parent and its child that read one descriptor got some records twice and others never](bugs/client-shared-offset-duplicates-records.md)
+- [A follower read NUL bytes from a log that a parent and its child wrote through one descriptor](bugs/client-shared-offset-follower-reads-nul.md)
+- [Unlocking a shared `flock` did not publish the node's stores into a mapping](bugs/client-shared-unlock-skips-stores.md)
+- [A preloaded thread kept `SIGTERM` blocked while it waited for another thread's call](bugs/client-signal-blocked-during-wait.md)
+- [A handler on a signal stack of 8 KiB crashed in its first `open`](bugs/client-signal-stack-overflow.md)
+- [After `dup2` onto a stream's descriptor, the stream's output was dropped](bugs/client-stream-output-lost-after-dup2.md)
+- [A surviving preloaded rank cleared the mark of a killed one](bugs/client-surviving-rank-clears-kill.md)
+- [A preloaded `O_DSYNC` write to a small file did not count as a sync](bugs/client-synchronous-write-not-committed.md)
+- [In a time namespace, a process read stale data from the mirror of an evicted node](bugs/client-time-namespace-stale-read.md)
+- [A preloaded append of 1 MiB from one unaligned buffer was torn](bugs/client-unaligned-append-torn.md)
+- [After `ENOSPC`, a preloaded write could store bytes beyond the count that it returned](bugs/client-write-beyond-count.md)
+
+### Core
+
+- [One blackholed TCP connection gave `EIO` on healthy nodes](bugs/core-blackholed-connection.md)
+- [Open files and listings took a daemon beyond `--memory`](bugs/core-clients-exceed-memory.md)
+- [Hundreds of concurrent directory moves gave `EIO` without a fault](bugs/core-concurrent-directory-moves.md)
+- [A disk that kept returning wrong bytes was never retired](bugs/core-corrupting-disk-not-retired.md)
+- [A crash beside a small node ended all writes](bugs/core-crash-beside-small-node-ends-writes.md)
+- [An empty store gave `ENOSPC`, a refused `link` took effect, and a backup moved without end](bugs/core-empty-store-enospc-and-endless-migration.md)
+- [One disk filled early in a store that was 40% full, and applications got `ENOSPC`](bugs/core-full-disk-enospc.md)
+- [A daemon whose disk filled early exceeded `--memory`](bugs/core-full-disk-exceeds-memory.md)
+- [In a full store, rewriting a file in place gave `ENOSPC`](bugs/core-full-store-overwrite.md)
+- [In a full store, a node with many open files could neither read nor delete](bugs/core-full-store-refuses-opens.md)
+- [Trimming the heap could outlast the lease](bugs/core-heap-trim-outlasts-lease.md)
+- [With 4 daemons on 3 hosts, the crash of one host stopped the store for good](bugs/core-host-with-half-of-the-voters.md)
+- [With two members, one hung disk made the healthy node fail reads and the stage-out](bugs/core-hung-disk-of-last-two.md)
+- [A disk whose writes hung was not retired while its reads worked](bugs/core-hung-writes-with-reads.md)
+- [On the last node, locks that nobody held any more blocked readers](bugs/core-last-node-keeps-released-locks.md)
+- [A listing on the last node hung for the whole I/O timeout](bugs/core-last-node-listing-stall.md)
+- [On the last node, a shared lock gave `EROFS`](bugs/core-last-node-shared-lock.md)
+- [A leader that could send but not receive stalled calls for up to 9 s](bugs/core-leader-that-cannot-receive.md)
+- [Locks that the last node had granted behaved wrongly after the recovery](bugs/core-local-locks-after-recovery.md)
+- [A deadlock of `fcntl` locks waited for ever](bugs/core-lock-deadlock-waits.md)
+- [Once the membership history exceeded 64 KiB, a restarted daemon never joined](bugs/core-long-history-blocks-restart.md)
+- [One crash and two pauses left three nodes read-only, and files unreadable](bugs/core-lost-exit-notice.md)
+- [Two pauses and a crash silently turned synced files into zeros](bugs/core-merge-drops-local-overlay.md)
+- [`F_OFD_SETLKW` failed with `EDEADLK` without a deadlock](bugs/core-ofd-lock-false-deadlock.md)
+- [Small files with patched headers grew when they were copied, so re-protection never ended](bugs/core-patched-files-not-reprotected.md)
+- [A corrupt block was lost for good although its other holder was only paused](bugs/core-paused-holder-loses-intact-block.md)
+- [A pending close dropped a later lock on the last node](bugs/core-pending-close-drops-local-lock.md)
+- [A promotion replicated corrupt blocks over an intact copy on a retired node](bugs/core-promotion-spreads-corruption.md)
+- [A file with many small holes gave `EIO`, and its shard could be neither re-protected nor merged](bugs/core-punched-file-unreadable.md)
+- [Renames to longer names took a daemon beyond `--memory`](bugs/core-renames-exceed-memory.md)
+- [After a rolling restart, the store gave `ENOSPC` at 62% full](bugs/core-rolling-restart-halves-capacity.md)
+- [With small files, a pass of the scrubber took far longer than 10 minutes](bugs/core-slow-scrub-of-small-files.md)
+- [A nearly full store stayed degraded although a node had space](bugs/core-stalled-reprotection-blocks-migrations.md)
+- [A throttled node stayed out for good after a short partition](bugs/core-starved-node-never-rejoins.md)
+- [A shared checkpoint with power-of-two slots got `ENOSPC` at 26% full](bugs/core-strided-checkpoint-enospc.md)
+- [Spilling small strided writes stopped daemons for seconds, and got them evicted](bugs/core-strided-writes-stall-spill.md)
+- [The data of a node with a larger disk could not be re-protected](bugs/core-unequal-nodes-not-reprotected.md)
+- [A retried `CreateWholeFile` succeeded although a merge had invalidated its data](bugs/core-whole-file-acknowledged-after-loss.md)
+- [After one of three nodes died, new writes took the space that re-protection needed](bugs/core-writes-take-reprotection-space.md)
+
+### Mount
+
+- [AIO reads into heap memory fail with `EINTR`](bugs/mount-asynchronous-read-gives-eintr.md)
+- [A successful `chown` does not change the ctime](bugs/mount-chown-keeps-ctime.md)
+- [A `close` moves the mtime back, or replaces one that another node has set](bugs/mount-close-reverts-mtime.md)
+- [`open` gives `EIO` with more files open for both writing and reading than the daemon may have descriptors](bugs/mount-descriptor-limit-gives-eio.md)
+- [A new `open` on the writer's node reads old bytes after `write`, `fsync` and `close`](bugs/mount-eviction-hides-own-write.md)
+- [A write beyond the end turns another node's closed bytes into zeros](bugs/mount-extending-write-zeroes-remote-bytes.md)
+- [One failed writeback makes a whole file unreadable, with its closed data](bugs/mount-failed-writeback-makes-file-unreadable.md)
+- [A store under a revoked lock file lands after the unlock](bugs/mount-fence-ends-before-writeback.md)
+- [The holder of a revoked lock overwrites acknowledged updates through a mapping](bugs/mount-fence-misses-writeback.md)
+- [A follower of a log reads zeros while its node calls `utime`](bugs/mount-follower-reads-zeros-during-touch.md)
+- [The low 32 bits of inode numbers collide, so `cpio` gives linked files wrong contents](bugs/mount-inode-numbers-collide-in-cpio.md)
+- [An `io_uring` read at the end of a file returns repeated bytes](bugs/mount-io-uring-repeats-short-read.md)
+- [`link` of an existing file gives `ENOENT`](bugs/mount-link-gives-enoent.md)
+- [A store into a mapped header overwrites another node's append with zeros after a truncate](bugs/mount-lower-size-leaves-zeroed-page.md)
+- [After `ftruncate`, a node reads zeros for its own synced write](bugs/mount-own-write-reads-as-zeros.md)
+- [An acknowledged `pwrite` is replaced by the bytes that another node wrote before it](bugs/mount-patch-reverts-later-write.md)
+- [A hole that was punched beyond the end erases another node's later write](bugs/mount-punched-hole-zeroes-later-write.md)
+- [A descriptor with `O_RDONLY | O_TRUNC` reads end of file below another node's write](bugs/mount-read-only-truncating-open.md)
+- [A `read` that overlaps an extension or a truncate returns zeros that nobody wrote](bugs/mount-read-returns-padding.md)
+- [A `read` gets the error of another process's writeback, whose `close` then succeeds](bugs/mount-reader-takes-writeback-error.md)
+- [Appends that get `ENOSPC` leave zeros between acknowledged records](bugs/mount-refused-append-leaves-zeros.md)
+- [A write that failed with `ENOSPC` stays readable on its node](bugs/mount-refused-write-stays-cached.md)
+- [The exit of a process with many open files blocks all reads on its node](bugs/mount-release-burst-deadlock.md)
+- [The same `rename` succeeds on several nodes](bugs/mount-rename-has-two-winners.md)
+- [`ftruncate` or `fallocate` and a page read block each other after another node's truncate](bugs/mount-resize-waits-for-short-read.md)
+- [After `truncate`, `SEEK_END` gives the old size](bugs/mount-revalidation-undoes-truncate.md)
+- [After its own `ftruncate`, a process copies zeros from beyond the end](bugs/mount-sendfile-beyond-truncate.md)
+- [`sendfile` returns old bytes after a `read` has returned the new ones](bugs/mount-sendfile-stale-after-read.md)
+- [A new directory lacked its parent's setgid bit](bugs/mount-setgid-not-inherited.md)
+- [After `O_TRUNC` raced with a write, a node reads the file as empty](bugs/mount-short-read-after-truncating-open.md)
+- [An `O_RDWR` open gets a short file after a collision in the table of replied sizes](bugs/mount-size-table-collision.md)
+- [SQLite in WAL mode loses most committed rows when three nodes use short connections](bugs/mount-sqlite-wal-loses-commits.md)
+- [After a pause in a store of two, a new `open` misses the other node's closed write](bugs/mount-stale-pages-after-pause.md)
+- [A mount hangs if writebacks hold all request buffers and `/tmp` can hold no more](bugs/mount-stall-without-tmpfile.md)
+- [`stat` of an intact file fails with `EIO` while another process shortens and reopens it](bugs/mount-stat-gives-eio-during-reopen.md)
+- [A synced store into an outdated page is torn into a value that nobody wrote](bugs/mount-store-tears-outdated-word.md)
+- [Zeros that are stored over another node's append are dropped after a cached write has extended the file](bugs/mount-stored-zeros-are-dropped.md)
+- [The last node reads the bytes from before an acknowledged write of the crashed node](bugs/mount-survivor-reads-stale-pages.md)
+- [An `open` after the writer's `close` reads a short file during `utime` or `chmod`](bugs/mount-touch-gives-false-end-of-file.md)
+- [`ftruncate` and the readers of a file block each other for 10 s or more](bugs/mount-truncate-stalls-readers.md)
+- [`open` with `O_TRUNC` succeeds, but the file keeps its length and contents](bugs/mount-truncating-open-restores-stores.md)
+- [A `pwrite` at the end of a shortened file is stored as zeros](bugs/mount-write-stored-as-zeros.md)
+- [The writeback of an earlier store replaces the mtime that `futimens` has set](bugs/mount-writeback-replaces-mtime.md)
+- [A writeback reverts an `O_DIRECT` write to other bytes of the page](bugs/mount-writeback-reverts-direct-write.md)
+- [A writeback reverts another node's `pwrite` to other bytes of the page](bugs/mount-writeback-reverts-remote-write.md)
+- [A writeback turns another node's closed append or `numpy.memmap` slab into zeros](bugs/mount-writeback-zeroes-remote-append.md)
+
+### Operation
+
+- [`ulimit -v` below `--memory` aborted a daemon](bugs/operation-address-space-limit-aborts-daemons.md)
+- [A closed pipe for the output of `mayfly run` killed COMMAND inside its grace period](bugs/operation-closed-output-kills-job.md)
+- [The control ports never timed out a handshake](bugs/operation-control-handshake-timeout.md)
+- [Bring-up succeeded although the ranks had different store options](bugs/operation-differing-options-accepted.md)
+- [`mayfly doctor` on a failed node made its applications write to the local disk](bugs/operation-doctor-unblocks-dead-mount.md)
+- [Bring-up failed with the limit on open files that the manual called sufficient](bugs/operation-documented-descriptor-limit.md)
+- [A failed restart removed the dead mount, so applications wrote to the local disk](bugs/operation-failed-restart-exposes-local-disk.md)
+- [`mayfly up` that could not print its result failed, but left the store running](bugs/operation-failed-up-leaves-store.md)
+- [One result above `ulimit -f` killed daemons one after another](bugs/operation-file-size-limit-kills-daemons.md)
+- [A hung file system of the logs stopped a daemon, or with one crash the whole store](bugs/operation-hung-log-stops-store.md)
+- [The daemons did not know of `mayfly run` during a blocking stage-in](bugs/operation-job-unknown-during-stage-in.md)
+- [After one of two nodes lost power, the other never cleaned up at the job's cancellation](bugs/operation-last-node-never-cleans-up.md)
+- [In a shared `--log-dir`, the daemons appended to files that another user had planted](bugs/operation-log-of-another-user.md)
+- [Bring-up failed on a login host that could not create the nodes' `--mount`](bugs/operation-login-host-cannot-create-mount.md)
+- [One job's teardown on a login host exposed the local disk to another job with the same `--mount`](bugs/operation-login-jobs-share-blocked-path.md)
+- [A node that was paused during restarts never learned of them](bugs/operation-missed-restart.md)
+- [With the mpi launcher, one host's crash deleted the whole store](bugs/operation-mpirun-abort-ends-store.md)
+- [With `--launcher mpi` under Slurm's `proctrack/cgroup`, one node's death ended all daemons](bugs/operation-node-death-ends-mpi-step.md)
+- [A `mayfly run` whose store had ended tore down the next job's store](bugs/operation-old-run-tears-down-next-store.md)
+- [Open descriptors pushed a daemon's resident memory beyond `--memory`](bugs/operation-open-descriptors-exceed-memory.md)
+- [Under Slurm's `OverTimeLimit`, a short archive fault after the soft limit discarded the results](bugs/operation-over-time-limit.md)
+- [Workers that reached `ulimit -u` made all daemons abort](bugs/operation-process-limit-aborts-daemons.md)
+- [One node's reboot, or the death of `srun`, made Slurm kill the daemons of all nodes](bugs/operation-reboot-makes-srun-kill-all-daemons.md)
+- [After `mayfly down` on another node, COMMAND went on and wrote to the local disk](bugs/operation-remote-down-not-noticed.md)
+- [A reset control connection was taken for the exit of a daemon](bugs/operation-reset-taken-for-exit.md)
+- [After a restart of the batch host's node, `srun` in a store directory failed on all other nodes](bugs/operation-restart-breaks-srun.md)
+- [With `--min-nodes`, rebooted nodes formed a second, empty store](bugs/operation-restarted-nodes-form-second-store.md)
+- [`$MAYFLY_ROOT` was a directory of the local disk on some hosts, and the job succeeded](bugs/operation-root-is-local-directory.md)
+- [`mayfly run` skipped the stage-out of a healthy store after node restarts, and tore it down](bugs/operation-run-forgets-restarted-nodes.md)
+- [`mayfly run` and `down` exited with 0 although a paused node kept its daemon, mount and data](bugs/operation-run-succeeds-without-teardown.md)
+- [Two jobs that started at once with one `--mount` wrote into one store](bugs/operation-simultaneous-jobs-share-mount.md)
+- [Tasks that `srun` should start in the store ran in `/tmp`, and the job succeeded](bugs/operation-srun-tasks-run-in-tmp.md)
+- [Teardown left a dead mount if `--mount` was a link to another file system](bugs/operation-symlinked-mount-stays.md)
+- [Teardown deleted logs that were in `--state-dir` before the store](bugs/operation-teardown-deletes-earlier-logs.md)
+- [After `SIGTERM` to `mayfly run`, the teardown killed a batch script that had `MAYFLY_ROOT` in its environment](bugs/operation-teardown-kills-batch-script.md)
+- [With a controlling terminal, `SIGTERM` to `mayfly run` did not reach COMMAND's workers](bugs/operation-terminal-job-keeps-workers.md)
+- [After `SIGTERM` to one supervisor, its applications wrote to the local disk](bugs/operation-terminated-node-exposes-local-disk.md)
+- [A daemon of a newer build joined a running store of an older one, and could not serve](bugs/operation-upgraded-daemon-joins-old-store.md)
+
+### S3
+
+- [An aborted upload appears later, and replaces a newer PUT](bugs/s3-aborted-upload-is-published.md)
+- [A damaged file of size 0 downloads as an empty object](bugs/s3-damaged-empty-file-downloads.md)
+- [A GET just after a writer's close returns two versions](bugs/s3-download-after-close-mixes-versions.md)
+- [With --write-behind, a GET on the writer's node lacks writes that have returned](bugs/s3-download-misses-deferred-writes.md)
+- [A GET returns two versions if the writer's node has an idle descriptor of the file](bugs/s3-download-mixes-versions-of-open-file.md)
+- [`s3-env --rank R` printed the loopback address of another host](bugs/s3-env-prints-foreign-loopback.md)
+- [A GET that races with a close changes the ETag of an unchanged file](bugs/s3-etag-changes-at-close.md)
+- [An empty bucket whose directory was once a marker cannot be deleted](bugs/s3-former-marker-bucket-stays.md)
+- [A PUT or DELETE of another hard link breaks a download](bugs/s3-hard-link-breaks-download.md)
+- [S3 reads a file of mode 000, and changes a read-only directory](bugs/s3-ignores-mode-bits.md)
+- [After one of two nodes dies, a GET mixes two versions and changed data keeps its ETag](bugs/s3-last-node-serves-mixed-download.md)
+- [One listing of long keys takes a daemon above --memory](bugs/s3-listing-exceeds-memory.md)
+- [A listed path of 3,013 bytes of non-ASCII text cannot be read](bugs/s3-long-path-is-unreadable.md)
+- [An acknowledged directory marker is removed by a concurrent PUT or DeleteBucket](bugs/s3-marker-is-removed-as-empty.md)
+- [Opening an object for writing dropped its ETag and metadata, although nothing was written](bugs/s3-open-drops-metadata.md)
+- [A PUT gets 500 while its parent's marker is deleted](bugs/s3-put-beside-deletion-gives-500.md)
+- [An acknowledged PUT appears under another key](bugs/s3-put-lands-in-moved-directory.md)
+- [After a PUT has replaced one of two hard links, the other still has link count 2](bugs/s3-put-leaves-stale-link-count.md)
+- [A PUT replaces a newer file in a directory that has been moved](bugs/s3-put-replaces-file-in-moved-directory.md)
+- [A completion gets 200 for parts that are not in the object](bugs/s3-repeated-completion-ignores-parts.md)
+- [A completion that is repeated after its directory has moved gets 200, and the key does not exist](bugs/s3-repeated-completion-lacks-key.md)
+- [S3 requests remove symlinks, FIFOs and directories that are no objects](bugs/s3-requests-remove-other-entries.md)
+- [GETs that wait for an overlapped stage-in block all transfers of their node](bugs/s3-slow-import-blocks-requests.md)
+- [A client that pauses in an XML body blocks its node's listings](bugs/s3-stalled-body-blocks-listings.md)
+- [A PUT or DELETE with an unsupported condition or a Content-Range destroys the object](bugs/s3-unsupported-conditions-are-ignored.md)
+- [One upload is published twice, and the second time replaces a newer PUT](bugs/s3-upload-is-published-twice.md)
+
+### Staging
+
+- [An absolute symlink through the store's mount dangled after the job](bugs/staging-absolute-symlink-dangles.md)
+- [Two stage-outs with different spellings of one directory lost a result](bugs/staging-aliased-destinations-lose-file.md)
+- [One node's hung archive client cost most results](bugs/staging-archive-hangs-on-one-node.md)
+- [An interrupted stage-in deleted files that the job wrote after its exit](bugs/staging-cancelled-stage-in-deletes-file.md)
+- [An archive that ignores case merged two results](bugs/staging-case-insensitive-archive-merges-files.md)
+- [An archive error that only `close` reports was ignored](bugs/staging-close-error-is-ignored.md)
+- [A local mount that the archive covers on other nodes was taken for the archive](bugs/staging-covered-mount-is-taken-for-archive.md)
+- [After a daemon's crash, write-protected archive directories stayed writable](bugs/staging-crash-leaves-directory-writable.md)
+- [Files counted as durable although the entry of a directory above them was never synced](bugs/staging-directory-entries-not-synced.md)
+- [A directory rename that took effect but returned an error made recovery drop all results](bugs/staging-failed-rename-drops-recovery.md)
+- [`--files-from` selected other paths than rsync](bugs/staging-file-list-differs-from-rsync.md)
+- [Recovery failed in an archive that its own uncommitted files filled](bugs/staging-full-archive-blocks-recovery.md)
+- [A retry with a full `$TMPDIR` forgot earlier failures](bugs/staging-full-tmpdir-forgets-failures.md)
+- [With a full `$TMPDIR`, a failed stage-out named no file](bugs/staging-full-tmpdir-hides-failures.md)
+- [The failures of an overlapped stage-in were appended to the report without `fsync`](bugs/staging-import-failures-are-not-synced.md)
+- [Overlapped stage-in brought back data that `fallocate` had erased](bugs/staging-import-refills-punched-hole.md)
+- [A job that staged one directory in and out, with its report in there, never verified](bugs/staging-in-place-report-never-verifies.md)
+- [One node without the input's mount gave COMMAND an empty input](bugs/staging-input-mount-is-missing.md)
+- [`SIGINT` during the final stage-out named none of the discarded files](bugs/staging-interruption-names-no-file.md)
+- [A stage-in that had been killed replaced a file that was written afterwards](bugs/staging-killed-stage-in-replaces-file.md)
+- [All results went to the local disk of a launching host that lacked the archive's mount](bugs/staging-launching-host-lacks-mount.md)
+- [A login host without the archive's mount restored nothing, and the job replaced its checkpoint](bugs/staging-login-host-resets-checkpoint.md)
+- [A mount below `ARCHIVE_DIR` that one node lacked cost input and results](bugs/staging-mount-below-directory-is-missing.md)
+- [An empty directory that was moved out of the results could return in a recovery](bugs/staging-moved-directory-returns.md)
+- [Recovery of an earlier release's journal dropped the warning for a killed writer's file](bugs/staging-old-journal-loses-warning.md)
+- [A job's outdated precopies filled the quota, and its result was given up](bugs/staging-outdated-precopies-fill-archive.md)
+- [The first user's `.mayfly-partial` kept other users from saving partial files](bugs/staging-partial-directory-of-other-user.md)
+- [One node's read-only archive mount cost its share of the results](bugs/staging-read-only-archive-on-one-node.md)
+- [Recovery deleted the committed checkpoint through a symlink](bugs/staging-recovery-deletes-through-symlink.md)
+- [`recover --replace` put a stale precopy over the version that the final stage-out had published](bugs/staging-recovery-reverts-published-result.md)
+- [A staging command that failed early left the previous night's report](bugs/staging-refused-command-keeps-old-report.md)
+- [A directory that was renamed during a stage-out ended it without the second walk](bugs/staging-renamed-directory-is-not-walked-again.md)
+- [Repeating a stage-in in a nearly full store failed, and removed complete files](bugs/staging-repeated-stage-in-fills-store.md)
+- [A stage-in that was repeated after an interruption exited with 0 and lacked files](bugs/staging-repeated-stage-in-loses-files.md)
+- [`recover`, and then the `--replace` that it advised, put an older job's result over the newer one](bugs/staging-replace-restores-older-job.md)
+- [A result that was replaced during its copy lost its earlier precopy](bugs/staging-replaced-result-loses-precopy.md)
+- [The report or the checksum list replaced a result with the same path](bugs/staging-report-replaces-result.md)
+- [A retry removed the warning that a result's earlier contents were moved](bugs/staging-retry-drops-append-warning.md)
+- [`--retry` with a filter dropped the failed lines of what it skipped](bugs/staging-retry-drops-filtered-failures.md)
+- [`--retry` of an interrupted `--files-from` copied the whole tree](bugs/staging-retry-ignores-file-list.md)
+- [A slow archive took all of the job's time, and `--fallback-dir` received nothing](bugs/staging-slow-archive-skips-fallback.md)
+- [A slow `fsync` was taken for a hung archive](bugs/staging-slow-fsync-is-taken-for-hang.md)
+- [Stage-in changed the other hard links of a file that it replaced](bugs/staging-stage-in-overwrites-hard-links.md)
+- [A repeated stage-in truncated files that were open](bugs/staging-stage-in-truncates-open-file.md)
+- [A stage-out replaced the only copy of input that had not arrived](bugs/staging-stage-out-destroys-unarrived-input.md)
+- [The job's summary was appended to a checkpoint file with the same path](bugs/staging-summary-corrupts-checkpoint-file.md)
+- [The survivor of two nodes could not read input that had not arrived](bugs/staging-survivor-cannot-read-input.md)
+- [The survivor of two nodes could not stage out after the death of a coordinator](bugs/staging-survivor-keeps-orphaned-copies.md)
+- [The last node refused a stage-out into the input's directory](bugs/staging-survivor-refuses-stage-out-beside-input.md)
+
+### Tests
+
+- [Tests that fork fail on one worker of a run, now and then](bugs/tests-forked-children-exit-with-1.md)
+- [The full test run fails because its own steps starve each other](bugs/tests-starved-by-builds.md)
+
+## Decisions and checks
+
+- [What counts as an acknowledgement](acknowledgement.md)
+- [Application compatibility](application-compatibility.md)
+- [Archive faults at the end of a job](archive-faults.md)
+- [Modes, groups and ACLs in the archive](archive-permissions.md)
+- [Sharing the archive: limits and priorities](archive-throttle.md)
+- [Baseline](baseline.md)
+- [The batch host is one more node](batch-host.md)
+- [The design of mayfly-bench](benchmark-design.md)
+- [Writes to a full retired primary whose backup is full too](blocked-handover.md)
+- [Bring-up, control and teardown](bring-up-and-teardown.md)
+- [The caveats, compared with NFS and Lustre](caveats.md)
+- [A review of changed tests](changed-tests-review.md)
+- [Second review of changed tests](changed-tests-second-review.md)
+- [The allowances of the simulator's checker](checker-allowances.md)
+- [Checkpoints are cut at the marker's own call](checkpoint-cuts.md)
+- [Checkpoints: which state, and how to commit it](checkpoints.md)
+- [Memory that clients hold](client-memory.md)
+- [The space of deleted small files](compaction.md)
+- [The concurrent differential test, the caveats, and a review of changed tests](concurrent-differential-test.md)
+- [Comparing copies during a migration](copy-snapshots.md)
+- [What the bug fixes since 505736a cost](cost-of-bug-fixes.md)
+- [What the fixes of wrong answers cost](cost-of-correctness.md)
+- [The slowdown of creates since cd7a033](create-rate.md)
+- [One checkpoint for 16,384 processes](create-storm.md)
+- [The data path: threads, polling and what did not help](data-path.md)
+- [Links that pass heartbeats but not data](degraded-links.md)
+- [Shared locks under a delegation](delegated-locks.md)
+- [The times of a directory](directory-times.md)
+- [The example checks its outputs](example-pipeline.md)
+- [Assumptions about Slurm, Open MPI, FUSE and S3](external-assumptions.md)
+- [Failed disks](failed-disks.md)
+- [The stall of a failover](failover-stall.md)
+- [Pruning the fallback copy of a full node](fallback-pruning.md)
+- [Flow control](flow-control.md)
+- [FUSE: kernel caches, mapped pages and the mount's lifetime](fuse-caching.md)
+- [Following a growing file, `fallocate`, and damaged files](growing-files.md)
+- [Hard links, FIFOs and sockets](hard-links.md)
+- [Prefetching during an import](import-prefetch.md)
+- [Installation and static linking](installation.md)
+- [Killing whole jobs at seeded moments](interrupted-jobs.md)
+- [Signals to a job](job-signals.md)
+- [The kernel's size of an open file](kernel-size.md)
+- [Files whose writer died before closing them](killed-writers.md)
+- [Calls on the last node](last-node.md)
+- [The death of the launching host](launcher-loss.md)
+- [Keeping 1,000 nodes from overloading their leader](leader-overload.md)
+- [Placing data on its writer's node, and reading from backups](local-placement.md)
+- [Many waiters for one lock](lock-queues.md)
+- [Locks and unlinked files of a silent node](lock-revocation.md)
+- [Membership](membership.md)
+- [Keeping resident memory under `--memory`](memory-budget.md)
+- [Metadata protocol: holders, rename and locks](metadata-protocol.md)
+- [Continuing without bad nodes](min-nodes.md)
+- [A leader without the archive's mount](mount-handover.md)
+- [The mount's wrong answers](mount-wrong-answers.md)
+- [NFS client caches and leases](nfs-caches.md)
+- [An independent check of a night's results](night-check.md)
+- [The node's block cache and readahead](node-cache.md)
+- [The roofline of one daemon](node-roofline.md)
+- [Status, the job summary and the node check](operation.md)
+- [Workers that exceed the job's memory](out-of-memory.md)
+- [Overlapped stage-in: pending records at the primaries](overlapped-stage-in.md)
+- [Overlapped stage-out: precopies in one hidden directory](overlapped-stage-out.md)
+- [Measuring the kernel's cache instead of predicting it](page-cache-correction.md)
+- [Keeping the padding of cached pages out of `read`](page-padding.md)
+- [Refreshing mapped pages in place](page-refresh.md)
+- [An independent check of the promises under partial failures](partial-failure-check.md)
+- [Placement](placement.md)
+- [The preload library must not break programs](preload-compatibility.md)
+- [Descriptors of the preload library](preload-descriptors.md)
+- [Checking the promises on real daemons](promise-check.md)
+- [Which failed reads the simulator accepts](read-error-allowance.md)
+- [Real descriptors, and shared memory only for reads](real-descriptors.md)
+- [Capacity and rebalancing](rebalancing.md)
+- [Precopies that survive the job](recoverable-precopies.md)
+- [Assertions in release builds](release-assertions.md)
+- [Replication](replication.md)
+- [A share of the disks and links for re-protection](reprotection-share.md)
+- [Work for each node, not for each process](request-coalescing.md)
+- [Objects as files](s3-objects.md)
+- [The S3 server](s3-server.md)
+- [Separate machines](separate-machines.md)
+- [The shared-memory client](shared-memory-client.md)
+- [Programs that use a mapping as shared memory](shared-memory-files.md)
+- [The whole-cluster simulator](simulator.md)
+- [Eight million small files](small-files.md)
+- [Staging sparse files](sparse-staging.md)
+- [Staging: a tree of calls with revocation](staging.md)
+- [Daemons without processor time](starved-daemons.md)
+- [What a node keeps for each of 1,000 peers](state-for-each-peer.md)
+- [The RAM and SSD tiers](storage-tiers.md)
+- [Tasks that start in the store](task-directories.md)
+- [The time that a full node takes to exit](teardown-time.md)
+- [Scheduling the test run](test-scheduling.md)
+- [Threading](threading.md)
+- [Reports of jobs that did not finish](truthful-reports.md)
+- [An unoptimized GCC build in the tests](unoptimized-build.md)
+- [Write-behind](write-behind.md)
