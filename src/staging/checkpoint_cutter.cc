@@ -6,6 +6,10 @@ namespace mayfly::staging {
 namespace {
 
 using Outcome = UnlockDirectory::Outcome;
+using ResultState = MarkedResults::State;
+
+constexpr std::string_view kLostResultMessage =
+    "a result that preceded the last marker was removed before its precopy";
 
 /// The removals of one old generation share a round.
 constexpr Duration kRemovalDelay = 200ms;
@@ -42,14 +46,16 @@ void Cut::check_membership() {
 }
 
 CheckpointCutter::CheckpointCutter(DrainContext& context, const Transfer& checkpoint,
-                                   const Manifest& committed)
+                                   const Manifest& committed, std::list<ResultDrain>& results)
     : context_(context),
       checkpoint_(checkpoint),
+      results_(results),
       attempt_(context.environment, make_job(context.environment, checkpoint),
                {{executor_.get_random()}}),
       committed_(committed.entries),
       latest_cut_(std::make_shared<Cut>(CutState{committed.entries}, worker_context_, attempt_)) {
   latest_cut_->serial = serial_ = committed.cut_serial;
+  *latest_cut_->results = {.state = ResultState::kSaved, .passes = committed.results};
 }
 
 Task<Status> CheckpointCutter::run_rounds() {
@@ -128,6 +134,7 @@ Task<Result<CheckpointScan>> CheckpointCutter::run_round(bool cuts_any_state) {
   watched_join_count_ = get_join_count(view);
   DirectoryLock lock(context_.environment, checkpoint_, serial_);
   Result<CheckpointScan> scan = co_await cut_locked_directory(lock, cuts_any_state);
+  finished_serial_ = serial_;
   const bool has_conflict = scan.get_code() == kConflict;
   if (!scan) obstacle_ = scan.get_error().to_string();
   // The open parts of a cut cannot be examined either.
@@ -147,7 +154,12 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(DirectoryLoc
                                                                     bool cuts_any_state) {
   const bool has_succeeded =
       cuts_any_state && context_.get_phase() == DrainPhase::kCommandSucceeded;
-  CO_ASSIGN_OR_RETURN(const std::vector<CutTrigger> triggers, co_await lock.acquire_lock());
+  std::vector<std::string> result_paths;
+  for (const ResultDrain& results : results_) {
+    if (has_declared_marker()) result_paths.push_back(results.get_transfer().store_path);
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<CutTrigger> triggers,
+                      co_await lock.acquire_lock(std::move(result_paths)));
   CO_ASSIGN_OR_RETURN(CheckpointScan scan, co_await lock.scan_directory(
                                                [&](const CheckpointScan& scan) {
                                                  return list_inodes(scan, cuts_any_state);
@@ -165,12 +177,13 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(DirectoryLoc
     policy_.resolve_open_files(*cut, round);
     cut->files.update_entries(cut->entries);
   }
-  Result<CutState> state = choose_cut(round, has_succeeded);
-  obstacle_ = state ? "" : state.get_error().to_string();
-  if (state) {
-    state->has_protection = true;
-    const auto cut = std::make_shared<Cut>(*std::move(state), worker_context_, attempt_);
+  const Result<std::shared_ptr<Cut>> chosen = choose_cut(round, has_succeeded);
+  obstacle_ = chosen ? "" : chosen.get_error().to_string();
+  if (chosen) {
+    const std::shared_ptr<Cut>& cut = *chosen;
+    cut->has_protection = true;
     cut->serial = serial_;
+    if (cut->results != latest_cut_->results) cut->results->serial = serial_;
     cut->directory_mode = scan.directory_mode;
     co_await add_cut(cut);
   }
@@ -215,13 +228,21 @@ std::vector<WatchedInode> CheckpointCutter::list_inodes(const CheckpointScan& sc
   return list;
 }
 
-Result<CutState> CheckpointCutter::choose_cut(const MarkerPolicy::Round& round,
-                                              bool has_succeeded) {
-  if (!has_declared_marker()) return CutState{round.scan.make_snapshot(committed_)};
-  if (has_succeeded) return policy_.cut_after_success(round);
+Result<std::shared_ptr<Cut>> CheckpointCutter::choose_cut(const MarkerPolicy::Round& round,
+                                                          bool has_succeeded) {
+  const auto make_cut = [this](Result<CutState> state) -> Result<std::shared_ptr<Cut>> {
+    RETURN_IF_ERROR(state);
+    return std::make_shared<Cut>(*std::move(state), worker_context_, attempt_);
+  };
+  if (!has_declared_marker()) return make_cut(CutState{round.scan.make_snapshot(committed_)});
+  if (has_succeeded) return make_cut(policy_.cut_after_success(round));
   ASSIGN_OR_RETURN(std::optional<CutState> cut, policy_.cut_at_marker(round));
-  if (cut) return *std::move(cut);
-  return policy_.amend_cut(round);
+  if (cut) return make_cut(*std::move(cut));
+  if (latest_cut_->results->state == ResultState::kLost)
+    return Error{kFileNotClosed, std::string(kLostResultMessage)};
+  ASSIGN_OR_RETURN(std::shared_ptr<Cut> amended, make_cut(policy_.amend_cut(round)));
+  amended->results = latest_cut_->results;
+  return amended;
 }
 
 Task<> CheckpointCutter::add_cut(std::shared_ptr<Cut> cut) {
@@ -291,6 +312,66 @@ Task<Status> CheckpointCutter::clone_file(std::shared_ptr<Cut> cut, FileId file)
   cut->overwritten_files.insert(file);
   cut->cloning_files.erase(file);
   co_return {};
+}
+
+// A job that resumes from the checkpoint does not compute the earlier results again.
+Task<Status> CheckpointCutter::save_results(std::shared_ptr<MarkedResults> marked, Manifest& next) {
+  std::vector<std::shared_ptr<MarkedResults>> covered;
+  if (marked) covered.push_back(marked);
+  for (const auto& cut : cuts_) covered.push_back(cut->results);
+  for (ResultDrain& results : results_) {
+    results.begin_commit(checkpoint_);
+    Result<CommittedResults> saved = co_await results.save_closed_files();
+    // The loss of a node fails single files.
+    if (!saved && saved.get_code() != ECANCELED) saved = co_await results.save_closed_files();
+    CO_RETURN_IF_ERROR(saved);
+    next.results[get_last_component(results.get_transfer().precopy_directory)] = *saved;
+  }
+  for (const auto& results : covered) {
+    if (results->state != ResultState::kUnsaved) continue;
+    results->state = ResultState::kSaved;
+    results->passes = next.results;
+  }
+  if (!marked) co_return {};
+  if (marked->state == ResultState::kLost)
+    co_return Error{kFileNotClosed, std::string(kLostResultMessage)};
+  for (auto& [name, saved] : next.results)
+    saved.first_pass = std::min(saved.first_pass, marked->passes[name].first_pass);
+  co_return {};
+}
+
+bool CheckpointCutter::preserve_results(uint64_t serial) {
+  bool is_preserved = serial <= finished_serial_;
+  for (const auto& cut : std::vector(cuts_)) {
+    MarkedResults& marked = *cut->results;
+    if (marked.state != ResultState::kUnsaved || marked.serial > serial) continue;
+    is_preserved = false;
+    if (!marked.deadline) {
+      marked.deadline = executor_.get_time() + context_.environment.io_timeout;
+      tasks_.spawn(save_before_removal(cut->results));
+    } else if (executor_.get_time() >= *marked.deadline) {
+      abandon_results(marked, "the results were not saved within the I/O timeout");
+    }
+  }
+  return is_preserved;
+}
+
+Task<Status> CheckpointCutter::save_before_removal(std::shared_ptr<MarkedResults> marked) {
+  Manifest unused;
+  const Status status = co_await save_results(marked, unused);
+  if (!status) abandon_results(*marked, status.get_error().to_string());
+  co_return {};
+}
+
+/// The program goes on, and its generation is never committed.
+void CheckpointCutter::abandon_results(MarkedResults& marked, std::string_view cause) {
+  if (marked.state != ResultState::kUnsaved || !context_.is_active()) return;
+  marked.state = ResultState::kLost;
+  for (const auto& cut : cuts_) cut->is_void |= cut->results.get() == &marked;
+  release_superseded_cuts();
+  context_.add_message("skipped " + checkpoint_.archive_directory, kWarningInterval,
+                       fmt::format("checkpoint {:?}: a generation is skipped: {}: {}",
+                                   checkpoint_.store_path, kLostResultMessage, cause));
 }
 
 void CheckpointCutter::record_change(const AnnounceChange& change) {

@@ -1,13 +1,26 @@
 #pragma once
 
+#include <list>
+
 #include "base/task_group.h"
 #include "staging/change_order.h"
 #include "staging/directory_lock.h"
 #include "staging/drain_context.h"
 #include "staging/held_files.h"
 #include "staging/marker_policy.h"
+#include "staging/result_drain.h"
 
 namespace mayfly::staging {
+
+/// The results that were closed before a marker. The cuts that amend its cut share them.
+struct MarkedResults {
+  enum class State : uint8_t { kUnsaved, kSaved, kLost };
+
+  State state = State::kUnsaved;
+  uint64_t serial = 0;  ///< Of the marker's round, or 0 if an earlier leader ran that.
+  std::optional<TimePoint> deadline;               ///< Until when removals wait, once one does.
+  std::map<std::string, CommittedResults> passes;  ///< See `Manifest::results`.
+};
 
 /// A cut with the files that the last commit lacks.
 struct Cut : CutState {
@@ -22,6 +35,7 @@ struct Cut : CutState {
   uint64_t serial = 0;  ///< Of its round.
   std::optional<uint32_t> directory_mode;
   std::set<FileId> cloning_files;
+  std::shared_ptr<MarkedResults> results = std::make_shared<MarkedResults>();
   bool is_in_use = false;  ///< It is being committed, so a later cut does not release it.
   bool is_replicated = false;
 };
@@ -31,7 +45,8 @@ struct Cut : CutState {
 class CheckpointCutter final : public CutListener {
  public:
   /// The references must outlive the cutter.
-  CheckpointCutter(DrainContext& context, const Transfer& checkpoint, const Manifest& committed);
+  CheckpointCutter(DrainContext& context, const Transfer& checkpoint, const Manifest& committed,
+                   std::list<ResultDrain>& results);
 
   /// Serves the nodes until `stop_rounds`, or until the context is no longer active.
   Task<Status> run_rounds();
@@ -58,8 +73,13 @@ class CheckpointCutter final : public CutListener {
   /// Forgets `cut`, which has been committed or never can be.
   void release_cut(std::shared_ptr<Cut> cut);
 
+  /// Saves the results that are closed now, and sets `next.results`. Those include the results of
+  /// `marked`, which may be null. Fails with kFileNotClosed if these are lost.
+  Task<Status> save_results(std::shared_ptr<MarkedResults> marked, Manifest& next);
+
   void request_round(const RequestRound& request) override;
   bool preserve_file(FileId file) override;
+  bool preserve_results(uint64_t serial) override;
   void record_change(const AnnounceChange& change) override;
 
  private:
@@ -69,13 +89,16 @@ class CheckpointCutter final : public CutListener {
   Task<Result<CheckpointScan>> run_round(bool cuts_any_state);
   Task<Result<CheckpointScan>> cut_locked_directory(DirectoryLock& lock, bool cuts_any_state);
   std::vector<WatchedInode> list_inodes(const CheckpointScan& scan, bool cuts_any_state) const;
-  Result<CutState> choose_cut(const MarkerPolicy::Round& round, bool has_succeeded);
+  Result<std::shared_ptr<Cut>> choose_cut(const MarkerPolicy::Round& round, bool has_succeeded);
+  Task<Status> save_before_removal(std::shared_ptr<MarkedResults> marked);
+  void abandon_results(MarkedResults& marked, std::string_view cause);
   Task<> add_cut(std::shared_ptr<Cut> cut);
   void release_superseded_cuts();
   Task<Status> clone_file(std::shared_ptr<Cut> cut, FileId file);
 
   DrainContext& context_;
   const Transfer& checkpoint_;
+  std::list<ResultDrain>& results_;
   WorkerContext& worker_context_ = context_.worker.get_context();
   Executor& executor_ = context_.environment.executor;
   Attempt attempt_;
@@ -89,6 +112,7 @@ class CheckpointCutter final : public CutListener {
   CreditPool round_mutex_{1};
   Condition changed_;
   uint64_t serial_ = 0;
+  uint64_t finished_serial_ = 0;                 ///< No round up to this one adds a cut any more.
   uint64_t watched_join_count_ = 0;              ///< That of the last round that reached all nodes.
   TimePoint requested_time_ = TimePoint::max();  ///< When the nodes expect the next round.
   std::string obstacle_;

@@ -141,7 +141,8 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
   if (!cutter_) {
     if (checkpoint_.marker.rules.empty())
       policy_.emplace(committed.entries, committed.marker_pattern, committed.is_marker_confirmed);
-    background_tasks_.spawn(cutter_.emplace(context_, checkpoint_, committed).run_rounds());
+    background_tasks_.spawn(
+        cutter_.emplace(context_, checkpoint_, committed, results_).run_rounds());
     last_change_time_ = last_acceptance_time_ = context_.environment.executor.get_time();
     error_.clear();
     context_.changed.notify_all();
@@ -324,7 +325,7 @@ Task<Status> CheckpointDrain::commit_cut(CheckpointWriter& writer, std::shared_p
       .directory_mode = cut->directory_mode, .cut_serial = cut->serial, .entries = cut->entries};
   cut->is_in_use = true;
   const Status status =
-      co_await commit_snapshot(writer, std::move(next), cut->files, is_superseded);
+      co_await commit_snapshot(writer, std::move(next), cut->files, cut->results, is_superseded);
   cut->is_in_use = false;
   if (status || status.get_code() == kFileNotClosed) cutter_->release_cut(cut);
   co_return status;
@@ -339,7 +340,7 @@ Task<Status> CheckpointDrain::commit_scanned_state(Attempt& attempt, CheckpointW
     return has_new_final_state(checked_state) && make_snapshot(writer) != next.entries;
   };
   HeldFiles files(context_.worker.get_context(), attempt);
-  const Status status = co_await commit_snapshot(writer, next, files, is_superseded);
+  const Status status = co_await commit_snapshot(writer, next, files, nullptr, is_superseded);
   co_await files.release_all();
   co_return status;
 }
@@ -348,6 +349,7 @@ Task<Status> CheckpointDrain::commit_scanned_state(Attempt& attempt, CheckpointW
 /// `is_superseded` returns true.
 Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest next,
                                               HeldFiles& files,
+                                              std::shared_ptr<MarkedResults> results,
                                               std::function<bool()> is_superseded) {
   const Manifest& committed = writer.get_committed();
   const bool has_all_results = std::ranges::all_of(
@@ -363,7 +365,7 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest
   next.report_path = committed.report_path;
   // The results do not wait for the copy: the program may delete them after its next generation.
   TaskGroup result_tasks(context_.environment.executor);
-  result_tasks.spawn(save_results(next));
+  result_tasks.spawn(cutter_->save_results(std::move(results), next));
   const Result<uint64_t> byte_count =
       co_await writer.copy_snapshot(next.entries, files, std::move(is_superseded));
   if (!byte_count && !files.has_protection_check()) co_await files.release_all();
@@ -380,19 +382,6 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest
                        fmt::format("checkpoint {:?}: committed {}, {} new", checkpoint_.store_path,
                                    format_count(writer.get_committed().copies.size(), "file"),
                                    format_bytes(static_cast<double>(*byte_count))));
-  co_return {};
-}
-
-/// A job that resumes from the checkpoint does not compute the earlier results again.
-Task<Status> CheckpointDrain::save_results(Manifest& next) {
-  for (ResultDrain& results : results_) {
-    results.begin_commit(checkpoint_);
-    Result<CommittedResults> saved = co_await results.save_closed_files();
-    // The loss of a node fails single files.
-    if (!saved && saved.get_code() != ECANCELED) saved = co_await results.save_closed_files();
-    CO_RETURN_IF_ERROR(saved);
-    next.results[get_last_component(results.get_transfer().precopy_directory)] = *saved;
-  }
   co_return {};
 }
 

@@ -59,8 +59,8 @@ class CheckpointDrain {
   Snapshot make_snapshot(const CheckpointWriter& writer) const;
   Task<Status> commit_instant(CheckpointWriter& writer);
   Task<Status> commit_snapshot(CheckpointWriter& writer, Manifest next, HeldFiles& files,
+                               std::shared_ptr<MarkedResults> results,
                                std::function<bool()> is_superseded);
-  Task<Status> save_results(Manifest& next);
   Task<Status> commit_final_state(Attempt& attempt, CheckpointWriter& writer);
   void record_commit(const Manifest& committed);
   void record_final_commit(const CheckpointScan& scan);

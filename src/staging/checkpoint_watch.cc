@@ -13,6 +13,8 @@ constexpr Duration kMaxRetryDelay = 50ms;
 /// A mutation in flight may depend on a delayed one, through a lock of the kernel.
 constexpr Duration kDrainTimeout = 2s;
 constexpr Duration kCallTimeout = 1s;
+/// A marker's writer may need another change of the directory before it completes the marker.
+constexpr Duration kOpenMarkerTimeout = 1s;
 /// Only a round removes inodes from the table.
 constexpr size_t kMaxAddedInodeCount = 100'000;
 
@@ -41,14 +43,54 @@ Task<Result<std::vector<CutTrigger>>> CheckpointWatch::lock_directory(NodeId lea
   marker_names_ = make_name_filter(request.marker);
   inodes_[kRootDirectory] = {{kRootDirectory, 0}, serial};
   has_reported_removal_ = false;
+  may_have_unsaved_results_ = !request.result_paths.empty();
+  results_.begin_round(std::move(request.result_paths));
+  is_round_incomplete_ = true;
   CO_RETURN_IF_ERROR(co_await drain_mutations(serial));
+  co_return list_triggers();
+}
+
+Task<Result<std::vector<CutTrigger>>> CheckpointWatch::complete_markers(uint64_t serial) {
+  if (serial != round_.serial || !check_lock()) co_return Error{kConflict};
+  exempting_serial_ = serial;
+  for (auto& [key, marker] : started_markers_) {
+    if (marker.serial == 0) marker.serial = serial;
+  }
+  lock_changed_.notify_all();
+  const auto is_running = [](const auto& item) { return item.second.serial != 0; };
+  const TimePoint deadline = environment_.executor.get_time() + kOpenMarkerTimeout;
+  while (std::ranges::any_of(started_markers_, is_running) &&
+         environment_.executor.get_time() < deadline) {
+    co_await sleep_for(kMinRetryDelay);
+  }
+  if (exempting_serial_ == serial) exempting_serial_ = 0;
+  CO_RETURN_IF_ERROR(co_await drain_mutations(serial));
+  // The entry may exist, although its trigger does not.
+  for (const auto& [key, marker] : started_markers_) {
+    if (marker.serial != 0 && !key.second.empty()) co_return Error{kConflict};
+  }
+  co_return list_triggers();
+}
+
+std::vector<CutTrigger> CheckpointWatch::list_triggers() {
+  using enum CutTrigger::Kind;
+  const uint64_t serial = round_.serial;
   std::vector<CutTrigger> triggers;
+  if (!started_markers_.empty()) triggers.push_back({{}, kStart});
+  if (has_overtaken_round_) triggers.push_back({{}, kOvertake});
+  for (const auto& [file, is_overtaken] : early_reads_) {
+    if (is_overtaken) triggers.push_back({file, kOvertake});
+  }
+  for (const auto& [key, marker] : started_markers_) {
+    if (marker.is_flushed) triggers.push_back({key.first, kEmptyMarker, marker.serial != serial});
+  }
   for (PendingTrigger& pending : triggers_) {
     if (pending.is_served) continue;
+    pending.trigger.is_repeated |= pending.serial != 0 && pending.serial != serial;
     pending.serial = serial;
     triggers.push_back(pending.trigger);
   }
-  co_return triggers;
+  return triggers;
 }
 
 Task<Status> CheckpointWatch::watch_inodes(WatchInodes request) {
@@ -77,11 +119,24 @@ void CheckpointWatch::unlock_directory(const UnlockDirectory& request) {
     pending.is_served |=
         request.outcome == kLast || (request.outcome != kRepeat && pending.serial == serial);
   }
-  if (request.outcome == kLast) inodes_.clear();
+  if (request.outcome == kLast) {
+    inodes_.clear();
+    may_have_unsaved_results_ = false;
+  }
   if (request.outcome == kComplete) {
     absl::erase_if(inodes_, [&](const auto& item) { return item.second.serial != serial; });
   }
-  unlocked_.notify_all();
+  if (request.outcome != kRepeat) {
+    is_round_incomplete_ = has_overtaken_round_ = false;
+    std::erase_if(started_markers_, [&](const auto& item) {
+      return item.second.serial != 0 || request.outcome == kLast;
+    });
+    std::erase_if(early_reads_, [this](const auto& item) {
+      const WatchedInode* inode = find_inode(item.first);
+      return item.second || inode == nullptr || !inode->is_awaited;
+    });
+  }
+  lock_changed_.notify_all();
 }
 
 void CheckpointWatch::add_replica_part(ReplicateCut request) {
@@ -106,6 +161,7 @@ bool CheckpointWatch::covers_target(MutationTarget target) const {
 }
 
 void CheckpointWatch::add_entry(MutationTarget entry, FileId file, FileType type) {
+  if (type == FileType::kDirectory) results_.record_directory(entry.inode, entry.name, file);
   if (!covers_target(entry)) return;
   const uint32_t parent_depth = find_inode(entry.inode)->depth.value_or(0);
   const auto [position, is_new] = inodes_.try_emplace(file, Inode{{file}, round_.serial});
@@ -130,29 +186,78 @@ bool CheckpointWatch::check_lock() {
   return lock_expiry_.has_value();
 }
 
+bool CheckpointWatch::is_exempt(const WatchedMutation& mutation) const {
+  return std::ranges::any_of(std::array{mutation.target, mutation.source}, [this](auto target) {
+    const auto found = started_markers_.find(make_key(target));
+    return found != started_markers_.end() && found->second.serial != 0;
+  });
+}
+
+bool CheckpointWatch::is_locked_out(const WatchedMutation& mutation) {
+  return check_lock() && !(exempting_serial_ == round_.serial && is_exempt(mutation));
+}
+
+void CheckpointWatch::record_mutation(const WatchedMutation& mutation, uint64_t offset) {
+  if (!is_round_incomplete_ && early_reads_.empty()) return;
+  const bool may_replace_data = offset != UINT64_MAX || !mutation.target.name.empty();
+  if (!may_replace_data || !covers_mutation(mutation) || is_exempt(mutation)) return;
+  has_overtaken_round_ = is_round_incomplete_;
+  for (auto& [file, is_overtaken] : early_reads_) is_overtaken |= file != mutation.target.inode;
+}
+
+void CheckpointWatch::record_early_read(FileId file) {
+  const WatchedInode* inode = find_inode(file);
+  if (inode != nullptr && inode->is_marker) early_reads_.try_emplace(file, false);
+}
+
+Task<> CheckpointWatch::start_marker(MutationTarget target, bool is_directory) {
+  if (marker_names_.rules.empty() || !covers_target(target)) co_return;
+  const bool may_be_marker = target.name.empty()
+                                 ? find_inode(target.inode)->is_marker
+                                 : is_directory || marker_names_.is_excluded(target.name, false);
+  if (!may_be_marker || is_bug_planted("marker_precedes_lock")) co_return;
+  const Executor& executor = environment_.executor;
+  const TimePoint deadline = executor.get_time() + environment_.io_timeout;
+  const TargetKey key = make_key(target);
+  started_markers_[key].is_flushed = false;
+  while (covers_target(target) && started_markers_[key].serial == 0 &&
+         executor.get_time() < deadline && !environment_.membership.is_sole_survivor()) {
+    if (!check_lock()) request_round(false);
+    co_await lock_changed_.wait(executor.get_time() + kPollInterval);
+  }
+  // Without a leader, the call proceeds as after a failed round.
+  const auto found = started_markers_.find(key);
+  if (found == started_markers_.end() || found->second.serial != 0) co_return;
+  found->second.serial = round_.serial;
+  is_round_incomplete_ = true;
+}
+
+void CheckpointWatch::transfer_marker(MutationTarget target, std::optional<FileId> file) {
+  if (started_markers_.empty()) return;
+  const auto marker = started_markers_.extract(make_key(target));
+  if (marker && file) started_markers_[make_key({*file})] = marker.mapped();
+}
+
 bool CheckpointWatch::admits_mutation(const WatchedMutation& mutation, uint64_t offset) {
   if (!covers_mutation(mutation)) return true;
-  if (check_lock() && !is_bug_planted("cut_ignores_lock")) return false;
+  if (is_locked_out(mutation) && !is_bug_planted("cut_ignores_lock")) return false;
   const WatchedInode* inode = find_inode(mutation.target.inode);
   return inode == nullptr || offset >= inode->protected_size || !is_leader_alive() ||
          is_bug_planted("cut_ignores_overwrites");
 }
 
-Task<Status> CheckpointWatch::wait_for_admission(FileId file) {
+Task<Status> CheckpointWatch::wait_for_admission(const WatchedMutation& mutation) {
+  const FileId file = mutation.target.inode;
   const Executor& executor = environment_.executor;
-  if (check_lock()) {
-    co_await unlocked_.wait(executor.get_time() + kPollInterval);
+  if (is_locked_out(mutation)) {
+    co_await lock_changed_.wait(executor.get_time() + kPollInterval);
     co_return {};
   }
   const uint64_t serial = round_.serial;
   TimePoint deadline = executor.get_time() + environment_.io_timeout;
   for (Duration delay = kMinRetryDelay; is_leader_alive();
        delay = std::min(2 * delay, kMaxRetryDelay)) {
-    if (environment_.membership.is_sole_survivor()) co_return Error{EROFS};
-    if (executor.get_time() >= deadline) {
-      co_return make_error(EIO, "the daemon that saves the checkpoint {:?} does not answer",
-                           round_.store_path);
-    }
+    CO_RETURN_IF_ERROR(check_leader_timeout(deadline));
     const PreserveFile request{round_.store_path, file};
     const Result<bool> is_preserved = co_await environment_.endpoint.call(
         leader_, request, {.deadline = executor.get_time() + kCallTimeout});
@@ -169,6 +274,43 @@ Task<Status> CheckpointWatch::wait_for_admission(FileId file) {
   co_return {};
 }
 
+Status CheckpointWatch::check_leader_timeout(TimePoint deadline) const {
+  if (environment_.membership.is_sole_survivor()) return Error{EROFS};
+  if (environment_.executor.get_time() < deadline) return {};
+  return make_error(EIO, "the daemon that saves the checkpoint {:?} does not answer",
+                    round_.store_path);
+}
+
+Task<Status> CheckpointWatch::wait_for_saved_results(MutationTarget entry) {
+  if (!may_have_unsaved_results_ || !results_.may_have_results(entry.inode, entry.name))
+    co_return {};
+  const WatchedInode* parent = find_inode(entry.inode);
+  if (parent != nullptr && parent->depth == components_.size()) co_return {};
+  const Result<Attributes> file =
+      co_await environment_.file_system.look_up_for_opening(entry.inode, std::string(entry.name));
+  CO_RETURN_IF_ERROR(file);
+  if (results_.is_new_file(file->id) || is_bug_planted("removal_precedes_precopy")) co_return {};
+  const Executor& executor = environment_.executor;
+  TimePoint deadline = executor.get_time() + environment_.io_timeout;
+  // The markers of later rounds do not precede this removal.
+  const PreserveResults request{round_};
+  for (Duration delay = kMinRetryDelay; may_have_unsaved_results_;
+       delay = std::min(2 * delay, kMaxRetryDelay)) {
+    CO_RETURN_IF_ERROR(check_leader_timeout(deadline));
+    co_await sleep_for(delay);
+    // The successor of a dead leader begins with a round.
+    if (!is_leader_alive()) continue;
+    const Result<bool> is_saved = co_await environment_.endpoint.call(
+        leader_, request, {.deadline = executor.get_time() + kCallTimeout});
+    if (!is_saved) continue;
+    deadline = executor.get_time() + environment_.io_timeout;
+    if (!*is_saved) continue;
+    if (request.last_round.serial == round_.serial) may_have_unsaved_results_ = false;
+    break;
+  }
+  co_return {};
+}
+
 Task<> CheckpointWatch::announce_change(MutationTarget target) {
   if (!marker_names_.rules.empty() || !covers_target(target) || !is_leader_alive()) co_return;
   const AnnounceChange request{round_.store_path, target.inode, std::string(target.name)};
@@ -178,13 +320,30 @@ Task<> CheckpointWatch::announce_change(MutationTarget target) {
 }
 
 Task<> CheckpointWatch::wait_for_round(CutTrigger trigger) {
+  PendingTrigger pending;
+  if (const auto started = started_markers_.find(make_key({trigger.file}));
+      started != started_markers_.end() && started->second.serial != 0) {
+    StartedMarker& marker = started->second;
+    // The lock preserves the state until a duplicate of the descriptor writes or is released.
+    if (trigger.kind == CutTrigger::Kind::kEmptyMarker) {
+      marker.is_flushed = true;
+      if (exempting_serial_ == round_.serial && check_lock()) co_return;
+    } else if (marker.is_flushed) {
+      trigger.kind = CutTrigger::Kind::kMarker;
+    }
+    if (trigger.kind != CutTrigger::Kind::kClose) {
+      const bool is_collected = exempting_serial_ == round_.serial;
+      if (is_collected) pending.serial = round_.serial;
+      trigger.is_repeated = !is_collected || marker.serial != round_.serial;
+      started_markers_.erase(started);
+    }
+  }
   const WatchedInode* inode = find_inode(trigger.file);
   if (inode == nullptr || marker_names_.rules.empty()) co_return;
   if (!inode->is_marker && !inode->depth) trigger.kind = CutTrigger::Kind::kClose;
   if (trigger.kind == CutTrigger::Kind::kClose && !inode->is_awaited) co_return;
   const Executor& executor = environment_.executor;
   const TimePoint deadline = executor.get_time() + environment_.io_timeout;
-  PendingTrigger pending;
   pending.trigger = trigger;
   triggers_.push_back(pending);
   while (!pending.is_served) {
@@ -198,7 +357,7 @@ Task<> CheckpointWatch::wait_for_round(CutTrigger trigger) {
       }
       request_round(false);
     }
-    co_await unlocked_.wait(executor.get_time() + kPollInterval);
+    co_await lock_changed_.wait(executor.get_time() + kPollInterval);
   }
 }
 
@@ -217,6 +376,9 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
   endpoint.handle_calls<LockDirectory>([this](CallContext& context, LockDirectory request) {
     CheckpointWatch& watch = get_watch(request.round.store_path);
     return watch.lock_directory(context.sender, std::move(request));
+  });
+  endpoint.handle_calls<CompleteMarkers>([this](CallContext&, const CompleteMarkers& request) {
+    return get_watch(request.round.store_path).complete_markers(request.round.serial);
   });
   endpoint.handle_calls<WatchInodes>([this](CallContext&, WatchInodes request) {
     CheckpointWatch& watch = get_watch(request.round.store_path);
@@ -242,6 +404,13 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
         const bool is_preserved = listener == nullptr || listener->preserve_file(request.file);
         co_return is_preserved;
       });
+  endpoint.handle_calls<PreserveResults>(
+      [this](CallContext&, PreserveResults request) -> Task<Result<bool>> {
+        CutListener* listener = listeners_[request.last_round.store_path];
+        const bool is_preserved =
+            listener == nullptr || listener->preserve_results(request.last_round.serial);
+        co_return is_preserved;
+      });
   endpoint.handle_calls<AnnounceChange>(
       [this](CallContext&, AnnounceChange request) -> Task<Status> {
         if (CutListener* listener = listeners_[request.store_path])
@@ -258,9 +427,10 @@ Task<Status> CheckpointWatches::admit_mutation(WatchedMutation& mutation, uint64
   for (auto next = watches_.begin(); next != watches_.end();) {
     CheckpointWatch& watch = next++->second;
     if (watch.admits_mutation(mutation, offset)) continue;
-    CO_RETURN_IF_ERROR(co_await watch.wait_for_admission(mutation.target.inode));
+    CO_RETURN_IF_ERROR(co_await watch.wait_for_admission(mutation));
     next = watches_.begin();
   }
+  for (auto& [path, watch] : watches_) watch.record_mutation(mutation, offset);
   mutations_.push_back(mutation);
   co_return {};
 }

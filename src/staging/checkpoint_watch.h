@@ -4,6 +4,7 @@
 
 #include "staging/attempt.h"
 #include "staging/cut_messages.h"
+#include "staging/result_tracker.h"
 
 namespace mayfly::staging {
 
@@ -44,6 +45,7 @@ class CheckpointWatch {
         components_(split_path(store_path)) {}
 
   Task<Result<std::vector<CutTrigger>>> lock_directory(NodeId leader, LockDirectory request);
+  Task<Result<std::vector<CutTrigger>>> complete_markers(uint64_t serial);
   Task<Status> watch_inodes(WatchInodes request);
   void unlock_directory(const UnlockDirectory& request);
   void add_replica_part(ReplicateCut request);
@@ -60,7 +62,20 @@ class CheckpointWatch {
   bool admits_mutation(const WatchedMutation& mutation, uint64_t offset);
 
   /// Waits for a change of the condition for which `admits_mutation` has returned false.
-  Task<Status> wait_for_admission(FileId file);
+  Task<Status> wait_for_admission(const WatchedMutation& mutation);
+
+  /// Notes that `mutation` has been admitted.
+  void record_mutation(const WatchedMutation& mutation, uint64_t offset);
+
+  /// If a change of `target` may make a marker visible, waits until all nodes have locked the
+  /// directory, and exempts `target` from that lock. `wait_for_round` ends the exemption of a file.
+  Task<> start_marker(MutationTarget target, bool is_directory);
+
+  /// Ends the exemption of `target`, and passes it to `file` if that is set.
+  void transfer_marker(MutationTarget target, std::optional<FileId> file);
+
+  /// Notes that an application has opened `file` for reading while it has unsynced writes.
+  void record_early_read(FileId file);
 
   /// Tells the leader that `target` is about to change, if it infers the generations.
   Task<> announce_change(MutationTarget target);
@@ -70,6 +85,10 @@ class CheckpointWatch {
   Task<> wait_for_round(CutTrigger trigger);
 
   void record_removal(MutationTarget entry);
+
+  /// Waits until no uncommitted cut needs the results that the removal of `entry` takes away.
+  Task<Status> wait_for_saved_results(MutationTarget entry);
+  void record_new_file(FileId file) { results_.record_new_file(file); }
 
  private:
   struct Inode {
@@ -81,6 +100,18 @@ class CheckpointWatch {
     uint64_t serial = 0;  ///< Of the round that has been told of it.
     bool is_served = false;
   };
+  struct StartedMarker {
+    uint64_t serial = 0;      ///< Of the first round that has exempted it, or 0.
+    bool is_flushed = false;  ///< A `CutTrigger::Kind::kEmptyMarker` is due.
+  };
+  using TargetKey = std::pair<FileId, std::string>;
+
+  static TargetKey make_key(MutationTarget target) {
+    return {target.inode, std::string(target.name)};
+  }
+  bool is_exempt(const WatchedMutation& mutation) const;
+  bool is_locked_out(const WatchedMutation& mutation);
+  std::vector<CutTrigger> list_triggers();
 
   const WatchedInode* find_inode(FileId id) const;
   bool covers_mutation(const WatchedMutation& mutation) const {
@@ -91,6 +122,7 @@ class CheckpointWatch {
   bool check_lock();
   Task<Status> drain_mutations(uint64_t serial);
   void request_round(bool follows_removal);
+  Status check_leader_timeout(TimePoint deadline) const;
 
   const StagingEnvironment& environment_;
   const IntrusiveList<WatchedMutation>& mutations_;
@@ -104,7 +136,15 @@ class CheckpointWatch {
   size_t added_inode_count_ = 0;
   bool has_reported_removal_ = false;
   IntrusiveList<PendingTrigger> triggers_;
-  Condition unlocked_;
+  std::map<TargetKey, StartedMarker> started_markers_;
+  uint64_t exempting_serial_ = 0;  ///< Of the round whose `complete_markers` is waiting, or 0.
+  /// The markers that were read before their completion, and whether a change has followed.
+  std::map<FileId, bool> early_reads_;
+  bool is_round_incomplete_ = false;
+  bool has_overtaken_round_ = false;  ///< A change has followed the loss of that round's lock.
+  Condition lock_changed_;
+  ResultTracker results_;
+  bool may_have_unsaved_results_ = false;
   CutReplica replica_;
   CutReplica partial_replica_;
 };
@@ -116,6 +156,7 @@ class CutListener {
 
   virtual void request_round(const RequestRound& request) = 0;
   virtual bool preserve_file(FileId file) = 0;
+  virtual bool preserve_results(uint64_t serial) = 0;
   virtual void record_change(const AnnounceChange& change) = 0;
 };
 

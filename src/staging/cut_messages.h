@@ -25,18 +25,23 @@ struct WatchedInode {
   friend bool operator==(const WatchedInode&, const WatchedInode&) = default;
 };
 
-/// An application's call that has taken effect, and returns only after a round.
+/// An application's call that a node reports to a round.
 struct CutTrigger {
   enum class Kind : uint8_t {
     kMarker,       ///< It has completed `file`, a possible marker, or has renamed that directory.
     kEmptyMarker,  ///< It has closed an unwritten descriptor, whose duplicate may still write.
     kClose,        ///< It has closed or synced an awaited file, or has released an empty marker.
+    kStart,        ///< It would make a marker visible, and waits for `CompleteMarkers`.
+    /// It has changed the directory after a read of the incomplete marker `file` on its node, or,
+    /// without a `file`, after a failed round.
+    kOvertake,
   };
 
   FileId file;
   Kind kind = Kind::kMarker;
+  bool is_repeated = false;  ///< Its marker has been visible since a failed round.
 
-  bool is_valid() const { return kind <= Kind::kClose; }
+  bool is_valid() const { return kind <= Kind::kOvertake; }
 };
 
 /// Delays new mutations of the watched inodes, and waits for those in flight.
@@ -48,6 +53,17 @@ struct LockDirectory {
   RoundId round;
   LeaseId leader_lease;
   PathFilter marker;
+  std::vector<std::string> result_paths;  ///< The store paths that `PreserveResults` concerns.
+};
+
+/// Runs the calls with `CutTrigger::Kind::kStart` within the lock, which all nodes have by now, and
+/// waits for the completion of their markers. The reply replaces that of `LockDirectory`.
+struct CompleteMarkers {
+  static constexpr std::string_view kName = "staging.CompleteMarkers";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = std::vector<CutTrigger>;
+
+  RoundId round;
 };
 
 /// Extends the lock to `inodes`. Fails unless the lock has lasted since `LockDirectory`.
@@ -113,6 +129,16 @@ struct PreserveFile {
 
   std::string store_path;
   FileId file;
+};
+
+/// Replies whether the sender may remove results, because those of all cuts up to `last_round` have
+/// precopies. It never waits.
+struct PreserveResults {
+  static constexpr std::string_view kName = "staging.PreserveResults";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = bool;
+
+  RoundId last_round;
 };
 
 /// Precedes a change in a checkpoint without a declared marker. See `ChangeOrder`.

@@ -25,8 +25,8 @@ Task<Status> DirectoryLock::call_all_nodes(std::function<Task<Status>(NodeId)> c
   co_return Error{kConflict, "it cannot be locked on all nodes"};
 }
 
-Task<Result<std::vector<CutTrigger>>> DirectoryLock::acquire_lock() {
-  const LockDirectory request{round_, environment_.membership.get_lease_id(), checkpoint_.marker};
+template <typename Request>
+Task<Result<std::vector<CutTrigger>>> DirectoryLock::collect_triggers(const Request& request) {
   std::vector<CutTrigger> triggers;
   CO_RETURN_IF_ERROR(co_await call_all_nodes([&](NodeId node) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const auto reply, co_await environment_.endpoint.call(
@@ -35,6 +35,17 @@ Task<Result<std::vector<CutTrigger>>> DirectoryLock::acquire_lock() {
     co_return {};
   }));
   co_return triggers;
+}
+
+Task<Result<std::vector<CutTrigger>>> DirectoryLock::acquire_lock(
+    std::vector<std::string> result_paths) {
+  const LockDirectory request{round_, environment_.membership.get_lease_id(), checkpoint_.marker,
+                              std::move(result_paths)};
+  CO_ASSIGN_OR_RETURN(std::vector<CutTrigger> triggers, co_await collect_triggers(request));
+  if (std::ranges::count(triggers, CutTrigger::Kind::kStart, &CutTrigger::kind) == 0)
+    co_return triggers;
+  const CompleteMarkers completion{round_};
+  co_return co_await collect_triggers(completion);
 }
 
 Task<Status> DirectoryLock::watch_inodes(std::span<const WatchedInode> inodes) {

@@ -20,7 +20,7 @@ class DirectoryLock {
   DirectoryLock(const StagingEnvironment& environment, const Transfer& checkpoint, uint64_t serial)
       : environment_(environment), checkpoint_(checkpoint), round_{checkpoint.store_path, serial} {}
 
-  Task<Result<std::vector<CutTrigger>>> acquire_lock();
+  Task<Result<std::vector<CutTrigger>>> acquire_lock(std::vector<std::string> result_paths);
 
   /// Returns a scan during which all inodes that `list_inodes` returns for it were watched. It is
   /// the state of one instant if `confirm_lock` then succeeds. See `scan_checkpoint` for
@@ -31,6 +31,8 @@ class DirectoryLock {
   Task<> release_lock(UnlockDirectory::Outcome outcome);
 
  private:
+  template <typename Request>
+  Task<Result<std::vector<CutTrigger>>> collect_triggers(const Request& request);
   Task<Status> call_all_nodes(std::function<Task<Status>(NodeId)> call_node);
   Task<Status> watch_inodes(std::span<const WatchedInode> inodes);
 

@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "staging/checkpoint_changes.h"
 #include "staging/paths.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
@@ -55,13 +56,53 @@ bool MarkerPolicy::is_open(const CheckpointScan& scan, const std::string& path) 
                                           scan.synced.at(path).contents.size == 0);
 }
 
-std::map<std::string, Kind> MarkerPolicy::find_completed_markers(const Round& round) const {
+/// Appends do not change the hash.
+uint64_t MarkerPolicy::hash_parts(const CheckpointScan& scan) const {
+  uint64_t hash = 0;
+  for (const auto& [path, entry] : scan.get_all_entries()) {
+    if (!is_marker(path))
+      hash += hash_name(path, entry.contents.file.value + entry.contents.truncate_count);
+  }
+  return hash;
+}
+
+/// A marker that stays empty says nothing about the parts that were begun after its own open.
+void MarkerPolicy::track_unwritten_markers(const CheckpointScan& scan) {
+  const auto earlier = std::exchange(unwritten_markers_, {});
+  std::optional<uint64_t> hash;
+  for (const Snapshot* snapshot : {&scan.synced, &scan.unsynced}) {
+    for (const auto& [path, entry] : *snapshot) {
+      const FileId file = entry.contents.file;
+      const auto found = earlier.find(file);
+      const bool is_unsynced = snapshot == &scan.unsynced;
+      if (entry.contents.size != 0 || (!is_unsynced && found == earlier.end()) || !is_marker(path))
+        continue;
+      if (!hash) hash = hash_parts(scan);
+      if (is_unsynced) {
+        unwritten_markers_[file] = found == earlier.end() ? *hash : found->second;
+      } else if (found->second != *hash) {
+        overtaken_markers_.insert(file);
+      }
+    }
+  }
+}
+
+std::map<std::string, Kind> MarkerPolicy::find_completed_markers(const Round& round) {
+  track_unwritten_markers(round.scan);
+  for (const CutTrigger& trigger : round.triggers) {
+    if (trigger.kind == Kind::kOvertake) overtaken_markers_.insert(trigger.file);
+  }
+  const bool is_round_overtaken = overtaken_markers_.erase(FileId()) != 0;
   std::map<FileId, Kind> kinds;
   for (const CutTrigger& trigger : round.triggers) {
+    if (trigger.is_repeated && is_round_overtaken) continue;
     Kind& kind = kinds.try_emplace(trigger.file, trigger.kind).first->second;
     kind = std::min(kind, trigger.kind);
   }
-  std::erase_if(kinds, [](const auto& item) { return item.second == Kind::kClose; });
+  std::erase_if(kinds, [this](const auto& item) {
+    return item.second >= Kind::kClose || overtaken_markers_.erase(item.first) != 0;
+  });
+  for (const auto& [path, entry] : round.scan.synced) overtaken_markers_.erase(entry.contents.file);
   const bool is_root_renamed = std::ranges::any_of(
       round.scan.path_directories, [&](FileId directory) { return kinds.contains(directory); });
   std::map<std::string, Kind> markers;

@@ -67,8 +67,10 @@ class MarkerPolicy {
     bool is_log = false;
   };
 
+  uint64_t hash_parts(const CheckpointScan& scan) const;
+  void track_unwritten_markers(const CheckpointScan& scan);
   bool is_open(const CheckpointScan& scan, const std::string& path) const;
-  std::map<std::string, CutTrigger::Kind> find_completed_markers(const Round& round) const;
+  std::map<std::string, CutTrigger::Kind> find_completed_markers(const Round& round);
   bool is_known_log(const Round& round, const std::string& path, const SnapshotEntry& entry) const;
   OpenFile track_open_file(const Round& round, const std::string& path, const SnapshotEntry& entry,
                            const std::string& marker_pattern, bool has_closed_sibling) const;
@@ -77,6 +79,9 @@ class MarkerPolicy {
 
   const PathFilter marker_;
   std::map<FileId, OpenFile> open_files_;
+  /// By marker that is open and empty: `hash_parts` of the first round that found it so.
+  std::map<FileId, uint64_t> unwritten_markers_;
+  std::set<FileId> overtaken_markers_;  ///< Their next completion ends no generation.
 };
 
 }  // namespace mayfly::staging

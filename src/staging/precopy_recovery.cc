@@ -90,6 +90,10 @@ class PrecopyRecovery {
     }
     RETURN_IF_ERROR(publish_directories());
     const std::vector<Candidate> candidates = sort_candidates();
+    for (const auto& [location, record] : candidates) {
+      if (options_.needs_whole_directories && record->pass <= last_completed_pass_)
+        completed_paths_.insert(hash_path(join_path(location->final_path, record->name)));
+    }
     std::vector<std::span<const Candidate>> groups;
     for (auto begin = candidates.begin(), end = begin; begin != candidates.end(); begin = end) {
       end = std::ranges::upper_bound(begin, candidates.end(), begin->get_key(), {},
@@ -399,6 +403,19 @@ class PrecopyRecovery {
     return archive_.sync_directory(get_parent_path(kept_path), {});
   }
 
+  /// Returns whether a restart must not publish `candidate`, which may be a `_SUCCESS` file. One
+  /// that has replaced an earlier precopy stands for a version that a commit may need.
+  bool may_precede_earlier_files(const Candidate& candidate) const {
+    const PrecopyRecord& record = *candidate.record;
+    if (!options_.needs_whole_directories || publishing_ || record.pass <= last_completed_pass_ ||
+        is_path_within(candidate.location->final_path, superseded_directory_) ||
+        is_bug_planted("restart_publishes_unconfirmed_pass")) {
+      return false;
+    }
+    return !completed_paths_.contains(
+        hash_path(join_path(candidate.location->final_path, record.name)));
+  }
+
   Result<Outcome> publish_candidate(const Candidate& candidate, const std::string& path,
                                     std::string& warning) const {
     const PrecopyRecord& record = *candidate.record;
@@ -428,6 +445,11 @@ class PrecopyRecovery {
     }
     if (record.is_open) {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "the file was still open or mapped"));
+      return Outcome::kMissing;
+    }
+    if (may_precede_earlier_files(candidate)) {
+      RETURN_IF_ERROR(
+          set_aside(precopy_path, path, "the job may not have saved the files that preceded it"));
       return Outcome::kMissing;
     }
     if (claimed_paths_.contains(hash_path(path)) ||
@@ -511,6 +533,7 @@ class PrecopyRecovery {
   std::vector<PrecopyRecord> records_;
   std::vector<ModeRecord> original_modes_;  ///< Those that earlier recoveries have changed.
   uint64_t last_completed_pass_ = UINT64_MAX;
+  ClaimedPaths completed_paths_;               ///< The files that a pass up to that one has saved.
   std::set<std::string> completed_locations_;  ///< Those that a pass up to that one has found.
   std::map<std::string, uint64_t> completed_directories_;  ///< The newest inode of each final path.
   std::set<std::string> used_locations_;   ///< Those of `records_`, once they are needed.

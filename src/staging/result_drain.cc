@@ -93,16 +93,23 @@ Task<Status> ResultDrain::run_passes() {
 
 Task<Result<CommittedResults>> ResultDrain::save_closed_files() {
   const uint64_t first_pass = last_pass_ + 1;
+  bool had_open_files = false;
   for (size_t pass_count = 1;; ++pass_count) {
     CO_ASSIGN_OR_RETURN(const Totals totals, co_await run_pass(true));
     if (totals.first_failure) co_return make_pass_error(transfer_, totals);
-    if ((pass_count >= kMinSavingPassCount && totals.open_file_count == 0) ||
+    if ((pass_count >= kMinSavingPassCount && totals.open_file_count == 0 && !had_open_files) ||
         pass_count == kMaxSavingPassCount) {
+      // Only this pass may have saved a file that the commit needs.
+      if (had_open_files && unconfirmed_pass_ != 0) {
+        const Credit lock = co_await pass_mutex_.acquire(1);
+        CO_RETURN_IF_ERROR(co_await confirm_pass(unconfirmed_pass_));
+      }
       CO_ASSIGN_OR_RETURN(const UnsavedRecord unsaved, co_await record_unsaved_files(totals));
       co_return CommittedResults{
           std::max(first_pass, first_pass_),
           unsaved.file_count == 0 ? "" : unsaved.format_warning(transfer_.archive_directory)};
     }
+    had_open_files = totals.open_file_count != 0;
     co_await sleep_for(kOpenFileDelay);
   }
 }
@@ -156,14 +163,20 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
       });
   pass_start_time_.reset();
   if (!totals || totals->first_failure || totals->unlisted_directory_count != 0) {
-    recorded_tree_digest_ = 0;
-  } else if (has_checkpoints() &&
-             (totals->tree_digest != recorded_tree_digest_ || totals->copied_file_count != 0)) {
-    CO_RETURN_IF_ERROR(co_await call_archive(
-        [this](Archive& archive) { return append_pass_record(archive, last_pass_); }));
-    recorded_tree_digest_ = totals->tree_digest;
+    completed_tree_digest_ = 0;
+  } else if (has_checkpoints()) {
+    if (unconfirmed_pass_ != 0) CO_RETURN_IF_ERROR(co_await confirm_pass(unconfirmed_pass_));
+    const bool has_changes =
+        std::exchange(completed_tree_digest_, totals->tree_digest) != totals->tree_digest ||
+        totals->copied_file_count != 0;
+    unconfirmed_pass_ = has_changes ? last_pass_ : 0;
   }
   co_return totals;
+}
+
+/// A listing is no snapshot, so only the next pass finds all files that preceded those of `pass`.
+Task<Status> ResultDrain::confirm_pass(uint64_t pass) {
+  return call_archive([this, pass](Archive& archive) { return append_pass_record(archive, pass); });
 }
 
 uint64_t ResultDrain::get_first_committed_pass() {

@@ -27,8 +27,10 @@ class ResultDrain {
 
   /// Notes that `checkpoint` needs only the precopies of its last commit, `manifest`.
   void record_commit(const Transfer& checkpoint, const Manifest& manifest) {
-    first_committed_passes_[checkpoint.store_path] =
-        manifest.find_results(transfer_.precopy_directory).first_pass;
+    const uint64_t first_pass = manifest.find_results(transfer_.precopy_directory).first_pass;
+    uint64_t& pass = first_committed_passes_[checkpoint.store_path];
+    // Before the first commit, a cut may rely on the passes since `begin_commit`.
+    if (pass == 0 || first_pass != UINT64_MAX) pass = first_pass;
   }
 
   const Transfer& get_transfer() const { return transfer_; }
@@ -41,6 +43,7 @@ class ResultDrain {
   Task<Status> create_precopy_directory();
   Status create_pass_journal(Archive& archive);
   Status append_pass_record(Archive& archive, uint64_t completed_pass);
+  Task<Status> confirm_pass(uint64_t pass);
   uint64_t get_first_committed_pass();
   Task<Result<UnsavedRecord>> record_unsaved_files(const Totals& totals);
   Task<Status> call_archive(std::function<Status(Archive&)> function);
@@ -57,7 +60,8 @@ class ResultDrain {
   uint64_t first_pass_ = 0;  ///< See `PassRecord`.
   uint64_t last_pass_ = 0;
   uint64_t pass_journal_size_ = 0;
-  uint64_t recorded_tree_digest_ = 0;  ///< That of the last completed pass in the journal.
+  uint64_t completed_tree_digest_ = 0;  ///< That of the last completed pass.
+  uint64_t unconfirmed_pass_ = 0;  ///< A completed one with changes that the journal lacks, or 0.
   std::map<std::string, uint64_t> first_committed_passes_;  ///< By the checkpoint's store path.
   std::optional<TimePoint> pass_start_time_;
   Progress pass_progress_;

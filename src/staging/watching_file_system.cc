@@ -34,10 +34,13 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   Task<Result<Attributes>> set_attributes(FileId file, AttributeChange change) override {
     if (change.mtime_ns) co_await announce_change({file});
+    const bool is_touch = change.mtime_ns && !change.size;
+    if (is_touch) co_await start_marker({file});
     Result<Attributes> result =
         co_await run_mutation(WatchedMutation({file}), change.size ? 0 : kNoOffset,
                               [&] { return get_target().set_attributes(file, change); });
-    if (result && change.mtime_ns && !change.size && result->type != FileType::kDirectory) {
+    if (is_touch && !result) transfer_marker({file}, std::nullopt);
+    if (result && is_touch && result->type != FileType::kDirectory) {
       co_await wait_for_rounds({file, Kind::kMarker});
     }
     co_return result;
@@ -118,6 +121,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                        OpenOptions options) override {
     const MutationTarget entry{directory, name};
+    co_await start_marker(entry);
     // If another file gets the name in between, its `truncate_count` invalidates the cut.
     FileId truncated_file;
     if (options.truncates && !options.is_exclusive && is_watched(entry)) {
@@ -128,12 +132,15 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     Result<OpenedFile> opened = co_await run_mutation(
         WatchedMutation({truncated_file}, entry), 0,
         [&] { return get_target().create_file(directory, name, mode, options); });
+    transfer_marker(entry, opened ? std::optional(opened->attributes.id) : std::nullopt);
     if (opened) {
       add_entry(entry, opened->attributes.id, FileType::kRegular);
-      add_handle(*opened, options.truncates || opened->attributes.sync_count == 0);
+      add_handle(*opened, options, options.truncates || opened->attributes.sync_count == 0);
       if (!options.is_writable && opened->attributes.size == 0) {
         handles_.erase(opened->handle);  // No write can follow.
         co_await wait_for_rounds({opened->attributes.id, Kind::kMarker});
+      } else if (handles_[opened->handle].state == HandleState::kSynced) {
+        transfer_marker({opened->attributes.id}, std::nullopt);
       }
     }
     co_return opened;
@@ -206,6 +213,8 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   struct TrackedHandle {
     FileId file;
     HandleState state = HandleState::kSynced;
+    bool is_writer = false;
+    bool is_new = false;  ///< It has created or emptied the file.
   };
 
   bool has_watches() const { return !watches_.get_watches().empty(); }
@@ -219,9 +228,10 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     for (auto& [path, watch] : watches_.get_watches()) watch.add_entry(entry, file, type);
   }
 
-  void add_handle(const OpenedFile& opened, bool is_emptied) {
+  void add_handle(const OpenedFile& opened, OpenOptions options, bool is_emptied) {
     handles_[opened.handle] = {opened.attributes.id,
-                               is_emptied ? HandleState::kEmptied : HandleState::kSynced};
+                               is_emptied ? HandleState::kEmptied : HandleState::kSynced,
+                               options.is_writable || is_emptied, is_emptied};
   }
 
   void record_removal(MutationTarget entry) {
@@ -230,6 +240,21 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   Task<> announce_change(MutationTarget target) {
     for (auto& [path, watch] : watches_.get_watches()) co_await watch.announce_change(target);
+  }
+
+  Task<> start_marker(MutationTarget target, bool is_directory = false) {
+    for (auto& [path, watch] : watches_.get_watches())
+      co_await watch.start_marker(target, is_directory);
+  }
+
+  void transfer_marker(MutationTarget target, std::optional<FileId> file) {
+    for (auto& [path, watch] : watches_.get_watches()) watch.transfer_marker(target, file);
+  }
+
+  Task<Status> wait_for_saved_results(MutationTarget entry) {
+    for (auto& [path, watch] : watches_.get_watches())
+      CO_RETURN_IF_ERROR(co_await watch.wait_for_saved_results(entry));
+    co_return {};
   }
 
   Task<> wait_for_rounds(CutTrigger trigger) {
@@ -259,17 +284,30 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   /// `call` gives `entry` a complete file or directory.
   template <typename Call>
   std::invoke_result_t<Call> set_entry(MutationTarget entry, MutationTarget source, Call call) {
+    if (!source.name.empty()) CO_RETURN_IF_ERROR(co_await wait_for_saved_results(source));
     co_await announce_change(entry);
+    bool is_directory = false;
+    if (!source.name.empty() && is_watched(entry)) {
+      const Result<Attributes> moved =
+          co_await get_target().look_up_for_opening(source.inode, std::string(source.name));
+      is_directory = moved && moved->type == FileType::kDirectory;
+    }
+    co_await start_marker(entry, is_directory);
     auto result = co_await run_mutation(WatchedMutation(entry, source), kNoOffset, call);
-    if (!result || !is_watched(entry)) co_return result;
+    if (!result || !is_watched(entry)) {
+      transfer_marker(entry, std::nullopt);
+      co_return result;
+    }
     const Result<Attributes> file =
         co_await look_up_for_opening(entry.inode, std::string(entry.name));
+    transfer_marker(entry, file ? std::optional(file->id) : std::nullopt);
     if (file) co_await wait_for_rounds({file->id, Kind::kMarker});
     co_return result;
   }
 
   template <typename Call>
   Task<Status> remove_entry(MutationTarget entry, Call call) {
+    CO_RETURN_IF_ERROR(co_await wait_for_saved_results(entry));
     co_await announce_change(entry);
     const Status status = co_await run_mutation(WatchedMutation(entry), kNoOffset, call);
     record_removal(entry);
@@ -278,10 +316,17 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   Task<Result<OpenedFile>> open_and_track(FileId file, OpenOptions options) {
     const FileId changed_file = options.is_writable || options.truncates ? file : FileId();
+    if (options.truncates) co_await start_marker({file});
     Result<OpenedFile> opened =
         co_await run_mutation(WatchedMutation({changed_file}), options.truncates ? 0 : kNoOffset,
                               [&] { return get_target().open_file(file, options); });
-    if (opened) add_handle(*opened, options.truncates);
+    if (!opened && options.truncates) transfer_marker({file}, std::nullopt);
+    CO_RETURN_IF_ERROR(opened);
+    add_handle(*opened, options, options.truncates);
+    if (!options.is_writable && opened->attributes.has_unsynced_writes &&
+        opened->attributes.size != 0) {
+      for (auto& [path, watch] : watches_.get_watches()) watch.record_early_read(file);
+    }
     co_return opened;
   }
 
@@ -296,10 +341,11 @@ class WatchingFileSystem final : public ForwardingFileSystem {
                                          Call call) {
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return co_await call();
-    const auto [file, state] = found->second;
-    if (state != HandleState::kWritten) {
+    const FileId file = found->second.file;
+    if (found->second.state != HandleState::kWritten) {
       found->second.state = has_data ? HandleState::kWritten : HandleState::kEmptied;
       if (has_data) co_await announce_change({file});
+      co_await start_marker({file});
     }
     co_return co_await run_mutation(WatchedMutation({file}), offset, std::move(call));
   }
@@ -320,15 +366,18 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     const auto call = [&] { return (get_target().*method)(handle); };
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return co_await call();
-    const auto [file, state] = found->second;
+    const auto [file, state, is_writer, is_new] = found->second;
     found->second.state = state == kEmptied || state == kSyncedEmpty ? kSyncedEmpty : kSynced;
     if (releases_handle) handles_.erase(found);
+    if (is_new && (state == kWritten || state == kEmptied)) {
+      for (auto& [path, watch] : watches_.get_watches()) watch.record_new_file(file);
+    }
     if (state == kEmptied) co_await announce_change({file});
     CO_RETURN_IF_ERROR(co_await run_mutation(WatchedMutation({file}), kNoOffset, call));
     if (state == kWritten || state == kEmptied) {
       const bool is_complete = state == kWritten || releases_handle;
       co_await wait_for_rounds({file, is_complete ? Kind::kMarker : Kind::kEmptyMarker});
-    } else if (releases_handle) {
+    } else if (releases_handle && is_writer) {
       co_await wait_for_rounds({file, Kind::kClose});
     }
     co_return {};

@@ -1,4 +1,4 @@
-"""Known cases in which a restart does not get what the program had saved."""
+"""Boundary cases of what a restart gets. The expected failures are open bugs."""
 
 import sys
 
@@ -69,8 +69,6 @@ time.sleep(300)""", "--checkpoint-marker", "DONE")
     assert (tmp_path / "results/volume").exists()
 
 
-@expect_failure("a commit lacks a result that is deleted before its first precopy is complete",
-                strict=False)
 def test_commit_has_a_result_that_is_deleted_after_the_marker(run_job, tmp_path):
     run_job("""
 Path("results/slab").write_bytes(b"x" * (16 << 20))
@@ -128,7 +126,6 @@ def test_report_has_an_attempt_without_a_report(run_job, tmp_path):
     assert "first" in read_report(tmp_path / "report")
 
 
-@expect_failure("a marker is visible before its cut, so a process that polls it can overtake it")
 def test_part_that_follows_a_visible_marker_is_not_committed_with_it(run_job, tmp_path):
     run_job("""
 Path("state/part").write_text("1")
@@ -139,7 +136,6 @@ sys.exit(99)""", "--checkpoint-marker", "DONE")
     assert [path.read_text() for path in tmp_path.glob("state/part")] in ([], ["1"])
 
 
-@expect_failure("files that are added to a saved directory are published one by one", strict=False)
 def test_restart_does_not_publish_a_success_file_before_its_part(store, spawn_job, run_job,
                                                                  tmp_path):
     job = spawn_job("""
@@ -160,10 +156,36 @@ time.sleep(300)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "8M")
     assert (scan / "part").exists() or not (scan / "meta/_SUCCESS").exists()
 
 
-@expect_failure("a new marker that a failure closes unwritten looks like an empty marker")
 def test_unwritten_new_marker_ends_no_generation(run_job, tmp_path):
     run_job("""
 with open("state/DONE", "w"):
     Path("state/part0").write_text("1")
     sys.exit(99)""", "--checkpoint-marker", "DONE")
     assert not (tmp_path / "state/DONE").exists()
+
+
+@expect_failure("only the release of its handle completes an empty marker")
+def test_empty_marker_that_an_idle_child_has_open_is_committed(store, spawn_job, tmp_path):
+    job = spawn_job("""
+with open("state/DONE", "w") as file:
+    child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.fileno()])
+print("closed", flush=True)
+time.sleep(300)""", "--checkpoint-marker", "DONE")
+    if job.stdout.readline() != "closed\n":
+        raise RuntimeError("the job has not closed its marker")
+    try:
+        wait_until((tmp_path / "state/DONE").exists, 3)
+    finally:
+        kill_job(store, job)
+
+
+@expect_failure("the lock ends 1 s after the creation of a marker that stays open")
+def test_part_that_follows_an_existing_marker_is_not_committed(run_job, tmp_path):
+    run_job("""
+Path("state/part").write_text("1")
+with open("state/DONE", "w") as marker:
+    marker.write("1")
+    if Path("state/DONE").exists():
+        Path("state/part").write_text("2")
+sys.exit(99)""", "--checkpoint-marker", "DONE")
+    assert [path.read_text() for path in tmp_path.glob("state/part")] in ([], ["1"])

@@ -33,6 +33,26 @@ def test_failed_job_commits_the_state_at_its_last_marker(store, tmp_path, method
     assert [(archive / name).read_text() for name in ["part0", "part1"]] == ["3\n", "3\n"]
 
 
+# A process on another node begins the second generation as soon as it finds the marker.
+POLLING_SCRIPT = """
+cd $MAYFLY_ROOT; mkdir state; other=${{MAYFLY_MOUNTS##*:}}/state
+save() {{ {}; }}
+echo 1 > state/part1
+(until [[ -e $other/DONE || -e $other/step1 ]]; do :; done; echo 2 > $other/part1) &
+save 1; wait; exit 1
+"""
+
+
+@pytest.mark.parametrize("method", ["read_only", "rename", "symlink", "hard_link", "directory"])
+def test_process_that_polls_the_marker_does_not_overtake_its_cut(store, tmp_path, method):
+    archive = tmp_path / "archive"
+    store.run_job(2, "--checkpoint", "/state", archive, "--checkpoint-marker", "DONE",
+                  "--no-preload", "--", "bash", "-ec",
+                  POLLING_SCRIPT.format(MARKER_COMMANDS[method]), expected_code=123)
+    # A round that fails on an overloaded host skips the generation.
+    assert [path.read_text() for path in archive.glob("part1")] in ([], ["1\n"])
+
+
 # Each worker overwrites its part in place and then its own marker, and never waits for another.
 INDEPENDENT_WORKERS = """
 import itertools, os, pathlib, signal, sys, threading, time

@@ -16,13 +16,17 @@ using testing::HasSubstr;
 /// A running job that commits /state to /saved, and saves /results for /output.
 class ResultCluster : public DrainCluster {
  public:
-  explicit ResultCluster(ArchiveLimits limits = {}) : DrainCluster(4, 1, limits) {
+  explicit ResultCluster(ArchiveLimits limits = {}, const std::string& marker_pattern = "")
+      : DrainCluster(4, 1, limits) {
+    PathFilter marker;
+    EXPECT_TRUE(marker.add_rule(false, marker_pattern));
     get_archive().add_tree("/output", {{"read_only", {EntryType::kDirectory, {0555, 1}}}});
     EXPECT_TRUE(start_job({{Direction::kStageOut, "/output", "/results"},
                            {.direction = Direction::kStageOut,
                             .archive_directory = "/saved",
                             .store_path = "/state",
-                            .is_checkpoint = true}}));
+                            .is_checkpoint = true,
+                            .marker = marker}}));
     make_directory("/state");
     make_directory("/results");
   }
@@ -236,6 +240,56 @@ TEST(SlowCommitTest, ResultThatIsDeletedDuringTheCopyOfItsCheckpointStays) {
   ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), "/results/slab")));
   cluster.get_simulation().run_for(1min);
   EXPECT_EQ(cluster.get_results_after_kill(), (Contents{{"slab", "slab"}}));
+}
+
+/// Writes a result of `size` bytes and the marker, removes the result, and appends to a log.
+void remove_result_after_marker(ResultCluster& cluster, uint64_t size) {
+  FileSystem& file_system = cluster.get_survivor();
+  ASSERT_TRUE(cluster.write_file("/results/slab", std::string(size, 'x')));
+  for (const char* path : {"/scratch", "/state/log", "/state/step"})
+    ASSERT_TRUE(cluster.write_file(path, "1"));
+  ASSERT_TRUE(cluster.write_file("/results/temporary", "2"));
+  const TimePoint start_time = cluster.get_simulation().get_time();
+  for (const char* path : {"/scratch", "/results/temporary"})
+    ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(file_system, path)));
+  EXPECT_LT(cluster.get_simulation().get_time() - start_time, 1s);
+  ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(file_system, "/results/slab")));
+  ASSERT_TRUE(cluster.run_on_survivor(append_to_store_file(file_system, "/state/log", "2")));
+  cluster.get_simulation().run_for(3min);
+}
+
+TEST(SlowCommitTest, RemovalOfAResultAfterTheMarkerWaitsForItsPrecopy) {
+  expect_rule_is_needed("removal_precedes_precopy", [] {
+    ResultCluster cluster({20 * kKiB}, "step");
+    remove_result_after_marker(cluster, 100 * kKiB);
+    EXPECT_EQ(cluster.get_archive().get_tree("/saved")["log"].contents, "12");
+    return testing::AssertionResult(cluster.get_results_after_kill().contains("slab"));
+  });
+}
+
+TEST(SlowCommitTest, GenerationIsSkippedIfThePrecopyOfARemovedResultTimesOut) {
+  ResultCluster cluster({20 * kKiB}, "step");
+  remove_result_after_marker(cluster, kMiB);
+  EXPECT_FALSE(cluster.get_archive().get_attributes("/saved/step"));
+  EXPECT_THAT(cluster.read_output(), HasSubstr("was removed before its precopy"));
+}
+
+TEST(SlowCommitTest, RestartDoesNotPublishASuccessFileBeforeItsPart) {
+  expect_rule_is_needed("restart_publishes_unconfirmed_pass", [] {
+    ResultCluster cluster({20 * kKiB}, "step");
+    cluster.make_directory("/results/meta");
+    cluster.commit_step("1");
+    EXPECT_TRUE(cluster.write_file("/results/part", std::string(100 * kKiB, 'x')));
+    EXPECT_TRUE(cluster.write_file("/results/meta/_SUCCESS", ""));
+    bool has_part_first = true;
+    for (int step = 0; step < 100; ++step) {
+      cluster.get_simulation().run_for(200ms);
+      const Contents results = cluster.get_results_after_kill();
+      has_part_first &= results.contains("part") || !results.contains("meta/_SUCCESS");
+    }
+    EXPECT_EQ(cluster.get_results_after_kill().size(), 2U);
+    return testing::AssertionResult(has_part_first);
+  });
 }
 
 TEST(GrowingResultTest, ResultThatIsAppendedToDuringEveryCopyIsSaved) {

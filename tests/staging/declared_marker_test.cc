@@ -288,6 +288,31 @@ TEST(DeclaredMarkerFaultTest, DeathOfANodeWithASyncedOpenFileEndsNoGenerationAnd
   }
 }
 
+Task<> write_part_after_marker(FileSystem& file_system) {
+  while (!co_await resolve_store_path(file_system, "/state/DONE")) co_await sleep_for(10us);
+  EXPECT_TRUE(co_await write_store_file(file_system, "/state/next", "2"));
+}
+
+TEST(DeclaredMarkerRuleTest, ProcessThatPollsTheMarkerDoesNotOvertakeItsCut) {
+  expect_rule_is_needed("marker_precedes_lock", []() -> testing::AssertionResult {
+    for (const std::string name : {"DONE", "temporary"}) {
+      MarkerCluster cluster;
+      const NodeId writer{1};
+      cluster.save_file("part", "1");
+      cluster.spawn_on_survivor(write_part_after_marker(cluster.get_survivor()));
+      cluster.save_file(name, "1", writer);
+      if (name != "DONE") {
+        EXPECT_TRUE(cluster.run_task(
+            rename_store_file(cluster.get_file_system(writer), "/state/" + name, "/state/DONE"),
+            writer));
+      }
+      if (cluster.get_checkpoint_after(2s) != Contents{{"DONE", "1"}, {"part", "1"}})
+        return testing::AssertionFailure() << name;
+    }
+    return testing::AssertionSuccess();
+  });
+}
+
 TEST(DeclaredMarkerRuleTest, OverwriteWaitsForAClone) {
   expect_rule_is_needed("cut_ignores_overwrites", [] {
     MarkerCluster cluster({.limits = kSlowArchive});
