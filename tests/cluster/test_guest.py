@@ -15,5 +15,15 @@ def test_guest_runs_selected_kernel_and_discards_writes(kernel, tmp_path):
     assert (tmp_path / "file").read_text() == "host\n"
 
 
+def test_guest_survives_patching_of_running_kernel_code():
+    # Each write to the sysctl patches the scheduler, which the pipelines keep running.
+    script = """
+        for pipeline in 1 2 3; do dd if=/dev/zero bs=1 | dd of=/dev/null bs=1 & done
+        for iteration in $(seq 300); do
+            echo $((iteration % 2)) > /proc/sys/kernel/sched_schedstats || exit
+        done"""
+    assert run_in_guest(["sh", "-c", script]).returncode == 0
+
+
 def test_guest_has_cgroups_and_nfs():
     run_pytest_in_guest(GUEST_TESTS_DIRECTORY / "guest_environment.py")

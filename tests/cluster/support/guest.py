@@ -15,7 +15,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .guest_image import KERNEL_SUITES, prepare_kernel, run_tool, write_initramfs
+from .guest_image import KERNEL_SUITES, prepare_emulator, prepare_kernel, run_tool, write_initramfs
 from .system import BIN_DIRECTORY, REPOSITORY_DIRECTORY
 
 DEFAULT_KERNEL = "6.1"
@@ -39,7 +39,8 @@ def write_command_script(path, command):
 def build_qemu_command(directory, kernel_directory, cpu_count, memory_mib):
     share = "local,security_model=none,multidevs=remap"
     return [
-        *("qemu-system-x86_64", "-nodefaults", "-no-reboot", "-display", "none"),
+        *prepare_emulator(),
+        *("-nodefaults", "-no-reboot", "-display", "none"),
         # Emulated AVX is slower than the SSE code that replaces it.
         *("-accel", "tcg,thread=multi", "-cpu", "Westmere"),
         *("-smp", str(cpu_count), "-m", str(memory_mib)),

@@ -1,6 +1,7 @@
-"""Prepares the kernel and the initial RAM disk of a guest from Debian's packages."""
+"""Prepares the emulator, the kernel and the initial RAM disk of a guest from Debian's packages."""
 
 import fcntl
+import functools
 import shutil
 import subprocess
 import tempfile
@@ -9,6 +10,10 @@ from pathlib import Path
 from .system import REPOSITORY_DIRECTORY
 
 KERNEL_SUITES = {"5.10": "bullseye", "6.1": "bookworm", "6.12": "trixie"}
+# Debian 12's QEMU 7.2 can hang a kernel that patches its code while another processor runs it, as
+# every boot does. That package only supplies the libraries.
+EMULATOR_SUITE = "bookworm-backports"
+EMULATOR_PACKAGES = ["qemu-system-x86", "qemu-system-data", "seabios"]
 CACHE_DIRECTORY = REPOSITORY_DIRECTORY / "build/guest"
 MODULES = ["virtio_pci", "virtio_blk", "9pnet_virtio", "9p", "crc32c_generic", "ext4", "overlay",
            "fuse", "nfsd", "nfsv4", "veth"]
@@ -28,8 +33,8 @@ def find_mirror():
     return dict(line.split() for line in sources.splitlines())["bookworm"]
 
 
-def download_kernel_package(suite, directory):
-    """Returns the path of the package. Leaves this machine's package lists unchanged."""
+def download_package_list(suite, directory):
+    """Returns the options with which APT uses the list. Leaves this machine's lists unchanged."""
     (directory / "partial").mkdir()
     sources = directory / "sources.list"
     sources.write_text(f"deb [signed-by={KEYRING}] {find_mirror()} {suite} main\n")
@@ -45,15 +50,21 @@ def download_kernel_package(suite, directory):
     }
     options = [f"--option={name}={value}" for name, value in settings.items()]
     run_tool("apt-get", *options, "update", "--error-on=any")
+    return options
+
+
+def download_kernel_package(suite, directory):
+    """Returns the path of the package."""
+    options = download_package_list(suite, directory)
     words = run_tool("apt-cache", *options, "depends", "linux-image-amd64").split()
     run_tool("apt-get", *options, "download", words[words.index("Depends:") + 1], cwd=directory)
     return next(directory.glob("linux-image-*.deb"))
 
 
-def extract_kernel(package, directory, output_directory):
+def extract_kernel(suite, directory, output_directory):
     """Writes `vmlinuz`, and the modules under names that sort in loading order."""
     root = directory / "root"
-    run_tool("dpkg-deb", "--extract", package, root)
+    run_tool("dpkg-deb", "--extract", download_kernel_package(suite, directory), root)
     if not (root / "lib").exists():
         (root / "lib").symlink_to("usr/lib")
     (release,) = (path.name for path in (root / "lib/modules").iterdir())
@@ -69,19 +80,38 @@ def extract_kernel(package, directory, output_directory):
     shutil.copy(root / f"boot/vmlinuz-{release}", output_directory / "vmlinuz")
 
 
-def prepare_kernel(version):
-    """Returns the directory with `vmlinuz` and `modules`, which it creates at the first call."""
-    kernel_directory = CACHE_DIRECTORY / f"linux-{version}"
+def extract_emulator(directory, output_directory):
+    options = download_package_list(EMULATOR_SUITE, directory)
+    run_tool("apt-get", *options, "download", *EMULATOR_PACKAGES, cwd=directory)
+    for package in directory.glob("*.deb"):
+        run_tool("dpkg-deb", "--extract", package, output_directory)
+
+
+def prepare_cache_entry(name, extract):
+    """Returns a directory that `extract(temporary_directory, output_directory)` creates once."""
+    entry = CACHE_DIRECTORY / name
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    with open(CACHE_DIRECTORY / f"{version}.lock", "w") as lock:
+    with open(CACHE_DIRECTORY / f"{name}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if not kernel_directory.exists():
-            with tempfile.TemporaryDirectory(dir=CACHE_DIRECTORY) as name:
-                directory = Path(name)
-                package = download_kernel_package(KERNEL_SUITES[version], directory)
-                extract_kernel(package, directory, directory / "output")
-                (directory / "output").rename(kernel_directory)
-    return kernel_directory
+        if not entry.exists():
+            with tempfile.TemporaryDirectory(dir=CACHE_DIRECTORY) as directory_name:
+                directory = Path(directory_name)
+                extract(directory, directory / "output")
+                (directory / "output").rename(entry)
+    return entry
+
+
+def prepare_kernel(version):
+    """Returns the directory with `vmlinuz` and `modules`."""
+    return prepare_cache_entry(f"linux-{version}",
+                               functools.partial(extract_kernel, KERNEL_SUITES[version]))
+
+
+def prepare_emulator():
+    """Returns the command that runs QEMU with its own firmware."""
+    prefix = prepare_cache_entry("qemu", extract_emulator) / "usr"
+    return [prefix / "bin/qemu-system-x86_64", "-L", prefix / "share/qemu",
+            "-L", prefix / "share/seabios"]
 
 
 def write_initramfs(path, kernel_directory):
