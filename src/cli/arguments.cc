@@ -87,7 +87,7 @@ void add_settings_options(CLI::App& app, ClusterSettings& settings) {
       app, "--grace-period", "DURATION", settings.grace_period, parse_duration,
       "Time for applications after SIGTERM (default: 2/3 of KillWait, or 10s for run)");
   app.add_flag("--write-behind", settings.uses_write_behind,
-               "Acknowledge writes only at close or fsync");
+               "Acknowledge writes without O_APPEND or O_SYNC only at close or fsync");
   app.add_option("--interface", settings.interface, "Network interface, such as ib0")
       ->type_name("NAME");
   add_parsed_option(app, "--ports", "FIRST[-LAST]", settings.ports, parse_port_range,

@@ -31,7 +31,8 @@ int mayfly_open(const char* path, int flags, mode_t mode, mayfly_file** file);
 int mayfly_close(mayfly_file* file);
 
 /* Return the number of bytes transferred. It is less than `length` at the end of the file, above
- * 2 GiB, and before an error, which the next call then reports. Written bytes are on two nodes.
+ * 2 GiB, and before an error, which the next call then reports. Written bytes are on two nodes,
+ * unless --write-behind defers that until mayfly_fsync or mayfly_close.
  * With O_APPEND, a write ignores `offset`, as on Linux. */
 int64_t mayfly_pread(mayfly_file* file, void* buffer, size_t length, int64_t offset);
 int64_t mayfly_pwrite(mayfly_file* file, const void* buffer, size_t length, int64_t offset);
