@@ -4,6 +4,7 @@
 
 #include "base/planted_bug.h"
 #include "base/verify.h"
+#include "replication/deferred_repairs.h"
 
 namespace mayfly {
 namespace {
@@ -129,7 +130,10 @@ Task<Status> PrimaryShard::wait_until_open() {
 Status PrimaryShard::submit_mutation(Mutation mutation, Reservation reservation) {
   if (is_deposed_) return Error{kNotServing};
   // The prefix of a term repeats the state that this copy already has.
-  if (is_open_) RETURN_IF_ERROR(verify_mutation(mutation));
+  if (is_open_) {
+    RETURN_IF_ERROR(verify_mutation(mutation));
+    cancel_overwritten_repairs(get_store(), mutation);
+  }
   replica_->record_mutation(mutation);
   if (const auto streamed = streamed_ranges_.lock()) streamed->record_mutation(mutation);
   PendingMutation& pending = pending_.emplace_back();

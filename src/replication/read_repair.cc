@@ -69,14 +69,12 @@ Task<Result<BlockList>> read_block(const NodeContext& context, PrimaryShard& sha
 }  // namespace
 
 Task<Result<BlockList>> read_with_repair(const NodeContext& context, PrimaryShard& shard,
-                                         FileRange range,
-                                         std::function<bool()> may_keep_corrupt_block) {
+                                         FileRange range, bool keeps_corrupt_blocks) {
   BlockList blocks;
   for (uint64_t begin = range.begin; begin < range.end;) {
     const uint64_t end = std::min(range.end, (begin / kBlockSize + 1) * kBlockSize);
-    const bool is_search_final = may_keep_corrupt_block && may_keep_corrupt_block();
     Result<BlockList> part = co_await read_block(context, shard, {range.file, begin, end});
-    if (part.get_code() == EIO && is_search_final && may_keep_corrupt_block()) {
+    if (part.get_code() == EIO && keeps_corrupt_blocks) {
       part = co_await shard.get_store().read_blocks({range.file, begin, end});
     }
     CO_RETURN_IF_ERROR(part);

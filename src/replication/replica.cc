@@ -81,6 +81,17 @@ Result<std::vector<FileRange>> Replica::find_fallback_ranges(FileRange range) co
   return std::vector{range};
 }
 
+Task<Result<std::vector<DataUpdate>>> Replica::read_fallback_data(FileRange range) {
+  CO_ASSIGN_OR_RETURN(const auto parts, find_fallback_ranges(range));
+  std::vector<DataUpdate> updates;
+  if (parts.empty()) co_return updates;
+  CO_ASSIGN_OR_RETURN(const BlockList blocks, co_await store_->read_blocks(range));
+  for (const FileRange& part : parts) {
+    updates.push_back({part, slice_blocks(blocks, part.begin, part.end)});
+  }
+  co_return updates;
+}
+
 ChangeSet Replica::get_uncertain_changes() const {
   ChangeSet changes;
   for (const SequencedFootprint& entry : uncertain_) changes.add_footprint(entry.footprint);

@@ -53,6 +53,9 @@ class Replica {
   /// primary's term has lasted, and it aborts no mutation.
   Result<std::vector<FileRange>> find_fallback_ranges(FileRange range) const;
 
+  /// Returns the data of those parts.
+  Task<Result<std::vector<DataUpdate>>> read_fallback_data(FileRange range);
+
   ChangeSet get_uncertain_changes() const;
   void add_uncertain_footprint(Footprint footprint);
   void clear_uncertain_changes() { uncertain_.clear(); }

@@ -31,6 +31,7 @@ ReplicaSet::ReplicaSet(const NodeContext& context, SpaceLedger& ledger)
   context.endpoint.handle_calls<ExportChanges>(handler);
   context.endpoint.handle_calls<ReadBackup>(handler);
   context.endpoint.handle_calls<ReadFallback>(handler);
+  context.endpoint.handle_calls<OfferRepair>(handler);
   context.endpoint.handle_calls<FencePrimary>([this](CallContext& call, FencePrimary request) {
     return context_.catch_up(call.sender, request.epoch, request.shard);
   });
@@ -101,6 +102,11 @@ void ReplicaSet::update_shard(ShardId id) {
 void ReplicaSet::update_replicas(ShardId id, LocalShard& shard) {
   const ShardAssignment& assignment = context_.get_view().get_assignment(id);
   std::vector<CopyId> copies = context_.get_view().get_fallback_copies(id);
+  std::vector<CopyId> offering_copies = std::exchange(shard.fallback_copies, copies);
+  // A merge has taken the data of all fallback copies, and may have moved it out of them.
+  if (!offering_copies.empty() && offering_copies.front() == assignment.primary) {
+    offering_copies.clear();
+  }
   // One view change can protect a shard and evict its new backup, which never sees that state.
   if (!copies.empty() && copies.front().node == context_.get_self() &&
       !is_bug_planted("evicted_backup_keeps_overlay")) {
@@ -112,7 +118,12 @@ void ReplicaSet::update_replicas(ShardId id, LocalShard& shard) {
   }
   if (const auto target = context_.get_view().find_migration_target(id)) copies.push_back(*target);
   std::erase_if(shard.replicas, [&](const auto& element) {
-    return std::ranges::count(copies, CopyId{context_.get_self(), element.first}) == 0;
+    const CopyId copy{context_.get_self(), element.first};
+    if (std::ranges::count(copies, copy) > 0) return false;
+    if (std::ranges::count(offering_copies, copy) > 0) {
+      context_.executor.spawn(reprotector_.offer_repairs(id, copy.created, element.second));
+    }
+    return true;
   });
   if (assignment.state != ShardState::kProtected) return;
   for (const auto& [created, replica] : shard.replicas) {
@@ -269,15 +280,20 @@ Task<Result<ReadFallback::Reply>> ReplicaSet::serve(CallContext& call, ReadFallb
   CO_RETURN_IF_ERROR(co_await context_.catch_up(call.sender, copy.sender_epoch, copy.shard));
   const auto replica = find_replica(copy.shard, copy.created);
   if (!replica || context_.get_epoch() != copy.sender_epoch) co_return Error{kNotServing};
-  CO_ASSIGN_OR_RETURN(const auto ranges, replica->find_fallback_ranges(request.range));
-  ReadFallback::Reply updates;
-  if (ranges.empty()) co_return updates;
-  CO_ASSIGN_OR_RETURN(const BlockList blocks,
-                      co_await replica->get_store().read_blocks(request.range));
-  for (const FileRange& range : ranges) {
-    updates.push_back({range, slice_blocks(blocks, range.begin, range.end)});
-  }
-  co_return updates;
+  co_return co_await replica->read_fallback_data(request.range);
+}
+
+Task<Result<OfferRepair::Reply>> ReplicaSet::serve(CallContext& call, OfferRepair request) {
+  const CopyAddress& copy = request.copy;
+  CO_RETURN_IF_ERROR(co_await context_.catch_up(call.sender, copy.sender_epoch, copy.shard));
+  const std::shared_ptr<PrimaryShard> primary = find_primary(copy.shard);
+  if (!primary) co_return Error{kNotServing};
+  CO_RETURN_IF_ERROR(co_await primary->wait_until_open());
+  if (request.offer) CO_RETURN_IF_ERROR(apply_repair_offer(*primary, *request.offer));
+  Result<OfferRepair::Reply> reply =
+      find_deferred_repair(primary->get_store(), context_.get_view(), {call.sender, copy.created});
+  CO_RETURN_IF_ERROR(co_await primary->wait_for_commit());
+  co_return reply;
 }
 
 }  // namespace mayfly

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "replication/deferred_repairs.h"
 #include "replication/migration.h"
 
 namespace mayfly {
@@ -37,6 +38,7 @@ class ReplicaSet {
     std::map<Epoch, std::shared_ptr<Replica>> replicas;
     std::shared_ptr<PrimaryShard> primary;
     std::shared_ptr<Migration> migration;  ///< Of this node's backup.
+    std::vector<CopyId> fallback_copies;   ///< As of the last update.
     std::stop_source reprotection{std::nostopstate};
   };
 
@@ -55,6 +57,7 @@ class ReplicaSet {
   Task<Result<ExportChanges::Reply>> serve(CallContext& call, ExportChanges request);
   Task<Result<DataUpdate>> serve(CallContext& call, ReadBackup request);
   Task<Result<ReadFallback::Reply>> serve(CallContext& call, ReadFallback request);
+  Task<Result<OfferRepair::Reply>> serve(CallContext& call, OfferRepair request);
 
   const NodeContext& context_;
   SpaceLedger& ledger_;

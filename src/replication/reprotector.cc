@@ -2,6 +2,7 @@
 
 #include "base/planted_bug.h"
 #include "placement/backup_selector.h"
+#include "replication/deferred_repairs.h"
 #include "replication/read_repair.h"
 
 namespace mayfly {
@@ -16,6 +17,8 @@ constexpr double kSendShare = 1.0 / 12;
 constexpr double kReceiveShare = 1.0 / 9;
 
 constexpr Duration kSpaceCheckTimeout = 1s;
+/// A damaged read of a fallback copy may be transient, and its node frees the copy afterwards.
+constexpr int kOfferReadAttemptCount = 8;
 
 /// Times the searches for a replacement of a full backup. The first is delayed, because the backup
 /// may soon free the fallback copies of other shards.
@@ -36,6 +39,19 @@ class SearchTimer {
   Duration interval_ = 1s;
   std::optional<TimePoint> search_time_;
 };
+
+Task<RepairOffer> read_offer(const NodeContext& context, Replica& replica, DeferredRepair repair) {
+  RepairOffer offer{std::move(repair)};
+  Backoff backoff(context, 1s);
+  for (int attempt = 0; attempt < kOfferReadAttemptCount; ++attempt) {
+    if (auto updates = co_await replica.read_fallback_data(offer.repair.range)) {
+      offer.updates = *std::move(updates);
+      if (std::ranges::all_of(*offer.updates, verify_blocks, &DataUpdate::blocks)) break;
+    }
+    co_await backoff.wait();
+  }
+  co_return offer;
+}
 
 }  // namespace
 
@@ -63,11 +79,7 @@ Task<> Reprotector::backfill_shard(std::shared_ptr<PrimaryShard> shard, std::sto
   const std::shared_ptr<const StreamedRanges> streamed = shard->track_streamed_ranges();
   if (!co_await shard->wait_until_open()) co_return;
   context_.executor.spawn(avoid_full_disk(shard, report));
-  const auto reread_range = [&](FileRange range) {
-    // The end of the backfill frees the fallback copies, which may have the block intact.
-    return read_with_repair(context_, *shard, range,
-                            [&] { return !may_fallback_copies_return(report.shard); });
-  };
+  const auto reread_range = [&](FileRange range) { return read_or_defer_repair(*shard, range); };
   BackfillStream stream(
       context_, window_, send_pacer_,
       {.store = shard->get_store(),
@@ -91,6 +103,55 @@ Task<> Reprotector::backfill_shard(std::shared_ptr<PrimaryShard> shard, std::sto
   }
   // Pages hold uncommitted records, so the backup is consistent only once those are committed.
   if (co_await shard->wait_for_commit()) context_.membership.report_synced(report);
+}
+
+Task<Result<BlockList>> Reprotector::read_or_defer_repair(PrimaryShard& shard, FileRange range) {
+  const Epoch epoch = context_.get_epoch();
+  CO_ASSIGN_OR_RETURN(BlockList blocks, co_await read_with_repair(context_, shard, range,
+                                                                  /*keeps_corrupt_blocks=*/true));
+  // Otherwise the search may have missed an intact block.
+  if (epoch == context_.get_epoch() && !may_fallback_copies_return(shard.get_id()))
+    co_return blocks;
+  for (const Block& block : blocks) {
+    if (verify_blocks({&block, 1}) || is_bug_planted("repair_not_deferred")) continue;
+    RepairOffer offer{{context_.executor.get_random(),
+                       {range.file, block.offset, block.get_end()},
+                       context_.get_view().get_fallback_copies(shard.get_id())}};
+    if (offer.repair.copies.empty()) break;
+    const CopyId backup = offer.repair.copies.back();
+    CO_RETURN_IF_ERROR(defer_repair(shard, offer.repair));
+    // The last copy is the backup. It is not freed, so it makes no offer by itself.
+    CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());
+    const ReadFallback request{{shard.get_id(), backup.created, context_.get_epoch()},
+                               offer.repair.range};
+    auto updates = co_await context_.endpoint.call(backup.node, request);
+    if (!updates && updates.get_code() != EIO) co_return updates.get_error();
+    if (updates) offer.updates = *std::move(updates);
+    CO_RETURN_IF_ERROR(apply_repair_offer(shard, offer));
+  }
+  co_return blocks;
+}
+
+Task<> Reprotector::offer_repairs(ShardId shard, Epoch created, std::shared_ptr<Replica> replica) {
+  const View& view = context_.get_view();
+  OfferRepair request{{shard, created}};
+  for (Backoff backoff(context_, 1s); view.get_assignment(shard).state != ShardState::kLost;) {
+    request.copy.sender_epoch = context_.get_epoch();
+    Result<OfferRepair::Reply> reply = Error{kNotServing};
+    if (const ShardAssignment assignment = view.get_assignment(shard); assignment.is_served()) {
+      reply = co_await context_.endpoint.call(assignment.primary.node, request);
+    }
+    if (reply) {
+      if (!*reply) co_return;
+      request.offer = co_await read_offer(context_, *replica, **std::move(reply));
+      continue;
+    }
+    // After a second fault the wait may never end, and other shards need the space.
+    const bool awaits_evicted_node =
+        reply.get_code() == EAGAIN || !view.get_assignment(shard).is_served();
+    if (awaits_evicted_node && is_short_of_space()) co_return;
+    co_await backoff.wait();
+  }
 }
 
 Task<> Reprotector::merge_overlays(ShardId shard, std::shared_ptr<Replica> replica,

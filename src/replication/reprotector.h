@@ -22,6 +22,9 @@ class Reprotector {
   /// the later ones, and proposes it as the primary.
   Task<> merge_overlays(ShardId shard, std::shared_ptr<Replica> replica, std::stop_token stop);
 
+  /// Keeps `replica`, which has ceased to be a fallback copy, until no deferred repair needs it.
+  Task<> offer_repairs(ShardId shard, Epoch created, std::shared_ptr<Replica> replica);
+
   /// Sends the contents of `store` to the target of a migration, or returns the first error. See
   /// `export_page` for `reread_range`.
   Task<Status> backfill_target(ShardStore& store, RangeReader reread_range, NodeId node,
@@ -52,6 +55,8 @@ class Reprotector {
   Task<Status> check_space(NodeId node, CheckRepairSpace request);
   Task<NextCursor> merge_page(ShardId shard, CopyId source, Replica& replica, ExportCursor cursor,
                               std::stop_token stop);
+  /// Reads `range` for a backfill, and defers the repairs that need an evicted node.
+  Task<Result<BlockList>> read_or_defer_repair(PrimaryShard& shard, FileRange range);
   /// Returns whether this node is so full that applications gain from a migration at full speed.
   bool is_short_of_space() const;
   /// Returns whether the fallback copies of `shard` are out of reach, but may all return.

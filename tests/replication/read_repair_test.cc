@@ -273,32 +273,47 @@ TEST(ReadRepairTest, PromotionDoesNotReplicateACorruptLastWrite) {
 }
 
 TEST(ReadRepairTest, PausedNodeKeepsTheOnlyIntactCopyOfABlock) {
-  TestCluster cluster;
-  const TestFile file = cluster.add_file("data");
-  corrupt_data(cluster, kBackup, file.id);
-  cluster.pause_and_evict(kPrimary);
-  cluster.run_for(5min);
-  cluster.rejoin_node(kPrimary);
-  EXPECT_EQ(cluster.client.load_file(file.name).get(), "data");
-  EXPECT_TRUE(cluster.compare_copies());
+  const auto is_repaired = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("data");
+    corrupt_data(cluster, kBackup, file.id);
+    cluster.pause_and_evict(kPrimary);
+    cluster.run_for(5min);
+    EXPECT_EQ(cluster.get_latest_view().count_shards(ShardState::kSyncing), 0);
+    cluster.rejoin_node(kPrimary);
+    const auto read = cluster.client.load_file(file.name);
+    return read.get_code() == 0 && read.get() == "data" && cluster.compare_copies();
+  };
+  EXPECT_TRUE(is_repaired());
+  EXPECT_FALSE(run_with_bug("repair_not_deferred", is_repaired));
 }
 
-TEST(ReadRepairTest, ReprotectionStopsWaitingForASilentNodeOnceTheCorruptFileIsDeleted) {
-  TestCluster cluster;
-  const TestFile file = cluster.add_file("data");
-  corrupt_data(cluster, kBackup, file.id);
-  cluster.crash_node(kPrimary);
-  ASSERT_FALSE(cluster.wait_until_protected(20s));
-  cluster.client.unlink_file(file.name).get();
-  EXPECT_TRUE(cluster.wait_until_protected());
+TEST(ReadRepairTest, DeferredRepairOutlastsAFailoverAndKeepsLaterWrites) {
+  const auto read_after_repair = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("data");
+    corrupt_data(cluster, kBackup, file.id);
+    cluster.pause_and_evict(kPrimary);
+    cluster.run_for(20s);
+    EXPECT_EQ(cluster.get_latest_view().count_shards(ShardState::kSyncing), 0);
+    const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+    cluster.client.write_file(handle, 1, "AT").get();
+    cluster.client.close_file(handle).get();
+    cluster.crash_and_evict(kBackup);
+    cluster.run_for(20s);
+    cluster.rejoin_node(kPrimary);
+    cluster.run_for(1s);
+    return cluster.observer.load_file(file.name).get();
+  };
+  EXPECT_EQ(read_after_repair(), "dATa");
+  EXPECT_EQ(run_with_bug("overwritten_block_repaired", read_after_repair), "daTa");
 }
 
-TEST(ExpectedFailureTest, ShardWithACorruptBlockIsReprotectedAfterASilentDeath) {
+TEST(ReadRepairTest, ShardWithACorruptBlockIsReprotectedAfterASilentDeath) {
   TestCluster cluster;
   corrupt_data(cluster, kBackup, cluster.add_file("data").id);
   cluster.crash_node(kPrimary);
-  const bool is_protected = cluster.wait_until_protected(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_protected), "is_protected");
+  EXPECT_TRUE(cluster.wait_until_protected(20s));
 }
 
 TEST(ReadRepairTest, WholeFileWhoseDataAMergeInvalidatedIsNotAcknowledged) {
