@@ -3,8 +3,11 @@
 State: open
 
 - **Found by:** the simulator.
-- **Symptom:** 3 of 400 seeds. The space returns only when it is short, or at the restart of that node.
+- **Symptom:** The space of a file that the node had open returns only at the restart of that node, or if the file
+  is truncated before its unlink. A full store refuses writes meanwhile.
 - **Cause:** The node may only be paused, and would then lose its open files.
-- **Fix:** None built: freeing them earlier would lose data after a pause.
+- **Fix:** None is possible within the store. Up to any moment, the other nodes receive the same messages from a
+  dead node as from a paused one, so a rule that frees the file in one case frees it in the other.
 - **Test:** `ExpectedFailureTest.UnlinkedFileOfASilentlyDeadNodeReturnsItsSpace` in `tests/fs`.
 - **Cost:** None.
+- **Failed attempts:** Freeing them when space was short [lost temporary files](mount-pause-loses-unlinked-file.md).

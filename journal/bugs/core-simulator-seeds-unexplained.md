@@ -1,13 +1,15 @@
-# Two of 30,000 simulator seeds fail
+# Two of 30,000 simulator seeds failed
 
-State: open
+State: fixed
 
 - **Found by:** the simulator.
-- **Symptom:** Seed 24068: a node opens an unlinked file, is evicted for 15 s, and gets `EIO` from `flock` at
-  its rejoin, for which the checker knows no cause. Seed 24931: of the last two members, one has 323 KiB of
-  RAM and a failed disk, and two shards never sync to it. The seeds change with the code.
-- **Cause:** Not established. Both traces suggest a gap in the checks: the file was freed during the eviction,
-  and the copies do not fit.
-- **Fix:** None.
-- **Test:** `mayfly-simulator --trace SEED`.
-- **Cost:** None.
+- **Symptom:** Seed 24068: a node opened an unlinked file, was evicted for 15 s, and got `EIO` from `flock` at
+  its rejoin. Seed 24931: two shards never synced between the last two members. The seeds change with the code.
+- **Cause:** In the first, no poll had listed the node as a user of the orphan when its eviction ended its hold, so
+  [the file was freed](mount-pause-loses-unlinked-file.md). In the second, the primary's disk had corrupted blocks
+  and the other holder had died silently, so [backfill waited](core-corrupt-block-delays-reprotection.md).
+- **Fix:** Those of the two bugs.
+- **Test:** Likewise.
+- **Cost:** Likewise.
+- **Failed attempts:** Both were first taken for gaps in the checks, the second for copies that did not fit. The
+  trace with `--frames` refuted that: the primary sent no page that could have been refused.

@@ -8,6 +8,7 @@
 #include "fs/lock_deadlocks.h"
 #include "fs/survivor_locks.h"
 #include "fs/transfer_memory.h"
+#include "fs/user_registry.h"
 #include "metadata/lock_queues.h"
 #include "replication/request_coalescer.h"
 #include "replication/shard_client.h"
@@ -40,6 +41,7 @@ struct Client {
   LockQueues lock_queues;
   SurvivorLocks survivor_locks{node, shards, cache};
   LockWait::Table lock_waits;
+  UserRegistry users{*this};
   /// The files that may have unconfirmed or revoked locks. See fs/lock_fence.h.
   absl::btree_map<FileId, const FileState*> files_with_stale_locks;
   LeaseId last_lease = node.membership.get_lease_id();  ///< As of the previous view.

@@ -19,6 +19,7 @@ void restore_holds(Client& client) {
   if (is_bug_planted("holds_not_restored")) return;
   const LeaseId lease = client.node.membership.get_lease_id();
   for (FileRef& file : client.cache.get_files_in_use()) {
+    client.users.restore_registration(*file);
     client.node.executor.spawn(discard_status(restore_hold(client, std::move(file), lease)));
   }
 }

@@ -122,6 +122,10 @@ void OpenFile::record_creation() {
 Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits) {
   bool has_truncated = false;
   is_opening_ = true;
+  // The daemon's own readers report or repeat a failed read. An opener in another PID namespace has
+  // no id.
+  is_registered_reader_ = !is_writable_ && opener_.get_session_id != nullptr;
+  if (is_registered_reader_) client_.users.add_reader(file_->get_id());
   if (is_writable_) CO_RETURN_IF_ERROR(co_await wait_for_kill_reports(*file_, limits.deadline));
   const auto attempt = [&](RequestScope scope) -> Task<Result<Attributes>> {
     if (options.truncates && !has_truncated) {
@@ -136,6 +140,9 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
                                               : hold_file(client_, *file_, scope)));
     CO_RETURN_IF_ERROR(check_regular_file(file_->inode.attributes.type));
     CO_RETURN_IF_ERROR(check_damage(*file_));
+    if (is_registered_reader_) {
+      CO_RETURN_IF_ERROR(co_await client_.users.register_user(*file_, scope.deadline));
+    }
     is_opening_ = false;
     const auto get_attributes =
         options.ignores_size ? get_opening_attributes : get_current_attributes;
@@ -338,6 +345,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   }
   remove_writable_opener();
   if (!is_writable_) --file_->read_only_handle_count;
+  if (is_registered_reader_) client_.users.remove_reader(file_->get_id());
   const bool has_locks = !get_lock_owners(*file_, handle_).empty();
   if (!is_writable_ && !has_locks) co_return {};
   FileActivity& activity = file_->get_activity();

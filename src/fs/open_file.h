@@ -63,6 +63,7 @@ class OpenFile {
   FileRef file_;
   bool is_writable_;
   bool is_opener_listed_ = false;
+  bool is_registered_reader_ = false;  ///< See `UserRegistry`.
   const CallingProcess opener_;  ///< Stands for the caller of a writeback or a background write.
   bool is_opening_ = false;      ///< Stays set if `open` fails, so that `close` does not wait.
   /// Only the flush of such a handle clears the marks of dead writers.

@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "metadata/import_steps.h"
 #include "metadata/metadata_shard.h"
+#include "metadata/users.h"
 
 namespace mayfly {
 namespace {
@@ -11,6 +12,12 @@ namespace {
 constexpr Duration kMaxWaitTime = 500ms;
 /// How often the background work tries again what did not fit into the store.
 constexpr Duration kRetryInterval = 1s;
+
+/// Returns whether `file` has neither a link nor a user. Running steps would delay its freeing.
+bool is_unreachable(const MetadataShard& shard, FileId file) {
+  return shard.load_inode(file)->count_links() == 0 &&
+         load_record(shard.get_store(), make_users_key(file)).value_or(Users()).empty();
+}
 
 }  // namespace
 
@@ -82,8 +89,7 @@ std::optional<ImportPart> ImportScheduler::find_unstarted_part(FileType type,
        first = {{import->file.value + 1}}) {
     const FileId file = import->file;
     if (type == FileType::kDirectory && !steps_.contains({file})) return ImportPart{file};
-    // Running steps would keep an unlinked file from being freed.
-    if (type == FileType::kDirectory || shard_.load_inode(file)->count_links() == 0) continue;
+    if (type == FileType::kDirectory || is_unreachable(shard_, file)) continue;
     auto index = find_missing_chunk(shard_, *import, file == first.file ? first.chunk_index : 0);
     for (; index; index = find_missing_chunk(shard_, *import, *index + 1)) {
       if (!steps_.contains({file, *index})) return ImportPart{file, *index};

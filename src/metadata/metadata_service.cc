@@ -16,6 +16,7 @@
 #include "metadata/record_invariants.h"
 #include "metadata/rename.h"
 #include "metadata/unnamed_files.h"
+#include "metadata/users.h"
 #include "metadata/whole_files.h"
 #include "metadata/writers.h"
 
@@ -45,6 +46,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<SetLock, TestLock, ConfirmLocks>(server);
   handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
   handle_requests<AddWriter, PublishWrites, ReserveAppend, CancelAppend>(server);
+  handle_requests<AddUser, RemoveUser>(server);
   handle_requests<ExtendFile, AwaitWrites>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);
   handle_requests<BeginImport, AwaitImport, ImportEntry, ImportChunk>(server);

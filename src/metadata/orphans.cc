@@ -7,12 +7,11 @@
 #include "metadata/damaged_files.h"
 #include "metadata/intents.h"
 #include "metadata/locks.h"
+#include "metadata/users.h"
 #include "metadata/writers.h"
 
 namespace mayfly {
 namespace {
-
-using Users = std::vector<LeasedNode>;
 
 /// Space is short if less than this part of the application limit is unused.
 constexpr double kShortSpaceFraction = 0.2;
@@ -23,19 +22,12 @@ constexpr Duration kShardPollInterval = 200ms;
 /// How often a waiting orphan checks the count and its primary's term.
 constexpr Duration kDelayCheckInterval = 1s;
 
-RecordKey<Users> make_users_key(FileId file) { return {make_key('U', file.value)}; }
-
 /// Returns the holders and writers of `file`, and `others`: sorted, and each node at most once.
 Users collect_users(const MetadataShard& shard, FileId file, const Inode& inode, Users others) {
   std::ranges::copy(inode.writers, std::back_inserter(others));
   std::ranges::copy(shard.get_holders().select_holders(file, RecallScope::kAll),
                     std::back_inserter(others));
-  const EvictionLog& evictions = shard.get_evictions();
-  std::erase_if(others, [&](LeasedNode user) {
-    // A stage-in does not end while the orphan of one of its files is incomplete.
-    return evictions.is_dead(user) ||
-           (evictions.has_grace_expired(user) && (inode.is_importing || is_space_short(shard)));
-  });
+  std::erase_if(others, [&](LeasedNode user) { return shard.get_evictions().is_dead(user); });
   std::ranges::sort(others);
   others.erase(std::ranges::unique(others, {}, &LeasedNode::node).begin(), others.end());
   return others;
@@ -89,11 +81,12 @@ bool is_space_short(const MetadataShard& shard) {
 
 std::optional<TransactionId> free_or_orphan_inode(MetadataShard& shard, Mutation& mutation,
                                                   FileId file, Inode& inode) {
-  Users lock_holders = list_evicted_lock_holders(shard, file);
-  if (is_in_use(shard, file, inode) || !lock_holders.empty()) {
+  Users evicted = list_evicted_users(shard, file);
+  std::ranges::copy(list_evicted_lock_holders(shard, file), std::back_inserter(evicted));
+  if (is_in_use(shard, file, inode) || !evicted.empty()) {
     put_inode(mutation, file, inode);
     put_record(mutation, make_users_key(file),
-               collect_users(shard, file, inode, std::move(lock_holders)));
+               collect_users(shard, file, inode, std::move(evicted)));
     return add_intent(shard, mutation, OrphanIntent{file});
   }
   const std::optional<Intent> intent = erase_inode(shard, mutation, file, inode);

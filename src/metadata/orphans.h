@@ -2,9 +2,8 @@
 
 // Freeing files that have lost their names. An inode that some node has open stays as an orphan.
 //
-// The orphan of an unlink lists those nodes, its *users*. It outlasts a user's eviction, until that
-// daemon is dead, or space is short after its grace period. That of `CreateUnnamedFile` has no
-// list.
+// The orphan of an unlink lists those nodes, its *users* (users.h). It outlasts a user's eviction,
+// until that daemon is dead. That of `CreateUnnamedFile` has no list.
 
 #include "metadata/metadata_shard.h"
 

@@ -6,6 +6,7 @@
 #include "metadata/chunks.h"
 #include "metadata/growth.h"
 #include "metadata/inodes.h"
+#include "metadata/users.h"
 #include "metadata/writer_syncs.h"
 
 namespace mayfly {
@@ -110,8 +111,13 @@ Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
       std::ranges::any_of(inode.writers, is_removed) && !is_bug_planted("overwrites_not_fenced");
   CO_RETURN_IF_ERROR(
       co_await extend_over_chunks(shard, file, inode, asks_all_shards ? 0 : inode.size));
+  Users silent_writers;
   for (const LeasedNode writer : std::vector(inode.writers)) {
     if (!is_removed(writer)) continue;
+    if (is_evicted(shard, writer) && !shard.get_evictions().is_dead(writer) &&
+        !is_bug_planted("evicted_writer_not_listed")) {
+      silent_writers.push_back(writer);
+    }
     // It may have overwritten data without publishing it.
     const bool is_deferring = contains_node(inode.deferring_writers, writer);
     if (is_deferring || !contains_node(published, writer)) {
@@ -127,6 +133,7 @@ Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
     inode.closed_size = poll->closed_size;
   }
   Mutation mutation;
+  add_users(shard, mutation, file, inode, silent_writers);
   put_inode(mutation, file, inode);
   co_return shard.get_primary().submit_mutation(std::move(mutation));
 }

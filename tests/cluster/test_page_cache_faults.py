@@ -116,8 +116,6 @@ def test_fenced_writeback_fails_its_writer_and_the_stage_out_only(start_store, t
     assert "a writeback of mapped pages" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="an unlink ignores the descriptors of an evicted node")
 def test_open_file_outlasts_an_unlink_during_a_pause(start_store):
     store = start_store(3)
     (store.mounts[0] / "file").write_bytes(b"data")

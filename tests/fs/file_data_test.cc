@@ -247,14 +247,14 @@ TEST_F(FileDataTest, HandleWorksAfterItsNodeRejoins) {
   EXPECT_EQ(observer.load_file(file.name, chunk_size).get(), "before after");
 }
 
-TEST_F(FileDataTest, HandleFailsIfItsFileWasFreedDuringEviction) {
+TEST_F(FileDataTest, HandleOutlastsAnUnlinkDuringEviction) {
   cluster.pause_and_evict(kClient);
   observer.look_up(file.name).get();  // Ends the registration of the evicted writer.
   observer.unlink_file(file.name).get();
   cluster.run_briefly();
   cluster.rejoin_node(kClient);
-  EXPECT_EQ(client.read_file(handle).get_code(), EIO);
-  EXPECT_EQ(client.write_file(handle, chunk_size, "x").get_code(), EIO);
+  EXPECT_EQ(client.read_file(handle).get_code(), 0);
+  EXPECT_EQ(client.write_file(handle, chunk_size, "x").get_code(), 0);
 }
 
 using FencedFileSystemTest = FileSystemTest;

@@ -94,7 +94,7 @@ TEST(OrphansTest, IsFreedOnceItsUserHasRestarted) {
   EXPECT_TRUE(scenario.is_freed_soon());
 }
 
-TEST(OrphansTest, IsFreedWhenSpaceIsShort) {
+TEST(OrphansTest, OutlastsAPauseOfItsUserInAFullStore) {
   ClusterOptions options = make_test_options();
   options.budget.store_bytes = 8 * kMiB;
   OrphanScenario scenario(kMainShard, options);
@@ -102,7 +102,46 @@ TEST(OrphansTest, IsFreedWhenSpaceIsShort) {
   const TestClient& writer = scenario.cluster.observer;
   const std::string data = make_contents(options.chunk_size);
   while (writer.store_file(scenario.cluster.make_name(), data).get_code() == 0) continue;
-  EXPECT_TRUE(scenario.is_freed_soon());
+  EXPECT_FALSE(scenario.is_freed_soon());
+  EXPECT_TRUE(scenario.has_contents_after_rejoin());
+}
+
+TEST(OrphansTest, OpenFileOutlastsAnUnlinkDuringAPauseUntilItIsClosed) {
+  for (const Holders shard : {kMainShard, Holders{kClient, kBackup}}) {
+    for (const bool is_writable : {false, true}) {
+      const auto has_contents_after_pause = [&] {
+        TestCluster cluster;
+        const TestFile file = cluster.add_file("data", shard);
+        const TestClient process = cluster.client.with_process(10);
+        const FileHandle handle = process.open_file(file.id, {.is_writable = is_writable}).get();
+        cluster.pause_and_evict(kClient);
+        cluster.observer.load_file(file.name).get();  // Ends the writer's registration.
+        cluster.observer.unlink_file(file.name).get();
+        cluster.run_for(3 * kGracePeriod);
+        cluster.rejoin_node(kClient);
+        const auto read = process.read_file(handle);
+        const bool has_contents = read.get_code() == 0 && read.get() == "data";
+        process.close_file(handle).get();
+        cluster.run_for(5s);
+        EXPECT_EQ(cluster.observer.call(&FileSystem::get_attributes, file.id).get_code(), ESTALE);
+        return has_contents;
+      };
+      EXPECT_TRUE(has_contents_after_pause());
+      EXPECT_FALSE(run_with_bug(is_writable ? "evicted_writer_not_listed" : "reader_not_listed",
+                                has_contents_after_pause));
+    }
+  }
+}
+
+TEST(OrphansTest, SilentlyDeadNodeDoesNotKeepAFileThatItHadClosed) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("data");
+  const TestClient process = cluster.client.with_process(10);
+  process.close_file(process.open_file(file.id).get()).get();
+  cluster.run_for(2s);
+  cluster.crash_and_evict(kClient);
+  cluster.observer.unlink_file(file.name).get();
+  EXPECT_EQ(cluster.observer.call(&FileSystem::get_attributes, file.id).get_code(), ESTALE);
 }
 
 }  // namespace

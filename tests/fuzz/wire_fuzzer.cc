@@ -11,7 +11,9 @@
 #include "metadata/internal_messages.h"
 #include "metadata/links.h"
 #include "metadata/messages.h"
+#include "metadata/users.h"
 #include "metadata/whole_files.h"
+#include "replication/deferred_repairs.h"
 #include "replication/messages.h"
 #include "replication/request.h"
 #include "runtime/rendezvous_link.h"
@@ -30,7 +32,7 @@ using MessageTypes = boost::mp11::mp_list<
     ReadData, Recall, EndDeferral, ReportHolds, SetLock, GetDataEnd, FindDataChunks, TrimData,
     DropLink, CheckEmpty, FreeDirectory, BeginMove, GetParents, LinkEntry, IsRenameCommitted,
     SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink,
-    HasLink, PublishEntryChanges, FlushEntryChanges>;
+    HasLink, PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser, OfferRepair>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

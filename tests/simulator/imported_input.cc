@@ -111,16 +111,13 @@ void ImportedInput::begin_import(SimulatedCluster& cluster) {
 }
 
 bool ImportedInput::run_until_imported(SimulatedCluster& cluster, Duration timeout) {
-  const bool is_imported = random_.run_until(
+  return random_.run_until(
       [&] {
         if (cluster.get_live_nodes().empty()) return false;
         update_ids(cluster);
         return has_imported_everything(cluster);
       },
       timeout);
-  if (is_imported)
-    history_.import_end_time = std::min(history_.import_end_time, random_.get_time());
-  return is_imported;
 }
 
 // It runs after every event, so it sees each new inode before a client can change its mtime. A

@@ -6,13 +6,12 @@
 #include <spdlog/spdlog.h>
 
 #include "fs/import_control.h"
-#include "metadata/records.h"
+#include "metadata/users.h"
 #include "replication/space.h"
 #include "simulator/checker/checks.h"
 #include "simulator/fault_injector.h"
 #include "simulator/final_checks.h"
 #include "simulator/imported_input.h"
-#include "simulator/shard_contents.h"
 #include "simulator/workload.h"
 
 namespace mayfly {
@@ -196,9 +195,6 @@ class SeedRun {
   void record_view(const View& view) {
     spdlog::info("{}", describe_view(view));
     history_.latest_epoch = view.get_epoch();
-    for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
-      history_.shard_primaries[view.get_epoch()].push_back(view.get_assignment(shard).primary.node);
-    }
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {
       if (view.is_destroyed({node, {view.get_epoch().value - 1}}) && view.get_epoch() > Epoch{1}) {
         history_.daemon_ends.emplace(node, history_.latest_epoch);
@@ -213,32 +209,8 @@ class SeedRun {
     }
   }
 
-  /// A shard with a corrupt block stays syncing while a silently dead node has a fallback copy.
-  /// Restarts one such node, and returns whether there was any.
-  bool restart_holder_of_intact_block() {
-    if (!history_.may_have_corrupt_blocks || !cluster_.is_stable()) return false;
-    const View& view = cluster_.get_latest_view();
-    for (const NodeId node : list_silently_dead_nodes()) {
-      for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
-        const ShardAssignment assignment = view.get_assignment(shard);
-        if (assignment.state != ShardState::kSyncing ||
-            std::ranges::count(view.get_fallback_copies(shard), node, &CopyId::node) == 0) {
-          continue;
-        }
-        auto& primary = cluster_.get_node(assignment.primary.node);
-        auto read = read_shard_contents(*primary.get_stack().find_copy(shard, assignment.primary));
-        if (primary.run_task(std::move(read)).get_code() != EIO) continue;
-        cluster_.restart_node(node);
-        return true;
-      }
-    }
-    return false;
-  }
-
   Status wait_for_protection() {
-    do {
-      if (cluster_.wait_until_protected(kRecoveryTimeout)) return {};
-    } while (restart_holder_of_intact_block());
+    if (cluster_.wait_until_protected(kRecoveryTimeout)) return {};
     return make_error(ETIMEDOUT, "recovery: the healed cluster is not protected in {}",
                       describe_view(cluster_.get_latest_view()));
   }
@@ -271,16 +243,26 @@ class SeedRun {
     return {};
   }
 
-  /// Returns whether a primary has the list of the users of an orphan.
-  bool has_orphan() const {
+  /// Returns the nodes that a primary lists as a user or a writer of a file.
+  std::set<NodeId> list_nodes_with_open_files() const {
     const View& view = cluster_.get_latest_view();
-    bool is_found = false;
+    std::set<NodeId> nodes;
+    const auto add_nodes = [&](const Users& users) {
+      for (const LeasedNode user : users) nodes.insert(user.node);
+      return true;
+    };
     for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
       const CopyId primary = view.get_assignment(shard).primary;
-      scan_prefix(*cluster_.get_node(primary.node).get_stack().find_copy(shard, primary), "U", {},
-                  [&](auto, auto) { return is_found = true; });
+      const ShardStore& store =
+          *cluster_.get_node(primary.node).get_stack().find_copy(shard, primary);
+      scan_prefix(store, "U", {}, [&](auto, std::string_view value) {
+        return add_nodes(Decoder(value).read_value<Users>());
+      });
+      scan_prefix(store, "I", {}, [&](auto, std::string_view value) {
+        return add_nodes(Decoder(value).read_value<Inode>().writers);
+      });
     }
-    return is_found;
+    return nodes;
   }
 
   std::vector<NodeId> list_silently_dead_nodes() const {
@@ -294,10 +276,12 @@ class SeedRun {
     return silent_nodes;
   }
 
-  /// A node that has crashed silently keeps the unlinked files that it had open until its restart.
+  /// A node that has crashed silently keeps the files that it had open until its restart.
   Status restart_users_of_orphans() {
-    const std::vector<NodeId> silent_nodes = list_silently_dead_nodes();
-    if (silent_nodes.empty() || !has_orphan()) return {};
+    const std::set<NodeId> users = list_nodes_with_open_files();
+    std::vector<NodeId> silent_nodes = list_silently_dead_nodes();
+    std::erase_if(silent_nodes, [&](NodeId node) { return !users.contains(node); });
+    if (silent_nodes.empty()) return {};
     for (const NodeId node : silent_nodes) cluster_.restart_node(node);
     RETURN_IF_ERROR(wait_for_availability());
     simulation_.run_for(kSettlingTime);

@@ -65,9 +65,6 @@ bool may_be_fenced(const History& history, const Operation& operation);
 /// Returns whether the file of `opener` had certainly lost its only name before epoch `epoch`.
 bool was_unnamed_before(const History& history, const Operation& opener, Epoch epoch);
 
-/// Returns whether `opener` may have opened its file during or after the unlink of that file.
-bool may_have_opened_orphan(const History& history, const Operation& opener);
-
 /// Every mode is from a chmod that no completed chmod had replaced.
 Status check_modes(const FileHistory& file);
 

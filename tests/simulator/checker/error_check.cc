@@ -47,19 +47,9 @@ bool has_met_read_only_store(const History& history, const Operation& operation)
   });
 }
 
-/// A handle keeps a file alive that is unlinked while its node has had a lease since the open.
-/// After an eviction it does so unless it is freed after the grace period, or was opened as an
-/// orphan and its primary has changed since.
-bool was_handle_unprotected(const History& history, const Operation& operation) {
-  const Operation* opener = operation.opener;
-  if (opener == nullptr) return false;
-  if (opener->end.is_sole_survivor) return true;
-  const std::optional<Epoch> eviction = history.find_eviction(*opener, operation);
-  if (!eviction) return false;
-  if (history.may_have_freed_orphan(opener->file, *eviction, operation.end.time)) return true;
-  if (!was_unnamed_before(history, *opener, *eviction)) return true;
-  return may_have_opened_orphan(history, *opener) &&
-         history.has_primary_changed(opener->file, opener->start.epoch, operation.end.latest_epoch);
+/// A handle keeps its file alive, unless a sole survivor could not record the open.
+bool was_handle_unprotected(const Operation& operation) {
+  return operation.opener != nullptr && operation.opener->end.is_sole_survivor;
 }
 
 /// Such an append cannot start again, because a part of its first attempt may remain.
@@ -140,8 +130,7 @@ bool has_cause(const History& history, const Operation& operation) {
   switch (operation.error) {
     case EIO:
       // In the second case, `check_namespace` verifies that the file had lost its name.
-      return is_io_error_justified(history, operation) ||
-             was_handle_unprotected(history, operation);
+      return is_io_error_justified(history, operation) || was_handle_unprotected(operation);
     case EAGAIN:
     case EINTR:
       return operation.kind == kLock && (operation.lock_timeout > 0s) == (operation.error == EINTR);

@@ -239,7 +239,7 @@ TEST_F(LockCheckTest, LockOfASilentHolderRefusesNothingAfterTheGracePeriodUnless
   EXPECT_EQ(find_violation_with(make_lock(contender, EAGAIN)), "");
 }
 
-TEST_F(LockCheckTest, OnlyASharedFlockLockEndsWithItsFile) {
+TEST_F(LockCheckTest, UnlinkDuringAnEvictionEndsNoLock) {
   Operation& lock = history.operations.back();
   lock.session = 1;
   const Operation mkdir{.kind = kMakeDirectory, .session = 1, .error = EIO, .entry = kB};
@@ -247,7 +247,7 @@ TEST_F(LockCheckTest, OnlyASharedFlockLockEndsWithItsFile) {
   lock.lock = {{LockKind::kFlock}, {LockType::kShared}};
   EXPECT_THAT(find_violation_with(mkdir), StartsWith("error without a cause"));
   add_operation({.kind = kUnlink, .entry = kA});
-  EXPECT_EQ(find_violation_with(mkdir), "");
+  EXPECT_THAT(find_violation_with(mkdir), StartsWith("error without a cause"));
   lock.lock.range.type = LockType::kExclusive;
   EXPECT_THAT(find_violation_with(mkdir), StartsWith("error without a cause"));
 }
@@ -293,15 +293,6 @@ TEST_F(FileChecksTest, RejectsAReplacedMode) {
   add_operation(make_stat(0, kChmod, 0600));
   EXPECT_EQ(find_violation_with(make_stat(0, kStat, 0600)), "");
   EXPECT_THAT(find_violation_with(make_stat(0)), StartsWith("mode"));
-}
-
-TEST_F(FileChecksTest, HandleFailsOnlyAfterBothEvictionAndUnlink) {
-  const Operation read{.kind = kRead, .error = EIO, .opener = writer};
-  EXPECT_THAT(find_violation_with(read), StartsWith("error without a cause"));
-  evict_writer();
-  EXPECT_THAT(find_violation_with(read), StartsWith("namespace"));
-  add_operation({.kind = kUnlink, .entry = kA});
-  EXPECT_EQ(find_violation_with(read), "");
 }
 
 TEST_F(FileChecksTest, ReadFailsOnlyForABlockThatTheLastCopysDiskFailedToReturn) {
@@ -408,49 +399,13 @@ TEST_F(FileChecksTest, LastNodeGivesUpOnlyMutationsInFlightAndReleases) {
   EXPECT_THAT(find_violation_with(make_write(0, "a", EIO)), StartsWith("error without a cause"));
 }
 
-TEST_F(FileChecksTest, UnnamedFileIsFreedOnlyByAShortageAfterTheGracePeriod) {
-  history.operations.front().is_exclusive = true;
-  add_operation({.kind = kUnlink, .entry = kA});
+TEST_F(FileChecksTest, EvictionAndShortageDoNotJustifyFreeingAnOpenFile) {
   evict_writer();
-  history.space_shortages.push_back({time, time + 1s});
-  time += kGracePeriod;
+  add_operation({.kind = kUnlink, .entry = kA});
+  history.space_shortages.push_back({time});
+  time += 2 * kGracePeriod;
   add_operation({.kind = kRead, .error = EIO, .opener = writer});
   EXPECT_THAT(find_violation(), StartsWith("error without a cause"));
-  history.space_shortages.push_back({time});
-  EXPECT_EQ(find_violation(), "");
-}
-
-TEST_F(FileChecksTest, ImportedOrphanIsFreedOnlyIfTheImportOutlastsTheGracePeriod) {
-  const FileId imported_file{UINT64_MAX};
-  ASSERT_TRUE(is_imported_id(imported_file));
-  evict_writer();
-  history.import_end_time = time + kGracePeriod / 2;
-  EXPECT_FALSE(history.may_have_freed_orphan(imported_file, epoch, time + 2 * kGracePeriod));
-  history.import_end_time = time + kGracePeriod;
-  EXPECT_TRUE(history.may_have_freed_orphan(imported_file, epoch, time + 2 * kGracePeriod));
-  EXPECT_FALSE(history.may_have_freed_orphan(kFile, epoch, time + 2 * kGracePeriod));
-}
-
-TEST_F(FileChecksTest, FileOpenedDuringItsUnlinkIsFreedOnlyIfItsPrimaryChanges) {
-  constexpr NodeId kPrimary{2};
-  constexpr NodeId kNextPrimary{3};
-  history.operations.front().is_exclusive = true;
-  history.shard_primaries[epoch] = {kPrimary};
-  Operation& unlink = start_operation({.kind = kUnlink, .entry = kA});
-  const Operation* opener = add_operation(make_success(kOpen, {}));
-  end_operation(unlink);
-  evict_writer();
-  const Operation read{.kind = kRead, .error = EIO, .opener = opener};
-  history.shard_primaries[epoch] = {kPrimary};
-  history.shard_primaries[{epoch.value + 1}] = {kNextPrimary};
-  EXPECT_THAT(find_violation_with(read), StartsWith("error without a cause"));
-  history.shard_primaries[epoch] = {kNextPrimary};
-  EXPECT_EQ(find_violation_with(read), "");
-  history.shard_primaries[epoch] = {kPrimary};
-  history.lease_ends.emplace(kPrimary, epoch);
-  EXPECT_EQ(find_violation_with(read), "");
-  EXPECT_THAT(find_violation_with({.kind = kRead, .error = EIO, .opener = writer}),
-              StartsWith("error without a cause"));
 }
 
 }  // namespace

@@ -83,16 +83,6 @@ std::string Operation::to_string() const {
                      format_result(*this));
 }
 
-bool History::has_primary_changed(FileId file, Epoch after, Epoch up_to) const {
-  const uint32_t shard_index = get_inode_shard(file).value;
-  const NodeId primary = std::prev(shard_primaries.upper_bound(after))->second.at(shard_index);
-  return has_lease_ended(primary, after, up_to) ||
-         std::ranges::any_of(shard_primaries, [&](const auto& entry) {
-           const auto& [epoch, primaries] = entry;
-           return after < epoch && epoch <= up_to && primaries.at(shard_index) != primary;
-         });
-}
-
 TimePoint History::get_earliest_grace_end(Epoch eviction) const {
   return epoch_times.at(eviction).front() +
          std::chrono::duration_cast<Duration>(kGracePeriod / kMaxClockRate);
@@ -109,12 +99,6 @@ bool History::was_alone_during(const Operation& operation) const {
     return survival.node == operation.node && survival.begin <= operation.end.time &&
            operation.start.time <= survival.end;
   });
-}
-
-bool History::may_have_freed_orphan(FileId file, Epoch eviction, TimePoint time) const {
-  const TimePoint grace_end = get_earliest_grace_end(eviction);
-  const bool may_be_importing = is_imported_id(file) && grace_end <= import_end_time;
-  return grace_end <= time && (may_be_importing || was_space_short({grace_end, time}));
 }
 
 void History::record_damage(std::span<const std::byte> sector, bool is_permanent) {

@@ -167,15 +167,11 @@ struct History {
   std::set<std::pair<NodeId, Epoch>> daemon_ends;
   /// When nodes learned of each epoch, in ascending order. A restarted daemon does so again.
   std::map<Epoch, std::vector<TimePoint>> epoch_times;
-  std::map<Epoch, std::vector<NodeId>> shard_primaries;  ///< Indexed by shard.
   std::deque<SoleSurvival> sole_survivals;
   Tick data_loss_tick = kNever;   ///< When the faults first exceeded what two copies tolerate.
   Tick block_loss_tick = kNever;  ///< When a damaged disk first held the only copy of a shard.
   TimePoint recovery_deadline;    ///< No fault justifies a timeout after this.
   Tick quiescent_tick = kNever;   ///< When all faults had healed and all handles were closed.
-
-  /// When both copies of every shard first had nothing left to import.
-  TimePoint import_end_time = TimePoint::max();
 
   std::set<EntryKey> lost_entries;  ///< The targets of renames whose shards are lost.
 
@@ -205,10 +201,6 @@ struct History {
     return lease_ends.upper_bound({first.node, first.start.epoch})->second;
   }
 
-  /// Returns whether the primary of the inode of `file` was replaced or evicted after epoch `after`
-  /// and up to epoch `up_to`.
-  bool has_primary_changed(FileId file, Epoch after, Epoch up_to) const;
-
   /// Returns the earliest time at which the grace period after `eviction` can have ended.
   TimePoint get_earliest_grace_end(Epoch eviction) const;
 
@@ -216,10 +208,6 @@ struct History {
 
   /// Returns whether the node of `operation` was the sole survivor at some time during it.
   bool was_alone_during(const Operation& operation) const;
-
-  /// Returns whether a shortage of space or an incomplete import may have freed the unnamed `file`
-  /// between the end of the grace period after `eviction` and `time`.
-  bool may_have_freed_orphan(FileId file, Epoch eviction, TimePoint time) const;
 };
 
 }  // namespace mayfly::checker

@@ -112,9 +112,7 @@ bool may_be_revoked(const History& history, const Operation& lock, const Operati
   const std::optional<Epoch> eviction = history.find_eviction(lock, operation);
   if (!eviction) return false;
   if (has_local_lock_ended(history, lock, operation)) return true;
-  const bool may_end_with_file =
-      lock.lock.is_flock(LockType::kShared) ||
-      history.may_have_freed_orphan(lock.file, *eviction, operation.end.time);
+  const bool may_end_with_file = lock.opener->end.is_sole_survivor;
   if (may_end_with_file && may_have_lost_name(history, lock.file, operation.end.tick)) return true;
   return has_grace_expired(history, lock, operation) &&
          std::ranges::any_of(history.operations, [&](const Operation& other) {
@@ -178,13 +176,6 @@ bool was_unnamed_before(const History& history, const Operation& opener, Epoch e
                   unlink->start.tick > std::min(create->end.tick, opener.end.tick) &&
                   unlink->end.latest_epoch < epoch;
          });
-}
-
-bool may_have_opened_orphan(const History& history, const Operation& opener) {
-  const Operation* create = find_exclusive_create(history, opener.file);
-  return std::ranges::any_of(find_name_changes(history, opener.file), [&](const Operation* change) {
-    return change->start.tick < opener.end.tick && !(create && is_ordered_before(*change, *create));
-  });
 }
 
 Status check_locks(const FileHistory& file) {

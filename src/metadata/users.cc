@@ -1,0 +1,71 @@
+#include "metadata/users.h"
+
+#include <algorithm>
+
+namespace mayfly {
+namespace {
+
+Users load_users(const MetadataShard& shard, FileId file) {
+  return load_record(shard.get_store(), make_users_key(file)).value_or(Users());
+}
+
+/// Returns whether `node` was in `users`.
+bool erase_user(Users& users, NodeId node) {
+  return std::erase_if(users, [&](LeasedNode user) { return user.node == node; }) > 0;
+}
+
+}  // namespace
+
+RecordKey<Users> make_users_key(FileId file) { return {make_key('U', file.value)}; }
+
+void add_users(const MetadataShard& shard, Mutation& mutation, FileId file, const Inode& inode,
+               std::span<const LeasedNode> nodes) {
+  const std::optional<Users> stored = load_record(shard.get_store(), make_users_key(file));
+  if (nodes.empty() || (!stored && inode.count_links() == 0)) return;
+  Users users = stored.value_or(Users());
+  for (const LeasedNode node : nodes) {
+    const auto position = std::ranges::lower_bound(users, node.node, {}, &LeasedNode::node);
+    if (position != users.end() && position->node == node.node) {
+      position->lease = std::max(position->lease, node.lease);  // The earlier daemon may be dead.
+    } else {
+      users.insert(position, node);
+    }
+  }
+  if (users != stored) put_record(mutation, make_users_key(file), users);
+}
+
+Users list_evicted_users(const MetadataShard& shard, FileId file) {
+  Users users = load_users(shard, file);
+  std::erase_if(users, [&](LeasedNode user) {
+    return shard.get_context().is_lease_current(user.node, user.lease) ||
+           shard.get_evictions().is_dead(user);
+  });
+  return users;
+}
+
+Task<Status> serve_request(MetadataOperation operation, const AddUser& request) {
+  const FileLatch latch = co_await operation.shard.latch_file(request.file);
+  CO_ASSIGN_OR_RETURN(const Inode inode, operation.shard.load_inode(request.file));
+  const LeasedNode sender = operation.get_sender();
+  Mutation mutation;
+  add_users(operation.shard, mutation, request.file, inode, {&sender, 1});
+  co_return mutation.is_empty() ? Status() : operation.attempt.submit_mutation(std::move(mutation));
+}
+
+Task<Status> serve_request(MetadataOperation operation, const RemoveUser& request) {
+  Mutation mutation;
+  for (const FileId file : request.files) {
+    const Result<Inode> inode = operation.shard.load_inode(file);
+    if (!inode || inode->count_links() == 0) continue;  // The polls of an orphan update its list.
+    Users users = load_users(operation.shard, file);
+    if (!erase_user(users, operation.get_sender().node)) continue;
+    if (users.empty()) {
+      erase_record(mutation, make_users_key(file));
+    } else {
+      put_record(mutation, make_users_key(file), users);
+    }
+  }
+  co_return mutation.is_empty() ? Status() : operation.attempt.submit_mutation(std::move(mutation));
+}
+
+}  // namespace mayfly
