@@ -17,3 +17,5 @@ State: fixed
   that would have to wait for a second evicted node.
 - **Failed attempts:** Accepting an old block whose checksum equals that of the corrupt one needs no record, but was
   dropped after reading `trim_blocks`: the copies of a partly overwritten block can have different checksums.
+  The first version named the fallback copies at once. In 1 of 30,000 seeds, a later backup committed a pending write,
+  and the repair reverted it.

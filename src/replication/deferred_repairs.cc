@@ -58,18 +58,31 @@ Repairs subtract_range(const Repairs& repairs, FileRange removed) {
 
 }  // namespace
 
-Status defer_repair(PrimaryShard& shard, const DeferredRepair& repair) {
-  const std::string key = make_repair_key(repair.range.file, repair.range.begin);
+Task<Result<DeferredRepair>> defer_repair(PrimaryShard& shard, const View& view, uint64_t id,
+                                          FileRange range) {
+  const std::string key = make_repair_key(range.file, range.begin);
   Repairs repairs = decode_repairs(shard.get_store().get_record(key));
   if (repairs.empty() && count_records(shard.get_store(), kMaxRecordCount) == kMaxRecordCount) {
-    return make_error(EIO, "shard {} has {} corrupt blocks", shard.get_id(), kMaxRecordCount);
+    co_return make_error(EIO, "shard {} has {} corrupt blocks", shard.get_id(), kMaxRecordCount);
   }
-  std::erase_if(repairs, [&](const DeferredRepair& earlier) {
-    return earlier.copies.front() == repair.copies.front() &&
-           repair.range.begin <= earlier.range.begin && earlier.range.end <= repair.range.end;
+  repairs.push_back({id, range});
+  CO_RETURN_IF_ERROR(shard.submit_mutation({.records = {make_update(key, repairs)}}));
+  // A pending write to the range may be committed by a backup that the view does not name yet.
+  if (!is_bug_planted("repair_ignores_pending_writes")) {
+    CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());
+  }
+  const std::vector<CopyId> copies = view.get_fallback_copies(shard.get_id());
+  repairs = decode_repairs(shard.get_store().get_record(key));
+  std::erase_if(repairs, [&](const DeferredRepair& other) {
+    if (copies.empty()) return other.id == id;
+    return !other.copies.empty() && other.copies.front() == copies.front() &&
+           range.begin <= other.range.begin && other.range.end <= range.end;
   });
-  repairs.push_back(repair);
-  return shard.submit_mutation({.records = {make_update(key, repairs)}});
+  for (DeferredRepair& repair : repairs) {
+    if (repair.id == id) repair.copies = copies;
+  }
+  CO_RETURN_IF_ERROR(shard.submit_mutation({.records = {make_update(key, repairs)}}));
+  co_return DeferredRepair{id, range, copies};
 }
 
 void cancel_overwritten_repairs(const ShardStore& store, Mutation& mutation) {
@@ -106,7 +119,7 @@ Status apply_repair_offer(PrimaryShard& shard, const RepairOffer& offer) {
       repairs.push_back(std::move(repair));
       continue;
     }
-    if (!offer.updates) continue;
+    if (!offer.updates || repair.copies.empty()) continue;
     repair.copies.pop_back();
     Repairs remainder = repair.copies.empty() ? Repairs() : Repairs{repair};
     for (const DataUpdate& update : *offer.updates) {
@@ -130,7 +143,7 @@ Result<OfferRepair::Reply> find_deferred_repair(const ShardStore& store, const V
   bool is_needed_later = false;
   scan_repairs(store, kKeyPrefix, [&](std::string_view, std::string_view value) {
     for (const DeferredRepair& repair : decode_repairs(value)) {
-      if (repair.copies.back() == copy) found = repair;
+      if (!repair.copies.empty() && repair.copies.back() == copy) found = repair;
       const auto position = std::ranges::find(repair.copies, copy);
       is_needed_later |=
           position != repair.copies.end() &&

@@ -15,11 +15,11 @@ namespace mayfly {
 class PrimaryShard;
 
 struct DeferredRepair {
-  uint64_t id = 0;  ///< Random. Parts of a split range share it.
-  FileRange range;  ///< Within one block.
-  std::vector<CopyId> copies;
+  uint64_t id = 0;             ///< Random. Parts of a split range share it.
+  FileRange range;             ///< Within one block.
+  std::vector<CopyId> copies;  ///< Empty until the mutations before the record are committed.
 
-  bool is_valid() const { return !copies.empty() && range.end - range.begin <= kBlockSize; }
+  bool is_valid() const { return range.end - range.begin <= kBlockSize; }
 };
 
 /// What the last copy of `repair` contributes to its range.
@@ -40,8 +40,9 @@ struct OfferRepair {
   std::optional<RepairOffer> offer;
 };
 
-/// Stores `repair`. Returns EIO if `shard` has too many deferred repairs.
-Status defer_repair(PrimaryShard& shard, const DeferredRepair& repair);
+/// Stores a deferred repair of `range`, and returns it. Returns EIO if `shard` has too many.
+Task<Result<DeferredRepair>> defer_repair(PrimaryShard& shard, const View& view, uint64_t id,
+                                          FileRange range);
 
 /// Makes `mutation` remove the ranges that it writes from the deferred repairs in `store`.
 void cancel_overwritten_repairs(const ShardStore& store, Mutation& mutation);

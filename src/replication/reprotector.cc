@@ -114,14 +114,14 @@ Task<Result<BlockList>> Reprotector::read_or_defer_repair(PrimaryShard& shard, F
     co_return blocks;
   for (const Block& block : blocks) {
     if (verify_blocks({&block, 1}) || is_bug_planted("repair_not_deferred")) continue;
-    RepairOffer offer{{context_.executor.get_random(),
-                       {range.file, block.offset, block.get_end()},
-                       context_.get_view().get_fallback_copies(shard.get_id())}};
+    RepairOffer offer;
+    CO_ASSIGN_OR_RETURN(
+        offer.repair,
+        co_await defer_repair(shard, context_.get_view(), context_.executor.get_random(),
+                              {range.file, block.offset, block.get_end()}));
     if (offer.repair.copies.empty()) break;
-    const CopyId backup = offer.repair.copies.back();
-    CO_RETURN_IF_ERROR(defer_repair(shard, offer.repair));
     // The last copy is the backup. It is not freed, so it makes no offer by itself.
-    CO_RETURN_IF_ERROR(co_await shard.wait_for_commit());
+    const CopyId backup = offer.repair.copies.back();
     const ReadFallback request{{shard.get_id(), backup.created, context_.get_epoch()},
                                offer.repair.range};
     auto updates = co_await context_.endpoint.call(backup.node, request);

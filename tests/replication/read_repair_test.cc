@@ -309,6 +309,42 @@ TEST(ReadRepairTest, DeferredRepairOutlastsAFailoverAndKeepsLaterWrites) {
   EXPECT_EQ(run_with_bug("overwritten_block_repaired", read_after_repair), "daTa");
 }
 
+TEST(ReadRepairTest, DeferredRepairKeepsAWriteThatALaterBackupCommits) {
+  const auto read_after_repair = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("data");
+    const TestClient writer(cluster, kBackup);
+    const FileHandle handle = writer.open_file(file.id, kWritable).get();
+    cluster.filter_requests<Backfill>(kBackup, FrameAction::kDrop);
+    cluster.pause_and_evict(kPrimary);
+    writer.write_file(handle, 3, "A").get();
+    corrupt_data(cluster, kBackup, file.id);
+    cluster.filter_requests<Replicate>(kBackup, FrameAction::kDrop);
+    const auto write = writer.write_file(handle, 0, "DA");
+    const auto replace_backup = [&] {
+      const View& view = cluster.get_node(kBackup).get_view();
+      const ShardReport report{get_inode_shard(file.id), view.get_epoch()};
+      for (const NodeId node : view.get_members()) {
+        if (!view.can_apply_replaced({report, node})) continue;
+        cluster.get_node(kBackup).get_membership().replace_backup({report, node});
+        break;
+      }
+      cluster.run_for(500ms);
+    };
+    cluster.run_briefly();
+    replace_backup();  // Its backfill defers the repair while the write is pending.
+    replace_backup();
+    cluster.release_frames();
+    write.get();
+    cluster.run_for(20s);
+    cluster.rejoin_node(kPrimary);
+    cluster.run_for(2s);
+    return writer.read_file(handle).get();
+  };
+  EXPECT_EQ(read_after_repair(), "DAtA");
+  EXPECT_EQ(run_with_bug("repair_ignores_pending_writes", read_after_repair), "datA");
+}
+
 TEST(ReadRepairTest, ShardWithACorruptBlockIsReprotectedAfterASilentDeath) {
   TestCluster cluster;
   corrupt_data(cluster, kBackup, cluster.add_file("data").id);
