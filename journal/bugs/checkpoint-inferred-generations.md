@@ -4,10 +4,18 @@ State: open
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** A pause or a failure between two files commits a mixed state. A last generation that is written in
-  place after a file that was written once is refused. An open log keeps its committed version, without its synced
-  records. A rewrite that is faster than a clone is never committed.
-- **Cause:** The ends of generations are guessed. The first two cases look the same as correct programs that need
-  the opposite decision.
-- **Fix:** None; `--checkpoint-marker` avoids all four.
-- **Test:** `tests/cluster/test_checkpoint_limits.py` has an expected failure for each of the first three.
-- **Cost:** None.
+  place after a file that was written once is refused. A rewrite that is faster than a clone is never committed. An
+  open file that is overwritten keeps its committed version. A commit lacks a result that was deleted before its first
+  precopy.
+- **Cause:** The ends of generations are guessed. The first two cases look the same as correct programs that need the
+  opposite decision.
+- **Fix:** None for the guess; `--checkpoint-marker` avoids it. A wrong guess no longer destroys the commit before it:
+  `.mayfly-checkpoint/previous` has hard links to the replaced files. An open log is now committed from a cut, with
+  its current bytes.
+- **Test:** `tests/cluster/test_checkpoint_limits.py` has an expected failure for each of the first two,
+  `test_documented_commands_revert_an_inferred_commit` and `test_inferred_commit_has_the_synced_records_of_a_log`;
+  `tests/staging/checkpoint_order_test.cc` has `PreviousCommitIsRestorableAfterAKillAtAnyCall`.
+- **Cost:** The archive holds the replaced files until the next commit, unless it fills up.
+- **Failed attempts:** Two designs were rejected before they were built. Renaming the replaced files away leaves their
+  names missing for a moment. Committing the current bytes of an overwritten open file would make every commit an
+  instant, but replaces the whole file of an independent worker with a torn one.

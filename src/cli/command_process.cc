@@ -58,9 +58,7 @@ class CommandSupervisor {
     }
   }
 
-  static int64_t get_wall_time_ns() {
-    return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-  }
+  static int64_t get_steady_time_ns() { return get_steady_time().time_since_epoch() / 1ns; }
 
   void start_grace_period(int64_t signal_time_ns) {
     ending_.record_signal(signal_time_ns);
@@ -77,7 +75,7 @@ class CommandSupervisor {
                    get_steady_time() + kPollInterval);
     if (has_signal()) forward_signals();
     if (const int number = is_terminating() ? 0 : options_.get_ending_signal()) {
-      start_grace_period(get_wall_time_ns());
+      start_grace_period(get_steady_time_ns());
       signal_all_processes(number);
     }
     if (get_steady_time() >= kill_time_) signal_all_processes(SIGKILL);
@@ -85,7 +83,7 @@ class CommandSupervisor {
 
   /// A second copy of a signal would interrupt a handler, and makes mpirun kill its tasks.
   void forward_signals() {
-    const int64_t arrival_time_ns = get_wall_time_ns();
+    const int64_t arrival_time_ns = get_steady_time_ns();
     std::this_thread::sleep_for(kSignalDeliveryTime);
     const int group_signal = group_probe_.take_signal();
     const int job_signal = job_probe_.take_signal();
@@ -99,7 +97,7 @@ class CommandSupervisor {
       }
     }
     while (const int number = termination_signals_.take_signal()) {
-      start_grace_period(number == delivered_signal ? arrival_time_ns : get_wall_time_ns());
+      start_grace_period(number == delivered_signal ? arrival_time_ns : get_steady_time_ns());
       signal_all_processes(number == delivered_signal ? SIGCONT : number);
     }
   }

@@ -143,6 +143,7 @@ void reserve_report_paths(Transfer& transfer, const Arguments& arguments) {
   for (const std::string& path : arguments.summary_paths) reserve_report_path(transfer, path);
   if (arguments.subcommand == Subcommand::kRun && !paths.report.empty()) {
     reserve_report_path(transfer, paths.report + ".carried");
+    reserve_report_path(transfer, paths.report + ".carried-index");
   }
 }
 

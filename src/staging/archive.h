@@ -122,6 +122,7 @@ class Archive {
   virtual Status set_mode(const std::string& path, uint32_t mode) = 0;
   virtual Result<std::string> read_symlink(const std::string& path) = 0;
   virtual Status make_symlink(const std::string& path, const std::string& target) = 0;
+  virtual Status make_link(const std::string& path, const std::string& new_path) = 0;
   virtual Status rename_file(const std::string& path, const std::string& new_path) = 0;
   virtual Status unlink_file(const std::string& path) = 0;
 

@@ -70,4 +70,10 @@ Task<Status> Attempt::change_name(Task<Status> change) {
   co_return status;
 }
 
+// A `kArchiveFault`, which may come from another node, has its errno value only as text.
+bool is_space_fault(const Error& error) {
+  return error.code == kArchiveFault && (error.message.ends_with(Error{ENOSPC}.to_string()) ||
+                                         error.message.ends_with(Error{EDQUOT}.to_string()));
+}
+
 }  // namespace mayfly::staging

@@ -113,4 +113,7 @@ class Attempt : public ListHook {
   mutable std::atomic<bool> has_found_archive_broken_ = false;
 };
 
+/// Returns whether a call has failed because the archive or its quota is full.
+bool is_space_fault(const Error& error);
+
 }  // namespace mayfly::staging

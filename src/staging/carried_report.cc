@@ -2,17 +2,23 @@
 
 #include <filesystem>
 #include <map>
+#include <ranges>
 
 #include <absl/container/flat_hash_set.h>
 
+#include "staging/archive_files.h"
 #include "staging/path_aliases.h"
 #include "staging/paths.h"
+#include "staging/posix_archive.h"
 #include "staging/precopy_recovery.h"
 #include "staging/report_reader.h"
 #include "staging/temporary_name.h"
 
 namespace mayfly {
 namespace {
+
+/// Of the file that identifies the reports which precede the carried lines.
+constexpr const char* kCarriedIndexSuffix = "-index";
 
 /// Holds 128-bit hashes, because a report may have millions of long paths.
 class PathSet {
@@ -68,28 +74,86 @@ Status add_matching_paths(const std::filesystem::path& prefix, std::string_view 
   return error ? make_system_error(error.value(), "cannot list " + directory.string()) : Status();
 }
 
-/// Returns the reports of the attempts with `report_path`, newest first: those that are no older
-/// than its carried lines, and then those. Without carried lines the last attempt has succeeded,
+/// Returns the recovered and the unfinished reports beside `report_path`, newest first, and then
+/// `finished_path` if it exists.
+Result<std::vector<std::string>> list_reports(const std::string& report_path,
+                                              const std::string& finished_path) {
+  const std::string file = find_replaceable_path(report_path).value_or(report_path);
+  std::vector<std::string> paths;
+  RETURN_IF_ERROR(add_matching_paths(file + ".unfinished", "", paths));
+  std::ranges::sort(paths, {},
+                    [](const std::string& path) { return std::pair(path.size(), path); });
+  RETURN_IF_ERROR(add_matching_paths(report_path + ".mayfly-", "-recovered.jsonl", paths));
+  std::ranges::reverse(paths);
+  std::error_code error;
+  if (std::filesystem::is_regular_file(finished_path, error)) paths.push_back(finished_path);
+  return paths;
+}
+
+Result<std::string> compute_report_id(const std::string& path) {
+  Archive& archive = get_posix_archive();
+  ASSIGN_OR_RETURN(const ArchiveAttributes attributes, archive.get_attributes(path));
+  ASSIGN_OR_RETURN(const uint64_t checksum, staging::read_checksum(archive, path, attributes));
+  return fmt::format("{:016x}", staging::hash_name(get_last_component(path), checksum));
+}
+
+/// Records that the reports which exist now precede the attempt with the carried lines `path`.
+Status record_earlier_reports(const std::string& report_path, const std::string& path) {
+  const std::string previous_path = std::filesystem::path(path).replace_extension(".previous");
+  ASSIGN_OR_RETURN(const std::vector<std::string> reports,
+                   list_reports(report_path, previous_path));
+  std::string lines;
+  for (const std::string& report : reports) {
+    // A report that cannot be read cannot be carried either.
+    if (const Result<std::string> id = compute_report_id(report)) lines += *id + '\n';
+  }
+  Archive& archive = get_posix_archive();
+  const std::string temporary_path = path + kCarriedIndexSuffix + ".new";
+  RETURN_IF_ERROR(staging::ignore_error(archive.unlink_file(temporary_path), ENOENT));
+  RETURN_IF_ERROR(staging::write_text(archive, temporary_path, 0, lines));
+  return archive.rename_file(temporary_path, path + kCarriedIndexSuffix);
+}
+
+/// Version 0.1.0 wrote no index. Returns the `reports` that are no older than `carried_path`.
+std::vector<std::string> select_by_mtime(const std::vector<std::string>& reports,
+                                         const std::string& carried_path) {
+  std::error_code error;
+  const auto start_time = std::filesystem::last_write_time(carried_path, error);
+  std::multimap<std::filesystem::file_time_type, std::string, std::greater<>> sources_by_time;
+  for (const std::string& report : reports) {
+    const auto time = std::filesystem::last_write_time(report, error);
+    if (!error && time >= start_time) sources_by_time.emplace(time, report);
+  }
+  const auto sources = std::views::values(sources_by_time);
+  return {sources.begin(), sources.end()};
+}
+
+/// Returns the reports of the attempts with `report_path`, newest first: those that have followed
+/// its carried lines, and then those. Without carried lines the last attempt has succeeded,
 /// and its report has all lines. With `is_reused`, this job has set that report aside.
 Result<std::vector<std::string>> find_sources(const std::string& report_path, bool is_reused) {
   const std::string file = find_replaceable_path(report_path).value_or(report_path);
   const std::string carried_path = file + ".carried";
-  std::vector<std::string> candidates = {is_reused ? file + ".previous" : file};
-  std::error_code error;
-  const auto start_time = std::filesystem::last_write_time(carried_path, error);
-  if (error.value() == ENOENT) {
-    if (!std::filesystem::is_regular_file(candidates.front(), error)) candidates.clear();
-    return candidates;
-  }
-  RETURN_IF_ERROR(add_matching_paths(file + ".unfinished", "", candidates));
-  RETURN_IF_ERROR(add_matching_paths(report_path + ".mayfly-", "-recovered.jsonl", candidates));
-  std::multimap<std::filesystem::file_time_type, std::string, std::greater<>> sources_by_time;
-  for (const std::string& candidate : candidates) {
-    const auto time = std::filesystem::last_write_time(candidate, error);
-    if (!error && time >= start_time) sources_by_time.emplace(time, candidate);
-  }
+  const std::string finished_path = is_reused ? file + ".previous" : file;
   std::vector<std::string> sources;
-  for (const auto& [time, source] : sources_by_time) sources.push_back(source);
+  std::error_code error;
+  if (!std::filesystem::exists(carried_path, error) && !error) {
+    if (std::filesystem::is_regular_file(finished_path, error)) sources.push_back(finished_path);
+    return sources;
+  }
+  ASSIGN_OR_RETURN(sources, list_reports(report_path, finished_path));
+  absl::flat_hash_set<std::string> earlier_ids;
+  const Status status = staging::read_lines(get_posix_archive(), carried_path + kCarriedIndexSuffix,
+                                            [&](std::string_view id) {
+                                              earlier_ids.emplace(id);
+                                              return Status();
+                                            });
+  RETURN_IF_ERROR(staging::ignore_error(status, ENOENT));
+  if (!status) sources = select_by_mtime(sources, carried_path);
+  std::erase_if(sources, [&](const std::string& report) {
+    const Result<std::string> id = compute_report_id(report);
+    return id ? earlier_ids.contains(*id) : id.get_code() == EACCES;
+  });
   sources.push_back(carried_path);
   return sources;
 }
@@ -108,7 +172,9 @@ Status write_carried_lines(const std::string& path, const std::vector<std::strin
 
 Status reset_carried_lines(const std::string& report_path) {
   const std::optional<std::string> path = find_carried_path(report_path);
-  return path ? write_carried_lines(*path, {}) : Status();
+  if (!path) return {};
+  RETURN_IF_ERROR(record_earlier_reports(report_path, *path));
+  return write_carried_lines(*path, {});
 }
 
 Status update_carried_lines(const std::string& report_path, const std::string& earlier_path) {
@@ -123,7 +189,8 @@ Status update_carried_lines(const std::string& report_path, const std::string& e
   if (sources.empty() && has_carried_lines(report_path)) {
     ASSIGN_OR_RETURN(sources, find_sources(report_path, true));
   }
-  return write_carried_lines(*path, sources);
+  RETURN_IF_ERROR(write_carried_lines(*path, sources));
+  return record_earlier_reports(report_path, *path);
 }
 
 bool has_carried_lines(const std::string& report_path) {
@@ -137,6 +204,7 @@ Status remove_carried_lines(const std::string& report_path) {
   std::error_code error;
   if (!path || !std::filesystem::exists(*path, error)) return {};
   std::filesystem::remove(*path, error);
+  if (!error) std::filesystem::remove(*path + kCarriedIndexSuffix, error);
   return error ? make_system_error(error.value(), fmt::format("cannot remove {:?}", *path))
                : Status();
 }

@@ -4,6 +4,12 @@
 
 namespace mayfly::staging {
 
+ChangeOrder::ChangeOrder(const std::deque<RecordedChange>& changes, TimePoint start_time)
+    : last_scan_start_time_(changes.empty() ? start_time : changes.front().time - 1ns) {
+  for (const RecordedChange& change : changes)
+    record_change(change.inode, change.name, change.time);
+}
+
 TimePoint ChangeOrder::find_announcement(FileId inode, const std::string& name) const {
   const auto found = announcements_.find({inode, name});
   return found == announcements_.end() ? last_scan_start_time_ : found->second;

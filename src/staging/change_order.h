@@ -1,9 +1,18 @@
 #pragma once
 
+#include <deque>
+
 #include "base/units.h"
 #include "staging/checkpoint_scan.h"
 
 namespace mayfly::staging {
+
+/// An `AnnounceChange`, and the time of its arrival.
+struct RecordedChange {
+  FileId inode;
+  std::string name;
+  TimePoint time;
+};
 
 /// Orders the changes of a checkpoint directory by the leader's steady clock alone.
 ///
@@ -12,8 +21,8 @@ namespace mayfly::staging {
 /// a change that begins after another has ended gets the later time.
 class ChangeOrder {
  public:
-  /// The entries that have changed before `start_time` all get that time.
-  explicit ChangeOrder(TimePoint start_time) : last_scan_start_time_(start_time) {}
+  /// `changes` are the last ones before `start_time`, oldest first. All earlier ones get one time.
+  ChangeOrder(const std::deque<RecordedChange>& changes, TimePoint start_time);
 
   /// See `AnnounceChange`.
   void record_change(FileId inode, const std::string& name, TimePoint now) {

@@ -181,6 +181,10 @@ std::vector<ArchiveStep> CheckpointDirectory::plan_application(const Manifest& m
       return archive.sync_directory(path, {});
     }));
   }
+  if (!manifest.operations.empty()) {
+    steps.push_back(make_single_step(
+        [this](Archive& archive) { return previous_commit_.publish_pending(archive); }));
+  }
   steps.push_back(make_single_step([this, &manifest](Archive& archive) -> Status {
     RETURN_IF_ERROR(archive.rename_file(get_commit_path(manifest),
                                         join_path(control_directory_, kManifestName)));
@@ -231,6 +235,7 @@ Status CheckpointDirectory::remove_entry(Archive& archive, const CommitOperation
 }
 
 Status CheckpointDirectory::remove_uncommitted_entries(Archive& archive) const {
+  RETURN_IF_ERROR(previous_commit_.remove_pending(archive));
   return remove_hidden_entries_below(archive, fenced_path_);
 }
 

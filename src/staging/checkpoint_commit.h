@@ -10,6 +10,7 @@
 
 #include "staging/archive_files.h"
 #include "staging/checkpoint_manifest.h"
+#include "staging/previous_commit.h"
 
 namespace mayfly::staging {
 
@@ -23,6 +24,7 @@ class CheckpointDirectory {
   CheckpointDirectory(std::string path, uint64_t writer_id);
 
   const std::string& get_control_directory() const { return control_directory_; }
+  const PreviousCommit& get_previous_commit() const { return previous_commit_; }
 
   /// Returns the last committed manifest, if there is one. Its `operations` are empty if they have
   /// been applied.
@@ -54,6 +56,7 @@ class CheckpointDirectory {
   const std::string control_directory_;
   const std::string fence_;
   const std::string fenced_path_;  ///< Leads to `path_` only while the fence exists.
+  const PreviousCommit previous_commit_{path_, fence_};
 };
 
 }  // namespace mayfly::staging

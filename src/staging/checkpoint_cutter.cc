@@ -122,7 +122,10 @@ void CheckpointCutter::request_round(const RequestRound& request) {
   changed_.notify_all();
 }
 
-Task<Result<CheckpointScan>> CheckpointCutter::cut_current_state() { return run_round(true); }
+Task<Result<CheckpointScan>> CheckpointCutter::cut_current_state(bool includes_logs) {
+  includes_logs_ = includes_logs;
+  return run_round(true);
+}
 
 Task<Result<CheckpointScan>> CheckpointCutter::run_round(bool cuts_any_state) {
   const Credit mutex = co_await round_mutex_.acquire(1);
@@ -234,7 +237,11 @@ Result<std::shared_ptr<Cut>> CheckpointCutter::choose_cut(const MarkerPolicy::Ro
     RETURN_IF_ERROR(state);
     return std::make_shared<Cut>(*std::move(state), worker_context_, attempt_);
   };
-  if (!has_declared_marker()) return make_cut(CutState{round.scan.make_snapshot(committed_)});
+  if (!has_declared_marker()) {
+    CutState state{includes_logs_ ? round.scan.select_extended_files(committed_) : Snapshot()};
+    state.entries.merge(round.scan.make_snapshot(committed_));
+    return make_cut(std::move(state));
+  }
   if (has_succeeded) return make_cut(policy_.cut_after_success(round));
   ASSIGN_OR_RETURN(std::optional<CutState> cut, policy_.cut_at_marker(round));
   if (cut) return make_cut(*std::move(cut));
@@ -261,7 +268,7 @@ Task<> CheckpointCutter::add_cut(std::shared_ptr<Cut> cut) {
     has_space = usage && usage->available_bytes >= 2 * byte_count;
   }
   // The commit opens the remaining files, and reports why it cannot.
-  if (has_space) std::ignore = co_await cut->files.open_files(files);
+  cut->is_intact = has_space && co_await cut->files.open_files(files);
   is_confirming_ = false;
   cuts_.push_back(latest_cut_ = std::move(cut));
 }
@@ -270,6 +277,11 @@ std::shared_ptr<Cut> CheckpointCutter::find_ready_cut() const {
   const auto found =
       std::find_if(cuts_.rbegin(), cuts_.rend(), [](const auto& cut) { return cut->is_ready(); });
   return found == cuts_.rend() ? nullptr : *found;
+}
+
+bool CheckpointCutter::has_intact_successor(const Cut& cut) const {
+  const std::shared_ptr<Cut> ready = find_ready_cut();
+  return ready && ready.get() != &cut && ready->is_intact;
 }
 
 Task<> CheckpointCutter::wait_for_round(Duration timeout) {
@@ -309,6 +321,8 @@ Task<Status> CheckpointCutter::clone_file(std::shared_ptr<Cut> cut, FileId file)
   // Without a clone, the commit finds the file changed.
   const Snapshot entries = cut->files.find_entries(file);
   if (!entries.empty()) std::ignore = co_await cut->files.clone_files(entries);
+  for (const auto& [path, entry] : entries)
+    cut->is_intact &= cut->files.find_clone(path, entry).has_value();
   cut->overwritten_files.insert(file);
   cut->cloning_files.erase(file);
   co_return {};

@@ -38,6 +38,7 @@ struct Cut : CutState {
   std::shared_ptr<MarkedResults> results = std::make_shared<MarkedResults>();
   bool is_in_use = false;  ///< It is being committed, so a later cut does not release it.
   bool is_replicated = false;
+  bool is_intact = true;  ///< Its files are held, and none has been overwritten without a clone.
 };
 
 /// Runs the rounds of one checkpoint directory while this node leads the drain, and keeps their
@@ -63,11 +64,15 @@ class CheckpointCutter final : public CutListener {
   const std::string& get_obstacle() const { return obstacle_; }
 
   /// Runs a round that cuts the current state: without declared markers in any case, and otherwise
-  /// if the `MarkerPolicy` allows it. Returns that state.
-  Task<Result<CheckpointScan>> cut_current_state();
+  /// if the `MarkerPolicy` allows it. Returns that state. Without declared markers, an unsynced
+  /// file keeps its committed version, unless it has grown and `includes_logs` is set.
+  Task<Result<CheckpointScan>> cut_current_state(bool includes_logs = false);
 
   /// Returns the latest cut that may be committed, or null.
   std::shared_ptr<Cut> find_ready_cut() const;
+
+  /// Returns whether that cut follows `cut`, and all its uncommitted files can still be read.
+  bool has_intact_successor(const Cut& cut) const;
   Task<> wait_for_round(Duration timeout);
 
   /// Forgets `cut`, which has been committed or never can be.
@@ -104,7 +109,9 @@ class CheckpointCutter final : public CutListener {
   Attempt attempt_;
   MemoryCharge charge_{context_.environment};
   MarkerPolicy policy_{checkpoint_.marker};
-  ChangeOrder change_order_{executor_.get_time()};
+  ChangeOrder change_order_{
+      worker_context_.watches.get_watch(checkpoint_.store_path).get_recent_changes(),
+      executor_.get_time()};
   Snapshot committed_;
   std::vector<std::shared_ptr<Cut>> cuts_;  ///< The uncommitted ones, oldest first.
   std::shared_ptr<Cut> latest_cut_;         ///< Also if it has been committed.
@@ -117,6 +124,7 @@ class CheckpointCutter final : public CutListener {
   TimePoint requested_time_ = TimePoint::max();  ///< When the nodes expect the next round.
   std::string obstacle_;
   bool is_confirming_ = false;  ///< A cut has been scanned, and is not among `cuts_` yet.
+  bool includes_logs_ = false;  ///< Of the running `cut_current_state`.
   bool has_started_ = false;
   bool is_stopped_ = false;
 };

@@ -47,6 +47,7 @@ Task<Status> CheckpointDrain::run_generations() {
       const bool is_running = context_.get_phase() == DrainPhase::kRunning;
       const bool may_wait = is_running || (cutter_ && result.get_code() == kArchiveFault);
       is_waiting_for_archive_ = result.get_code() == kArchiveFault;
+      is_archive_full_ |= is_space_fault(result.get_error());
       failure_count = may_wait ? 0 : failure_count + 1;
       has_failed_ = failure_count == kMaxFailureCount;
       if (cutter_) {
@@ -134,6 +135,8 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
   const LockOwner owner{context_.plan.drain_id, context_.plan.scheduler_job_id};
   CO_ASSIGN_OR_RETURN(const std::optional<Manifest> previous,
                       co_await writer.take_over(owner, is_restored));
+  if (std::exchange(is_archive_full_, false))
+    CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
   if (!previous || previous->owner != context_.plan.drain_id) {
     CO_RETURN_IF_ERROR(co_await begin_manifest(attempt, writer, previous));
   }
@@ -153,6 +156,8 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
   } else {
     CO_RETURN_IF_ERROR(co_await commit_marked_states(attempt, writer));
   }
+  if (context_.get_phase() == DrainPhase::kCommandSucceeded && uncommitted_paths_.empty())
+    CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
   co_return co_await writer.finish_directory();
 }
 
@@ -316,13 +321,29 @@ Task<Status> CheckpointDrain::commit_instant(CheckpointWriter& writer) {
   co_return status;
 }
 
+/// Only a cut can copy a file while it is being written.
+Task<Status> CheckpointDrain::commit_with_open_logs(CheckpointWriter& writer) {
+  const Snapshot accepted = policy_->get_scan().synced;
+  const Result<CheckpointScan> scan = co_await cutter_->cut_current_state(true);
+  if (!scan) co_return Error{kFileNotClosed, scan.get_error().to_string()};
+  const std::shared_ptr<Cut> cut = cutter_->find_ready_cut();
+  Status status = Error{kFileNotClosed, "the checkpoint changed before its cut"};
+  if (scan->synced == accepted) status = co_await commit_cut(writer, cut);
+  cutter_->release_cut(cut);
+  co_return status;
+}
+
 Task<Status> CheckpointDrain::commit_cut(CheckpointWriter& writer, std::shared_ptr<Cut> cut) {
   const auto is_superseded = [&, checked_state = state_count_]() mutable {
-    if (!policy_) return context_.has_command_ended() && cutter_->find_ready_cut() != cut;
+    if (!policy_) return context_.has_command_ended() && cutter_->has_intact_successor(*cut);
     return has_new_final_state(checked_state);
   };
   Manifest next{
       .directory_mode = cut->directory_mode, .cut_serial = cut->serial, .entries = cut->entries};
+  if (policy_) {
+    next.marker_pattern = policy_->get_marker_pattern();
+    next.is_marker_confirmed = policy_->is_marker_confirmed();
+  }
   cut->is_in_use = true;
   const Status status =
       co_await commit_snapshot(writer, std::move(next), cut->files, cut->results, is_superseded);
@@ -332,6 +353,8 @@ Task<Status> CheckpointDrain::commit_cut(CheckpointWriter& writer, std::shared_p
 }
 
 Task<Status> CheckpointDrain::commit_scanned_state(Attempt& attempt, CheckpointWriter& writer) {
+  if (!policy_->get_scan().select_extended_files(writer.get_committed().entries).empty())
+    co_return co_await commit_with_open_logs(writer);
   const Manifest next{.directory_mode = policy_->get_scan().directory_mode,
                       .marker_pattern = policy_->get_marker_pattern(),
                       .is_marker_confirmed = policy_->is_marker_confirmed(),
@@ -372,7 +395,13 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest
   const Status result_status = co_await result_tasks.join();
   CO_RETURN_IF_ERROR(byte_count);
   CO_RETURN_IF_ERROR(result_status);
-  CO_RETURN_IF_ERROR(co_await writer.commit_snapshot(std::move(next)));
+  std::function<void(const Error&)> on_irreversible;
+  if (policy_ && context_.get_phase() != DrainPhase::kCommandSucceeded) {
+    on_irreversible = [this](const Error& error) {
+      warn("previous", fmt::format("the previous commit is not kept: {}", error.to_string()));
+    };
+  }
+  CO_RETURN_IF_ERROR(co_await writer.commit_snapshot(std::move(next), std::move(on_irreversible)));
   record_commit(committed);
   error_.clear();
   commit_duration_ = context_.environment.executor.get_time() - start_time;

@@ -58,6 +58,7 @@ class CheckpointDrain {
                                Manifest& next);
   Snapshot make_snapshot(const CheckpointWriter& writer) const;
   Task<Status> commit_instant(CheckpointWriter& writer);
+  Task<Status> commit_with_open_logs(CheckpointWriter& writer);
   Task<Status> commit_snapshot(CheckpointWriter& writer, Manifest next, HeldFiles& files,
                                std::shared_ptr<MarkedResults> results,
                                std::function<bool()> is_superseded);
@@ -90,6 +91,7 @@ class CheckpointDrain {
   bool is_finished_ = false;
   bool has_failed_ = false;
   bool is_waiting_for_archive_ = false;
+  bool is_archive_full_ = false;
   std::string error_;
   std::vector<std::string> uncommitted_paths_ = {""};
 };

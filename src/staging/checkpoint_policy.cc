@@ -349,7 +349,7 @@ std::optional<std::string> CheckpointPolicy::get_final_obstacle(
   const bool is_marker_disproved =
       !is_marker_confirmed_ && !has_missed_generation_ && !newest_path_.empty() &&
       has_replaced_all_but_marker() &&
-      failure->is_voluntary_after(scan_.synced.at(newest_path_).ctime_ns);
+      failure->is_voluntary_after(scan_.synced.at(newest_path_).order_ns);
   return find_generation_obstacle(std::nullopt, !is_marker_disproved);
 }
 

@@ -174,6 +174,20 @@ Snapshot CheckpointScan::make_snapshot(const Snapshot& committed) const {
   return snapshot;
 }
 
+Snapshot CheckpointScan::select_extended_files(const Snapshot& committed) const {
+  Snapshot files;
+  for (const auto& [path, entry] : unsynced) {
+    const auto found = committed.find(path);
+    if (found == committed.end() || abandoned_paths.contains(path)) continue;
+    const ContentVersion& old = found->second.contents;
+    if (old.file == entry.contents.file && old.truncate_count == entry.contents.truncate_count &&
+        old.size < entry.contents.size) {
+      files[path] = entry;
+    }
+  }
+  return files;
+}
+
 bool may_replace_committed_bytes(const Snapshot& committed, const std::string& path,
                                  const ContentVersion& contents) {
   const auto found = committed.find(path);

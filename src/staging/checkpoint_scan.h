@@ -32,6 +32,10 @@ struct CheckpointScan {
   /// Returns `synced`, and the versions that the `unsynced` files have in `committed`.
   Snapshot make_snapshot(const Snapshot& committed) const;
 
+  /// Returns the `unsynced` files that have only grown since `committed`, as far as their sizes
+  /// show.
+  Snapshot select_extended_files(const Snapshot& committed) const;
+
   /// Scans or cuts, the policy, two manifests and the writer each have a copy of an entry.
   uint64_t estimate_memory_bytes() const { return (synced.size() + unsynced.size()) * 2 * kKiB; }
 };

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted_bug.h"
+#include "base/task_group.h"
+#include "staging/mount_handover.h"
 
 namespace mayfly::staging {
 namespace {
@@ -17,6 +19,7 @@ constexpr Duration kCallTimeout = 1s;
 constexpr Duration kOpenMarkerTimeout = 1s;
 /// Only a round removes inodes from the table.
 constexpr size_t kMaxAddedInodeCount = 100'000;
+constexpr size_t kMaxRecentChangeCount = 16'384;
 
 /// Returns a filter that excludes at least the last component of each path that `marker` excludes.
 PathFilter make_name_filter(const PathFilter& marker) {
@@ -312,11 +315,22 @@ Task<Status> CheckpointWatch::wait_for_saved_results(MutationTarget entry) {
 }
 
 Task<> CheckpointWatch::announce_change(MutationTarget target) {
-  if (!marker_names_.rules.empty() || !covers_target(target) || !is_leader_alive()) co_return;
+  if (!marker_names_.rules.empty() || !covers_target(target)) co_return;
   const AnnounceChange request{round_.store_path, target.inode, std::string(target.name)};
-  // After a failure, the leader's scans order the change.
-  std::ignore = co_await environment_.endpoint.call(
-      leader_, request, {.deadline = environment_.executor.get_time() + kCallTimeout});
+  std::vector<NodeId> nodes = get_plan_holders(environment_);
+  if (is_bug_planted("order_dies_with_leader")) nodes = {leader_};
+  const CallOptions options{.deadline = environment_.executor.get_time() + kCallTimeout};
+  std::ignore =
+      co_await run_concurrently(nodes.size(), nodes.size(), [&](size_t index) -> Task<Status> {
+        // After a failure, the leader's scans order the change.
+        std::ignore = co_await environment_.endpoint.call(nodes[index], request, options);
+        co_return {};
+      });
+}
+
+void CheckpointWatch::record_change(const AnnounceChange& change) {
+  if (recent_changes_.size() == kMaxRecentChangeCount) recent_changes_.pop_front();
+  recent_changes_.push_back({change.inode, change.name, environment_.executor.get_time()});
 }
 
 Task<> CheckpointWatch::wait_for_round(CutTrigger trigger) {
@@ -413,6 +427,7 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
       });
   endpoint.handle_calls<AnnounceChange>(
       [this](CallContext&, AnnounceChange request) -> Task<Status> {
+        get_watch(request.store_path).record_change(request);
         if (CutListener* listener = listeners_[request.store_path])
           listener->record_change(request);
         co_return {};

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "staging/attempt.h"
+#include "staging/change_order.h"
 #include "staging/cut_messages.h"
 #include "staging/result_tracker.h"
 
@@ -53,6 +54,10 @@ class CheckpointWatch {
   uint64_t get_last_serial() const { return round_.serial; }
   const CutReplica& get_replica() const { return replica_; }
 
+  /// A holder of the plan keeps the last announcements, in case it becomes the leader.
+  void record_change(const AnnounceChange& change);
+  const std::deque<RecordedChange>& get_recent_changes() const { return recent_changes_; }
+
   bool covers_target(MutationTarget target) const;
 
   /// Notes that `entry` names `file`.
@@ -77,7 +82,8 @@ class CheckpointWatch {
   /// Notes that an application has opened `file` for reading while it has unsynced writes.
   void record_early_read(FileId file);
 
-  /// Tells the leader that `target` is about to change, if it infers the generations.
+  /// Tells the holders of the plan that `target` is about to change, if the generations are
+  /// inferred.
   Task<> announce_change(MutationTarget target);
 
   /// Waits for a round, if `trigger` concerns a marker or an awaited file. After the I/O timeout,
@@ -145,6 +151,7 @@ class CheckpointWatch {
   Condition lock_changed_;
   ResultTracker results_;
   bool may_have_unsaved_results_ = false;
+  std::deque<RecordedChange> recent_changes_;
   CutReplica replica_;
   CutReplica partial_replica_;
 };

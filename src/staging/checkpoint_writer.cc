@@ -116,9 +116,12 @@ Task<Status> CheckpointWriter::create_directories(const Snapshot& snapshot) {
       continue;
     }
     const std::string parent = get_location(get_parent_path(path));
+    // A hidden name at each level would soon exceed PATH_MAX.
     const std::string hidden_path =
-        join_path(parent, make_hidden_name(directory_.get_control_directory(),
-                                           context_.environment.executor.get_random()));
+        join_path(parent, hidden_entries_.contains(get_parent_path(path))
+                              ? get_last_component(path)
+                              : make_hidden_name(directory_.get_control_directory(),
+                                                 context_.environment.executor.get_random()));
     const auto create_unless_present = [&](Archive& archive) -> Result<bool> {
       ASSIGN_OR_RETURN(const auto existing,
                        find_entry(archive, join_path(parent, get_last_component(path))));
@@ -281,13 +284,28 @@ Task<Status> CheckpointWriter::restrict_directories(const Manifest& next) {
   co_return {};
 }
 
-Task<Status> CheckpointWriter::commit_snapshot(Manifest next) {
+Task<Status> CheckpointWriter::keep_previous_commit(const Manifest& next) {
+  for (const ArchiveStep& step : directory_.get_previous_commit().plan_creation(committed_, next))
+    CO_RETURN_IF_ERROR(co_await context_.run_archive_step(attempt_, step));
+  co_return {};
+}
+
+Task<Status> CheckpointWriter::remove_previous_commit() {
+  co_return co_await attempt_.call_archive([this](Archive& archive) -> Status {
+    RETURN_IF_ERROR(directory_.get_previous_commit().remove_pending(archive));
+    return directory_.get_previous_commit().remove_published(archive);
+  });
+}
+
+Task<Status> CheckpointWriter::commit_snapshot(Manifest next,
+                                               std::function<void(const Error&)> on_irreversible) {
   std::map<std::string, std::string> hidden_names;
   std::set<std::string> locations;
   for (const auto& [path, entry] : next.entries) {
     const auto hidden = hidden_entries_.find(path);
     if (hidden != hidden_entries_.end()) {
-      hidden_names[path] = get_last_component(hidden->second.archive_path);
+      const std::string name = get_last_component(hidden->second.archive_path);
+      if (is_hidden_name(name)) hidden_names[path] = name;
       locations.insert(get_parent_path(hidden->second.archive_path));
       if (entry.type == EntryType::kDirectory) locations.insert(hidden->second.archive_path);
     }
@@ -308,6 +326,14 @@ Task<Status> CheckpointWriter::commit_snapshot(Manifest next) {
                    return archive.sync_directory(paths[index], {});
                  }}));
   CO_RETURN_IF_ERROR(co_await restrict_directories(next));
+  if (!next.operations.empty()) {
+    Status status;
+    if (on_irreversible) status = co_await keep_previous_commit(next);
+    CO_RETURN_IF_ERROR(attempt_.check_active());
+    // An archive without hard links or without space still gets commits.
+    if (!on_irreversible || !status) CO_RETURN_IF_ERROR(co_await remove_previous_commit());
+    if (!status) on_irreversible(status.get_error());
+  }
   hidden_entries_.clear();
   co_return co_await commit_unchanged(std::move(next));
 }

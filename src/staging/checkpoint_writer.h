@@ -31,7 +31,10 @@ class CheckpointWriter {
                                        std::function<bool()> is_superseded);
 
   /// Commits `next`, whose entries have just been copied, and applies it. Fills its `copies`.
-  Task<Status> commit_snapshot(Manifest next);
+  /// With `on_irreversible`, it keeps a `PreviousCommit`, or calls that function with the error.
+  Task<Status> commit_snapshot(Manifest next, std::function<void(const Error&)> on_irreversible);
+
+  Task<Status> remove_previous_commit();
 
   /// Leaves only the manifest of all that is hidden.
   Task<Status> finish_directory();
@@ -45,6 +48,7 @@ class CheckpointWriter {
   };
 
   Task<Status> apply_manifest(const Manifest& manifest);
+  Task<Status> keep_previous_commit(const Manifest& next);
   Snapshot select_uncopied_files(const Snapshot& snapshot) const;
   Task<Status> remove_obsolete_entries(const Snapshot& snapshot);
   Task<Status> create_directories(const Snapshot& snapshot);

@@ -23,6 +23,9 @@ class Drain {
   /// A scheduler may signal the steps, this node's among them, long before `mayfly run`.
   void record_termination_signal();
 
+  /// Notes that a new version of the plan has just arrived.
+  void record_heartbeat();
+
  private:
   class Leader;
 
@@ -41,6 +44,9 @@ class Drain {
   MountHandover handover_{environment_, worker_.get_locks()};
   DrainPhase phase_ = DrainPhase::kIdle;
   std::optional<int64_t> signal_time_ns_;
+  /// An upper bound of this node's steady clock minus the owner's, as of `heartbeat_time_`.
+  std::optional<Duration> owner_clock_offset_;
+  TimePoint heartbeat_time_;
   std::shared_ptr<Leader> leader_;
 };
 

@@ -48,6 +48,32 @@ bool replaces_committed_bytes(const MarkerPolicy::Round& round, const std::strin
           round.previous.overwritten_files.contains(entry.contents.file));
 }
 
+/// Returns whether a file of the previous cut that is not within `directory` has been rewritten.
+bool has_rewritten_file_outside(const MarkerPolicy::Round& round, const std::string& directory) {
+  return std::ranges::any_of(round.scan.get_all_entries(), [&](const auto& item) {
+    const auto& [path, entry] = item;
+    const SnapshotEntry* old = find_entry(round.previous.entries, path);
+    return old != nullptr && !old->is_log && *old != entry && !is_path_within(path, directory) &&
+           !extends_cut(round.previous, path, entry);
+  });
+}
+
+/// Returns whether `cut` lacks a part because one of `files`, which it waits for, was removed.
+bool has_removed_part(const CutState& cut, const std::set<FileId>& files,
+                      const Snapshot& committed) {
+  if (files.empty()) return false;
+  std::set<std::string> part_patterns;
+  for (const Snapshot* snapshot : {&cut.entries, &committed}) {
+    for (const auto& [path, entry] : *snapshot) {
+      if (!entry.is_log && entry.contents.size != 0) part_patterns.insert(get_pattern(path));
+    }
+  }
+  return std::ranges::any_of(cut.entries, [&](const auto& item) {
+    return files.contains(item.second.contents.file) &&
+           part_patterns.contains(get_pattern(item.first));
+  });
+}
+
 }  // namespace
 
 // A shell closes a duplicate before the program writes, which leaves an open file synced and empty.
@@ -105,6 +131,10 @@ std::map<std::string, Kind> MarkerPolicy::find_completed_markers(const Round& ro
   for (const auto& [path, entry] : round.scan.synced) overtaken_markers_.erase(entry.contents.file);
   const bool is_root_renamed = std::ranges::any_of(
       round.scan.path_directories, [&](FileId directory) { return kinds.contains(directory); });
+  std::map<FileId, ContentVersion> cut_markers;
+  for (const auto& [path, entry] : round.previous.entries) {
+    if (!kinds.empty() && is_marker(path)) cut_markers[entry.contents.file] = entry.contents;
+  }
   std::map<std::string, Kind> markers;
   for (const auto& [path, entry] : round.scan.synced) {
     if (kinds.empty() || !is_file(entry) || !is_marker(path)) continue;
@@ -114,7 +144,15 @@ std::map<std::string, Kind> MarkerPolicy::find_completed_markers(const Round& ro
     if (is_root_renamed) markers[path] = Kind::kMarker;
     for (std::string ancestor = path; !ancestor.empty(); ancestor = get_parent_path(ancestor)) {
       const auto found = kinds.find(round.scan.synced.at(ancestor).contents.file);
-      if (found != kinds.end()) markers[path] = found->second;
+      if (found == kinds.end()) continue;
+      // The program may move an earlier generation away while it writes the next.
+      if (ancestor != path && cut_markers[entry.contents.file] == entry.contents &&
+          has_rewritten_file_outside(round, ancestor)) {
+        kinds.erase(found);
+      } else {
+        markers[path] = found->second;
+        cut_markers.clear();
+      }
     }
   }
   return markers;
@@ -137,9 +175,10 @@ auto MarkerPolicy::track_open_file(const Round& round, const std::string& path,
                                    const SnapshotEntry& entry, const std::string& marker_pattern,
                                    bool has_closed_sibling) const -> OpenFile {
   OpenFile file{entry.contents, round.time};
-  file.contents.size = 0;
   const auto known = open_files_.find(entry.contents.file);
-  if (known != open_files_.end() && known->second.contents == file.contents) file = known->second;
+  if (known != open_files_.end() && known->second.contents.sync_count == entry.contents.sync_count)
+    file = known->second;
+  file.contents = entry.contents;
   const bool is_marker_repeated = !file.marker_patterns.insert(marker_pattern).second;
   // A worker with a marker of its own may overwrite its part while another writes two markers.
   const bool is_next_marker_enough =
@@ -187,15 +226,15 @@ bool MarkerPolicy::may_open_parts_be_logs(const CutState& cut, const Snapshot& c
     max_marker_size = std::max(max_marker_size, entry.contents.size);
   }
   for (const auto& [path, entry] : committed) {
-    if (!cut.entries.contains(path)) part_patterns.insert(get_pattern(path));
+    if (!entry.is_log && !cut.entries.contains(path)) part_patterns.insert(get_pattern(path));
   }
   for (const auto& [path, entry] : cut.entries) {
     if (!is_file(entry) || cut.open_parts.contains(entry.contents.file) ||
         (is_marker(path) && entry.contents.size <= max_marker_size)) {
       continue;
     }
-    part_patterns.insert(get_pattern(path));
     const SnapshotEntry* old = find_entry(committed, path);
+    if (old == nullptr || !old->is_log || *old != entry) part_patterns.insert(get_pattern(path));
     has_new_part = has_new_part || old == nullptr || *old != entry;
   }
   return has_new_part && std::ranges::none_of(cut.entries, [&](const auto& item) {
@@ -233,12 +272,13 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
       if ((!open_files[file].is_log || is_marker(path)) &&
           !is_bug_planted("cut_ignores_open_parts"))
         cut.open_parts.insert(file);
-    } else if (round.scan.unwritten_paths.contains(path) && !is_marker(path) &&
-               rewritten_patterns.contains(get_pattern(path))) {
+    } else if (round.scan.unwritten_paths.contains(path) && !is_marker(path)) {
       // Its new contents may be in the program's buffer, unless it was open at an earlier marker.
       OpenFile& open_file = open_files[file] = track_open_file(round, path, entry, "", true);
       open_file.is_log = false;
-      if (round.time - open_file.first_time < kMinGenerationTime) cut.open_parts.insert(file);
+      if (round.time - open_file.first_time < kMinGenerationTime)
+        (rewritten_patterns.contains(get_pattern(path)) ? cut.open_parts : cut.idle_files)
+            .insert(file);
     }
     cut.entries.emplace_hint(cut.entries.end(), path, entry);
   }
@@ -246,8 +286,9 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
     if (kind == Kind::kEmptyMarker) cut.empty_markers.insert(cut.entries.at(path).contents.file);
   }
   open_files_ = std::move(open_files);
-  if (!cut.open_parts.empty() && may_open_parts_be_logs(cut, round.committed))
+  if (cut.open_parts.empty() || may_open_parts_be_logs(cut, round.committed))
     cut.open_part_deadline = round.time + kOpenPartTimeout;
+  cut.open_parts.insert(cut.idle_files.begin(), cut.idle_files.end());
   assign_generations(cut, round);
   return cut;
 }
@@ -278,10 +319,20 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     return make_error(kFileNotClosed,
                       "{:?} was open at the last marker, and has not been completed", path);
   }
-  CutState cut{.superseded_counts = previous.superseded_counts};
+  CutState cut{.late_parts = previous.late_parts, .superseded_counts = previous.superseded_counts};
+  std::map<FileId, const SnapshotEntry*> late_parts;
+  for (const auto& [path, entry] : previous.entries) {
+    if (previous.late_parts.contains(entry.contents.file)) late_parts[entry.contents.file] = &entry;
+  }
   std::map<std::string, int64_t> newest_orders;  // By name pattern.
   for (const auto& [path, entry] : round.scan.get_all_entries()) {
     const SnapshotEntry* old = find_entry(previous.entries, path);
+    // A rotation moves a part to a free name, so only a part that replaces a file has a final name.
+    if (const auto late = late_parts.find(entry.contents.file);
+        late != late_parts.end() && old != nullptr && old != late->second) {
+      old = late->second;
+      cut.late_parts.erase(late->first);
+    }
     if (old == nullptr && !is_file(entry)) continue;  // It belongs to the next generation.
     if (old == nullptr) return make_change_error(path);
     const bool is_unchanged = *old == entry && !round.scan.unsynced.contains(path);
@@ -297,6 +348,8 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
   }
   for (const auto& [path, entry] : previous.entries) {
     if (!is_file(entry) || cut.entries.contains(path)) continue;
+    if (late_parts.contains(entry.contents.file) && !cut.late_parts.contains(entry.contents.file))
+      continue;
     const auto newest = newest_orders.find(get_name_pattern(path));
     const bool is_lock_file =
         newest == newest_orders.end() && entry.contents.size == 0 && !is_marker(path);
@@ -319,9 +372,17 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
   if (cut.is_void || cut.open_parts.empty()) return;
   std::set<FileId> open_parts;
   std::map<FileId, SnapshotEntry> closed_parts;
+  std::set<FileId> removed_parts = cut.open_parts;
   for (const auto& [path, entry] : round.scan.get_all_entries()) {
     const FileId file = entry.contents.file;
     if (!cut.open_parts.contains(file)) continue;
+    removed_parts.erase(file);
+    if (cut.idle_files.contains(file) && round.scan.unsynced.contains(path) &&
+        extends_cut(cut, path, entry)) {
+      continue;  // It is a log.
+    }
+    if (cut.idle_files.contains(file) && cut.overwritten_files.contains(file))
+      cut.open_part_deadline = TimePoint::max();
     if (round.scan.abandoned_paths.contains(path)) {
       cut.is_void = cut.is_void || cut.open_part_deadline == TimePoint::max() ||
                     replaces_committed_bytes(round, path, entry);
@@ -333,16 +394,20 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
   }
   // A close may update a new part's header, and a worker with a marker of its own may finish its
   // part. Any other overwrite may belong to the next generation.
-  const auto marker_count = std::ranges::count_if(cut.entries, [this](const auto& item) {
-    return is_file(item.second) && is_marker(item.first);
-  });
+  std::set<std::string> marker_patterns;
+  bool has_sibling_markers = false;
+  for (const auto& [path, entry] : cut.entries) {
+    if (is_file(entry) && is_marker(path))
+      has_sibling_markers |= !marker_patterns.insert(get_pattern(path)).second;
+  }
+  cut.is_void = cut.is_void || has_removed_part(cut, removed_parts, round.committed);
   const bool has_overwritten_closed_file =
       !std::ranges::includes(cut.open_parts, cut.overwritten_files);
   for (const auto& [path, entry] : cut.entries) {
     const FileId file = entry.contents.file;
     if (!closed_parts.contains(file) || !cut.overwritten_files.contains(file)) continue;
     cut.is_void = cut.is_void || has_overwritten_closed_file ||
-                  (marker_count == 1 && round.committed.contains(path));
+                  (!has_sibling_markers && round.committed.contains(path));
   }
   if (cut.is_void) return;
   for (auto& [path, entry] : cut.entries) {
@@ -351,6 +416,7 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
     closed->second.order_ns = entry.order_ns;
     entry = closed->second;
     cut.overwritten_files.erase(closed->first);
+    if (!round.committed.contains(path)) cut.late_parts.insert(closed->first);
   }
   cut.open_parts = round.time < cut.open_part_deadline ? open_parts : std::set<FileId>();
 }

@@ -11,6 +11,8 @@ struct CutState {
   Snapshot entries;
   /// The files whose close or sync still belongs to the generation.
   std::set<FileId> open_parts;
+  std::set<FileId> idle_files;  ///< Those of them that were unchanged, as were their siblings.
+  std::set<FileId> late_parts;  ///< Former `open_parts`, which may still get their final names.
   /// The markers that are complete if their handles are released without a write.
   std::set<FileId> empty_markers;
   TimePoint open_part_deadline = TimePoint::max();  ///< They then count as logs.
@@ -61,7 +63,7 @@ class MarkerPolicy {
  private:
   /// A file that has been open, without a sync, at all markers since `first_time`.
   struct OpenFile {
-    ContentVersion contents;  ///< Without the size.
+    ContentVersion contents;
     TimePoint first_time;
     std::set<std::string> marker_patterns;  ///< Of those markers.
     bool is_log = false;

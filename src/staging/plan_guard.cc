@@ -80,6 +80,7 @@ void PlanGuard::record_event(JobEvent event) {
 void PlanGuard::merge_state(PlanState state) {
   if (state.version <= state_.version) return;
   state_ = std::move(state);
+  drain_.record_heartbeat();
   detector_.record_heartbeat();
   if (!std::exchange(is_monitoring_, true)) environment_.executor.spawn(monitor_owner());
 }

@@ -284,6 +284,11 @@ class PosixArchive final : public Archive {
     return call_on_paths("symlink", [&] { return ::symlink(target.c_str(), path.c_str()); }, path);
   }
 
+  Status make_link(const std::string& path, const std::string& new_path) override {
+    return call_on_paths(
+        "link", [&] { return ::link(path.c_str(), new_path.c_str()); }, path, new_path);
+  }
+
   Status rename_file(const std::string& path, const std::string& new_path) override {
     return call_on_paths(
         "rename", [&] { return ::rename(path.c_str(), new_path.c_str()); }, path, new_path);

@@ -86,6 +86,11 @@ class Recovery {
     if (has_files && *has_files) {
       print_line(fmt::format("{:?} has a committed checkpoint of {}", path,
                              format_count(manifest->copies.size(), "file")));
+      const std::string& previous_path = directory.get_previous_commit().get_path();
+      if (archive_.get_attributes(previous_path)) {
+        print_line(fmt::format("no declared marker ended it; {:?} reverts it to the commit before",
+                               previous_path));
+      }
     } else if (has_files) {
       print_line(fmt::format("{:?} has no committed file", path));
     }

@@ -16,12 +16,6 @@ bool is_intact(Archive& archive, const std::string& path, const VerifiedCopy& co
   return *attributes == copy.attributes && attributes->inode == copy.attributes.inode;
 }
 
-/// A `kArchiveFault`, which may come from another node, has its errno value only as text.
-bool is_space_fault(const Error& error) {
-  return error.code == kArchiveFault && (error.message.ends_with(Error{ENOSPC}.to_string()) ||
-                                         error.message.ends_with(Error{EDQUOT}.to_string()));
-}
-
 class StageOutCopier final : public Copier {
  public:
   StageOutCopier(WorkerContext& context, Attempt& attempt, FileSystem& file_system)

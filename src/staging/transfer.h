@@ -70,8 +70,10 @@ struct StageOutPolicy {
 
 /// How COMMAND has ended, if it has not succeeded.
 struct CommandEnding {
-  std::optional<int64_t> signal_time_ns;  ///< Of the first termination signal.
-  bool has_exited = false;                ///< It has called `exit`, with any code.
+  /// Of the first termination signal, on the owner's steady clock. The drain converts it to its
+  /// own.
+  std::optional<int64_t> signal_time_ns;
+  bool has_exited = false;  ///< It has called `exit`, with any code.
 
   void record_signal(int64_t time_ns) {
     signal_time_ns = std::min(signal_time_ns.value_or(time_ns), time_ns);
@@ -94,6 +96,7 @@ struct StageOutPlan {
   int64_t end_time_ns =
       0;  ///< When the scheduler ends the job, since the Unix epoch; 0 if unknown.
   CommandEnding command_ending;
+  std::optional<int64_t> send_time_ns;          ///< Of the heartbeat, on the owner's steady clock.
   std::string scheduler_job_id;                 ///< See `LockOwner`.
   std::vector<std::string> import_directories;  ///< The sources of an overlapped stage-in.
 };

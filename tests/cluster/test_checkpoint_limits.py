@@ -1,6 +1,8 @@
 """Boundary cases of what a restart gets. The expected failures are open bugs."""
 
+import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -90,6 +92,27 @@ sys.exit(99)""")
     assert (tmp_path / "state/model").read_text()[0] == "1"
 
 
+def test_documented_commands_revert_an_inferred_commit(run_job, tmp_path):
+    run_job("""
+for name in ["model", "optimizer"]:
+    Path("state", name).write_text("1" * 1000)
+wait_for_commit("optimizer", "1" * 1000)
+os.mkdir("next")
+for name in ["model", "added"]:
+    Path("next", name).write_text("2" * 1000)
+os.rename("state", "old")
+os.rename("next", "state")
+sys.exit(99)""")
+    state = tmp_path / "state"
+    assert sorted(path.name for path in state.glob("[!.]*")) == ["added", "model"]
+    manual = (Path(__file__).parents[2] / "docs/checkpoints.md").read_text()
+    commands = manual.split("cd ARCHIVE_DIR\n")[1].split("```")[0]
+    subprocess.run(["sh", "-ec", commands], cwd=state, check=True)
+    run_job("""
+assert {path.name: path.read_text()[0] for path in Path("state").iterdir()} == {
+    "model": "1", "optimizer": "1"}""")
+
+
 @expect_failure("without a declared marker, a file that was written once is taken for the marker")
 def test_generation_in_place_is_committed_after_a_file_that_was_written_once(run_job, tmp_path):
     run_job("""
@@ -101,7 +124,6 @@ sys.exit(99)""")
     assert (tmp_path / "state/model").read_text()[0] == "2"
 
 
-@expect_failure("without a declared marker, an open log loses its synced records", strict=False)
 def test_inferred_commit_has_the_synced_records_of_a_log(store, spawn_job, tmp_path):
     job = spawn_job("""
 Path("state/journal").write_text("header" * 100)
@@ -189,3 +211,18 @@ with open("state/DONE", "w") as marker:
         Path("state/part").write_text("2")
 sys.exit(99)""", "--checkpoint-marker", "DONE")
     assert [path.read_text() for path in tmp_path.glob("state/part")] in ([], ["1"])
+
+
+def test_cut_without_a_clone_does_not_cancel_the_running_commit(run_job, tmp_path):
+    run_job("""
+usage = os.statvfs(".")
+size = int(usage.f_bavail * usage.f_frsize * 0.29)
+for generation, mode in [(b"1", "wb"), (b"2", "r+b")]:
+    with open("state/part", mode) as part:
+        part.write(generation * size)
+    Path("state/DONE").write_bytes(generation)
+with open("state/part", "r+b") as part:
+    part.write(b"3")
+sys.exit(99)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "16M", "--memory", "128M",
+            "--disk", "0")
+    assert (tmp_path / "state/part").read_text()[0] == (tmp_path / "state/DONE").read_text()

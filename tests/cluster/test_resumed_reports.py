@@ -1,5 +1,6 @@
 """The report of a job that resumes from a checkpoint has the results of its earlier attempts."""
 
+import os
 import sys
 
 import pytest
@@ -63,6 +64,17 @@ def test_report_has_the_attempts_with_other_report_paths(run_attempt, tmp_path):
     for name, exit_code in [("a", 1), ("b", 0), ("c", 0)]:
         run_attempt(name, exit_code, "--report", tmp_path / f"report-{name}")
     assert list_verified_files(tmp_path / "report-c") == ["a", "b", "c"]
+
+
+def test_mtimes_do_not_select_the_earlier_reports(store, run_attempt, report, tmp_path):
+    run_attempt("other_job", 1)
+    os.utime(report, (2**32, 2**32))
+    (tmp_path / "state").rename(tmp_path / "old_state")
+    run_attempt("a", 1)
+    os.utime(report, (1, 1))
+    run_attempt("b", 0)
+    assert list_verified_files(report) == ["a", "b"]
+    store.run_cli("verify", report)
 
 
 def test_job_that_restores_nothing_carries_nothing(run_attempt, report, tmp_path):

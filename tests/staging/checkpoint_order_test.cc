@@ -1,5 +1,7 @@
 // What decides the order of a checkpoint's changes, with and without a declared marker.
 
+#include <sstream>
+
 #include "staging/marker_cluster.h"
 
 namespace mayfly {
@@ -51,6 +53,74 @@ TEST_P(CheckpointOrderTest, NewFileOfADeadWriterDoesNotBlockTheLastCommit) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Markers, CheckpointOrderTest, testing::Values("DONE", ""));
+
+TEST(InferredOrderTest, SuccessorKnowsTheOrderOfTheChangesBeforeIt) {
+  expect_rule_is_needed("order_dies_with_leader", [] {
+    MarkerCluster cluster({.marker = ""});
+    cluster.set_clock_offset({3}, 1h);
+    for (const char generation : {'1', '2', '3'}) {
+      cluster.get_simulation().run_for(5s);
+      cluster.save_file("model", std::string(1000, generation), {3});
+      cluster.save_file("DONE", {generation});
+    }
+    cluster.get_nodes().crash_node({0});
+    std::ignore = cluster.finish_job(false);
+    return testing::AssertionResult(cluster.get_checkpoint_after(0s)["DONE"] == "3");
+  });
+}
+
+TEST(InferredOrderTest, ClockOffsetsDoNotReorderAWriteAndTheSignal) {
+  for (const bool is_in_handler : {false, true}) {
+    MarkerCluster cluster({.marker = ""});
+    for (uint32_t rank = 0; rank < 4; ++rank)
+      cluster.set_clock_offset({rank}, is_in_handler ? -1h : 1h);
+    cluster.save_file("model", std::string(1000, '1'));
+    cluster.save_file("config", "{}");
+    cluster.get_simulation().run_for(5s);
+    if (is_in_handler) cluster.report_termination_signal();
+    ASSERT_TRUE(cluster.write_file("/next", std::string(1000, '2')));
+    cluster.run_call(rename_store_file(cluster.get_survivor(), "/next", "/state/model"));
+    if (!is_in_handler) cluster.report_termination_signal();
+    std::ignore = cluster.finish_job(false);
+    EXPECT_EQ(cluster.get_checkpoint_after(0s)["model"][0], is_in_handler ? '2' : '1');
+  }
+}
+
+/// Returns the checkpoint in `archive` after the documented reversal of its last commit.
+Contents revert_commit(const SimulatedArchive& archive) {
+  Contents files = get_contents(archive.get_tree("/saved"));
+  const std::string previous = "/saved/.mayfly-checkpoint/previous";
+  std::istringstream added_paths(archive.get_tree(previous)["added"].contents);
+  for (std::string path; std::getline(added_paths, path, '\0');) files.erase(path);
+  files.merge(get_contents(archive.get_tree(previous + "/files")));
+  return files;
+}
+
+TEST(InferredCommitTest, PreviousCommitIsRestorableAfterAKillAtAnyCall) {
+  MarkerCluster cluster({.marker = ""});
+  std::vector<Contents> commits(1);
+  cluster.get_archive().set_faults({.before_operation = [&](const SimulatedArchive::Operation&) {
+    const SimulatedArchive archive = cluster.recover_copy("/saved");
+    const Contents files = get_contents(archive.get_tree("/saved"));
+    if (files != commits.back()) commits.push_back(files);
+    if (commits.size() > 1) EXPECT_EQ(revert_commit(archive), commits[commits.size() - 2]);
+    return Status();
+  }});
+  cluster.run_call(make_store_directory(cluster.get_survivor(), "/state/step"));
+  for (const char generation : {'1', '2'}) {
+    for (const char* name : {"model", "step/optimizer"}) {
+      cluster.save_file(name, std::string(100, generation));
+      cluster.get_simulation().run_for(3s);
+    }
+  }
+  for (const char* path : {"/state/step/optimizer", "/state/step"})
+    cluster.run_call(remove_store_entry(cluster.get_survivor(), path));
+  cluster.get_simulation().run_for(3s);
+  cluster.get_archive().set_faults({});
+  EXPECT_EQ(commits.size(), 6U);
+  EXPECT_TRUE(check_success(cluster.finish_job()));
+  EXPECT_FALSE(cluster.get_archive().get_attributes("/saved/.mayfly-checkpoint/previous"));
+}
 
 /// Moves the directory "token" from parent to parent, and replaces a counter after each move.
 Task<> rename_directories(FileSystem& file_system) {

@@ -19,15 +19,15 @@ class ScannedDirectory {
  public:
   /// Replaces the file by a new one.
   void write_file(const std::string& path, int generation, uint64_t size = 100'000) {
-    scan_.synced[path] = {.contents = {FileId{++change_count_}, 1, 0, size},
-                          .ctime_ns = static_cast<int64_t>(change_count_)};
+    scan_.synced[path] = {.contents = {FileId{++change_count_}, 1, 0, size}};
+    record_change(scan_.synced[path]);
     current_[path] = generation;
   }
 
   /// Writes a new file without closing it.
   void open_file(const std::string& path) {
-    scan_.unsynced[path] = {.contents = {FileId{++change_count_}, 0, 0, 100'000},
-                            .ctime_ns = static_cast<int64_t>(change_count_)};
+    scan_.unsynced[path] = {.contents = {FileId{++change_count_}, 0, 0, 100'000}};
+    record_change(scan_.unsynced[path]);
   }
 
   void close_file(const std::string& path, int generation) {
@@ -48,7 +48,12 @@ class ScannedDirectory {
     SnapshotEntry& entry = scan_.synced[path];
     ++entry.contents.size;
     ++entry.contents.sync_count;
-    entry.ctime_ns = static_cast<int64_t>(++change_count_);
+    ++change_count_;
+    record_change(entry);
+  }
+
+  void record_change(SnapshotEntry& entry) const {
+    entry.ctime_ns = entry.order_ns = static_cast<int64_t>(change_count_);
   }
 
   void pause(Duration duration) {

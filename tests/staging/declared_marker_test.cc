@@ -24,6 +24,11 @@ class DeclaredMarkerTest : public testing::Test, public MarkerCluster {
     return {{"DONE", generation}, {"part0", generation}, {"part1", generation}};
   }
 
+  FileHandle reopen_file(const std::string& name) {
+    const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), "/state/" + name));
+    return run_on_survivor(get_survivor().open_file(file, {.is_writable = true}))->handle;
+  }
+
   void close_file(FileHandle handle) { run_call(get_survivor().close_file(handle)); }
 };
 
@@ -184,6 +189,111 @@ TEST_F(DeclaredMarkerTest, MarkerWaitsForAnOpenSiblingThatHasNotBeenWritten) {
   ASSERT_TRUE(run_on_survivor(get_survivor().open_file(part, {.is_writable = true})));
   save_file("DONE", "2");
   EXPECT_EQ(get_checkpoint_after(2s), first);
+}
+
+TEST_F(DeclaredMarkerTest, MarkerWaitsForAnOpenPartWhoseWritesAreAllBuffered) {
+  const Contents first = save_generation("1");
+  get_simulation().run_for(2s);
+  const FileHandle part = reopen_file("part0");
+  save_file("DONE", "2");
+  EXPECT_EQ(get_checkpoint_after(2s), first);
+  run_call(write_text_at(get_survivor(), part, 0, "2"));
+  close_file(part);
+  Contents checkpoint = get_checkpoint_after(1min);
+  EXPECT_EQ(checkpoint["part0"], checkpoint["DONE"]);
+}
+
+TEST_F(DeclaredMarkerTest, ReopenedLogDelaysACommitUntilItsFirstAppendOrTheTimeout) {
+  for (const std::string name : {"idle", "busy"}) {
+    save_file(name, "#");
+    const FileHandle log = reopen_file(name);
+    save_generation(name);
+    if (name == "busy") {
+      run_call(write_text_at(get_survivor(), log, 1, "#"));
+      mark_killed_writer(name);
+      close_file(log);
+    }
+    EXPECT_EQ(get_checkpoint_after(name == "busy" ? 2s : 35s)["DONE"], name);
+  }
+}
+
+TEST_F(DeclaredMarkerTest, OpenPartThatIsRemovedEndsNoGeneration) {
+  const Contents first = save_generation("1");
+  get_simulation().run_for(2s);
+  save_file("part0", "22");
+  const FileHandle part = open_file("part1", "2");
+  save_file("DONE", "22");
+  run_call(remove_store_entry(get_survivor(), "/state/part1"));
+  close_file(part);
+  EXPECT_EQ(get_checkpoint_after(2s), first);
+}
+
+TEST_F(DeclaredMarkerTest, PartMayGetItsFinalNameAfterTheMarker) {
+  save_generation("1");
+  get_simulation().run_for(2s);
+  save_file("part0", "2");
+  const FileHandle part = open_file("part1.tmp", "2");
+  save_file("DONE", "2");
+  close_file(part);
+  run_call(rename_store_file(get_survivor(), "/state/part1.tmp", "/state/part1"));
+  EXPECT_EQ(get_checkpoint_after(2s), (Contents{{"DONE", "2"}, {"part0", "2"}, {"part1", "2"}}));
+}
+
+TEST_F(DeclaredMarkerTest, MoveOfAnEarlierGenerationDoesNotCompleteTheNext) {
+  run_call(make_store_directory(get_survivor(), "/state/backup"));
+  save_generation("1");
+  save_file("backup/DONE", "1");
+  save_file("part0", "2");
+  run_call(rename_store_file(get_survivor(), "/state/backup", "/state/trash"));
+  EXPECT_EQ(get_checkpoint_after(2s)["part0"], "1");
+}
+
+TEST_F(DeclaredMarkerTest, OpenFileThatIsTruncatedInEachGenerationBecomesALog) {
+  save_file("status", "starting");
+  save_generation("0");
+  get_simulation().run_for(2s);
+  const FileHandle status = reopen_file("status");
+  for (int step = 1; step <= 20; ++step) {
+    ASSERT_TRUE(run_on_survivor(get_survivor().truncate_file(status, {.size = 0})));
+    run_call(write_text_at(get_survivor(), status, 0, "step"));
+    save_generation(std::to_string(step));
+    get_simulation().run_for(2s);
+  }
+  EXPECT_EQ(get_checkpoint_after(0s)["DONE"], "20");
+}
+
+TEST_F(DeclaredMarkerTest, CommittedLogDoesNotMakeItsSiblingAPart) {
+  for (const std::string generation : {"1", "2"}) {
+    const FileHandle log = open_file("events" + generation, "started");
+    save_generation(generation);
+    EXPECT_EQ(get_checkpoint_after(35s)["DONE"], generation);
+    run_call(remove_store_entry(get_survivor(), "/state/events" + generation));
+    close_file(log);
+  }
+}
+
+TEST_F(DeclaredMarkerTest, OnlyTheOutermostNewDirectoryHasAHiddenName) {
+  std::string path;
+  for (int depth = 0; depth < 100; ++depth) {
+    run_call(make_store_directory(get_survivor(), "/state/" + path + "d"));
+    path += "d/";
+  }
+  get_archive().set_faults({.before_operation = [](const SimulatedArchive::Operation& operation) {
+    return operation.path.size() < PATH_MAX ? Status() : Error{ENAMETOOLONG};
+  }});
+  save_file(path + "DONE", "1");
+  EXPECT_EQ(get_checkpoint_after(10s), (Contents{{path + "DONE", "1"}}));
+}
+
+TEST(DeclaredMarkerEndTest, SecondMarkerDoesNotAdmitAnOverwriteOfAnOpenPart) {
+  MarkerCluster cluster({.marker = "DONE*"});
+  for (const char* name : {"part", "DONE", "DONE.latest"}) cluster.save_file(name, "1");
+  cluster.get_simulation().run_for(2s);
+  const FileHandle part = cluster.open_file("part", "22");
+  cluster.save_file("DONE", "2");
+  cluster.run_call(write_text_at(cluster.get_survivor(), part, 0, "3"));
+  cluster.run_call(cluster.get_survivor().close_file(part));
+  EXPECT_EQ(cluster.get_checkpoint_after(2s)["part"], "1");
 }
 
 TEST_F(DeclaredMarkerTest, SyncThroughAnotherHandleCompletesTheMarkerOnce) {

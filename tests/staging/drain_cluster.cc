@@ -43,6 +43,13 @@ void DrainCluster::set_end_time(Duration remaining_time) {
   EXPECT_TRUE(check_success(renew_plan()));
 }
 
+void DrainCluster::report_termination_signal() {
+  // The owner's steady clock has an origin of its own.
+  plan_.send_time_ns = (get_simulation().get_time().time_since_epoch() + 1000h) / 1ns;
+  plan_.command_ending = {plan_.send_time_ns, true};
+  EXPECT_TRUE(check_success(renew_plan()));
+}
+
 void DrainCluster::abandon_job(EndingPolicy policy) {
   ending_policy_ = std::move(policy);
   plan_.unfinished_cause = "the owner was lost";

@@ -297,6 +297,15 @@ Status SimulatedArchive::make_symlink(const std::string& path, const std::string
   return {};
 }
 
+Status SimulatedArchive::make_link(const std::string& path, const std::string& new_path) {
+  ASSIGN_OR_RETURN(const auto inode, find_inode({"link", path, new_path}, true));
+  if (inodes_.contains(new_path)) return Error{EEXIST};
+  RETURN_IF_ERROR(modify_parent(new_path));
+  inode->ctime_ns = get_next_ctime();
+  inodes_[new_path] = inode;
+  return {};
+}
+
 Status SimulatedArchive::rename_file(const std::string& path, const std::string& new_path) {
   ASSIGN_OR_RETURN(const auto inode, find_inode({"rename", path, new_path}, true));
   const auto replaced = inodes_.find(new_path);

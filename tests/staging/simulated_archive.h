@@ -60,6 +60,7 @@ class SimulatedArchive final : public Archive {
   Status set_mode(const std::string& path, uint32_t mode) override;
   Result<std::string> read_symlink(const std::string& path) override;
   Status make_symlink(const std::string& path, const std::string& target) override;
+  Status make_link(const std::string& path, const std::string& new_path) override;
   Status rename_file(const std::string& path, const std::string& new_path) override;
   Status unlink_file(const std::string& path) override;
   Status make_directory(const std::string& path, std::optional<uint32_t> mode) override;

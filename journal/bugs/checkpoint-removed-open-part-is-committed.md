@@ -1,0 +1,11 @@
+# A half part that is unlinked after the marker is committed
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** An error handler removes the part that was open at the marker. It replaces the whole one in the
+  archive.
+- **Cause:** A cut stopped waiting for an open part that a scan no longer found.
+- **Fix:** The cut is void if that file has a committed version or a closed sibling.
+- **Test:** `tests/staging/declared_marker_test.cc`, `OpenPartThatIsRemovedEndsNoGeneration`.
+- **Cost:** None.
