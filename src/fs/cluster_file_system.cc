@@ -206,7 +206,11 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<OpenedFile>> create_file(FileId directory, std::string name, uint32_t mode,
                                        OpenOptions options) override {
-    const CreateEntry request{{directory, std::move(name)}, FileType::kRegular, mode};
+    const CreateEntry request{{directory, std::move(name)},
+                              FileType::kRegular,
+                              mode,
+                              "",
+                              !options.truncates && !options.is_exclusive};
     while (true) {
       Result<FileRef> created =
           co_await run_in_directory(directory, kChange, create_entry, std::cref(request));

@@ -50,9 +50,11 @@ struct Attributes {
   /// As `has_unsynced_writes` for modifications that no close has followed, also those of a writer
   /// that is known to have died with the file open. It fills padding: IPC slots have no spare byte.
   bool has_unclosed_writes = false;
-  bool has_atime = false;          ///< An `AttributeChange` has set it; reads do not.
-  bool began_with_append = false;  ///< An append wrote its first byte, before any truncate.
-  uint32_t mode = 0;               ///< Permission bits, within `kModeMask`.
+  bool has_atime = false;  ///< An `AttributeChange` has set it; reads do not.
+  /// Its creator would have kept the contents of an existing file: it has used neither O_TRUNC nor
+  /// O_EXCL, or an append wrote the first byte before any truncate.
+  bool may_continue_file = false;
+  uint32_t mode = 0;  ///< Permission bits, within `kModeMask`.
   uint64_t size = 0;
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;

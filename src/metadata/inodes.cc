@@ -111,7 +111,7 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
       .type = inode.type,
       .has_unclosed_writes = has_unclosed_writes(inode),
       .has_atime = inode.atime_ns.has_value(),
-      .began_with_append = inode.began_with_append,
+      .may_continue_file = inode.may_continue_file,
       .mode = inode.mode,
       .size = inode.size,
       .mtime_ns = inode.mtime_ns,

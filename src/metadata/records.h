@@ -138,7 +138,7 @@ struct Inode {
   LeasedNode last_appender;
   int64_t last_append_time_ns = 0;
   bool has_refused_append = false;
-  bool began_with_append = false;  ///< See `Attributes`.
+  bool may_continue_file = false;  ///< See `Attributes`.
   std::optional<LocalRange> local_range;
   /// Until this is set, only the creator has written, and it may extend `local_range`.
   bool is_placement_final = false;

@@ -245,7 +245,7 @@ Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveA
   inode.append_end = offset + request.length;
   inode.last_appender = operation.get_sender();
   inode.last_append_time_ns = operation.shard.get_context().executor.get_wall_time_ns();
-  inode.began_with_append |= offset == 0 && inode.generation == 0;
+  inode.may_continue_file |= offset == 0 && inode.generation == 0;
   const uint64_t chunk_size = operation.shard.get_context().layout.chunk_size;
   raise_chunk_limit(inode, divide_rounding_up(inode.append_end, chunk_size));
   Mutation mutation;

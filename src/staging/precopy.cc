@@ -167,7 +167,7 @@ class Precopier final : public Copier {
            update.copy.checksum, update.copy.sha256, std::nullopt,
            update.source.has_unclosed_writes,
            update.source.interruption == WriteInterruption::kUnknown,
-           update.source.began_with_append && !job_.transfer.replaced_directory.empty(),
+           update.source.may_continue_file && !job_.transfer.replaced_directory.empty(),
            update.source.interruption == WriteInterruption::kSuperseded});
     }
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {

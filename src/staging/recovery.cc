@@ -1,5 +1,6 @@
 #include "staging/recovery.h"
 
+#include "staging/carried_report.h"
 #include "staging/checkpoint_check.h"
 #include "staging/checkpoint_commit.h"
 #include "staging/control_links.h"
@@ -246,12 +247,28 @@ class Recovery {
         (reports_.contains(path) || is_placeholder_report(archive_, path))) {
       return path;
     }
+    return make_report_path(stage_out, path);
+  }
+
+  /// Returns a path beside the job's report `path`, or in its archive directory if that is empty.
+  static std::string make_report_path(const AbandonedStageOut& stage_out, const std::string& path) {
     const std::string name = get_hidden_name_prefix(stage_out.directory).substr(1) + "recovered";
     return (path.empty() ? join_path(stage_out.get_archive_directory(), name) : path + "." + name) +
            ".jsonl";
   }
 
   /// Stage-outs that share a report path get one report.
+  Status add_to_report(const std::string& path, const std::string& archive_directory,
+                       const std::vector<FileRecord>& records) {
+    const auto [found, is_new] = reports_.try_emplace(path, ReportPaths{path});
+    ReportWriter& writer = found->second;
+    if (is_new) RETURN_IF_ERROR(set_earlier_report_aside({path}));
+    writer.begin_transfer(archive_directory);
+    writer.add_event(make_unfinished_job_line("", "its precopies were recovered").record);
+    for (const FileRecord& record : records) writer.add_event(record);
+    return writer.write_report([](const ReportLine&) {});
+  }
+
   Status write_report(const AbandonedStageOut& stage_out, const std::vector<FileRecord>& records) {
     const std::string archive_directory = stage_out.get_archive_directory();
     if (records.empty() && options_.report_path.empty()) {
@@ -260,22 +277,22 @@ class Recovery {
     }
     const bool has_report = !options_.precedes_restart || !stage_out.job.report_path.empty();
     const std::string path = has_report ? choose_report_path(stage_out) : "";
-    const auto [found, is_new] = reports_.try_emplace(path, ReportPaths{path});
-    ReportWriter& writer = found->second;
-    if (is_new) RETURN_IF_ERROR(set_earlier_report_aside({path}));
-    writer.begin_transfer(archive_directory);
-    writer.add_event(make_unfinished_job_line("", "its precopies were recovered").record);
     uint64_t file_count = 0;
     uint64_t byte_count = 0;
     for (const FileRecord& record : records) {
-      writer.add_event(record);
       if (record.error) print_line(describe_failure({archive_directory, record}));
       if (!record.warning.empty()) print_line(describe_warning({archive_directory, record}));
       if (find_unpublished_path(record.path)) continue;
       file_count += record.error ? 0 : 1;
       byte_count += record.size;
     }
-    RETURN_IF_ERROR(writer.write_report([](const ReportLine&) {}));
+    RETURN_IF_ERROR(add_to_report(path, archive_directory, records));
+    // The job's restart looks for these lines only beside its own report.
+    if (const std::string& job_path = stage_out.job.report_path;
+        path == options_.report_path && path != job_path && has_carried_lines(job_path)) {
+      RETURN_IF_ERROR(
+          add_to_report(make_report_path(stage_out, job_path), archive_directory, records));
+    }
     print_line(fmt::format("{:?} has {}, {}, of an unfinished job{}", archive_directory,
                            format_count(file_count, "file"),
                            format_bytes(static_cast<double>(byte_count)),

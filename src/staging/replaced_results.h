@@ -1,14 +1,14 @@
 #pragma once
 
-// Results are not restored. So if a resumed job appends to a result of an earlier attempt, it
-// begins a new file, which would take the name of the earlier contents.
+// Results are not restored. So if a resumed job appends to or updates a result of an earlier
+// attempt, it begins a new file, which would take the name of the earlier contents.
 
 #include "staging/archive.h"
 
 namespace mayfly::staging {
 
 inline constexpr std::string_view kAppendedResultWarning =
-    "the file has only what the resumed job appended";
+    "the file has only what the resumed job appended or wrote";
 
 /// Returns the directory for the files that the job `job_label` replaces in `archive_directory`.
 std::string get_replaced_directory(std::string_view archive_directory, std::string_view job_label);

@@ -185,3 +185,24 @@ def test_restart_keeps_an_earlier_result_that_equals_the_appended_one(store, run
     run_attempt("", 0)
     [kept] = tmp_path.glob("results/.mayfly-partial/*-replaced/table")
     assert kept.read_text() == (tmp_path / "results/table").read_text() == "table\n"
+
+
+@pytest.mark.parametrize("command", ["touch table", "echo 2 | dd of=table seek=1 conv=notrunc"])
+def test_resumed_job_that_updates_a_result_keeps_the_earlier_one(store, run_attempt, tmp_path,
+                                                                 command):
+    run_attempt("table", 1)
+    store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
+                  f"cd $MAYFLY_ROOT; mkdir results; cd results; {command}")
+    assert [path.read_text() for path in tmp_path.glob("results/.mayfly-partial/*/*")] == ["table\n"]
+
+
+def test_report_has_the_files_of_a_recovery_with_another_report(store, run_attempt, report,
+                                                                tmp_path):
+    job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path), "--", "sh",
+                          "-ec", """cd $MAYFLY_ROOT; mkdir results state; echo > results/a
+                          echo > state/done; while kill -0 $PPID; do sleep 0.2; done""")
+    wait_until((tmp_path / "state/done").exists)
+    kill_job(store, job)
+    store.run_cli("recover", tmp_path / "results", "--report", tmp_path / "recovered")
+    run_attempt("b", 0)
+    assert list_verified_files(report) == ["a", "b"]
