@@ -193,7 +193,8 @@ def test_resumed_job_that_updates_a_result_keeps_the_earlier_one(store, run_atte
     run_attempt("table", 1)
     store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
                   f"cd $MAYFLY_ROOT; mkdir results; cd results; {command}")
-    assert [path.read_text() for path in tmp_path.glob("results/.mayfly-partial/*/*")] == ["table\n"]
+    [kept] = tmp_path.glob("results/.mayfly-partial/*-replaced/table")
+    assert kept.read_text() == "table\n"
 
 
 def test_report_has_the_files_of_a_recovery_with_another_report(store, run_attempt, report,

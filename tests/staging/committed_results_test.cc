@@ -1,6 +1,7 @@
 // The results that a restart finds beside the last commit.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "staging/hidden_names.h"
 #include "staging/marker_cluster.h"
@@ -290,6 +291,20 @@ TEST(SlowCommitTest, RestartDoesNotPublishASuccessFileBeforeItsPart) {
     EXPECT_EQ(cluster.get_results_after_kill().size(), 2U);
     return testing::AssertionResult(has_part_first);
   });
+}
+
+TEST(ExpectedFailureTest, SuccessFileDoesNotPrecedeARewrittenPart) {
+  ResultCluster cluster;
+  cluster.commit_step("1");
+  for (const char* version : {"1", "2", "3", "4"}) {
+    cluster.get_simulation().run_for(5s);
+    ASSERT_TRUE(cluster.write_file("/results/part", version));
+  }
+  ASSERT_TRUE(cluster.write_file("/results/_SUCCESS", ""));
+  cluster.get_simulation().run_for(2s);
+  Contents results = cluster.get_results_after_kill();
+  const bool is_early = results.contains("_SUCCESS") && results["part"] != "4";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_early), "is_early");
 }
 
 TEST(GrowingResultTest, ResultThatIsAppendedToDuringEveryCopyIsSaved) {
