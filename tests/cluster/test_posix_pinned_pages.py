@@ -6,11 +6,15 @@ import itertools
 import mmap
 import os
 import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from support.posix import MIB, map_file, open_descriptor, repeat_in_background, uses_direct_reads
+from support.posix import MIB, map_file, open_descriptor, repeat_in_background
+from support.store import Store
+from support.system import pause_process, wait_until
 
 pytest_plugins = ["posix_fixtures"]
 
@@ -65,13 +69,8 @@ def write_process_memory(source_path, mapping):
 @pytest.mark.parametrize("node_index", [0, 1], ids=["local", "remote"])
 @pytest.mark.parametrize(
     "change_file", [write_elsewhere, write_same_page, grow_file, shrink_file, map_again])
-def test_transfer_survives_changes(request, directories, paths, change_file, node_index, transfer):
+def test_transfer_survives_changes(directories, paths, change_file, node_index, transfer):
     """The source is on another mount, so the mapping's daemon does not see the transfer."""
-    lossy_changes = [(write_same_page, 0), (write_same_page, 1), (shrink_file, 0)] + (
-        [(map_again, 0)] if uses_direct_reads(paths[0]) else [(grow_file, 1), (shrink_file, 1)])
-    if (change_file, node_index) in lossy_changes:
-        request.applymarker(pytest.mark.xfail(
-            strict=False, raises=AssertionError, reason="Linux drops pages that a transfer pins"))
     # The preload library leaves this path to the kernel.
     source_path = Path(f"/proc/self/root{directories[2]}/source")
     indexes = itertools.count(1)
@@ -92,6 +91,122 @@ def test_transfer_survives_changes(request, directories, paths, change_file, nod
                 shared_bytes = mapping[-SHARED_SIZE:]
         is_intact = paths[2].read_bytes()[:MAPPED_SIZE] == expected + shared_bytes
         assert is_intact  # A verbose pytest would need minutes for the difference.
+
+
+@pytest.fixture(scope="module")
+def pin_buffer(tmp_path_factory):
+    """A context manager during which a read pins `buffer`. The read delivers `data` at its exit."""
+    read_vectors = ctypes.CDLL("libc.so.6").preadv  # It bypasses the preload library.
+
+    @contextlib.contextmanager
+    def pin(buffer, data):
+        path = store.mounts[0] / "source"
+        path.write_bytes(data)
+        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+        vector = (ctypes.c_size_t * 2)(address, len(data))
+        buffer[:len(data)] = buffer[:len(data)]  # The read then waits for no page fault.
+        # With O_APPEND, reads bypass the page cache on all kernels.
+        flags = os.O_RDWR | os.O_APPEND
+        with open_descriptor(path, flags) as source, ThreadPoolExecutor(1) as pool:
+            wait_channel = Path(f"/proc/{pool.submit(threading.get_native_id).result()}/wchan")
+            with pause_process(daemon_pids[0]), pause_process(daemon_pids[1]):
+                length = pool.submit(read_vectors, source, vector, 1, ctypes.c_long(0))
+                wait_until(lambda: any(name in wait_channel.read_text()
+                                       for name in ("request_wait_answer", "fuse")))
+                yield
+            if length.result() != len(data):
+                raise RuntimeError(f"preadv returned {length.result()}, not {len(data)}")
+
+    with Store(tmp_path_factory.mktemp("source") / "store") as store:
+        store.start(2)
+        daemon_pids = [store.get_node(rank)["pid"] for rank in range(2)]
+        yield pin
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("is_synced", [True, False], ids=["msync", "close"])
+@pytest.mark.parametrize("node_index", [0, 1], ids=["local", "remote"])
+@pytest.mark.parametrize("change_file", [write_same_page, grow_file, shrink_file, map_again])
+def test_dropped_page_is_recovered(paths, pin_buffer, change_file, node_index, is_synced):
+    offset = MAPPED_SIZE - 40 * mmap.PAGESIZE
+    data = random.Random(1).randbytes(MAPPED_SIZE - SHARED_SIZE - offset)
+    paths[0].write_bytes(b"o" * FILE_SIZE)
+    with open_descriptor(paths[0], os.O_RDWR) as target:
+        with mmap.mmap(target, MAPPED_SIZE - offset, offset=offset) as mapping:
+            with pin_buffer(mapping, data):
+                change_file(paths[node_index], 1)
+                paths[0].stat()
+                expected = data + mapping[:][-SHARED_SIZE:]
+            if is_synced:
+                mapping.flush()
+                is_visible = mapping[:] == expected
+                assert is_visible
+    is_stored = paths[2].read_bytes()[offset:MAPPED_SIZE] == expected
+    assert is_stored
+
+
+def test_page_fault_recovers_a_dropped_page(paths, pin_buffer):
+    paths[0].write_bytes(b"old...")
+    with map_file(paths[0]) as mapping:
+        with pin_buffer(mapping, b"new"):
+            write_bytes(paths[0], 5, b"w")
+        assert mapping[:] == b"new..w"
+
+
+@pytest.mark.parametrize("change, expected", [
+    ("store", b"sss..w"), ("write", b"nww..w"), ("truncate", b"n\0\0\0\0\0"), ("open", bytes(6)),
+])
+def test_recovery_keeps_later_changes(paths, pin_buffer, change, expected):
+    paths[0].write_bytes(b"old...")
+    with map_file(paths[0]) as mapping:
+        with pin_buffer(mapping, b"new"):
+            write_bytes(paths[0], 5, b"w")
+            assert mapping[:] == b"old..w"
+        if change == "store":
+            mapping[:3] = b"sss"
+        elif change == "write":
+            write_bytes(paths[0], 1, b"w")
+        elif change == "truncate":
+            os.truncate(paths[0], 1)
+        else:
+            paths[0].write_bytes(b"")
+        os.truncate(paths[0], 6)
+    assert paths[2].read_bytes() == expected
+
+
+@pytest.mark.parametrize("node_index", [0, 1], ids=["local", "remote"])
+def test_truncated_pages_are_not_recovered(paths, node_index):
+    size = 2 * mmap.PAGESIZE
+    paths[0].write_bytes(bytes(size))
+    with map_file(paths[0]) as mapping:
+        mapping[:] = b"a" * size
+        mapping.flush()
+        mapping[-1] = ord("b")
+        os.truncate(paths[node_index], 1)
+        paths[0].stat()
+        write_bytes(paths[1], 1, b"r" * size)
+    assert paths[2].read_bytes() == b"a" + b"r" * size
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no request follows the transfer")
+def test_replaced_page_shows_a_transfer_before_msync(paths, pin_buffer):
+    paths[0].write_bytes(b"old...")
+    with map_file(paths[0]) as mapping:
+        with pin_buffer(mapping, b"new"):
+            write_bytes(paths[0], 5, b"w")
+            mapping.read()
+        assert mapping[:] == b"new..w"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page's record is evicted")
+def test_transfer_survives_large_writebacks(paths, pin_buffer):
+    paths[0].write_bytes(b"old...")
+    os.truncate(paths[0], 18 * MIB)
+    with map_file(paths[0]) as mapping, pin_buffer(mapping, b"new"):
+        write_bytes(paths[0], 5, b"w")
+        mapping[MIB:] = bytes(17 * MIB)
+        mapping.flush()
+    assert paths[2].read_bytes()[:6] == b"new..w"
 
 
 @pytest.mark.sanitizer

@@ -18,7 +18,7 @@ import pytest
 
 from support.client import Client, call_concurrently, read_file, write_file
 from support.preload import count_sessions
-from support.system import PRELOAD_PREFIX, wait_until
+from support.system import PRELOAD_PREFIX, pause_process, wait_until
 
 pytestmark = pytest.mark.sanitizer
 
@@ -50,18 +50,6 @@ def write_forever(name):
     fcntl.flock(descriptor, fcntl.LOCK_SH)
     while True:
         os.pwrite(descriptor, b"x" * 9_000_000, 0)
-
-
-@contextlib.contextmanager
-def pause_process(pid):
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        tasks = list(Path(f"/proc/{pid}/task").iterdir())
-        wait_until(lambda: all("(stopped)" in (task / "status").read_text() for task in tasks))
-        yield
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGCONT)
 
 
 def open_raw_session(stack, mount):

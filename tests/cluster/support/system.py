@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import time
 from pathlib import Path
 
@@ -17,6 +18,18 @@ def wait_until(predicate, timeout_seconds=30, poll_seconds=0.02):
         assert time.monotonic() < deadline, f"{predicate} is false after {timeout_seconds} s"
         time.sleep(poll_seconds)
     return value
+
+
+@contextlib.contextmanager
+def pause_process(pid):
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        tasks = list(Path(f"/proc/{pid}/task").iterdir())
+        wait_until(lambda: all("(stopped)" in (task / "status").read_text() for task in tasks))
+        yield
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGCONT)
 
 
 def find_processes(directory):

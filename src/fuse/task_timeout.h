@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "base/condition.h"
+
+namespace mayfly {
+
+/// Starts `task`, and returns whether it has finished within `timeout`. If not, it keeps running.
+inline Task<bool> wait_with_timeout(Executor& executor, Task<> task, Duration timeout) {
+  struct State {
+    bool is_finished = false;
+    Condition finished;
+  };
+  const auto state = std::make_shared<State>();
+  executor.spawn([](Task<> operation, std::shared_ptr<State> shared) -> Task<> {
+    co_await operation;
+    shared->is_finished = true;
+    shared->finished.notify_one();
+  }(std::move(task), state));
+  if (!state->is_finished) co_await state->finished.wait(executor.get_time() + timeout);
+  co_return state->is_finished;
+}
+
+}  // namespace mayfly
