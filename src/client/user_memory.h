@@ -5,8 +5,8 @@
 namespace mayfly::client {
 
 // These return false if an access to `length` bytes at `address` would raise a signal. The caller
-// then leaves its call to the kernel, which reports EFAULT. Before Linux 5.14 they recognize only
-// the null pointer. They need no `CallScope`, and keep errno.
+// then leaves its call to the kernel, which reports EFAULT. They need no `CallScope`, and keep
+// errno.
 
 bool is_memory_readable(const void* address, size_t length);
 bool is_memory_writable(void* address, size_t length);

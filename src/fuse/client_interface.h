@@ -15,8 +15,13 @@ inline constexpr unsigned kGetHandleCommand = _IOR('M', 0xf1, uint64_t);
 /// `flock` itself on a directory from the server.
 inline constexpr unsigned kLockDirectoryCommand = _IO('M', 0xf2);
 
-/// With the argument 1, makes the calling thread's writes through the descriptor appends, until a
-/// call with 0. Fails with EOPNOTSUPP if the page cache would split them, or the thread is unknown.
+/// RWF_NOAPPEND, which old headers lack.
+inline constexpr int kNoAppendFlag = 0x20;
+
+enum class AppendMode : uint8_t { kDefault, kAppend, kOverwrite };
+
+/// Applies its argument, an `AppendMode`, to the calling thread's writes through the descriptor.
+/// Fails with EOPNOTSUPP if the page cache would split its appends, or the thread is unknown.
 inline constexpr unsigned kSetAppendModeCommand = _IO('M', 0xf3);
 
 }  // namespace mayfly

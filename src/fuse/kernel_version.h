@@ -12,4 +12,8 @@ inline bool is_kernel_at_least(const char* release) {
   return ::uname(&system) == 0 && ::strverscmp(system.release, release) >= 0;
 }
 
+/// From Linux 6.17, a writeback zeroes its page beyond the kernel's size, even while a cached
+/// `write` is extending the file there.
+inline bool does_writeback_zero_pages() { return is_kernel_at_least("6.17"); }
+
 }  // namespace mayfly

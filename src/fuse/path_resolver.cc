@@ -1,5 +1,6 @@
 #include "fuse/path_resolver.h"
 
+#include <filesystem>
 #include <tuple>
 
 namespace mayfly {
@@ -27,8 +28,12 @@ Task<Status> PathResolver::check_moved_file(Caller caller, FileId directory, std
       (previous.mapped().directory != directory || previous.mapped().name != name)) {
     Lookup& lookup = previous.mapped();
     const auto source = co_await file_system_.look_up_for_opening(lookup.directory, lookup.name);
-    if (!source || source->id != attributes.id) {
-      // If the kernel had the name cached, it sends a second lookup before it repeats the call.
+    // If the kernel had the name cached, it sends a second lookup before it repeats the call. If
+    // not, the second lookup belongs to the repeated call, which would fail with ESTALE.
+    bool should_refuse = !source || source->id != attributes.id;
+    if (should_refuse && lookup.was_refused)
+      should_refuse = co_await is_rename_target(caller, directory, name);
+    if (should_refuse) {
       if (!std::exchange(lookup.was_refused, true)) last_lookups_.insert(std::move(previous));
       co_return Error{kRepeatCall};
     }
@@ -37,6 +42,19 @@ Task<Status> PathResolver::check_moved_file(Caller caller, FileId directory, std
   if (caller.thread != 0)
     last_lookups_[caller.thread] = {directory, std::move(name), attributes.id};
   co_return {};
+}
+
+/// Returns whether `caller` is in a `rename` whose repetition would not start with this lookup.
+Task<bool> PathResolver::is_rename_target(Caller caller, FileId directory, std::string name) {
+  if (!find_rename_source_) co_return false;
+  const std::optional<std::string> source = co_await find_rename_source_(caller.thread);
+  if (!source) co_return false;
+  const std::filesystem::path path = std::filesystem::path(*source).lexically_normal();
+  // A path enters the mount at its root, unless it starts inside.
+  const auto first = std::ranges::find_if(path, [&](const std::filesystem::path& component) {
+    return directory == kRootDirectory ? component == name : component != "..";
+  });
+  co_return first == path.end() || *first != name;
 }
 
 Task<Result<Attributes>> PathResolver::get_attributes(Caller caller, FileId file) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -22,8 +23,13 @@ class PathResolver {
   /// Ends a retry whose last request never arrives, as after an open with O_PATH.
   static constexpr Duration kRetryTimeout = 10s;
 
-  PathResolver(Executor& executor, FileSystem& file_system)
-      : executor_(executor), file_system_(file_system) {}
+  /// Returns the old path, if `thread` is known to be in a `rename`.
+  using RenameQuery = std::function<Task<std::optional<std::string>>(pid_t thread)>;
+
+  PathResolver(Executor& executor, FileSystem& file_system, RenameQuery find_rename_source = {})
+      : executor_(executor),
+        file_system_(file_system),
+        find_rename_source_(std::move(find_rename_source)) {}
 
   /// The size may be old, since the kernel asks again for `stat`, and `PageCache` corrects an open.
   Task<Result<Attributes>> look_up(Caller caller, FileId directory, std::string name);
@@ -74,6 +80,7 @@ class PathResolver {
 
   Task<Result<Attributes>> use_pin_if_freed(Caller caller, FileId file,
                                             Task<Result<Attributes>> query);
+  Task<bool> is_rename_target(Caller caller, FileId directory, std::string name);
   Task<Result<PinnedInode>> pin_inode(Attributes attributes);
   Task<> close_handle(FileHandle handle);
   void record_retry(Caller caller, PinnedInode pinned);
@@ -81,6 +88,7 @@ class PathResolver {
 
   Executor& executor_;
   FileSystem& file_system_;
+  RenameQuery find_rename_source_;
   absl::flat_hash_map<pid_t, Retry> retries_;
   absl::flat_hash_map<pid_t, Lookup> last_lookups_;
   RetainedAttributes retained_attributes_;

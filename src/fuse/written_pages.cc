@@ -15,7 +15,8 @@ constexpr size_t kMaxZeroedOffsetCount = 64;
 constexpr size_t kBatchPageCount = 64;
 
 /// Before Linux 6.16, a writeback can outlast its page. A read of that page waits for the reply.
-Duration get_reference_timeout() { return is_kernel_at_least("6.16") ? 10s : 100ms; }
+bool can_writeback_outlast_page() { return !is_kernel_at_least("6.16"); }
+Duration get_reference_timeout() { return can_writeback_outlast_page() ? 100ms : 10s; }
 
 }  // namespace
 
@@ -55,6 +56,10 @@ Task<> WrittenPages::reference_pages(FileRange range, uint64_t serial) {
   const Credit lock = co_await reference_mutex_.acquire(1);
   RecordKey key = {range.file, range.begin, serial};
   if (!records_.contains(key)) co_return;
+  if (can_writeback_outlast_page()) {
+    const Result<Page> cached = co_await pages_.retrieve_page(range.file, range.begin);
+    if (!cached || cached->empty()) co_return;
+  }
   const std::vector<PageReference> references = co_await descriptors_.reference_pages(range);
   for (const PageReference reference : references) {
     if (const auto record = records_.find(key); record != records_.end()) {

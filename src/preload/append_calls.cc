@@ -10,16 +10,16 @@ namespace {
 using client::has_append_flag;
 using client::write_vector;
 
-/// Returns `write_segments()`, whose requests the daemon appends. No signal handler may write in
-/// between. Fails with EOPNOTSUPP where the daemon cannot do that.
-ssize_t write_as_append(int descriptor, auto write_segments) {
+/// Returns `write_segments()`, whose requests the daemon serves in `mode`. No signal handler may
+/// write in between. Fails with EOPNOTSUPP where the daemon cannot do that.
+ssize_t write_in_mode(int descriptor, AppendMode mode, auto write_segments) {
   const auto operation = [&]() -> ssize_t {
-    if (::ioctl(descriptor, kSetAppendModeCommand, 1L) != 0) {
+    if (::ioctl(descriptor, kSetAppendModeCommand, static_cast<long>(mode)) != 0) {
       return errno == ENOTTY ? client::kUseMount : -errno;
     }
     const ssize_t result = write_segments();
     const int error = errno;
-    ::ioctl(descriptor, kSetAppendModeCommand, 0L);
+    ::ioctl(descriptor, kSetAppendModeCommand, static_cast<long>(AppendMode::kDefault));
     return result < 0 ? -error : result;
   };
   return run_or_forward(true, operation, []() -> ssize_t {
@@ -68,8 +68,10 @@ MAYFLY_INTERPOSE(ssize_t, pwritev2, int descriptor, const iovec* segments, int c
                           return next_pwritev2(descriptor, parts, part_count, offset, flags);
                         });
   };
-  return is_append && !has_append_flag(descriptor) && client::identify_store_file(descriptor)
-             ? write_as_append(descriptor, write_segments)
+  const AppendMode mode = is_append ? AppendMode::kAppend : AppendMode::kOverwrite;
+  return (flags & (RWF_APPEND | kNoAppendFlag)) != 0 && is_append != has_append_flag(descriptor) &&
+                 client::identify_store_file(descriptor)
+             ? write_in_mode(descriptor, mode, write_segments)
              : write_segments();
 }
 MAYFLY_ALIAS(pwritev64v2, pwritev2);

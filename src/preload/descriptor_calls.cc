@@ -5,11 +5,13 @@
 #include <sched.h>
 #include <sys/syscall.h>
 
+#include <bit>
 #include <cstdarg>
 #include <cstdio>
 
 #include "preload/descriptor_table.h"
 #include "preload/interpose.h"
+#include "preload/revalidation.h"
 
 namespace mayfly::preload {
 namespace {
@@ -111,6 +113,7 @@ MAYFLY_INTERPOSE(int, fcntl, int descriptor, int command, ...) {
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) {
     return duplicate_to_free_number(descriptor, forward);
   }
+  if (!revalidate_for_lock(descriptor, command, argument)) return -1;
   return forward_unless_private(descriptor, forward);
 }
 MAYFLY_ALIAS(fcntl64, fcntl);
@@ -136,6 +139,9 @@ MAYFLY_EXPORT(long, syscall, long number, ...) {
       return wrap_close_range(get_integer(0), get_integer(1), get_integer(2));
     case SYS_dup3:
       return wrap_dup3(get_integer(0), get_integer(1), get_integer(2));
+    case SYS_io_submit:
+      if (!revalidate_for_reads(get_integer(1), std::bit_cast<iocb**>(values[2]))) return -1;
+      break;
     case SYS_clone:
     case SYS_clone3:
     case SYS_sendmsg:

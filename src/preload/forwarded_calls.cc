@@ -1,23 +1,20 @@
 // The replacements of the calls that the kernel serves after a preparation.
 
 #include <sys/mman.h>
-#include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "preload/append_mapping.h"
 #include "preload/descriptor_table.h"
 #include "preload/interpose.h"
+#include "preload/revalidation.h"
 
 namespace mayfly::preload {
 namespace {
 
 /// Returns `forward()`, which reads `input` with the size and the pages that the kernel has cached.
 ssize_t copy_current_data(int input, auto forward) {
-  const std::optional<client::InodeIdentity> file = client::identify_store_file(input);
-  if (!file || file->type != S_IFREG) return forward();
-  // This revalidates both as `read` does, and then fails without moving the offset.
-  const int saved_errno = errno;
-  if (::lseek(input, std::numeric_limits<off_t>::min(), SEEK_END) < 0 && errno != EINVAL) return -1;
-  errno = saved_errno;
+  if (!is_regular_store_file(input)) return forward();
+  if (!revalidate_file(input)) return -1;
   return use_kernel_offset(input, forward);
 }
 
@@ -60,6 +57,15 @@ MAYFLY_INTERPOSE(ssize_t, splice, int input, off_t* input_offset, int output, of
   return copy_current_data(input, [&] {
     return next_splice(input, input_offset, output, output_offset, length, flags);
   });
+}
+
+/// Of libaio, which returns a negated errno value. `dlsym` does not find the copy of a plug-in.
+MAYFLY_INTERPOSE(int, io_submit, void* context, long count, iocb** requests) {
+  if (!revalidate_for_reads(count, requests)) return -errno;
+  if (next_io_submit.is_defined()) return next_io_submit(context, count, requests);
+  const int saved_errno = errno;
+  const long result = libc_syscall(SYS_io_submit, context, count, requests);
+  return result < 0 ? -std::exchange(errno, saved_errno) : static_cast<int>(result);
 }
 
 MAYFLY_INTERPOSE(ssize_t, sendmsg, int socket, const msghdr* message, int flags) {

@@ -9,12 +9,10 @@ import struct
 import pytest
 
 from support.client import write_file
-from support.posix import MIB, map_file, open_descriptor, run_in_parallel, send_contents
+from support.posix import MIB, map_file, open_descriptor, send_contents
 from support.system import wait_until
 
 pytest_plugins = ["posix_fixtures"]
-
-RWF_NOAPPEND = 0x20
 
 
 def expect_failure(reason, is_race=False):
@@ -29,42 +27,12 @@ def has_succeeded(function, *arguments):
 
 
 @expect_failure("a WRITE request does not carry RWF_APPEND")
-def test_rwf_append_follows_another_nodes_append(paths):
+def test_rwf_append_follows_another_nodes_append_after_a_write(paths):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        os.write(writer, b"header,")
         write_file(paths[1], b"first,", "ab")
         os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
-    assert paths[2].read_bytes() == b"first,second"
-
-
-@expect_failure("a WRITE request does not carry RWF_NOAPPEND")
-def test_rwf_noappend_overwrites(paths):
-    paths[0].write_bytes(b"old")
-    with open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND) as writer:
-        with contextlib.suppress(OSError, NotImplementedError):  # Before Linux 6.9.
-            os.pwritev(writer, [b"new"], 0, RWF_NOAPPEND)
-    assert paths[1].read_bytes() == b"new"
-
-
-@pytest.mark.parametrize("shared_mounts, open_flags, buffer_size", [
-    ("direct_reads", 0, 1000),
-    pytest.param("page_cache", 0, 1000, marks=expect_failure(
-        "the page cache splits an append after F_SETFL", is_race=True)),
-    pytest.param("direct_reads", os.O_APPEND, 3, marks=expect_failure(
-        "a WRITE request has at most 256 buffers", is_race=True)),
-], indirect=["shared_mounts"])
-def test_appends_of_two_nodes_are_whole(paths, open_flags, buffer_size):
-    records = [letter * 999 + b"\n" for letter in (b"a", b"b")]
-
-    def append_records(rank):
-        buffers = [records[rank][offset:][:buffer_size] for offset in range(0, 1000, buffer_size)]
-        with open_descriptor(paths[rank], os.O_RDWR | os.O_CREAT | open_flags) as writer:
-            fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND)
-            for _ in range(100):
-                os.writev(writer, buffers)
-
-    run_in_parallel(append_records, [0, 1])
-    lines = paths[2].read_bytes().splitlines(True)
-    assert [len(lines), *map(lines.count, records)] == [200, 100, 100]
+    assert paths[2].read_bytes() == b"header,first,second"
 
 
 @expect_failure("a writeback does not tell which bytes were stored")

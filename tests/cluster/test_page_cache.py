@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import shutil
@@ -10,9 +11,10 @@ import subprocess
 
 import pytest
 
-from support.client import write_file
-from support.posix import (KEEP_SIZE, MIB, PUNCH_HOLE, allocate_range, expect_errno, map_file,
-                           open_descriptor, send_contents)
+from support.client import Client, write_file
+from support.posix import (KEEP_SIZE, KERNEL_VERSION, MIB, PUNCH_HOLE, allocate_range,
+                           expect_errno, map_file, open_descriptor, send_contents)
+from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]
 pytestmark = pytest.mark.sanitizer
@@ -111,6 +113,44 @@ def test_asynchronous_read_sees_another_nodes_append(request, paths):
     with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT | is_direct * os.O_DIRECT) as descriptor:
         write_file(paths[1], b"data", "ab")
         assert read_asynchronously(descriptor) == b"data"
+
+
+def test_preloaded_asynchronous_read_sees_another_nodes_append(directories, paths):
+    with Client(directories[0], PRELOAD_PREFIX) as client:
+        descriptor = client.call(os.open, "file", os.O_RDWR | os.O_CREAT)
+        write_file(paths[1], b"data", "ab")
+        assert client.call(read_asynchronously, descriptor) == b"data"
+
+
+def test_preloaded_lock_from_the_end_uses_the_current_size(directories, paths):
+    with Client(directories[0], PRELOAD_PREFIX) as client:
+        locker = client.call(os.open, "file", os.O_WRONLY | os.O_CREAT)
+        write_file(paths[1], b"data", "ab")
+        client.call(fcntl.lockf, locker, fcntl.LOCK_EX, 0, 0, os.SEEK_END)
+        with open_descriptor(paths[1], os.O_WRONLY) as observer:
+            query = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+            assert struct.unpack("hhqqi4x", fcntl.fcntl(observer, fcntl.F_GETLK, query))[2] == 4
+
+
+def test_append_descriptor_reads_unsynced_stores(paths):
+    paths[0].write_bytes(b"old")
+    with open_descriptor(paths[0], os.O_RDWR | os.O_APPEND) as reader:
+        with map_file(paths[0]) as mapping:
+            mapping[:] = b"new"
+            assert os.pread(reader, 3, 0) == b"new"
+
+
+@pytest.mark.xfail(KERNEL_VERSION < (6, 16), strict=False, raises=AssertionError,
+                   reason="munmap does not wait for the replies to its writebacks")
+def test_stores_after_the_close_are_visible_after_munmap(paths):
+    libc, length = ctypes.CDLL(None), ctypes.c_size_t(3)
+    libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+    paths[0].write_bytes(b"old")
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor:  # `mmap.mmap` would keep a duplicate.
+        address = libc.mmap(None, length, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, None)
+    ctypes.memmove(address, b"new", length)
+    libc.munmap(address, length)
+    assert paths[1].read_bytes() == b"new"
 
 
 @pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY], ids=["read_write", "write"])

@@ -119,7 +119,6 @@ def test_write_at_a_new_end_is_stored_beside_a_reader(paths, open_file, truncati
             assert paths[2].read_bytes() == b"h" * 100 + b"r" * 100
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a zeroed write gives EINTR")
 @pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
 def test_write_at_a_new_end_needs_no_repetition(paths, open_file):
     write_once = ctypes.CDLL(None, use_errno=True).pwrite
@@ -300,6 +299,17 @@ def test_one_of_concurrent_equal_renames_succeeds(directories, separator, create
     for index in range(200):
         create_task(directories[0] / f"old{separator}{index}")
     assert sorted(sum(run_in_parallel(claim_tasks, directories), [])) == list(range(200))
+
+
+@pytest.mark.parametrize("use_name", [os.stat, lambda name: os.rename(name, "last")],
+                         ids=["stat", "rename"])
+def test_new_name_is_usable_after_a_lookup_of_the_old_one(directories, monkeypatch, use_name):
+    (directories[1] / "old").touch()
+    monkeypatch.chdir(directories[0])
+    with pytest.raises(FileExistsError):
+        os.mkdir("old")
+    (directories[1] / "old").rename(directories[1] / "new")
+    use_name("new")
 
 
 def test_reads_continue_while_a_process_with_many_open_files_exits(directories, open_file):

@@ -12,7 +12,8 @@ from pathlib import Path
 
 import pytest
 
-from support.posix import MIB, map_file, open_descriptor, repeat_in_background
+from support.posix import (KERNEL_VERSION, MIB, map_file, open_descriptor, repeat_in_background,
+                           uses_direct_reads)
 from support.store import Store
 from support.system import pause_process, wait_until
 
@@ -69,8 +70,13 @@ def write_process_memory(source_path, mapping):
 @pytest.mark.parametrize("node_index", [0, 1], ids=["local", "remote"])
 @pytest.mark.parametrize(
     "change_file", [write_elsewhere, write_same_page, grow_file, shrink_file, map_again])
-def test_transfer_survives_changes(directories, paths, change_file, node_index, transfer):
+def test_transfer_survives_changes(request, directories, paths, change_file, node_index, transfer):
     """The source is on another mount, so the mapping's daemon does not see the transfer."""
+    lossy_changes = [(write_same_page, 0), (write_same_page, 1), (shrink_file, 0)] + (
+        [(map_again, 0)] if uses_direct_reads(paths[0]) else [(grow_file, 1), (shrink_file, 1)])
+    if KERNEL_VERSION < (6, 16) and (change_file, node_index) in lossy_changes:
+        request.applymarker(pytest.mark.xfail(
+            strict=False, raises=AssertionError, reason="a writeback can outlast its page"))
     # The preload library leaves this path to the kernel.
     source_path = Path(f"/proc/self/root{directories[2]}/source")
     indexes = itertools.count(1)

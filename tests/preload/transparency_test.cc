@@ -13,11 +13,10 @@
 #include <thread>
 
 #include "preload/store_fixture.h"
+#include "preload/system_call_filter.h"
 
 namespace mayfly {
 namespace {
-
-constexpr int kPopulateReadAdvice = 22;  // MADV_POPULATE_READ, which old headers lack.
 
 /// Returns the result or the negated error, as Rust's rustix gets it.
 long call_kernel(long number, long first, long second = 0) {
@@ -42,9 +41,8 @@ TEST_F(StoreTest, DirectSystemCallsWork) {
 }
 
 TEST_F(StoreTest, InvalidAddressesGiveEfault) {
-  if (::madvise(nullptr, 0, kPopulateReadAdvice) != 0) GTEST_SKIP() << "needs Linux 5.14";
   create_file("file", "data");
-  run_in_child([] {
+  const auto use_invalid_addresses = [] {
     void* const page = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     const FileDescriptor file(::open("file", O_RDONLY));
     for (int round = 0; round < 4; ++round) {  // The later rounds find the block cached.
@@ -53,6 +51,11 @@ TEST_F(StoreTest, InvalidAddressesGiveEfault) {
     }
     EXPECT_EQ(get_error(::readv(file.get(), static_cast<iovec*>(page), 1)), EFAULT);
     EXPECT_EQ(get_error(::open(static_cast<char*>(page), O_RDONLY)), EFAULT);
+  };
+  run_in_child(use_invalid_addresses);
+  run_in_child([&] {
+    deny_system_calls({SYS_madvise});  // MADV_POPULATE_WRITE needs Linux 5.14.
+    use_invalid_addresses();
   });
 }
 

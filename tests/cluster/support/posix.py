@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+KERNEL_VERSION = tuple(map(int, os.uname().release.split(".")[:2]))
 KIB = 1024
 MIB = 1024 * KIB
 

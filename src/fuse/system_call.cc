@@ -1,0 +1,117 @@
+#include "fuse/system_call.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <sstream>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "base/units.h"
+#include "fs/posix_attributes.h"
+
+namespace mayfly {
+namespace {
+
+int open_thread_file(pid_t thread, std::string_view name) {
+  const std::string path = fmt::format("/proc/{}/{}", thread, name);
+  return static_cast<int>(::syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY));
+}
+
+bool is_one_of(long number, std::initializer_list<long> numbers) {
+  return std::ranges::count(numbers, number) > 0;
+}
+
+}  // namespace
+
+std::string read_thread_file(pid_t thread, std::string_view name) {
+  const int descriptor = open_thread_file(thread, name);
+  if (descriptor < 0) return {};
+  std::string text;
+  std::array<char, 4 * kKiB> buffer = {};
+  long size = 0;
+  while ((size = ::syscall(SYS_read, descriptor, buffer.data(), buffer.size())) > 0) {
+    text.append(buffer.data(), size);
+  }
+  ::syscall(SYS_close, descriptor);
+  return size == 0 ? text : std::string();
+}
+
+bool has_io_ring(std::string_view maps) {
+  return maps.find("[aio]") != std::string_view::npos ||
+         maps.find("[io_uring]") != std::string_view::npos;
+}
+
+size_t read_thread_memory(pid_t thread, std::span<const AddressRange> ranges,
+                          std::span<std::byte> bytes) {
+  const int memory = open_thread_file(thread, "mem");
+  if (memory < 0) return 0;
+  size_t byte_count = 0;
+  for (const AddressRange& range : ranges) {
+    const size_t length = std::min(range.length, bytes.size() - byte_count);
+    const long size =
+        ::syscall(SYS_pread64, memory, bytes.data() + byte_count, length, range.begin);
+    byte_count += std::max(size, 0L);
+    if (std::cmp_not_equal(size, length) || byte_count == bytes.size()) break;
+  }
+  ::syscall(SYS_close, memory);
+  return byte_count;
+}
+
+std::optional<SystemCall> find_system_call(pid_t thread, int max_attempt_count) {
+  std::string line;
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    line = read_thread_file(thread, "syscall");
+    if (!line.starts_with("running")) break;
+    std::this_thread::sleep_for(attempt * 20us);
+  }
+  SystemCall call;
+  std::istringstream fields(line);
+  fields >> call.number >> std::hex;
+  for (uint64_t& argument : call.arguments) fields >> argument;
+  return fields ? std::optional(call) : std::nullopt;
+}
+
+std::optional<TransferCall> decode_transfer_call(pid_t thread, const SystemCall& call) {
+  const AddressRange memory = {call.arguments[1], call.arguments[2]};
+  TransferCall transfer = {call.arguments[3], {memory}, static_cast<int>(call.arguments[0])};
+  if (is_one_of(call.number, {SYS_read, SYS_readv, SYS_write, SYS_writev}) ||
+      transfer.offset == UINT64_MAX) {
+    // The kernel advances the descriptor's offset only when the call returns.
+    std::istringstream information(
+        read_thread_file(thread, fmt::format("fdinfo/{}", transfer.descriptor)));
+    if (std::string label; !(information >> label >> transfer.offset)) return std::nullopt;
+  }
+  if (is_one_of(call.number, {SYS_read, SYS_pread64, SYS_write, SYS_pwrite64})) return transfer;
+  transfer.buffers.resize(std::min<size_t>(memory.length, IOV_MAX));
+  const std::span bytes = std::as_writable_bytes(std::span(transfer.buffers));
+  const AddressRange vector = {memory.begin, bytes.size()};
+  if (read_thread_memory(thread, {&vector, 1}, bytes) != bytes.size()) return std::nullopt;
+  return transfer;
+}
+
+bool is_descriptor_of(pid_t thread, int descriptor, FileId file) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", thread, descriptor);
+  struct statx status = {};
+  return ::syscall(SYS_statx, AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) ==
+             0 &&
+         status.stx_ino == get_inode_number(file);
+}
+
+std::optional<std::string> find_rename_source(pid_t thread) {
+  const std::optional<SystemCall> call = find_system_call(thread, kSynchronousAttemptCount);
+  if (!call || !is_one_of(call->number, {SYS_rename, SYS_renameat, SYS_renameat2}))
+    return std::nullopt;
+  std::array<char, PATH_MAX + 1> path = {};
+  const AddressRange address = {call->arguments[call->number == SYS_rename ? 0 : 1], PATH_MAX};
+  if (read_thread_memory(thread, {&address, 1}, std::as_writable_bytes(std::span(path))) == 0)
+    return std::nullopt;
+  return path.data();
+}
+
+}  // namespace mayfly

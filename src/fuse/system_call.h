@@ -1,0 +1,61 @@
+#pragma once
+
+// What /proc shows of the system call that has caused a request. Yama, a PID namespace or a
+// set-user-ID program can hide it. These functions make raw system calls, for `PrivateThreads`.
+
+#include <sys/types.h>
+
+#include <array>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/store.h"
+
+namespace mayfly {
+
+struct SystemCall {
+  long number = 0;
+  std::array<uint64_t, 6> arguments = {};
+};
+
+/// Has the layout of `iovec`, for addresses in another process.
+struct AddressRange {
+  uintptr_t begin = 0;
+  size_t length = 0;
+};
+
+/// A call of the `read` or `write` family.
+struct TransferCall {
+  uint64_t offset = 0;
+  std::vector<AddressRange> buffers;
+  int descriptor = -1;
+};
+
+/// The kernel shows a call only once its thread sleeps, which can be after its request has arrived.
+/// The submitter of an asynchronous request keeps running, and may be in any other call.
+inline constexpr int kAsynchronousAttemptCount = 10;
+inline constexpr int kSynchronousAttemptCount = 1000;
+
+/// Returns an empty string after any error. "maps" waits for the process's page faults.
+std::string read_thread_file(pid_t thread, std::string_view name);
+
+/// Returns whether `maps` shows a context of AIO or io_uring.
+bool has_io_ring(std::string_view maps);
+
+/// Returns the number of bytes read. It waits for the process's page faults.
+size_t read_thread_memory(pid_t thread, std::span<const AddressRange> ranges,
+                          std::span<std::byte> bytes);
+
+std::optional<SystemCall> find_system_call(pid_t thread, int max_attempt_count);
+
+/// Decodes `call`, which is of the `read` or `write` family.
+std::optional<TransferCall> decode_transfer_call(pid_t thread, const SystemCall& call);
+
+bool is_descriptor_of(pid_t thread, int descriptor, FileId file);
+
+/// Returns the old path, if `thread` is blocked in a call of the `rename` family.
+std::optional<std::string> find_rename_source(pid_t thread);
+
+}  // namespace mayfly

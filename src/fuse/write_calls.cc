@@ -1,0 +1,129 @@
+#include "fuse/write_calls.h"
+
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+
+#include "fuse/client_interface.h"
+
+namespace mayfly {
+
+/// Leaves `Call::buffers` empty if the request needs none of them.
+auto WriteCalls::find_call(const Request& request) -> std::optional<Call> {
+  const pid_t thread = request.thread;
+  std::optional<SystemCall> system_call = find_system_call(thread, kAsynchronousAttemptCount);
+  if (!system_call && !read_thread_file(thread, "syscall").empty()) {
+    const std::string maps = read_thread_file(thread, "maps");
+    if (!maps.empty() && !has_io_ring(maps))
+      system_call = find_system_call(thread, kSynchronousAttemptCount);
+  }
+  if (!system_call) return std::nullopt;
+  const long number = system_call->number;
+  const bool is_vectored = number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;
+  if (!is_vectored && number != SYS_write && number != SYS_pwrite64) return std::nullopt;
+
+  Call call;
+  if (number == SYS_pwritev2)
+    call.flags = static_cast<int>(system_call->arguments[5]) & (RWF_APPEND | kNoAppendFlag);
+  const bool may_be_split = request.is_append && (is_vectored || !request.file.is_direct);
+  call.needs_next_inspection = number == SYS_pwritev2 || may_be_split;
+  if (call.flags == 0 && !may_be_split && !request.may_be_zeroed) return call;
+
+  std::optional<TransferCall> transfer = decode_transfer_call(thread, *system_call);
+  if (!transfer || !is_descriptor_of(thread, transfer->descriptor, request.file.id))
+    return std::nullopt;
+  static_cast<TransferCall&>(call) = *std::move(transfer);
+  rlimit limit = {};
+  call.has_size_limit = ::syscall(SYS_prlimit64, thread, RLIMIT_FSIZE, nullptr, &limit) != 0 ||
+                        limit.rlim_cur < request.offset + kMaxIoSize;
+  return call;
+}
+
+Task<WriteCalls::Plan> WriteCalls::plan_write(Request request) {
+  HandleState& state = handles_[request.file.handle];
+  Plan plan = {.is_append = request.is_append};
+  if (const Remainder& remainder = state.remainder; remainder.starts_with(request)) {
+    plan.is_append = remainder.is_append;
+    plan.is_verified = remainder.is_joined;
+    if (remainder.is_joined) plan.stored_offset = remainder.stored_offset;
+    co_return plan;
+  }
+  const bool starts_call = !state.has_failed && (state.needs_inspection ||
+                                                 (request.is_append && !request.file.is_direct));
+  if (inspector_ == nullptr || request.thread == 0 || (!starts_call && !request.may_be_zeroed))
+    co_return plan;
+  const auto query = [request] { return find_call(request); };
+  const std::optional<Call> call = co_await inspector_->try_query(query);
+  if (starts_call) {
+    state.has_failed |= !call;
+    state.needs_inspection = call && call->needs_next_inspection;
+  }
+  if (!call || call->buffers.empty()) co_return plan;
+
+  const bool is_append = call->flags == 0 ? request.is_append : call->flags == RWF_APPEND;
+  if (is_append ? !starts_call : request.offset < call->offset) co_return plan;
+  const uint64_t index = is_append ? 0 : request.offset - call->offset;
+  uint64_t call_length = 0;
+  for (const AddressRange& buffer : call->buffers) call_length += buffer.length;
+  const bool is_joined = is_append && request.bytes.size() < call_length &&
+                         call_length <= kMaxIoSize && !call->has_size_limit;
+  const uint64_t length = is_joined ? call_length : request.bytes.size();
+  if (is_joined || is_append != request.is_append || request.may_be_zeroed) {
+    Credit credit = co_await buffer_bytes_.acquire(length);
+    std::vector<std::byte> bytes = co_await load_bytes(request, *call, index, length);
+    if (bytes.empty()) {
+      state.has_failed |= starts_call;
+      co_return plan;
+    }
+    plan = {.is_append = is_append, .is_verified = true};
+    if (is_joined) {
+      plan.call_bytes = std::move(bytes);
+      plan.credit = std::move(credit);
+    }
+  }
+  if (is_append || request.is_append)
+    state.remainder = {request.thread, request.offset, call_length - index, is_append, is_joined};
+  co_return plan;
+}
+
+void WriteCalls::finish_write(const Request& request, std::optional<uint64_t> stored_offset) {
+  Remainder& remainder = handles_.at(request.file.handle).remainder;
+  if (!stored_offset || !remainder.starts_with(request)) {
+    remainder = {};
+    return;
+  }
+  remainder.offset += request.bytes.size();
+  remainder.length -= request.bytes.size();
+  remainder.stored_offset = *stored_offset + request.bytes.size();
+}
+
+/// Returns `length` bytes of `call` from `index` on, and copies their start into `request`. Returns
+/// none if they are not those of `request`, which may be an asynchronous one of the same thread.
+Task<std::vector<std::byte>> WriteCalls::load_bytes(Request request, const Call& call,
+                                                    uint64_t index, uint64_t length) {
+  std::vector<AddressRange> buffers = call.buffers;
+  for (AddressRange& buffer : buffers) {
+    const uint64_t skipped_length = std::min(index, buffer.length);
+    buffer = {buffer.begin + skipped_length, buffer.length - skipped_length};
+    index -= skipped_length;
+  }
+  const auto query = [thread = request.thread, buffers, length] {
+    std::vector<std::byte> loaded(length);
+    loaded.resize(read_thread_memory(thread, buffers, loaded));
+    return loaded;
+  };
+  std::vector<std::byte> bytes = co_await inspector_->try_query(query);
+  const auto does_match = [&](std::byte received, std::byte original) {
+    return received == original || (request.may_be_zeroed && received == std::byte{0});
+  };
+  if (bytes.size() != length ||
+      !std::equal(request.bytes.begin(), request.bytes.end(), bytes.begin(), does_match)) {
+    co_return std::vector<std::byte>();
+  }
+  std::copy_n(bytes.begin(), request.bytes.size(), request.bytes.begin());
+  co_return bytes;
+}
+
+}  // namespace mayfly

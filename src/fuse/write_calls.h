@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "fuse/caller_inspector.h"
+#include "fuse/mapped_pages.h"
+#include "fuse/system_call.h"
+
+namespace mayfly {
+
+/// Completes WRITE requests from the system calls that cause them. A request has neither the flags
+/// of `pwritev2` nor the end of its call, and the kernel can zero bytes of a cached one.
+///
+/// An inspection costs more than a small write. So those of a handle end with its first call that
+/// is neither a `pwritev2`, nor an append that is vectored or cached. Methods run on the executor.
+class WriteCalls {
+ public:
+  struct Request {
+    KernelFile file;
+    pid_t thread = 0;
+    uint64_t offset = 0;
+    std::span<std::byte> bytes;
+    bool is_append = false;
+    bool may_be_zeroed = false;
+  };
+
+  struct Plan {
+    bool is_append = false;
+    bool is_verified = false;  ///< The store gets the caller's bytes, even if they were zeroed.
+    std::vector<std::byte> call_bytes;      ///< If not empty, append these instead.
+    std::optional<uint64_t> stored_offset;  ///< Set if an earlier request has stored the bytes.
+    Credit credit;
+  };
+
+  /// Without `inspector`, each request stands for itself.
+  explicit WriteCalls(CallerInspector* inspector) : inspector_(inspector) {}
+
+  /// Restores zeroed bytes of `request`. Call `finish_write` once they are stored or refused.
+  Task<Plan> plan_write(Request request);
+  void finish_write(const Request& request, std::optional<uint64_t> stored_offset);
+
+  void remove_handle(FileHandle handle) { handles_.erase(handle); }
+
+ private:
+  struct Call : TransferCall {
+    int flags = 0;
+    bool needs_next_inspection = false;
+    bool has_size_limit = false;  ///< RLIMIT_FSIZE can end the call early.
+  };
+
+  /// The requests of a call that are yet to finish.
+  struct Remainder {
+    pid_t thread = 0;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+    bool is_append = false;
+    bool is_joined = false;  ///< The call's first request stores all of its bytes.
+    uint64_t stored_offset = 0;
+
+    bool starts_with(const Request& request) const {
+      return thread == request.thread && offset == request.offset && request.bytes.size() <= length;
+    }
+  };
+
+  struct HandleState {
+    bool needs_inspection = true;
+    bool has_failed = false;  ///< The start of a call is then unknown.
+    Remainder remainder;
+  };
+
+  static std::optional<Call> find_call(const Request& request);
+  Task<std::vector<std::byte>> load_bytes(Request request, const Call& call, uint64_t index,
+                                          uint64_t length);
+
+  CallerInspector* inspector_;
+  absl::node_hash_map<FileHandle, HandleState> handles_;
+  CreditPool buffer_bytes_{kMaxIoSize};
+};
+
+}  // namespace mayfly

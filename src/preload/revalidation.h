@@ -1,0 +1,21 @@
+#pragma once
+
+// For the calls that the kernel serves with the size and the pages that it has cached.
+
+#include <linux/aio_abi.h>
+
+namespace mayfly::preload {
+
+/// Returns whether `descriptor` is of a regular file in a store.
+bool is_regular_store_file(int descriptor);
+
+/// Revalidates such a file as `read` does. Sets errno only if it returns false.
+bool revalidate_file(int descriptor);
+
+/// As above, for the file of a call of `fcntl` that refers to its end.
+bool revalidate_for_lock(int descriptor, int command, const void* argument);
+
+/// As above, for the files that the `count` `requests` of `io_submit` read.
+bool revalidate_for_reads(long count, iocb* const* requests);
+
+}  // namespace mayfly::preload

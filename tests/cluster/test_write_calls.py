@@ -1,0 +1,74 @@
+"""Writes whose FUSE requests lack the flags or the end of their system call."""
+
+import ctypes
+import fcntl
+import os
+
+import pytest
+
+from support.client import Client, write_file
+from support.posix import KERNEL_VERSION, MIB, open_descriptor, run_in_parallel
+from support.system import PRELOAD_PREFIX
+
+pytest_plugins = ["posix_fixtures"]
+pytestmark = pytest.mark.sanitizer
+
+RWF_NOAPPEND = 0x20
+needs_rwf_noappend = pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="needs RWF_NOAPPEND")
+
+
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR], ids=["write", "read_write"])
+def test_rwf_append_follows_another_nodes_append(paths, flags):
+    records = [b"short", os.urandom(10000), os.urandom(MIB + 5000), b"last"]
+    with open_descriptor(paths[0], flags | os.O_CREAT) as writer:
+        for record in records:
+            write_file(paths[1], b"remote", "ab")
+            assert os.pwritev(writer, [record], 0, os.RWF_APPEND) == len(record)
+        os.pwrite(writer, b"R", 0)
+    is_intact = paths[2].read_bytes() == b"Remote" + b"remote".join(records)
+    assert is_intact
+
+
+@needs_rwf_noappend
+def test_rwf_noappend_overwrites(paths):
+    paths[0].write_bytes(b"old")
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND) as writer:
+        os.pwritev(writer, [b"new"], 0, RWF_NOAPPEND)
+        os.write(writer, b"!")
+    assert paths[1].read_bytes() == b"new!"
+
+
+@needs_rwf_noappend
+def test_preloaded_rwf_noappend_overwrites_after_a_write(directories, paths):
+    with Client(directories[0], PRELOAD_PREFIX) as client:
+        writer = client.call(os.open, "file", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        client.call(os.write, writer, b"old")
+        client.call(os.pwritev, writer, [b"new"], 0, RWF_NOAPPEND)
+        client.call(os.write, writer, b"!")
+        client.call(os.close, writer)
+    assert paths[1].read_bytes() == b"new!"
+
+
+@pytest.mark.parametrize("open_flags, buffer_size", [(0, 1000), (os.O_APPEND, 3)])
+def test_appends_of_two_nodes_are_whole(paths, open_flags, buffer_size):
+    records = [letter * 999 + b"\n" for letter in (b"a", b"b")]
+
+    def append_records(rank):
+        buffers = [records[rank][offset:][:buffer_size] for offset in range(0, 1000, buffer_size)]
+        with open_descriptor(paths[rank], os.O_RDWR | os.O_CREAT | open_flags) as writer:
+            fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND)
+            for _ in range(100):
+                os.writev(writer, buffers)
+
+    run_in_parallel(append_records, [0, 1])
+    lines = paths[2].read_bytes().splitlines(True)
+    assert [len(lines), *map(lines.count, records)] == [200, 100, 100]
+
+
+def test_zeros_extend_a_cached_page_without_repetition(paths):
+    write_once = ctypes.CDLL(None).write
+    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT) as descriptor:
+        for record in (b"a", bytes(3), b"b\0"):
+            assert write_once(descriptor, record, len(record)) == len(record)
+            assert os.pread(descriptor, 9, 0).endswith(record)
+    assert paths[1].read_bytes() == b"a\0\0\0b\0"
