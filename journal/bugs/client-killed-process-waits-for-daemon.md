@@ -12,3 +12,6 @@ State: open
   failure.
 - **Cost:** None.
 - **Failed attempts:** See [real-descriptors.md](../real-descriptors.md).
+- **Evidence:** Linux 6.12: `do_exit` calls `exit_files` before `exit_notify`; `fuse_flush` forces its request,
+  for which `request_wait_answer` (`fs/fuse/dev.c`) waits despite `SIGKILL`. `FOPEN_NOFLUSH` would also omit the
+  release of POSIX locks.

@@ -15,3 +15,6 @@ State: open
 - **Cost:** none.
 - **Failed attempts:** following the reading threads through `/proc`. A busy process that had once read the
   file delayed each append by 0.55 to 2.6 s.
+- **Evidence:** Linux 6.1: `filemap_read` (`mm/filemap.c`) copies an unlocked page after its last request, so no
+  reply can fail it; `truncate_inode_partial_folio` zeroes that page; `fuse_file_mmap` gives `ENODEV` for a
+  shared mapping of a direct descriptor.

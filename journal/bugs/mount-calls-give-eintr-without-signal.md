@@ -8,7 +8,11 @@ State: open
   call succeeds. The first replaces wrong bytes; the second is a regression of [the page cache
   correction](../page-cache-correction.md) under Yama from Linux 6.17.
 - **Cause:** the daemon cannot tell whether the kernel has zeroed or dropped the call's page.
-- **Fix:** none.
-- **Test:** `tests/cluster/test_page_cache_races.py::test_write_at_a_new_end_needs_no_repetition`; an expected
-  failure. Yama was not available.
+- **Fix:** partial. A `write` takes its zeroed bytes from the caller's memory, and gives `EINTR` only if `/proc`
+  hides that. A direct `read` gives it only if a written page of a file that its process maps was replaced or
+  has no record (not tested). The cached `read` is unchanged.
+- **Test:** `tests/cluster/test_page_cache_races.py::test_write_at_a_new_end_needs_no_repetition`, for the fix.
+  The open cases have none; Yama was not available.
 - **Cost:** none.
+- **Evidence:** Linux 6.12, `fs/fuse/dev.c`: `fuse_dev_do_write` rejects `ERESTARTSYS`, so a reply cannot
+  restart the call.

@@ -10,3 +10,5 @@ State: open
 - **Test:** `tests/cluster/test_fuse_limits.py::test_directory_flock_excludes_another_node`; an expected
   failure.
 - **Cost:** none.
+- **Evidence:** Linux 6.12: `fuse_dir_operations` (`fs/fuse/dir.c`) and `flock` (`fs/locks.c`). There is no
+  request to fail.

@@ -9,3 +9,4 @@ State: open
 - **Fix:** none.
 - **Test:** `tests/cluster/test_fuse_limits.py::test_parent_follows_another_nodes_move`; an expected failure.
 - **Cost:** none.
+- **Evidence:** Linux 6.12, `fs/namei.c`: `follow_dotdot` uses `dget_parent`.

@@ -8,3 +8,4 @@ State: open
 - **Fix:** none.
 - **Test:** `tests/cluster/test_fuse_limits.py::test_path_descriptor_outlasts_an_unlink`; an expected failure.
 - **Cost:** none.
+- **Evidence:** Linux 6.12, `fs/open.c`: `do_dentry_open` returns early for `O_PATH`.

@@ -10,12 +10,15 @@ State: open
   and another `mmap`.
 - **Cause:** `invalidate_inode_pages2` drops pinned pages, and the daemon sees neither the pin nor the
   transfer. `fuse_do_setattr`, `fuse_file_mmap` and `fuse_direct_io` call it themselves.
-- **Fix:** none. A local truncate that extends the file keeps the pages, because the daemon raises the
-  kernel's size before it replies.
-- **Test:** `tests/cluster/test_posix_pinned_pages.py::test_transfer_survives_changes`; an expected failure.
-- **Cost:** the correction stays, because the old design corrupted plain writes. The cases are races, so their
-  marks are not strict.
+- **Fix:** partial. A pinned page is dirty, so a writeback precedes its drop. The daemon then splices it into a
+  socket, which keeps a reference, and later stores what has changed in the dropped page. Open: a page beyond
+  the last 4 to 16 MiB of writebacks; before Linux 6.16, a page that is dropped before its writeback arrives
+  (seen on 6.1 with a local truncate); and a page that was read again during the transfer lacks the bytes until
+  `msync`, an unlock or `close`.
+- **Test:** `tests/cluster/test_posix_pinned_pages.py`. Its expected failures show the open cases.
+- **Cost:** a copy and a comparison of each written page, and up to 16 MiB outside `--memory`. Not measured.
 - **Failed attempts:** the old design, patching pages and replying to a truncate with the old size prevented
   most cases, and corrupted plain writes; see [the page cache correction](../page-cache-correction.md). While
   a truncate is pending, `FUSE_I_SIZE_UNSTABLE` keeps the size from being lowered in the same way. An error
   needs knowledge of the pin.
+- **Evidence:** Linux 6.12, `mm/truncate.c`: `invalidate_complete_folio2` checks no reference count.

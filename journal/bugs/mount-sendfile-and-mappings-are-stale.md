@@ -9,3 +9,4 @@ State: open
 - **Fix:** none. A close would have to wait for an invalidation on every node, which can block on a page lock.
 - **Test:** `tests/cluster/test_fuse_limits.py::test_sendfile_sees_another_nodes_close`; an expected failure.
 - **Cost:** none.
+- **Evidence:** Linux 6.12, `fs/fuse/file.c`: `fuse_splice_read` calls `filemap_splice_read` without a request.

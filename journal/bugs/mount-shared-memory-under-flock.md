@@ -11,3 +11,5 @@ State: open
 - **Test:** `tests/cluster/test_fuse_limits.py::test_increments_of_a_mapping_under_shared_flock_locks_add_up`;
   an expected failure.
 - **Cost:** none.
+- **Evidence:** Linux 6.12, `fs/fuse/file.c`: neither `fuse_file_mmap` nor `fuse_page_mkwrite` announces a
+  mapping.

@@ -6,6 +6,9 @@ State: open
 - **Symptom:** 534 and 436 of 1,000 records from two nodes were torn.
 - **Cause:** `fuse_direct_io` sends at most 256 pages a request, and `fuse_perform_write` ends one at a
   partial page. No request marks the end of a call.
-- **Fix:** from Linux 6.6, `F_SETFL` is right, because all writes bypass the page cache.
-- **Test:** `tests/cluster/test_fuse_limits.py::test_appends_of_two_nodes_are_whole`; an expected failure.
-- **Cost:** none.
+- **Fix:** partial. The first request appends the whole call from the caller's memory. Open where `/proc` hides
+  the call, and for a `writev` after a plain `write` through the same direct descriptor.
+- **Test:** `tests/cluster/test_write_calls.py::test_appends_of_two_nodes_are_whole`, for the fix. The open
+  cases have none.
+- **Cost:** one inspection for each vectored or cached append; not measured.
+- **Evidence:** `fs/fuse/file.c`: `fuse_direct_io` in Linux 6.12, `fuse_fill_write_pages` in 6.1.

@@ -10,3 +10,4 @@ State: open
 - **Test:** `tests/cluster/test_fuse_limits.py::test_store_of_the_value_in_an_outdated_page_is_written`; an
   expected failure.
 - **Cost:** none.
+- **Evidence:** Linux 6.12, `fs/fuse/file.c`: `fuse_page_mkwrite` sends no request and records no range.

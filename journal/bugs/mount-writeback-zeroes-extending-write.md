@@ -12,3 +12,6 @@ State: open
   `tests/cluster/test_page_cache_races.py::test_extending_writes_are_stored_while_their_page_is_written_back`;
   an expected failure.
 - **Cost:** under Yama on those kernels, a process with a shared mapping can get `EINTR` from `read`.
+- **Failed attempts:** restoring the bytes from the caller, and raising the size between two invalidations
+  before the reply. The notifications waited for the page lock of each next write, took all 32 threads, and
+  deadlocked the mount. It was removed, and that wait now has a timeout.
