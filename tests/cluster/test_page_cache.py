@@ -208,6 +208,8 @@ def test_hole_beyond_the_end_keeps_a_later_write(paths):
     assert paths[2].read_bytes() == b"m" + b"n" * 3999
 
 
+@pytest.mark.xfail(os.uname().release.startswith(("5.10.", "6.1.")), strict=False,
+                   raises=AssertionError, reason="a writeback can follow the truncate")
 def test_truncating_open_discards_unsynced_stores(paths):
     paths[0].write_bytes(bytes(MIB))
     with map_file(paths[0]) as mapping:

@@ -23,8 +23,8 @@ def test_small_file_costs_bounded_memory_and_requests(tmp_path):
                            "--processes=4", f"--archive-parent={tmp_path}")
     assert report["metadata_per_copy"]["stored_bytes"] <= 400
     assert -report["remove"]["stored_bytes"] > 0.95 * report["stage-in"]["stored_bytes"]
-    # The kernel looks a name up before it removes it.
-    for phase, max_request_count in {"stage-in": 1.1, "list": 0.2, "read": 2.1,
+    # The kernel looks a name up before it removes it. A reader also registers as a user.
+    for phase, max_request_count in {"stage-in": 1.1, "list": 0.2, "read": 3.1,
                                      "remove": 2.2}.items():
         assert report[phase]["requests"] <= max_request_count, phase
 
