@@ -83,8 +83,8 @@ Task<Result<WriteData::Reply>> serve_request(MetadataOperation operation, WriteD
 
 Task<Result<BlockList>> serve_request(MetadataOperation operation, const ReadData& request) {
   const FileRange& range = request.range;
-  co_await operation.attempt.acquire_reply_memory(
-      (divide_rounding_up(range.end, kBlockSize) - range.begin / kBlockSize) * kBlockSize);
+  CO_RETURN_IF_ERROR(co_await operation.attempt.acquire_reply_memory(
+      (divide_rounding_up(range.end, kBlockSize) - range.begin / kBlockSize) * kBlockSize));
   MetadataShard& shard = operation.shard;
   Result<BlockList> blocks = Error{EIO};
   if (!request.repairs) blocks = co_await shard.get_store().read_blocks(range);

@@ -34,7 +34,8 @@ Task<Result<BlockList>> read_settled_data(const NodeContext& context, ReplicaSet
   // A refusal must not wait for the reply memory, which disk reads hold for milliseconds.
   if (!find_serving_backup(context, replicas, request)) co_return Error{kNotServing};
   const FileRange& range = request.range;
-  call.reply_credit = co_await replicas.acquire_reply_memory(range.end - range.begin);
+  CO_ASSIGN_OR_RETURN(call.reply_credit,
+                      co_await replicas.acquire_reply_memory(call.sender, range.end - range.begin));
   const std::shared_ptr<Replica> replica = find_serving_backup(context, replicas, request);
   if (!replica) co_return Error{kNotServing};
   replicas.record_application_request();

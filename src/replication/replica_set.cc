@@ -61,11 +61,14 @@ std::shared_ptr<PrimaryShard> ReplicaSet::open_read_only(ShardId shard) const {
   return std::make_shared<PrimaryShard>(context_, ledger_, shard, std::move(replica));
 }
 
-Task<Credit> ReplicaSet::acquire_reply_memory(uint64_t bytes) {
+Task<Result<Credit>> ReplicaSet::acquire_reply_memory(NodeId reader, uint64_t bytes) {
   std::optional<Credit> credit = reply_memory_.try_acquire(bytes);
   if (!credit) credit = context_.store.try_lend_memory(LoanPurpose::kReply, bytes);
-  if (credit) co_return *std::move(credit);
-  co_return co_await reply_memory_.acquire(bytes);
+  if (!credit) credit = co_await reply_memory_.acquire(bytes);
+  if (reader != context_.get_self() && !context_.get_view().is_member(reader)) {
+    co_return Error{kNotServing};
+  }
+  co_return *std::move(credit);
 }
 
 std::shared_ptr<Replica> ReplicaSet::find_replica(ShardId shard, Epoch created) const {

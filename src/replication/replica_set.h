@@ -28,8 +28,10 @@ class ReplicaSet {
   /// Returns this node's copy of `shard` that was created in epoch `created`, or null.
   std::shared_ptr<Replica> find_replica(ShardId shard, Epoch created) const;
 
-  /// Bounds the memory of data that is read for other nodes.
-  Task<Credit> acquire_reply_memory(uint64_t bytes);
+  /// Bounds the memory of data that is read for `reader`. Returns kNotServing if that is another
+  /// node and evicted: its link may pass requests but no data, and each undelivered reply would
+  /// block the members' reads and this node's promotions until its connection times out.
+  Task<Result<Credit>> acquire_reply_memory(NodeId reader, uint64_t bytes);
 
   void record_application_request() { reprotector_.record_application_request(); }
 

@@ -57,8 +57,10 @@ Task<Result<Reservation>> reserve_shard_space(const NodeContext& context, SpaceL
 
 }  // namespace
 
-Task<> ShardOperation::acquire_reply_memory(uint64_t bytes) {
-  call_.reply_credit = co_await replicas_.acquire_reply_memory(bytes);
+Task<Status> ShardOperation::acquire_reply_memory(uint64_t bytes) {
+  CO_ASSIGN_OR_RETURN(call_.reply_credit,
+                      co_await replicas_.acquire_reply_memory(call_.sender, bytes));
+  co_return {};
 }
 
 Task<Status> ShardOperation::reserve_space(Space space) {

@@ -15,7 +15,7 @@ class ShardOperation {
   bool is_read_only() const { return is_read_only_; }
 
   /// Accounts for `bytes` of reply payload until the reply is sent.
-  Task<> acquire_reply_memory(uint64_t bytes);
+  Task<Status> acquire_reply_memory(uint64_t bytes);
 
   /// Secures `space` for the next mutation, for a request whose size only its handler knows.
   Task<Status> reserve_space(Space space);

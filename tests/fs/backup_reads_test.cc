@@ -43,6 +43,30 @@ TEST(BackupReadsTest, EvictedBackupDoesNotServeItsOldCopy) {
   EXPECT_EQ(run_with_bug("stale_backup_serves_reads", scenario), 0);
 }
 
+TEST(BackupReadsTest, NeitherCopySendsDataToAnEvictedNode) {
+  TestCluster cluster(make_options());
+  const FileRange range{cluster.add_file("data").id, 0, 4};
+  const ShardId shard = cluster.find_shard(kMainShard);
+  Endpoint& endpoint = cluster.get_node(kClient).get_endpoint();
+  const Epoch epoch = cluster.get_node(kClient).get_membership().get_view().get_epoch();
+  const auto read_backup = [&] {
+    return cluster.client.start_task(endpoint.call(kBackup, ReadSettledData{shard, {}, range}))
+        .get_code();
+  };
+  const auto read_primary = [&] {
+    const RequestHeader header{shard, epoch, {kClient}};
+    return cluster.client
+        .start_task(endpoint.call_encoded(kPrimary, get_message_type<ReadData>(),
+                                          ReadData::kChannel, encode(header, ReadData{range}), {}))
+        .get_code();
+  };
+  EXPECT_EQ(read_backup(), 0);
+  EXPECT_EQ(read_primary(), 0);
+  cluster.evict_without_notice(kClient);
+  EXPECT_EQ(read_backup(), kNotServing);
+  EXPECT_EQ(read_primary(), kNotServing);
+}
+
 TEST(BackupReadsTest, BothCopiesServeAHotFile) {
   ClusterOptions options = make_options();
   options.node_count = 20;
