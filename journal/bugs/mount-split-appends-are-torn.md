@@ -1,4 +1,4 @@
-# Without the preload library, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`
+# Where `/proc` hides the call, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`
 
 State: open
 
@@ -7,8 +7,8 @@ State: open
 - **Cause:** `fuse_direct_io` sends at most 256 pages a request, and `fuse_perform_write` ends one at a
   partial page. No request marks the end of a call.
 - **Fix:** partial. The first request appends the whole call from the caller's memory. Open where `/proc` hides
-  the call, and for a `writev` after a plain `write` through the same direct descriptor.
+  the call.
 - **Test:** `tests/cluster/test_write_calls.py::test_appends_of_two_nodes_are_whole`, for the fix. The open
   cases have none.
-- **Cost:** one inspection for each vectored or cached append; not measured.
+- **Cost:** one inspection for each write; see [`RWF_APPEND`](mount-rwf-append-ignored.md).
 - **Evidence:** `fs/fuse/file.c`: `fuse_direct_io` in Linux 6.12, `fuse_fill_write_pages` in 6.1.

@@ -24,9 +24,11 @@ Attributes FileState::get_attributes() const {
   attributes.is_damaged = is_damaged();
   if (activity && activity->unpublished && activity->unpublished->generation == inode.generation) {
     attributes.size = std::max(attributes.size, activity->unpublished->end);
-    // A query collects a deferred flush, and the mtime may have been set since.
-    const bool is_overtaken =
-        activity->unpublished->mtime_ns < std::min(attributes.mtime_ns, attributes.ctime_ns);
+    // After a query has collected a deferred flush, or polled a write, the mtime may have been set.
+    const bool is_polled = activity->unpublished->serial == activity->polled_serial;
+    const bool is_overtaken = is_polled ? activity->unpublished->mtime_ns <= attributes.ctime_ns
+                                        : activity->unpublished->mtime_ns <
+                                              std::min(attributes.mtime_ns, attributes.ctime_ns);
     if (!activity->unpublished->is_deferred && !is_overtaken) {
       attributes.mtime_ns = attributes.ctime_ns = activity->unpublished->mtime_ns;
     }

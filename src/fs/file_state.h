@@ -48,6 +48,7 @@ struct FileActivity {
   uint64_t deferral_serial = 0;  ///< A change voids the permissions to defer that are in flight.
   uint64_t written_end = 0;      ///< No write that this node has begun reaches beyond it.
   std::optional<WriteProgress> unpublished;
+  uint64_t polled_serial = 0;  ///< Of the last `unpublished` that a poll has returned.
   SyncTracker syncs;
   std::vector<LockHolder> lock_holders;
   std::vector<CallingProcess> writable_openers;  ///< One for each writable handle.

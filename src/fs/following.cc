@@ -59,7 +59,11 @@ Task<Result<ReportProgress::Reply>> serve_report_progress(Client& client, Report
   if (request.lease != client.node.membership.get_lease_id()) co_return Error{kNotServing};
   const FileRef file = client.cache.get_file(request.file);
   if (request.awaits_writes) CO_RETURN_IF_ERROR(co_await wait_for_local_writes(client, *file, {}));
-  co_return file->get_activity().unpublished;
+  FileActivity& activity = file->get_activity();
+  // The primary discards the reply to a request with `awaits_writes`.
+  if (activity.unpublished && !request.awaits_writes)
+    activity.polled_serial = activity.unpublished->serial;
+  co_return activity.unpublished;
 }
 
 }  // namespace mayfly

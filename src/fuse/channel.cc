@@ -108,11 +108,14 @@ void FuseChannel::read_request() {
   }
   const std::span message(buffer.get(), static_cast<size_t>(size));
   is_current_buffer_in_file = buffer == overflow_buffer_;
-  const bool is_write = parse_message<fuse_write_in>(message).header.opcode == FUSE_WRITE;
+  const auto write = parse_message<fuse_write_in>(message);
+  const bool is_write = write.header.opcode == FUSE_WRITE;
+  // The handler must get the requests of an asynchronous append in the kernel's order.
+  const bool is_append = is_write && (write.arguments.flags & O_APPEND) != 0;
   if (is_write || !is_current_buffer_in_file) overflow_buffer_.reset();
   // Another thread would read the next request into a kept overflow buffer, over this message.
   const bool should_pass_device =
-      !overflow_buffer_ && executor_.get_thread_count() > 1 && is_large_io(message);
+      !overflow_buffer_ && !is_append && executor_.get_thread_count() > 1 && is_large_io(message);
   if (!should_pass_device || !watch_device(thread_index_ + 1)) wait_for_request();
 
   current_buffer = &buffer;

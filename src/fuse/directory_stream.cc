@@ -6,19 +6,25 @@
 namespace mayfly {
 
 Task<Result<ListingReply>> DirectoryStream::read_entries(uint64_t offset, size_t max_size) {
-  const FileId directory = get_directory();
   std::vector<DirectoryEntry> entries;
   if (retained_.empty() || offset == 0 ||
       get_listing_index(offset) < get_listing_index(first_offset_)) {
-    cursor_ = {directory};
-    first_offset_ = 0;
-    entries = {{".", directory, FileType::kDirectory}, {"..", parent_, FileType::kDirectory}};
+    entries = restart_listing(0, {});
   } else {
     entries = Decoder(retained_).read_value<std::vector<DirectoryEntry>>();
   }
   const bool has_spare_memory = charge_.get_memory().has_spare_space(max_size);
   cursor_.max_bytes = has_spare_memory ? max_size : std::min(max_size, kSmallReplyBytes);
-  const Status status = co_await seek_entries(entries, offset);
+  Status status = co_await seek_entries(entries, offset);
+  if (status && first_offset_ != offset) {
+    if (auto preceding_names = find_preceding_names(offset)) {
+      const auto max_bytes = cursor_.max_bytes;
+      entries = restart_listing(offset, *std::move(preceding_names));
+      cursor_.max_bytes = max_bytes;
+      status = co_await seek_entries(entries, offset);
+    }
+  }
+  record_names(entries);
   retain_entries(entries);
   CO_RETURN_IF_ERROR(status);
   // Other entries precede the index by now, so the listing would skip or repeat some.
@@ -29,6 +35,53 @@ Task<Result<ListingReply>> DirectoryStream::read_entries(uint64_t offset, size_t
   };
   entries.erase(std::ranges::find_if(entries, exceeds_size), entries.end());
   co_return ListingReply{offset, std::move(entries)};
+}
+
+std::vector<DirectoryEntry> DirectoryStream::restart_listing(
+    uint64_t offset, absl::flat_hash_set<uint64_t> omitted_names) {
+  const FileId directory = get_directory();
+  cursor_ = {directory};
+  first_offset_ = offset;
+  omitted_names_ = std::move(omitted_names);
+  std::vector<DirectoryEntry> entries = {{".", directory, FileType::kDirectory},
+                                         {"..", parent_, FileType::kDirectory}};
+  erase_omitted_entries(entries);
+  return entries;
+}
+
+void DirectoryStream::erase_omitted_entries(std::vector<DirectoryEntry>& entries) const {
+  std::erase_if(entries, [&](const DirectoryEntry& entry) {
+    return omitted_names_.contains(hash_entry_name(entry.name));
+  });
+}
+
+void DirectoryStream::record_names(const std::vector<DirectoryEntry>& entries) {
+  uint64_t offset = first_offset_;
+  for (const DirectoryEntry& entry : entries) {
+    offset = advance_listing_offset(offset, entry.name);
+    name_history_.emplace(offset, hash_entry_name(entry.name));
+  }
+  // The table's next growth needs twice its size.
+  if (!charge_.get_memory().has_spare_space(2 * count_history_bytes()))
+    name_history_ = decltype(name_history_)();
+}
+
+std::optional<absl::flat_hash_set<uint64_t>> DirectoryStream::find_preceding_names(
+    uint64_t offset) const {
+  absl::flat_hash_set<uint64_t> names;
+  while (offset != 0) {
+    const auto found = name_history_.find(offset);
+    if (found == name_history_.end()) return std::nullopt;
+    names.insert(found->second);
+    offset = get_previous_listing_offset(offset, found->second);
+  }
+  return names;
+}
+
+uint64_t DirectoryStream::count_history_bytes() const {
+  // Each slot has one control byte.
+  return name_history_.capacity() * (2 * sizeof(uint64_t) + 1) +
+         omitted_names_.capacity() * (sizeof(uint64_t) + 1);
 }
 
 Task<Status> DirectoryStream::seek_entries(std::vector<DirectoryEntry>& entries, uint64_t offset) {
@@ -43,6 +96,7 @@ Task<Status> DirectoryStream::seek_entries(std::vector<DirectoryEntry>& entries,
     if (!entries.empty() && cursor_.has_started) co_return {};
     CO_ASSIGN_OR_RETURN(auto next_entries, co_await file_system_.read_directory(cursor_));
     if (next_entries.empty()) co_return {};
+    erase_omitted_entries(next_entries);
     std::ranges::move(next_entries, std::back_inserter(entries));
   }
 }
@@ -50,7 +104,7 @@ Task<Status> DirectoryStream::seek_entries(std::vector<DirectoryEntry>& entries,
 void DirectoryStream::retain_entries(const std::vector<DirectoryEntry>& entries) {
   retained_ = encode(entries).bytes;
   retained_.shrink_to_fit();
-  uint64_t bytes = retained_.size();
+  uint64_t bytes = retained_.size() + count_history_bytes();
   for (const ListingRange& range : cursor_.remaining) {
     bytes += range.shards.capacity() * sizeof(ShardId) + range.last_name.capacity();
   }

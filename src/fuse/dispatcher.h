@@ -8,6 +8,7 @@
 #include "fuse/file_operations.h"
 #include "fuse/namespace_operations.h"
 #include "fuse/notifier.h"
+#include "fuse/write_guard.h"
 
 namespace mayfly {
 
@@ -20,7 +21,7 @@ struct Dispatcher {
   ClientMemory& client_memory;
   const Notifier& notifier;
   std::tuple<FileSystem&, PageCache&, PathResolver&, NamespaceOperations&, FileOperations&,
-             DirectReads&>
+             DirectReads&, WriteGuard&>
       components;
 };
 

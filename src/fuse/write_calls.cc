@@ -28,7 +28,6 @@ auto WriteCalls::find_call(const Request& request) -> std::optional<Call> {
   if (number == SYS_pwritev2)
     call.flags = static_cast<int>(system_call->arguments[5]) & (RWF_APPEND | kNoAppendFlag);
   const bool may_be_split = request.is_append && (is_vectored || !request.file.is_direct);
-  call.needs_next_inspection = number == SYS_pwritev2 || may_be_split;
   if (call.flags == 0 && !may_be_split && !request.may_be_zeroed) return call;
 
   std::optional<TransferCall> transfer = decode_transfer_call(thread, *system_call);
@@ -50,16 +49,12 @@ Task<WriteCalls::Plan> WriteCalls::plan_write(Request request) {
     if (remainder.is_joined) plan.stored_offset = remainder.stored_offset;
     co_return plan;
   }
-  const bool starts_call = !state.has_failed && (state.needs_inspection ||
-                                                 (request.is_append && !request.file.is_direct));
+  const bool starts_call = !state.has_failed;
   if (inspector_ == nullptr || request.thread == 0 || (!starts_call && !request.may_be_zeroed))
     co_return plan;
   const auto query = [request] { return find_call(request); };
   const std::optional<Call> call = co_await inspector_->try_query(query);
-  if (starts_call) {
-    state.has_failed |= !call;
-    state.needs_inspection = call && call->needs_next_inspection;
-  }
+  state.has_failed |= !call;
   if (!call || call->buffers.empty()) co_return plan;
 
   const bool is_append = call->flags == 0 ? request.is_append : call->flags == RWF_APPEND;

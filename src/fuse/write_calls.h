@@ -11,8 +11,7 @@ namespace mayfly {
 /// Completes WRITE requests from the system calls that cause them. A request has neither the flags
 /// of `pwritev2` nor the end of its call, and the kernel can zero bytes of a cached one.
 ///
-/// An inspection costs more than a small write. So those of a handle end with its first call that
-/// is neither a `pwritev2`, nor an append that is vectored or cached. Methods run on the executor.
+/// Every call is inspected, until an inspection of its handle fails. Methods run on the executor.
 class WriteCalls {
  public:
   struct Request {
@@ -44,7 +43,6 @@ class WriteCalls {
  private:
   struct Call : TransferCall {
     int flags = 0;
-    bool needs_next_inspection = false;
     bool has_size_limit = false;  ///< RLIMIT_FSIZE can end the call early.
   };
 
@@ -63,7 +61,6 @@ class WriteCalls {
   };
 
   struct HandleState {
-    bool needs_inspection = true;
     bool has_failed = false;  ///< The start of a call is then unknown.
     Remainder remainder;
   };

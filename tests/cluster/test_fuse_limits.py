@@ -26,15 +26,6 @@ def has_succeeded(function, *arguments):
     return False
 
 
-@expect_failure("a WRITE request does not carry RWF_APPEND")
-def test_rwf_append_follows_another_nodes_append_after_a_write(paths):
-    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
-        os.write(writer, b"header,")
-        write_file(paths[1], b"first,", "ab")
-        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
-    assert paths[2].read_bytes() == b"header,first,second"
-
-
 @expect_failure("a writeback does not tell which bytes were stored")
 def test_store_of_the_value_in_an_outdated_page_is_written(paths):
     paths[0].write_bytes(b"a")

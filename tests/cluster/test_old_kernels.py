@@ -16,6 +16,7 @@ PAGE_CACHE_TESTS = {
     "test_posix_sizes.py": ["locked_append and flock", "another_nodes_truncate"],
     "test_posix_links.py": ["remote_name_is_removed and unlink-read_write"],
     "test_page_cache.py": ["the_kernels_size", "unsynced_stores", "set_after_the_store"],
+    "test_write_calls.py": ["invalid_buffer", "append_after_a_write"],
     "test_page_padding.py": ["beyond_the_cached_size"],
     "test_page_records.py": ["scan_drops_no_mapped_page"],
     "test_lifecycle_mappings.py": ["killed_daemon"],

@@ -13,7 +13,8 @@ import pytest
 
 from support.client import Client, write_file
 from support.posix import (KEEP_SIZE, KERNEL_VERSION, MIB, PUNCH_HOLE, allocate_range,
-                           expect_errno, map_file, open_descriptor, send_contents)
+                           expect_errno, map_file, open_descriptor, send_contents,
+                           transfer_asynchronously)
 from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]
@@ -79,20 +80,11 @@ def test_sendfile_is_as_current_as_the_preceding_read(paths):
 
 def read_asynchronously(descriptor):
     """Returns the first 16 bytes, read with `io_submit`."""
-    if os.uname().machine != "x86_64":
-        pytest.skip("the numbers of the system calls are those of x86_64")
-    io_setup, io_destroy, io_getevents, io_submit = 206, 207, 208, 209
-    call_kernel, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
-    buffer, event = ctypes.create_string_buffer(16), (ctypes.c_long * 4)()
-    request = ctypes.c_char_p(
-        struct.pack("20xIQQ24x", descriptor, ctypes.addressof(buffer), len(buffer)))
-    results = [call_kernel(io_setup, 1, ctypes.byref(context)),
-               call_kernel(io_submit, context, 1, ctypes.byref(request)),
-               call_kernel(io_getevents, context, 1, 1, event, None),
-               call_kernel(io_destroy, context)]
-    if results != [0, 1, 1, 0] or event[2] < 0:
-        raise RuntimeError(f"the calls returned {results}, and the read {event[2]}")
-    return buffer.raw[:event[2]]
+    buffer = ctypes.create_string_buffer(16)
+    length = transfer_asynchronously(descriptor, buffer)
+    if length < 0:
+        raise OSError(-length, "the asynchronous read failed")
+    return buffer.raw[:length]
 
 
 def test_asynchronous_read_succeeds_after_a_writeback(paths):
@@ -208,8 +200,6 @@ def test_hole_beyond_the_end_keeps_a_later_write(paths):
     assert paths[2].read_bytes() == b"m" + b"n" * 3999
 
 
-@pytest.mark.xfail(os.uname().release.startswith(("5.10.", "6.1.")), strict=False,
-                   raises=AssertionError, reason="a writeback can follow the truncate")
 def test_truncating_open_discards_unsynced_stores(paths):
     paths[0].write_bytes(bytes(MIB))
     with map_file(paths[0]) as mapping:

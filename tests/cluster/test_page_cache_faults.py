@@ -11,7 +11,7 @@ import time
 import pytest
 
 from support.client import Client, write_file
-from support.posix import MIB, expect_errno, map_file, open_descriptor
+from support.posix import MIB, expect_errno, map_file, open_descriptor, transfer_asynchronously
 from support.system import wait_until
 
 CACHED_MODE = {"MAYFLY_FUSE_DIRECT_READS": "0"}
@@ -139,3 +139,19 @@ def test_node_opens_more_files_than_its_daemon_has_descriptors(start_store):
             for flags in (os.O_WRONLY | os.O_CREAT, os.O_RDONLY):
                 stack.enter_context(open_descriptor(store.mounts[0] / str(index), flags))
         assert len(os.listdir(store.mounts[0])) == 400
+
+
+@pytest.mark.parametrize("uses_direct_reads", "01")
+def test_refused_write_truncates_nothing(start_store, uses_direct_reads):
+    store = start_store(2, "--disk", "0",
+                        environment={"MAYFLY_FUSE_DIRECT_READS": uses_direct_reads})
+    local_path, remote_path = (mount / "file" for mount in store.mounts)
+    with open_descriptor(local_path, os.O_RDWR | os.O_CREAT | os.O_DIRECT) as writer:
+        with open_descriptor(remote_path, os.O_WRONLY) as remote, mmap.mmap(-1, MIB) as buffer:
+            os.pwrite(remote, b"remote", 8192 * MIB)
+            offset = 0
+            while (length := transfer_asynchronously(writer, buffer, offset, is_write=True)) > 0:
+                offset += length
+            assert length == -errno.ENOSPC
+    with open_descriptor(remote_path, os.O_RDONLY) as reader:
+        assert os.pread(reader, 10, 8192 * MIB) == b"remote"

@@ -141,7 +141,7 @@ def test_rewinddir_shows_new_entries(directories):
         assert os.listdir(directory) == ["new"]
 
 
-def test_seekdir_resumes_a_listing_or_fails(directories):
+def test_seekdir_resumes_a_listing(directories):
     libc = ctypes.CDLL(None, use_errno=True)
     libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p
     libc.telldir.restype = ctypes.c_long
@@ -161,9 +161,24 @@ def test_seekdir_resumes_a_listing_or_fails(directories):
         assert tuple(read_names()) == names[10:]
         (directories[0] / names[5]).unlink()
         libc.seekdir(stream, ctypes.c_long(positions[9]))
-        assert (tuple(read_names()), ctypes.get_errno()) == ((), errno.EINVAL)
+        assert (tuple(read_names()), ctypes.get_errno()) == (names[10:], 0)
     finally:
         libc.closedir(stream)
+
+
+@pytest.mark.parametrize("is_synced", [False, True], ids=["unsynced", "synced"])
+@pytest.mark.parametrize("offset", [0, 64 << 20])
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR], ids=["write", "read_write"])
+def test_writer_sees_the_mtime_that_another_node_sets(paths, flags, offset, is_synced):
+    with open_descriptor(paths[0], flags | os.O_CREAT) as writer:
+        for mtime in (1000, 2**32, 2000):
+            os.pwrite(writer, b"data", offset)
+            assert abs(os.fstat(writer).st_mtime - time.time()) < 1000
+            if is_synced:
+                os.fsync(writer)
+            os.utime(paths[1], (mtime, mtime))
+            assert [os.fstat(writer).st_mtime, paths[0].stat().st_mtime] == [mtime] * 2
+    assert [path.stat().st_mtime for path in paths] == [2000] * 3
 
 
 def test_mode_and_mtime_reach_other_nodes(paths):

@@ -1,13 +1,16 @@
 """Writes whose FUSE requests lack the flags or the end of their system call."""
 
 import ctypes
+import errno
 import fcntl
+import mmap
 import os
 
 import pytest
 
 from support.client import Client, write_file
-from support.posix import KERNEL_VERSION, MIB, open_descriptor, run_in_parallel
+from support.posix import (KERNEL_VERSION, MIB, expect_errno, open_descriptor, run_in_parallel,
+                           transfer_asynchronously)
 from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]
@@ -29,13 +32,22 @@ def test_rwf_append_follows_another_nodes_append(paths, flags):
     assert is_intact
 
 
+def test_rwf_append_follows_another_nodes_append_after_a_write(paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        os.write(writer, b"header,")
+        write_file(paths[1], b"first,", "ab")
+        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == b"header,first,second"
+
+
 @needs_rwf_noappend
 def test_rwf_noappend_overwrites(paths):
     paths[0].write_bytes(b"old")
     with open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND) as writer:
         os.pwritev(writer, [b"new"], 0, RWF_NOAPPEND)
         os.write(writer, b"!")
-    assert paths[1].read_bytes() == b"new!"
+        os.pwritev(writer, [b"N"], 0, RWF_NOAPPEND)
+    assert paths[1].read_bytes() == b"New!"
 
 
 @needs_rwf_noappend
@@ -57,7 +69,8 @@ def test_appends_of_two_nodes_are_whole(paths, open_flags, buffer_size):
         buffers = [records[rank][offset:][:buffer_size] for offset in range(0, 1000, buffer_size)]
         with open_descriptor(paths[rank], os.O_RDWR | os.O_CREAT | open_flags) as writer:
             fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND)
-            for _ in range(100):
+            os.write(writer, records[rank])
+            for _ in range(99):
                 os.writev(writer, buffers)
 
     run_in_parallel(append_records, [0, 1])
@@ -72,3 +85,28 @@ def test_zeros_extend_a_cached_page_without_repetition(paths):
             assert write_once(descriptor, record, len(record)) == len(record)
             assert os.pread(descriptor, 9, 0).endswith(record)
     assert paths[1].read_bytes() == b"a\0\0\0b\0"
+
+
+def test_asynchronous_append_keeps_the_order_of_its_requests(paths):
+    with mmap.mmap(-1, 4 * MIB) as buffer:
+        buffer[:] = b"".join(bytes([letter]) * MIB for letter in b"abcd")
+        for _ in range(30):
+            flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND | os.O_DIRECT
+            with open_descriptor(paths[0], flags) as writer:
+                assert transfer_asynchronously(writer, buffer, is_write=True) == len(buffer)
+            assert paths[1].read_bytes()[::MIB] == b"abcd"
+
+
+def test_write_from_an_invalid_buffer_truncates_nothing(paths):
+    """Linux follows a failed direct write with a truncate to the size that it last saw."""
+    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT | os.O_DIRECT) as writer:
+        with open_descriptor(paths[1], os.O_WRONLY) as remote, mmap.mmap(-1, MIB) as buffer:
+            os.write(remote, b"remote")
+            address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
+            assert ctypes.CDLL(None).mprotect(address, ctypes.c_size_t(MIB), 0) == 0
+            assert transfer_asynchronously(writer, buffer, MIB, is_write=True) == -errno.EFAULT
+            with expect_errno(errno.EFAULT):
+                os.pwrite(writer, buffer, MIB)
+        assert paths[2].read_bytes() == b"remote"
+        os.ftruncate(writer, 0)
+    assert paths[2].read_bytes() == b""

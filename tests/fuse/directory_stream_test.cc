@@ -55,14 +55,28 @@ TEST_F(DirectoryStreamTest, SeeksInBothDirections) {
   EXPECT_EQ(local.run_task(stream.read_entries(1000, kKiB)).get_code(), EINVAL);
 }
 
-TEST_F(DirectoryStreamTest, SeekFailsOnlyIfEarlierEntriesHaveChanged) {
+TEST_F(DirectoryStreamTest, OffsetsStayValidAfterEarlierEntriesHaveChanged) {
   const std::vector<std::string> listed = list_names(0, SIZE_MAX);
   const uint64_t offset = skip_names(std::span(listed).first(50));
   ASSERT_TRUE(local.run_task(local_files.unlink_file(kRootDirectory, listed[50])));
   EXPECT_EQ(list_names(offset, SIZE_MAX), std::vector(listed.begin() + 51, listed.end()));
   ASSERT_TRUE(local.run_task(local_files.unlink_file(kRootDirectory, listed[10])));
-  EXPECT_EQ(local.run_task(stream.read_entries(offset, kKiB)).get_code(), EINVAL);
+  EXPECT_EQ(list_names(offset, SIZE_MAX), std::vector(listed.begin() + 51, listed.end()));
+  for (const int index : {80, 60, 90}) {
+    EXPECT_EQ(list_names(skip_names(std::span(listed).first(index)), 3),
+              std::vector(listed.begin() + index, listed.end()));
+  }
   EXPECT_EQ(list_names(0, SIZE_MAX).size(), listed.size() - 2);
+}
+
+TEST_F(DirectoryStreamTest, SeekFailsIfEarlierEntriesHaveChangedAndNoMemoryIsSpare) {
+  ClientMemory& memory = local.get_stack().get_client_memory();
+  ClientCharge charge(memory);
+  while (memory.has_spare_space(1)) charge.set_bytes(memory.get_used_bytes() + kMiB);
+  const std::vector<std::string> listed = list_names(0, SIZE_MAX);
+  ASSERT_TRUE(local.run_task(local_files.unlink_file(kRootDirectory, listed[10])));
+  const uint64_t offset = skip_names(std::span(listed).first(50));
+  EXPECT_EQ(local.run_task(stream.read_entries(offset, kKiB)).get_code(), EINVAL);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import struct
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -85,3 +86,21 @@ def repeat_in_background(function):
         finally:
             finished.set()
         future.result()
+
+
+def transfer_asynchronously(descriptor, buffer, offset=0, is_write=False):
+    """Reads or writes `buffer` with `io_submit`. Returns the length or a negated errno."""
+    if os.uname().machine != "x86_64":
+        pytest.skip("the numbers of the system calls are those of x86_64")
+    io_setup, io_destroy, io_getevents, io_submit = 206, 207, 208, 209
+    call_kernel, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
+    address, event = ctypes.addressof(ctypes.c_char.from_buffer(buffer)), (ctypes.c_long * 4)()
+    request = ctypes.c_char_p(
+        struct.pack("16xH2xIQQq16x", is_write, descriptor, address, len(buffer), offset))
+    results = [call_kernel(io_setup, 1, ctypes.byref(context)),
+               call_kernel(io_submit, context, 1, ctypes.byref(request)),
+               call_kernel(io_getevents, context, 1, 1, event, None),
+               call_kernel(io_destroy, context)]
+    if results != [0, 1, 1, 0]:
+        raise RuntimeError(f"the AIO calls returned {results}")
+    return event[2]

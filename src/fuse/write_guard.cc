@@ -1,0 +1,67 @@
+#include "fuse/write_guard.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+namespace mayfly {
+
+Task<Result<size_t>> WriteGuard::write_file(fuse_file_info info, pid_t thread, uint64_t offset,
+                                            FuseChannel::Payload payload) {
+  const FileHandle handle = {info.fh};
+  const uint64_t end = offset + payload.bytes.size();
+  Task<Result<size_t>> write = files_.write_file(info, thread, offset, std::move(payload));
+  if (info.writepage) co_return co_await write;
+  if ((info.flags & O_APPEND) != 0) write = append_in_order(handle, std::move(write));
+  const Result<size_t> size = co_await write;
+  if (!size && (files_.uses_direct_reads() || (info.flags & O_DIRECT) != 0))
+    failed_write_ends_[handle] = std::max(failed_write_ends_[handle], end);
+  co_return size;
+}
+
+Task<Result<size_t>> WriteGuard::append_in_order(FileHandle handle, Task<Result<size_t>> append) {
+  AppendQueue& queue = append_queues_[handle];
+  ++queue.request_count;
+  Credit lock = co_await queue.mutex.acquire(1);
+  // No part of a call may follow one that has failed.
+  Result<size_t> size = size_t{0};
+  if (queue.status) {
+    size = co_await append;
+    if (!size) queue.status = size.get_error();
+  } else {
+    size = queue.status.get_error();
+  }
+  lock = {};
+  if (--queue.request_count == 0) append_queues_.erase(handle);
+  co_return size;
+}
+
+Task<Result<Attributes>> WriteGuard::set_attributes(Caller caller, FileId file, struct stat values,
+                                                    int fields, std::optional<FileHandle> handle) {
+  if (handle && co_await may_be_rollback(caller.thread, *handle, values.st_size))
+    co_return Error{EINTR};
+  co_return co_await names_.set_attributes(caller, file, values, fields, handle);
+}
+
+Task<bool> WriteGuard::may_be_rollback(pid_t thread, FileHandle handle, uint64_t size) {
+  const auto failed_write = failed_write_ends_.extract(handle);
+  const auto query = [thread] { return find_system_call(thread, kSynchronousAttemptCount); };
+  const std::optional<SystemCall> call = co_await inspector_.try_query(query);
+  switch (call ? call->number : -1) {
+    case SYS_ftruncate:
+      co_return false;
+    // An invalid buffer fails these calls without a WRITE request.
+    case SYS_write:
+    case SYS_pwrite64:
+    case SYS_writev:
+    case SYS_pwritev:
+    case SYS_pwritev2:
+    case SYS_io_submit:
+      co_return true;
+    default:
+      co_return !failed_write.empty() && size < failed_write.mapped();
+  }
+}
+
+}  // namespace mayfly

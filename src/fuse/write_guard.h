@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "fuse/file_operations.h"
+#include "fuse/namespace_operations.h"
+
+namespace mayfly {
+
+/// Corrects two effects of the kernel's `fuse_direct_IO`, which serves AIO, io_uring and, in the
+/// cached mode, O_DIRECT. Methods run on the executor.
+///
+/// - It sends all requests of a call at once, so those of an append must be stored in their order.
+/// - After a failed write beyond its size it truncates the file to that size, which may lack the
+///   writes of other nodes. That request equals the one of an `ftruncate`.
+class WriteGuard {
+ public:
+  WriteGuard(FileOperations& files, NamespaceOperations& names, CallerInspector& inspector)
+      : files_(files), names_(names), inspector_(inspector) {}
+
+  /// Call it in the order of the kernel's requests.
+  Task<Result<size_t>> write_file(fuse_file_info info, pid_t thread, uint64_t offset,
+                                  FuseChannel::Payload payload);
+
+  /// Fails with EINTR, without effect, for a truncate that may be the rollback of a write.
+  Task<Result<Attributes>> set_attributes(Caller caller, FileId file, struct stat values,
+                                          int fields, std::optional<FileHandle> handle);
+
+  Task<Status> release_file(fuse_file_info info) {
+    failed_write_ends_.erase({info.fh});
+    return files_.release_file(info);
+  }
+
+ private:
+  /// The kernel's inode lock serializes appends, so all requests in a queue belong to one call.
+  struct AppendQueue {
+    CreditPool mutex{1};
+    size_t request_count = 0;
+    Status status;
+  };
+
+  Task<Result<size_t>> append_in_order(FileHandle handle, Task<Result<size_t>> append);
+  Task<bool> may_be_rollback(pid_t thread, FileHandle handle, uint64_t size);
+
+  FileOperations& files_;
+  NamespaceOperations& names_;
+  CallerInspector& inspector_;
+  absl::node_hash_map<FileHandle, AppendQueue> append_queues_;
+  absl::flat_hash_map<FileHandle, uint64_t> failed_write_ends_;  ///< Since the last truncate.
+};
+
+}  // namespace mayfly
