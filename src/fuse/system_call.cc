@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -49,18 +50,10 @@ bool has_io_ring(std::string_view maps) {
 
 size_t read_thread_memory(pid_t thread, std::span<const AddressRange> ranges,
                           std::span<std::byte> bytes) {
-  const int memory = open_thread_file(thread, "mem");
-  if (memory < 0) return 0;
-  size_t byte_count = 0;
-  for (const AddressRange& range : ranges) {
-    const size_t length = std::min(range.length, bytes.size() - byte_count);
-    const long size =
-        ::syscall(SYS_pread64, memory, bytes.data() + byte_count, length, range.begin);
-    byte_count += std::max(size, 0L);
-    if (std::cmp_not_equal(size, length) || byte_count == bytes.size()) break;
-  }
-  ::syscall(SYS_close, memory);
-  return byte_count;
+  // /proc/TID/mem would also read the pages whose protection makes the thread's own call fail.
+  const iovec target = {bytes.data(), bytes.size()};
+  return std::max(
+      ::syscall(SYS_process_vm_readv, thread, &target, 1UL, ranges.data(), ranges.size(), 0UL), 0L);
 }
 
 std::optional<SystemCall> find_system_call(pid_t thread, int max_attempt_count) {

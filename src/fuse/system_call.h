@@ -18,6 +18,8 @@ namespace mayfly {
 struct SystemCall {
   long number = 0;
   std::array<uint64_t, 6> arguments = {};
+
+  bool operator==(const SystemCall&) const = default;
 };
 
 /// Has the layout of `iovec`, for addresses in another process.

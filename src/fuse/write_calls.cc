@@ -25,6 +25,7 @@ auto WriteCalls::find_call(const Request& request) -> std::optional<Call> {
   if (!is_vectored && number != SYS_write && number != SYS_pwrite64) return std::nullopt;
 
   Call call;
+  call.system_call = *system_call;
   if (number == SYS_pwritev2)
     call.flags = static_cast<int>(system_call->arguments[5]) & (RWF_APPEND | kNoAppendFlag);
   const bool may_be_split = request.is_append && (is_vectored || !request.file.is_direct);
@@ -43,6 +44,14 @@ auto WriteCalls::find_call(const Request& request) -> std::optional<Call> {
 Task<WriteCalls::Plan> WriteCalls::plan_write(Request request) {
   HandleState& state = handles_[request.file.handle];
   Plan plan = {.is_append = request.is_append};
+  if (state.remainder.starts_with(request)) {
+    // The kernel can end a call early, and the thread's next one then continues at that offset.
+    const auto query = [thread = request.thread] {
+      return find_system_call(thread, kSynchronousAttemptCount);
+    };
+    const std::optional<SystemCall> current_call = co_await inspector_->try_query(query);
+    if (current_call && current_call != state.remainder.system_call) state.remainder = {};
+  }
   if (const Remainder& remainder = state.remainder; remainder.starts_with(request)) {
     plan.is_append = remainder.is_append;
     plan.is_verified = remainder.is_joined;
@@ -78,8 +87,14 @@ Task<WriteCalls::Plan> WriteCalls::plan_write(Request request) {
       plan.credit = std::move(credit);
     }
   }
-  if (is_append || request.is_append)
-    state.remainder = {request.thread, request.offset, call_length - index, is_append, is_joined};
+  if (is_append || request.is_append) {
+    state.remainder = {.thread = request.thread,
+                       .offset = request.offset,
+                       .length = call_length - index,
+                       .is_append = is_append,
+                       .is_joined = is_joined,
+                       .system_call = call->system_call};
+  }
   co_return plan;
 }
 

@@ -42,6 +42,7 @@ class WriteCalls {
 
  private:
   struct Call : TransferCall {
+    SystemCall system_call;
     int flags = 0;
     bool has_size_limit = false;  ///< RLIMIT_FSIZE can end the call early.
   };
@@ -54,9 +55,11 @@ class WriteCalls {
     bool is_append = false;
     bool is_joined = false;  ///< The call's first request stores all of its bytes.
     uint64_t stored_offset = 0;
+    SystemCall system_call;
 
     bool starts_with(const Request& request) const {
-      return thread == request.thread && offset == request.offset && request.bytes.size() <= length;
+      return length > 0 && thread == request.thread && offset == request.offset &&
+             request.bytes.size() <= length;
     }
   };
 

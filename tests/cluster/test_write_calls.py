@@ -97,13 +97,26 @@ def test_asynchronous_append_keeps_the_order_of_its_requests(paths):
             assert paths[1].read_bytes()[::MIB] == b"abcd"
 
 
+def make_unreadable(buffer):
+    address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
+    assert ctypes.CDLL(None).mprotect(address, ctypes.c_size_t(len(buffer)), 0) == 0
+
+
+def test_writes_after_a_short_append_are_stored(paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
+        with mmap.mmap(-1, mmap.PAGESIZE) as buffer:
+            make_unreadable(buffer)
+            assert os.writev(writer, [b"first,", buffer]) == len(b"first,")
+        os.write(writer, b"second")
+    assert paths[1].read_bytes() == b"first,second"
+
+
 def test_write_from_an_invalid_buffer_truncates_nothing(paths):
     """Linux follows a failed direct write with a truncate to the size that it last saw."""
     with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT | os.O_DIRECT) as writer:
         with open_descriptor(paths[1], os.O_WRONLY) as remote, mmap.mmap(-1, MIB) as buffer:
             os.write(remote, b"remote")
-            address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
-            assert ctypes.CDLL(None).mprotect(address, ctypes.c_size_t(MIB), 0) == 0
+            make_unreadable(buffer)
             assert transfer_asynchronously(writer, buffer, MIB, is_write=True) == -errno.EFAULT
             with expect_errno(errno.EFAULT):
                 os.pwrite(writer, buffer, MIB)
