@@ -1,13 +1,15 @@
-# With `--launcher mpi` under Slurm's `proctrack/cgroup`, a cancellation ends the daemons at once
+# With `--launcher mpi` under Slurm's `proctrack/cgroup`, a cancellation ended the daemons at once
 
-State: open
+State: fixed
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** The job exits with 125, and what is not yet in the archive is lost.
-- **Cause:** Probably, Open MPI's daemons are the step's tasks and exit at `SIGTERM`, and Slurm then kills the
-  step's other processes.
-- **Fix:** None. The default launcher is not affected.
+- **Symptom:** The job exited with 125, and what was not yet in the archive was lost.
+- **Cause:** Open MPI's daemons are the step's tasks and exit at `SIGTERM`, and Slurm then kills the step's other
+  processes. The `srun` of `mpirun` kills the step at that signal too.
+- **Fix:** Open MPI's launch agent is a Mayfly process that outlives all its descendants. All ranks run in that
+  step, and the launch monitor ends its `srun` after bring-up, as with the default launcher. This is not done for
+  Open MPI 5, which could not be tried under Slurm, or if the user sets an agent.
 - **Test:**
-  `tests/cluster/test_job_signals.py::test_checkpoints_are_published_after_scancel_with_the_mpi_launcher`. It
-  is expected to fail.
-- **Cost:** None.
+  `tests/cluster/test_job_signals.py::test_checkpoints_are_published_after_scancel_with_the_mpi_launcher`; seen to
+  fail without the fix.
+- **Cost:** One more process on each node. `launcher.log` has the message of `mpirun` about its `srun`.

@@ -7,8 +7,8 @@ State: fixed
   beside the job's, in every run.
 - **Cause:** They cannot tell a rank that is missing from one that runs elsewhere.
 - **Fix:** While rank 0 is evicted, the running nodes connect to `--rendezvous` every 2 s, and make a bring-up
-  there fail with their address. A partition between the two groups for half of `--deadline` still defeats
-  this; the rebooted nodes then have no evidence at all.
+  there fail with their address. A partition between the two groups needed
+  [a further fix](operation-isolated-restarted-nodes-form-second-store.md).
 - **Test:**
   `tests/cluster/test_lifecycle_discovery.py::test_restarted_ranks_without_state_form_no_second_store`; seen
   to fail without the fix.

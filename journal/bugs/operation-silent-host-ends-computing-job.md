@@ -1,14 +1,16 @@
-# The daemons end a job whose launching host is silent for `--silence-timeout` while no worker does I/O
+# The daemons ended a job whose launching host was silent for `--silence-timeout` while its workers computed
 
-State: open
+State: fixed
 
 - **Found by:** a review of the design (a model).
-- **Symptom:** After 300 s by default, they stage out, cancel or requeue the job, and discard all other files.
-- **Cause:** Silence without client I/O counts as the host's death.
-- **Fix:** None. Without a scheduler, nothing tells a dead host from a paused one, and waiting for ever would
-  never save the results. Under Slurm, the option is the documented bound when Slurm does not remove the host.
-  A larger value avoids the case.
+- **Symptom:** After 300 s by default, they staged out, cancelled or requeued the job, and discarded all other files.
+- **Cause:** Silence without client I/O counted as the host's death.
+- **Fix:** The timeout applies only once the supervisor of every member on another host has answered that no worker
+  runs there. Without a scheduler, a worker is recognized only by its `MAYFLY_ROOT`.
 - **Test:**
-  `tests/cluster/test_job_batch_host.py::test_computing_workers_outlast_a_silence_longer_than_the_timeout`. It
-  is expected to fail.
-- **Cost:** None.
+  `tests/cluster/test_job_batch_host.py::test_computing_workers_outlast_a_silence_longer_than_the_timeout`, seen to
+  fail without the fix, and `PlanTest.WaitsForConfirmationThatIdleWorkersHaveEnded`.
+- **Cost:** One query to each supervisor every 10 s while the host is silent. If that host is dead and a worker
+  never exits, the job lasts until the scheduler removes the host or ends the job.
+- **Failed attempts:** Asking `squeue` for steps worked only under Slurm, took a failed query for the absence of
+  workers, and could not tell the workers' `mpirun` from the daemons'.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "daemon/slurm_client.h"
+#include "staging/paths.h"
 
 namespace mayfly {
 namespace {
@@ -24,7 +25,8 @@ EndingPolicy make_ending_policy(const Arguments& arguments, const LaunchMonitor&
                       .owner_timeout_ns = arguments.owner_timeout.count(),
                       .kill_wait_ns = monitor.get_kill_wait().count(),
                       .slurm_job = find_slurm_job(),
-                      .output_path = find_output_path()};
+                      .output_path = find_output_path(),
+                      .owner_host_name = get_local_host_name()};
   for (const Transfer& transfer : arguments.transfers) {
     policy.staged_paths.push_back(transfer.store_path);
     policy.has_checkpoint |= transfer.is_checkpoint;

@@ -15,6 +15,7 @@
 #include "cli/text_output.h"
 #include "daemon/supervisor.h"
 #include "launcher/launch_monitor.h"
+#include "launcher/slurm_tasks.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 #include "staging/paths.h"
@@ -107,6 +108,10 @@ int main(int argc, char** argv) {
     const Result<CommandLine> command = rewrite_srun_command({argv + 1, argv + argc});
     if (command) execute_program(*command);
     return report_error(command.get_error(), kExitFailure);
+  }
+  if (argc > 1 && std::string_view(argv[1]) == kSlurmTaskSubcommand) {
+    const Status status = run_slurm_task({argv + 2, argv + argc});
+    return status ? kExitSuccess : report_error(status.get_error(), kExitFailure);
   }
   const Result<Arguments> arguments = parse_arguments({argv + 1, argv + argc}, get_variable);
   if (arguments) return run_subcommand(*arguments);

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <csignal>
 #include <set>
 
@@ -16,11 +17,13 @@
 #include "cli/store_sampler.h"
 #include "cli/summary_file.h"
 #include "daemon/oom_priority.h"
+#include "daemon/processes.h"
 #include "daemon/slurm_client.h"
 #include "launcher/launch_monitor.h"
 #include "launcher/mount_paths.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
+#include "preload/worker_variables.h"
 
 namespace mayfly {
 namespace {
@@ -156,6 +159,10 @@ class Job {
     ::setenv("MAYFLY_ROOT", store_.get_nearest_node().mount.c_str(), 1);
     ::setenv("MAYFLY_MOUNTS", fmt::format("{}", fmt::join(mounts, ":")).c_str(), 1);
     ::setenv("MAYFLY_STATE_DIR", arguments_.get_state_directory().c_str(), 1);
+    if (std::ranges::any_of(store_.nodes, &NodeDescription::is_excluded) ||
+        count_nodes_of_larger_job(store_, arguments_.launch.launcher) != 0) {
+      ::setenv(preload::kPartialStoreVariable, find_job_variable().c_str(), 1);
+    }
     enable_srun_wrapper(arguments_.get_state_directory());
     if (const Status status = arguments_.disables_preload ? Status() : enable_preload(); !status) {
       report_error({ENOENT, status.get_error().to_string() + "; COMMAND uses FUSE alone"}, 0);

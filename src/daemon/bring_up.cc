@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <thread>
 
+#include "daemon/launcher_loss.h"
+#include "daemon/mount_block.h"
 #include "daemon/node_checks.h"
+#include "daemon/running_marker.h"
 #include "daemon/srun_link.h"
 #include "placement/view.h"
 #include "runtime/socket.h"
@@ -19,6 +22,7 @@ constexpr uint64_t kSpareDescriptorCount = 256;
 constexpr ControlTimeouts kReportTimeouts{.connect = 5s};
 constexpr ControlTimeouts kReplacementTimeouts{.reply = 10s};
 constexpr Duration kLeasePollInterval = 10ms;
+constexpr Duration kStorePollInterval = 20ms;
 
 /// The clock also orders incarnations that died before any node had recorded them.
 Incarnation make_next_incarnation(Incarnation previous) {
@@ -62,16 +66,52 @@ class BringUp {
     const bool is_fatal = !status && settings_.min_node_count == 0;
     if (options_.launch_monitor && (is_fatal || is_first_rank())) {
       const auto verdict = status ? Result<NodeTable>(node_.store.nodes) : status.get_error();
+      const bool outlives_srun = !options_.is_detached || !get_variable(kHeldStepVariable).empty();
       const Status report_status =
           call_server(*options_.launch_monitor, secret_,
-                      ReportBringUp{verdict, get_variable("SLURM_STEP_ID")}, kReportTimeouts);
+                      ReportBringUp{verdict, outlives_srun ? get_variable("SLURM_STEP_ID") : ""},
+                      kReportTimeouts);
       if (status) return report_status;
     }
     return status;
   }
 
+  /// After a failed `start_node`: if the store starts without this rank, makes the mount directory
+  /// fail as a dead node's does. Returns whether it did.
+  bool block_mount_if_excluded() {
+    if (settings_.min_node_count == 0 || is_first_rank() || !node_.state || !first_supervisor_) {
+      return false;
+    }
+    rendezvous_ = nullptr;
+    // Workers may be starting, so an existing mount must not give way to the local directory.
+    if (node_.mount && self_.mount == settings_.mount_directory) node_.mount->abandon();
+    discard_data_process();
+    Result<StoreDescription> store = wait_for_store();
+    if (!store || store->nodes.size() != settings_.node_count ||
+        !store->nodes[options_.rank.value].is_excluded()) {
+      return false;
+    }
+    node_.store.nodes = std::move(store->nodes);
+    const Result<bool> is_blocked =
+        block_mount_directory(*node_.state, node_.store, settings_.mount_directory);
+    return is_blocked.is_ok() && *is_blocked;
+  }
+
  private:
   bool is_first_rank() const { return options_.rank.value == 0; }
+
+  /// Rank 0 closes control connections until its rendezvous has ended.
+  Result<StoreDescription> wait_for_store() const {
+    while (true) {
+      Result<StoreDescription> store = describe_store(*first_supervisor_);
+      const TimePoint now = get_steady_time();
+      if (store || is_process_gone(store.get_error()) ||
+          now >= deadline_ + kReportTimeouts.connect ||
+          wait_for_input({interrupt_descriptor_}, now + kStorePollInterval) >= 0) {
+        return store;
+      }
+    }
+  }
 
   Status select_and_start() {
     RETURN_IF_ERROR(raise_descriptor_limit(settings_.node_count + kSpareDescriptorCount));
@@ -88,7 +128,22 @@ class BringUp {
     }
     Result<StoreDescription> store = describe_store(*options_.rendezvous);
     if (store) return join_store(std::move(store->nodes));
-    return is_first_rank() ? start_with_all_ranks(*options_.rendezvous) : store.get_error();
+    return is_first_rank() ? start_as_first_rank() : store.get_error();
+  }
+
+  /// Ranks may be excluded only if no earlier store of this command line can be running on them.
+  Status start_as_first_rank() {
+    const std::filesystem::path marker = get_running_marker_path(options_);
+    const Status marker_status = marker.empty() ? Status() : create_running_marker(marker);
+    if (!marker_status) min_node_count_ = 0;
+    Status status = start_with_all_ranks(*options_.rendezvous);
+    if (status || marker.empty()) return status;
+    if (marker_status) {
+      ::unlink(marker.c_str());
+      return status;
+    }
+    return make_error(status.get_code(), "{}; --min-nodes does not apply: {}",
+                      status.get_error().to_string(), marker_status.get_error().to_string());
   }
 
   Result<NodeTable> find_previous_store() const {
@@ -122,10 +177,9 @@ class BringUp {
     const int listener = is_first_rank() ? node_.supervisor_listener.socket.get() : -1;
     ASSIGN_OR_RETURN(
         rendezvous_,
-        Rendezvous::create(
-            {address, options_.rank, settings_.node_count, deadline_ - get_steady_time(),
-             interrupt_descriptor_, settings_.min_node_count},
-            secret_, FileDescriptor(::fcntl(listener, F_DUPFD_CLOEXEC, 0))));
+        Rendezvous::create({address, options_.rank, settings_.node_count,
+                            deadline_ - get_steady_time(), interrupt_descriptor_, min_node_count_},
+                           secret_, FileDescriptor(::fcntl(listener, F_DUPFD_CLOEXEC, 0))));
     return {};
   }
 
@@ -139,6 +193,7 @@ class BringUp {
   }
 
   Status start_with_all_ranks(const Address& address) {
+    first_supervisor_ = address;
     // The cleanup process is forked before any socket exists that it could briefly keep open.
     const Status state_status = acquire_state_directory();
     RETURN_IF_ERROR(create_rendezvous(address));
@@ -209,8 +264,10 @@ class BringUp {
     RETURN_IF_ERROR(acquire_state_directory());
     const bool is_same_host = previous.host_name == get_local_host_name();
     node_.should_abandon_mount = true;
-    if (is_same_host && is_abandoned_mount(previous.mount)) {
-      abandoned_mount_ = previous.mount;
+    const std::string previous_mount =
+        previous.is_excluded() ? settings_.mount_directory.string() : previous.mount;
+    if ((is_same_host || previous.is_excluded()) && is_abandoned_mount(previous_mount)) {
+      abandoned_mount_ = previous_mount;
       RETURN_IF_ERROR(node_.state->get_cleanup_list().adopt_mount(abandoned_mount_));
     }
     // A refusal proves the exit only on this host: between hosts it may come from a firewall.
@@ -321,10 +378,12 @@ class BringUp {
   const Secret& secret_;
   const int interrupt_descriptor_;
   TimePoint deadline_;
+  uint32_t min_node_count_ = settings_.min_node_count;
   DataServerOptions server_;
   HostCapacity host_;
   NodeDescription self_;
   std::filesystem::path abandoned_mount_;
+  std::optional<Address> first_supervisor_;  ///< Is set if this rank has entered the rendezvous.
   std::unique_ptr<Rendezvous> rendezvous_;
 };
 
@@ -335,14 +394,26 @@ LocalNode::~LocalNode() {
   if (data_process) data_process->kill_process();
   if (should_abandon_mount && mount) mount->abandon();
   if (should_abandon_mount && state) state->abandon();
+  if (!should_abandon_mount && !running_marker.empty()) ::unlink(running_marker.c_str());
 }
 
 Result<std::unique_ptr<LocalNode>> bring_up_node(const DaemonOptions& options, const Secret& secret,
                                                  const TerminationSignals& signals) {
   auto node = std::make_unique<LocalNode>(secret);
-  RETURN_IF_ERROR(BringUp(options, *node, signals).start_node());
-  node->should_abandon_mount = false;
-  return node;
+  auto bring_up = std::make_unique<BringUp>(options, *node, signals);
+  const Status status = bring_up->start_node();
+  if (status) {
+    node->should_abandon_mount = false;
+    node->running_marker = get_running_marker_path(options);
+    return node;
+  }
+  const bool is_mount_blocked = bring_up->block_mount_if_excluded();
+  bring_up = nullptr;
+  node = nullptr;
+  if (is_mount_blocked && options.launch_monitor) {
+    wait_for_store_removal(options.settings.state_directory);
+  }
+  return status.get_error();
 }
 
 }  // namespace mayfly

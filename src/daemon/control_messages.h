@@ -79,8 +79,13 @@ struct GetSignalCount {
   using Reply = uint32_t;
 };
 
-using SupervisorRequest =
-    std::variant<DescribeStore, AnnounceNode, TearDownNode, ReplaceNode, GetSignalCount>;
+/// Asks whether a worker of the job may be running on the supervisor's host.
+struct DetectWorkers {
+  using Reply = bool;
+};
+
+using SupervisorRequest = std::variant<DescribeStore, AnnounceNode, TearDownNode, ReplaceNode,
+                                       GetSignalCount, DetectWorkers>;
 
 /// One data process's usage, and its view of the store.
 struct NodeReport {
@@ -162,7 +167,7 @@ struct LocateRendezvous {
 struct ReportBringUp {
   using Reply = Empty;
   Result<NodeTable> verdict;
-  std::string slurm_step_id;  ///< The sender's SLURM_STEP_ID.
+  std::string slurm_step_id;  ///< The sender's SLURM_STEP_ID, if that step can outlive its srun.
 };
 
 using LaunchMonitorRequest = std::variant<LocateRendezvous, ReportBringUp>;

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include <spdlog/spdlog.h>
 
 #include "daemon/slurm_client.h"
@@ -13,6 +15,7 @@ namespace mayfly {
 namespace {
 
 constexpr Duration kOutputTimeout = 3s;
+constexpr ControlTimeouts kWorkerQueryTimeouts{.connect = 3s};
 /// Longer than a restart of slurmctld usually takes.
 constexpr Duration kCancellationTimeout = 60s;
 constexpr Duration kCancellationRetryDelay = 5s;
@@ -57,6 +60,26 @@ bool end_job(const EndingNotice& notice) {
   return is_ending;
 }
 
+/// A member that does not answer may have workers. An evicted node cannot save their results.
+bool have_workers_ended(const StoreAccess& store, const NodeDescription& self,
+                        const std::string& owner_host_name) {
+  const Result<NodeReport> report =
+      call_server(self.get_control_address(), store.secret, GetNodeReport{}, kWorkerQueryTimeouts);
+  if (!report) return false;
+  std::vector<Address> addresses;
+  for (const NodeDescription& node : store.nodes) {
+    const bool is_member =
+        report->is_sole_survivor
+            ? node.rank == self.rank
+            : !node.is_excluded() && !std::ranges::binary_search(report->evicted_nodes, node.rank);
+    if (is_member && node.host_name != owner_host_name) addresses.push_back(node.supervisor);
+  }
+  const auto replies = call_servers(addresses, store.secret, DetectWorkers{}, kWorkerQueryTimeouts);
+  return std::ranges::all_of(replies, [](const Result<bool>& has_workers) {
+    return has_workers.is_ok() && !*has_workers;
+  });
+}
+
 }  // namespace
 
 void report_job_event(const NodeTable& nodes, const Secret& secret, JobEvent event) {
@@ -68,13 +91,20 @@ void report_job_event(const NodeTable& nodes, const Secret& secret, JobEvent eve
 }
 
 void handle_notice(const SupervisorNotice& notice, const NodeDescription& node,
-                   const Secret& secret) {
+                   const StoreAccess& store) {
   if (const auto* ending = std::get_if<EndingNotice>(&notice)) {
     // The launcher may keep the scheduler's signal from this supervisor.
-    if (end_job(*ending)) report_job_event({node}, secret, JobEvent::kTerminationSignal);
-  } else if (is_owner_node_removed(std::get<OwnerNodeQuery>(notice).job)) {
-    report_job_event({node}, secret, JobEvent::kOwnerNodeRemoved);
+    if (end_job(*ending)) report_job_event({node}, store.secret, JobEvent::kTerminationSignal);
+    return;
   }
+  const auto& query = std::get<OwnerNodeQuery>(notice);
+  JobEvent event = JobEvent::kWorkersRunning;
+  if (is_owner_node_removed(query.job)) {
+    event = JobEvent::kOwnerNodeRemoved;
+  } else if (have_workers_ended(store, node, query.owner_host_name)) {
+    event = JobEvent::kWorkersEnded;
+  }
+  report_job_event({node}, store.secret, event);
 }
 
 }  // namespace mayfly

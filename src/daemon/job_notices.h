@@ -11,6 +11,6 @@ void report_job_event(const NodeTable& nodes, const Secret& secret, JobEvent eve
 
 /// Blocks for as long as Slurm's clients take. `node` is the caller's.
 void handle_notice(const SupervisorNotice& notice, const NodeDescription& node,
-                   const Secret& secret);
+                   const StoreAccess& store);
 
 }  // namespace mayfly

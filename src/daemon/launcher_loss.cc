@@ -39,6 +39,7 @@ Result<MessagePipe> detach_from_launcher() {
   if (pid < 0) return make_system_error(errno, "cannot fork the supervisor");
   if (pid > 0) run_launcher_task(pid, ends.first);
   ::setsid();
+  if (!get_variable(kHeldStepVariable).empty()) return std::move(ends.second);
   std::signal(kLauncherLossSignal, SIG_DFL);  // nohup leaves it ignored.
   ::prctl(PR_SET_PDEATHSIG, kLauncherLossSignal);
   if (::getppid() != task_pid) return Error{ESRCH, "the launcher's task has ended"};

@@ -13,6 +13,10 @@ namespace mayfly {
 /// What a detached supervisor receives when its launcher's task has ended.
 inline constexpr int kLauncherLossSignal = SIGHUP;
 
+/// Is set in a Slurm step that lasts as long as its daemons. The launch monitor then ends the
+/// launcher after bring-up, of which the supervisors get no notice. Slurm signals them directly.
+inline constexpr const char* kHeldStepVariable = "MAYFLY_HELD_STEP";
+
 /// Forks, and returns in the child, which has a session of its own. The parent remains as the
 /// launcher's task: it exits with the child's exit code, or at a termination signal. The caller
 /// must have no threads.

@@ -16,6 +16,7 @@ namespace mayfly {
 namespace {
 
 constexpr Duration kKillTimeout = 2s;
+constexpr Duration kScanTimeout = 1s;
 
 /// Returns this user's processes with all `variables`, except Mayfly's own: a replacement daemon
 /// may have been started by COMMAND.
@@ -60,6 +61,17 @@ std::vector<pid_t> list_processes() {
   return pids;
 }
 
+std::optional<pid_t> find_child_process(pid_t parent, std::string_view name) {
+  for (const pid_t pid : list_processes()) {
+    const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/status", pid));
+    if (text && text->starts_with(fmt::format("Name:\t{}\n", name)) &&
+        text->find(fmt::format("\nPPid:\t{}\n", parent)) != std::string::npos) {
+      return pid;
+    }
+  }
+  return std::nullopt;
+}
+
 std::string find_job_variable() {
   for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}) {
     const std::string job_id = get_variable(name);
@@ -91,6 +103,19 @@ bool has_variables(pid_t pid, const std::vector<std::string>& variables) {
 bool has_job_left_host() {
   const std::string job_variable = find_job_variable();
   return !job_variable.empty() && find_applications({job_variable}).empty();
+}
+
+bool may_have_workers(const std::string& mount) {
+  const auto check_absence = [mount, job_variable = find_job_variable()]() -> Status {
+    const uint64_t own_start_ticks = read_start_ticks("/proc/self");
+    const auto is_worker = [&](pid_t pid) {
+      return has_variables(pid, {"MAYFLY_ROOT=" + mount}) ||
+             (!job_variable.empty() && has_variables(pid, {job_variable}) &&
+              read_start_ticks(fmt::format("/proc/{}", pid)) > own_start_ticks);
+    };
+    return std::ranges::any_of(find_applications({}), is_worker) ? Error{EBUSY} : Status();
+  };
+  return !call_with_timeout(check_absence, kScanTimeout, "/proc");
 }
 
 void kill_workers(const std::string& mount) {

@@ -6,12 +6,16 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 namespace mayfly {
 
 std::vector<pid_t> list_processes();
+
+/// Returns a child of `parent` whose process name is `name`.
+std::optional<pid_t> find_child_process(pid_t parent, std::string_view name);
 
 /// Returns NAME=VALUE of the variable that identifies this process's batch job, or an empty string.
 std::string find_job_variable();
@@ -24,6 +28,10 @@ bool has_variables(pid_t pid, const std::vector<std::string>& variables);
 
 /// Returns whether this process is in a batch job of which only Mayfly runs on this host.
 bool has_job_left_host();
+
+/// Returns false only if this user has no process, apart from Mayfly's own, that has `mount` as its
+/// MAYFLY_ROOT, or that the batch job has started after the caller. Blocks for a second at most.
+bool may_have_workers(const std::string& mount);
 
 /// Kills this user's processes of this Slurm job that have `mount` as their MAYFLY_ROOT,
 /// except those that had it before the store began, such as the batch script.

@@ -62,12 +62,6 @@ int SpawnedProcess::kill_and_wait() {
   return get_exit_code();
 }
 
-void SpawnedProcess::kill_group() {
-  if (exit_code_) return;
-  for (const int number : {SIGSTOP, SIGKILL}) ::kill(signal_target_, number);
-  kill_and_wait();
-}
-
 bool SpawnedProcess::has_group_members() const {
   return signal_target_ < 0 && ::kill(signal_target_, 0) == 0;
 }

@@ -46,9 +46,6 @@ class SpawnedProcess {
   /// Sends SIGKILL unless the process has exited, and returns its exit code.
   int kill_and_wait();
 
-  /// Kills the process, or its own group, so that no member sees the death of another.
-  void kill_group();
-
   /// Returns whether the process has a group of its own that is not empty.
   bool has_group_members() const;
 

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "daemon/cleanup_list.h"
+#include "daemon/options.h"
 #include "daemon/store_access.h"
 
 namespace mayfly {
@@ -20,6 +21,7 @@ inline constexpr LockSlot kLaunchMonitorSlot{1};
 /// Is held while `mayfly up` or `mayfly run` itself is running.
 inline constexpr LockSlot kOwnerSlot{2};
 constexpr LockSlot get_supervisor_slot(NodeId rank) { return {3 + off_t{rank.value}}; }
+inline constexpr LockSlot kMountBlockSlot = get_supervisor_slot({kMaxNodeCount});
 
 /// One host's record of a store: the secret, the node table, logs and the `CleanupList`.
 ///

@@ -167,7 +167,7 @@ class Supervisor {
           if (signal_count_ > 0) should_kill_workers_ = true;
           return Ending::kTeardown;
         }
-        handle_notice(std::get<SupervisorNotice>(*message), self_, copy_store().secret);
+        handle_notice(std::get<SupervisorNotice>(*message), self_, copy_store());
         continue;
       }
       const int signal_number = signals_.take_signal();
@@ -233,6 +233,10 @@ class Supervisor {
 
   void serve_request(const GetSignalCount&, const Responder& respond) {
     respond(encode(Result<uint32_t>(signal_count_.load())));
+  }
+
+  void serve_request(const DetectWorkers&, const Responder& respond) const {
+    respond(encode(Result<bool>(may_have_workers(self_.mount))));
   }
 
   void serve_request(const AnnounceNode& request, const Responder& respond) {

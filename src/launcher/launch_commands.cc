@@ -1,7 +1,14 @@
 #include "launcher/launch_commands.h"
 
+#include <unistd.h>
+
 #include <array>
 #include <cstdlib>
+
+#include <absl/strings/str_split.h>
+
+#include "daemon/system.h"
+#include "launcher/slurm_tasks.h"
 
 namespace mayfly {
 namespace {
@@ -90,6 +97,33 @@ CommandLine make_mpirun_command(uint32_t node_count) {
   return command;
 }
 
+/// Version 5 has another daemon than `orted`.
+bool is_mpirun_of_open_mpi_4() {
+  for (const std::string& directory :
+       std::vector<std::string>(absl::StrSplit(get_variable("PATH"), ':'))) {
+    const std::filesystem::path path(directory);
+    if (::access((path / "mpirun").c_str(), X_OK) != 0) continue;
+    return ::access((path / "orted").c_str(), X_OK) == 0;
+  }
+  return false;
+}
+
+/// In a Slurm job, mpirun starts its daemons with srun. These variables put all ranks into that
+/// step, and make its tasks `kHoldStepTask`.
+void export_held_step_variables() {
+  const Result<std::filesystem::path> executable = get_executable_path();
+  // Open MPI splits the agent at spaces. A user's own agent or launcher has priority.
+  if (!executable || executable->string().find(' ') != std::string::npos ||
+      !get_variable("OMPI_MCA_orte_launch_agent").empty() ||
+      get_variable("OMPI_MCA_plm").find("rsh") != std::string::npos || !is_mpirun_of_open_mpi_4()) {
+    return;
+  }
+  const std::string agent =
+      fmt::format("{} {} {} orted", executable->string(), kSlurmTaskSubcommand, kHoldStepTask);
+  ::setenv("OMPI_MCA_orte_launch_agent", agent.c_str(), 1);
+  ::setenv("OMPI_MCA_ras_base_launch_orted_on_hn", "1", 1);
+}
+
 }  // namespace
 
 Launcher detect_launcher(const VariableLookup& get_value) {
@@ -122,12 +156,25 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
   return {command};
 }
 
+CommandLine make_block_command(const ClusterSettings& settings, const std::string& executable,
+                               uint32_t job_node_count, const NodeDescription& node) {
+  CommandLine command = make_srun_command(job_node_count);
+  append_words(command, {executable, kSlurmTaskSubcommand, kBlockMountTask,
+                         settings.state_directory, node.mount, node.supervisor.to_string()});
+  return command;
+}
+
 Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_descriptor) {
-  const auto set_environment = [](pid_t) {
+  const auto set_environment = [&](pid_t) {
     for (const char* name : kWorkerTaskVariables) ::unsetenv(name);
     // Otherwise one OOM kill ends the daemons of all nodes. srun has the option only since 24.11.
     ::setenv("SLURM_OOM_KILL_STEP", "0", 1);
-    ::setenv("SLURM_NO_KILL", "set", 1);  // For the srun that mpirun starts in a Slurm job.
+    if (command.front() != "mpirun" || get_variable("SLURM_JOB_ID").empty()) return;
+    // The options of `make_srun_command`, for the srun that mpirun starts.
+    for (const char* name : {"SLURM_NO_KILL", "SLURM_OVERLAP", "SLURM_WHOLE"}) {
+      ::setenv(name, "set", 1);
+    }
+    export_held_step_variables();
   };
   // srun has a helper process, which cancels the step if it outlives srun.
   return SpawnedProcess::start(command, {.output_descriptor = output_descriptor,

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "daemon/control_messages.h"
 #include "daemon/options.h"
 #include "daemon/spawned_process.h"
 
@@ -27,7 +28,12 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
                                               const std::string& executable,
                                               const Address& launch_monitor);
 
-/// Starts a command of `make_launch_commands`, without Slurm's variables for the workers' tasks.
+/// Returns the command that runs `kBlockMountTask` on all `job_node_count` nodes of the Slurm job.
+/// It blocks the mount path of `node`.
+CommandLine make_block_command(const ClusterSettings& settings, const std::string& executable,
+                               uint32_t job_node_count, const NodeDescription& node);
+
+/// Starts one of these commands, without Slurm's variables for the workers' tasks.
 Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_descriptor);
 
 }  // namespace mayfly

@@ -1,11 +1,14 @@
 #include "launcher/launch_monitor.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
+
+#include <absl/strings/str_split.h>
 
 #include "daemon/job_notices.h"
 #include "daemon/processes.h"
@@ -14,6 +17,7 @@
 #include "launcher/bring_up_tracker.h"
 #include "launcher/mount_paths.h"
 #include "launcher/reserved_ports.h"
+#include "launcher/slurm_tasks.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 #include "runtime/socket.h"
@@ -33,6 +37,7 @@ constexpr Duration kExitReportInterval = 5s;
 /// Searches are counted, so that a suspension of the job does not end the wait.
 constexpr int kMaxUnansweredSearchCount = 10;
 constexpr size_t kMaxQuotedLogBytes = 2000;
+constexpr size_t kMaxBlockOutputBytes = kMiB;
 
 class MonitorProcess {
  public:
@@ -43,9 +48,11 @@ class MonitorProcess {
     if (const Status status = claim_state_directory(); !status) {
       return owner_.send_message(encode(status).bytes);
     }
-    Status status = bring_up_store();
+    const TimePoint deadline = get_steady_time() + options_.settings.deadline;
+    Status status = bring_up_store(deadline);
     if (status) status = block_mount_path();
-    if (status && !slurm_step_id_.empty()) end_srun();
+    if (status && !slurm_step_id_.empty()) end_daemons_srun();
+    if (status) status = block_remote_mount_paths(deadline);
     owner_.send_message(encode(status).bytes);
     if (status) {
       wait_for_teardown();
@@ -70,8 +77,7 @@ class MonitorProcess {
     return {};
   }
 
-  Status bring_up_store() {
-    const TimePoint deadline = get_steady_time() + options_.settings.deadline;
+  Status bring_up_store(TimePoint deadline) {
     RETURN_IF_ERROR(raise_descriptor_limit(options_.settings.node_count));
     RETURN_IF_ERROR(
         install_srun_wrapper(state_->get_cleanup_list(), options_.settings.state_directory));
@@ -90,7 +96,7 @@ class MonitorProcess {
     ASSIGN_OR_RETURN(NodeTable nodes, wait_for_verdict(tracker, deadline));
     launched_store_ = {secret, std::move(nodes)};
     // Outside a job, srun holds the allocation.
-    if (options_.launcher == Launcher::kSlurm && !find_slurm_job().id.empty()) {
+    if (options_.launcher != Launcher::kLocal && !find_slurm_job().id.empty()) {
       slurm_step_id_ = tracker.get_slurm_step_id();
     }
     return state_->save_store(*launched_store_);
@@ -102,14 +108,46 @@ class MonitorProcess {
     return {};
   }
 
+  /// On the nodes of the Slurm job that have no daemon. A node that hangs or is dead must not fail
+  /// bring-up; the preload library refuses to start workers there.
+  Status block_remote_mount_paths(TimePoint deadline) {
+    const uint32_t node_count = count_nodes_of_larger_job(*launched_store_, options_.launcher);
+    if (node_count == 0) return {};
+    ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
+    const FileDescriptor output(::memfd_create("block-output", MFD_CLOEXEC));
+    if (!output) return make_system_error(errno, "cannot create a file for the output of srun");
+    const CommandLine command = make_block_command(options_.settings, executable, node_count,
+                                                   launched_store_->get_nearest_node());
+    ASSIGN_OR_RETURN(SpawnedProcess srun, start_launcher(command, output.get()));
+    const auto is_finished = [&] {
+      const std::vector<std::string> parts =
+          absl::StrSplit(read_text_at(output, 0, kMaxBlockOutputBytes), kMountBlockConfirmation);
+      return parts.size() > node_count || srun.has_exited() || signals_.is_pending();
+    };
+    poll_until(is_finished, (deadline - get_steady_time()) / 2);
+    if (!srun.has_exited()) end_srun(srun.get_pid(), [&] { return srun.has_exited(); });
+    return {};
+  }
+
+  /// mpirun exits with its srun.
+  void end_daemons_srun() {
+    SpawnedProcess& launcher = launchers_.front();
+    if (options_.launcher == Launcher::kSlurm) {
+      end_srun(launcher.get_pid(), [&] { return launcher.has_exited(); });
+    } else if (const std::optional<pid_t> srun = find_child_process(launcher.get_pid(), "srun")) {
+      end_srun(*srun, [&] { return ::kill(*srun, 0) != 0; });
+    }
+  }
+
   /// Despite --no-kill, srun kills its whole step when its connection to one node is reset, as
-  /// after a reboot, and its helper process does so when srun dies. The tasks need neither of the
-  /// two.
-  void end_srun() {
-    SpawnedProcess& srun = launchers_.front();
-    const std::vector<Address> addresses = find_listening_addresses(srun.get_pid());
-    srun.kill_group();
-    srun_ports_ = ReservedPorts(addresses);
+  /// after a reboot, and at SIGTERM. Its helper process does so when srun dies. The tasks need
+  /// neither of the two, which form `process_group`.
+  void end_srun(pid_t process_group, absl::FunctionRef<bool()> has_exited) {
+    const std::vector<Address> addresses = find_listening_addresses(process_group);
+    // No member may see the death of the other.
+    for (const int number : {SIGSTOP, SIGKILL}) ::kill(-process_group, number);
+    poll_until(has_exited, kLauncherExitTimeout);
+    srun_ports_.emplace_back(addresses);
   }
 
   /// Has Slurm end the daemons that the teardown has not reached.
@@ -166,7 +204,7 @@ class MonitorProcess {
       const int descriptor = wait_for_input({signals_.get_descriptor(), owner_.get_descriptor()},
                                             get_steady_time() + kLauncherPollInterval);
       if (descriptor < 0) {
-        srun_ports_.close_connections();
+        std::ranges::for_each(srun_ports_, &ReservedPorts::close_connections);
         if (is_plan_orphaned()) report_owner_exit();
       } else if (descriptor == signals_.get_descriptor()) {
         signals_.take_signal();
@@ -252,7 +290,7 @@ class MonitorProcess {
   std::vector<SpawnedProcess> launchers_;
   std::optional<StoreAccess> launched_store_;
   std::string slurm_step_id_;  ///< Is set if the step runs without its srun.
-  ReservedPorts srun_ports_;
+  std::vector<ReservedPorts> srun_ports_;
   OwnerExitPolicy policy_;
   TimePoint next_search_time_;
   TimePoint next_report_time_;

@@ -23,6 +23,18 @@ bool has_exited(pid_t pid) {
   return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).empty();
 }
 
+/// Returns whether `pid` has a pending SIGKILL and sleeps uninterruptibly, as in a hung file
+/// system.
+bool is_unkillable(pid_t pid) {
+  const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/status", pid));
+  if (!text || text->find("\nState:\tD") == std::string::npos) return false;
+  constexpr std::string_view kPendingField = "\nShdPnd:";
+  const size_t index = text->find(kPendingField);
+  if (index == std::string::npos) return false;
+  const uint64_t pending = std::strtoull(&(*text)[index + kPendingField.size()], nullptr, 16);
+  return (pending & (uint64_t{1} << (SIGKILL - 1))) != 0;
+}
+
 std::vector<pid_t> signal_slot_holders(const StateDirectory& state, int signal_number) {
   std::vector<pid_t> holders = state.find_slot_holders();
   for (const pid_t pid : holders) ::kill(pid, signal_number);
@@ -77,6 +89,7 @@ UnconfirmedRanks tear_down_store(const StateDirectory& state,
                                  const std::filesystem::path& state_directory,
                                  TearDownNode request) {
   std::vector<pid_t> processes = signal_slot_holders(state, SIGCONT);
+  std::erase_if(processes, is_unkillable);  // The cleanup process outlives them.
   UnconfirmedRanks ranks;
   if (Result<StoreAccess> store = load_store(state_directory)) {
     ranks.silent_ranks = tear_down_nodes(*store, request);

@@ -35,6 +35,7 @@ void OwnerFailureDetector::record_heartbeat() {
   silent_tick_count_ = 0;
   idle_tick_count_ = 0;
   is_owner_node_removed_ = false;
+  have_workers_ended_ = false;
 }
 
 void OwnerFailureDetector::record_tick() {
@@ -44,6 +45,8 @@ void OwnerFailureDetector::record_tick() {
 
 void OwnerFailureDetector::record_event(JobEvent event, TimePoint now, const EndingPolicy& policy) {
   if (event == JobEvent::kOwnerNodeRemoved) is_owner_node_removed_ = true;
+  if (event == JobEvent::kWorkersRunning) have_workers_ended_ = false;
+  if (event == JobEvent::kWorkersEnded) have_workers_ended_ = true;
   if (event == JobEvent::kOwnerExited && !exit_time_) exit_time_ = now;
   if (event != JobEvent::kTerminationSignal) return;
   // A repeated signal does not extend a grace period in progress.
@@ -69,6 +72,7 @@ std::optional<EndingCause> OwnerFailureDetector::find_ending_cause(
   }
   if (exit_time_ && now >= *exit_time_ + kSignalDelay) return EndingCause::kOwnerExited;
   if (is_owner_node_removed_) return EndingCause::kOwnerNodeRemoved;
+  if (!have_workers_ended_) return std::nullopt;
   const size_t tick_count =
       is_bug_planted("plan_ignores_client_io") ? silent_tick_count_ : idle_tick_count_;
   if (kTickInterval * tick_count < Duration(policy.owner_timeout_ns)) return std::nullopt;

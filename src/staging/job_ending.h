@@ -29,6 +29,7 @@ struct EndingPolicy {
   std::string output_path;  ///< The regular file that is the owner's standard error, or empty.
   std::vector<std::string> staged_paths;  ///< The store paths of all transfers.
   bool has_checkpoint = false;
+  std::string owner_host_name;
 };
 
 /// What processes outside the data process observe.
@@ -36,13 +37,17 @@ enum class JobEvent : uint8_t {
   kTerminationSignal,  ///< This node's supervisor has received one.
   kOwnerExited,        ///< The launch monitor has seen the exit.
   kOwnerNodeRemoved,   ///< The scheduler has removed the owner's node from the job.
+  kWorkersRunning,     ///< A member on another host than the owner's may have a worker.
+  kWorkersEnded,       ///< All of those members have answered that they have none.
 };
 
 enum class EndingCause : uint8_t { kTerminated, kOwnerExited, kOwnerNodeRemoved, kOwnerTimeout };
 
-/// Asks the supervisor whether the scheduler has removed the owner's node from `job`.
+/// Asks the supervisor whether the scheduler has removed the owner's node from `job`, and
+/// whether workers are running on other hosts than `owner_host_name`.
 struct OwnerNodeQuery {
   SlurmJob job;
+  std::string owner_host_name;
 };
 
 /// Tells the supervisor to write to the job's output, and then to end the job if one is named. It
@@ -89,6 +94,7 @@ class OwnerFailureDetector {
   std::optional<TimePoint> exit_time_;
   std::optional<TimePoint> signal_time_;
   bool is_owner_node_removed_ = false;
+  bool have_workers_ended_ = false;
 };
 
 }  // namespace mayfly

@@ -162,7 +162,7 @@ Task<> PlanGuard::inspect_silent_owner() {
   const EndingPolicy& policy = state_.ending_policy;
   if (detector_.get_silent_tick_count() % kSchedulerQueryTickCount ==
       OwnerFailureDetector::kSuspicionTickCount) {
-    environment_.notify_supervisor(OwnerNodeQuery{policy.slurm_job});
+    environment_.notify_supervisor(OwnerNodeQuery{policy.slurm_job, policy.owner_host_name});
   }
   const auto cause = detector_.find_ending_cause(environment_.executor.get_time(), policy);
   if (!cause) co_return;

@@ -1,6 +1,5 @@
 """A pause, partition or power loss of the host of `mayfly run`, under real Slurm."""
 
-import contextlib
 import time
 
 import pytest
@@ -191,16 +190,17 @@ def test_finished_job_is_not_requeued_if_the_batch_host_dies_in_the_stage_out(st
     assert (slurm.shared_directory / "results/volume").stat().st_size == 20 << 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="--silence-timeout ends the job of a paused host while workers compute")
-def test_computing_workers_outlast_a_silence_longer_than_the_timeout(start_slurm):
+@pytest.mark.parametrize("prefix", ["", "exec env --unset MAYFLY_ROOT"],
+                         ids=["with_root", "without_root"])
+def test_computing_workers_outlast_a_silence_longer_than_the_timeout(start_slurm, prefix):
     slurm = start_slurm(4)
-    job = start_job(slurm, "--silence-timeout 8s",
-                    worker="mkdir $MAYFLY_ROOT/results; echo >> ~/progress; sleep 600")
+    job = start_job(slurm, "--silence-timeout 8s", worker=f"""mkdir $MAYFLY_ROOT/results
+        {prefix} sh -c 'echo >> ~/progress; until [ -e stop ]; do sleep 0.2; done'""")
     slurm.pause_node("node0")
-    with contextlib.suppress(AssertionError):
-        wait_until(lambda: job.get_field("JobState") != "RUNNING", 120, poll_seconds=0.2)
+    time.sleep(45)  # The timeout, and several queries for workers.
     assert job.get_field("JobState") == "RUNNING"
+    (slurm.shared_directory / "stop").touch()
+    wait_until(lambda: job.get_field("JobState") != "RUNNING", 120, poll_seconds=0.2)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no daemon is left to end the job")

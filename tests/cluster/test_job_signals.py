@@ -234,8 +234,6 @@ def test_teardown_spares_a_batch_script_that_has_the_root_variable(start_slurm):
 
 
 @needs_freezer
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the step ends with Open MPI's daemons, and Slurm kills its processes")
 def test_checkpoints_are_published_after_scancel_with_the_mpi_launcher(start_slurm):
     slurm = start_slurm(3, KillWait=30, ProctrackType="proctrack/cgroup")
     job = submit_workers(slurm, f"exec {RUN_IN_SLURM} --launcher mpi -- srun --overlap bash worker")

@@ -85,8 +85,7 @@ def test_node_that_was_paused_during_all_restarts_learns_of_them(store, daemons)
         wait_for_exit(supervisor)
 
 
-@pytest.mark.parametrize("are_others_paused", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the running nodes can refuse the bring-up"))])
+@pytest.mark.parametrize("are_others_paused", [False, True])
 def test_restarted_ranks_without_state_form_no_second_store(store, daemons, are_others_paused):
     def spawn_rank(rank):
         state = ["--state-dir", store.directory / f"state-{rank}"] * (rank < 2)
@@ -105,6 +104,48 @@ def test_restarted_ranks_without_state_form_no_second_store(store, daemons, are_
     first, _ = spawn_rank(0), spawn_rank(1)
     assert "the store is already running" in first.stderr.readline()
     wait_for_exit(first, 1)
+
+
+def test_stale_running_marker_requires_all_ranks_and_ends_with_the_store(store, daemons):
+    def list_markers():
+        return list(store.directory.parent.glob("secret.*.running"))
+
+    def start_and_end_store():
+        supervisors = [daemons.spawn_rank(rank, "--min-nodes=2") for rank in range(4)]
+        for supervisor in supervisors:
+            wait_until_ready(supervisor)
+        (marker,) = list_markers()
+        store.run_cli("down")
+        for supervisor in supervisors:
+            wait_for_exit(supervisor)
+        assert not list_markers()
+        return marker
+
+    wait_for_exit(daemons.spawn_rank(0, "--min-nodes=2", "--deadline=1s"), 1)
+    assert not list_markers()
+    marker = start_and_end_store()
+    marker.touch()
+    supervisors = [daemons.spawn_rank(rank, "--min-nodes=2", "--deadline=4s") for rank in range(3)]
+    errors = [wait_for_exit(supervisor, 1).stderr for supervisor in supervisors]
+    assert f"--min-nodes does not apply: {marker}" in errors[0]
+    start_and_end_store()
+
+
+def test_rank_0_without_state_joins_through_a_live_node(store, daemons):
+    state_directory = store.directory / "state-0"
+    supervisors = [daemons.spawn_rank(rank, *["--state-dir", state_directory] * (rank == 0))
+                   for rank in range(4)]
+    for supervisor in supervisors:
+        wait_until_ready(supervisor)
+    (store.get_mounts()[1] / "file").write_text("saved")
+    (state_directory / "store.nodes").unlink()
+    supervisors[0].kill()
+    wait_until(lambda: not state_directory.exists())
+    store.wait_until_protected(3)
+    address = store.get_status()["nodes"][1]["address"]
+    wait_until_ready(daemons.spawn_rank(0, "--state-dir", state_directory, "--rendezvous", address))
+    store.wait_until_protected(4)
+    assert (store.get_mounts()[0] / "file").read_text() == "saved"
 
 
 def test_ranks_with_different_shared_options_are_refused(daemons):

@@ -121,8 +121,6 @@ def test_documented_limit_on_open_files_suffices(store):
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the cleanup waits 26 s for supervisors that SIGKILL cannot end")
 def test_bring_up_with_a_hung_disk_fails_soon_after_the_deadline(store, log_disk):
     log_disk.block_writes()
     process = store.spawn_cli("up", *store.get_options(2), "--disk-dir", log_disk.directory,

@@ -1,14 +1,17 @@
 """With --min-nodes, bring-up excludes bad ranks, names them, and the store works without them."""
 
+import fcntl
 import os
 import signal
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 
 from support.manual_daemons import wait_until_ready
 from support.store import wait_for_exit
-from support.system import wait_until
+from support.system import find_processes, signal_processes, wait_until
 from test_bring_up import assert_mounts_share_files, fail_bring_up, install_faulty_mpirun
 
 
@@ -85,12 +88,92 @@ def test_rank_that_hangs_or_crashes_is_excluded_and_can_join_later(store, daemon
     assert (store.get_mounts()[2] / "file").read_text() == "shared"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="nothing blocks the mount directory of an excluded node")
 def test_mount_directory_of_an_excluded_node_fails(store, daemons, tmp_path):
     supervisors = [daemons.spawn_rank(rank, "--min-nodes=3") for rank in range(3)]
-    excluded = daemons.spawn_rank(3, "--min-nodes=3", "--disk-dir=/proc/missing", "--mount",
-                                  tmp_path / "mount")
-    supervisors[0].stderr.readline()
+    options = ["--min-nodes=3", "--mount", tmp_path / "mount"]
+    excluded = daemons.spawn_rank(3, *options, "--disk-dir=/proc/missing")
+    wait_until_ready(supervisors[0])
     excluded.wait(60)
-    assert subprocess.run(["mkdir", "--parents", tmp_path / "mount/results"]).returncode != 0
+    command = ["mkdir", "--parents", tmp_path / "mount/results"]
+    assert subprocess.run(command, timeout=60).returncode != 0
+
+    wait_until_ready(daemons.spawn_rank(3, *options))
+    store.wait_until_protected(4)
+    subprocess.run(command, timeout=60, check=True)
+    assert (store.get_mounts()[0] / "results").is_dir()
+
+
+WORKER_ON_NODE2 = """srun --overlap --nodes 1 --ntasks 1 --nodelist node2 \\
+    sh -c 'mkdir -p $MAYFLY_ROOT/results; echo mkdir status $?'"""
+
+
+def assert_nothing_left_in_slurm(slurm):
+    wait_until(lambda: not slurm.find_leftovers(), 60)
+    for host in slurm.hosts.values():
+        wait_until(lambda: not any(host.get_external_path("/tmp").glob("mayfly*")), 60)
+
+
+@pytest.mark.parametrize("options", [
+    "--min-nodes 2 --disk 256M --disk-dir /tmp/disk",
+    "--min-nodes 2 --launcher-arg=sh --launcher-arg=start",
+    "--nodes 2",
+    "--nodes 2 --launcher mpi",
+], ids=["failed_check", "missing_rank", "smaller_store", "smaller_mpi_store"])
+def test_worker_on_a_slurm_node_without_a_mount_gets_an_error(start_slurm, options):
+    slurm = start_slurm(3)
+    slurm.run_as_user("touch", "/tmp/disk", node_name="node2")
+    (slurm.shared_directory / "start").write_text('[ $SLURMD_NODENAME = node2 ] || exec "$@"')
+    job = slurm.submit_job("--nodes=3", script=f"""
+        exec mayfly run --interface eth0 --memory 128M --disk 0 --no-preload {options} -- \\
+          {WORKER_ON_NODE2}""")
+    assert job.wait_for_end() == "COMPLETED"
+    assert "mkdir status 1" in job.read_output()
+    assert_nothing_left_in_slurm(slurm)
+
+
+def submit_job_without_block(slurm, options=""):
+    """A file in place of its state directory keeps node2 from both the store and the block."""
+    slurm.run_as_user("touch", "/tmp/state", node_name="node2")
+    job = slurm.submit_job("--nodes=3", script=f"""
+        exec mayfly run --interface eth0 --memory 128M --disk 0 --min-nodes 2 {options} \\
+          --state-dir /tmp/state --mount /tmp/mount -- {WORKER_ON_NODE2}""")
+    job.wait_for_end()
+    if "excluded rank 2" not in job.read_output():
+        pytest.fail("bring-up did not exclude rank 2")
+    return job
+
+
+def test_preloaded_worker_does_not_start_on_a_node_without_a_block(start_slurm):
+    job = submit_job_without_block(start_slurm(3))
+    assert "sh is not started on node2" in job.read_output()
+    assert job.get_field("ExitCode") == "125:0"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="no process of Mayfly precedes a worker without the preload library")
+def test_plain_worker_gets_an_error_on_a_node_without_a_block(start_slurm):
+    job = submit_job_without_block(start_slurm(3), "--no-preload")
+    assert "mkdir status 0" not in job.read_output()
+
+
+@pytest.mark.parametrize("hung_rank", [1, 2])
+def test_rank_that_hangs_in_the_ready_check_is_excluded_alone(store, daemons, tmp_path, hung_rank):
+    options = ["--min-nodes=2", "--deadline=60s"]
+    (tmp_path / "mount").mkdir()
+    descriptor = os.open(tmp_path / "mount", os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)  # Rank 3 cannot mount, so no ready check begins.
+    supervisors = [daemons.spawn_rank(rank, *options) for rank in range(3)]
+    supervisors.append(daemons.spawn_rank(3, *options, "--mount", tmp_path / "mount"))
+    victim = supervisors.pop(hung_rank)
+    wait_until(lambda: list(find_processes(store.directory).values()).count("mayfly-data") == 3)
+    time.sleep(1)  # If the victim has not yet reported its start, it hangs in the earlier phase.
+    children = Path(f"/proc/{victim.pid}/task/{victim.pid}/children").read_text().split()
+    pids = [victim.pid, *map(int, children)]
+    signal_processes(pids, signal.SIGSTOP)
+    os.close(descriptor)
+    try:
+        for supervisor in supervisors:
+            wait_until_ready(supervisor)
+        assert_ready_without(store, [hung_rank])
+    finally:
+        signal_processes(pids, signal.SIGKILL)

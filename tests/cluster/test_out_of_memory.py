@@ -77,9 +77,10 @@ def test_kernel_kills_workers():
     run_pytest_in_guest(GUEST_TESTS_DIRECTORY / "guest_out_of_memory.py")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the scan runs only every 0.1 s")
-def test_tasks_are_raised_from_their_start(start_slurm):
+@pytest.mark.parametrize("option", ["", pytest.param("--no-preload", marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="the scan runs only every 0.1 s"))])
+def test_tasks_are_raised_from_their_start(start_slurm, option):
     job = start_slurm(2).submit_job("--nodes=2", script=f"""
-        mayfly run {STORE_OPTIONS} -- srun --overlap cat /proc/self/oom_score_adj""")
+        mayfly run {STORE_OPTIONS} {option} -- srun --overlap cat /proc/self/oom_score_adj""")
     job.wait_for_end()
     assert job.read_output().startswith("1000\n1000\n")

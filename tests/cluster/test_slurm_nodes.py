@@ -142,3 +142,12 @@ def test_store_of_the_mpi_launcher_survives_the_removal_of_a_node(start_slurm):
     assert "mayfly-data" in slurm.hosts["node1"].find_processes().values()
     (slurm.shared_directory / "proceed").touch()
     assert_job_completes(slurm, job)
+
+
+def test_mpi_launcher_leaves_the_cores_to_the_steps_of_workers(start_slurm):
+    slurm = start_slurm(3)
+    job = slurm.submit_job("--nodes=3", "--exclusive", script="""
+        exec mayfly run --launcher mpi --interface eth0 --memory 128M --disk 0 -- \
+          srun --immediate=30 --ntasks 12 sh -c 'touch $MAYFLY_ROOT/$SLURM_PROCID'""")
+    assert job.wait_for_end() == "COMPLETED"
+    wait_until(lambda: not slurm.find_leftovers(), 60)

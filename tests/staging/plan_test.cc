@@ -158,6 +158,17 @@ TEST_F(PlanTest, WaitsForWorkersOfSilentOwnerAndThenCancelsJob) {
   EXPECT_THAT(get_ending_notice().message, testing::EndsWith("discarded: \"/scratch\"\n"));
 }
 
+TEST_F(PlanTest, WaitsForConfirmationThatIdleWorkersHaveEnded) {
+  set_worker_event(std::nullopt);
+  get_nodes().crash_node({0});
+  get_simulation().run_for(2 * kOwnerTimeout);
+  set_worker_event(JobEvent::kWorkersRunning);
+  get_simulation().run_for(2 * kOwnerTimeout);
+  expect_plan_has_not_run();
+  set_worker_event(JobEvent::kWorkersEnded);
+  expect_plan_runs();
+}
+
 TEST_F(PlanTest, EndsStoreUnderWorkersIfClientIoIsIgnored) {
   planted_bug = "plan_ignores_client_io";
   get_nodes().crash_node({0});

@@ -84,7 +84,12 @@ std::shared_ptr<void> StagingCluster::attach_services(SimulatedNode& node) {
       .memory_bytes = kStagingBytes,
       .on_plan_finished = [this, id = node.get_id()] { finished_nodes_.insert(id); },
       .notify_supervisor =
-          [this](SupervisorNotice notice) { notices_.push_back(std::move(notice)); },
+          [this](SupervisorNotice notice) {
+            if (std::holds_alternative<OwnerNodeQuery>(notice) && worker_event_) {
+              report_job_event(*worker_event_);
+            }
+            notices_.push_back(std::move(notice));
+          },
       .get_application_io_count =
           [&node] { return node.get_stack().get_counters().application_io_count; },
       .host_name = fmt::format("host{}", node.get_id())});

@@ -51,6 +51,9 @@ class StagingCluster {
   /// Reports `event` to every live node.
   void report_job_event(JobEvent event);
 
+  /// Sets the supervisors' answer to an `OwnerNodeQuery`; without a value they do not answer.
+  void set_worker_event(std::optional<JobEvent> event) { worker_event_ = event; }
+
   TreeEntry make_random_file(uint64_t size);
 
   /// Calls through the channel run the simulation.
@@ -101,6 +104,7 @@ class StagingCluster {
   std::function<Status(NodeId)> check_mount_ = [](NodeId) { return Status(); };
   std::set<NodeId> finished_nodes_;
   std::vector<SupervisorNotice> notices_;
+  std::optional<JobEvent> worker_event_ = JobEvent::kWorkersEnded;
   std::map<NodeId, FileSystem*> file_systems_;  ///< Those of applications.
   SimulatedCluster nodes_;
 };

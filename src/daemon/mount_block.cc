@@ -1,0 +1,38 @@
+#include "daemon/mount_block.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "staging/paths.h"
+
+namespace mayfly {
+namespace {
+
+constexpr Duration kStoreEndPollInterval = 500ms;
+
+}  // namespace
+
+Result<bool> block_mount_directory(StateDirectory& state, const StoreAccess& store,
+                                   const std::filesystem::path& directory) {
+  const auto uses_directory = [&](const NodeDescription& node) {
+    return is_path_within(node.mount, directory.string());
+  };
+  if (std::ranges::any_of(store.get_local_nodes(), uses_directory)) return false;
+  RETURN_IF_ERROR(state.save_store(store));
+  const Result<FileDescriptor> claim = state.get_cleanup_list().block_directory(directory);
+  // An excluded daemon and the launch monitor's task may block one directory at the same time.
+  if (!claim && !is_abandoned_mount(directory)) return claim.get_error();
+  state.abandon();
+  return true;
+}
+
+void wait_for_store_removal(const std::filesystem::path& state_directory) {
+  while (true) {
+    const Result<StoreAccess> store = load_store(state_directory);
+    if (!store || have_most_nodes_exited(find_running_store(*store))) break;
+    std::this_thread::sleep_for(kStoreEndPollInterval);
+  }
+  std::ignore = StateDirectory::open(state_directory);  // Closing it removes the files.
+}
+
+}  // namespace mayfly

@@ -1,0 +1,65 @@
+#include "launcher/slurm_tasks.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "daemon/launcher_loss.h"
+#include "daemon/mount_block.h"
+
+namespace mayfly {
+namespace {
+
+constexpr ControlTimeouts kDescriptionTimeouts{.connect = 10s};
+
+/// Returns whether it has blocked `mount`.
+Result<bool> block_unless_mounted(const std::filesystem::path& state_directory,
+                                  const std::filesystem::path& mount,
+                                  const std::string& supervisor) {
+  ASSIGN_OR_RETURN(const Address address, parse_address(supervisor));
+  ASSIGN_OR_RETURN(const Secret secret, Secret::take_from_environment(kSecretVariable));
+  ASSIGN_OR_RETURN(StoreDescription description,
+                   call_server(address, secret, DescribeStore{}, kDescriptionTimeouts));
+  const StoreAccess store{secret, std::move(description.nodes)};
+  if (!store.get_local_nodes().empty()) return false;
+  ASSIGN_OR_RETURN(const auto state, StateDirectory::acquire(state_directory, kMountBlockSlot));
+  return block_mount_directory(*state, store, mount);
+}
+
+Status block_mount(const std::filesystem::path& state_directory, const std::filesystem::path& mount,
+                   const std::string& supervisor) {
+  const TerminationSignals signals;  // Workers outlive them for the grace period.
+  ASSIGN_OR_RETURN(const bool is_blocked, block_unless_mounted(state_directory, mount, supervisor));
+  ::dprintf(STDOUT_FILENO, "%s\n", kMountBlockConfirmation);
+  if (is_blocked) wait_for_store_removal(state_directory);
+  return {};
+}
+
+Status hold_step(const CommandLine& command) {
+  if (get_variable("SLURM_STEP_ID").empty()) execute_program(command);  // Started by ssh.
+  ::setenv(kHeldStepVariable, "1", 1);
+  const TerminationSignals signals;
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  ASSIGN_OR_RETURN(const SpawnedProcess daemon, SpawnedProcess::start(command));
+  int daemon_status = 0;
+  for (int status = 0; const pid_t pid = TEMP_FAILURE_RETRY(::wait(&status));) {
+    if (pid < 0) break;
+    if (pid == daemon.get_pid()) daemon_status = status;
+  }
+  if (daemon_status == 0) return {};
+  return make_error(ECHILD, "{} ended with the wait status {}", command.front(), daemon_status);
+}
+
+}  // namespace
+
+Status run_slurm_task(const CommandLine& words) {
+  if (words.size() == 4 && words[0] == kBlockMountTask) {
+    return block_mount(words[1], words[2], words[3]);
+  }
+  if (words.size() > 1 && words[0] == kHoldStepTask) {
+    return hold_step({words.begin() + 1, words.end()});
+  }
+  return make_error(EINVAL, "unknown task '{}'", fmt::join(words, " "));
+}
+
+}  // namespace mayfly
