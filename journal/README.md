@@ -11,23 +11,19 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Empty markers are ambiguous](bugs/checkpoint-empty-markers.md)
 - [Without a declared marker, generations can be mixed or missed](bugs/checkpoint-inferred-generations.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
-- [A process that polls the marker can begin the next generation before the cut](bugs/checkpoint-marker-visible-before-cut.md)
+- [A process that polls for the existence of a marker that stays open can overtake it](bugs/checkpoint-long-open-marker-is-overtaken.md)
 - [A part that stays open after the marker can count as a log](bugs/checkpoint-open-part-counts-as-log.md)
-- [Three decisions still compare wall clocks](bugs/checkpoint-remaining-clock-comparisons.md)
-- [A commit lacks a result that is deleted before its first precopy is complete](bugs/checkpoint-result-deleted-before-its-precopy.md)
-- [A restart can publish a `_SUCCESS` file before the parts that preceded it](bugs/checkpoint-success-file-precedes-parts.md)
+- [A restart can publish a `_SUCCESS` file beside an earlier version of a part](bugs/checkpoint-success-file-precedes-rewritten-part.md)
 
 ### Client
 
 - [A sanitized program with its own default options does not start if the job replaces `ASAN_OPTIONS`](bugs/client-asan-link-order.md)
 - [A node that dies just after the close of a duplicate leaves a half file that can get its name](bugs/client-close-of-duplicate.md)
-- [An invalid buffer or path raised `SIGSEGV`, not `EFAULT`](bugs/client-invalid-address.md)
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
 
 ### Core
 
-- [A shard with a corrupt block keeps one copy after a silent death](bugs/core-corrupt-block-delays-reprotection.md)
 - [With two members, one silent death during a change of the members stops the store](bugs/core-death-during-change-of-two.md)
 - [The store stops for good when a majority of its voters dies](bugs/core-majority-of-voters-lost.md)
 - [Stalled writes and peers take memory outside `--memory`](bugs/core-memory-outside-the-limit.md)
@@ -37,7 +33,6 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
 - [The last two members, or a sole survivor, show changes of names that are later reverted](bugs/core-separated-members-disagree.md)
-- [Two of 30,000 simulator seeds fail](bugs/core-simulator-seeds-unexplained.md)
 - [Writes that wait for an unavailable shard block their node's other writes](bugs/core-stalled-writes-hold-memory.md)
 
 ### Mount
@@ -50,13 +45,15 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`fallocate` succeeds without reserving space](bugs/mount-fallocate-reserves-nothing.md)
 - [A lock with `SEEK_END` uses the size that its node last saw](bugs/mount-lock-from-end-uses-old-size.md)
 - [After another node moves a directory, `..` and `getcwd` can be wrong](bugs/mount-moved-directory-keeps-parent.md)
+- [Before Linux 6.16, another node can miss stores that follow the `close`](bugs/mount-munmap-does-not-wait.md)
 - [`fstat` of an `O_PATH` descriptor, or of an old FIFO, gives `ESTALE` after the unlink](bugs/mount-path-descriptor-is-stale.md)
-- [One pause loses an open file that another node unlinks meanwhile, or a temporary file in a full store](bugs/mount-pause-loses-unlinked-file.md)
 - [Bytes that `O_DIRECT` or `process_vm_writev` puts into a mapping vanish if its page is dropped meanwhile](bugs/mount-pinned-pages-dropped.md)
-- [Without the preload library, `RWF_APPEND` overwrites another node's appends, and `RWF_NOAPPEND` is ignored](bugs/mount-rwf-append-ignored.md)
+- [A failed direct write truncated the file to the size that its node last saw](bugs/mount-refused-write-truncates-file.md)
+- [Where `/proc` does not show the call, `RWF_APPEND` overwrites another node's appends, and `RWF_NOAPPEND` is ignored](bugs/mount-rwf-append-ignored.md)
+- [`readdir` after `seekdir` gives `EINVAL` if earlier entries have changed](bugs/mount-seekdir-fails-after-change.md)
 - [`sendfile`, `splice`, `copy_file_range` and mappings of an open file miss another node's `close`](bugs/mount-sendfile-and-mappings-are-stale.md)
 - [Programs that use a mapping as shared memory across nodes, under shared `flock` locks, lose updates](bugs/mount-shared-memory-under-flock.md)
-- [Without the preload library, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`](bugs/mount-split-appends-are-torn.md)
+- [Where `/proc` hides the call, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`](bugs/mount-split-appends-are-torn.md)
 - [A store of the value that an outdated mapped page already holds is dropped](bugs/mount-store-equals-outdated-byte.md)
 - [Continuous truncates on one node starve a writer on another until its I/O timeout](bugs/mount-truncates-starve-remote-writer.md)
 - [In the cached mode from Linux 6.17, an extending `pwrite` is stored as zeros if its page is written back meanwhile](bugs/mount-writeback-zeroes-extending-write.md)
@@ -93,6 +90,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Checkpoint
 
 - [Two alternating markers beside an open log were never committed](bugs/checkpoint-alternating-markers-never-commit.md)
+- [A marker is committed with old parts whose new contents are still buffered or mapped](bugs/checkpoint-buffered-parts-keep-old-generation.md)
 - [A busy log blocked every commit under a declared marker](bugs/checkpoint-busy-log-blocks-marker.md)
 - [A clock that was 20 ms ahead hid the marker](bugs/checkpoint-clock-offset-hides-marker.md)
 - [A leader with a fast clock made old precopies supersede new ones](bugs/checkpoint-clock-offset-recovers-old-result.md)
@@ -101,6 +99,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Results of the last commit were removed when the program deleted them later](bugs/checkpoint-committed-results-are-swept.md)
 - [A worker's crash in a resumed job committed half a file over the only checkpoint](bugs/checkpoint-crashed-worker-commits-half-generation.md)
 - [The new file of a dead writer prevented the last commit](bugs/checkpoint-dead-log-writer-blocks-last-commit.md)
+- [100 nested new directories prevent the commit and every restart](bugs/checkpoint-deep-tree-blocks-restart.md)
 - [Of two attempts that appended equal records to a result, one record was lost](bugs/checkpoint-equal-append-is-dropped.md)
 - [A node's death ended a half generation, or hid a whole one](bugs/checkpoint-eviction-changes-newest-file.md)
 - [The daemons requeued a finished job whose batch host died during the final stage-out](bugs/checkpoint-finished-job-requeued.md)
@@ -112,26 +111,40 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A new hard link could take the precopy of another name of its file](bugs/checkpoint-hard-link-takes-precopy.md)
 - [The commit of a busy directory had states that never existed](bugs/checkpoint-instant-is-not-an-instant.md)
 - [A restart that was killed midway could not be repeated](bugs/checkpoint-killed-restart-is-not-repeatable.md)
+- [A part that is closed and renamed after the marker is committed under its temporary name](bugs/checkpoint-late-part-keeps-temporary-name.md)
 - [A symlink that was replaced during each copy prevented every commit](bugs/checkpoint-latest-link-starves-commits.md)
 - [A race took a marker for a log](bugs/checkpoint-marker-taken-for-log.md)
+- [A process that polls the marker can begin the next generation before the cut](bugs/checkpoint-marker-visible-before-cut.md)
 - [A failover could make the drain forget an inferred marker](bugs/checkpoint-missed-marker-is-forgotten.md)
+- [Renaming a backup directory commits a half-written generation](bugs/checkpoint-moved-backup-completes-generation.md)
 - [On NFS, a deposed leader could remove a file of a later commit](bugs/checkpoint-nfs-removal-bypasses-fence.md)
 - [A restart gave a half-written, open result its name without a warning](bugs/checkpoint-open-result-is-published.md)
 - [`..` in `ARCHIVE_DIR` prevented a restart, or made its report fail](bugs/checkpoint-parent-components-in-paths.md)
+- [A resumed job's report omits what `mayfly recover --report` has published](bugs/checkpoint-recovery-report-is-not-carried.md)
+- [Three decisions still compare wall clocks](bugs/checkpoint-remaining-clock-comparisons.md)
 - [Deleting the old parts committed the marker alone](bugs/checkpoint-removal-commits-bare-marker.md)
+- [A half part that is unlinked after the marker is committed](bugs/checkpoint-removed-open-part-is-committed.md)
 - [A marker that got its name by a rename was never the newest file](bugs/checkpoint-renamed-marker-is-not-newest.md)
 - [A `--report` in the checkpoint's `ARCHIVE_DIR` prevented every restart](bugs/checkpoint-report-in-checkpoint-directory.md)
 - [A resumed job's report omitted earlier attempts, and verified](bugs/checkpoint-report-omits-earlier-attempts.md)
 - [A requeued job took over the checkpoint of another, suspended job](bugs/checkpoint-requeued-job-ignores-other-job.md)
 - [After SIGTERM, the restart did not name a synced result that the commit lacked](bugs/checkpoint-restart-hides-missing-result.md)
 - [A restored log that was appended to after the marker hid it](bugs/checkpoint-restored-log-hides-marker.md)
+- [No resumed attempt commits if each keeps its own log open](bugs/checkpoint-restored-log-is-sibling-part.md)
+- [A commit lacks a result that is deleted before its first precopy is complete](bugs/checkpoint-result-deleted-before-its-precopy.md)
+- [A resumed job that updates or touches a result destroys its earlier contents](bugs/checkpoint-resumed-update-destroys-result.md)
 - [A marker that was written twice no longer waited for an open part](bugs/checkpoint-rewritten-marker-skips-open-part.md)
 - [A second job was not refused while the first restored the checkpoint](bugs/checkpoint-second-job-not-refused.md)
+- [With a second marker, an open part is committed with half of the next generation](bugs/checkpoint-second-marker-admits-overwritten-part.md)
 - [Staged-in files below the checkpoint directory were never copied](bugs/checkpoint-staged-in-files-count-as-committed.md)
+- [A restart can publish a `_SUCCESS` file before the parts that preceded it](bugs/checkpoint-success-file-precedes-parts.md)
 - [A log that was synced before each checkpoint blocked all commits](bugs/checkpoint-synced-log-blocks-commits.md)
 - [A log with one unsynced record lost its synced records beside each declared marker](bugs/checkpoint-synced-log-keeps-old-version.md)
 - [Half a file of a terminated writer replaced the checkpoint if COMMAND exited with 0](bugs/checkpoint-terminated-writer-replaces-checkpoint.md)
 - [A resumed job that truncated its log never committed](bugs/checkpoint-truncated-log-blocks-resumed-job.md)
+- [An open status file that is truncated in each generation blocks all commits](bugs/checkpoint-truncated-status-file-blocks-commits.md)
+- [A cut that cannot be copied cancels the running commit](bugs/checkpoint-unreadable-cut-cancels-commit.md)
+- [A new marker that a failure closes unwritten commits half a generation](bugs/checkpoint-unwritten-marker-commits-half-generation.md)
 
 ### Client
 
@@ -149,6 +162,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`ftruncate` counted as synced, so an empty file replaced the archive's checkpoint](bugs/client-ftruncate-counts-as-synced.md)
 - [Half a file of a dead node got its final name and an `ok` line](bugs/client-half-file-of-dead-node.md)
 - [A watcher got no events for an open file whose original path no longer led to it](bugs/client-inotify-misses-open-files.md)
+- [An invalid buffer or path raised `SIGSEGV`, not `EFAULT`](bugs/client-invalid-address.md)
 - [The daemon read an invalid `bool` from a client's memory](bugs/client-invalid-bool.md)
 - [The kernel reported wrong names after a process's own `rename`, `unlink` or `rmdir`](bugs/client-kernel-names-stale.md)
 - [A killed writer's half file had no warning if it had synced and then forked](bugs/client-killed-writer-unmarked-after-fork.md)
@@ -195,9 +209,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [One blackholed TCP connection gave `EIO` on healthy nodes](bugs/core-blackholed-connection.md)
 - [Open files and listings took a daemon beyond `--memory`](bugs/core-clients-exceed-memory.md)
 - [Hundreds of concurrent directory moves gave `EIO` without a fault](bugs/core-concurrent-directory-moves.md)
+- [A shard with a corrupt block kept one copy after a silent death](bugs/core-corrupt-block-delays-reprotection.md)
 - [A disk that kept returning wrong bytes was never retired](bugs/core-corrupting-disk-not-retired.md)
 - [A crash beside a small node ended all writes](bugs/core-crash-beside-small-node-ends-writes.md)
 - [An empty store gave `ENOSPC`, a refused `link` took effect, and a backup moved without end](bugs/core-empty-store-enospc-and-endless-migration.md)
+- [An evicted node's reads over a bad link stalled the healthy nodes for a minute](bugs/core-evicted-reader-blocks-reply-memory.md)
 - [One disk filled early in a store that was 40% full, and applications got `ENOSPC`](bugs/core-full-disk-enospc.md)
 - [A daemon whose disk filled early exceeded `--memory`](bugs/core-full-disk-exceeds-memory.md)
 - [In a full store, rewriting a file in place gave `ENOSPC`](bugs/core-full-store-overwrite.md)
@@ -223,6 +239,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A file with many small holes gave `EIO`, and its shard could be neither re-protected nor merged](bugs/core-punched-file-unreadable.md)
 - [Renames to longer names took a daemon beyond `--memory`](bugs/core-renames-exceed-memory.md)
 - [After a rolling restart, the store gave `ENOSPC` at 62% full](bugs/core-rolling-restart-halves-capacity.md)
+- [Two of 30,000 simulator seeds failed](bugs/core-simulator-seeds-unexplained.md)
 - [With small files, a pass of the scrubber took far longer than 10 minutes](bugs/core-slow-scrub-of-small-files.md)
 - [A nearly full store stayed degraded although a node had space](bugs/core-stalled-reprotection-blocks-migrations.md)
 - [A throttled node stayed out for good after a short partition](bugs/core-starved-node-never-rejoins.md)
@@ -234,6 +251,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Mount
 
+- [Before Linux 6.6, a `read` with `O_APPEND` misses stores into a mapping](bugs/mount-append-descriptor-misses-stores.md)
+- [The requests of one AIO or `io_uring` append were stored in any order](bugs/mount-asynchronous-append-is-reordered.md)
 - [AIO reads into heap memory fail with `EINTR`](bugs/mount-asynchronous-read-gives-eintr.md)
 - [A successful `chown` does not change the ctime](bugs/mount-chown-keeps-ctime.md)
 - [A `close` moves the mtime back, or replaces one that another node has set](bugs/mount-close-reverts-mtime.md)
@@ -248,8 +267,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An `io_uring` read at the end of a file returns repeated bytes](bugs/mount-io-uring-repeats-short-read.md)
 - [`link` of an existing file gives `ENOENT`](bugs/mount-link-gives-enoent.md)
 - [A store into a mapped header overwrites another node's append with zeros after a truncate](bugs/mount-lower-size-leaves-zeroed-page.md)
+- [A renamed file gives `ESTALE` after a lookup of its old name](bugs/mount-new-name-gives-estale.md)
 - [After `ftruncate`, a node reads zeros for its own synced write](bugs/mount-own-write-reads-as-zeros.md)
 - [An acknowledged `pwrite` is replaced by the bytes that another node wrote before it](bugs/mount-patch-reverts-later-write.md)
+- [One pause lost an open file that another node unlinked meanwhile, or a temporary file in a full store](bugs/mount-pause-loses-unlinked-file.md)
 - [A hole that was punched beyond the end erases another node's later write](bugs/mount-punched-hole-zeroes-later-write.md)
 - [A descriptor with `O_RDONLY | O_TRUNC` reads end of file below another node's write](bugs/mount-read-only-truncating-open.md)
 - [A `read` that overlaps an extension or a truncate returns zeros that nobody wrote](bugs/mount-read-returns-padding.md)
@@ -258,11 +279,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A write that failed with `ENOSPC` stays readable on its node](bugs/mount-refused-write-stays-cached.md)
 - [The exit of a process with many open files blocks all reads on its node](bugs/mount-release-burst-deadlock.md)
 - [The same `rename` succeeds on several nodes](bugs/mount-rename-has-two-winners.md)
+- [`opendir` and `chmod` gave `ENOENT` for a directory that `rename` keeps replacing](bugs/mount-replaced-directory-is-absent.md)
 - [`ftruncate` or `fallocate` and a page read block each other after another node's truncate](bugs/mount-resize-waits-for-short-read.md)
 - [After `truncate`, `SEEK_END` gives the old size](bugs/mount-revalidation-undoes-truncate.md)
 - [After its own `ftruncate`, a process copies zeros from beyond the end](bugs/mount-sendfile-beyond-truncate.md)
 - [`sendfile` returns old bytes after a `read` has returned the new ones](bugs/mount-sendfile-stale-after-read.md)
 - [A new directory lacked its parent's setgid bit](bugs/mount-setgid-not-inherited.md)
+- [After a short `writev` on `O_APPEND`, the thread's next writes were dropped](bugs/mount-short-append-drops-next-writes.md)
 - [After `O_TRUNC` raced with a write, a node reads the file as empty](bugs/mount-short-read-after-truncating-open.md)
 - [An `O_RDWR` open gets a short file after a collision in the table of replied sizes](bugs/mount-size-table-collision.md)
 - [SQLite in WAL mode loses most committed rows when three nodes use short connections](bugs/mount-sqlite-wal-loses-commits.md)
@@ -276,10 +299,12 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`ftruncate` and the readers of a file block each other for 10 s or more](bugs/mount-truncate-stalls-readers.md)
 - [`open` with `O_TRUNC` succeeds, but the file keeps its length and contents](bugs/mount-truncating-open-restores-stores.md)
 - [A `pwrite` at the end of a shortened file is stored as zeros](bugs/mount-write-stored-as-zeros.md)
+- [A writeback extends a file again after `O_TRUNC`](bugs/mount-writeback-extends-truncated-file.md)
 - [The writeback of an earlier store replaces the mtime that `futimens` has set](bugs/mount-writeback-replaces-mtime.md)
 - [A writeback reverts an `O_DIRECT` write to other bytes of the page](bugs/mount-writeback-reverts-direct-write.md)
 - [A writeback reverts another node's `pwrite` to other bytes of the page](bugs/mount-writeback-reverts-remote-write.md)
 - [A writeback turns another node's closed append or `numpy.memmap` slab into zeros](bugs/mount-writeback-zeroes-remote-append.md)
+- [`stat` on a writing node ignored an earlier mtime that another node had set](bugs/mount-writer-ignores-remote-utime.md)
 
 ### Operation
 
@@ -406,6 +431,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Tests
 
 - [Tests that fork fail on one worker of a run, now and then](bugs/tests-forked-children-exit-with-1.md)
+- [A test's guest hangs at boot, now and then](bugs/tests-guest-hangs-at-boot.md)
+- [A fixture started daemons under the preload library, which failed with ThreadSanitizer](bugs/tests-preloaded-daemons-under-tsan.md)
 - [The full test run fails because its own steps starve each other](bugs/tests-starved-by-builds.md)
 
 ## Decisions and checks

@@ -74,9 +74,11 @@ Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, File
   if (change.mtime_ns && !change.size && !is_set(FUSE_SET_ATTR_MTIME_NOW)) {
     std::ignore = co_await page_cache_.write_back_locked_file(file);
   }
-  CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await (handle ? file_system_.truncate_file(*handle, change)
-                                       : file_system_.set_attributes(file, change)));
+  CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await (handle ? file_system_.truncate_file(*handle, change)
+                       : resolver_.use_pin_if_freed(caller, file,
+                                                    file_system_.set_attributes(file, change))));
   resolver_.get_retained_attributes().record_attributes(attributes);
   co_return attributes;
 }
@@ -153,7 +155,8 @@ Task<Result<OpenReply>> NamespaceOperations::open_directory(Caller caller, FileI
                                                             FileId parent) {
   // tar fails if the ctime moves while it reads a directory, so earlier changes must show now.
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await file_system_.collect_attributes(directory));
+                      co_await resolver_.use_pin_if_freed(
+                          caller, directory, file_system_.collect_attributes(directory)));
   CO_RETURN_IF_ERROR(check_permission(caller, attributes, R_OK));
   CO_ASSIGN_OR_RETURN(
       ClientCharge charge,

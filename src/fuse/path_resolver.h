@@ -36,6 +36,11 @@ class PathResolver {
   Task<Result<Attributes>> get_attributes(Caller caller, FileId file);
   Task<Result<std::string>> read_symlink(Caller caller, FileId file);
 
+  /// Awaits `query`. If `file` was freed after the repeated call of `caller` had looked it up,
+  /// returns the attributes of that lookup: the call then counts as having preceded the removal.
+  Task<Result<Attributes>> use_pin_if_freed(Caller caller, FileId file,
+                                            Task<Result<Attributes>> query);
+
   /// Applies `check_permission` to the current mode of `file`.
   Task<Status> check_access(Caller caller, FileId file, int access);
 
@@ -78,8 +83,6 @@ class PathResolver {
     PinnedInode pinned;
   };
 
-  Task<Result<Attributes>> use_pin_if_freed(Caller caller, FileId file,
-                                            Task<Result<Attributes>> query);
   Task<bool> is_rename_target(Caller caller, FileId directory, std::string name);
   Task<Result<PinnedInode>> pin_inode(Attributes attributes);
   Task<> close_handle(FileHandle handle);

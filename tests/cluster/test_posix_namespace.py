@@ -120,6 +120,21 @@ def test_path_never_fails_while_rename_replaces_it(directories, paths, file_type
         run_in_parallel(read_repeatedly, paths * 2)
 
 
+def test_directory_is_never_absent_while_rename_replaces_it(directories, paths):
+    paths[0].mkdir()
+
+    def replace_directory(node_index):
+        temporary = directories[node_index] / f"temporary-{node_index}"
+        temporary.mkdir()
+        temporary.rename(paths[node_index])
+
+    with repeat_in_background(lambda: replace_directory(0)):
+        with repeat_in_background(lambda: replace_directory(1)):
+            for _ in range(3000):
+                assert os.listdir(paths[2]) == []
+                paths[2].chmod(0o755)
+
+
 def test_listing_shows_each_stable_entry_once(directories):
     names = [f"stable-{index}" for index in range(3000)]
     run_in_parallel(lambda worker: [os.mknod(directories[worker] / name)
