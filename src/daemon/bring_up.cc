@@ -175,12 +175,33 @@ class BringUp {
   Status create_rendezvous(const Address& address) {
     if (is_first_rank()) claim_rendezvous_port();
     const int listener = is_first_rank() ? node_.supervisor_listener.socket.get() : -1;
-    ASSIGN_OR_RETURN(
-        rendezvous_,
-        Rendezvous::create({address, options_.rank, settings_.node_count,
-                            deadline_ - get_steady_time(), interrupt_descriptor_, min_node_count_},
-                           secret_, FileDescriptor(::fcntl(listener, F_DUPFD_CLOEXEC, 0))));
+    RendezvousOptions options{address,
+                              options_.rank,
+                              settings_.node_count,
+                              deadline_ - get_steady_time(),
+                              interrupt_descriptor_,
+                              min_node_count_};
+    if (min_node_count_ != 0) {
+      options.find_silent_ranks = std::bind_front(&BringUp::find_silent_ranks, this);
+    }
+    ASSIGN_OR_RETURN(rendezvous_,
+                     Rendezvous::create(options, secret_,
+                                        FileDescriptor(::fcntl(listener, F_DUPFD_CLOEXEC, 0))));
     return {};
+  }
+
+  /// Needs the node table.
+  std::vector<NodeId> find_silent_ranks(const std::vector<NodeId>& ranks) const {
+    std::vector<Address> addresses(ranks.size());
+    std::ranges::transform(ranks, addresses.begin(), [this](NodeId rank) {
+      return node_.store.nodes[rank.value].get_control_address();
+    });
+    const auto reports = call_servers(addresses, secret_, GetNodeReport{}, {});
+    std::vector<NodeId> silent_ranks;
+    for (size_t index = 0; index < ranks.size(); ++index) {
+      if (!reports[index]) silent_ranks.push_back(ranks[index]);
+    }
+    return silent_ranks;
   }
 
   /// After a failure here, `Rendezvous::create` finds and reports the cause.
@@ -409,9 +430,12 @@ Result<std::unique_ptr<LocalNode>> bring_up_node(const DaemonOptions& options, c
   }
   const bool is_mount_blocked = bring_up->block_mount_if_excluded();
   bring_up = nullptr;
-  node = nullptr;
-  if (is_mount_blocked && options.launch_monitor) {
-    wait_for_store_removal(options.settings.state_directory);
+  if (is_mount_blocked && options.launch_monitor &&
+      node->state->try_lock_slot(get_mount_block_slot(::getpid()))) {
+    std::unique_ptr<StateDirectory> state = std::move(node->state);
+    node = nullptr;
+    state->unlock_slot(get_supervisor_slot(options.rank));  // The rank may join again.
+    hold_mount_block(std::move(state), options.settings.state_directory);
   }
   return status.get_error();
 }

@@ -26,12 +26,12 @@ Result<bool> block_mount_directory(StateDirectory& state, const StoreAccess& sto
   return true;
 }
 
-void wait_for_store_removal(const std::filesystem::path& state_directory) {
-  while (true) {
-    const Result<StoreAccess> store = load_store(state_directory);
-    if (!store || have_most_nodes_exited(find_running_store(*store))) break;
+void hold_mount_block(std::unique_ptr<StateDirectory> state,
+                      const std::filesystem::path& state_directory) {
+  while (!have_most_nodes_exited(state->refresh_store())) {
     std::this_thread::sleep_for(kStoreEndPollInterval);
   }
+  state = nullptr;
   std::ignore = StateDirectory::open(state_directory);  // Closing it removes the files.
 }
 

@@ -13,8 +13,11 @@ namespace mayfly {
 Result<bool> block_mount_directory(StateDirectory& state, const StoreAccess& store,
                                    const std::filesystem::path& directory);
 
-/// Returns once the store of `state_directory` has ended, and its files on this host are removed.
-/// A launcher's task calls it, because a scheduler would kill the cleanup process with the task.
-void wait_for_store_removal(const std::filesystem::path& state_directory);
+/// Returns once the store of `state` has ended, and its files on this host are removed. A
+/// launcher's task calls it, because a scheduler would kill the cleanup process with the task.
+/// `state` must hold a slot, so that the late cleanup of the job's previous store cannot undo this
+/// block.
+void hold_mount_block(std::unique_ptr<StateDirectory> state,
+                      const std::filesystem::path& state_directory);
 
 }  // namespace mayfly

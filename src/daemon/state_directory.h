@@ -21,7 +21,9 @@ inline constexpr LockSlot kLaunchMonitorSlot{1};
 /// Is held while `mayfly up` or `mayfly run` itself is running.
 inline constexpr LockSlot kOwnerSlot{2};
 constexpr LockSlot get_supervisor_slot(NodeId rank) { return {3 + off_t{rank.value}}; }
-inline constexpr LockSlot kMountBlockSlot = get_supervisor_slot({kMaxNodeCount});
+constexpr LockSlot get_mount_block_slot(pid_t pid) {
+  return {get_supervisor_slot({kMaxNodeCount}).offset + pid};
+}
 
 /// One host's record of a store: the secret, the node table, logs and the `CleanupList`.
 ///

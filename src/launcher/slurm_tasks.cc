@@ -12,26 +12,22 @@ namespace {
 
 constexpr ControlTimeouts kDescriptionTimeouts{.connect = 10s};
 
-/// Returns whether it has blocked `mount`.
-Result<bool> block_unless_mounted(const std::filesystem::path& state_directory,
-                                  const std::filesystem::path& mount,
-                                  const std::string& supervisor) {
+Status block_mount(const std::filesystem::path& state_directory, const std::filesystem::path& mount,
+                   const std::string& supervisor) {
+  const TerminationSignals signals;  // Workers outlive them for the grace period.
   ASSIGN_OR_RETURN(const Address address, parse_address(supervisor));
   ASSIGN_OR_RETURN(const Secret secret, Secret::take_from_environment(kSecretVariable));
   ASSIGN_OR_RETURN(StoreDescription description,
                    call_server(address, secret, DescribeStore{}, kDescriptionTimeouts));
   const StoreAccess store{secret, std::move(description.nodes)};
-  if (!store.get_local_nodes().empty()) return false;
-  ASSIGN_OR_RETURN(const auto state, StateDirectory::acquire(state_directory, kMountBlockSlot));
-  return block_mount_directory(*state, store, mount);
-}
-
-Status block_mount(const std::filesystem::path& state_directory, const std::filesystem::path& mount,
-                   const std::string& supervisor) {
-  const TerminationSignals signals;  // Workers outlive them for the grace period.
-  ASSIGN_OR_RETURN(const bool is_blocked, block_unless_mounted(state_directory, mount, supervisor));
+  std::unique_ptr<StateDirectory> state;
+  if (store.get_local_nodes().empty()) {
+    ASSIGN_OR_RETURN(state,
+                     StateDirectory::acquire(state_directory, get_mount_block_slot(::getpid())));
+    RETURN_IF_ERROR(block_mount_directory(*state, store, mount));
+  }
   ::dprintf(STDOUT_FILENO, "%s\n", kMountBlockConfirmation);
-  if (is_blocked) wait_for_store_removal(state_directory);
+  if (state) hold_mount_block(std::move(state), state_directory);
   return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -19,6 +20,8 @@ struct RendezvousOptions {
   Duration timeout = 30s;         ///< For all phases together, counted from `create`.
   int interrupt_descriptor = -1;  ///< A wait fails with EINTR once this is readable. Never read.
   uint32_t min_node_count = 0;    ///< 0 requires all ranks. Only rank 0's value counts.
+  /// On rank 0, returns those of the given ranks whose daemons do not answer. May be empty.
+  std::function<std::vector<NodeId>(const std::vector<NodeId>&)> find_silent_ranks;
 };
 
 /// What a rank tells the others about itself.

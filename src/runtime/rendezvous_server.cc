@@ -86,8 +86,16 @@ class RendezvousServer final : public Rendezvous {
       return state_.get_failure() || state_.have_all_reached(progress);
     };
     serve_until_cutoff(is_complete);
+    // The ready check is a replicated write, which waits for the eviction of a hung or dead rank.
+    if (progress == Progress::kReady && !is_complete() && options_.find_silent_ranks) {
+      state_.exclude_late_ranks(options_.find_silent_ranks(state_.find_late_ranks(progress)),
+                                progress);
+      serve_all_clients();
+    }
     record_wait_status(serve_until_deadline([&] {
-      state_.exclude_late_ranks(progress);
+      if (progress != Progress::kReady || !state_.is_roster_obsolete()) {
+        state_.exclude_late_ranks(state_.find_late_ranks(progress), progress);
+      }
       return is_complete();
     }));
     if (state_.get_failure()) return announce_verdict();

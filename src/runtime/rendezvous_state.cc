@@ -112,19 +112,28 @@ bool RendezvousState::have_all_reached(Progress progress) const {
   return std::ranges::none_of(ranks_, [&](const Rank& rank) { return rank.is_behind(progress); });
 }
 
-void RendezvousState::exclude_late_ranks(Progress progress) {
-  const size_t late_count =
-      std::ranges::count_if(ranks_, [&](const Rank& rank) { return rank.is_behind(progress); });
-  if (count_included_ranks() - late_count < min_node_count_) return;
+std::vector<NodeId> RendezvousState::find_late_ranks(Progress progress) const {
+  std::vector<NodeId> late_ranks;
   for (NodeId rank; rank.value < ranks_.size(); ++rank.value) {
-    if (!ranks_[rank.value].is_behind(progress)) continue;
-    const char* cause = progress == Progress::kRegistered ? "missing" : "not ready in time";
+    if (ranks_[rank.value].is_behind(progress)) late_ranks.push_back(rank);
+  }
+  return late_ranks;
+}
+
+void RendezvousState::exclude_late_ranks(const std::vector<NodeId>& ranks, Progress progress) {
+  if (count_included_ranks() - ranks.size() < min_node_count_) return;
+  const char* cause = progress == Progress::kRegistered ? "missing" : "not ready in time";
+  for (const NodeId rank : ranks) {
     record_rank_failure(rank, make_rank_failure(rank, {ETIMEDOUT, cause}));
   }
 }
 
+bool RendezvousState::is_roster_obsolete() const {
+  return roster_size_ && roster_size_ != count_included_ranks();
+}
+
 bool RendezvousState::discard_obsolete_roster() {
-  if (!roster_size_ || roster_size_ == count_included_ranks()) return false;
+  if (!is_roster_obsolete()) return false;
   roster_size_.reset();
   for (Rank& rank : ranks_) rank.progress = Progress::kMissing;
   return true;

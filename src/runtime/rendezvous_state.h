@@ -32,11 +32,16 @@ class RendezvousState {
   /// Ignores excluded ranks.
   bool have_all_reached(Progress progress) const;
 
-  /// Excludes the ranks that have not reached `progress`, if enough others have.
-  void exclude_late_ranks(Progress progress);
+  /// Returns the included ranks that have not reached `progress`.
+  std::vector<NodeId> find_late_ranks(Progress progress) const;
 
-  /// If a rank of the latest roster has been excluded, requires all registrations again and returns
-  /// true.
+  /// Excludes `ranks` for not having reached `progress`, if enough others remain.
+  void exclude_late_ranks(const std::vector<NodeId>& ranks, Progress progress);
+
+  /// Returns whether a rank of the latest roster has been excluded.
+  bool is_roster_obsolete() const;
+
+  /// If `is_roster_obsolete`, requires all registrations again and returns true.
   bool discard_obsolete_roster();
 
   /// Returns an error that names the ranks that have not completed the current phase.

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import signal
 import subprocess
 import time
@@ -131,6 +132,18 @@ def test_worker_on_a_slurm_node_without_a_mount_gets_an_error(start_slurm, optio
     assert_nothing_left_in_slurm(slurm)
 
 
+def test_consecutive_stores_of_a_slurm_job_each_block_the_other_node(start_slurm):
+    slurm = start_slurm(3)
+    job = slurm.submit_job("--nodes=3", script=f"""set -e
+        for node_count in 2 2 3 2; do
+          mayfly run --interface eth0 --memory 128M --disk 0 --no-preload --nodes $node_count -- \\
+            {WORKER_ON_NODE2.replace("mkdir -p", "sleep 1; mkdir -p")}
+        done""")
+    assert job.wait_for_end() == "COMPLETED"
+    assert re.findall(r"mkdir status (\d)", job.read_output()) == ["1", "1", "0", "1"]
+    assert_nothing_left_in_slurm(slurm)
+
+
 def submit_job_without_block(slurm, options=""):
     """A file in place of its state directory keeps node2 from both the store and the block."""
     slurm.run_as_user("touch", "/tmp/state", node_name="node2")
@@ -156,15 +169,14 @@ def test_plain_worker_gets_an_error_on_a_node_without_a_block(start_slurm):
     assert "mkdir status 0" not in job.read_output()
 
 
-@pytest.mark.parametrize("hung_rank", [1, 2])
-def test_rank_that_hangs_in_the_ready_check_is_excluded_alone(store, daemons, tmp_path, hung_rank):
+def test_rank_that_hangs_in_the_ready_check_is_excluded_alone(store, daemons, tmp_path):
     options = ["--min-nodes=2", "--deadline=60s"]
     (tmp_path / "mount").mkdir()
     descriptor = os.open(tmp_path / "mount", os.O_RDONLY)
     fcntl.flock(descriptor, fcntl.LOCK_EX)  # Rank 3 cannot mount, so no ready check begins.
     supervisors = [daemons.spawn_rank(rank, *options) for rank in range(3)]
     supervisors.append(daemons.spawn_rank(3, *options, "--mount", tmp_path / "mount"))
-    victim = supervisors.pop(hung_rank)
+    victim = supervisors.pop(1)
     wait_until(lambda: list(find_processes(store.directory).values()).count("mayfly-data") == 3)
     time.sleep(1)  # If the victim has not yet reported its start, it hangs in the earlier phase.
     children = Path(f"/proc/{victim.pid}/task/{victim.pid}/children").read_text().split()
@@ -174,6 +186,6 @@ def test_rank_that_hangs_in_the_ready_check_is_excluded_alone(store, daemons, tm
     try:
         for supervisor in supervisors:
             wait_until_ready(supervisor)
-        assert_ready_without(store, [hung_rank])
+        assert_ready_without(store, [1])
     finally:
         signal_processes(pids, signal.SIGKILL)

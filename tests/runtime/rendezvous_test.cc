@@ -138,6 +138,38 @@ TEST_F(RendezvousTest, RosterThatLosesARankIsReplaced) {
   EXPECT_THAT(run_scripts(), ElementsAre(kReady, "excluded rank 1: not ready in time", kReady));
 }
 
+TEST_F(RendezvousTest, RankThatWaitsForASilentRankInTheReadyCheckIsNotExcluded) {
+  create_scripts(4, 10s);
+  scripts[0].options.min_node_count = 2;
+  std::latch probed(1);
+  std::latch roster_changed(3);
+  scripts[0].options.find_silent_ranks = [&, is_first = true](const auto& late_ranks) mutable {
+    if (!std::exchange(is_first, false)) return std::vector<NodeId>();
+    EXPECT_THAT(late_ranks, ElementsAre(NodeId{1}, NodeId{2}));
+    probed.count_down();
+    return std::vector{NodeId{1}};
+  };
+  for (RankScript& script : scripts) {
+    script.run_second_phase = [&](Rendezvous& rendezvous, const Roster&) -> Status {
+      if (script.options.rank == NodeId{2}) {
+        probed.wait();
+        std::this_thread::sleep_for(200ms);
+      }
+      Status status = rendezvous.report_ready();
+      roster_changed.count_down();
+      if (status.get_code() != kRosterChanged) return status;
+      RETURN_IF_ERROR(rendezvous.register_rank(script.registration));
+      return rendezvous.report_ready();
+    };
+  }
+  scripts[1].run_second_phase = [&](Rendezvous& rendezvous, const Roster&) {
+    roster_changed.wait();
+    return rendezvous.report_ready();
+  };
+  EXPECT_THAT(run_scripts(),
+              ElementsAre(kReady, "excluded rank 1: not ready in time", kReady, kReady));
+}
+
 TEST_F(RendezvousTest, RanksRetryUntilRankZeroServes) {
   create_scripts(2);
   auto client = std::async(std::launch::async, run_script, scripts[1], FileDescriptor());
