@@ -13,5 +13,6 @@ State: open
   expected failures.
 - **Cost:** None.
 
-The death of a process that writes only through a mapping, and has just started threads or inherited it, can go
-unseen too. It has no test.
+Two more deaths can go unseen, and have no test. One is that of a process that has inherited a mapping without its
+descriptor. The other is that of a node within 200 ms after a close, if the only other descriptor belongs to a
+process that has not written yet and is no child or group member of a writer, as after `SCM_RIGHTS`.

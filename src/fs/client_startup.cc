@@ -5,14 +5,17 @@
 #include "fs/following.h"
 #include "fs/lock_fence.h"
 #include "fs/locks.h"
+#include "fs/writes.h"
 
 namespace mayfly {
 namespace {
 
 Task<Status> restore_hold(Client& client, FileRef file, LeaseId lease) {
-  co_return co_await retry_operation(
-      client.node, {.required_lease = lease},
-      [&](RequestScope scope) { return hold_file(client, *file, scope); });
+  co_return co_await retry_operation(client.node, {.required_lease = lease},
+                                     [&](RequestScope scope) -> Task<Status> {
+                                       CO_RETURN_IF_ERROR(co_await hold_file(client, *file, scope));
+                                       co_return co_await restore_writer(client, *file, scope);
+                                     });
 }
 
 void restore_holds(Client& client) {

@@ -312,11 +312,11 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Status> flush_file(FileHandle handle) override {
-    return call_handle<Empty>(handle, &OpenFile::flush, HandleState::kClosed);
+    return call_handle<Empty>(handle, &OpenFile::flush, CloseState::kUnconfirmed);
   }
 
   Task<Status> flush_last_descriptor(FileHandle handle) override {
-    return call_handle<Empty>(handle, &OpenFile::flush, HandleState::kClosedByOpener);
+    return call_handle<Empty>(handle, &OpenFile::flush, CloseState::kConfirmed);
   }
 
   Task<Status> sync_file(FileHandle handle) override {

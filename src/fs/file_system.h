@@ -204,8 +204,8 @@ class FileSystem {
   /// the close of a descriptor, which `close_file` follows unless there are duplicates.
   virtual Task<Status> flush_file(FileHandle handle) = 0;
 
-  /// As `flush_file`, if the process that has opened and written the file closes it. The file then
-  /// counts as closed even if this node is evicted just before `close_file`.
+  /// As `flush_file`, if no other descriptor or mapping refers to `handle`. The file then counts as
+  /// closed even if this node is evicted just before `close_file`.
   virtual Task<Status> flush_last_descriptor(FileHandle handle) = 0;
 
   /// As `flush_file`, for an fsync. It covers all of this node's handles, which remain unclosed.

@@ -48,6 +48,7 @@ OpenFile::OpenFile(Client& client, FileHandle handle, FileRef file, bool is_writ
       is_writable_(is_writable),
       opener_(opener) {
   ++(is_writable ? file_->get_activity().writable_handle_count : file_->read_only_handle_count);
+  if (is_writable) file_->activity->syncs.closes.record_open(state_, ++client_.modification_count);
 }
 
 void OpenFile::add_writable_opener(const OpenOptions& options) {
@@ -79,8 +80,7 @@ auto OpenFile::retry_with_locks(RetryLimits limits, Attempt attempt) {
 void OpenFile::mark_modified() {
   SyncTracker& syncs = file_->get_activity().syncs;
   syncs.add_unsynced_handle(handle_.value);
-  syncs.closes.set_state(state_, HandleState::kUnclosed);
-  syncs.closes.announce_open_handles(++client_.modification_count);
+  syncs.closes.record_modification(state_, ++client_.modification_count);
 }
 
 void OpenFile::record_append(uint64_t offset) {
@@ -90,14 +90,13 @@ void OpenFile::record_append(uint64_t offset) {
 }
 
 template <typename T>
-Task<T> OpenFile::run_write(Task<T> write) {
+Task<T> OpenFile::run_write(Task<T> write, bool stores_data) {
   constexpr bool kIsAppend = std::is_same_v<T, Result<uint64_t>>;
   mark_modified();
   if constexpr (!kIsAppend) record_append(0);
   T result = co_await track_write(client_, *file_, std::move(write));
   mark_modified();
-  // A truncate repairs nothing, unless it empties the file and so clears the marks itself.
-  has_unsynced_modifications_ |= !std::is_same_v<T, Result<Attributes>>;
+  has_unsynced_modifications_ |= stores_data && result.is_ok();
   if constexpr (kIsAppend) {
     record_append(result ? *result : 0);
   } else {
@@ -138,6 +137,8 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
     if (has_truncated) scope.is_refusable = false;
     CO_RETURN_IF_ERROR(co_await (is_writable_ ? register_writer(client_, *file_, {}, scope)
                                               : hold_file(client_, *file_, scope)));
+    if (is_writable_)
+      file_->activity->syncs.closes.record_registration(++client_.modification_count);
     CO_RETURN_IF_ERROR(check_regular_file(file_->inode.attributes.type));
     CO_RETURN_IF_ERROR(check_damage(*file_));
     if (is_registered_reader_) {
@@ -180,7 +181,7 @@ Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
     if (mask != nullptr) CO_RETURN_IF_ERROR(check_writeback_fence(client_, *file_));
     co_return co_await write_data(client_, *file_, offset, bytes, mask, scope);
   };
-  co_return co_await run_write(retry_with_locks(limits, attempt));
+  co_return co_await run_write(retry_with_locks(limits, attempt), /*stores_data=*/true);
 }
 
 Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryLimits limits) {
@@ -190,7 +191,7 @@ Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryL
   const auto attempt = [&](RequestScope scope) {
     return append_data(client_, *file_, bytes, reservation, scope);
   };
-  co_return co_await run_write(retry_with_locks(limits, attempt));
+  co_return co_await run_write(retry_with_locks(limits, attempt), /*stores_data=*/true);
 }
 
 Task<Status> OpenFile::allocate(Allocation allocation, FileSystemUsage usage, RetryLimits limits) {
@@ -220,7 +221,7 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
     ++file_->read_only_handle_count;
     file_->activity->syncs.record_close(handle_.value);
     remove_writable_opener();
-    record_handle_close(client_, *file_, state_, HandleState::kUnmodified);
+    record_handle_close(client_, *file_, state_, CloseState::kReleased);
   }
   request.file = file_->get_id();
   co_return co_await retry_unless_fenced(client_, limits, [&](RequestScope scope) {
@@ -230,14 +231,14 @@ Task<Status> OpenFile::link(LinkFile request, RetryLimits limits) {
   });
 }
 
-Task<Status> OpenFile::flush(HandleState next_state, RetryLimits limits) {
+Task<Status> OpenFile::flush(CloseState next_state, RetryLimits limits) {
   record_handle_close(client_, *file_, state_, next_state);
   if (is_writable_) file_->get_activity().syncs.record_close(handle_.value);
   return sync_modifications(limits);
 }
 
 Task<Status> OpenFile::sync(RetryLimits limits) {
-  if (state_ != HandleState::kUnmodified) {
+  if (state_.is_modified) {
     file_->get_activity().syncs.closes.announce_open_handles(++client_.modification_count);
   }
   if (file_->activity && file_->activity->writable_handle_count > 0)
@@ -351,7 +352,7 @@ Task<Status> OpenFile::close(RetryLimits limits) {
   FileActivity& activity = file_->get_activity();
   activity.syncs.record_close(handle_.value);
   if (is_writable_ && --activity.writable_handle_count == 0) activity.syncs.record_sync();
-  record_handle_close(client_, *file_, state_, HandleState::kUnmodified);
+  record_handle_close(client_, *file_, state_, CloseState::kReleased);
   record_close(client_, *file_, handle_);
   const bool has_visible_effect = has_locks || (!is_opening_ && must_publish_sync(client_, *file_));
   Task<Status> release = release_handle(client_, std::move(file_), handle_, is_writable_);

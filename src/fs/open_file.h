@@ -29,7 +29,7 @@ class OpenFile {
   Task<Status> allocate(Allocation allocation, FileSystemUsage usage, RetryLimits limits);
   Task<Result<Attributes>> truncate(AttributeChange change, RetryLimits limits);
   Task<Status> link(LinkFile request, RetryLimits limits);
-  Task<Status> flush(HandleState next_state, RetryLimits limits);
+  Task<Status> flush(CloseState next_state, RetryLimits limits);
   Task<Status> sync(RetryLimits limits);
   Task<Status> set_lock(FileLock lock, std::stop_token wait, RetryLimits limits);
   Task<Result<std::optional<FileLock>>> test_lock(FileLock lock, RetryLimits limits);
@@ -41,9 +41,10 @@ class OpenFile {
   template <typename Attempt>
   auto retry_with_locks(RetryLimits limits, Attempt attempt);
 
-  /// As `track_write`, and also records the write for this handle.
+  /// As `track_write`, and also records the write for this handle. Only one that `stores_data` can
+  /// complete the file of a dead writer.
   template <typename T>
-  Task<T> run_write(Task<T> write);
+  Task<T> run_write(Task<T> write, bool stores_data = false);
 
   void remove_writable_opener();
   /// Awaits `truncate` once the primary knows that the file has unsynced modifications.
@@ -68,7 +69,7 @@ class OpenFile {
   bool is_opening_ = false;      ///< Stays set if `open` fails, so that `close` does not wait.
   /// Only the flush of such a handle clears the marks of dead writers.
   bool has_unsynced_modifications_ = false;
-  HandleState state_ = HandleState::kUnmodified;
+  HandleState state_;
   /// The inode's `kill_count` if it had a dead writer at the open, until the mark is cleared.
   std::optional<uint32_t> kill_count_;
 };

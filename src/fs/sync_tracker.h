@@ -48,7 +48,8 @@ class SyncTracker {
   }
 
   bool needs_announcement() const {
-    return has_unsynced_writes() && announced_serial_ <= synced_serial_;
+    return (has_unsynced_writes() && announced_serial_ <= synced_serial_) ||
+           closes.has_unreported_open();
   }
 
   bool has_unreported_sync() const { return synced_serial_ > reported_serial_; }

@@ -283,15 +283,12 @@ void record_modification(Client& client, FileState& file) {
   file.get_activity().syncs.record_modification(++client.modification_count);
 }
 
-void record_handle_close(Client& client, FileState& file, HandleState& state, HandleState next) {
-  if (state == HandleState::kUnmodified) return;
+void record_handle_close(Client& client, FileState& file, HandleState& state, CloseState next) {
+  if (state.close_state == CloseState::kReleased) return;
   CloseTracker& closes = file.get_activity().syncs.closes;
   const uint64_t serial = ++client.modification_count;
-  closes.set_state(state, next);
-  closes.record_close(serial);
-  if (closes.has_modified_handles()) {
-    schedule_announcement(client, file, serial);
-  }
+  closes.record_close(state, next, serial);
+  if (closes.has_handles()) schedule_announcement(client, file, serial);
 }
 
 bool must_publish_sync(const Client& client, const FileState& file) {
@@ -306,6 +303,16 @@ Task<Status> register_writer(Client& client, FileState& file, FileRange range, R
   }
   co_return co_await change_registration(file.get_activity(), scope.deadline,
                                          send_add_writer(client, file, range, scope));
+}
+
+Task<Status> restore_writer(Client& client, FileState& file, RequestScope scope) {
+  const auto register_if_open = [&]() -> Task<Status> {
+    // The release of the last handle ends the registration only if it follows this request.
+    if (file.activity->writable_handle_count == 0 || !file.inode.attributes.is_linked) co_return {};
+    co_return co_await send_add_writer(client, file, {}, scope);
+  };
+  if (!file.activity || file.activity->writable_handle_count == 0) co_return {};
+  co_return co_await change_registration(*file.activity, scope.deadline, register_if_open());
 }
 
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,

@@ -15,9 +15,9 @@ struct AppendReservation {
 /// Records a create, or the begin or end of a write or truncate, as unsynced.
 void record_modification(Client& client, FileState& file);
 
-/// Records the close of a descriptor (`HandleState::kClosed`) or the release of the handle with
-/// `state`. Handles that remain open for long afterwards are announced.
-void record_handle_close(Client& client, FileState& file, HandleState& state, HandleState next);
+/// Records the close of a descriptor or the release of the handle with `state`. Handles that remain
+/// open for long afterwards are announced.
+void record_handle_close(Client& client, FileState& file, HandleState& state, CloseState next);
 
 /// Awaits `write`, which counts as unsynced until a sync that begins after it has ended.
 template <typename T>
@@ -37,6 +37,10 @@ bool must_publish_sync(const Client& client, const FileState& file);
 
 /// Registers this node as a writer of `range`, which may be empty, unless it is one already.
 Task<Status> register_writer(Client& client, FileState& file, FileRange range, RequestScope scope);
+
+/// Registers this node again if it has a writable handle of a file with a name. During its
+/// eviction, another node may have cleared the mark that stood for that handle.
+Task<Status> restore_writer(Client& client, FileState& file, RequestScope scope);
 
 /// A null `mask` selects all of `bytes`.
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,

@@ -1,6 +1,8 @@
 #include "fuse/process_probe.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -20,6 +22,16 @@ constexpr Duration kCacheLifetime = 2s;
 constexpr size_t kMaxThreadCount = 256;
 /// Of `exit_code` in the stat file, counted from the field after the command name.
 constexpr size_t kExitCodeIndex = 49;
+constexpr size_t kTextSizeIndex = 3;  ///< In the statm file.
+
+/// The first version of the kernel's `pidfd_info`, which Linux 6.15 has extended by `exit_code`.
+struct ProcessInformation {
+  uint64_t mask = 0;
+  std::array<uint32_t, 13> identifiers = {};
+  int32_t exit_code = 0;
+};
+constexpr unsigned long kGetProcessInformation = _IOWR(0xFF, 11, ProcessInformation);
+constexpr uint64_t kExitInformationMask = 1 << 3;
 
 using TextBuffer = std::array<char, 2 * kKiB>;
 
@@ -61,7 +73,12 @@ ThreadState read_state(pid_t thread, const FileDescriptor& memory_statistics) {
   TextBuffer buffer;
   const std::string_view page_counts = read_text(memory_statistics, buffer);
   if (page_counts.empty()) return ThreadState::kUnknown;
-  if (!page_counts.starts_with("0 ")) return ThreadState::kRunning;
+  if (!page_counts.starts_with("0 ")) {
+    // The new memory of an `execve` has no program text yet.
+    const std::vector<std::string> counts = absl::StrSplit(std::string(page_counts), ' ');
+    return counts.size() > kTextSizeIndex && counts[kTextSizeIndex] == "0" ? ThreadState::kExecuting
+                                                                           : ThreadState::kRunning;
+  }
   const std::string_view text = read_text(open_thread_file(thread, "stat"), buffer);
   const std::vector<std::string> fields =
       absl::StrSplit(std::string(text.substr(text.rfind(')') + 1)), ' ', absl::SkipEmpty());
@@ -90,13 +107,22 @@ ThreadState read_thread_state(pid_t thread) {
   return read_state(thread, open_thread_file(thread, "statm"));
 }
 
+MapperProbe::MapperProbe(pid_t process)
+    : process_(process),
+      process_descriptor_(static_cast<int>(::syscall(SYS_pidfd_open, process, 0))) {}
+
 // Reading statm takes a reference to the process's memory. If that became the last one, this thread
 // would unmap the files and wait for their writeback. The link exe needs no such reference.
-ThreadState read_mapper_state(pid_t process) {
+ThreadState MapperProbe::read_mapper_state() const {
   char first_byte = 0;
-  if (::readlink(fmt::format("/proc/{}/exe", process).c_str(), &first_byte, 1) >= 0)
+  if (::readlink(fmt::format("/proc/{}/exe", process_).c_str(), &first_byte, 1) >= 0)
     return ThreadState::kRunning;
-  return errno == ENOENT ? read_thread_state(process) : ThreadState::kUnknown;
+  const ThreadState state = errno == ENOENT ? read_thread_state(process_) : ThreadState::kUnknown;
+  ProcessInformation information{.mask = kExitInformationMask};
+  const bool is_reaped =
+      ::ioctl(process_descriptor_.get(), kGetProcessInformation, &information) == 0 &&
+      (information.mask & kExitInformationMask) != 0;
+  return is_reaped ? classify_exit(information.exit_code) : state;
 }
 
 Task<std::shared_ptr<const ProcessProbe::Thread>> ProcessProbe::load_thread(pid_t thread) {

@@ -15,6 +15,7 @@ namespace mayfly {
 enum class ThreadState : uint8_t {
   kUnknown,  ///< /proc does not have the thread.
   kRunning,
+  kExecuting,   ///< It is in `execve`, and holds a lock that parts of /proc need.
   kExited,      ///< It is exiting or has exited, not because of a signal.
   kTerminated,  ///< The same, because of SIGTERM, SIGINT, SIGHUP or SIGPIPE.
   kCrashed,     ///< The same, because of any other signal. It is the maximum of several deaths.
@@ -25,8 +26,18 @@ constexpr bool is_killed(ThreadState state) { return state >= ThreadState::kTerm
 /// Reads the state of `thread` from /proc. Call it outside the executor.
 ThreadState read_thread_state(pid_t thread);
 
-/// Unlike the above, it may be called for a running process that has mappings of the mount.
-ThreadState read_mapper_state(pid_t process);
+/// Reads the state of a process that has mappings of the mount. Use it outside the executor.
+class MapperProbe {
+ public:
+  explicit MapperProbe(pid_t process);
+
+  /// Before Linux 6.15, the state of a process that has been reaped is unknown.
+  ThreadState read_mapper_state() const;
+
+ private:
+  const pid_t process_;
+  const FileDescriptor process_descriptor_;
+};
 
 /// Answers questions about the callers of FUSE requests from /proc. For a thread that it has seen
 /// recently, `get_process_id` makes no system call and `get_state` makes one. Methods run on the

@@ -9,10 +9,23 @@ WriterProcesses::Handle* WriterProcesses::find_handle(FileHandle handle) {
   return found == handles_.end() ? nullptr : &found->second;
 }
 
-Task<> WriterProcesses::add_handle(FileId file, FileHandle handle, pid_t thread) {
-  const pid_t opener = co_await probe_.get_process_id(thread);
-  handles_[handle] = {.opener = opener};
-  file_handles_.emplace(file, handle);
+auto WriterProcesses::get_handles(FileId file) -> std::vector<Handle*> {
+  std::vector<Handle*> handles;
+  for (auto item = file_handles_.lower_bound({file, FileHandle()});
+       item != file_handles_.end() && item->first == file; ++item) {
+    handles.push_back(&handles_.at(item->second));
+  }
+  return handles;
+}
+
+Task<> WriterProcesses::add_handle(KernelFile file, pid_t thread) {
+  Handle handle{.file = file.id, .is_mappable = file.is_read_write};
+  handle.opener = co_await probe_.get_process_id(thread);
+  co_await RunUnlocked([&] { handle.last_process_id = read_last_process_id(); });
+  // Its data may be in a buffer when it dies.
+  handle.writers[handle.opener] = {.is_open = false, .is_synced = true};
+  handles_[file.handle] = std::move(handle);
+  file_handles_.emplace(file.id, file.handle);
 }
 
 void WriterProcesses::record_emptying(FileHandle handle) {
@@ -21,11 +34,13 @@ void WriterProcesses::record_emptying(FileHandle handle) {
 }
 
 ThreadState WriterProcesses::remove_handle(FileId file, FileHandle handle) {
-  mappers_.erase({file, handle});
   file_handles_.erase({file, handle});
   const auto removed = handles_.extract(handle);
-  return removed && removed.mapped().is_unwritten ? removed.mapped().holder_state
-                                                  : ThreadState::kUnknown;
+  if (!removed) return ThreadState::kUnknown;
+  for (auto& [process, mapper] : removed.mapped().mappers) {
+    if (mapper.use_count() == 1) mapper_probes_.erase(process);
+  }
+  return removed.mapped().is_unwritten ? removed.mapped().holder_state : ThreadState::kUnknown;
 }
 
 void WriterProcesses::add_writer(FileHandle handle, pid_t process) {
@@ -41,59 +56,104 @@ Task<> WriterProcesses::record_write(FileHandle handle, pid_t thread) {
 
 void WriterProcesses::record_write_of_opener(FileHandle handle) { add_writer(handle, 0); }
 
-void WriterProcesses::record_sync(FileId file) {
-  for (auto item = file_handles_.lower_bound({file, FileHandle()});
-       item != file_handles_.end() && item->first == file; ++item) {
-    Handle& handle = handles_.at(item->second);
-    for (auto& [process, writer] : handle.writers) writer.is_synced = true;
-    handle.is_unwritten = false;
+void WriterProcesses::record_writeback(FileId file, FileHandle handle) {
+  record_write_of_opener(handle);
+  for (Handle* const other : get_handles(file)) {
+    if (other->is_mappable) other->has_writeback = other->has_unsynced_writeback = true;
   }
 }
 
+void WriterProcesses::record_sync(FileId file) {
+  for (Handle* const handle : get_handles(file)) {
+    for (auto& [process, writer] : handle->writers) writer.is_synced = true;
+    handle->is_unwritten = handle->has_unsynced_writeback = false;
+  }
+}
+
+auto WriterProcesses::record_flush(Handle& handle, pid_t process, ThreadState state) -> Flush {
+  const auto writer = handle.writers.find(process);
+  // A process that has inherited the handle may have stored into a mapping.
+  bool is_writer = is_killed(state) && (handle.has_unsynced_writeback ||
+                                        (handle.has_writeback && state == ThreadState::kCrashed));
+  bool is_synced = !handle.has_unsynced_writeback;
+  if (writer != handle.writers.end()) {
+    is_writer = true;
+    is_synced &= writer->second.is_synced;
+    writer->second.is_open = false;
+    if (state >= ThreadState::kExited) handle.writers.erase(writer);
+  }
+  if (!is_writer) {
+    handle.holder_state = std::max(handle.holder_state, state);
+    const bool has_open_writer =
+        std::ranges::any_of(handle.writers, [](const auto& item) { return item.second.is_open; });
+    return {has_open_writer ? FlushCause::kNonWriter : FlushCause::kClose};
+  }
+  if (!is_killed(state)) return {};
+  return {is_synced ? FlushCause::kKilledSyncedWriter : FlushCause::kKilledWriter, state};
+}
+
+Task<FileHolder> WriterProcesses::find_holder(const Handle& handle, pid_t process, pid_t thread) {
+  if (inspector_ == nullptr || handle.opener == 0) co_return FileHolder::kUnknown;
+  HolderSearch search{handle.file, mount_device_, handle.is_mappable,
+                      thread,      {process},     handle.last_process_id};
+  for (const auto& [other, writer] : handle.writers) {
+    if (other != process) search.processes.push_back(other);
+  }
+  co_return co_await inspector_->try_query([search] { return find_file_holder(search); });
+}
+
+// The kernel releases a handle only after its flushes.
 auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Flush> {
-  Handle* found = find_handle(handle);
-  if (found == nullptr || found->writers.empty()) co_return {};
+  if (find_handle(handle) == nullptr) co_return {};
   const ThreadState state = co_await probe_.get_state(thread);
   const pid_t process = co_await probe_.get_process_id(thread);
   if (state == ThreadState::kUnknown) co_return {};
-  found = find_handle(handle);  // The kernel releases a handle only after its flushes.
-  const auto writer = found->writers.find(process);
-  if (writer == found->writers.end()) {
-    found->holder_state = std::max(found->holder_state, state);
-    const bool has_open_writer =
-        std::ranges::any_of(found->writers, [](const auto& item) { return item.second.is_open; });
-    co_return {has_open_writer ? FlushCause::kNonWriter : FlushCause::kClose};
+  Flush flush = record_flush(*find_handle(handle), process, state);
+  const bool is_running = state == ThreadState::kRunning;
+  const bool may_keep_mapping = is_running && find_handle(handle)->is_mappable;
+  // Two processes in `execve` would wait for each other.
+  if (state == ThreadState::kExecuting || (flush.cause != FlushCause::kClose && !may_keep_mapping))
+    co_return flush;
+  const FileHolder holder =
+      co_await find_holder(*find_handle(handle), process, is_running ? thread : 0);
+  if (holder == FileHolder::kCallerMapping || (holder == FileHolder::kUnknown && may_keep_mapping &&
+                                               process == find_handle(handle)->opener)) {
+    co_await add_mapper(handle, process);
   }
-  const bool is_synced = writer->second.is_synced;
-  writer->second.is_open = false;
-  if (state != ThreadState::kRunning) found->writers.erase(writer);
-  const bool is_first_close =
-      !std::exchange(found->was_closed, true) && process == found->opener && !found->is_unwritten;
-  if (!is_killed(state))
-    co_return {is_first_close ? FlushCause::kFirstCloseOfOpener : FlushCause::kClose};
-  co_return {is_synced ? FlushCause::kKilledSyncedWriter : FlushCause::kKilledWriter, state};
+  // The death of the process for which the file was emptied is marked only at the release.
+  const Handle& found = *find_handle(handle);
+  if (flush.cause == FlushCause::kClose && holder == FileHolder::kNone &&
+      !(found.is_unwritten && is_killed(found.holder_state))) {
+    flush.cause = FlushCause::kLastClose;
+  }
+  co_return flush;
 }
 
-void WriterProcesses::record_mappable_flush(FileId file, FileHandle handle) {
-  if (const Handle* const found = find_handle(handle)) mappers_[{file, handle}] = found->opener;
+Task<> WriterProcesses::add_mapper(FileHandle handle, pid_t process) {
+  std::shared_ptr<const MapperProbe> mapper = mapper_probes_[process].lock();
+  if (!mapper) co_await RunUnlocked([&] { mapper = std::make_shared<MapperProbe>(process); });
+  mapper_probes_[process] = mapper;
+  find_handle(handle)->mappers[process] = std::move(mapper);
 }
 
 Task<ThreadState> WriterProcesses::take_killed_mapper(FileId file) {
-  std::vector<std::pair<FileHandle, pid_t>> candidates;
-  for (auto mapper = mappers_.lower_bound({file, FileHandle()});
-       mapper != mappers_.end() && mapper->first.first == file; ++mapper) {
-    candidates.emplace_back(mapper->first.second, mapper->second);
-  }
+  absl::flat_hash_map<pid_t, std::shared_ptr<const MapperProbe>> mappers;
+  for (const Handle* const handle : get_handles(file))
+    mappers.insert(handle->mappers.begin(), handle->mappers.end());
   ThreadState worst_state = ThreadState::kUnknown;
-  if (candidates.empty()) co_return worst_state;
+  if (mappers.empty()) co_return worst_state;
+  std::vector<pid_t> killed_processes;
   co_await RunUnlocked([&] {
-    std::erase_if(candidates, [&](const auto& item) {
-      const ThreadState state = read_mapper_state(item.second);
+    for (const auto& [process, mapper] : mappers) {
+      const ThreadState state = mapper->read_mapper_state();
       worst_state = std::max(worst_state, state);
-      return !is_killed(state);
-    });
+      if (is_killed(state)) killed_processes.push_back(process);
+    }
   });
-  for (const auto& [handle, process] : candidates) mappers_.erase({file, handle});
+  for (const pid_t process : killed_processes) {
+    mapper_probes_.erase(process);
+    for (Handle* const handle : get_handles(file)) handle->mappers.erase(process);
+  }
   co_return worst_state;
 }
 

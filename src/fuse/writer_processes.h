@@ -1,24 +1,28 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <atomic>
+
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "fs/file_system.h"
+#include "fuse/caller_inspector.h"
+#include "fuse/file_holders.h"
+#include "fuse/mapped_pages.h"
 #include "fuse/process_probe.h"
 
 namespace mayfly {
 
-/// Knows which processes have modified a file through each writable handle, in
-/// order to tell the death of one of them from a close. Methods run on the executor.
+/// Knows which processes have opened each writable handle or modified its file through it, in order
+/// to tell the death of one of them from a close. Methods run on the executor.
 ///
 /// A close does not remove a process from a handle's writers, because it may have a duplicate of
 /// the descriptor. If it has none, its death sends no FLUSH.
 class WriterProcesses {
  public:
   enum class FlushCause : uint8_t {
-    kClose,               ///< Or `execve`, or an exit that no signal caused.
-    kFirstCloseOfOpener,  ///< A `kClose` of a process that has also written the file.
+    kClose,      ///< Or `execve`, or an exit that no signal caused.
+    kLastClose,  ///< A `kClose` that leaves no descriptor or mapping of the handle.
     kKilledWriter,
     kKilledSyncedWriter,  ///< An fsync has followed all its modifications.
     kNonWriter,  ///< It has only inherited the descriptor, and a writer has yet to close it.
@@ -29,7 +33,13 @@ class WriterProcesses {
     ThreadState state = ThreadState::kUnknown;  ///< Of a killed writer.
   };
 
-  Task<> add_handle(FileId file, FileHandle handle, pid_t thread);
+  /// Without an `inspector`, no close is known to be the last.
+  explicit WriterProcesses(CallerInspector* inspector) : inspector_(inspector) {}
+
+  /// Thread-safe.
+  void set_mount_device(dev_t device) { mount_device_ = device; }
+
+  Task<> add_handle(KernelFile file, pid_t thread);
 
   /// Records that the process that opened `handle` has created or truncated the file.
   void record_emptying(FileHandle handle);
@@ -39,19 +49,19 @@ class WriterProcesses {
 
   Task<> record_write(FileHandle handle, pid_t thread);
 
-  /// For a write whose request names no thread: from a mapping, or through shared memory.
+  /// For a write whose request names no thread.
   void record_write_of_opener(FileHandle handle);
+
+  /// The kernel sends the stores of all mappings of `file` through the last mapped `handle`, so any
+  /// process that can have mapped the file may have made them.
+  void record_writeback(FileId file, FileHandle handle);
 
   void record_sync(FileId file);
   Task<Flush> classify_flush(FileHandle handle, pid_t thread);
 
-  /// Records a FLUSH of a handle that may be mapped. The death of its opener may then send no
-  /// other.
-  void record_mappable_flush(FileId file, FileHandle handle);
-
-  /// Returns a killed state if such an opener has been killed since the last call. The kernel
-  /// writes a dying process's dirty pages back before it can be reaped, so call this for each
-  /// writeback.
+  /// Returns a killed state if a process that has closed its descriptor of a mapping of `file`, and
+  /// so sends no further FLUSH, has been killed since the last call. The kernel writes a dying
+  /// process's dirty pages back, so call this for each writeback.
   Task<ThreadState> take_killed_mapper(FileId file);
 
  private:
@@ -61,20 +71,33 @@ class WriterProcesses {
   };
 
   struct Handle {
+    FileId file;
+    bool is_mappable = false;
     pid_t opener = 0;
+    pid_t last_process_id = 0;  ///< See `HolderSearch`.
     absl::flat_hash_map<pid_t, Writer> writers;
-    bool is_unwritten = false;  ///< The open emptied the file, and no write or fsync has followed.
-    bool was_closed = false;    ///< By a writer.
+    absl::flat_hash_map<pid_t, std::shared_ptr<const MapperProbe>> mappers;
+    bool is_unwritten = false;   ///< The open emptied the file, and no write or fsync has followed.
+    bool has_writeback = false;  ///< Of the file, since the open.
+    bool has_unsynced_writeback = false;
     ThreadState holder_state = ThreadState::kUnknown;  ///< The maximum over the non-writers.
   };
 
+  std::vector<Handle*> get_handles(FileId file);
+  static Flush record_flush(Handle& handle, pid_t process, ThreadState state);
+  /// `thread` is 0 if `process` is exiting.
+  Task<FileHolder> find_holder(const Handle& handle, pid_t process, pid_t thread);
+  Task<> add_mapper(FileHandle handle, pid_t process);
   Handle* find_handle(FileHandle handle);
   void add_writer(FileHandle handle, pid_t process);
 
+  CallerInspector* const inspector_;
+  std::atomic<dev_t> mount_device_ = 0;
   ProcessProbe probe_;
   absl::flat_hash_map<FileHandle, Handle> handles_;
   absl::btree_set<std::pair<FileId, FileHandle>> file_handles_;
-  absl::btree_map<std::pair<FileId, FileHandle>, pid_t> mappers_;
+  /// The handles of a process share one, since it has a descriptor.
+  absl::flat_hash_map<pid_t, std::weak_ptr<const MapperProbe>> mapper_probes_;
 };
 
 }  // namespace mayfly

@@ -82,6 +82,7 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
     CO_ASSIGN_OR_RETURN(inode.size, co_await measure_size(shard, file, inode, inode.size));
   }
   const bool has_writers = !inode.writers.empty();
+  const uint32_t stored_sync_count = inode.sync_count;
   while (!inode.writers.empty()) {
     const LeasedNode writer = inode.writers.back();
     // The survivor's own writes have ended too, but it may still close the file.
@@ -94,7 +95,9 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
     remove_writer(inode, writer, WriterExit::kEvicted);
   }
   if (has_writers) ++inode.ctime_ns;  // They may have overwritten data without publishing it.
-  if (has_writers && inode.sync_count > 0)
+  // The mark of a killed writer freezes the count.
+  if (inode.sync_count > 0 &&
+      (inode.sync_count != stored_sync_count || (has_writers && inode.has_killed_writer)))
     inode.sync_count = make_unstored_sync_count(shard, inode.sync_count);
   if (!inode.entry_writers.empty()) {  // They cannot publish their changes any more.
     inode.mtime_ns = inode.ctime_ns += kDirectoryTimeStepNs;

@@ -7,10 +7,10 @@ namespace mayfly {
 /// The `announced_serial` of a create, which any sync covers.
 inline constexpr uint64_t kCreationSerial = 1;
 
-/// Whether a node's handles that have modified a file are open.
+/// Whether a node's writable handles of a file are open.
 enum class OpenState : uint8_t {
-  kUnknown,  ///< None has modified it, or a descriptor that may have a duplicate has been closed.
-  kOpen,
+  kUnknown,  ///< An unmodified one is, or a descriptor that may have a duplicate has been closed.
+  kOpen,     ///< One that has modified the file is.
   kClosed,
 };
 

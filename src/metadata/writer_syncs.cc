@@ -14,16 +14,16 @@ void count_sync(Inode& inode) {
 
 /// Returns whether the eviction of `node` was recorded.
 bool erase_eviction(Inode& inode, NodeId node) {
-  return std::erase(inode.lost_writers, node) + std::erase(inode.unconfirmed_writers, node) > 0;
+  const bool was_lost = std::erase(inode.lost_writers, node) > 0;
+  if (was_lost) count_sync(inode);
+  return std::erase(inode.unconfirmed_writers, node) > 0 || was_lost;
 }
 
 /// Applies the report of a node that has returned. Returns whether that has cleared a record.
 bool confirm_close(Inode& inode, NodeId node, const SyncReport& report) {
   if (report.open_serial == 0 || report.open_state == OpenState::kOpen) return false;
   const bool was_unclosed = std::erase(inode.unclosed_writers, node) > 0;
-  if (report.has_unsynced_writes || !erase_eviction(inode, node)) return was_unclosed;
-  count_sync(inode);
-  return true;
+  return (!report.has_unsynced_writes && erase_eviction(inode, node)) || was_unclosed;
 }
 
 void record_eviction(Inode& inode, std::vector<NodeId>& nodes, NodeId node) {
@@ -107,18 +107,21 @@ bool require_polling(Inode& inode, LeasedNode writer) {
 
 bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& report) {
   const bool has_closed = confirm_close(inode, node, report);
-  if (report.synced_serial == 0 || report.announced_serial > 0) return has_closed;
   // Any other removal of the registration has counted as a sync.
-  if (!erase_eviction(inode, node)) return has_closed;
-  count_sync(inode);
+  const bool has_synced =
+      report.synced_serial > 0 && report.announced_serial == 0 && erase_eviction(inode, node);
+  if (!has_closed && !has_synced) return false;
+  // No registration stands for the handles that the node still has.
   if (report.open_state == OpenState::kOpen) record_eviction(inode, inode.unclosed_writers, node);
+  if (report.open_state == OpenState::kUnknown)
+    record_eviction(inode, inode.unconfirmed_writers, node);
   return true;
 }
 
 WriteInterruption get_interruption(const Inode& inode) {
   using enum WriteInterruption;
-  const bool has_crash =
-      inode.has_crashed_writer || !inode.lost_writers.empty() || !inode.unclosed_writers.empty();
+  const bool has_crash = inode.has_crashed_writer || !inode.lost_writers.empty() ||
+                         !inode.unclosed_writers.empty() || !inode.unconfirmed_writers.empty();
   if (inode.has_killed_writer) return has_crash ? kKilled : kTerminated;
   if (!inode.unconfirmed_writers.empty()) return kUnknown;
   if (has_death_after_sync(inode)) return has_crash ? kAfterSync : kTerminatedAfterSync;
@@ -172,13 +175,13 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
   }
   const bool is_lost = sync.announced_serial > sync.synced_serial;
   if (is_bug_planted("unannounced_writes_count_as_closed")) return count_sync(inode);
-  // The node may have overwritten data.
-  if (!is_lost || inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
   if (is_lost) {
+    // The node may have overwritten data.
+    if (inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
     record_eviction(inode, inode.lost_writers, writer.node);
   } else if (sync.open_state == OpenState::kOpen && !is_bug_planted("open_state_not_reported")) {
     record_eviction(inode, inode.unclosed_writers, writer.node);
-  } else if (sync.open_state != OpenState::kClosed && !(inode.is_synced && inode.is_closed)) {
+  } else if (sync.open_state != OpenState::kClosed) {
     record_eviction(inode, inode.unconfirmed_writers, writer.node);
   }
 }

@@ -24,7 +24,7 @@ Status check_closed(const Attributes& file, const Transfer& transfer) {
   if (file.has_unclosed_writes || file.interruption == WriteInterruption::kKilled) {
     return Error{kFileNotClosed, "the process or node that wrote the file died before closing it"};
   }
-  if (file.interruption == WriteInterruption::kUnknown && !transfer.accepts_unconfirmed_closes) {
+  if (file.interruption == WriteInterruption::kUnknown) {
     return Error{kFileNotClosed, "the node that wrote the file failed, and may not have closed it"};
   }
   return {};

@@ -34,9 +34,7 @@ class StageOutCopier final : public Copier {
                         co_await writer_.get_stable_attributes({entry.inode}));
     CO_ASSIGN_OR_RETURN(FileRecord record, co_await publish_file(batch, entry, source));
     if (record.error) co_return record;
-    if (source.interruption == WriteInterruption::kUnknown) {
-      record.warning = kUnconfirmedCloseWarning;
-    } else if (source.interruption == WriteInterruption::kSuperseded) {
+    if (source.interruption == WriteInterruption::kSuperseded) {
       record.warning = kSupersededDeathWarning;
     } else if (source.interruption != WriteInterruption::kNone) {
       record.warning = "the file may be incomplete: its writer was killed before closing it";

@@ -32,7 +32,7 @@ struct Transfer {
   /// A stage-out with this flag is committed by the drain, and a stage-in restores it.
   bool is_checkpoint = false;
   PathFilter marker;  ///< Of a checkpoint. It excludes the files that end a generation.
-  /// A stage-out publishes a file with `WriteInterruption::kUnknown`, with a warning.
+  /// A stage-out publishes a file with `WriteInterruption::kTerminated`, with a warning.
   bool accepts_unconfirmed_closes = true;
   /// Is set for the stage-outs of a resumed job. See staging/replaced_results.h.
   std::string replaced_directory;

@@ -66,6 +66,29 @@ def store_without_descriptor():
     ctypes.memmove(address, b"xx", 2)
     return lambda: libc.munmap(ctypes.c_void_p(address), 4)
 
+def store_beside_later_mapper():
+    os.close(write())
+    mapped, stored = os.pipe(), os.pipe()
+    if (rank := os.fork()) == 0:
+        mapping = mmap.mmap(os.open(path, os.O_RDWR), 4)
+        os.write(mapped[1], b"x")
+        os.read(stored[0], 1)
+        mapping[:1] = b"x"
+        die()
+    os.read(mapped[0], 1)
+    mapping = mmap.mmap(os.open(path, os.O_RDWR), 4)
+    mapping[2:] = b"yy"
+    os.write(stored[1], b"x")
+    os.waitpid(rank, 0)
+
+def store_in_inherited_mapping():
+    mapping = mmap.mmap(write(os.O_RDWR), 4)
+    run_child(lambda: (mapping.write(b"x"), die()))
+
+def resize_after_kill(resize):
+    run_child(lambda: (write(), die()))
+    resize(create())
+
 def write_after_sync():
     descriptor = write()
     os.fsync(descriptor)
@@ -123,6 +146,12 @@ PARTIAL = {
     "after_fork": lambda: (write(), run_child(lambda: None), die()),
     "after_sync": write_after_sync,
     "mapping": store_in_mapping,
+    "first_mapper": store_beside_later_mapper,
+    "inherited_mapping": store_in_inherited_mapping,
+    "buffered": lambda: (os.close(write()), create(), die()),
+    "allocated": lambda: resize_after_kill(lambda file: os.posix_fallocate(file, 0, 8192)),
+    "extended": lambda: resize_after_kill(lambda file: os.ftruncate(file, 8192)),
+    "mapping_with_threads": lambda: (store_without_descriptor(), start_idle_threads(), die()),
     "mapping_only": lambda: (store_without_descriptor(), die()),
     "synced": lambda: (os.fsync(write()), die()),
     "synced_before_fork": lambda: (os.fsync(write()), run_child(lambda: None), die()),
@@ -137,6 +166,7 @@ COMPLETE = {
     "closed": lambda: (os.close(write()), die()),
     "unmapped": lambda: (store_without_descriptor()(), die()),
     "mapping_at_exit": lambda: (store_without_descriptor(), os._exit(1)),
+    "mapping_at_exec": lambda: (store_without_descriptor(), os.execvp("true", ["true"])),
     "synced_and_closed": sync_and_close,
     "synced_exit": lambda: (os.fsync(write()), os._exit(1)),
     "synced_killed_child": lambda: (os.fsync(write()), run_child(die)),
@@ -181,11 +211,11 @@ sys.exit(int(sys.argv[2]))
 
 # Its node dies after the steps in the placeholder, and COMMAND succeeds, as `srun` does then.
 WRITER_ON_LOST_NODE = """
-import json, os, subprocess, sys, time
+import ctypes, json, os, subprocess, sys, time
 
 node = json.loads(subprocess.check_output([*sys.argv[1:], "--json"]))["nodes"][2]
 os.mkdir(node["mount"] + "/out")
-descriptor = os.open(node["mount"] + "/out/half", os.O_WRONLY | os.O_CREAT)
+descriptor = os.open(path := node["mount"] + "/out/half", os.O_WRONLY | os.O_CREAT)
 os.write(descriptor, b"x" * {size})
 os.fstat(descriptor)
 {steps}
@@ -316,10 +346,53 @@ def test_open_file_of_a_lost_node_is_partial(store, tmp_path, options, size, ste
     assert partial.stat().st_size == size
 
 
+@pytest.mark.parametrize("steps", [
+    "os.close(os.dup(descriptor))",
+    "subprocess.Popen(['sleep', '1'], stdout=descriptor); os.close(descriptor)",
+    "os.open(path, os.O_RDWR); os.close(descriptor); time.sleep(1)",
+    "os.close(descriptor); os.open(path, os.O_RDWR)",
+    "os.close(descriptor); descriptor = os.open(path, os.O_RDWR);"
+    "ctypes.CDLL(None).mmap(None, 100, 3, 1, descriptor, None); os.close(descriptor)",
+], ids=["duplicate", "child", "other_rank", "reopened", "mapping"])
+def test_close_does_not_hide_a_reference_on_the_lost_node(store, tmp_path, steps):
+    run_writer_on_lost_node(store, tmp_path, [], 100, steps, 123)
+    assert not (tmp_path / "archive/half").exists()
+
+
 @INTERFACES
 def test_close_is_confirmed_despite_the_immediate_loss_of_its_node(store, tmp_path, options):
     run_writer_on_lost_node(store, tmp_path, options, 100, "os.close(descriptor)", 0)
     assert "warning" not in read_report(tmp_path / "report")["half"]
+
+
+@pytest.mark.parametrize("steps", [
+    "os.close(os.dup(descriptor)); os.close(descriptor)",
+    "os.open(path, os.O_RDONLY); os.close(descriptor)",
+    "os.close(descriptor); os.close(os.open(path, os.O_RDWR))",
+    "os.close(descriptor); os.system(f'echo x >> {path}')",
+], ids=["duplicate", "reader", "unmodified", "redirection"])
+def test_last_close_is_confirmed(store, tmp_path, steps):
+    run_writer_on_lost_node(store, tmp_path, [], 100, steps, 0)
+    assert "warning" not in read_report(tmp_path / "report")["half"]
+
+
+def test_stage_out_fails_for_a_file_that_a_paused_node_has_open(start_store, tmp_path):
+    store = start_store(3)
+    (store.mounts[0] / "volume").write_bytes(b"1234")
+    # The children of this process would wait for the paused mount to close such a descriptor.
+    script = 'exec 3<> "$0"; echo; read line; printf 56 >&3'
+    with subprocess.Popen(["sh", "-c", script, store.mounts[2] / "volume"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        writer.stdout.readline()
+        store.run_cli("stage-out", "/", tmp_path / "archive", expected_code=1)
+        store.pause_node(2)
+        try:
+            store.run_cli("stage-out", "/", tmp_path / "archive", expected_code=1)
+        finally:
+            store.resume_node(2)
+        store.wait_until_protected(3)
+    store.run_cli("stage-out", "/", tmp_path / "archive")
+    assert (tmp_path / "archive/volume").read_bytes() == b"5634"
 
 
 @INTERFACES
@@ -381,13 +454,6 @@ def check_partial_result(result):
     if result.returncode not in (0, 123):
         raise RuntimeError(f"unexpected exit code {result.returncode}: {result.stderr}")
     assert result.returncode == 123
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a FLUSH does not tell the close of a duplicate from the last one")
-def test_file_is_partial_just_after_the_close_of_a_duplicate(store, tmp_path):
-    check_partial_result(
-        run_writer_on_lost_node(store, tmp_path, [], 100, "os.close(os.dup(descriptor))", None))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

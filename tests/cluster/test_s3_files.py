@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import subprocess
 
 import pytest
 from botocore.exceptions import BotoCoreError
@@ -94,6 +95,24 @@ def test_download_includes_deferred_writes_of_its_node(start_store):
                 file.write(bytes(MIB))
             assert len(send_request(client, "GET", f"/bucket/{index}")[1]) == 4 * MIB
         os.unlink(file.name)
+
+
+@pytest.mark.parametrize("node_count, victim", [(3, "process"), (3, "node"), (2, "node")])
+def test_download_outlasts_the_death_of_an_idle_writer(start_store, node_count, victim):
+    store = start_store(node_count)
+    client = create_client(store, 0)
+    client.create_bucket(Bucket="bucket")
+    path = store.mounts[1] / "bucket/k"
+    write_ends(path, b"A")
+    with subprocess.Popen(["sh", "-c", 'exec 3<> "$0"; echo; read line', path],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        writer.stdout.readline()
+        body = client.get_object(Bucket="bucket", Key="k")["Body"]
+        assert body.read(1) == b"A"
+        if victim == "node":
+            store.kill_node(1)
+        writer.kill()
+    assert body.read() == bytes(LARGE_SIZE - 2) + b"A"
 
 
 def test_download_fails_if_a_node_with_an_idle_descriptor_writes(shared_store, s3_clients, bucket):

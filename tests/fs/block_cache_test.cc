@@ -89,10 +89,11 @@ TEST(EvictedWriterTest, OverwriteThatCommitsAfterTheEvictionLeavesNoStaleBlock) 
     }
     cluster.release_frames();
     cluster.run_for(1s);
+    // The rejoin and the close change the inode's version, which would hide a stale block.
+    const std::string bytes = reader.read_file(reader.open_file(file.id).get(), offset, 3).get();
     cluster.rejoin_node(kClient);
     write.get();
-    // The close changes the inode's version, which would hide a stale block.
-    const std::string bytes = reader.read_file(reader.open_file(file.id).get(), offset, 3).get();
+    EXPECT_EQ(reader.read_file(reader.open_file(file.id).get(), offset, 3).get(), "new");
     cluster.client.close_file(writer).get();
     EXPECT_EQ(reader.read_file(reader.open_file(file.id).get(), offset, 3).get(), "new");
     return bytes;

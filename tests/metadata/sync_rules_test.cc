@@ -304,6 +304,51 @@ TEST(InterruptionTest, IsUnknownOnlyIfTheClosedDescriptorMayHaveADuplicate) {
   }
 }
 
+TEST(InterruptionTest, UnmodifiedHandleCountsAsOpenUntilItsClose) {
+  for (const bool is_opened_first : {false, true}) {
+    for (const bool is_closed : {false, true}) {
+      NewFile file;
+      const TestClient& client = file.cluster.client;
+      FileHandle unmodified;
+      if (is_opened_first) unmodified = client.open_file(file.id, kWritable).get();
+      file.write_at(0);
+      client.call(&FileSystem::flush_last_descriptor, file.handle).get();
+      if (!is_opened_first) unmodified = client.open_file(file.id, kWritable).get();
+      if (is_closed) client.call(&FileSystem::flush_last_descriptor, unmodified).get();
+      file.cluster.crash_and_evict(kClient);
+      EXPECT_EQ(file.collect_attributes().has_dead_writer(), !is_closed);
+    }
+  }
+}
+
+TEST(InterruptionTest, PollDoesNotHideAnUnmodifiedHandle) {
+  NewFile file;
+  file.cluster.client.open_file(file.id, kWritable).get();
+  file.cluster.client.close_file(file.handle).get();
+  const uint32_t sync_count = file.collect_attributes().sync_count;
+  file.cluster.crash_and_evict(kClient);
+  EXPECT_EQ(file.collect_attributes().interruption, WriteInterruption::kUnknown);
+  EXPECT_EQ(file.collect_attributes().sync_count, sync_count);
+}
+
+TEST(InterruptionTest, ResumedNodeIsAWriterAgainUntilItCloses) {
+  for (const bool is_superseded : {false, true}) {
+    NewFile file;
+    const TestClient peer = file.cluster.get_client(kSpare);
+    const FileHandle unmodified = file.cluster.client.open_file(file.id, kWritable).get();
+    file.cluster.client.close_file(file.handle).get();
+    file.cluster.pause_and_evict(kClient);
+    if (is_superseded) peer.close_file(peer.open_file(file.id, kTruncating).get()).get();
+    file.cluster.rejoin_node(kClient);
+    file.cluster.run_for(1s);
+    EXPECT_TRUE(file.collect_attributes().has_writer);
+    file.cluster.client.close_file(unmodified).get();
+    file.cluster.run_briefly();
+    EXPECT_FALSE(file.collect_attributes().has_writer);
+    EXPECT_EQ(file.collect_attributes().interruption, WriteInterruption::kNone);
+  }
+}
+
 /// Returns whether the file is unclosed after `steps` and the immediate death of the client.
 bool is_unclosed_after_crash(bool is_shared, const std::function<void(NewFile&)>& steps) {
   NewFile file;

@@ -277,12 +277,11 @@ TEST(KilledCheckpointWriterTest, LogDoesNotBlockCommits) {
   EXPECT_EQ(job.read_archive("/saved"), (Contents{{"rank0", "new0"}, {"rank1", "old1"}}));
 }
 
-TEST(UnconfirmedCloseTest, ResultOfASuccessfulJobGetsItsNameAndAWarning) {
+TEST(UnconfirmedCloseTest, ResultOfASuccessfulJobIsPartial) {
   InterruptedJob job;
   job.interrupt_result(Death::kNodeAfterFlush);
-  EXPECT_TRUE(check_success(job.finish_job()));
-  EXPECT_EQ(job.read_archive("/output"), (Contents{{"half", "ha"}, {"whole", "whole"}}));
-  EXPECT_THAT(job.get_files().read_log(), HasSubstr(kHalfWarning));
+  EXPECT_FALSE(job.finish_job());
+  EXPECT_TRUE(job.has_partial_result());
 }
 
 TEST(UnconfirmedCloseTest, FileIsCommittedOnceTheProgramHasGoneOn) {

@@ -1,0 +1,12 @@
+# Before Linux 6.15, the death of a writer with only a mapping is misjudged
+
+State: open
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** After `mmap`, `close`, stores and `SIGKILL`, the half file gets its name without a warning: 10 of 10
+  runs on Linux 6.1, 8 of 10 on 6.12. Conversely, a file that was unmapped just before the kill can be partial.
+- **Cause:** Neither an exit nor `munmap` waits for the writeback there, so /proc is read after the process has been
+  reaped or killed.
+- **Fix:** None yet.
+- **Test:** None yet.
+- **Cost:** None.

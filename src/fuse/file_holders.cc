@@ -1,0 +1,161 @@
+#include "fuse/file_holders.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstring>
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include "fs/posix_attributes.h"
+#include "fuse/read_destination.h"
+#include "fuse/system_call.h"
+
+namespace mayfly {
+namespace {
+
+/// Bounds the cost of a close.
+constexpr size_t kMaxEntryCount = 1024;
+/// In the directory /proc, the offset of a process exceeds its id by at least this.
+constexpr off_t kFirstProcessOffset = 256;
+
+/// Returns the numeric names of `path`, which ascend, from `offset` on and up to `max_number`.
+/// Fails with E2BIG if they are too many.
+Result<std::vector<int>> list_numbers(const std::string& path, off_t offset = 0,
+                                      int max_number = INT_MAX) {
+  const long directory = ::syscall(SYS_openat, AT_FDCWD, path.c_str(), O_DIRECTORY);
+  if (directory < 0) return Error{errno};
+  const absl::Cleanup closer = [&] { ::syscall(SYS_close, directory); };
+  if (offset != 0 && ::syscall(SYS_lseek, directory, offset, SEEK_SET) < 0) return Error{errno};
+  std::vector<int> numbers;
+  alignas(dirent64) std::array<char, 8 * kKiB> buffer = {};
+  while (numbers.size() <= kMaxEntryCount) {
+    const long length = ::syscall(SYS_getdents64, directory, buffer.data(), buffer.size());
+    if (length < 0) return Error{errno};
+    if (length == 0) return numbers;
+    for (long position = 0; position < length;) {
+      const auto* const entry = reinterpret_cast<const dirent64*>(&buffer[position]);
+      position += entry->d_reclen;
+      int number = 0;
+      if (!absl::SimpleAtoi(entry->d_name, &number)) continue;
+      if (number > max_number) return numbers;
+      numbers.push_back(number);
+    }
+  }
+  return Error{E2BIG};
+}
+
+/// Returns the number after `label` in the text of /proc/PID/status, or -1.
+int find_status_field(const std::string& status, std::string_view label) {
+  const size_t start = status.find(label);
+  if (start == std::string::npos) return -1;
+  return static_cast<int>(std::strtol(status.c_str() + start + label.size(), nullptr, 10));
+}
+
+/// The process has ended, or has released its memory and is about to close its descriptors.
+bool has_ended(pid_t process) {
+  return find_status_field(read_thread_file(process, "status"), "\nVmSize:") < 0;
+}
+
+FileHolder find_descriptor(const HolderSearch& search, pid_t thread) {
+  const Result<std::vector<int>> descriptors = list_numbers(fmt::format("/proc/{}/fd", thread));
+  if (!descriptors) return has_ended(thread) ? FileHolder::kNone : FileHolder::kUnknown;
+  for (const int descriptor : *descriptors) {
+    const std::string path = fmt::format("/proc/{}/fd/{}", thread, descriptor);
+    struct statx status = {};
+    const auto read_status = [&](int flags) {
+      return ::syscall(SYS_statx, AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | flags,
+                       STATX_INO | STATX_MODE, &status) == 0;
+    };
+    // The mode of the link is the access mode of the descriptor.
+    if (read_status(0) && status.stx_ino == get_inode_number(search.file) &&
+        makedev(status.stx_dev_major, status.stx_dev_minor) == search.device &&
+        read_status(AT_SYMLINK_NOFOLLOW) && (status.stx_mode & S_IWUSR) != 0) {
+      return FileHolder::kOther;
+    }
+  }
+  return FileHolder::kNone;
+}
+
+FileHolder search_process(const HolderSearch& search, pid_t thread) {
+  const FileHolder holder = find_descriptor(search, thread);
+  if (holder != FileHolder::kNone || !search.is_mappable) return holder;
+  const std::string maps = read_thread_file(thread, "maps");
+  if (maps.empty()) return has_ended(thread) ? FileHolder::kNone : FileHolder::kUnknown;
+  if (!has_writable_mapping(maps, search.device, search.file)) return FileHolder::kNone;
+  return thread == search.caller ? FileHolder::kCallerMapping : FileHolder::kOther;
+}
+
+/// Returns the processes whose ids were allocated after `first_id` and up to `last_id`, in that
+/// order.
+Result<std::vector<int>> list_processes(pid_t first_id, pid_t last_id) {
+  if (first_id <= last_id) {
+    ASSIGN_OR_RETURN(std::vector<int> processes,
+                     list_numbers("/proc", kFirstProcessOffset + first_id, last_id));
+    std::erase_if(processes, [&](pid_t process) { return process <= first_id; });
+    return processes;
+  }
+  ASSIGN_OR_RETURN(std::vector<int> processes, list_processes(first_id, INT_MAX));
+  ASSIGN_OR_RETURN(const std::vector<int> wrapped, list_processes(0, last_id));
+  processes.insert(processes.end(), wrapped.begin(), wrapped.end());
+  return processes;
+}
+
+/// Only a process that has started since the open can have inherited the handle.
+FileHolder search_new_processes(const HolderSearch& search, pid_t last_process_id) {
+  const Result<std::vector<int>> candidates =
+      list_processes(search.last_process_id, last_process_id);
+  if (!candidates) return FileHolder::kUnknown;
+  std::vector<pid_t> parents = search.processes;
+  std::vector<pid_t> groups(parents.size());
+  std::ranges::transform(parents, groups.begin(), ::getpgid);
+  for (const pid_t process : *candidates) {
+    const pid_t group = ::getpgid(process);
+    if (group < 0 || std::ranges::count(parents, process) > 0) continue;
+    const auto get_parent = [&] {
+      return find_status_field(read_thread_file(process, "status"), "\nPPid:");
+    };
+    if (std::ranges::count(groups, group) == 0 && std::ranges::count(parents, get_parent()) == 0)
+      continue;
+    parents.push_back(process);
+    const FileHolder holder = search_process(search, process);
+    if (holder != FileHolder::kNone) return holder;
+  }
+  return FileHolder::kNone;
+}
+
+}  // namespace
+
+pid_t read_last_process_id() {
+  const long descriptor = ::syscall(SYS_openat, AT_FDCWD, "/proc/loadavg", O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return 0;
+  std::array<char, 128> buffer = {};
+  ::syscall(SYS_read, descriptor, buffer.data(), buffer.size() - 1);
+  ::syscall(SYS_close, descriptor);
+  const char* const field = std::strrchr(buffer.data(), ' ');
+  pid_t process = 0;
+  return field != nullptr && absl::SimpleAtoi(field, &process) ? process : 0;
+}
+
+FileHolder find_file_holder(const HolderSearch& search) {
+  for (const pid_t process : search.processes) {
+    const pid_t thread = process == search.processes.front() ? search.caller : process;
+    const FileHolder holder = thread == 0 ? FileHolder::kNone : search_process(search, thread);
+    if (holder != FileHolder::kNone) return holder;
+  }
+  const pid_t last_process_id = read_last_process_id();
+  if (last_process_id == 0 || search.last_process_id == 0) return FileHolder::kUnknown;
+  return last_process_id == search.last_process_id ? FileHolder::kNone
+                                                   : search_new_processes(search, last_process_id);
+}
+
+}  // namespace mayfly
