@@ -1,5 +1,7 @@
 """Boundary cases of what a restart gets. The expected failures are open bugs."""
 
+import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -226,3 +228,40 @@ with open("state/part", "r+b") as part:
 sys.exit(99)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "16M", "--memory", "128M",
             "--disk", "0")
     assert (tmp_path / "state/part").read_text()[0] == (tmp_path / "state/DONE").read_text()
+
+
+@pytest.mark.parametrize("change", [
+    pytest.param('os.rename("results/slices/first", "scratch")', id="moved",
+                 marks=expect_failure("a failed job removes its precopy", strict=False)),
+    pytest.param('os.system("rm -r results/slices; mkdir results/slices; echo > results/slices/2")'
+                 '; time.sleep(2)', id="recreated",
+                 marks=expect_failure("the restart sets its directory aside", strict=False))])
+def test_restart_publishes_a_committed_result_that_has_left_its_path(run_job, tmp_path, change):
+    run_job(f"""
+os.mkdir("results/slices")
+Path("results/slices/first").write_text("1")
+Path("state/DONE").write_text("1")
+wait_for_commit("DONE", "1")
+{change}
+sys.exit(99)""", "--checkpoint-marker", "DONE")
+    run_job("")
+    assert (tmp_path / "results/slices/first").exists()
+
+
+@expect_failure("the open part of an evicted node counts as that of a dead writer", strict=False)
+def test_marker_is_not_committed_without_the_part_of_a_paused_node(store, spawn_job, tmp_path):
+    job = spawn_job('print("started", flush=True); time.sleep(300)',
+                    "--checkpoint-marker", "DONE", "--nodes", 3)
+    job.stdout.readline()
+    mounts = store.get_mounts()
+    with open(mounts[2] / "state/part", "wb", buffering=0) as part:
+        part.write(b"1")
+        pid = store.get_node(2)["pid"]
+        store.pause_node(2)
+        try:
+            (mounts[0] / "state/DONE").write_text("1")
+        finally:
+            os.kill(pid, signal.SIGCONT)
+    wait_for_marker(tmp_path, "1")
+    kill_job(store, job)
+    assert (tmp_path / "state/part").exists()
