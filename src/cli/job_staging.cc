@@ -10,6 +10,7 @@
 #include "staging/carried_report.h"
 #include "staging/checkpoint_commit.h"
 #include "staging/drain_plan.h"
+#include "staging/hidden_names.h"
 #include "staging/job_report.h"
 #include "staging/owner_stage_out.h"
 #include "staging/path_aliases.h"
@@ -47,7 +48,6 @@ std::vector<Transfer> resolve_archive_aliases(std::vector<Transfer> transfers) {
 
 Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
   const std::string& report_path = plan.report_paths.report;
-  if (report_path.empty()) return {};
   const auto checkpoint = std::ranges::find_if(plan.transfers, &Transfer::is_checkpoint);
   if (checkpoint == plan.transfers.end()) return remove_carried_lines(report_path);
   ASSIGN_OR_RETURN(const std::optional<staging::Manifest> manifest,
@@ -56,8 +56,22 @@ Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
   const std::string earlier_path = manifest ? manifest->report_path : "";
   const bool has_failed_before_commit =
       manifest && manifest->copies.empty() && has_carried_lines(earlier_path);
-  return is_resumed || has_failed_before_commit ? update_carried_lines(report_path, earlier_path)
-                                                : reset_carried_lines(report_path);
+  const auto get_control_directory = [](const Transfer& transfer) {
+    return join_path(transfer.archive_directory, staging::kCheckpointControlName);
+  };
+  if (is_resumed || has_failed_before_commit) {
+    const std::string control_directory = get_control_directory(*checkpoint);
+    // Version 0.1.0 recorded neither the report's path nor its lines.
+    const bool is_unrecorded =
+        manifest && earlier_path.empty() && !has_result_list(control_directory);
+    return update_carried_lines(report_path, is_unrecorded ? report_path : earlier_path,
+                                control_directory);
+  }
+  for (const Transfer& transfer : plan.transfers) {
+    if (transfer.is_checkpoint)
+      RETURN_IF_ERROR(remove_result_list(get_control_directory(transfer)));
+  }
+  return reset_carried_lines(report_path);
 }
 
 std::string get_scheduler_job_id() {
@@ -194,6 +208,16 @@ Result<std::vector<Transfer>> JobStaging::prepare_restores() {
                         has_files.get_error().to_string());
     }
     if (*has_files) restores.push_back(make_restore_transfer(transfer));
+  }
+  // Later jobs replace these files, so they must not become a part of a commit.
+  for (const std::string& path : {plan_.report_paths.report, plan_.report_paths.checksum_list}) {
+    for (Transfer& restore : restores) {
+      if (path.empty() || !find_relative_path(std::filesystem::path(path).parent_path() / ".",
+                                              restore.archive_directory))
+        continue;
+      ASSIGN_OR_RETURN(const std::vector<std::string> reports, list_earlier_reports(path));
+      for (const std::string& report : reports) reserve_report_path(restore, report);
+    }
   }
   return restores;
 }

@@ -210,7 +210,7 @@ class ClusterFileSystem final : public FileSystem {
                               FileType::kRegular,
                               mode,
                               "",
-                              !options.truncates && !options.is_exclusive};
+                              !options.truncates || (options.is_exclusive && !options.is_probe)};
     while (true) {
       Result<FileRef> created =
           co_await run_in_directory(directory, kChange, create_entry, std::cref(request));

@@ -29,6 +29,7 @@ struct OpenOptions {
   /// `create_file` opens an existing file only if its mode grants this access to `user`.
   int required_access = 0;
   uid_t user = 0;
+  bool is_probe = false;  ///< With `is_exclusive`: the application has not asked for O_EXCL.
 };
 
 struct OpenedFile {

@@ -52,7 +52,7 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
     if (!options.is_exclusive) {
       // Only an existing file can have pending writes, and a lookup waits for them.
       OpenOptions exclusive = options;
-      exclusive.is_exclusive = true;
+      exclusive.is_exclusive = exclusive.is_probe = true;
       Result<OpenedFile> created = co_await create_file(directory, name, mode, exclusive);
       if (created || created.get_code() == EIO) co_return created;
       std::ignore = co_await look_up(directory, name);

@@ -51,8 +51,8 @@ struct Attributes {
   /// that is known to have died with the file open. It fills padding: IPC slots have no spare byte.
   bool has_unclosed_writes = false;
   bool has_atime = false;  ///< An `AttributeChange` has set it; reads do not.
-  /// Its creator would have kept the contents of an existing file: it has used neither O_TRUNC nor
-  /// O_EXCL, or an append wrote the first byte before any truncate.
+  /// Its creator would have kept the contents of an existing file: it has used O_EXCL or no
+  /// O_TRUNC, or an append wrote the first byte before any truncate.
   bool may_continue_file = false;
   uint32_t mode = 0;  ///< Permission bits, within `kModeMask`.
   uint64_t size = 0;

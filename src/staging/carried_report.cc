@@ -43,19 +43,27 @@ std::optional<std::string> find_carried_path(const std::string& report_path) {
   return file ? std::optional(*file + ".carried") : std::nullopt;
 }
 
+std::string get_result_list_path(const std::string& control_directory) {
+  return join_path(control_directory, "results.jsonl");
+}
+
 /// A failed line leaves the archive's file, and thus its earlier line, as it was. The line of an
 /// unpublished precopy precedes that of its own attempt's file, and a later attempt's replaces it.
+void pass_new_verified_line(const ReportLine& line, PathSet& known_paths,
+                            const LineHandler& on_line) {
+  if (line.record.error || !known_paths.add_path(line)) return;
+  const auto final_path = staging::find_unpublished_path(line.record.path);
+  if (final_path && known_paths.contains_path(join_path(line.archive_directory, *final_path)))
+    return;
+  on_line({line.archive_directory, line.record});
+}
+
 Status read_new_verified_lines(const std::string& path, PathSet& known_paths,
                                const LineHandler& on_line) {
   for (ReportReader reader(path);;) {
     ASSIGN_OR_RETURN(const std::optional<ReportLine> line, reader.read_line());
     if (!line) return {};
-    if (line->record.error || !known_paths.add_path(*line)) continue;
-    const auto final_path = staging::find_unpublished_path(line->record.path);
-    if (final_path && known_paths.contains_path(join_path(line->archive_directory, *final_path))) {
-      continue;
-    }
-    on_line({line->archive_directory, line->record});
+    pass_new_verified_line(*line, known_paths, on_line);
   }
 }
 
@@ -170,6 +178,30 @@ Status write_carried_lines(const std::string& path, const std::vector<std::strin
 
 }  // namespace
 
+Status update_result_list(const std::string& control_directory, const LineSource& lines) {
+  const std::string path = get_result_list_path(control_directory);
+  ASSIGN_OR_RETURN(const auto directory,
+                   staging::find_entry(get_posix_archive(), control_directory));
+  if (!directory) return {};
+  ASSIGN_OR_RETURN(const auto list, staging::find_entry(get_posix_archive(), path));
+  return write_report_files({path}, [&](const LineHandler& on_line) -> Status {
+    PathSet known_paths;
+    RETURN_IF_ERROR(
+        lines([&](const ReportLine& line) { pass_new_verified_line(line, known_paths, on_line); }));
+    return list ? read_new_verified_lines(path, known_paths, on_line) : Status();
+  });
+}
+
+bool has_result_list(const std::string& control_directory) {
+  const std::string path = get_result_list_path(control_directory);
+  return get_posix_archive().get_attributes(path).get_code() != ENOENT;
+}
+
+Status remove_result_list(const std::string& control_directory) {
+  return staging::ignore_error(
+      get_posix_archive().unlink_file(get_result_list_path(control_directory)), ENOENT);
+}
+
 Status reset_carried_lines(const std::string& report_path) {
   const std::optional<std::string> path = find_carried_path(report_path);
   if (!path) return {};
@@ -177,7 +209,8 @@ Status reset_carried_lines(const std::string& report_path) {
   return write_carried_lines(*path, {});
 }
 
-Status update_carried_lines(const std::string& report_path, const std::string& earlier_path) {
+Status update_carried_lines(const std::string& report_path, const std::string& earlier_path,
+                            const std::string& control_directory) {
   const std::optional<std::string> path = find_carried_path(report_path);
   if (!path) return {};
   std::vector<std::string> sources;
@@ -189,8 +222,16 @@ Status update_carried_lines(const std::string& report_path, const std::string& e
   if (sources.empty() && has_carried_lines(report_path)) {
     ASSIGN_OR_RETURN(sources, find_sources(report_path, true));
   }
+  if (has_result_list(control_directory))
+    sources.insert(sources.begin(), get_result_list_path(control_directory));
   RETURN_IF_ERROR(write_carried_lines(*path, sources));
   return record_earlier_reports(report_path, *path);
+}
+
+Result<std::vector<std::string>> list_earlier_reports(const std::string& report_path) {
+  const auto file = report_path.empty() ? std::nullopt : find_replaceable_path(report_path);
+  if (!file) return std::vector<std::string>();
+  return list_reports(report_path, *file + ".previous");
 }
 
 bool has_carried_lines(const std::string& report_path) {

@@ -8,13 +8,26 @@
 
 namespace mayfly {
 
+/// Adds the verified files of `lines` to the *result list* in `control_directory` of a checkpoint,
+/// if that directory exists. The list has the lines of all attempts, also if their reports are
+/// gone.
+Status update_result_list(const std::string& control_directory, const LineSource& lines);
+
+bool has_result_list(const std::string& control_directory);
+Status remove_result_list(const std::string& control_directory);
+
 /// Begins the first attempt of a job with a checkpoint, which carries nothing.
 Status reset_carried_lines(const std::string& report_path);
 
-/// Begins a later attempt: adds the verified files of the reports that the previous attempt and
-/// its recovery have left at and beside `earlier_path`, its own report path. If that is unknown and
-/// thus empty, `report_path` stands for it, unless a job has succeeded there.
-Status update_carried_lines(const std::string& report_path, const std::string& earlier_path);
+/// Begins a later attempt: adds the result list of `control_directory`, and then the verified files
+/// of the reports that the previous attempt and its recovery have left at and beside
+/// `earlier_path`, its own report path. If that is unknown and thus empty, `report_path` stands for
+/// it, unless a job has succeeded there.
+Status update_carried_lines(const std::string& report_path, const std::string& earlier_path,
+                            const std::string& control_directory);
+
+/// Returns the reports that earlier jobs and recoveries have left beside `report_path`.
+Result<std::vector<std::string>> list_earlier_reports(const std::string& report_path);
 
 /// Returns whether the last job with this report has left carried lines, as a failed attempt does.
 bool has_carried_lines(const std::string& report_path);

@@ -69,8 +69,8 @@ Task<Status> CheckpointCutter::run_rounds() {
       continue;
     }
     const bool has_conflict = (co_await run_round(false)).get_code() == kConflict;
-    // The program gets as much time as the rounds take.
-    const Duration duration = executor_.get_time() - start_time;
+    // The program gets as much time as the rounds take, apart from their wait for the program.
+    const Duration duration = executor_.get_time() - start_time - marker_wait_duration_;
     co_await sleep_for(
         std::clamp(duration, has_conflict ? kRetryDelay : Duration::zero(), kMaxRoundDelay));
   }
@@ -99,6 +99,14 @@ Task<> CheckpointCutter::adopt_replica() {
   const auto cut = std::make_shared<Cut>(CutState{replica.entries}, worker_context_, attempt_);
   cut->serial = replica.serial;
   cut->directory_mode = replica.directory_mode;
+  // Any pass since the last commit may have saved results that the program has removed since.
+  for (ResultDrain& results : results_) {
+    const std::string name = get_last_component(results.get_transfer().precopy_directory);
+    const uint64_t committed_pass = latest_cut_->results->passes[name].first_pass;
+    const uint64_t pass = committed_pass == UINT64_MAX ? 1 : committed_pass;
+    cut->results->passes[name].first_pass = pass;
+    results.retain_precopies(checkpoint_, pass);
+  }
   for (auto& [path, entry] : cut->entries) entry.order_ns = policy_.is_marker(path) ? 1 : 0;
   co_await add_cut(cut);
 }
@@ -138,6 +146,7 @@ Task<Result<CheckpointScan>> CheckpointCutter::run_round(bool cuts_any_state) {
   DirectoryLock lock(context_.environment, checkpoint_, serial_);
   Result<CheckpointScan> scan = co_await cut_locked_directory(lock, cuts_any_state);
   finished_serial_ = serial_;
+  marker_wait_duration_ = lock.get_marker_wait_duration();
   const bool has_conflict = scan.get_code() == kConflict;
   if (!scan) obstacle_ = scan.get_error().to_string();
   // The open parts of a cut cannot be examined either.
@@ -239,6 +248,12 @@ Result<std::shared_ptr<Cut>> CheckpointCutter::choose_cut(const MarkerPolicy::Ro
   };
   if (!has_declared_marker()) {
     CutState state{includes_logs_ ? round.scan.select_extended_files(committed_) : Snapshot()};
+    for (const CutTrigger& trigger : round.triggers) {
+      if (trigger.kind != CutTrigger::Kind::kOverwrite) continue;
+      std::erase_if(state.entries, [&](const auto& item) {
+        return trigger.file == FileId() || trigger.file == item.second.contents.file;
+      });
+    }
     state.entries.merge(round.scan.make_snapshot(committed_));
     return make_cut(std::move(state));
   }
@@ -344,7 +359,10 @@ Task<Status> CheckpointCutter::save_results(std::shared_ptr<MarkedResults> marke
   for (const auto& results : covered) {
     if (results->state != ResultState::kUnsaved) continue;
     results->state = ResultState::kSaved;
-    results->passes = next.results;
+    for (const auto& [name, saved] : next.results) {
+      uint64_t& pass = results->passes[name].first_pass;
+      pass = std::min(pass, saved.first_pass);
+    }
   }
   if (!marked) co_return {};
   if (marked->state == ResultState::kLost)
@@ -354,12 +372,22 @@ Task<Status> CheckpointCutter::save_results(std::shared_ptr<MarkedResults> marke
   co_return {};
 }
 
-bool CheckpointCutter::preserve_results(uint64_t serial) {
+bool CheckpointCutter::preserve_results(const PreserveResults& request) {
+  const uint64_t serial = request.last_round.serial;
+  const auto is_needed = [&](const MarkedResults& marked) {
+    return marked.state == ResultState::kUnsaved && marked.serial <= serial &&
+           (marked.serial == 0 || marked.serial > request.creation_serial);
+  };
+  // A released cut could still be amended.
+  if (is_needed(*latest_cut_->results) &&
+      std::ranges::count(cuts_, latest_cut_->results, &Cut::results) == 0)
+    latest_cut_->results->state = ResultState::kLost;
   bool is_preserved = serial <= finished_serial_;
   for (const auto& cut : std::vector(cuts_)) {
     MarkedResults& marked = *cut->results;
-    if (marked.state != ResultState::kUnsaved || marked.serial > serial) continue;
+    if (!is_needed(marked)) continue;
     is_preserved = false;
+    if (!request.is_waiting) continue;
     if (!marked.deadline) {
       marked.deadline = executor_.get_time() + context_.environment.io_timeout;
       tasks_.spawn(save_before_removal(cut->results));

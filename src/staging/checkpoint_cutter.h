@@ -65,7 +65,8 @@ class CheckpointCutter final : public CutListener {
 
   /// Runs a round that cuts the current state: without declared markers in any case, and otherwise
   /// if the `MarkerPolicy` allows it. Returns that state. Without declared markers, an unsynced
-  /// file keeps its committed version, unless it has grown and `includes_logs` is set.
+  /// file keeps its committed version, unless it has only been appended to and `includes_logs` is
+  /// set.
   Task<Result<CheckpointScan>> cut_current_state(bool includes_logs = false);
 
   /// Returns the latest cut that may be committed, or null.
@@ -84,7 +85,7 @@ class CheckpointCutter final : public CutListener {
 
   void request_round(const RequestRound& request) override;
   bool preserve_file(FileId file) override;
-  bool preserve_results(uint64_t serial) override;
+  bool preserve_results(const PreserveResults& request) override;
   void record_change(const AnnounceChange& change) override;
 
  private:
@@ -122,6 +123,7 @@ class CheckpointCutter final : public CutListener {
   uint64_t finished_serial_ = 0;                 ///< No round up to this one adds a cut any more.
   uint64_t watched_join_count_ = 0;              ///< That of the last round that reached all nodes.
   TimePoint requested_time_ = TimePoint::max();  ///< When the nodes expect the next round.
+  Duration marker_wait_duration_{};              ///< Of the latest round.
   std::string obstacle_;
   bool is_confirming_ = false;  ///< A cut has been scanned, and is not among `cuts_` yet.
   bool includes_logs_ = false;  ///< Of the running `cut_current_state`.

@@ -153,6 +153,9 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
   record_commit(committed);
   if (policy_) {
     CO_RETURN_IF_ERROR(co_await commit_inferred_states(attempt, writer));
+    while (context_.is_active() && !std::ranges::all_of(results_, &ResultDrain::has_run_last_pass))
+      co_await context_.sleep_within_phase(kMinScanDelay);
+    CO_RETURN_IF_ERROR(co_await free_space_for_results(writer));
   } else {
     CO_RETURN_IF_ERROR(co_await commit_marked_states(attempt, writer));
   }
@@ -210,6 +213,7 @@ Task<Status> CheckpointDrain::commit_final_cut(const Attempt& attempt, Checkpoin
 Task<Status> CheckpointDrain::commit_inferred_states(Attempt& attempt, CheckpointWriter& writer) {
   for (std::optional<uint64_t> tried_state; !context_.has_command_ended();) {
     CO_RETURN_IF_ERROR(attempt.check_active());
+    CO_RETURN_IF_ERROR(co_await free_space_for_results(writer));
     ++round_count_;
     Status status;
     if (!policy_->get_obstacle() && tried_state != state_count_) {
@@ -224,6 +228,16 @@ Task<Status> CheckpointDrain::commit_inferred_states(Attempt& attempt, Checkpoin
     co_await scanned_.wait(context_.environment.executor.get_time() + kCancellationPollInterval);
   }
   co_return co_await commit_final_state(attempt, writer);
+}
+
+/// Removes the previous commit if a result has found the archive full since the last call.
+Task<Status> CheckpointDrain::free_space_for_results(CheckpointWriter& writer) {
+  uint64_t fault_count = 0;
+  for (const ResultDrain& results : results_) fault_count += results.get_space_fault_count();
+  if (fault_count == space_fault_count_) co_return {};
+  CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
+  space_fault_count_ = fault_count;
+  co_return {};
 }
 
 /// Records which files of the store the archive already has, so that they are not written back.

@@ -47,6 +47,7 @@ class CheckpointDrain {
   Duration get_scan_delay(Duration scan_duration) const;
   Task<Status> commit_repeatedly(Attempt& attempt);
   Task<Status> commit_inferred_states(Attempt& attempt, CheckpointWriter& writer);
+  Task<Status> free_space_for_results(CheckpointWriter& writer);
   Task<Status> commit_marked_states(const Attempt& attempt, CheckpointWriter& writer);
   Task<Status> commit_final_cut(const Attempt& attempt, CheckpointWriter& writer);
   Task<Status> commit_cut(CheckpointWriter& writer, std::shared_ptr<Cut> cut);
@@ -82,6 +83,7 @@ class CheckpointDrain {
   Condition scanned_;
   Status scan_status_;
   uint64_t round_count_ = 0;
+  uint64_t space_fault_count_ = 0;  ///< Of `results_`, at the last removal of the previous commit.
   uint64_t state_count_ = 0;        ///< Changes with the scanned state and its obstacle.
   size_t final_scan_count_ = 0;     ///< The scans that began after COMMAND's end.
   TimePoint last_change_time_;      ///< Of `state_count_`.

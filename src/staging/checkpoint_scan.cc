@@ -133,6 +133,7 @@ class Scanner {
       attributes = accept_terminated_writer(*attributes);
     }
     if (is_abandoned(*attributes)) scan_.abandoned_paths.insert(path);
+    if (attributes->has_lost_writer) scan_.evicted_paths.insert(path);
     if (is_synced(*attributes) && attributes->interruption == WriteInterruption::kUnknown) {
       scan_.unconfirmed_paths.insert(path);
     }

@@ -5,6 +5,7 @@
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "staging/mount_handover.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
@@ -20,6 +21,7 @@ constexpr Duration kOpenMarkerTimeout = 1s;
 /// Only a round removes inodes from the table.
 constexpr size_t kMaxAddedInodeCount = 100'000;
 constexpr size_t kMaxRecentChangeCount = 16'384;
+constexpr size_t kMaxHandleTriggerCount = 1024;
 
 /// Returns a filter that excludes at least the last component of each path that `marker` excludes.
 PathFilter make_name_filter(const PathFilter& marker) {
@@ -47,7 +49,7 @@ Task<Result<std::vector<CutTrigger>>> CheckpointWatch::lock_directory(NodeId lea
   inodes_[kRootDirectory] = {{kRootDirectory, 0}, serial};
   has_reported_removal_ = false;
   may_have_unsaved_results_ = !request.result_paths.empty();
-  results_.begin_round(std::move(request.result_paths));
+  results_.set_result_paths(std::move(request.result_paths));
   is_round_incomplete_ = true;
   CO_RETURN_IF_ERROR(co_await drain_mutations(serial));
   co_return list_triggers();
@@ -93,11 +95,35 @@ std::vector<CutTrigger> CheckpointWatch::list_triggers() {
     pending.serial = serial;
     triggers.push_back(pending.trigger);
   }
+  size_t handle_count = 0;
+  for (const auto& [handle, trigger] : handle_triggers_) {
+    const WatchedInode* inode = find_inode(trigger.file);
+    const bool is_needed = (trigger.kind == kOverwrite) == marker_names_.rules.empty();
+    if (inode == nullptr || inode->is_marker || !is_needed) continue;
+    if (++handle_count > kMaxHandleTriggerCount) {
+      triggers.push_back({{}, trigger.kind});
+      break;
+    }
+    triggers.push_back(trigger);
+  }
   return triggers;
+}
+
+void CheckpointWatch::set_handle_state(FileHandle handle, FileId file,
+                                       std::optional<CutTrigger::Kind> kind) {
+  if (!kind) {
+    handle_triggers_.erase(handle);
+    return;
+  }
+  const uint64_t id =
+      hash_name(fmt::format("{} {}", environment_.endpoint.get_self(), handle.value),
+                environment_.membership.get_lease_id().value);
+  handle_triggers_[handle] = {.file = file, .kind = *kind, .handle_id = id};
 }
 
 Task<Status> CheckpointWatch::watch_inodes(WatchInodes request) {
   if (request.round.serial != round_.serial || !check_lock()) co_return Error{kConflict};
+  scanned_serial_ = round_.serial;
   for (const WatchedInode& inode : request.inodes) inodes_[inode.id] = {inode, round_.serial};
   co_return co_await drain_mutations(request.round.serial);
 }
@@ -284,19 +310,45 @@ Status CheckpointWatch::check_leader_timeout(TimePoint deadline) const {
                     round_.store_path);
 }
 
+Task<uint64_t> CheckpointWatch::query_creation_serial(std::vector<uint64_t> entry_keys) {
+  const FindCreationSerial request{round_.store_path, std::move(entry_keys)};
+  const std::vector<NodeId> nodes = get_participants(environment_);
+  const CallOptions options{.deadline = environment_.executor.get_time() + kCallTimeout};
+  uint64_t serial = 0;
+  std::ignore =
+      co_await run_concurrently(nodes.size(), nodes.size(), [&](size_t index) -> Task<Status> {
+        // A missing reply only makes the removal wait.
+        const Result<uint64_t> reply =
+            co_await environment_.endpoint.call(nodes[index], request, options);
+        if (reply) serial = std::max(serial, *reply);
+        co_return {};
+      });
+  co_return serial;
+}
+
 Task<Status> CheckpointWatch::wait_for_saved_results(MutationTarget entry) {
-  if (!may_have_unsaved_results_ || !results_.may_have_results(entry.inode, entry.name))
-    co_return {};
   const WatchedInode* parent = find_inode(entry.inode);
-  if (parent != nullptr && parent->depth == components_.size()) co_return {};
-  const Result<Attributes> file =
-      co_await environment_.file_system.look_up_for_opening(entry.inode, std::string(entry.name));
+  if (!may_have_unsaved_results_ || (parent != nullptr && parent->depth == components_.size()) ||
+      is_bug_planted("removal_precedes_precopy")) {
+    co_return {};
+  }
+  // The markers of later rounds do not precede this removal.
+  PreserveResults request{round_};
+  FileSystem& file_system = environment_.file_system;
+  const std::string name(entry.name);
+  std::vector<uint64_t> keys = co_await results_.list_entry_keys(file_system, entry.inode, name);
+  if (keys.empty()) co_return {};
+  Result<Attributes> file = co_await file_system.look_up_for_opening(entry.inode, name);
   CO_RETURN_IF_ERROR(file);
-  if (results_.is_new_file(file->id) || is_bug_planted("removal_precedes_precopy")) co_return {};
+  keys.push_back(ResultTracker::make_entry_key(entry.inode, name, file->id));
+  request.creation_serial = results_.find_creation_serial(keys);
+  if (request.creation_serial >= request.last_round.serial) co_return {};
+  if (file->type == FileType::kRegular && file->sync_count == 0) {
+    file = co_await file_system.collect_attributes(file->id);
+    if (file && file->sync_count == 0) co_return {};
+  }
   const Executor& executor = environment_.executor;
   TimePoint deadline = executor.get_time() + environment_.io_timeout;
-  // The markers of later rounds do not precede this removal.
-  const PreserveResults request{round_};
   for (Duration delay = kMinRetryDelay; may_have_unsaved_results_;
        delay = std::min(2 * delay, kMaxRetryDelay)) {
     CO_RETURN_IF_ERROR(check_leader_timeout(deadline));
@@ -307,9 +359,13 @@ Task<Status> CheckpointWatch::wait_for_saved_results(MutationTarget entry) {
         leader_, request, {.deadline = executor.get_time() + kCallTimeout});
     if (!is_saved) continue;
     deadline = executor.get_time() + environment_.io_timeout;
-    if (!*is_saved) continue;
-    if (request.last_round.serial == round_.serial) may_have_unsaved_results_ = false;
-    break;
+    if (*is_saved) {
+      if (request.creation_serial == 0 && request.last_round.serial == round_.serial)
+        may_have_unsaved_results_ = false;
+      break;
+    }
+    if (!std::exchange(request.is_waiting, true))
+      request.creation_serial = co_await query_creation_serial(keys);
   }
   co_return {};
 }
@@ -421,10 +477,13 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
   endpoint.handle_calls<PreserveResults>(
       [this](CallContext&, PreserveResults request) -> Task<Result<bool>> {
         CutListener* listener = listeners_[request.last_round.store_path];
-        const bool is_preserved =
-            listener == nullptr || listener->preserve_results(request.last_round.serial);
+        const bool is_preserved = listener == nullptr || listener->preserve_results(request);
         co_return is_preserved;
       });
+  endpoint.handle_calls<FindCreationSerial>([this](CallContext&, FindCreationSerial request)
+                                                -> Task<Result<uint64_t>> {
+    co_return get_watch(request.store_path).get_results().find_creation_serial(request.entry_keys);
+  });
   endpoint.handle_calls<AnnounceChange>(
       [this](CallContext&, AnnounceChange request) -> Task<Status> {
         get_watch(request.store_path).record_change(request);

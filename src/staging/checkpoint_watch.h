@@ -94,7 +94,13 @@ class CheckpointWatch {
 
   /// Waits until no uncommitted cut needs the results that the removal of `entry` takes away.
   Task<Status> wait_for_saved_results(MutationTarget entry);
-  void record_new_file(FileId file) { results_.record_new_file(file); }
+
+  /// Returns the latest round whose markers are complete, or 0 if no removal waits for results.
+  uint64_t get_marked_serial() const { return may_have_unsaved_results_ ? scanned_serial_ : 0; }
+  ResultTracker& get_results() { return results_; }
+
+  /// Makes the rounds report `handle` of `file` with `kind`, or no longer if that is absent.
+  void set_handle_state(FileHandle handle, FileId file, std::optional<CutTrigger::Kind> kind);
 
  private:
   struct Inode {
@@ -128,6 +134,7 @@ class CheckpointWatch {
   bool check_lock();
   Task<Status> drain_mutations(uint64_t serial);
   void request_round(bool follows_removal);
+  Task<uint64_t> query_creation_serial(std::vector<uint64_t> entry_keys);
   Status check_leader_timeout(TimePoint deadline) const;
 
   const StagingEnvironment& environment_;
@@ -151,6 +158,8 @@ class CheckpointWatch {
   Condition lock_changed_;
   ResultTracker results_;
   bool may_have_unsaved_results_ = false;
+  uint64_t scanned_serial_ = 0;  ///< Of the latest round that has sent its inodes.
+  std::map<FileHandle, CutTrigger> handle_triggers_;
   std::deque<RecordedChange> recent_changes_;
   CutReplica replica_;
   CutReplica partial_replica_;
@@ -163,7 +172,7 @@ class CutListener {
 
   virtual void request_round(const RequestRound& request) = 0;
   virtual bool preserve_file(FileId file) = 0;
-  virtual bool preserve_results(uint64_t serial) = 0;
+  virtual bool preserve_results(const PreserveResults& request) = 0;
   virtual void record_change(const AnnounceChange& change) = 0;
 };
 

@@ -285,6 +285,14 @@ Task<Status> CheckpointWriter::restrict_directories(const Manifest& next) {
 }
 
 Task<Status> CheckpointWriter::keep_previous_commit(const Manifest& next) {
+  // A line of a log must not displace the last whole generation.
+  if (PreviousCommit::has_only_extensions(committed_, next)) {
+    CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
+    const Status status = co_await attempt_.call_archive([&](Archive& archive) {
+      return directory_.get_previous_commit().add_extended_files(archive, next);
+    });
+    if (status) co_return {};
+  }
   for (const ArchiveStep& step : directory_.get_previous_commit().plan_creation(committed_, next))
     CO_RETURN_IF_ERROR(co_await context_.run_archive_step(attempt_, step));
   co_return {};

@@ -2,9 +2,10 @@
 
 #include <sys/stat.h>
 
+#include <atomic>
+
 #include "base/task_group.h"
 #include "staging/precopy_cleanup.h"
-#include "staging/retained_precopies.h"
 
 namespace mayfly::staging {
 namespace {
@@ -137,13 +138,6 @@ Task<Result<Totals>> CoordinatedJob::stage_out_with_precopies() {
         archive.create_file(join_path(directory, kUnfinishedFileName), S_IRUSR)) {
       std::ignore = archive.sync_directory(directory, {});
     }
-    if (!root_.get_job().transfer.accepts_unconfirmed_closes &&
-        root_.get_job().transfer.has_committed_precopies) {
-      const Result<RetainedPrecopies> retained = find_retained_precopies(archive, directory);
-      if (!retained || retained->has_needed_precopy) {
-        std::ignore = archive.create_file(join_path(directory, kRetainingFileName), S_IRUSR);
-      }
-    }
     return archive.create_file(join_path(directory, kPublishingFileName), S_IRUSR).is_ok();
   });
   co_return co_await stage_out_tree();
@@ -152,11 +146,23 @@ Task<Result<Totals>> CoordinatedJob::stage_out_with_precopies() {
 Task<Status> CoordinatedJob::remove_precopies() {
   const std::string& directory = root_.get_job().transfer.precopy_directory;
   WorkerContext& context = worker_.get_context();
-  const Result<ArchiveStep> step = co_await root_.call_archive(
-      [&](Archive& archive) { return plan_precopy_removal(archive, directory); });
-  if (step.get_code() == ENOENT) co_return {};
-  CO_RETURN_IF_ERROR(step);
-  CO_RETURN_IF_ERROR(co_await context.run_archive_step(root_, *step));
+  const auto locations = co_await root_.call_archive(
+      [&](Archive& archive) { return list_visible_locations(archive, directory); });
+  if (locations.get_code() == ENOENT) co_return {};
+  CO_RETURN_IF_ERROR(locations);
+  // The stage-out has not visited the directories that the store no longer has.
+  std::atomic<uint64_t> kept_count = 0;
+  const auto finish_location = [&](Archive& archive, size_t index) -> Status {
+    const std::string& location = (*locations)[index];
+    if (!keeps_precopies_for_restart(root_.get_job().transfer))
+      return remove_hidden_entries(archive, directory, location);
+    ASSIGN_OR_RETURN(const uint64_t count, count_hidden_entries(archive, directory, location));
+    kept_count += count;
+    return {};
+  };
+  CO_RETURN_IF_ERROR(
+      co_await context.run_archive_step(root_, {locations->size(), finish_location}));
+  if (kept_count != 0) co_return {};
   co_await context.locks.release_on_all_holders(directory);
   co_return co_await root_.call_archive(
       [&](Archive& archive) { return remove_precopy_directory(archive, directory); });

@@ -35,13 +35,17 @@ struct CutTrigger {
     /// It has changed the directory after a read of the incomplete marker `file` on its node, or,
     /// without a `file`, after a failed round.
     kOvertake,
+    kIdleHandle,  ///< It has opened the existing `file` for writing, and has not written.
+    /// It has an unsynced write to `file` that was no append. Without a `file`, to any file.
+    kOverwrite,
   };
 
   FileId file;
   Kind kind = Kind::kMarker;
   bool is_repeated = false;  ///< Its marker has been visible since a failed round.
+  uint64_t handle_id = 0;    ///< Of a `kIdleHandle`. It is unique among all nodes.
 
-  bool is_valid() const { return kind <= Kind::kOvertake; }
+  bool is_valid() const { return kind <= Kind::kOverwrite; }
 };
 
 /// Delays new mutations of the watched inodes, and waits for those in flight.
@@ -139,6 +143,18 @@ struct PreserveResults {
   using Reply = bool;
 
   RoundId last_round;
+  uint64_t creation_serial = 0;  ///< The cuts up to this round do not have the removed entry.
+  bool is_waiting = false;       ///< The removal waits for a positive reply.
+};
+
+/// Calls `ResultTracker::find_creation_serial` on the receiver.
+struct FindCreationSerial {
+  static constexpr std::string_view kName = "staging.FindCreationSerial";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = uint64_t;
+
+  std::string store_path;
+  std::vector<uint64_t> entry_keys;
 };
 
 /// Precedes a change in a checkpoint without a declared marker. See `ChangeOrder`.

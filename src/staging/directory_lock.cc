@@ -45,7 +45,10 @@ Task<Result<std::vector<CutTrigger>>> DirectoryLock::acquire_lock(
   if (std::ranges::count(triggers, CutTrigger::Kind::kStart, &CutTrigger::kind) == 0)
     co_return triggers;
   const CompleteMarkers completion{round_};
-  co_return co_await collect_triggers(completion);
+  const TimePoint start_time = environment_.executor.get_time();
+  Result<std::vector<CutTrigger>> completed = co_await collect_triggers(completion);
+  marker_wait_duration_ = environment_.executor.get_time() - start_time;
+  co_return completed;
 }
 
 Task<Status> DirectoryLock::watch_inodes(std::span<const WatchedInode> inodes) {

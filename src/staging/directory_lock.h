@@ -27,6 +27,9 @@ class DirectoryLock {
   /// `committed`.
   Task<Result<CheckpointScan>> scan_directory(InodeLister list_inodes, const Snapshot* committed);
 
+  /// Returns how long `acquire_lock` has waited for the program to complete its markers.
+  Duration get_marker_wait_duration() const { return marker_wait_duration_; }
+
   Task<Status> confirm_lock();
   Task<> release_lock(UnlockDirectory::Outcome outcome);
 
@@ -41,6 +44,7 @@ class DirectoryLock {
   const RoundId round_;
   const std::vector<NodeId> nodes_ = get_participants(environment_);
   const uint64_t join_count_ = get_join_count(environment_.membership.get_view());
+  Duration marker_wait_duration_{};
 };
 
 /// Sends `cut` to the holders of the plan. A holder that misses it cannot commit it as a successor.

@@ -86,6 +86,7 @@ class FinalStageOut {
     co_await driver_.run_callback([this] { show_warnings_and_failures(); });
     if (is_bug_planted("journals_removed_before_report")) co_await remove_precopies(states_[0]);
     const Status report_status = co_await write_reports();
+    co_await update_result_lists();
     const StageOutOutcome outcome{describe_outcome(report_status ? conflict_status : report_status),
                                   sum_counts()};
     for (TransferState& state : states_) co_await remove_precopies(state);
@@ -470,6 +471,27 @@ class FinalStageOut {
     if (status.get_code() != EINPROGRESS) co_return status;
     co_return make_error(EINPROGRESS, "cannot write the report {:?}: {}", path,
                          status.get_error().to_string());
+  }
+
+  Task<> update_result_lists() {
+    for (const Transfer& checkpoint : plan_.transfers) {
+      if (!checkpoint.is_checkpoint || sum_counts().verified_count == 0 || wait_.is_archive_hung())
+        continue;
+      wait_.begin_operation(checkpoint.precopy_directory, has_fallback());
+      const Status status = co_await call_file_system(
+          checkpoint.precopy_directory,
+          [checkpoint, lines = get_report_lines()](std::atomic<uint64_t>& step_count) -> Status {
+            if (checkpoint.mount) RETURN_IF_ERROR(MountChecker().check_mount(*checkpoint.mount));
+            return update_result_list(checkpoint.precopy_directory,
+                                      [&](const LineHandler& on_line) {
+                                        return lines([&](const ReportLine& line) {
+                                          ++step_count;
+                                          on_line(line);
+                                        });
+                                      });
+          });
+      if (!status) driver_.show_message("stage-out: " + status.get_error().to_string());
+    }
   }
 
   Task<> write_fallback_report() {

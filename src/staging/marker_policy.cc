@@ -48,16 +48,6 @@ bool replaces_committed_bytes(const MarkerPolicy::Round& round, const std::strin
           round.previous.overwritten_files.contains(entry.contents.file));
 }
 
-/// Returns whether a file of the previous cut that is not within `directory` has been rewritten.
-bool has_rewritten_file_outside(const MarkerPolicy::Round& round, const std::string& directory) {
-  return std::ranges::any_of(round.scan.get_all_entries(), [&](const auto& item) {
-    const auto& [path, entry] = item;
-    const SnapshotEntry* old = find_entry(round.previous.entries, path);
-    return old != nullptr && !old->is_log && *old != entry && !is_path_within(path, directory) &&
-           !extends_cut(round.previous, path, entry);
-  });
-}
-
 /// Returns whether `cut` lacks a part because one of `files`, which it waits for, was removed.
 bool has_removed_part(const CutState& cut, const std::set<FileId>& files,
                       const Snapshot& committed) {
@@ -113,6 +103,37 @@ void MarkerPolicy::track_unwritten_markers(const CheckpointScan& scan) {
   }
 }
 
+/// Returns whether a part of the previous cut that is not within `directory` has been rewritten. A
+/// file is no part if it is smaller than that directory, and no other marker lies beside or above
+/// it.
+bool MarkerPolicy::has_rewritten_part_outside(const Round& round,
+                                              const std::string& directory) const {
+  uint64_t directory_size = 0;
+  std::set<FileId> moved_files;
+  for (const auto& [path, entry] : round.scan.synced) {
+    if (!is_path_within(path, directory)) continue;
+    directory_size += entry.contents.size;
+    moved_files.insert(entry.contents.file);
+  }
+  std::set<std::string> marked_directories;
+  for (const auto& [path, entry] : round.previous.entries) {
+    if (is_file(entry) && is_marker(path) && !moved_files.contains(entry.contents.file))
+      marked_directories.insert(get_parent_path(path));
+  }
+  return std::ranges::any_of(round.scan.get_all_entries(), [&](const auto& item) {
+    const std::string& path = item.first;
+    const SnapshotEntry* old = find_entry(round.previous.entries, path);
+    if (old == nullptr || old->is_log || *old == item.second || is_path_within(path, directory) ||
+        extends_cut(round.previous, path, item.second)) {
+      return false;
+    }
+    return old->contents.size > std::max(directory_size, kMaxPlainMarkerSize) ||
+           std::ranges::any_of(marked_directories, [&](const std::string& marked) {
+             return marked.empty() || is_path_within(path, marked);
+           });
+  });
+}
+
 std::map<std::string, Kind> MarkerPolicy::find_completed_markers(const Round& round) {
   track_unwritten_markers(round.scan);
   for (const CutTrigger& trigger : round.triggers) {
@@ -147,7 +168,7 @@ std::map<std::string, Kind> MarkerPolicy::find_completed_markers(const Round& ro
       if (found == kinds.end()) continue;
       // The program may move an earlier generation away while it writes the next.
       if (ancestor != path && cut_markers[entry.contents.file] == entry.contents &&
-          has_rewritten_file_outside(round, ancestor)) {
+          has_rewritten_part_outside(round, ancestor)) {
         kinds.erase(found);
       } else {
         markers[path] = found->second;
@@ -188,6 +209,23 @@ auto MarkerPolicy::track_open_file(const Round& round, const std::string& path,
                     (is_next_marker_enough ? kMinGenerationTime : kOpenPartTimeout);
   if (file.is_log) file.marker_patterns.clear();
   return file;
+}
+
+/// Returns the files with unwritten handles, and those handles that no earlier generation had.
+std::map<FileId, std::set<uint64_t>> MarkerPolicy::track_idle_handles(const Round& round) {
+  const auto earlier_times = std::exchange(idle_handle_times_, {});
+  std::map<FileId, std::set<uint64_t>> new_handles;
+  for (const CutTrigger& trigger : round.triggers) {
+    if (trigger.kind != Kind::kIdleHandle) continue;
+    const auto earlier = earlier_times.find(trigger.handle_id);
+    const TimePoint time = earlier == earlier_times.end() ? round.time : earlier->second;
+    idle_handle_times_[trigger.handle_id] = time;
+    std::set<uint64_t>& ids = new_handles[trigger.file];
+    if (round.time - time < kMinGenerationTime) ids.insert(trigger.handle_id);
+  }
+  // A node has not listed all its handles.
+  if (new_handles.contains(FileId())) new_handles.clear();
+  return new_handles;
 }
 
 void MarkerPolicy::assign_generations(CutState& cut, const Round& round) const {
@@ -255,6 +293,7 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
     if (round.previous.entries.contains(path) && !extends_cut(round.previous, path, entry))
       rewritten_patterns.insert(get_pattern(path));
   }
+  const auto new_handles = track_idle_handles(round);
   std::map<FileId, OpenFile> open_files;
   for (auto& [path, entry] : round.scan.get_all_entries()) {
     const FileId file = entry.contents.file;
@@ -263,7 +302,12 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
         return make_error(kFileNotClosed, "the writer of {:?} died before closing or syncing it",
                           path);
       }
-      if (!round.committed.contains(path)) continue;
+      if (round.scan.evicted_paths.contains(path) && !is_marker(path)) {
+        open_files[file] = track_open_file(round, path, entry, marker_pattern,
+                                           closed_patterns.contains(get_pattern(path)));
+        if (!open_files[file].is_log) cut.open_parts.insert(file);
+      }
+      if (!round.committed.contains(path) && !cut.open_parts.contains(file)) continue;
     } else if (is_open(round.scan, path)) {
       if (is_marker(path) && !round.committed.contains(path)) continue;
       open_files[file] = track_open_file(round, path, entry, marker_pattern,
@@ -276,7 +320,13 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
       // Its new contents may be in the program's buffer, unless it was open at an earlier marker.
       OpenFile& open_file = open_files[file] = track_open_file(round, path, entry, "", true);
       open_file.is_log = false;
-      if (round.time - open_file.first_time < kMinGenerationTime)
+      const SnapshotEntry* old = find_entry(round.previous.entries, path);
+      if (old == nullptr || *old != entry) cut.reopened_files.insert(file);
+      const auto handles = new_handles.find(file);
+      if (handles != new_handles.end())
+        cut.idle_handle_ids.insert(handles->second.begin(), handles->second.end());
+      if (handles != new_handles.end() ? !handles->second.empty()
+                                       : round.time - open_file.first_time < kMinGenerationTime)
         (rewritten_patterns.contains(get_pattern(path)) ? cut.open_parts : cut.idle_files)
             .insert(file);
     }
@@ -370,9 +420,17 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
     if (!cut.is_void) cut.empty_markers.erase(trigger.file);
   }
   if (cut.is_void || cut.open_parts.empty()) return;
+  std::set<FileId> unwritten_parts;
+  for (const CutTrigger& trigger : round.triggers) {
+    if (trigger.kind == Kind::kIdleHandle && cut.idle_handle_ids.contains(trigger.handle_id))
+      unwritten_parts.insert(trigger.file);
+  }
   std::set<FileId> open_parts;
   std::map<FileId, SnapshotEntry> closed_parts;
   std::set<FileId> removed_parts = cut.open_parts;
+  std::erase_if(removed_parts, [&](FileId file) {
+    return cut.reopened_files.contains(file) && !cut.overwritten_files.contains(file);
+  });
   for (const auto& [path, entry] : round.scan.get_all_entries()) {
     const FileId file = entry.contents.file;
     if (!cut.open_parts.contains(file)) continue;
@@ -381,12 +439,17 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
         extends_cut(cut, path, entry)) {
       continue;  // It is a log.
     }
+    // Another handle has begun the next generation.
+    const SnapshotEntry* old = find_entry(cut.entries, path);
+    if (unwritten_parts.contains(file) && old != nullptr && !is_untruncated(*old, entry))
+      cut.is_void = true;
     if (cut.idle_files.contains(file) && cut.overwritten_files.contains(file))
       cut.open_part_deadline = TimePoint::max();
-    if (round.scan.abandoned_paths.contains(path)) {
+    if (round.scan.abandoned_paths.contains(path) && !round.scan.evicted_paths.contains(path)) {
       cut.is_void = cut.is_void || cut.open_part_deadline == TimePoint::max() ||
                     replaces_committed_bytes(round, path, entry);
-    } else if (round.scan.unsynced.contains(path) || round.scan.unwritten_paths.contains(path)) {
+    } else if (round.scan.unsynced.contains(path) || round.scan.unwritten_paths.contains(path) ||
+               unwritten_parts.contains(file)) {
       open_parts.insert(file);
     } else {
       closed_parts[file] = entry;

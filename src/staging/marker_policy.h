@@ -11,7 +11,9 @@ struct CutState {
   Snapshot entries;
   /// The files whose close or sync still belongs to the generation.
   std::set<FileId> open_parts;
-  std::set<FileId> idle_files;  ///< Those of them that were unchanged, as were their siblings.
+  std::set<FileId> idle_files;      ///< Those of them that were unchanged, as were their siblings.
+  std::set<FileId> reopened_files;  ///< Those of them that this generation had written and closed.
+  std::set<uint64_t> idle_handle_ids;  ///< The unwritten handles that it waits for.
   std::set<FileId> late_parts;  ///< Former `open_parts`, which may still get their final names.
   /// The markers that are complete if their handles are released without a write.
   std::set<FileId> empty_markers;
@@ -73,14 +75,17 @@ class MarkerPolicy {
   void track_unwritten_markers(const CheckpointScan& scan);
   bool is_open(const CheckpointScan& scan, const std::string& path) const;
   std::map<std::string, CutTrigger::Kind> find_completed_markers(const Round& round);
+  bool has_rewritten_part_outside(const Round& round, const std::string& directory) const;
   bool is_known_log(const Round& round, const std::string& path, const SnapshotEntry& entry) const;
   OpenFile track_open_file(const Round& round, const std::string& path, const SnapshotEntry& entry,
                            const std::string& marker_pattern, bool has_closed_sibling) const;
+  std::map<FileId, std::set<uint64_t>> track_idle_handles(const Round& round);
   void assign_generations(CutState& cut, const Round& round) const;
   bool may_open_parts_be_logs(const CutState& cut, const Snapshot& committed) const;
 
   const PathFilter marker_;
   std::map<FileId, OpenFile> open_files_;
+  std::map<uint64_t, TimePoint> idle_handle_times_;  ///< Of the first marker that found each.
   /// By marker that is open and empty: `hash_parts` of the first round that found it so.
   std::map<FileId, uint64_t> unwritten_markers_;
   std::set<FileId> overtaken_markers_;  ///< Their next completion ends no generation.

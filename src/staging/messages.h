@@ -44,6 +44,9 @@ struct PassOptions {
   /// a later pass with `must_copy_all_files` has found keep their names, even if their files do
   /// not.
   uint64_t first_committed_pass = UINT64_MAX;
+  /// It must not defer a copy, because the changed file may precede one that was just added.
+  bool confirms_added_files = false;
+  bool follows_command = false;  ///< It has begun after COMMAND's end, so it misses no file.
 };
 
 struct Job {

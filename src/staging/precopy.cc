@@ -116,13 +116,15 @@ class Precopier final : public Copier {
       return !version || table_.find_current({.id = file, .version = *version}, entry.name).empty();
     }
     const PrecopyTable::Entry* state = table_.mark_found(file, batch, entry.name);
-    if (state != nullptr && environment_.peek_inode(file).version == state->precopy.store_version) {
+    if (state != nullptr &&
+        state->precopy.is_current(environment_.peek_inode(file).version, batch.directory_path)) {
       return false;
     }
     table_.mark_found(file, batch, get_open_entry_name(entry.name));
-    if (state == nullptr) return true;
-    const bool may_wait =
-        !job_.pass.must_copy_all_files || is_bug_planted("checkpoint_skips_results");
+    if (state == nullptr || !state->precopy.is_valid_in_directory(batch.directory_path))
+      return true;
+    const bool may_wait = (!job_.pass.must_copy_all_files && !job_.pass.confirms_added_files) ||
+                          is_bug_planted("checkpoint_skips_results");
     return !may_wait || environment_.executor.get_time() >= state->next_copy_time;
   }
 
@@ -145,7 +147,8 @@ class Precopier final : public Copier {
     if (job_.mode == JobMode::kBacklog) co_return FileRecord{.size = source->size};
     const std::string& location = batch.precopy_location;
     const PrecopyTable::Entry* found = table_.mark_found(file, batch, entry.name);
-    if (found != nullptr && found->precopy.store_version == source->version) co_return skipped;
+    if (found != nullptr && found->precopy.is_current(source->version, batch.directory_path))
+      co_return skipped;
     std::optional<PrecopyTable::Entry> old;
     if (found != nullptr) {
       old = *found;
@@ -287,7 +290,8 @@ class Precopier final : public Copier {
     if (!copy) co_await unlink_precopy(batch.precopy_location, id);
     CO_RETURN_IF_ERROR(copy);
     copy->store_version = get_open_version(contents);
-    updates_.push_back({source, entry.name, *copy, {{id, *copy}}, old_id, uses_open_entry});
+    updates_.push_back(
+        {source, entry.name, *copy, {{id, *copy, batch.directory_path}}, old_id, uses_open_entry});
     co_return copy->make_record(CopyMethod::kCopied);
   }
 
@@ -296,7 +300,7 @@ class Precopier final : public Copier {
                                           std::optional<PrecopyTable::Entry> old) {
     const std::string& location = batch.precopy_location;
     const uint64_t old_id = old ? old->precopy.id : 0;
-    if (old && old->precopy.store_version == source.version) {
+    if (old && old->precopy.is_current(source.version, batch.directory_path)) {
       CO_ASSIGN_OR_RETURN(const std::optional<VerifiedCopy> copy,
                           co_await attempt_.call_archive([&](Archive& archive) {
                             return old->precopy.load_copy(archive, get_path(location, old_id));
@@ -324,8 +328,9 @@ class Precopier final : public Copier {
     }
     CO_RETURN_IF_ERROR(copy);
     const uint32_t copy_count = old ? old->copy_count : 0;
-    const PrecopyTable::Entry entry{
-        {id, *copy}, environment_.executor.get_time() + get_copy_delay(copy_count), copy_count + 1};
+    const PrecopyTable::Entry entry{{id, *copy, batch.directory_path},
+                                    environment_.executor.get_time() + get_copy_delay(copy_count),
+                                    copy_count + 1};
     updates_.push_back({source, name, *copy, entry, old_id});
     co_return copy->make_record(CopyMethod::kCopied);
   }

@@ -44,19 +44,16 @@ Result<uint64_t> count_hidden_entries(Archive& archive, const std::string& contr
   return entry_count;
 }
 
-Result<ArchiveStep> plan_precopy_removal(Archive& archive, const std::string& precopy_directory) {
+Result<std::vector<std::string>> list_visible_locations(Archive& archive,
+                                                        const std::string& precopy_directory) {
   ASSIGN_OR_RETURN(const std::vector<DirectoryRecord> records,
                    read_directory_records(archive, precopy_directory));
-  std::set<std::string> locations = {""};
+  const std::string parent = get_parent_path(precopy_directory);
+  std::set<std::string> locations = {parent};
   for (const DirectoryRecord& record : records) {
-    if (record.name.empty()) locations.insert(record.location);
+    if (record.name.empty()) locations.insert(join_path(parent, record.location));
   }
-  return ArchiveStep{
-      locations.size(), [precopy_directory, list = std::vector(locations.begin(), locations.end())](
-                            Archive& archive, size_t index) {
-        return remove_hidden_entries(archive, precopy_directory,
-                                     join_path(get_parent_path(precopy_directory), list[index]));
-      }};
+  return std::vector(locations.begin(), locations.end());
 }
 
 Status remove_precopy_directory(Archive& archive, const std::string& precopy_directory) {

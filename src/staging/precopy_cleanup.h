@@ -3,6 +3,7 @@
 // Removes what a stage-out has kept in the archive for its precopies. All functions block.
 
 #include "staging/archive_files.h"
+#include "staging/transfer.h"
 
 namespace mayfly::staging {
 
@@ -15,9 +16,16 @@ Status remove_hidden_entries(Archive& archive, const std::string& control_direct
 Result<uint64_t> count_hidden_entries(Archive& archive, const std::string& control_directory,
                                       const std::string& directory);
 
-/// Returns the step that removes the hidden entries from each directory that existed when a pass
-/// used it. All other hidden entries lie below those, unless their directory has been published.
-Result<ArchiveStep> plan_precopy_removal(Archive& archive, const std::string& precopy_directory);
+/// Returns each directory that existed when a pass used it. All other hidden entries lie below the
+/// hidden entries of those, unless their directory has been published.
+Result<std::vector<std::string>> list_visible_locations(Archive& archive,
+                                                        const std::string& precopy_directory);
+
+/// Returns whether the final stage-out `transfer` belongs to a failed job with a checkpoint. The
+/// last commit may need any precopy that it does not publish.
+inline bool keeps_precopies_for_restart(const Transfer& transfer) {
+  return transfer.has_committed_precopies && !transfer.accepts_unconfirmed_closes;
+}
 
 /// Durably removes `precopy_directory`, which ends the recovery of its precopies.
 Status remove_precopy_directory(Archive& archive, const std::string& precopy_directory);

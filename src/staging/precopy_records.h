@@ -16,8 +16,6 @@ inline constexpr std::string_view kUnsavedFileName = "unsaved.jsonl";
 inline constexpr std::string_view kDirectoryJournalPrefix = "directories-";
 inline constexpr std::string_view kFileJournalPrefix = "files-";
 inline constexpr std::string_view kRetentionJournalPrefix = "retained-";
-/// Is created before the final stage-out if that must leave precopies for the restart.
-inline constexpr std::string_view kRetainingFileName = "retaining";
 inline constexpr std::string_view kPassJournalPrefix = "passes-";
 
 struct JobRecord {

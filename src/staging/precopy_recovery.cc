@@ -162,6 +162,7 @@ class PrecopyRecovery {
   Status read_latest_records() {
     ASSIGN_OR_RETURN(records_, read_precopy_records(archive_, directory_));
     ASSIGN_OR_RETURN(const auto retained, find_retained_precopies(archive_, directory_));
+    first_committed_pass_ = retained.first_committed_pass;
     std::erase_if(records_,
                   [&](const auto& record) { return retained.obsolete_ids.contains(record.id); });
     std::ranges::sort(records_, std::greater(), [](const PrecopyRecord& record) {
@@ -269,8 +270,9 @@ class PrecopyRecovery {
       }
       hidden.reset();
     }
+    // A directory that may follow the last commit is merged with its predecessor, which that needs.
     if (record.store_directory != 0 && completed_locations_.contains(journal_path) &&
-        location.final_path != archive_directory_) {
+        record.pass <= first_committed_pass_ && location.final_path != archive_directory_) {
       completed_directories_.try_emplace(location.final_path, record.store_directory);
     }
     const bool is_root = location.final_path == archive_directory_;
@@ -421,6 +423,11 @@ class PrecopyRecovery {
     const PrecopyRecord& record = *candidate.record;
     ASSIGN_OR_RETURN(const std::string precopy_path, find_precopy(candidate));
     if (!precopy_path.empty()) RETURN_IF_ERROR(candidate.location->status);
+    if (directory_paths_.contains(path)) {
+      if (precopy_path.empty()) return Outcome::kMissing;
+      RETURN_IF_ERROR(set_aside(precopy_path, path, "a directory has replaced the file", ".file"));
+      return Outcome::kSuperseded;
+    }
     std::optional<ArchiveAttributes> existing;
     // A lookup that fails is repeated without the cache, for each ancestor.
     if (!candidate.location->is_new) {
@@ -477,7 +484,7 @@ class PrecopyRecovery {
   /// superseded.
   std::optional<FileRecord> publish_newest(std::span<const Candidate> candidates,
                                            const std::string& path) const {
-    if (directory_paths_.contains(path)) return std::nullopt;
+    if (directory_paths_.contains(path) && first_committed_pass_ == UINT64_MAX) return std::nullopt;
     for (const Candidate& candidate : candidates) {
       const PrecopyRecord& record = *candidate.record;
       std::string warning;
@@ -531,7 +538,8 @@ class PrecopyRecovery {
   std::string archive_directory_;
   std::string superseded_directory_;
   std::vector<PrecopyRecord> records_;
-  std::vector<ModeRecord> original_modes_;  ///< Those that earlier recoveries have changed.
+  std::vector<ModeRecord> original_modes_;      ///< Those that earlier recoveries have changed.
+  uint64_t first_committed_pass_ = UINT64_MAX;  ///< See `RetainedPrecopies`.
   uint64_t last_completed_pass_ = UINT64_MAX;
   ClaimedPaths completed_paths_;               ///< The files that a pass up to that one has saved.
   std::set<std::string> completed_locations_;  ///< Those that a pass up to that one has found.

@@ -12,7 +12,7 @@ namespace {
 constexpr uint32_t kMaxMissedPassCount = 3;
 /// More names than this of one file are simply copied again.
 constexpr size_t kMaxCandidateCount = 4;
-constexpr uint64_t kEntryBytes = 128;
+constexpr uint64_t kEntryBytes = 136;
 constexpr uint64_t kSha256Bytes = 144;
 /// The entries that running batches may add.
 constexpr uint64_t kReservedEntryCount = 32;
@@ -61,12 +61,18 @@ std::string make_relative_location(const Attempt& attempt, const std::string& lo
 
 }  // namespace
 
-Precopy::Precopy(uint64_t id, const VerifiedCopy& copy)
+Precopy::Precopy(uint64_t id, const VerifiedCopy& copy, std::string_view directory_path)
     : id(id),
       store_version(copy.store_version),
       checksum(copy.checksum),
       attribute_hash(hash_attributes(copy.attributes)),
+      symlink_directory_hash(
+          copy.attributes.type == EntryType::kSymlink ? hash_name(directory_path) | 1 : 0),
       sha256(copy.sha256.empty() ? nullptr : std::make_shared<std::string>(copy.sha256)) {}
+
+bool Precopy::is_valid_in_directory(std::string_view directory_path) const {
+  return symlink_directory_hash == 0 || symlink_directory_hash == (hash_name(directory_path) | 1);
+}
 
 Result<std::optional<VerifiedCopy>> Precopy::load_copy(Archive& archive,
                                                        const std::string& path) const {
@@ -198,7 +204,10 @@ bool PrecopyTable::is_obsolete(const EntryMap::value_type& item,
   const auto& [file, name_hash] = item.first;
   const InodeHint inode = environment_.peek_inode(file);
   if (inode.is_deleted && request.has_copied_all_files()) return true;
-  if (sweep_count_ - item.second.sweep_count < kMaxMissedPassCount) return false;
+  if (sweep_count_ - item.second.sweep_count < kMaxMissedPassCount &&
+      !request.job.pass.follows_command) {
+    return false;
+  }
   if (request.has_copied_all_files() || is_bug_planted("precopy_goes_before_successor"))
     return true;
   // A file that has moved may be among those that have failed.
@@ -207,12 +216,15 @@ bool PrecopyTable::is_obsolete(const EntryMap::value_type& item,
       locations_.at(*item.second.location).directory_hash, name_hash, request.job.pass.number));
 }
 
-void PrecopyTable::sweep_directories() {
+void PrecopyTable::sweep_directories(const PassOptions& pass) {
   absl::erase_if(directories_, [&](const auto& item) {
     const auto& [directory, entry] = item;
     if (entry.sweep_count == sweep_count_) return false;
     const InodeHint inode = environment_.peek_inode(directory);
-    if (!inode.is_deleted && sweep_count_ - entry.sweep_count <= kMaxMissedPassCount) return false;
+    if (!inode.is_deleted && !pass.follows_command &&
+        sweep_count_ - entry.sweep_count <= kMaxMissedPassCount) {
+      return false;
+    }
     const bool is_primary = inode.is_deleted || inode.version;
     if (!entry.name.empty()) {
       unused_locations_[entry.location] = {entry.sweep_count, inode.is_deleted,
@@ -289,7 +301,7 @@ Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
     file_paths.push_back(precopy.path);
     return true;
   });
-  sweep_directories();
+  sweep_directories(request.job.pass);
   std::erase_if(cloned_files_,
                 [this](FileId file) { return environment_.peek_inode(file).is_deleted; });
   std::erase_if(locations_, [this](const auto& item) {

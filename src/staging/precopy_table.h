@@ -12,7 +12,16 @@ namespace mayfly::staging {
 
 /// What a node remembers of a `VerifiedCopy` that waits under a hidden name.
 struct Precopy {
-  Precopy(uint64_t id, const VerifiedCopy& copy);
+  /// `directory_path` is that of the copied file, relative to the transfer's store path.
+  Precopy(uint64_t id, const VerifiedCopy& copy, std::string_view directory_path);
+
+  /// Returns whether this is a copy of `version` that is valid in `directory_path`.
+  bool is_current(std::optional<uint64_t> version, std::string_view directory_path) const {
+    return version == store_version && is_valid_in_directory(directory_path);
+  }
+
+  /// The target of a symlink's copy depends on its directory. See `relocate_symlink_target`.
+  bool is_valid_in_directory(std::string_view directory_path) const;
 
   /// Returns the copy if the file at `path` is still the one that was verified. It blocks.
   Result<std::optional<VerifiedCopy>> load_copy(Archive& archive, const std::string& path) const;
@@ -21,6 +30,7 @@ struct Precopy {
   uint64_t store_version = 0;
   uint64_t checksum = 0;
   uint64_t attribute_hash = 0;
+  uint64_t symlink_directory_hash = 0;  ///< 0 for a regular file.
   std::shared_ptr<const std::string> sha256;
 };
 
@@ -133,7 +143,7 @@ class PrecopyTable {
   }
   bool is_obsolete(const EntryMap::value_type& item, const SweepPrecopies& request) const;
   Task<> record_retained_precopies(const Attempt& attempt);
-  void sweep_directories();
+  void sweep_directories(const PassOptions& pass);
   Task<> remove_unused_locations(const Attempt& attempt, const SweepPrecopies& request);
   const std::string* intern_location(const BatchWork& batch);
 

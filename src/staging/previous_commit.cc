@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "staging/archive_directories.h"
 #include "staging/paths.h"
 
 namespace mayfly::staging {
@@ -50,6 +51,31 @@ std::vector<ArchiveStep> PreviousCommit::plan_creation(const Manifest& committed
     return archive.sync_directory(get_parent_path(path_), {});
   };
   return {{1, create_directories}, {files.size(), link_file}, {1, make_pending}};
+}
+
+bool PreviousCommit::has_only_extensions(const Manifest& committed, const Manifest& next) {
+  return std::ranges::all_of(next.operations, [&](const CommitOperation& operation) {
+    const auto old = committed.entries.find(operation.path);
+    const auto entry = next.entries.find(operation.path);
+    if (old == committed.entries.end() || entry == next.entries.end()) return false;
+    const ContentVersion& before = old->second.contents;
+    const ContentVersion& after = entry->second.contents;
+    return operation.type == EntryType::kRegular && before.file == after.file &&
+           before.truncate_count == after.truncate_count && before.size < after.size;
+  });
+}
+
+Status PreviousCommit::add_extended_files(Archive& archive, const Manifest& next) const {
+  const std::string root = path_ + "/files";
+  RETURN_IF_ERROR(archive.get_attributes(root));
+  for (const CommitOperation& operation : next.operations) {
+    const std::string path = join_path(root, operation.path);
+    RETURN_IF_ERROR(create_ancestors(archive, path));
+    RETURN_IF_ERROR(
+        ignore_error(archive.make_link(join_path(checkpoint_path_, operation.path), path), EEXIST));
+    RETURN_IF_ERROR(archive.sync_directory(get_parent_path(path), {}));
+  }
+  return {};
 }
 
 Status PreviousCommit::publish_pending(Archive& archive) const {

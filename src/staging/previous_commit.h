@@ -17,6 +17,12 @@ class PreviousCommit {
   /// Returns the steps that prepare the directory for the commit of `next`, under a pending name.
   std::vector<ArchiveStep> plan_creation(const Manifest& committed, const Manifest& next) const;
 
+  /// Returns whether the commit of `next` only makes files of `committed` longer.
+  static bool has_only_extensions(const Manifest& committed, const Manifest& next);
+
+  /// Adds the files that such a commit replaces to the existing directory, unless it has them.
+  Status add_extended_files(Archive& archive, const Manifest& next) const;
+
   /// Replaces the directory with the pending one, if that exists.
   Status publish_pending(Archive& archive) const;
 

@@ -269,6 +269,23 @@ class Recovery {
     return writer.write_report([](const ReportLine&) {});
   }
 
+  Status update_result_lists(const AbandonedStageOut& stage_out,
+                             const std::vector<FileRecord>& records) {
+    ASSIGN_OR_RETURN(const auto links, read_control_links(archive_, stage_out.directory));
+    for (const ControlLink& link : links) {
+      if (!link.found_target) continue;
+      const Status status = update_result_list(*link.found_target, [&](const LineHandler& on_line) {
+        for (const FileRecord& record : records)
+          on_line({stage_out.get_archive_directory(), record});
+        return Status();
+      });
+      // A full archive must not prevent the publication, which needs no space.
+      RETURN_IF_ERROR(ignore_error(ignore_error(status, ENOSPC), EDQUOT));
+      if (!status) print_line(status.get_error().to_string());
+    }
+    return {};
+  }
+
   Status write_report(const AbandonedStageOut& stage_out, const std::vector<FileRecord>& records) {
     const std::string archive_directory = stage_out.get_archive_directory();
     if (records.empty() && options_.report_path.empty()) {
@@ -287,6 +304,7 @@ class Recovery {
       byte_count += record.size;
     }
     RETURN_IF_ERROR(add_to_report(path, archive_directory, records));
+    RETURN_IF_ERROR(update_result_lists(stage_out, records));
     // The job's restart looks for these lines only beside its own report.
     if (const std::string& job_path = stage_out.job.report_path;
         path == options_.report_path && path != job_path && has_carried_lines(job_path)) {

@@ -72,6 +72,8 @@ Task<Status> ResultDrain::run_passes() {
     if (context_.has_command_ended()) {
       // The last results do not wait for the last checkpoint, which may take the remaining time.
       if (has_checkpoints()) std::ignore = co_await run_pass(true);
+      has_run_last_pass_ = true;
+      context_.changed.notify_all();
       co_return {};
     }
     if (context_.get_phase() != DrainPhase::kRunning) continue;
@@ -154,7 +156,8 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   pass_progress_ = {};
   OpenJob request{.transfer = transfer_,
                   .mode = JobMode::kPrecopy,
-                  .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass()}};
+                  .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
+                           has_unconfirmed_entries_, context_.has_command_ended()}};
   request.transfer.accepts_unconfirmed_closes = false;
   Result<Totals> totals =
       co_await context_.run_job(request, nullptr, [&](const Progress& progress) {
@@ -162,14 +165,17 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
         return must_copy_all_files || may_continue_pass();
       });
   pass_start_time_.reset();
+  if (!totals || totals->first_failure) {
+    space_fault_count_ +=
+        is_space_fault(totals ? make_pass_error(transfer_, *totals) : totals.get_error()) ? 1 : 0;
+  }
   if (!totals || totals->first_failure || totals->unlisted_directory_count != 0) {
     completed_tree_digest_ = 0;
   } else if (has_checkpoints()) {
     if (unconfirmed_pass_ != 0) CO_RETURN_IF_ERROR(co_await confirm_pass(unconfirmed_pass_));
-    const bool has_changes =
-        std::exchange(completed_tree_digest_, totals->tree_digest) != totals->tree_digest ||
-        totals->copied_file_count != 0;
-    unconfirmed_pass_ = has_changes ? last_pass_ : 0;
+    has_unconfirmed_entries_ =
+        std::exchange(completed_tree_digest_, totals->tree_digest) != totals->tree_digest;
+    unconfirmed_pass_ = has_unconfirmed_entries_ || totals->copied_file_count != 0 ? last_pass_ : 0;
   }
   co_return totals;
 }

@@ -20,9 +20,12 @@ class ResultDrain {
   Task<Result<CommittedResults>> save_closed_files();
 
   /// Keeps the precopies that the next `save_closed_files` finds, for a commit of `checkpoint`.
-  void begin_commit(const Transfer& checkpoint) {
+  void begin_commit(const Transfer& checkpoint) { retain_precopies(checkpoint, last_pass_ + 1); }
+
+  /// Keeps the precopies that the passes from `first_pass` on have saved, for `checkpoint`.
+  void retain_precopies(const Transfer& checkpoint, uint64_t first_pass) {
     uint64_t& pass = first_committed_passes_[checkpoint.store_path];
-    pass = std::min(pass, last_pass_ + 1);
+    pass = std::min(pass, first_pass);
   }
 
   /// Notes that `checkpoint` needs only the precopies of its last commit, `manifest`.
@@ -34,6 +37,10 @@ class ResultDrain {
   }
 
   const Transfer& get_transfer() const { return transfer_; }
+  bool has_run_last_pass() const { return has_run_last_pass_; }
+
+  /// Returns how many passes have found the archive full.
+  uint64_t get_space_fault_count() const { return space_fault_count_; }
 
   /// Returns how long the running pass would still take at its rate so far.
   Task<Duration> estimate_remaining_time();
@@ -57,11 +64,14 @@ class ResultDrain {
   const Transfer& transfer_;
   CreditPool pass_mutex_{1};
   bool has_precopy_directory_ = false;
+  bool has_run_last_pass_ = false;
+  uint64_t space_fault_count_ = 0;
   uint64_t first_pass_ = 0;  ///< See `PassRecord`.
   uint64_t last_pass_ = 0;
   uint64_t pass_journal_size_ = 0;
   uint64_t completed_tree_digest_ = 0;  ///< That of the last completed pass.
   uint64_t unconfirmed_pass_ = 0;  ///< A completed one with changes that the journal lacks, or 0.
+  bool has_unconfirmed_entries_ = false;  ///< That pass has found other entries than the previous.
   std::map<std::string, uint64_t> first_committed_passes_;  ///< By the checkpoint's store path.
   std::optional<TimePoint> pass_start_time_;
   Progress pass_progress_;

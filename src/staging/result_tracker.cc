@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "staging/paths.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
@@ -12,9 +13,8 @@ constexpr size_t kMaxEntryCount = 50'000;
 
 }  // namespace
 
-void ResultTracker::begin_round(std::vector<std::string> result_paths) {
-  result_paths_ = std::move(result_paths);
-  new_files_.clear();
+uint64_t ResultTracker::make_entry_key(FileId directory, std::string_view name, FileId file) {
+  return hash_name(fmt::format("{:x}/{:x}/{}", directory.value, file.value, name));
 }
 
 void ResultTracker::record_directory(FileId parent, std::string_view name, FileId directory) {
@@ -23,22 +23,40 @@ void ResultTracker::record_directory(FileId parent, std::string_view name, FileI
     directory_entries_[directory] = {parent, std::string(name)};
 }
 
-void ResultTracker::record_new_file(FileId file) {
+void ResultTracker::record_new_entry(uint64_t key, uint64_t serial) {
   if (result_paths_.empty()) return;
-  if (new_files_.size() == kMaxEntryCount) new_files_.clear();
-  new_files_.insert(file);
+  if (creation_serials_.size() == kMaxEntryCount) creation_serials_.clear();
+  creation_serials_[key] = serial;
 }
 
-bool ResultTracker::may_have_results(FileId directory, std::string_view name) const {
-  std::string path = fmt::format("/{}", name);
+uint64_t ResultTracker::find_creation_serial(std::span<const uint64_t> keys) const {
+  uint64_t serial = 0;
+  for (const uint64_t key : keys) {
+    if (const auto found = creation_serials_.find(key); found != creation_serials_.end())
+      serial = std::max(serial, found->second);
+  }
+  return serial;
+}
+
+Task<std::vector<uint64_t>> ResultTracker::list_entry_keys(FileSystem& file_system,
+                                                           FileId directory,
+                                                           std::string name) const {
+  std::vector<uint64_t> keys = {make_entry_key(directory, name)};
+  std::string path = "/" + name;
   while (directory != kRootDirectory) {
     const auto found = directory_entries_.find(directory);
-    // Outdated entries can form a cycle.
-    if (found == directory_entries_.end() || path.size() > PATH_MAX) return true;
-    directory = found->second.first;
-    path = fmt::format("/{}{}", found->second.second, path);
+    if (found == directory_entries_.end() || path.size() > PATH_MAX) co_return keys;
+    const auto [parent, directory_name] = found->second;
+    // Another node may have moved the directory.
+    const Result<Attributes> current =
+        co_await file_system.look_up_for_opening(parent, directory_name);
+    if (!current || current->id != directory) co_return keys;
+    keys.push_back(make_entry_key(parent, directory_name));
+    directory = parent;
+    path = fmt::format("/{}{}", directory_name, path);
   }
-  return std::ranges::any_of(result_paths_, std::bind_front(are_paths_nested, path));
+  if (std::ranges::none_of(result_paths_, std::bind_front(are_paths_nested, path))) keys.clear();
+  co_return keys;
 }
 
 }  // namespace mayfly::staging

@@ -11,7 +11,7 @@ namespace {
 /// See `PassOptions::first_committed_pass`. A checkpoint that cannot be read may need everything.
 uint64_t find_first_committed_pass(Archive& archive, const std::string& precopy_directory) {
   const Result<std::vector<ControlLink>> links = read_control_links(archive, precopy_directory);
-  if (!links || links->empty()) return 0;
+  if (!links) return 0;
   uint64_t pass = UINT64_MAX;
   for (const ControlLink& link : *links) {
     if (!link.found_target) return 0;
@@ -27,16 +27,14 @@ uint64_t find_first_committed_pass(Archive& archive, const std::string& precopy_
 
 Result<RetainedPrecopies> find_retained_precopies(Archive& archive,
                                                   const std::string& precopy_directory) {
-  RetainedPrecopies retained;
+  RetainedPrecopies retained{.first_committed_pass =
+                                 find_first_committed_pass(archive, precopy_directory)};
   ASSIGN_OR_RETURN(const auto records, read_retention_records(archive, precopy_directory));
-  if (records.empty()) return retained;
-  const uint64_t first_pass = find_first_committed_pass(archive, precopy_directory);
+  // A record shows that the job had a checkpoint, even if its link is missing.
+  if (retained.first_committed_pass == UINT64_MAX && !records.empty())
+    retained.first_committed_pass = 0;
   for (const RetentionRecord& record : records) {
-    if (record.saving_pass < first_pass) {
-      retained.obsolete_ids.insert(record.id);
-    } else {
-      retained.has_needed_precopy = true;
-    }
+    if (record.saving_pass < retained.first_committed_pass) retained.obsolete_ids.insert(record.id);
   }
   return retained;
 }

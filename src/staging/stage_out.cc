@@ -90,7 +90,7 @@ class StageOutCopier final : public Copier {
     const TemporaryName name{job_.id, attempt_.get_id(), hash_name(entry.name)};
     const std::string temporary_path = join_path(directory, name.to_string());
     CO_ASSIGN_OR_RETURN(const std::optional<AdoptedPrecopy> precopy,
-                        co_await adopt_precopy(source, entry.name, temporary_path));
+                        co_await adopt_precopy(source, batch, entry.name, temporary_path));
     Result<FileRecord> record = co_await write_and_publish(source, precopy, temporary_path, path);
     if (!record) {
       // A precopy stays recoverable, unless a successor may have removed the other precopies.
@@ -140,6 +140,7 @@ class StageOutCopier final : public Copier {
   /// Renames a current and unmodified precopy of `source` to `temporary_path`, where a successor
   /// would find and unlink it.
   Task<Result<std::optional<AdoptedPrecopy>>> adopt_precopy(const Attributes& source,
+                                                            const BatchWork& batch,
                                                             const std::string& name,
                                                             const std::string& temporary_path) {
     const std::string& control_directory = job_.transfer.precopy_directory;
@@ -149,6 +150,7 @@ class StageOutCopier final : public Copier {
     if (precopies.empty()) co_return std::nullopt;
     const auto adopt_first = [&](Archive& archive) -> Result<std::optional<AdoptedPrecopy>> {
       for (const Precopy& precopy : precopies) {
+        if (!precopy.is_valid_in_directory(batch.directory_path)) continue;
         const std::string path = join_path(get_parent_path(temporary_path),
                                            make_hidden_name(control_directory, precopy.id));
         ASSIGN_OR_RETURN(const std::optional<VerifiedCopy> copy, precopy.load_copy(archive, path));

@@ -68,12 +68,8 @@ class StageOutDirectory final : public StoreDirectory {
   Task<Result<uint64_t>> finish_precopies(bool is_complete) override {
     if (!has_hidden_entries_ || is_bug_planted("staging_keeps_precopies")) co_return uint64_t{0};
     co_return co_await attempt_.call_archive([&](Archive& archive) -> Result<uint64_t> {
-      if (is_complete && attempt_.get_job().transfer.has_committed_precopies) {
-        ASSIGN_OR_RETURN(const auto retaining,
-                         find_entry(archive, join_path(control_directory_, kRetainingFileName)));
-        is_complete = !retaining;
-      }
-      if (!is_complete) return count_hidden_entries(archive, control_directory_, archive_path_);
+      if (!is_complete || keeps_precopies_for_restart(attempt_.get_job().transfer))
+        return count_hidden_entries(archive, control_directory_, archive_path_);
       RETURN_IF_ERROR(remove_hidden_entries(archive, control_directory_, archive_path_));
       return uint64_t{0};
     });

@@ -48,10 +48,13 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   Task<Result<Attributes>> make_directory(FileId directory, std::string name,
                                           uint32_t mode) override {
+    const MarkedSerials serials = get_marked_serials();
     Result<Attributes> result =
         co_await run_mutation(WatchedMutation({directory, name}), kNoOffset,
                               [&] { return get_target().make_directory(directory, name, mode); });
-    if (result) add_entry({directory, name}, result->id, result->type);
+    if (!result) co_return result;
+    add_entry({directory, name}, result->id, result->type);
+    record_new_entry(serials, ResultTracker::make_entry_key(directory, name));
     co_return result;
   }
 
@@ -129,6 +132,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
           co_await get_target().look_up_for_opening(directory, name);
       if (existing) truncated_file = existing->id;
     }
+    const MarkedSerials serials = get_marked_serials();
     Result<OpenedFile> opened = co_await run_mutation(
         WatchedMutation({truncated_file}, entry), 0,
         [&] { return get_target().create_file(directory, name, mode, options); });
@@ -136,6 +140,11 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     if (opened) {
       add_entry(entry, opened->attributes.id, FileType::kRegular);
       add_handle(*opened, options, options.truncates || opened->attributes.sync_count == 0);
+      if (opened->attributes.sync_count == 0) {
+        record_new_entry(serials, ResultTracker::make_entry_key(directory, name));
+        handles_[opened->handle].created_entry_key =
+            ResultTracker::make_entry_key(directory, name, opened->attributes.id);
+      }
       if (!options.is_writable && opened->attributes.size == 0) {
         handles_.erase(opened->handle);  // No write can follow.
         co_await wait_for_rounds({opened->attributes.id, Kind::kMarker});
@@ -154,29 +163,29 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   Task<Status> write_file(FileHandle handle, uint64_t offset,
                           std::span<const std::byte> bytes) override {
-    return run_write(handle, offset, !bytes.empty(),
+    return run_write(handle, offset, bytes.size(), !bytes.empty(),
                      [=, this] { return get_target().write_file(handle, offset, bytes); });
   }
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
-    return run_write(handle, offset, true, [=, this, &mask] {
+    return run_write(handle, offset, bytes.size(), true, [=, this, &mask] {
       return get_target().write_masked_bytes(handle, offset, bytes, mask);
     });
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
-    return run_write(handle, kNoOffset, true,
+    return run_write(handle, kNoOffset, 0, true,
                      [=, this] { return get_target().append_file(handle, bytes); });
   }
 
   Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
-    return run_write(handle, allocation.erases_data ? allocation.offset : kNoOffset, true,
+    return run_write(handle, allocation.erases_data ? allocation.offset : kNoOffset, 0, true,
                      [=, this] { return get_target().allocate_range(handle, allocation); });
   }
 
   Task<Result<Attributes>> truncate_file(FileHandle handle, AttributeChange change) override {
-    return run_write(handle, 0, change.size != 0,
+    return run_write(handle, 0, 0, change.size != 0,
                      [=, this] { return get_target().truncate_file(handle, change); });
   }
 
@@ -214,8 +223,11 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     FileId file;
     HandleState state = HandleState::kSynced;
     bool is_writer = false;
-    bool is_new = false;  ///< It has created or emptied the file.
+    uint64_t end_offset = 0;  ///< The file's size at the open, or the end of its highest write.
+    std::optional<Kind> reported_kind;          ///< See `CheckpointWatch::set_handle_state`.
+    std::optional<uint64_t> created_entry_key;  ///< Set if it has created the file.
   };
+  using MarkedSerials = std::vector<std::pair<CheckpointWatch*, uint64_t>>;
 
   bool has_watches() const { return !watches_.get_watches().empty(); }
 
@@ -231,7 +243,38 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   void add_handle(const OpenedFile& opened, OpenOptions options, bool is_emptied) {
     handles_[opened.handle] = {opened.attributes.id,
                                is_emptied ? HandleState::kEmptied : HandleState::kSynced,
-                               options.is_writable || is_emptied, is_emptied};
+                               options.is_writable || is_emptied, opened.attributes.size};
+    if (options.is_writable && !is_emptied) set_handle_state(opened.handle, Kind::kIdleHandle);
+  }
+
+  void set_handle_state(FileHandle handle, std::optional<Kind> kind) {
+    TrackedHandle& tracked = handles_.at(handle);
+    if (std::exchange(tracked.reported_kind, kind) == kind) return;
+    for (auto& [path, watch] : watches_.get_watches())
+      watch.set_handle_state(handle, tracked.file, kind);
+  }
+
+  /// Returns the watches whose removals may wait for results, with their latest rounds.
+  MarkedSerials get_marked_serials() {
+    MarkedSerials serials;
+    for (auto& [path, watch] : watches_.get_watches()) {
+      if (const uint64_t serial = watch.get_marked_serial()) serials.emplace_back(&watch, serial);
+    }
+    return serials;
+  }
+
+  /// The entry `key` had no closed file at some time after `get_marked_serials` returned `serials`.
+  static void record_new_entry(const MarkedSerials& serials, uint64_t key) {
+    for (const auto& [watch, serial] : serials) watch->get_results().record_new_entry(key, serial);
+  }
+
+  Task<> record_entry_if_free(MutationTarget entry) {
+    const MarkedSerials serials = get_marked_serials();
+    if (serials.empty()) co_return;
+    const Result<Attributes> existing =
+        co_await get_target().look_up_for_opening(entry.inode, std::string(entry.name));
+    if (existing.get_code() == ENOENT)
+      record_new_entry(serials, ResultTracker::make_entry_key(entry.inode, entry.name));
   }
 
   void record_removal(MutationTarget entry) {
@@ -285,6 +328,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   template <typename Call>
   std::invoke_result_t<Call> set_entry(MutationTarget entry, MutationTarget source, Call call) {
     if (!source.name.empty()) CO_RETURN_IF_ERROR(co_await wait_for_saved_results(source));
+    co_await record_entry_if_free(entry);
     co_await announce_change(entry);
     bool is_directory = false;
     if (!source.name.empty() && is_watched(entry)) {
@@ -331,17 +375,23 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   template <typename Call>
-  std::invoke_result_t<Call> run_write(FileHandle handle, uint64_t offset, bool has_data,
-                                       Call call) {
-    return has_watches() ? watch_write(handle, offset, has_data, std::move(call)) : call();
+  std::invoke_result_t<Call> run_write(FileHandle handle, uint64_t offset, uint64_t length,
+                                       bool has_data, Call call) {
+    return has_watches() ? watch_write(handle, offset, length, has_data, std::move(call)) : call();
   }
 
   template <typename Call>
-  std::invoke_result_t<Call> watch_write(FileHandle handle, uint64_t offset, bool has_data,
-                                         Call call) {
+  std::invoke_result_t<Call> watch_write(FileHandle handle, uint64_t offset, uint64_t length,
+                                         bool has_data, Call call) {
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return co_await call();
     const FileId file = found->second.file;
+    if (offset != kNoOffset && offset != found->second.end_offset) {
+      set_handle_state(handle, Kind::kOverwrite);
+    } else if (found->second.reported_kind == Kind::kIdleHandle) {
+      set_handle_state(handle, std::nullopt);
+    }
+    if (length != 0) found->second.end_offset = std::max(found->second.end_offset, offset + length);
     if (found->second.state != HandleState::kWritten) {
       found->second.state = has_data ? HandleState::kWritten : HandleState::kEmptied;
       if (has_data) co_await announce_change({file});
@@ -366,14 +416,22 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     const auto call = [&] { return (get_target().*method)(handle); };
     const auto found = handles_.find(handle);
     if (found == handles_.end()) co_return co_await call();
-    const auto [file, state, is_writer, is_new] = found->second;
+    const auto [file, state, is_writer, end_offset, reported_kind, created_entry_key] =
+        found->second;
     found->second.state = state == kEmptied || state == kSyncedEmpty ? kSyncedEmpty : kSynced;
     if (releases_handle) handles_.erase(found);
-    if (is_new && (state == kWritten || state == kEmptied)) {
-      for (auto& [path, watch] : watches_.get_watches()) watch.record_new_file(file);
-    }
+    if (created_entry_key && (state == kWritten || state == kEmptied))
+      record_new_entry(get_marked_serials(), *created_entry_key);
     if (state == kEmptied) co_await announce_change({file});
-    CO_RETURN_IF_ERROR(co_await run_mutation(WatchedMutation({file}), kNoOffset, call));
+    const Status status = co_await run_mutation(WatchedMutation({file}), kNoOffset, call);
+    if (releases_handle) {
+      for (auto& [path, watch] : watches_.get_watches()) watch.set_handle_state(handle, file, {});
+    } else if (const auto synced = handles_.find(handle); status && synced != handles_.end() &&
+                                                          synced->second.state != kWritten &&
+                                                          reported_kind == Kind::kOverwrite) {
+      set_handle_state(handle, std::nullopt);
+    }
+    CO_RETURN_IF_ERROR(status);
     if (state == kWritten || state == kEmptied) {
       const bool is_complete = state == kWritten || releases_handle;
       co_await wait_for_rounds({file, is_complete ? Kind::kMarker : Kind::kEmptyMarker});

@@ -143,7 +143,6 @@ time.sleep(300)""")
     assert "synced" in (tmp_path / "state/journal").read_text()
 
 
-@expect_failure("a resumed job's report omits an attempt that had no --report")
 def test_report_has_an_attempt_without_a_report(run_job, tmp_path):
     run_job('Path("results/first").touch(); Path("state/DONE").touch(); sys.exit(99)')
     run_job('Path("results/second").touch()', "--report", tmp_path / "report")
@@ -231,11 +230,9 @@ sys.exit(99)""", "--checkpoint-marker", "DONE", "--archive-bandwidth", "16M", "-
 
 
 @pytest.mark.parametrize("change", [
-    pytest.param('os.rename("results/slices/first", "scratch")', id="moved",
-                 marks=expect_failure("a failed job removes its precopy", strict=False)),
+    pytest.param('os.rename("results/slices/first", "scratch")', id="moved"),
     pytest.param('os.system("rm -r results/slices; mkdir results/slices; echo > results/slices/2")'
-                 '; time.sleep(2)', id="recreated",
-                 marks=expect_failure("the restart sets its directory aside", strict=False))])
+                 '; time.sleep(2)', id="recreated")])
 def test_restart_publishes_a_committed_result_that_has_left_its_path(run_job, tmp_path, change):
     run_job(f"""
 os.mkdir("results/slices")
@@ -248,7 +245,6 @@ sys.exit(99)""", "--checkpoint-marker", "DONE")
     assert (tmp_path / "results/slices/first").exists()
 
 
-@expect_failure("the open part of an evicted node counts as that of a dead writer", strict=False)
 def test_marker_is_not_committed_without_the_part_of_a_paused_node(store, spawn_job, tmp_path):
     job = spawn_job('print("started", flush=True); time.sleep(300)',
                     "--checkpoint-marker", "DONE", "--nodes", 3)

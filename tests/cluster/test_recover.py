@@ -1,9 +1,12 @@
 """`mayfly recover` as a user runs it."""
 
+from pathlib import Path
+
 import pytest
 
 from support.precopies import kill_job, read_contents, wait_until_saved, write_contents
 from support.staging import read_failures, read_report, read_unfinished_cause
+from support.store import wait_for_exit
 from support.system import wait_until
 
 RESULTS = {"volume": b"tonight's volume", "scan/slice": b"tonight's slice"}
@@ -99,3 +102,29 @@ def test_pruned_checkpoint_fails_recovery_and_restart(store, archive):
     assert '"b" is missing' in store.run_job(2, *options, "true", expected_code=122).stderr
     (archive / ".mayfly-checkpoint/manifest.jsonl").unlink()
     store.run_job(2, *options, "sh", "-c", 'test -e "$MAYFLY_ROOT/state/a"')
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_precopied_symlink_keeps_its_target_when_its_directory_is_renamed(store, archive, tmp_path,
+                                                                          is_killed):
+    proceed = tmp_path / "proceed"
+    job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/out", archive, "--", "sh",
+                          "-ec", f"""mkdir -p $MAYFLY_ROOT/out/current; cd $MAYFLY_ROOT/out
+                          ln -s $MAYFLY_ROOT/out/current/volume current/latest
+                          until [ -e {proceed} ]; do kill -0 $PPID; sleep 0.05; done
+                          mv current old; mkdir current; echo new > current/volume
+                          {"while kill -0 $PPID; do sleep 0.2; done" if is_killed else ""}""")
+
+    def count_link_records():
+        return sum(path.read_text().count("latest") for path in archive.glob(".mayfly-*/files-*"))
+
+    wait_until(count_link_records)
+    proceed.touch()
+    if is_killed:
+        wait_until(lambda: count_link_records() == 2)
+        wait_until_saved(archive, {"current/volume": b"new\n"})
+        kill_job(store, job)
+        store.run_cli("recover", archive)
+    else:
+        wait_for_exit(job)
+    assert (archive / "old/latest").readlink() == Path("../current/volume")

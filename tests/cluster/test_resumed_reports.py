@@ -1,5 +1,6 @@
 """The report of a job that resumes from a checkpoint has the results of its earlier attempts."""
 
+import json
 import os
 import sys
 
@@ -197,6 +198,33 @@ def test_resumed_job_that_updates_a_result_keeps_the_earlier_one(store, run_atte
     assert kept.read_text() == "table\n"
 
 
+@pytest.mark.parametrize("options", [[], ["--write-behind"]])
+def test_resumed_job_destroys_a_result_only_by_a_truncating_open(store, run_attempt, tmp_path,
+                                                                 options):
+    run_attempt("plain exclusive both truncated", 1)
+    store.run_job(2, *get_job_options(tmp_path), *options, "--", sys.executable, "-c", """
+import os
+os.chdir(os.environ["MAYFLY_ROOT"])
+os.mkdir("results")
+for name, flags in [("plain", 0), ("exclusive", os.O_EXCL), ("both", os.O_EXCL | os.O_TRUNC),
+                    ("truncated", os.O_TRUNC)]:
+    os.close(os.open(f"results/{name}", os.O_WRONLY | os.O_CREAT | flags))""")
+    kept = tmp_path.glob("results/.mayfly-partial/*-replaced/*")
+    assert sorted(path.name for path in kept) == ["both", "exclusive", "plain"]
+
+
+def test_report_has_a_finished_job_that_has_recorded_no_report_path(run_attempt, report, tmp_path):
+    """Version 0.1.0 left such a control directory."""
+    run_attempt("a", 0)
+    (tmp_path / "state/.mayfly-checkpoint/results.jsonl").unlink(missing_ok=True)
+    manifest = tmp_path / "state/.mayfly-checkpoint/manifest.jsonl"
+    records = [json.loads(line) for line in manifest.read_text().splitlines()]
+    del records[-1]["report"]
+    manifest.write_text("".join(json.dumps(record) + "\n" for record in records))
+    run_attempt("b", 0)
+    assert list_verified_files(report) == ["a", "b"]
+
+
 def test_report_has_the_files_of_a_recovery_with_another_report(store, run_attempt, report,
                                                                 tmp_path):
     job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path), "--", "sh",
@@ -207,3 +235,29 @@ def test_report_has_the_files_of_a_recovery_with_another_report(store, run_attem
     store.run_cli("recover", tmp_path / "results", "--report", tmp_path / "recovered")
     run_attempt("b", 0)
     assert list_verified_files(report) == ["a", "b"]
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_report_has_an_attempt_whose_reports_were_deleted(store, run_attempt, report, tmp_path,
+                                                          is_killed):
+    if is_killed:
+        job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path), "--", "sh",
+                              "-ec", """cd $MAYFLY_ROOT; mkdir results state; echo > results/a
+                              echo > state/done; while kill -0 $PPID; do sleep 0.2; done""")
+        wait_until((tmp_path / "state/done").exists)
+        kill_job(store, job)
+        store.run_cli("recover", tmp_path / "results")
+    else:
+        run_attempt("a", 1)
+    for path in tmp_path.glob("report*"):
+        path.unlink()
+    run_attempt("b", 0)
+    assert list_verified_files(report) == ["a", "b"]
+    store.run_cli("verify", report)
+
+
+def test_earlier_reports_in_the_checkpoint_directory_are_not_restored(run_attempt, tmp_path):
+    (tmp_path / "state").mkdir()
+    for name in "abc":
+        run_attempt(name, 0, "--report", tmp_path / "state/report")
+    assert list_verified_files(tmp_path / "state/report") == ["a", "b", "c"]

@@ -457,5 +457,57 @@ TEST_F(CheckpointTest, LogThatIsNeverSyncedDoesNotBlockCommits) {
   EXPECT_THAT(get_saved_files(), testing::Not(testing::Contains(testing::Pair("log", "ab"))));
 }
 
+TEST(InferredCommitTest, OverwrittenOpenFileThatHasGrownIsNoLog) {
+  MarkerCluster cluster({.marker = "", .restored = {{"volume", "AAAA"}}});
+  FileSystem& file_system = cluster.get_survivor();
+  const FileId file = *cluster.run_on_survivor(resolve_store_path(file_system, "/state/volume"));
+  const FileHandle handle =
+      cluster.run_on_survivor(file_system.open_file(file, {.is_writable = true}))->handle;
+  for (const uint64_t offset : {4, 0})
+    cluster.run_call(write_text_at(file_system, handle, offset, "B"));
+  cluster.get_simulation().run_for(1s);
+  cluster.save_file("step", "1");
+  EXPECT_EQ(cluster.get_checkpoint_after(1min), (Contents{{"step", "1"}, {"volume", "AAAA"}}));
+}
+
+TEST(InferredCommitTest, LineOfALogDoesNotDisplaceThePreviousCommit) {
+  MarkerCluster cluster({.marker = "", .restored = {{"log", "1"}, {"model", "1"}}});
+  cluster.save_file("model", "2");
+  ASSERT_EQ(cluster.get_checkpoint_after(1min)["model"], "2");
+  cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/log", "2"));
+  ASSERT_EQ(cluster.get_checkpoint_after(1min)["log"], "12");
+  EXPECT_EQ(
+      get_contents(cluster.get_archive().get_tree("/saved/.mayfly-checkpoint/previous/files")),
+      (Contents{{"log", "1"}, {"model", "1"}}));
+}
+
+TEST(InferredCommitTest, PreviousCommitLeavesItsSpaceToAResult) {
+  for (const bool has_failed : {false, true}) {
+    DrainCluster cluster;
+    ASSERT_TRUE(cluster.start_job({make_result_transfer(), make_checkpoint_transfer()}));
+    for (const char* path : {"/state", "/results"})
+      ASSERT_TRUE(cluster.run_on_survivor(make_store_directory(cluster.get_survivor(), path)));
+    ASSERT_TRUE(cluster.write_file("/state/model", "1"));
+    cluster.get_simulation().run_for(10s);
+    const auto has_previous_commit = [&] {
+      return !cluster.get_archive().get_tree("/saved/.mayfly-checkpoint/previous").empty();
+    };
+    ASSERT_TRUE(has_previous_commit());
+    cluster.get_archive().set_faults({.before_operation = [&](const Operation& operation) {
+      const bool needs_space = operation.name == "write" && !operation.path.starts_with("/saved");
+      return needs_space && has_previous_commit() ? Error{ENOSPC} : Status();
+    }});
+    ASSERT_TRUE(cluster.write_file("/results/volume", "1"));
+    if (has_failed) {
+      EXPECT_TRUE(check_success(cluster.finish_job(false)));
+    } else {
+      cluster.get_simulation().run_for(1min);
+    }
+    cluster.get_archive().set_faults({});
+    EXPECT_EQ(get_contents(cluster.recover_copy("/saved").get_tree("/output")),
+              (Contents{{"volume", "1"}}));
+  }
+}
+
 }  // namespace
 }  // namespace mayfly

@@ -1,7 +1,6 @@
 // The results that a restart finds beside the last commit.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "staging/hidden_names.h"
 #include "staging/marker_cluster.h"
@@ -89,6 +88,42 @@ TEST_F(CommittedResultsTest, FailedJobLeavesTheDeletedResultsOfItsLastCommit) {
   EXPECT_EQ(get_results_after_kill(), (Contents{{"log", "log"}, {"slab", "slab"}}));
 }
 
+TEST(FailedJobTest, RestartPublishesACommittedResultThatHasJustLeftItsPath) {
+  for (const char* path : {"/results/existing/slab", "/results/existing", "/results"}) {
+    ResultCluster cluster;
+    cluster.get_archive().add_tree("/output", {{"existing", {EntryType::kDirectory, {0755, 1}}}});
+    cluster.make_directory("/results/existing");
+    ASSERT_TRUE(cluster.write_file("/results/existing/slab", "slab"));
+    cluster.commit_step("1");
+    ASSERT_TRUE(cluster.run_on_survivor(rename_store_file(cluster.get_survivor(), path, "/moved")));
+    std::ignore = cluster.finish_job(false);
+    EXPECT_EQ(cluster.get_results_after_kill(), (Contents{{"existing/slab", "slab"}})) << path;
+  }
+}
+
+TEST_F(CommittedResultsTest, FailedJobLeavesNoPrecopyOfAResultThatWasMovedAfterTheCommit) {
+  make_directory("/results/temporary");
+  commit_step("1");
+  ASSERT_TRUE(write_file("/results/temporary/slab", "slab"));
+  get_simulation().run_for(5s);
+  ASSERT_TRUE(run_on_survivor(
+      rename_store_file(get_survivor(), "/results/temporary/slab", "/results/slab")));
+  EXPECT_TRUE(check_success(finish_job(false)));
+  EXPECT_EQ(get_results_after_kill(), (Contents{{"slab", "slab"}}));
+}
+
+TEST_F(CommittedResultsTest, CommittedResultThatADirectoryHasReplacedIsKept) {
+  ASSERT_TRUE(write_file("/results/volume", "file"));
+  commit_step("1");
+  ASSERT_TRUE(run_on_survivor(remove_store_entry(get_survivor(), "/results/volume")));
+  make_directory("/results/volume");
+  get_simulation().run_for(5s);
+  SimulatedArchive archive = get_archive().make_copy();
+  ASSERT_TRUE(check_success(restart_job(archive)));
+  EXPECT_THAT(get_contents(archive.get_tree("/output/.mayfly-partial")),
+              testing::ElementsAre(testing::Pair(testing::EndsWith("/volume.file"), "file")));
+}
+
 TEST_F(CommittedResultsTest, ResultThatWasDeletedBeforeTheLastCommitIsNotPublished) {
   ASSERT_TRUE(write_file("/results/INCOMPLETE", ""));
   commit_step("1");
@@ -98,7 +133,7 @@ TEST_F(CommittedResultsTest, ResultThatWasDeletedBeforeTheLastCommitIsNotPublish
   EXPECT_EQ(get_results_after_kill(), Contents());
 }
 
-TEST_F(CommittedResultsTest, RenamedDirectoryKeepsItsCommittedNameAndReplacesAnotherAsAWhole) {
+TEST_F(CommittedResultsTest, RenamedDirectoryKeepsItsCommittedFilesUntilTheNextCommit) {
   make_directory("/results/volume");
   for (const std::string name : {"a", "b"}) ASSERT_TRUE(write_file("/results/volume/" + name, "1"));
   commit_step("1");
@@ -110,6 +145,9 @@ TEST_F(CommittedResultsTest, RenamedDirectoryKeepsItsCommittedNameAndReplacesAno
   make_directory("/results/volume");
   ASSERT_TRUE(write_file("/results/volume/a", "2"));
   get_simulation().run_for(5s);
+  EXPECT_EQ(get_results_after_kill(),
+            (Contents{{"old/a", "1"}, {"old/b", "1"}, {"volume/a", "2"}, {"volume/b", "1"}}));
+  commit_step("2", 0s);
   EXPECT_EQ(get_results_after_kill(),
             (Contents{{"old/a", "1"}, {"old/b", "1"}, {"volume/a", "2"}}));
 }
@@ -275,6 +313,104 @@ TEST(SlowCommitTest, GenerationIsSkippedIfThePrecopyOfARemovedResultTimesOut) {
   EXPECT_THAT(cluster.read_output(), HasSubstr("was removed before its precopy"));
 }
 
+TEST(SlowCommitTest, RemovalOfAnEntryThatFollowsTheMarkerDoesNotWait) {
+  ResultCluster cluster({20 * kKiB}, "step");
+  FileSystem& file_system = cluster.get_survivor();
+  ASSERT_TRUE(cluster.write_file("/results/slab", std::string(kMiB, 'x')));
+  ASSERT_TRUE(cluster.run_on_survivor(open_and_write_file(file_system, "/results/open", "1")));
+  cluster.make_directory("/scratch");
+  for (const char* path : {"/scratch/part", "/state/old", "/state/step"})
+    ASSERT_TRUE(cluster.write_file(path, "1"));
+  const TimePoint start_time = cluster.get_simulation().get_time();
+  cluster.make_directory("/results/directory");
+  const NodeId other_node{1};
+  ASSERT_TRUE(cluster.run_task(
+      write_store_file(cluster.get_file_system(other_node), "/results/remote", "2"), other_node));
+  ASSERT_TRUE(cluster.run_on_survivor(replace_store_symlink(file_system, "/results/link", "slab")));
+  ASSERT_TRUE(
+      cluster.run_on_survivor(rename_store_file(file_system, "/scratch", "/results/moved")));
+  // This causes a round without a marker.
+  ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(file_system, "/state/old")));
+  cluster.get_simulation().run_for(1s);
+  for (const std::string name : {"open", "directory", "remote", "link", "moved/part"}) {
+    ASSERT_TRUE(cluster.run_on_survivor(
+        rename_store_file(file_system, "/results/" + name, "/results/renamed")));
+    ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(file_system, "/results/renamed")));
+    ASSERT_LT(cluster.get_simulation().get_time() - start_time, 5s) << name;
+  }
+  cluster.get_simulation().run_for(3min);
+  EXPECT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "1");
+}
+
+/// Runs `scenario`, which writes the marker and removes the result `path` behind a slow precopy.
+void expect_result_in_commit(const std::string& path,
+                             const std::function<void(ResultCluster&)>& scenario) {
+  ResultCluster cluster({20 * kKiB}, "step");
+  ASSERT_TRUE(cluster.write_file("/results/slow", std::string(100 * kKiB, 'x')));
+  cluster.get_simulation().run_for(1s);
+  scenario(cluster);
+  cluster.get_simulation().run_for(3min);
+  EXPECT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "1");
+  EXPECT_TRUE(cluster.get_results_after_kill().contains(path));
+}
+
+TEST(SlowCommitTest, CommitHasAResultThatIsRewrittenAndThenRemoved) {
+  for (const std::string name : {"slab", "temporary"}) {
+    expect_result_in_commit("slab", [&](ResultCluster& cluster) {
+      FileSystem& file_system = cluster.get_survivor();
+      for (const char* path : {"/results/slab", "/state/step"})
+        ASSERT_TRUE(cluster.write_file(path, "1"));
+      ASSERT_TRUE(cluster.write_file("/results/" + name, "2"));
+      ASSERT_TRUE(cluster.run_on_survivor(
+          rename_store_file(file_system, "/results/" + name, "/results/slab")));
+      ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(file_system, "/results/slab")));
+    });
+  }
+}
+
+TEST(SlowCommitTest, CommitHasAResultThatIsClosedWhileTheMarkerIsOpen) {
+  expect_result_in_commit("slab", [](ResultCluster& cluster) {
+    FileSystem& file_system = cluster.get_survivor();
+    const FileHandle marker =
+        *cluster.run_on_survivor(open_and_write_file(file_system, "/state/step", "1"));
+    ASSERT_TRUE(cluster.write_file("/results/slab", "1"));
+    ASSERT_TRUE(cluster.run_on_survivor(file_system.close_file(marker)));
+    ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(file_system, "/results/slab")));
+  });
+}
+
+TEST(SlowCommitTest, CommitHasARemovedResultWhoseDirectoryAnotherNodeHasMovedIn) {
+  expect_result_in_commit("moved/slab", [](ResultCluster& cluster) {
+    cluster.make_directory("/scratch");
+    ASSERT_TRUE(cluster.write_file("/scratch/slab", "1"));
+    const FileId directory = cluster.find_file("/scratch");
+    const NodeId other_node{1};
+    ASSERT_TRUE(cluster.run_task(
+        rename_store_file(cluster.get_file_system(other_node), "/scratch", "/results/moved"),
+        other_node));
+    ASSERT_TRUE(cluster.write_file("/state/step", "1"));
+    ASSERT_TRUE(cluster.run_on_survivor(cluster.get_survivor().unlink_file(directory, "slab")));
+  });
+}
+
+TEST(SlowCommitTest, SuccessorCommitsTheRemovedResultsOfAnAdoptedCut) {
+  ResultCluster cluster({20 * kKiB}, "step");
+  cluster.commit_step("0");
+  Contents expected;
+  for (const std::string name : {"a", "b", "c", "d"})
+    ASSERT_TRUE(cluster.write_file("/results/" + name, expected[name] = name));
+  ASSERT_TRUE(cluster.write_file("/state/part", std::string(200 * kKiB, 'x')));
+  ASSERT_TRUE(cluster.write_file("/state/step", "1"));
+  for (const auto& [name, contents] : expected)
+    ASSERT_TRUE(
+        cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), "/results/" + name)));
+  ASSERT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "0");
+  cluster.get_nodes().crash_node({0});
+  cluster.get_simulation().run_for(3min);
+  EXPECT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "1");
+  EXPECT_EQ(cluster.get_results_after_kill(), expected);
+}
+
 TEST(SlowCommitTest, RestartDoesNotPublishASuccessFileBeforeItsPart) {
   expect_rule_is_needed("restart_publishes_unconfirmed_pass", [] {
     ResultCluster cluster({20 * kKiB}, "step");
@@ -293,7 +429,7 @@ TEST(SlowCommitTest, RestartDoesNotPublishASuccessFileBeforeItsPart) {
   });
 }
 
-TEST(ExpectedFailureTest, SuccessFileDoesNotPrecedeARewrittenPart) {
+TEST(RewrittenResultTest, SuccessFileDoesNotPrecedeARewrittenPart) {
   ResultCluster cluster;
   cluster.commit_step("1");
   for (const char* version : {"1", "2", "3", "4"}) {
@@ -302,9 +438,7 @@ TEST(ExpectedFailureTest, SuccessFileDoesNotPrecedeARewrittenPart) {
   }
   ASSERT_TRUE(cluster.write_file("/results/_SUCCESS", ""));
   cluster.get_simulation().run_for(2s);
-  Contents results = cluster.get_results_after_kill();
-  const bool is_early = results.contains("_SUCCESS") && results["part"] != "4";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_early), "is_early");
+  EXPECT_EQ(cluster.get_results_after_kill(), (Contents{{"_SUCCESS", ""}, {"part", "4"}}));
 }
 
 TEST(GrowingResultTest, ResultThatIsAppendedToDuringEveryCopyIsSaved) {

@@ -228,6 +228,17 @@ TEST_F(DeclaredMarkerTest, OpenPartThatIsRemovedEndsNoGeneration) {
   EXPECT_EQ(get_checkpoint_after(2s), first);
 }
 
+TEST_F(DeclaredMarkerTest, LockFileMayBeRemovedAfterTheMarker) {
+  for (const std::string generation : {"1", "2", "3"}) {
+    save_file("lock", "pid");
+    const FileHandle lock = reopen_file("lock");
+    save_generation(generation);
+    run_call(remove_store_entry(get_survivor(), "/state/lock"));
+    close_file(lock);
+    EXPECT_EQ(get_checkpoint_after(2s)["DONE"], generation);
+  }
+}
+
 TEST_F(DeclaredMarkerTest, PartMayGetItsFinalNameAfterTheMarker) {
   save_generation("1");
   get_simulation().run_for(2s);
@@ -246,6 +257,71 @@ TEST_F(DeclaredMarkerTest, MoveOfAnEarlierGenerationDoesNotCompleteTheNext) {
   save_file("part0", "2");
   run_call(rename_store_file(get_survivor(), "/state/backup", "/state/trash"));
   EXPECT_EQ(get_checkpoint_after(2s)["part0"], "1");
+}
+
+TEST_F(DeclaredMarkerTest, StatusFileDoesNotHideTheRenameOfAGeneration) {
+  save_file("progress", "0");
+  run_call(make_store_directory(get_survivor(), "/state/new"));
+  for (const char* name : {"new/part", "new/DONE", "progress"}) save_file(name, "1");
+  run_call(rename_store_file(get_survivor(), "/state/new", "/state/step1"));
+  EXPECT_EQ(get_checkpoint_after(2s),
+            (Contents{{"progress", "1"}, {"step1/DONE", "1"}, {"step1/part", "1"}}));
+}
+
+TEST_F(DeclaredMarkerTest, MarkerThatStaysOpenDelaysItsWriterOnlyOnce) {
+  const TimePoint start_time = get_simulation().get_time();
+  const FileHandle marker = open_file("DONE", "");
+  save_file("part", "1");
+  run_call(write_text_at(get_survivor(), marker, 0, "1"));
+  close_file(marker);
+  EXPECT_LT(get_simulation().get_time() - start_time, 1500ms);
+  EXPECT_EQ(get_checkpoint_after(2s), (Contents{{"DONE", "1"}, {"part", "1"}}));
+}
+
+TEST(DeclaredMarkerIdleTest, HandleThatIsNeverWrittenNeitherMixesNorBlocksGenerations) {
+  for (const bool truncates : {false, true}) {
+    MarkerCluster cluster;
+    FileSystem& file_system = cluster.get_survivor();
+    cluster.save_file("part", "0");
+    const FileId part = *cluster.run_on_survivor(resolve_store_path(file_system, "/state/part"));
+    ASSERT_TRUE(cluster.run_on_survivor(file_system.open_file(part, {.is_writable = true})));
+    for (const std::string generation : {"1", "2", "3"}) {
+      const FileHandle writer =
+          cluster.run_on_survivor(file_system.open_file(part, {true, truncates}))->handle;
+      cluster.run_call(write_text_at(file_system, writer, 0, generation));
+      cluster.run_call(file_system.flush_file(writer));
+      cluster.run_call(file_system.close_file(writer));
+      Contents checkpoint = cluster.get_checkpoint_after(2s);
+      EXPECT_EQ(checkpoint["part"], checkpoint["DONE"]);
+      cluster.save_file("DONE", generation);
+    }
+    EXPECT_EQ(cluster.get_checkpoint_after(2s), (Contents{{"DONE", "3"}, {"part", "3"}}));
+  }
+}
+
+TEST(DeclaredMarkerFaultTest, MarkerWaitsForTheOpenPartOfAnEvictedNode) {
+  MarkerCluster cluster;
+  const NodeId victim{3};
+  const FileHandle part = cluster.open_file("part1", "1", victim);
+  cluster.get_nodes().pause_node(victim);
+  for (const char* name : {"part0", "DONE"}) cluster.save_file(name, "1");
+  EXPECT_EQ(cluster.get_checkpoint_after(1min), Contents());
+  cluster.get_nodes().resume_node(victim);
+  cluster.get_simulation().run_for(20s);
+  ASSERT_TRUE(cluster.run_task(cluster.get_file_system(victim).close_file(part), victim));
+  EXPECT_EQ(cluster.get_checkpoint_after(10s),
+            (Contents{{"DONE", "1"}, {"part0", "1"}, {"part1", "1"}}));
+}
+
+TEST(DeclaredMarkerFaultTest, NewPartOfADeadNodeDoesNotBlockLaterMarkers) {
+  MarkerCluster cluster;
+  cluster.open_file("part1", "1", {3});
+  cluster.get_nodes().crash_node({3});
+  for (const std::string generation : {"1", "2"}) {
+    cluster.get_simulation().run_for(35s);
+    for (const char* name : {"part0", "DONE"}) cluster.save_file(name, generation);
+  }
+  EXPECT_EQ(cluster.get_checkpoint_after(2s), (Contents{{"DONE", "2"}, {"part0", "2"}}));
 }
 
 TEST_F(DeclaredMarkerTest, OpenFileThatIsTruncatedInEachGenerationBecomesALog) {

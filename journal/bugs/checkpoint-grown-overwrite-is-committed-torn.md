@@ -1,0 +1,12 @@
+# A half-overwritten open file replaces its committed version if it has also grown
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** Without a declared marker, the file is committed with parts of two versions and with holes. Version 0.1.0
+  kept the old one.
+- **Cause:** A larger size was taken for proof of appends.
+- **Fix:** Each node tells the round which files have unsynced writes that did not begin at their end. Those keep their
+  committed version.
+- **Test:** `tests/staging/checkpoint_test.cc`, `OverwrittenOpenFileThatHasGrownIsNoLog`.
+- **Cost:** None.

@@ -1,0 +1,11 @@
+# One line of a log destroys the last whole generation
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** An inferred commit mixes two generations, and the program then logs an error. No whole generation
+  remains.
+- **Cause:** Every commit replaced `.mayfly-checkpoint/previous`.
+- **Fix:** A commit that only extends files adds their old versions to it instead.
+- **Test:** `tests/staging/checkpoint_test.cc`, `LineOfALogDoesNotDisplaceThePreviousCommit`.
+- **Cost:** None.
