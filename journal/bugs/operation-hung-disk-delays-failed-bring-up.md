@@ -5,7 +5,7 @@ State: fixed
 - **Found by:** an independent tester (a model).
 - **Symptom:** `--deadline 3s` took 29 s.
 - **Cause:** The cleanup waited four times for supervisors that were blocked in the kernel.
-- **Fix:** The teardown no longer waits for a process that has an earlier `SIGKILL` pending and is in state D. The
+- **Fix:** Its teardown no longer waits for a process that has an earlier `SIGKILL` pending and is in state D. The
   cleanup process removes the files once it exits. Two waits of 3 s for the launcher remain.
 - **Test:**
   `tests/cluster/test_lifecycle_limits.py::test_bring_up_with_a_hung_disk_fails_soon_after_the_deadline`; seen to

@@ -61,7 +61,8 @@ class MonitorProcess {
       wait_for_launchers();
     }
     stop_launchers();
-    if (!status) tear_down_store(*state_, options_.settings.state_directory);
+    if (status) return;
+    tear_down_store(*state_, options_.settings.state_directory, {}, /*were_launchers_killed=*/true);
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "daemon/system.h"
@@ -16,6 +17,8 @@ constexpr ControlTimeouts kTeardownTimeouts{.connect = 2s, .reply = 60s};
 /// With 5% packet loss, about one attempt in a hundred times out on a healthy node.
 constexpr int kTeardownAttemptCount = 3;
 constexpr Duration kExitTimeout = 10s;
+/// A thread in a hung file system keeps the slot of its process.
+constexpr Duration kSlotReleaseTimeout = 3s;
 constexpr Duration kListenerProbeTime = 1s;
 
 bool has_exited(pid_t pid) {
@@ -86,10 +89,12 @@ std::vector<size_t> find_listening_ranks(const NodeTable& nodes, const std::vect
 }  // namespace
 
 UnconfirmedRanks tear_down_store(const StateDirectory& state,
-                                 const std::filesystem::path& state_directory,
-                                 TearDownNode request) {
+                                 const std::filesystem::path& state_directory, TearDownNode request,
+                                 bool were_launchers_killed) {
   std::vector<pid_t> processes = signal_slot_holders(state, SIGCONT);
-  std::erase_if(processes, is_unkillable);  // The cleanup process outlives them.
+  // The cleanup process outlives them.
+  if (were_launchers_killed) std::erase_if(processes, is_unkillable);
+  const std::set<pid_t> slot_holders(processes.begin(), processes.end());
   UnconfirmedRanks ranks;
   if (Result<StoreAccess> store = load_store(state_directory)) {
     ranks.silent_ranks = tear_down_nodes(*store, request);
@@ -104,6 +109,12 @@ UnconfirmedRanks tear_down_store(const StateDirectory& state,
     signal_slot_holders(state, signal_number);
     if (poll_until(have_all_exited, kExitTimeout)) break;
   }
+  // An exiting process loses its executable before its slot, and the files stay while it has that.
+  const auto are_slots_released = [&] {
+    return std::ranges::none_of(state.find_slot_holders(),
+                                [&](pid_t pid) { return slot_holders.contains(pid); });
+  };
+  poll_until(are_slots_released, kSlotReleaseTimeout);
   return ranks;
 }
 

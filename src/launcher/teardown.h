@@ -13,10 +13,11 @@ struct UnconfirmedRanks {
 
 /// Tears down every node of the store in `state_directory` that answers, then ends the other
 /// processes that hold a slot of `state`, which is that directory. Stopped processes and an
-/// unfinished bring-up are included.
+/// unfinished bring-up are included. With `were_launchers_killed`, the caller has waited for them
+/// since, so a process that its SIGKILL has not ended is not awaited again.
 UnconfirmedRanks tear_down_store(const StateDirectory& state,
                                  const std::filesystem::path& state_directory,
-                                 TearDownNode request = {});
+                                 TearDownNode request = {}, bool were_launchers_killed = false);
 
 /// Implements `mayfly down`. Fails with ENOENT if there is no store, and with EBUSY if a supervisor
 /// is paused. A host that does not answer at all may have no power, which is no failure.

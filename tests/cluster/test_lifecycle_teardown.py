@@ -6,6 +6,7 @@ import fcntl
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -147,6 +148,34 @@ def test_existing_directories_keep_their_files_and_modes(store):
     store.run_cli("down")
     assert {path: path.stat().st_mode for path in store.directory.rglob("*")} == expected_modes
     subprocess.run(["rm", "-r", *store.directory.iterdir()], check=True)
+
+
+# Has a slot but no /proc/PID/exe, as a killed supervisor has while the kernel frees its memory.
+EXITING_SLOT_HOLDER = """
+import ctypes, fcntl, os, signal, sys, threading, time
+fcntl.lockf(os.open(sys.argv[1], os.O_RDWR), fcntl.LOCK_EX, 1, 3)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+threading.Thread(
+    target=lambda: (signal.sigwait([signal.SIGTERM]), time.sleep(0.3), os._exit(0))).start()
+print(flush=True)
+ctypes.CDLL(None).pthread_exit(None)
+"""
+
+
+def test_down_waits_for_the_slot_of_an_exiting_process(start_store):
+    store = start_store(2)
+    pids = find_processes(store.directory)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        signal_processes(pids, signal_number)
+    with subprocess.Popen([sys.executable, "-c", EXITING_SLOT_HOLDER,
+                           store.state_directory / "store.lock"], stdout=subprocess.PIPE) as holder:
+        try:
+            holder.stdout.readline()
+            wait_until(lambda: not os.path.exists(f"/proc/{holder.pid}/exe"))
+            store.run_cli("down")
+        finally:
+            holder.kill()
+    store.assert_nothing_left()
 
 
 def test_up_replaces_a_store_whose_processes_were_all_killed(start_store):
