@@ -180,6 +180,7 @@ class Precopier final : public Copier {
     CO_RETURN_IF_ERROR(co_await table_.add_records(attempt_, std::move(records)));
     for (Update& update : std::exchange(updates_, {})) {
       const uint64_t old_id = update.old_id;
+      update.entry.lease = attempt_.get_lease();
       const bool is_new_copy = update.entry.precopy.id != old_id;
       table_.put_entry(update.source.id, batch,
                        update.uses_open_entry ? get_open_entry_name(update.name) : update.name,

@@ -1,6 +1,7 @@
 #include "staging/precopy_records.h"
 
 #include <charconv>
+#include <sstream>
 
 #include "staging/archive_files.h"
 #include "staging/json_fields.h"
@@ -25,6 +26,24 @@ Status read_precopy_id(const Json& object, uint64_t& id) {
   return make_field_error(object, "id", "16 hexadecimal digits");
 }
 
+Status read_writer_id(const Json& object, uint64_t& id) {
+  return object.contains("writer") ? read_integer(object, "writer", id) : Status();
+}
+
+Status read_integer_set(const Json& object, const std::string& key, std::set<uint64_t>& values) {
+  ASSIGN_OR_RETURN(const std::string text, get_string(object, key));
+  std::istringstream stream(text);
+  for (uint64_t value = 0; stream >> value;) values.insert(value);
+  return stream.eof() ? Status() : make_field_error(object, key, "integers and spaces");
+}
+
+Status parse_record(const Json& object, TakeoverRecord& record) {
+  RETURN_IF_ERROR(read_integer(object, "first_pass", record.first_pass));
+  RETURN_IF_ERROR(read_integer(object, "last_pass", record.last_pass));
+  RETURN_IF_ERROR(read_integer_set(object, "writers", record.writer_ids));
+  return read_integer_set(object, "open_names", record.open_name_hashes);
+}
+
 Status parse_record(const Json& object, JobRecord& record) {
   ASSIGN_OR_RETURN(record.archive_directory, get_path(object, "archive"));
   if (record.archive_directory == ".") record.archive_directory.clear();
@@ -38,6 +57,7 @@ Status parse_record(const Json& object, DirectoryRecord& record) {
   ASSIGN_OR_RETURN(record.location, get_relative_path(object, "location"));
   ASSIGN_OR_RETURN(record.name, get_relative_path(object, "name"));
   RETURN_IF_ERROR(read_integer(object, "mode", record.mode));
+  RETURN_IF_ERROR(read_writer_id(object, record.writer_id));
   if (object.contains("store_directory"))
     RETURN_IF_ERROR(read_integer(object, "store_directory", record.store_directory));
   return read_integer(object, "pass", record.pass);
@@ -48,6 +68,7 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
   RETURN_IF_ERROR(read_precopy_id(object, record.id));
   ASSIGN_OR_RETURN(record.name, get_relative_path(object, "name"));
   RETURN_IF_ERROR(read_integer(object, "pass", record.pass));
+  RETURN_IF_ERROR(read_writer_id(object, record.writer_id));
   ASSIGN_OR_RETURN(record.attributes.type, get_type(object));
   RETURN_IF_ERROR(read_integer(object, "size", record.attributes.size));
   RETURN_IF_ERROR(read_integer(object, "mtime_ns", record.attributes.preserved.mtime_ns));
@@ -106,6 +127,32 @@ Result<std::vector<Record>> read_records(Archive& archive, const std::string& di
 
 }  // namespace
 
+uint64_t make_writer_id(NodeId node, LeaseId lease) {
+  return hash_name(fmt::format("{} {}", node.value, lease.value)) | 1;
+}
+
+bool TakeoverRecord::supersedes(uint64_t writer_id, uint64_t pass, std::string_view name) const {
+  return writer_id != 0 && pass < first_pass && !writer_ids.contains(writer_id) &&
+         !open_name_hashes.contains(hash_name(name));
+}
+
+Status write_takeover_record(Archive& archive, const std::string& precopy_directory,
+                             const TakeoverRecord& record) {
+  Json object{{"first_pass", record.first_pass},
+              {"last_pass", record.last_pass},
+              {"writers", fmt::to_string(fmt::join(record.writer_ids, " "))},
+              {"open_names", fmt::to_string(fmt::join(record.open_name_hashes, " "))}};
+  const std::string path =
+      fmt::format("{}/{}{:016x}.jsonl", precopy_directory, kTakeoverFilePrefix, record.last_pass);
+  RETURN_IF_ERROR(write_text(archive, path, 0, finish_line(object)));
+  return archive.sync_directory(precopy_directory, {});
+}
+
+Result<std::vector<TakeoverRecord>> read_takeover_records(Archive& archive,
+                                                          const std::string& precopy_directory) {
+  return read_records<TakeoverRecord>(archive, precopy_directory, kTakeoverFilePrefix);
+}
+
 std::string UnsavedRecord::format_warning(const std::string& archive_directory) const {
   return fmt::format(
       "warning: the last commit lacks the latest contents of {} for {:?}, which were being "
@@ -128,6 +175,7 @@ std::string format_record(const DirectoryRecord& record) {
   object["mode"] = record.mode;
   if (record.store_directory != 0) object["store_directory"] = record.store_directory;
   object["pass"] = record.pass;
+  if (record.writer_id != 0) object["writer"] = record.writer_id;
   return finish_line(object);
 }
 
@@ -137,6 +185,7 @@ std::string format_record(const PrecopyRecord& record) {
   object["id"] = fmt::format("{:016x}", record.id);
   set_relative_path(object, "name", record.name);
   object["pass"] = record.pass;
+  if (record.writer_id != 0) object["writer"] = record.writer_id;
   set_type(object, record.attributes.type);
   object["size"] = record.attributes.size;
   object["mtime_ns"] = record.attributes.preserved.mtime_ns;

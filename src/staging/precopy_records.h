@@ -3,6 +3,9 @@
 // The contents of a precopy directory, which say what the precopies are. docs/archive-formats.md
 // defines them; every version must stay readable. Paths are relative to that directory's parent.
 
+#include <set>
+
+#include "base/ids.h"
 #include "staging/archive.h"
 
 namespace mayfly::staging {
@@ -17,6 +20,11 @@ inline constexpr std::string_view kDirectoryJournalPrefix = "directories-";
 inline constexpr std::string_view kFileJournalPrefix = "files-";
 inline constexpr std::string_view kRetentionJournalPrefix = "retained-";
 inline constexpr std::string_view kPassJournalPrefix = "passes-";
+inline constexpr std::string_view kTakeoverFilePrefix = "takeover-";
+
+/// Identifies the records that `node` writes under `lease`. It is never 0, which stands for
+/// unknown.
+uint64_t make_writer_id(NodeId node, LeaseId lease);
 
 struct JobRecord {
   std::string archive_directory;
@@ -32,6 +40,7 @@ struct DirectoryRecord {
   uint32_t mode = 0;
   uint64_t pass = 0;
   uint64_t store_directory = 0;  ///< Its inode, or 0 if that is not recorded.
+  uint64_t writer_id = 0;
 };
 
 /// What stays the same when a file in the archive gets another mode or owner, or is migrated.
@@ -62,6 +71,7 @@ struct PrecopyRecord {
   bool keeps_replaced_file = false;   ///< See staging/replaced_results.h.
   bool has_superseded_death = false;  ///< See `WriteInterruption::kSuperseded`.
   bool was_name_free = false;
+  uint64_t writer_id = 0;
 };
 
 /// The results that had been closed or synced before a commit, and could not be saved with it.
@@ -77,6 +87,18 @@ struct UnsavedRecord {
 struct PassRecord {
   uint64_t first_pass = 0;
   uint64_t completed_pass = 0;  ///< It has saved every closed file that it found. 0 for none.
+};
+
+/// Says that `writer_ids` have saved all entries again that an evicted node had saved. Nobody
+/// removes that node's precopies when their files are deleted.
+struct TakeoverRecord {
+  uint64_t first_pass = 0;  ///< Of the passes with these writers.
+  uint64_t last_pass = 0;
+  std::set<uint64_t> writer_ids;
+  std::set<uint64_t> open_name_hashes;  ///< Of the files that those passes could not save.
+
+  /// Returns whether the record of `writer_id` for `name` in `pass` is outdated.
+  bool supersedes(uint64_t writer_id, uint64_t pass, std::string_view name) const;
 };
 
 /// A precopy whose file is gone. It counts only while a commit relies on `saving_pass`.
@@ -103,6 +125,10 @@ Result<std::vector<PassRecord>> read_pass_records(Archive& archive,
                                                   const std::string& precopy_directory);
 Result<std::vector<RetentionRecord>> read_retention_records(Archive& archive,
                                                             const std::string& precopy_directory);
+Status write_takeover_record(Archive& archive, const std::string& precopy_directory,
+                             const TakeoverRecord& record);
+Result<std::vector<TakeoverRecord>> read_takeover_records(Archive& archive,
+                                                          const std::string& precopy_directory);
 Status write_mode_record(Archive& archive, const std::string& precopy_directory,
                          const ModeRecord& record);
 Result<std::vector<ModeRecord>> read_mode_records(Archive& archive,

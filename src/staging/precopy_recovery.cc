@@ -158,13 +158,25 @@ class PrecopyRecovery {
     return run_archive_step(archive_, {list.size(), run_operation}, options_);
   }
 
+  template <typename Record>
+  bool is_taken_over(const Record& record) const {
+    return std::ranges::any_of(takeovers_, [&](const TakeoverRecord& takeover) {
+      return takeover.supersedes(record.writer_id, record.pass, record.name);
+    });
+  }
+
   /// Keeps each precopy under its latest name, and sorts the records by name.
   Status read_latest_records() {
     ASSIGN_OR_RETURN(records_, read_precopy_records(archive_, directory_));
     ASSIGN_OR_RETURN(const auto retained, find_retained_precopies(archive_, directory_));
     first_committed_pass_ = retained.first_committed_pass;
-    std::erase_if(records_,
-                  [&](const auto& record) { return retained.obsolete_ids.contains(record.id); });
+    ASSIGN_OR_RETURN(takeovers_, read_takeover_records(archive_, directory_));
+    // An earlier commit may need precopies whose files were deleted before those passes.
+    std::erase_if(takeovers_,
+                  [this](const auto& item) { return item.last_pass >= first_committed_pass_; });
+    std::erase_if(records_, [&](const auto& record) {
+      return retained.obsolete_ids.contains(record.id) || is_taken_over(record);
+    });
     std::ranges::sort(records_, std::greater(), [](const PrecopyRecord& record) {
       return std::pair(record.id, record.pass);
     });
@@ -188,6 +200,9 @@ class PrecopyRecovery {
   Status publish_directories() {
     ASSIGN_OR_RETURN(std::vector<DirectoryRecord> records,
                      read_directory_records(archive_, directory_));
+    std::erase_if(records, [this](const DirectoryRecord& record) {
+      return !record.name.empty() && is_taken_over(record) && !has_precopies_below(record.location);
+    });
     // Parents come first, and then the newest of several directories with one name.
     std::ranges::sort(records, {}, [](const DirectoryRecord& record) {
       return std::pair(split_path(record.location).size(), ~record.pass);
@@ -538,6 +553,7 @@ class PrecopyRecovery {
   std::string archive_directory_;
   std::string superseded_directory_;
   std::vector<PrecopyRecord> records_;
+  std::vector<TakeoverRecord> takeovers_;
   std::vector<ModeRecord> original_modes_;      ///< Those that earlier recoveries have changed.
   uint64_t first_committed_pass_ = UINT64_MAX;  ///< See `RetainedPrecopies`.
   uint64_t last_completed_pass_ = UINT64_MAX;

@@ -8,11 +8,9 @@
 namespace mayfly::staging {
 namespace {
 
-/// A listing is no snapshot, so one pass can miss a file whose directory is being renamed.
-constexpr uint32_t kMaxMissedPassCount = 3;
 /// More names than this of one file are simply copied again.
 constexpr size_t kMaxCandidateCount = 4;
-constexpr uint64_t kEntryBytes = 136;
+constexpr uint64_t kEntryBytes = 144;
 constexpr uint64_t kSha256Bytes = 144;
 /// The entries that running batches may add.
 constexpr uint64_t kReservedEntryCount = 32;
@@ -98,6 +96,10 @@ auto PrecopyTable::mark_found(FileId file, const BatchWork& batch, std::string_v
     if (*entry.location != batch.precopy_location) continue;
     entry.sweep_count = sweep_count_;
     if (pass_.must_copy_all_files) entry.saving_pass = pass_.number;
+    if (entry.lease != environment_.membership.get_lease_id()) {
+      entry.precopy.store_version = UINT64_MAX;
+      entry.next_copy_time = {};
+    }
     intern_location(batch);
     return &entry;
   }
@@ -110,6 +112,7 @@ auto PrecopyTable::find_renamed(FileId file, const std::string& location) const
        found != entries_.end() && found->first.first == file; ++found) {
     const Entry& entry = found->second;
     if (entry.sweep_count != sweep_count_ && *entry.location == location &&
+        entry.lease == environment_.membership.get_lease_id() &&
         !is_needed_by_commit(entry.saving_pass)) {
       return entry;
     }
@@ -159,9 +162,11 @@ void PrecopyTable::put_entry(FileId file, const BatchWork& batch, std::string_vi
 }
 
 Task<Status> PrecopyTable::add_records(const Attempt& attempt, std::vector<PrecopyRecord> records) {
+  const uint64_t writer_id = make_writer_id(environment_.endpoint.get_self(), attempt.get_lease());
   std::string lines;
   co_await RunUnlocked([&] {
     for (PrecopyRecord& record : records) {
+      record.writer_id = writer_id;
       record.location = make_relative_location(attempt, record.location);
       lines += format_record(record);
     }
@@ -174,7 +179,8 @@ bool PrecopyTable::mark_directory_found(FileId directory, std::string_view locat
   const auto found = directories_.find(directory);
   if (found == directories_.end()) return false;
   found->second.sweep_count = sweep_count_;
-  return found->second.location.ends_with(location_suffix) && found->second.name == name;
+  return found->second.location.ends_with(location_suffix) && found->second.name == name &&
+         found->second.lease == environment_.membership.get_lease_id();
 }
 
 Task<> PrecopyTable::keep_location(std::string location) {
@@ -185,7 +191,9 @@ Task<> PrecopyTable::keep_location(std::string location) {
 
 Task<Status> PrecopyTable::add_directory(const Attempt& attempt, FileId directory,
                                          DirectoryRecord record) {
-  DirectoryEntry entry{record.location, record.name};
+  DirectoryEntry entry{
+      .location = record.location, .name = record.name, .lease = attempt.get_lease()};
+  record.writer_id = make_writer_id(environment_.endpoint.get_self(), attempt.get_lease());
   record.location = make_relative_location(attempt, record.location);
   CO_RETURN_IF_ERROR(co_await directory_journal_.append_lines(attempt, environment_.executor,
                                                               format_record(record)));

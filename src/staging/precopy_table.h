@@ -10,6 +10,9 @@
 
 namespace mayfly::staging {
 
+/// A listing is no snapshot, so one pass can miss a file whose directory is being renamed.
+inline constexpr uint32_t kMaxMissedPassCount = 3;
+
 /// What a node remembers of a `VerifiedCopy` that waits under a hidden name.
 struct Precopy {
   /// `directory_path` is that of the copied file, relative to the transfer's store path.
@@ -47,7 +50,7 @@ struct SweepPrecopies {
 };
 
 /// The precopies of one stage-out that this node has made. If the node dies, its files are copied
-/// again, but its journals still describe its precopies.
+/// again, and its journals describe its precopies until a `TakeoverRecord` supersedes them.
 ///
 /// A *location* is the archive directory that holds the precopies of a store directory.
 class PrecopyTable {
@@ -59,6 +62,7 @@ class PrecopyTable {
     uint32_t sweep_count = 0;  ///< The table's, when a pass last found the file.
     const std::string* location = nullptr;
     uint64_t saving_pass = 0;  ///< The last one with `must_copy_all_files` that found the file.
+    LeaseId lease;  ///< Of its record. A `TakeoverRecord` may supersede that of an earlier lease.
   };
 
   explicit PrecopyTable(const StagingEnvironment& environment) : environment_(environment) {}
@@ -119,6 +123,7 @@ class PrecopyTable {
     std::string location;
     std::string name;
     uint32_t sweep_count = 0;
+    LeaseId lease;  ///< As in `Entry`.
   };
   struct LocationEntry {
     uint64_t directory_hash = 0;  ///< Of `BatchWork::directory_path`.

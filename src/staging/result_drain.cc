@@ -6,6 +6,7 @@
 #include "staging/control_links.h"
 #include "staging/hidden_names.h"
 #include "staging/job_lock.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
@@ -52,6 +53,14 @@ Status write_job_files(Archive& archive, const std::string& directory, JobRecord
   }
   RETURN_IF_ERROR(archive.sync_directory(directory, {}));
   return archive.sync_directory(get_parent_path(directory), {});
+}
+
+std::set<uint64_t> list_writer_ids(const StagingEnvironment& environment) {
+  const View& view = environment.membership.get_view();
+  std::set<uint64_t> ids;
+  for (const NodeId node : view.get_members())
+    ids.insert(make_writer_id(node, view.get_lease_id(node)));
+  return ids;
 }
 
 Error make_pass_error(const Transfer& transfer, const Totals& totals) {
@@ -159,6 +168,7 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
                   .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
                            has_unconfirmed_entries_, context_.has_command_ended()}};
   request.transfer.accepts_unconfirmed_closes = false;
+  const std::set<uint64_t> writer_ids = list_writer_ids(context_.environment);
   Result<Totals> totals =
       co_await context_.run_job(request, nullptr, [&](const Progress& progress) {
         pass_progress_ = progress;
@@ -177,7 +187,32 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
         std::exchange(completed_tree_digest_, totals->tree_digest) != totals->tree_digest;
     unconfirmed_pass_ = has_unconfirmed_entries_ || totals->copied_file_count != 0 ? last_pass_ : 0;
   }
+  // Only the other passes name all files whose last closed version they cannot save.
+  if (totals && !must_copy_all_files && writer_ids == list_writer_ids(context_.environment))
+    co_await track_takeover(writer_ids, *totals);
   co_return totals;
+}
+
+/// Writes a `TakeoverRecord` once enough passes with the same members have followed an eviction.
+Task<> ResultDrain::track_takeover(std::set<uint64_t> writer_ids, const Totals& totals) {
+  if (context_.environment.membership.get_view().get_eviction_count() == 0 ||
+      totals.first_failure || totals.unlisted_directory_count != 0 ||
+      totals.open_file_count > totals.open_file_paths.size()) {
+    co_return;
+  }
+  if (writer_ids != takeover_.writer_ids) {
+    takeover_ = {.first_pass = last_pass_, .writer_ids = std::move(writer_ids)};
+    takeover_pass_count_ = 0;
+  }
+  if (takeover_.last_pass != 0) co_return;
+  for (const std::string& path : totals.open_file_paths)
+    takeover_.open_name_hashes.insert(hash_name(get_last_component(path)));
+  if (++takeover_pass_count_ < kMaxMissedPassCount) co_return;
+  takeover_.last_pass = last_pass_;
+  const Status status = co_await call_archive([this](Archive& archive) {
+    return write_takeover_record(archive, transfer_.precopy_directory, takeover_);
+  });
+  if (!status) takeover_.last_pass = 0;
 }
 
 /// A listing is no snapshot, so only the next pass finds all files that preceded those of `pass`.

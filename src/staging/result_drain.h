@@ -51,6 +51,7 @@ class ResultDrain {
   Status create_pass_journal(Archive& archive);
   Status append_pass_record(Archive& archive, uint64_t completed_pass);
   Task<Status> confirm_pass(uint64_t pass);
+  Task<> track_takeover(std::set<uint64_t> writer_ids, const Totals& totals);
   uint64_t get_first_committed_pass();
   Task<Result<UnsavedRecord>> record_unsaved_files(const Totals& totals);
   Task<Status> call_archive(std::function<Status(Archive&)> function);
@@ -73,6 +74,8 @@ class ResultDrain {
   uint64_t unconfirmed_pass_ = 0;  ///< A completed one with changes that the journal lacks, or 0.
   bool has_unconfirmed_entries_ = false;  ///< That pass has found other entries than the previous.
   std::map<std::string, uint64_t> first_committed_passes_;  ///< By the checkpoint's store path.
+  TakeoverRecord takeover_;  ///< Its `last_pass` is 0 until it has been written.
+  uint32_t takeover_pass_count_ = 0;
   std::optional<TimePoint> pass_start_time_;
   Progress pass_progress_;
   std::optional<UnsavedRecord> unsaved_record_;  ///< What the archive is known to have.

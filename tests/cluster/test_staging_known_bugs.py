@@ -67,8 +67,7 @@ def test_other_nodes_stage_out_if_the_archive_hangs_on_the_coordinator(
     assert result.returncode == 0
 
 
-def test_recovery_omits_files_deleted_after_the_death_of_their_node(
-        store, tmp_path, expect_failure):
+def test_recovery_omits_files_deleted_after_the_death_of_their_node(store, tmp_path):
     archive = tmp_path / "archive"
     archive.mkdir()
     job = store.spawn_cli("run", *store.get_options(3), "--stage-out", "/out", archive,
@@ -86,7 +85,6 @@ def test_recovery_omits_files_deleted_after_the_death_of_their_node(
         wait_until_saved(archive, {f"new{index}": b"new%d" % index})
     kill_job(store, job)
     store.run_cli("recover", archive)
-    expect_failure("nobody removes the precopies of a dead node when their files are deleted")
     assert not deleted.keys() & read_contents(archive).keys()
 
 

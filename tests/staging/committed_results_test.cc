@@ -1,6 +1,7 @@
 // The results that a restart finds beside the last commit.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "staging/hidden_names.h"
 #include "staging/marker_cluster.h"
@@ -256,6 +257,72 @@ TEST_F(CommittedResultsTest, PrecopiesOfALeaderWithAFastClockDoNotSupersedeLater
     if (version == "draft") get_nodes().crash_node({0});
   }
   EXPECT_EQ(get_results_after_kill(), expected);
+}
+
+TEST(EvictedWriterTest, ItsDeletedResultsStayOnlyUntilTheNextCommit) {
+  for (const bool resumes : {false, true}) {
+    ResultCluster cluster;
+    FileSystem& file_system = cluster.get_survivor();
+    Contents committed;
+    Contents remaining;
+    for (int index = 0; index < 20; ++index) {
+      for (const char* prefix : {"deleted", "kept"}) {
+        cluster.make_directory(fmt::format("/results/{}{}", prefix, index));
+        const std::string path = fmt::format("{}{}/slab", prefix, index);
+        ASSERT_TRUE(cluster.write_file("/results/" + path, committed[path] = "1"));
+      }
+      remaining[fmt::format("kept{}/slab", index)] = "1";
+      const std::string path = fmt::format("deleted{}.file", index);
+      ASSERT_TRUE(cluster.write_file("/results/" + path, committed[path] = "1"));
+    }
+    cluster.commit_step("1");
+    const NodeId victim{3};
+    resumes ? cluster.get_nodes().pause_node(victim) : cluster.get_nodes().crash_node(victim);
+    for (int index = 0; index < 20; ++index) {
+      for (const char* suffix : {".file", "/slab", ""}) {
+        ASSERT_TRUE(cluster.run_on_survivor(
+            remove_store_entry(file_system, fmt::format("/results/deleted{}{}", index, suffix))));
+      }
+    }
+    cluster.get_simulation().run_for(20s);
+    EXPECT_EQ(cluster.get_results_after_kill(), committed);
+    cluster.commit_step("2");
+    SimulatedArchive archive = cluster.get_archive().make_copy();
+    ASSERT_TRUE(check_success(cluster.restart_job(archive)));
+    for (int index = 0; index < 20; ++index)
+      EXPECT_FALSE(archive.get_attributes(fmt::format("/output/deleted{}", index))) << index;
+    EXPECT_EQ(cluster.get_results_after_kill(), remaining);
+    if (resumes) cluster.get_nodes().resume_node(victim);
+    cluster.get_simulation().run_for(20s);
+    cluster.get_nodes().crash_node({1});
+    cluster.get_simulation().run_for(20s);
+    cluster.commit_step("3");
+    EXPECT_EQ(cluster.get_results_after_kill(), remaining);
+  }
+}
+
+TEST_F(CommittedResultsTest, EvictedWritersPrecopyOfAFileThatIsBeingRewrittenStays) {
+  Contents expected;
+  for (int index = 0; index < 20; ++index)
+    ASSERT_TRUE(
+        write_file(fmt::format("/results/{}", index), expected[std::to_string(index)] = "1"));
+  commit_step("1");
+  for (const auto& [name, contents] : expected)
+    ASSERT_TRUE(run_on_survivor(open_and_write_file(get_survivor(), "/results/" + name, "2")));
+  get_nodes().crash_node({3});
+  get_simulation().run_for(20s);
+  commit_step("2");
+  EXPECT_EQ(get_results_after_kill(), expected);
+}
+
+TEST(ExpectedFailureTest, RecoveryOmitsAFileThatWasJustDeleted) {
+  DrainCluster cluster;
+  ASSERT_TRUE(cluster.start_job({{Direction::kStageOut, "/output", "/"}}));
+  ASSERT_TRUE(cluster.write_file("/slab", "1"));
+  cluster.get_simulation().run_for(5s);
+  ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), "/slab")));
+  const bool is_restored = cluster.recover_copy("/output").get_tree("/output").contains("slab");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restored), "is_restored");
 }
 
 TEST_F(CommittedResultsTest, RestartFreesAnArchiveThatUncommittedFilesFill) {
