@@ -1,13 +1,14 @@
-# The last two members, or a sole survivor, show changes of names that are later reverted
+# The last two members can disagree about a change that was in flight when they were separated
 
 State: open
 
 - **Found by:** the simulator.
-- **Symptom:** While they cannot reach each other, a lookup may show a create or rename that was never
-  acknowledged.
-- **Cause:** A primary changes records before the backup answers, and cannot know whether the backup has them
-  too.
-- **Fix:** None built. Either answer can differ from that of the other member, and refusing the lookup would
-  keep the stage-out from listing the directory.
+- **Symptom:** The change gives `EIO`. Until they reach each other again, the backup's node shows it and the
+  primary's node does not.
+- **Cause:** The change has reached the backup, and the acknowledgement is lost. The primary cannot tell that from
+  the loss of the change.
+- **Fix:** None. The primary [no longer shows what its backup may lack](core-survivor-shows-uncommitted-changes.md).
+  Either answer can differ from the backup's, and an error would keep the last node from staging out a file whose
+  rename or unlink was in flight.
 - **Test:** `ExpectedFailureTest.TwoSeparatedMembersAgreeOnAnUnacknowledgedName` in `tests/fs`.
 - **Cost:** None.

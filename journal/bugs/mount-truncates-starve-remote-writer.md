@@ -1,14 +1,15 @@
-# Continuous truncates on one node starve a writer on another until its I/O timeout
+# Continuous truncates on one node starved a writer on another until its I/O timeout
 
-State: open
+State: fixed
 
 - **Found by:** repeated runs of the race tests.
 - **Symptom:** `fallocate` gave `EIO` after 60 s in 1 of 6 runs, beside a cached reader and several hundred
   truncates a second.
-- **Cause:** the recall of the next truncate overtakes the reply to `AddWriter`, so the node discards every
-  grant.
-- **Fix:** none; it was not tried. The test that found it now ends its truncates after 6 s.
-- **Test:**
-  `tests/cluster/test_page_cache_races.py::test_allocation_succeeds_during_continuous_remote_truncates`; an
-  expected failure.
-- **Cost:** none.
+- **Cause:** A node discarded the reply to `AddWriter` after any recall that had arrived meanwhile: that of the
+  truncate behind which the request had waited, or that of the next one, which overtook the reply.
+- **Fix:** A recall names the last request that the primary has granted, and leaves a later `AddWriter` valid. After
+  a discarded reply, recalls wait for the next one, for up to 512 ms.
+- **Test:** `AllocationRulesTest.ContinuousRemoteTruncatesDoNotStarveAWriter` in `tests/fs`, which fails without
+  either rule, and `test_allocation_succeeds_during_continuous_remote_truncates`.
+- **Cost:** A new field in `Recall`. A truncate can wait for such a writer.
+- **Failed attempts:** The wait alone: the cluster test still failed in 3 of 3 runs.

@@ -6,6 +6,7 @@
 #include "fs/lock_fence.h"
 #include "fs/locks.h"
 #include "fs/writes.h"
+#include "metadata/possible_survivors.h"
 
 namespace mayfly {
 namespace {
@@ -25,6 +26,16 @@ void restore_holds(Client& client) {
     client.users.restore_registration(*file);
     client.node.executor.spawn(discard_status(restore_hold(client, std::move(file), lease)));
   }
+}
+
+Task<Status> serve_restore_holds(Client& client, NodeId sender, RestoreHolds request) {
+  CO_RETURN_IF_ERROR(co_await client.node.catch_up(sender, request.epoch, {}));
+  const LeaseId lease = client.node.membership.get_lease_id();
+  for (FileRef& file : client.cache.get_files_in_use()) {
+    const Status status = co_await restore_hold(client, std::move(file), lease);
+    if (status.get_code() != ESTALE && status.get_code() != ENODATA) CO_RETURN_IF_ERROR(status);
+  }
+  co_return {};
 }
 
 /// A sole survivor opens files without a hold, and keeps its lease id if the other node returns.
@@ -47,6 +58,10 @@ void start_client(Client& client) {
   client.node.endpoint.handle_calls<ReportProgress>(
       [&client](CallContext&, ReportProgress request) {
         return serve_report_progress(client, request);
+      });
+  client.node.endpoint.handle_calls<RestoreHolds>(
+      [&client](CallContext& call, RestoreHolds request) {
+        return serve_restore_holds(client, call.sender, request);
       });
   client.node.membership.add_observer([&client](const ViewChange&, std::span<const ShardId>) {
     const LeaseId lease = client.node.membership.get_lease_id();

@@ -15,6 +15,19 @@ uint64_t count_text_bytes(const FileState& file) {
   return file.inode.symlink_target.size() + file.inode.annotation.size();
 }
 
+/// Delays a recall for the reply to an `AddWriter` whose predecessors were overtaken by recalls.
+/// The wait has a timeout, because that request may be queued behind the recall's sender.
+Task<> wait_for_starved_writer(Executor& executor, FileRef file) {
+  constexpr uint32_t kMaxTimeoutExponent = 9;
+  FileActivity& activity = *file->activity;
+  const TimePoint deadline =
+      executor.get_time() +
+      1ms * (1 << std::min(activity.overtaken_grant_count, kMaxTimeoutExponent));
+  while (activity.overtaken_grant_count > 0 && activity.is_changing_registration) {
+    if (!co_await activity.changed.wait(deadline)) break;
+  }
+}
+
 }  // namespace
 
 void FileReleaser::operator()(FileState* file) const { cache->remove_reference(*file); }
@@ -22,6 +35,7 @@ void FileReleaser::operator()(FileState* file) const { cache->remove_reference(*
 PendingGrant::PendingGrant(FileCache& cache, ShardId shard, LeaseId lease, bool creates_file)
     : cache_(cache),
       shard_(shard),
+      lease_(lease),
       start_time_(cache.context_.executor.get_time()),
       creates_file_(creates_file),
       is_void_(lease != cache.lease_) {
@@ -221,9 +235,11 @@ void FileCache::end_hold(FileState& file) {
   if (file.activity) file.activity->suspend_writing();
 }
 
-void FileCache::take_back(FileId id, ShardId shard, bool ends_hold) {
+void FileCache::take_back(FileId id, ShardId shard, bool ends_hold, uint64_t last_granted_serial) {
   for (PendingGrant& pending : pending_grants_) {
-    if (pending.shard_ == shard) pending.record_recall(id);
+    const bool may_be_granted =
+        pending.serial_ <= last_granted_serial || is_bug_planted("recall_voids_queued_request");
+    if (pending.shard_ == shard && may_be_granted) pending.record_recall(id);
   }
   const FileRef file = get_file(id);
   if (file->name && get_entry_shard(context_.layout, *file->name) == shard) drop_name(*file);
@@ -268,12 +284,28 @@ Status FileCache::check_membership() const {
   return lease_ == LeaseId{} ? Status(Error{kNotServing}) : Status();
 }
 
+/// Returns whether a create in `shard` awaits its reply, and its lease id may have ended. The
+/// writer's registration then no longer protects the new file, whose id this node does not know
+/// yet.
+bool FileCache::has_interrupted_create(ShardId shard) const {
+  if (is_bug_planted("interrupted_create_forgotten")) return false;
+  return std::ranges::any_of(pending_grants_, [&](const PendingGrant& pending) {
+    return pending.creates_file_ && pending.shard_ == shard &&
+           (pending.lease_ != lease_ || !context_.membership.has_lease());
+  });
+}
+
 Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
+  const auto found = recall.files.size() == 1 ? files_.find(recall.files.front()) : files_.end();
+  if (found != files_.end() && found->second->activity &&
+      !is_bug_planted("recalls_starve_writer")) {
+    co_await wait_for_starved_writer(context_.executor, add_reference(*found->second));
+  }
   CO_RETURN_IF_ERROR(check_membership());
   Recall::Reply reply;
   reply.may_be_writing = has_pending_create(recall.shard);
   for (const FileId id : recall.files) {
-    take_back(id, recall.shard, recall.drains);
+    take_back(id, recall.shard, recall.drains, recall.last_granted_serial);
     const FileRef file = get_file(id);
     if (FileActivity* activity = file->activity.get()) {
       while (recall.drains && activity->mutation_count > 0) co_await activity->changed.wait();
@@ -282,9 +314,8 @@ Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {
       reply.sync = activity->syncs.make_report();
       reply.sync.has_unsynced_writes |= activity->has_pending_marks();
     }
-    if (file->reference_count > 1 && file->get_shard() == recall.shard) {
-      reply.files_in_use.push_back(id);
-    }
+    const bool may_be_in_use = file->reference_count > 1 || has_interrupted_create(recall.shard);
+    if (may_be_in_use && file->get_shard() == recall.shard) reply.files_in_use.push_back(id);
   }
   for (const FileId id : recall.files) co_await entry_leases_.wait_for_leases(recall.shard, id);
   co_return reply;

@@ -36,6 +36,10 @@ class PendingGrant : public ListHook {
 
   bool is_valid_for(FileId file) const;
 
+  /// Keeps the grant valid across the recalls that were sent before the request with `serial` was
+  /// served. Its handler must take the file's latch.
+  void set_serial(uint64_t serial) { serial_ = serial; }
+
  private:
   friend class FileCache;
 
@@ -43,9 +47,11 @@ class PendingGrant : public ListHook {
 
   FileCache& cache_;
   const ShardId shard_;
+  const LeaseId lease_;
   const TimePoint start_time_;
   const bool creates_file_;
   bool is_void_;
+  uint64_t serial_ = 0;
   std::vector<FileId> recalled_files_;
 };
 
@@ -66,8 +72,10 @@ class FileCache {
   void install_name(const PendingGrant& pending, FileState& file, const EntryName& name);
   static void install_inode(const PendingGrant& pending, FileState& file, InodeGrant grant);
 
-  /// Drops the delegations of `shard` for file `id`, those in flight included.
-  void take_back(FileId id, ShardId shard, bool ends_hold);
+  /// Drops the delegations of `shard` for file `id`, those in flight included. See
+  /// `Recall::last_granted_serial`.
+  void take_back(FileId id, ShardId shard, bool ends_hold,
+                 uint64_t last_granted_serial = UINT64_MAX);
 
   /// A create whose reply is still on its way may have made this node a writer of any file of
   /// `shard`.
@@ -112,6 +120,7 @@ class FileCache {
   static void end_hold(FileState& file);
   void apply_view_change(std::span<const ShardId> changed);
   Status check_membership() const;
+  bool has_interrupted_create(ShardId shard) const;
   Task<Result<Recall::Reply>> serve_recall(Recall recall);
   Task<Result<EndDeferral::Reply>> end_deferral(EndDeferral request);
   Task<Result<ReportHolds::Reply>> report_holds(NodeId primary, ReportHolds request);

@@ -41,8 +41,10 @@ struct FileActivity {
   bool is_writer = false;                ///< The node is registered and has not been drained since.
   bool is_polled = false;                ///< It has registered with `AddWriter::needs_polling`.
   bool is_changing_registration = false;
-  bool may_defer_flushes = false;  ///< See `PublishWrites::Reply`.
-  bool was_created_here = false;   ///< This node has received the reply to the file's create.
+  bool is_appending = false;
+  uint32_t overtaken_grant_count = 0;  ///< Of the consecutive `AddWriter` replies that were void.
+  bool may_defer_flushes = false;      ///< See `PublishWrites::Reply`.
+  bool was_created_here = false;       ///< This node has received the reply to the file's create.
   /// A request to extend the local range has no reply yet. Writes need that of a later `AddWriter`.
   bool is_placement_unknown = false;
   uint64_t deferral_serial = 0;  ///< A change voids the permissions to defer that are in flight.

@@ -104,9 +104,21 @@ Task<Result<SurvivorLocks::Conflict>> SurvivorLocks::test_as_survivor(FileId fil
   CO_ASSIGN_OR_RETURN(const Conflict stored,
                       co_await shards_.call(get_inode_shard(file), TestLock{file, lock}, scope));
   if (!shards_.is_store_read_only()) co_return Error{kConflict};
-  if (stored && !is_bug_planted("survivor_ignores_stored_locks")) co_return stored;
-  const std::optional<FileLock> own = find_own_conflict(node_.get_self(), file, lock, true);
-  co_return own ? Conflict({node_.get_self(), *own}) : std::nullopt;
+  // The unlock of an exclusive lock is not acknowledged in a read-only store.
+  if (stored && stored->lock.range.type == LockType::kExclusive &&
+      !is_bug_planted("survivor_ignores_stored_locks")) {
+    co_return stored;
+  }
+  if (const std::optional<FileLock> own = find_own_conflict(node_.get_self(), file, lock, true)) {
+    co_return SetLock::Conflict{node_.get_self(), *own};
+  }
+  if (lock.range.type != LockType::kExclusive) co_return std::nullopt;
+  if (is_bug_planted("survivor_guesses_shared_locks")) co_return stored;
+  for (const NodeId member : node_.get_view().get_members()) {
+    if (member == node_.get_self() || node_.membership.has_exited(member)) continue;
+    co_return make_error(EROFS, "silent node {} may have taken or released a shared lock", member);
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace mayfly

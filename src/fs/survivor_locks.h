@@ -52,7 +52,8 @@ class SurvivorLocks {
                                       Epoch query_epoch, RequestScope scope);
 
   /// Returns a stored or local lock on this node that conflicts with `lock`. Returns kConflict
-  /// unless the store is read-only at the end.
+  /// unless the store is read-only at the end, and EROFS if the answer depends on the shared locks
+  /// of a member that may be alive.
   Task<Result<Conflict>> test_as_survivor(FileId file, FileLock lock, RequestScope scope);
 
  private:

@@ -22,6 +22,12 @@ bool has_writable_handle(const FileState& file) {
   return file.activity && file.activity->writable_handle_count > 0;
 }
 
+/// Only an eviction needs the lists, and a store of two nodes evicts no daemon that still runs.
+bool needs_registration(const Client& client) {
+  return client.node.get_view().get_node_count() > kMinMemberCount ||
+         is_bug_planted("two_nodes_register_readers");
+}
+
 }  // namespace
 
 void UserRegistry::add_reader(FileId file) {
@@ -39,7 +45,13 @@ void UserRegistry::remove_reader(FileId file) {
 
 Task<Status> UserRegistry::register_user(const FileState& file, Deadline deadline) {
   constexpr Duration kSurvivalPollInterval = 100ms;
-  if (is_bug_planted("reader_not_listed")) co_return {};
+  // The last poll of an orphan may have found it closed, and its freeing may be in flight.
+  if (client_.node.membership.is_sole_survivor() && !file.inode.attributes.is_linked &&
+      file.read_only_handle_count == 1 && !has_writable_handle(file) &&
+      !is_bug_planted("survivor_opens_orphan")) {
+    co_return Error{ESTALE};
+  }
+  if (!needs_registration(client_) || is_bug_planted("reader_not_listed")) co_return {};
   Executor& executor = client_.node.executor;
   Registration& registration = registrations_.at(file.get_id());
   // The primary removes a user of an orphan as soon as a recall finds the file closed.
@@ -60,6 +72,7 @@ Task<Status> UserRegistry::register_user(const FileState& file, Deadline deadlin
 }
 
 void UserRegistry::restore_registration(const FileState& file) {
+  if (!needs_registration(client_)) return;
   const auto found = registrations_.find(file.get_id());
   if (found == registrations_.end()) {
     if (!has_writable_handle(file)) return;

@@ -20,7 +20,8 @@ class UserRegistry {
   void remove_reader(FileId file);
 
   /// Returns once this node is a user of `file`, which has a reader and a hold, or is the sole
-  /// survivor.
+  /// survivor. In a store of two nodes it returns at once. A sole survivor gets ESTALE for an
+  /// unlinked file of which it has no other handle.
   Task<Status> register_user(const FileState& file, Deadline deadline);
 
   /// Call it for each file in use after an eviction or a sole survival.

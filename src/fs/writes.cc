@@ -13,17 +13,23 @@ namespace {
 /// within this delay after another close, the file has `WriteInterruption::kUnknown`.
 constexpr Duration kAnnouncementDelay = 200ms;
 
-/// Runs `change` while no other `AddWriter` or removal is in flight, since they must not reorder.
-Task<Status> change_registration(FileActivity& activity, Deadline deadline, Task<Status> change) {
-  while (activity.is_changing_registration) {
+/// Waits until `is_running`, a field of `activity`, is clear, and sets it while `task` runs.
+template <typename T>
+Task<T> run_exclusively(FileActivity& activity, bool& is_running, Deadline deadline, Task<T> task) {
+  while (is_running) {
     if (deadline.has_passed()) co_return Error{ETIMEDOUT};
     co_await activity.changed.wait(deadline.get_earliest_time());
   }
-  activity.is_changing_registration = true;
-  Status status = co_await change;
-  activity.is_changing_registration = false;
+  is_running = true;
+  T result = co_await task;
+  is_running = false;
   activity.changed.notify_all();
-  co_return status;
+  co_return result;
+}
+
+/// Runs `change` while no other `AddWriter` or removal is in flight, since they must not reorder.
+Task<Status> change_registration(FileActivity& activity, Deadline deadline, Task<Status> change) {
+  return run_exclusively(activity, activity.is_changing_registration, deadline, std::move(change));
 }
 
 /// Returns the request that must precede a write to `range`, if any.
@@ -51,10 +57,15 @@ Task<Status> send_add_writer(Client& client, FileState& file, FileRange range, R
   if (request->local_range && !is_bug_planted("write_ignores_unknown_placement")) {
     file.get_activity().is_placement_unknown = true;
   }
-  const PendingGrant pending(client.cache, file.get_shard(), scope.lease);
+  PendingGrant pending(client.cache, file.get_shard(), scope.lease);
+  pending.set_serial(client.shards.get_next_serial());
   CO_ASSIGN_OR_RETURN(InodeGrant grant,
                       co_await client.shards.call(file.get_shard(), *request, scope));
-  if (!pending.is_valid_for(file.get_id()) || grant.hold == Hold::kNone) co_return Error{kConflict};
+  if (!pending.is_valid_for(file.get_id()) || grant.hold == Hold::kNone) {
+    ++file.get_activity().overtaken_grant_count;
+    co_return Error{kConflict};
+  }
+  file.get_activity().overtaken_grant_count = 0;
   FileCache::install_inode(pending, file, std::move(grant));
   file.get_activity().syncs.confirm_report(request->sync);
   file.get_activity().is_writer = true;
@@ -184,13 +195,14 @@ Task<> hold_until_cancelled(Client& client, FileRef file, ShardId shard) {
 
 /// Without `bytes`, `piece` becomes a hole.
 Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress, ChunkPiece piece,
-                         std::span<const std::byte> bytes, const ByteMask* mask,
-                         RequestScope scope) {
+                         std::span<const std::byte> bytes, const ByteMask* mask, RequestScope scope,
+                         bool may_use_reserve = false) {
   MAYFLY_CHECK(file.activity->mutation_count > 0);  // A truncate must wait for this write.
   const uint64_t offset = piece.begin;
   const ShardId shard = piece.shard;
   progress.end = piece.end;
   WriteData request{{{file.get_id(), offset, progress.end}}};
+  request.may_use_reserve = may_use_reserve;
   if (offset < client.node.layout.chunk_size && !piece.is_in_local_range)
     request.progress = progress;
   co_await RunUnlocked(
@@ -277,6 +289,62 @@ Task<Status> erase_chunks(Client& client, FileState& file, FileRange range, Writ
   co_return {};
 }
 
+/// Stores `bytes` in `range`, which was assigned to an append. If they are refused, it returns the
+/// rest of the range or, if a later append follows it and it would remain as zeros, fills it from
+/// the reserve. The caller holds a `MutationGuard`.
+Task<Status> fill_appended_range(Client& client, FileState& file, uint64_t generation,
+                                 FileRange range, std::span<const std::byte> bytes,
+                                 RequestScope scope) {
+  const WriteProgress progress{.generation = generation,
+                               .mtime_ns = client.node.executor.get_wall_time_ns()};
+  const ChunkMap map{client.node.layout, range.file, file.inode.local_range};
+  // One piece at a time, so that no stored piece follows a refused one.
+  for (const ChunkPiece& piece : map.split_range(range.begin, range.end)) {
+    const auto write_piece = [&](bool may_use_reserve) {
+      return write_chunk(client, file, progress, piece,
+                         bytes.subspan(piece.begin - range.begin, piece.end - piece.begin), nullptr,
+                         scope, may_use_reserve);
+    };
+    Status status = co_await write_piece(false);
+    if (status.get_code() == ENOSPC) {
+      const CancelAppend request{{range.file, piece.begin, range.end}, generation};
+      CO_ASSIGN_OR_RETURN(const bool is_cancelled,
+                          co_await client.shards.call(file.get_shard(), request, scope));
+      if (!is_cancelled && !is_bug_planted("overtaken_append_refused") &&
+          !is_bug_planted("appends_overlap_in_full_store")) {
+        status = co_await write_piece(true);
+      }
+    }
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return {};
+}
+
+Task<Result<uint64_t>> send_append(Client& client, FileState& file,
+                                   std::span<const std::byte> bytes,
+                                   std::optional<AppendReservation>& reservation,
+                                   RequestScope scope) {
+  file.get_activity().written_end = kMaxFileSize;  // The offset is not known yet.
+  // The range is empty, since `ReserveAppend` records the real one, but allows writes to chunk 0.
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, {file.get_id(), 1, 1}, scope));
+  const MutationGuard guard(file);
+  const uint64_t generation = file.inode.generation;
+  if (!reservation || reservation->generation != generation) {
+    // Starting again would repeat whatever the truncate has left of the earlier attempt.
+    if (reservation && file.inode.emptied_generation <= reservation->generation) {
+      co_return make_error(EIO, "file {} was truncated while an eviction interrupted an append",
+                           file.get_id());
+    }
+    const ReserveAppend request{file.get_id(), bytes.size(), file.get_attributes().size};
+    CO_ASSIGN_OR_RETURN(const uint64_t offset,
+                        co_await client.shards.call(file.get_shard(), request, scope));
+    reservation = {offset, generation};
+  }
+  const FileRange range{file.get_id(), reservation->offset, reservation->offset + bytes.size()};
+  CO_RETURN_IF_ERROR(co_await fill_appended_range(client, file, generation, range, bytes, scope));
+  co_return range.begin;
+}
+
 }  // namespace
 
 void record_modification(Client& client, FileState& file) {
@@ -330,44 +398,13 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
                                    std::span<const std::byte> bytes,
                                    std::optional<AppendReservation>& reservation,
                                    RequestScope scope) {
-  file.get_activity().written_end = kMaxFileSize;  // The offset is not known yet.
-  // The range is empty, since `ReserveAppend` records the real one, but allows writes to chunk 0.
-  CO_RETURN_IF_ERROR(co_await register_writer(client, file, {file.get_id(), 1, 1}, scope));
-  const MutationGuard guard(file);
-  const uint64_t generation = file.inode.generation;
-  if (!reservation || reservation->generation != generation) {
-    // Starting again would repeat whatever the truncate has left of the earlier attempt.
-    if (reservation && file.inode.emptied_generation <= reservation->generation) {
-      co_return make_error(EIO, "file {} was truncated while an eviction interrupted an append",
-                           file.get_id());
-    }
-    const ReserveAppend request{file.get_id(), bytes.size(), file.get_attributes().size};
-    CO_ASSIGN_OR_RETURN(const uint64_t offset,
-                        co_await client.shards.call(file.get_shard(), request, scope));
-    reservation = {offset, generation};
-  }
-  const FileRange range{file.get_id(), reservation->offset, reservation->offset + bytes.size()};
-  // One chunk at a time, so that no stored part follows a refused one.
-  Status status;
-  for (uint64_t offset = range.begin; status && offset < range.end;) {
-    const uint64_t chunk_size = client.node.layout.chunk_size;
-    const uint64_t length = std::min(range.end - offset, chunk_size - offset % chunk_size);
-    status = co_await write_chunks(client, file, generation, offset,
-                                   bytes.subspan(offset - range.begin, length), nullptr, scope);
-    offset += length;
-  }
-  if (status.get_code() == ENOSPC) {
-    // Otherwise the next append would leave the range as zeros in the file.
-    std::ignore =
-        co_await client.shards.call(file.get_shard(), CancelAppend{range, generation}, scope);
-  }
-  CO_RETURN_IF_ERROR(status);
-  co_return range.begin;
+  // The primary orders only the appends of different nodes when space is short.
+  FileActivity& activity = file.get_activity();
+  return run_exclusively(activity, activity.is_appending, scope.deadline,
+                         send_append(client, file, bytes, reservation, scope));
 }
 
 Task<Status> extend_file(Client& client, FileState& file, uint64_t end, RequestScope scope) {
-  // Under a hold the size can only grow.
-  if (client.cache.has_hold(file, Hold::kHeld) && file.inode.attributes.size >= end) co_return {};
   // Readers cache the placement of all bytes within the size, so it is fixed as by a write.
   CO_RETURN_IF_ERROR(co_await prepare_write(client, file, {file.get_id(), end - 1, end}, scope));
   const MutationGuard guard(file);
@@ -377,18 +414,16 @@ Task<Status> extend_file(Client& client, FileState& file, uint64_t end, RequestS
 
 Task<Status> erase_data(Client& client, FileState& file, FileRange range, bool extends_file,
                         RequestScope scope) {
+  // The query precedes the registration, which a truncate could otherwise end each time.
+  if (!extends_file) CO_RETURN_IF_ERROR(co_await get_measured_attributes(client, file, scope));
   const uint64_t first_offset = extends_file ? range.end - 1 : 0;
   CO_RETURN_IF_ERROR(
       co_await prepare_write(client, file, {range.file, first_offset, first_offset + 1}, scope));
-  const uint64_t hold_serial = file.hold_serial;
-  // The primary may be draining this node, so the query must precede the guard.
-  CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await get_measured_attributes(client, file, scope));
-  if (hold_serial != file.hold_serial || !file.activity->is_writer) co_return Error{kConflict};
   const MutationGuard guard(file);
-  const WriteProgress progress{file.inode.generation,
-                               extends_file ? range.end : std::min(range.end, attributes.size),
-                               client.node.executor.get_wall_time_ns()};
+  const WriteProgress progress{
+      file.inode.generation,
+      extends_file ? range.end : std::min(range.end, file.get_attributes().size),
+      client.node.executor.get_wall_time_ns()};
   if (!is_bug_planted("size_not_published_before_erase")) {
     CO_RETURN_IF_ERROR(co_await send_extension(client, file, progress, scope));
   }

@@ -164,7 +164,13 @@ bool Consensus::grant_request(NodeId sender, const VoteRequest& request) {
   if (!state_.acceptor.accept_proposal(request.proposal)) return false;
   // A leader that receives no votes repeats its round, which must not postpone its replacement.
   const std::pair round(sender, request.round_id);
-  if (std::exchange(state_.accepted_round, round) != round) record_accepted_round(sender);
+  if (std::exchange(state_.accepted_round, round) != round) {
+    record_accepted_round(sender);
+    if (context_.supported_lease_expiry <= state_.idle_since) {
+      context_.log.get_change_condition().notify_all();  // A sole survival may end.
+    }
+    context_.supported_lease_expiry = state_.idle_since + context_.options.lease_duration;
+  }
   // The sender's vote and this one are a quorum, so this node learns the view of two members even
   // if the sender dies now.
   if (change && get_quorum_size() == 2) {

@@ -14,6 +14,8 @@ struct MembershipContext {
   const View& view = log.get_view();
   ProcessTable processes{view, self};
   LeaderTracker leader_tracker{executor, log, processes};
+  /// No lease that another leader has granted with this node's vote lasts longer.
+  TimePoint supported_lease_expiry = TimePoint::min();
 };
 
 }  // namespace mayfly

@@ -1,5 +1,6 @@
 #include "membership/factory.h"
 
+#include "base/planted_bug.h"
 #include "membership/leader.h"
 #include "membership/lease_holder.h"
 #include "membership/path_monitor.h"
@@ -28,9 +29,12 @@ class MembershipService final : public Membership {
   TimePoint get_lease_expiry() const override { return holder_.get_lease_expiry(); }
 
   // The members of a view of two are both voters, so a change of the members needs both votes.
+  // While the peer may have a lease, it goes on changing the files that this node would read.
   bool is_sole_survivor() const override {
     return context_.view.get_member_count() == 2 && get_lease_id() != LeaseId{} && !has_lease() &&
-           !consensus_.has_accepted_member_change();
+           !consensus_.has_accepted_member_change() &&
+           (context_.executor.get_time() >= context_.supported_lease_expiry ||
+            is_bug_planted("survivor_beside_leased_peer"));
   }
 
   bool has_exited(NodeId node) const override { return context_.processes.has_exited(node); }

@@ -111,12 +111,13 @@ Task<> LeaseHolder::run_requests() {
       }
       send_requests();
     }
-    // The expiry of the lease can make this node the sole survivor.
-    if (now >= expiry_ && std::exchange(notified_expiry, expiry_) != expiry_) {
+    // The expiry of the last lease can make this node the sole survivor.
+    const TimePoint expiry = std::max(expiry_, context_.supported_lease_expiry);
+    if (now >= expiry && std::exchange(notified_expiry, expiry) != expiry) {
       context_.log.get_change_condition().notify_all();
     }
     co_await schedule_changed_.wait(
-        std::min(get_request_time(), now < expiry_ ? expiry_ : kNoDeadline));
+        std::min(get_request_time(), now < expiry ? expiry : kNoDeadline));
   }
 }
 

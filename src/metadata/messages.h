@@ -250,10 +250,10 @@ struct ReserveAppend {
   uint64_t minimum_offset = 0;  ///< The end of the sender's unpublished writes.
 };
 
-/// Returns the range of a refused append, unless a later one has been assigned.
+/// Releases the range of a refused append. Returns false if a later one has been assigned.
 struct CancelAppend {
   MAYFLY_SHARD_REQUEST("metadata.cancel_append", kMetadata, kMutate);
-  using Reply = Empty;
+  using Reply = bool;
 
   FileRange range;
   uint64_t generation = 0;
@@ -267,6 +267,7 @@ struct WriteData {
   DataUpdate update;
   std::optional<WriteProgress> progress;  ///< Beside the inode: is published with the data.
   std::optional<ByteMask> mask;           ///< The bytes outside it keep their stored values.
+  bool may_use_reserve = false;  ///< It is admitted like an overwrite, although it adds data.
 
   bool is_valid() const { return !mask || update.range.end - update.range.begin <= kMaxIoSize; }
   Space estimate_space() const {
@@ -303,6 +304,8 @@ struct Recall {
   /// The node also completes its writes to the files, and its creates in them, and starts no
   /// others without a new `AddWriter` or `AddEntryShard`.
   bool drains = false;
+  /// The sender has granted nothing of `files` to a request with a higher serial number.
+  uint64_t last_granted_serial = 0;
 };
 
 /// Makes a node publish its later flushes of `file`, and returns its unpublished writes.

@@ -59,13 +59,15 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
 std::shared_ptr<MetadataShard> MetadataService::create_shard(
     std::shared_ptr<PrimaryShard> primary) {
   return std::make_shared<MetadataShard>(context_, client_, std::move(primary), holder_total_,
-                                         importer_, evictions_);
+                                         importer_, evictions_, survivors_);
 }
 
 std::shared_ptr<MetadataShard> MetadataService::get_shard(const ShardOperation& attempt) {
   PrimaryShard& primary = attempt.get_shard();
-  return attempt.is_read_only() ? create_shard(primary.shared_from_this())
-                                : shards_.at(primary.get_id());
+  if (!attempt.is_read_only()) return shards_.at(primary.get_id());
+  std::shared_ptr<MetadataShard> shard = create_shard(primary.shared_from_this());
+  if (!is_bug_planted("survivor_shows_pending_records")) shard->hide_pending_mutations();
+  return shard;
 }
 
 void MetadataService::begin_term(const std::shared_ptr<PrimaryShard>& primary) {

@@ -24,6 +24,7 @@ class MetadataService {
   const NodeContext& context_;
   ShardClient& client_;
   EvictionLog evictions_{context_};
+  PossibleSurvivors survivors_{context_};
   size_t holder_total_ = 0;
   Importer importer_{context_};
   absl::flat_hash_map<ShardId, std::shared_ptr<MetadataShard>> shards_;

@@ -18,10 +18,12 @@ void FileLatch::Releaser::operator()(MetadataShard* shard) const {
 
 MetadataShard::MetadataShard(const NodeContext& context, ShardClient& client,
                              std::shared_ptr<PrimaryShard> primary, size_t& holder_total,
-                             Importer& importer, const EvictionLog& evictions)
+                             Importer& importer, const EvictionLog& evictions,
+                             const PossibleSurvivors& survivors)
     : context_(context),
       client_(client),
       evictions_(evictions),
+      survivors_(survivors),
       primary_(std::move(primary)),
       holders_(std::make_shared<HolderTable>(context, primary_, holder_total, evictions)),
       imports_(*this, importer) {}

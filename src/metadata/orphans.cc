@@ -81,12 +81,16 @@ bool is_space_short(const MetadataShard& shard) {
 
 std::optional<TransactionId> free_or_orphan_inode(MetadataShard& shard, Mutation& mutation,
                                                   FileId file, Inode& inode) {
-  Users evicted = list_evicted_users(shard, file);
-  std::ranges::copy(list_evicted_lock_holders(shard, file), std::back_inserter(evicted));
-  if (is_in_use(shard, file, inode) || !evicted.empty()) {
+  Users unasked = list_evicted_users(shard, file);
+  std::ranges::copy(list_evicted_lock_holders(shard, file), std::back_inserter(unasked));
+  // A sole survivor can open the file until the unlink is committed, so only a later poll tells.
+  if (inode.type == FileType::kRegular) {
+    std::ranges::copy(shard.get_possible_survivors().list_nodes(), std::back_inserter(unasked));
+  }
+  if (is_in_use(shard, file, inode) || !unasked.empty()) {
     put_inode(mutation, file, inode);
     put_record(mutation, make_users_key(file),
-               collect_users(shard, file, inode, std::move(evicted)));
+               collect_users(shard, file, inode, std::move(unasked)));
     return add_intent(shard, mutation, OrphanIntent{file});
   }
   const std::optional<Intent> intent = erase_inode(shard, mutation, file, inode);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted_bug.h"
+
 namespace mayfly {
 namespace {
 
@@ -12,6 +14,14 @@ Users load_users(const MetadataShard& shard, FileId file) {
 /// Returns whether `node` was in `users`.
 bool erase_user(Users& users, NodeId node) {
   return std::erase_if(users, [&](LeasedNode user) { return user.node == node; }) > 0;
+}
+
+/// No lookup or listing reads a list of users, so they need not wait for the commit.
+Status submit_user_change(MetadataOperation operation, Mutation mutation) {
+  if (mutation.is_empty()) return {};
+  RETURN_IF_ERROR(operation.attempt.submit_mutation(std::move(mutation)));
+  if (!is_bug_planted("lookup_awaits_user_change")) operation.shard.get_primary().mark_data_only();
+  return {};
 }
 
 }  // namespace
@@ -49,7 +59,7 @@ Task<Status> serve_request(MetadataOperation operation, const AddUser& request) 
   const LeasedNode sender = operation.get_sender();
   Mutation mutation;
   add_users(operation.shard, mutation, request.file, inode, {&sender, 1});
-  co_return mutation.is_empty() ? Status() : operation.attempt.submit_mutation(std::move(mutation));
+  co_return submit_user_change(operation, std::move(mutation));
 }
 
 Task<Status> serve_request(MetadataOperation operation, const RemoveUser& request) {
@@ -65,7 +75,7 @@ Task<Status> serve_request(MetadataOperation operation, const RemoveUser& reques
       put_record(mutation, make_users_key(file), users);
     }
   }
-  co_return mutation.is_empty() ? Status() : operation.attempt.submit_mutation(std::move(mutation));
+  co_return submit_user_change(operation, std::move(mutation));
 }
 
 }  // namespace mayfly

@@ -253,14 +253,15 @@ Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveA
   co_return operation.attempt.submit_with_reply(std::move(mutation), offset);
 }
 
-Task<Status> serve_request(MetadataOperation operation, const CancelAppend& request) {
+Task<Result<bool>> serve_request(MetadataOperation operation, const CancelAppend& request) {
   CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.range.file));
-  if (inode.generation != request.generation) co_return {};
-  if (inode.append_end == request.range.end) inode.append_end = request.range.begin;
+  if (inode.generation != request.generation) co_return true;
+  const bool is_last = inode.append_end == request.range.end;
+  if (is_last) inode.append_end = request.range.begin;
   inode.has_refused_append = true;
   Mutation mutation;
   put_inode(mutation, request.range.file, inode);
-  co_return operation.attempt.submit_with_reply(std::move(mutation));
+  co_return operation.attempt.submit_with_reply(std::move(mutation), is_last);
 }
 
 bool apply_write_progress(MetadataOperation operation, Inode& inode,

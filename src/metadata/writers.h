@@ -11,7 +11,7 @@ Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWri
 Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
                                                  const PublishWrites& request);
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request);
-Task<Status> serve_request(MetadataOperation operation, const CancelAppend& request);
+Task<Result<bool>> serve_request(MetadataOperation operation, const CancelAppend& request);
 
 bool is_evicted(const MetadataShard& shard, LeasedNode writer);
 

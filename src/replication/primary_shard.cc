@@ -174,6 +174,14 @@ Task<Status> PrimaryShard::wait_for_sequence(uint64_t sequence) {
   co_return is_deposed_ ? Status(Error{kNotServing}) : Status();
 }
 
+PrimaryShard::RecordValues PrimaryShard::collect_previous_records() const {
+  RecordValues values;
+  for (const PendingMutation& pending : pending_) {
+    for (const auto& [key, value] : pending.previous_records) values.try_emplace(key, value);
+  }
+  return values;
+}
+
 void PrimaryShard::expose_pending_data() {
   for (PendingMutation& pending : pending_) {
     if (std::exchange(pending.is_data_applied, true)) continue;

@@ -20,6 +20,8 @@ namespace mayfly {
 class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
  public:
   using MutationVerifier = Status (*)(const ShardStore&, const Mutation&);
+  /// By key. An empty value means that the record does not exist.
+  using RecordValues = std::map<std::string_view, std::optional<std::string_view>>;
 
   PrimaryShard(const NodeContext& context, SpaceLedger& ledger, ShardId id,
                std::shared_ptr<Replica> replica);
@@ -57,8 +59,9 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   /// Declares that no read of records can observe the mutation that was submitted last.
   void mark_data_only() { pending_.back().is_data_only = true; }
 
-  /// Applies the file data of uncommitted mutations, so that it matches the records.
-  void expose_pending_data();
+  /// Returns the committed values of the records that uncommitted mutations have changed. They are
+  /// valid until the next submission or commit.
+  RecordValues collect_previous_records() const;
 
   /// Returns whether a write to `range` from before this term may be in no readable copy.
   bool has_skipped(FileRange range) const;
@@ -90,6 +93,8 @@ class PrimaryShard : public std::enable_shared_from_this<PrimaryShard> {
   Task<std::vector<Mutation>> export_uncertain_changes(std::vector<FileRange>& skipped_ranges);
   Status verify_mutation(const Mutation& mutation);
   Task<Status> wait_for_sequence(uint64_t sequence);
+  /// Applies the file data of uncommitted mutations. Only a planted bug does so.
+  void expose_pending_data();
   void send_pending_mutations();
   /// Keeps small mutations from queueing behind the data of other shards.
   CallOptions select_route(const Mutation& first) const;

@@ -51,10 +51,7 @@ std::shared_ptr<PrimaryShard> ReplicaSet::find_primary(ShardId shard) const {
 }
 
 std::shared_ptr<PrimaryShard> ReplicaSet::open_read_only(ShardId shard) const {
-  if (auto primary = find_primary(shard)) {
-    primary->expose_pending_data();
-    return primary;
-  }
+  if (auto primary = find_primary(shard)) return primary;
   const ShardAssignment& assignment = context_.get_view().get_assignment(shard);
   auto replica = find_replica(shard, assignment.backup.created);
   if (assignment.state != ShardState::kProtected || !replica) return nullptr;

@@ -37,6 +37,8 @@ class ShardClient {
 
   Deadline make_deadline(Duration timeout) { return {clock_, timeout}; }
 
+  uint64_t get_next_serial() const { return next_serial_; }
+
   /// The request gets its serial number before the task first suspends.
   template <ShardRequest Request>
   Task<Result<typename Request::Reply>> call(ShardId shard, const Request& request,

@@ -227,7 +227,7 @@ Task<Result<Reservation>> ShardServer::reserve_space(const ShardOperation& opera
   // A failed node's copies can fill the survivors, although the application stores no more.
   const bool is_full = reservation.get_code() == ENOSPC || reservation.get_code() == kSpacePending;
   if (is_full && operation.written_range_ &&
-      !shard.get_store().has_hole(*operation.written_range_)) {
+      (operation.may_use_reserve_ || !shard.get_store().has_hole(*operation.written_range_))) {
     co_return co_await reserve_shard_space(context_, ledger_, shard, space, /*is_overwrite=*/true);
   }
   co_return reservation;

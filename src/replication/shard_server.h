@@ -57,6 +57,7 @@ class ShardOperation {
   std::function<std::optional<FileRange>(const ShardStore&)> find_created_range_;
   Reservation reservation_;
   Status admission_;  ///< An error refuses any mutation.
+  bool may_use_reserve_ = false;
   bool is_read_only_ = false;
   bool has_stored_reply_ = false;
   bool has_written_blocks_ = false;
@@ -82,6 +83,9 @@ class ShardServer {
                          space = request.estimate_space();
                        if constexpr (requires { request.get_written_range(); }) {
                          operation.written_range_ = request.get_written_range();
+                       }
+                       if constexpr (requires { request.may_use_reserve; }) {
+                         operation.may_use_reserve_ = request.may_use_reserve;
                        }
                        if constexpr (requires { &Request::find_created_range; }) {
                          operation.find_created_range_ = [&request](const ShardStore& store) {

@@ -361,8 +361,6 @@ def test_extending_writes_are_stored_while_their_page_is_written_back(paths, ope
     assert paths[1].read_bytes() == b"h" + b"r" * 4000
 
 
-@pytest.mark.xfail(strict=False, raises=(AssertionError, OSError),
-                   reason="truncates starve a remote writer until its I/O timeout")
 def test_allocation_succeeds_during_continuous_remote_truncates(start_store):
     store = start_store(3, "--io-timeout", "3s", environment={"MAYFLY_FUSE_DIRECT_READS": "0"})
 

@@ -1,4 +1,5 @@
 #include "file_system_fixture.h"
+#include "metadata/messages.h"
 
 namespace mayfly {
 namespace {
@@ -72,6 +73,55 @@ TEST(AllocationRulesTest, HoleAtTheEndKeepsTheSizeThroughACrash) {
   };
   EXPECT_EQ(scenario(), 4);
   EXPECT_EQ(run_with_bug("size_not_published_before_erase", scenario), 1);
+}
+
+TEST(AllocationRulesTest, AllocationDoesNotTrustASizeThatASoleSurvivorMeasured) {
+  TestCluster cluster({.node_count = 2});
+  const TestClient& client = cluster.observer;
+  const TestFile file = cluster.add_file("", {kObserver, kSpare});
+  const FileHandle handle = client.open_file(file.id, kWritable).get();
+  const uint64_t offset = cluster.find_chunk_offset(file.id, kOtherShard);
+  cluster.filter_replies<WriteData>(kSpare, FrameAction::kDrop);
+  const auto write = client.write_file(handle, offset, "data");
+  cluster.run_briefly();
+  cluster.pause_node(kSpare);
+  ASSERT_EQ(write.get_code(), EIO);
+  ASSERT_EQ(client.read_file(handle, offset).get(), "data");
+  cluster.rejoin_node(kSpare);
+  allocate_range(client, handle, {.offset = 0, .length = offset}).get();
+  client.close_file(handle).get();
+  EXPECT_GE(cluster.get_client(kSpare).look_up(file.name).get().size, offset);
+}
+
+TEST(AllocationRulesTest, ContinuousRemoteTruncatesDoNotStarveAWriter) {
+  const auto count_failures = [] {
+    ClusterOptions options = make_test_options();
+    options.io_timeout = 1s;
+    TestCluster cluster(options);
+    const TestFile file = cluster.add_file();
+    const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+    bool is_stopped = false;
+    const auto truncate_repeatedly = [&](FileSystem& file_system) -> Task<Status> {
+      while (!is_stopped) std::ignore = co_await file_system.set_attributes(file.id, {.size = 1});
+      co_return {};
+    };
+    std::vector<Future<Empty>> loops;
+    for (const NodeId node : {kObserver, kSpare, kBackup}) {
+      const TestClient client = cluster.get_client(node);
+      loops.push_back(client.start_task(truncate_repeatedly(client.get_file_system())));
+    }
+    int failure_count = 0;
+    for (int round = 0; round < 5; ++round) {
+      cluster.run_briefly();
+      failure_count += allocate_range(cluster.client, handle, {.length = 100}).get_code() != 0;
+    }
+    is_stopped = true;
+    for (const Future<Empty>& loop : loops) loop.get();
+    return failure_count;
+  };
+  EXPECT_EQ(count_failures(), 0);
+  EXPECT_GT(run_with_bug("recall_voids_queued_request", count_failures), 0);
+  EXPECT_GT(run_with_bug("recalls_starve_writer", count_failures), 0);
 }
 
 }  // namespace

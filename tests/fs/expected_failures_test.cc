@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
+#include "replication/messages.h"
 
 namespace mayfly {
 namespace {
@@ -12,8 +13,11 @@ TEST(ExpectedFailureTest, TwoSeparatedMembersAgreeOnAnUnacknowledgedName) {
   TestCluster cluster({.node_count = 2});
   cluster.add_directory({kObserver, kSpare});
   const EntryName name = cluster.make_name({kObserver, kSpare});
+  cluster.filter_replies<Replicate>(kSpare, FrameAction::kDrop);
+  const auto create = cluster.observer.make_directory(name);
+  cluster.run_briefly();
   cluster.partition_nodes({kSpare});
-  ASSERT_EQ(cluster.observer.make_directory(name).get_code(), EIO);
+  ASSERT_EQ(create.get_code(), EIO);
   const int own_code = cluster.observer.look_up(name).get_code();
   const int peer_code = cluster.get_client(kSpare).look_up(name).get_code();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(own_code, peer_code), "peer_code");

@@ -314,5 +314,48 @@ TEST(FullStoreTest, RefusedAppendsLeaveNoZerosBetweenThoseOfAnotherNode) {
   EXPECT_GT(run_with_bug("appends_overlap_in_full_store", count_zeros), 0);
 }
 
+TEST(FullStoreTest, ConcurrentAppendsOfOneNodeLeaveNoZeros) {
+  ClusterOptions options = FullCluster::make_options();
+  options.chunk_size = 64 * kBlockSize;
+  FullCluster cluster(options);
+  for (size_t index = 0; index < 4; ++index) {
+    cluster.client.unlink_file(FullCluster::get_name(index)).get();
+  }
+  cluster.run_for(5s);
+  const FileHandle handle = cluster.client.create_file(FullCluster::get_name(4)).get();
+  const auto refused = cluster.client.append_file(handle, std::string(40 * kBlockSize, 'x'));
+  const auto accepted = cluster.client.append_file(handle, "record");
+  EXPECT_EQ(refused.get_code(), ENOSPC);
+  EXPECT_EQ(accepted.get(), kFileSize);
+  EXPECT_EQ(cluster.client.read_file(handle, kFileSize).get(), "record");
+}
+
+TEST(FullStoreTest, AppendThatALaterOneFollowsIsNotRefused) {
+  const auto read_appended_data = [] {
+    TestCluster cluster(FullCluster::make_options());
+    // Only the holders of `kOtherShard` fill, so the inode's primary assigns ranges concurrently.
+    const TestFile file = cluster.add_file("");
+    const uint64_t offset = cluster.find_chunk_offset(file.id, kOtherShard);
+    cluster.client.set_attributes(file.id, {.size = offset}).get();
+    const FileHandle first = cluster.client.open_file(file.id, kWritable).get();
+    const FileHandle second = cluster.observer.open_file(file.id, kWritable).get();
+    const std::string block(kBlockSize, 'x');
+    while (cluster.client.store_file(cluster.make_name(kOtherShard), block).get_code() == 0) {
+    }
+    cluster.filter_requests<WriteData>(kClient, FrameAction::kHold);
+    const auto first_append = cluster.client.append_file(first, block);
+    cluster.run_briefly();
+    const auto second_append = cluster.observer.append_file(second, "record");
+    cluster.run_briefly();
+    cluster.release_frames();
+    EXPECT_EQ(second_append.get(), offset + block.size());
+    const int code = first_append.get_code();
+    return std::pair(code, cluster.observer.read_file(second, offset).get());
+  };
+  EXPECT_TRUE(read_appended_data() == std::pair(0, std::string(kBlockSize, 'x') + "record"));
+  EXPECT_TRUE(run_with_bug("overtaken_append_refused", read_appended_data) ==
+              std::pair(ENOSPC, std::string(kBlockSize, '\0') + "record"));
+}
+
 }  // namespace
 }  // namespace mayfly

@@ -1,6 +1,7 @@
 #include "file_system_fixture.h"
 #include "metadata/eviction_log.h"
 #include "metadata/messages.h"
+#include "replication/messages.h"
 
 namespace mayfly {
 namespace {
@@ -142,6 +143,72 @@ TEST(OrphansTest, SilentlyDeadNodeDoesNotKeepAFileThatItHadClosed) {
   cluster.crash_and_evict(kClient);
   cluster.observer.unlink_file(file.name).get();
   EXPECT_EQ(cluster.observer.call(&FileSystem::get_attributes, file.id).get_code(), ESTALE);
+}
+
+TEST(OrphansTest, FileThatASoleSurvivorOpenedOutlastsAnUnlinkThatWasInFlight) {
+  for (const Holders shard : {kOtherShard, Holders{kObserver, kSpare}}) {
+    const auto read_after_unlink = [&] {
+      TestCluster cluster({.node_count = 2});
+      const TestFile file = cluster.add_file("data", shard);
+      const TestClient peer = cluster.get_client(kSpare);
+      peer.unlink_file(cluster.add_file("", shard).name).get();
+      cluster.filter_requests<Replicate>(shard.primary, FrameAction::kDrop);
+      const auto unlink = peer.unlink_file(file.name);
+      cluster.run_briefly();
+      cluster.pause_node(kSpare);
+      cluster.run_for(3s);
+      const TestClient reader = cluster.observer.with_process(10);
+      const FileHandle handle = reader.open_file(reader.look_up(file.name).get().id).get();
+      cluster.rejoin_node(kSpare);
+      unlink.get();
+      cluster.run_for(3s);
+      const int code = reader.read_file(handle).get_code();
+      reader.close_file(handle).get();
+      cluster.run_for(5s);
+      EXPECT_EQ(peer.call(&FileSystem::get_attributes, file.id).get_code(), ESTALE);
+      return code;
+    };
+    EXPECT_EQ(read_after_unlink(), 0);
+    EXPECT_EQ(run_with_bug("survivor_opens_ignored", read_after_unlink), EIO);
+  }
+}
+
+TEST(OrphansTest, SoleSurvivorOpensNoOrphanThatOnlyItsPeerHasOpen) {
+  const auto open_orphan = [] {
+    TestCluster cluster({.node_count = 2});
+    const TestFile file = cluster.add_file("data", kOtherShard);
+    cluster.get_client(kSpare).open_file(file.id).get();
+    cluster.observer.unlink_file(file.name).get();
+    cluster.pause_node(kSpare);
+    cluster.run_for(3s);
+    return cluster.observer.with_process(10).open_file(file.id).get_code();
+  };
+  EXPECT_EQ(open_orphan(), ESTALE);
+  EXPECT_EQ(run_with_bug("survivor_opens_orphan", open_orphan), 0);
+}
+
+TEST(OrphansTest, FormerSurvivorIsAskedUntilItHasRestoredItsHolds) {
+  TestCluster cluster({.node_count = 3, .shard_count = 6});
+  const NodeId third_node{2};
+  const TestFile opened = cluster.add_file("data", kOtherShard);
+  const TestFile closed = cluster.add_file("data", kOtherShard);
+  cluster.pause_and_evict(third_node);
+  cluster.run_for(1s);
+  cluster.pause_node(kSpare);
+  cluster.run_for(3s);
+  const FileHandle handle = cluster.observer.open_file(opened.id).get();
+  cluster.filter_requests<GetInode>(kObserver, FrameAction::kDrop);
+  cluster.resume_node(kSpare);
+  cluster.resume_node(third_node);
+  ASSERT_TRUE(cluster.wait_until_protected());
+  const TestClient peer = cluster.get_client(kSpare);
+  peer.unlink_file(opened.name).get();
+  cluster.clear_filters();
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.observer.read_file(handle).get(), "data");
+  cluster.pause_node(kObserver);
+  peer.unlink_file(closed.name).get();
+  EXPECT_EQ(peer.call(&FileSystem::get_attributes, closed.id).get_code(), ESTALE);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "file_system_fixture.h"
+#include "membership/messages.h"
 #include "metadata/import_messages.h"
 #include "metadata/lock_messages.h"
 #include "replication/messages.h"
@@ -207,7 +208,10 @@ TEST(SoleSurvivorTest, IdOfARevertedCreateIsNotReused) {
     cluster.run_briefly();
     cluster.pause_node(kObserver);
     cluster.run_for(10s);
+    EXPECT_EQ(survivor.look_up(reverted_name).get_code(), ENOENT);
+    const std::string_view bug = std::exchange(planted_bug, "survivor_shows_pending_records");
     const FileId reverted_id = survivor.look_up(reverted_name).get().id;
+    planted_bug = bug;
 
     for (const NodeId node : {kObserver, third_node}) cluster.resume_node(node);
     cluster.run_for(10s);
@@ -233,6 +237,109 @@ TEST(SoleSurvivorTest, ListingDoesNotWaitForACommitThatNeedsTheDeadPeer) {
   cluster.run_for(8s);
   ASSERT_TRUE(listing.is_ready());
   EXPECT_EQ(listing.get(), std::vector{name.name});
+}
+
+TEST(SoleSurvivorTest, ReaderInAStoreOfTwoNodesNeedsNoReplication) {
+  const auto load_file = [] {
+    TestCluster cluster({.node_count = 2});
+    const TestFile file = cluster.add_file("data", {kObserver, kSpare});
+    cluster.filter_requests<Replicate>(kObserver, FrameAction::kDrop);
+    return cluster.observer.with_process(10).load_file(file.name).get_code();
+  };
+  EXPECT_EQ(load_file(), 0);
+  EXPECT_EQ(run_with_bug("two_nodes_register_readers", load_file), EIO);
+}
+
+TEST(SoleSurvivorTest, LookupDoesNotWaitForTheRegistrationOfAReader) {
+  const auto look_up_beside_open = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file();
+    cluster.filter_requests<Replicate>(kPrimary, FrameAction::kDrop);
+    const auto open = cluster.client.with_process(10).open_file(file.id);
+    cluster.run_briefly();
+    return cluster.get_client(kSpare).look_up(file.name).get_code();
+  };
+  EXPECT_EQ(look_up_beside_open(), 0);
+  EXPECT_EQ(run_with_bug("lookup_awaits_user_change", look_up_beside_open), EIO);
+}
+
+TEST(SoleSurvivorTest, LastOfThreeNodesReadsEveryFileWhileItsPeerDiesSilently) {
+  for (const NodeId dead_node : {kObserver, kSpare}) {
+    TestCluster cluster({.node_count = 3, .shard_count = 6});
+    const auto get_name = [](size_t index) {
+      return EntryName{kRootDirectory, std::to_string(index)};
+    };
+    constexpr size_t kFileCount = 60;
+    for (size_t index = 0; index < kFileCount; ++index) {
+      cluster.observer.store_file(get_name(index), make_contents(100, index)).get();
+    }
+    cluster.crash_and_evict({2});
+    cluster.restore_protection();
+    cluster.crash_node(dead_node);
+    const TestClient reader = cluster.get_client({1 - dead_node.value}).with_process(10);
+    std::vector<Future<std::string>> loads;
+    while (loads.size() < kFileCount) {
+      loads.push_back(reader.load_file(get_name(loads.size())));
+      cluster.run_for(50ms);
+    }
+    for (size_t index = 0; index < kFileCount; ++index) {
+      EXPECT_EQ(loads[index].get(), make_contents(100, index));
+    }
+  }
+}
+
+TEST(SoleSurvivorTest, SeparatedPrimaryShowsNoChangeThatItsBackupLacks) {
+  const auto do_members_agree = [] {
+    TestCluster cluster({.node_count = 2, .shard_count = 2});
+    constexpr Holders kShard{kObserver, kSpare};
+    const TestClient& client = cluster.observer;
+    std::vector<TestFile> files;
+    while (files.size() < 5) files.push_back(cluster.add_file("data", kShard));
+    const FileHandle handle = client.open_file(files[1].id, kWritable).get();
+    client.write_file(handle, 0, "data").get();
+    cluster.add_directory(kShard);  // Registers the node for changes of the root directory.
+    const auto expected_names = client.list_directory(kRootDirectory).get();
+    cluster.partition_nodes({kSpare});
+    const EntryName new_name = cluster.make_name(kShard);
+    const auto create = client.make_directory(new_name);
+    const std::array changes{client.write_file(handle, 0, "changed data"),
+                             client.unlink_file(files[0].name), client.unlink_file(files[2].name),
+                             client.unlink_file(files[4].name)};
+    EXPECT_EQ(create.get_code(), EIO);
+    for (const Future<Empty>& change : changes) EXPECT_EQ(change.get_code(), EIO);
+    return std::ranges::all_of(std::array{kObserver, kSpare}, [&](NodeId node) {
+      const TestClient member = cluster.get_client(node);
+      return member.look_up(new_name).get_code() == ENOENT &&
+             member.list_directory(kRootDirectory).get() == expected_names &&
+             std::ranges::all_of(files, [&](const TestFile& file) {
+               return member.load_file(file.name).get() == "data";
+             });
+    });
+  };
+  EXPECT_TRUE(do_members_agree());
+  EXPECT_FALSE(run_with_bug("survivor_shows_pending_records", do_members_agree));
+}
+
+TEST(SoleSurvivorTest, NodeThatVotesForItsPeersLeaseIsNoSurvivor) {
+  const auto is_survivor_beside_writer = [] {
+    TestCluster cluster({.node_count = 2});
+    cluster.run_for(1s);
+    cluster.get_network().set_frame_filter([](const FrameSummary& frame) {
+      const bool is_renewal = frame.message_type == get_message_type<RenewalRequest>();
+      return is_renewal ? FrameAction::kDrop : FrameAction::kDeliver;
+    });
+    cluster.run_for(4s);
+    EXPECT_TRUE(cluster.get_node(kObserver).get_membership().has_lease());
+    const Membership& membership = cluster.get_node(kSpare).get_membership();
+    EXPECT_FALSE(membership.has_lease());
+    const bool was_survivor = membership.is_sole_survivor();
+    cluster.crash_node(kObserver);
+    cluster.run_for(3s);
+    EXPECT_TRUE(membership.is_sole_survivor());
+    return was_survivor;
+  };
+  EXPECT_FALSE(is_survivor_beside_writer());
+  EXPECT_TRUE(run_with_bug("survivor_beside_leased_peer", is_survivor_beside_writer));
 }
 
 }  // namespace

@@ -233,6 +233,36 @@ TEST(SurvivorPosixLocksTest, PendingClosesSpareALaterLocalLock) {
   }
 }
 
+TEST(SurvivorPosixLocksTest, TestIsRefusedIfItDependsOnTheSharedLocksOfASeparatedPeer) {
+  for (const bool is_released : {false, true}) {
+    const auto test_exclusive_lock = [&] {
+      LastNodeScenario scenario(LockKind::kPosix);
+      const FileHandle handle = scenario.peer.open_file(scenario.file.id).get();
+      if (is_released) scenario.peer.set_lock(handle, scenario.make_lock(kShared)).get();
+      scenario.cluster.partition_nodes({kSpare});
+      scenario.cluster.run_for(10s);
+      scenario.peer.set_lock(handle, scenario.make_lock(is_released ? kUnlocked : kShared)).get();
+      const auto test_lock = [&](LockType type) {
+        return scenario.reader.call(&FileSystem::test_lock, scenario.handle,
+                                    scenario.make_lock(type));
+      };
+      EXPECT_FALSE(test_lock(kShared).get());
+      return test_lock(kExclusive).get_code();
+    };
+    EXPECT_EQ(test_exclusive_lock(), EROFS);
+    EXPECT_EQ(run_with_bug("survivor_guesses_shared_locks", test_exclusive_lock), 0);
+  }
+}
+
+TEST(SurvivorPosixLocksTest, TestIsAnsweredOnceThePeerHasExited) {
+  LastNodeScenario scenario(LockKind::kPosix);
+  scenario.lock_remotely(kShared).get();
+  scenario.cluster.crash_node(kSpare, /*announces_exit=*/true);
+  scenario.cluster.run_for(10s);
+  const FileLock lock = scenario.make_lock(kExclusive);
+  EXPECT_FALSE(scenario.reader.call(&FileSystem::test_lock, scenario.handle, lock).get());
+}
+
 TEST_P(SurvivorLocksTest, QueriesEndAfterAThirdMemberHasJoined) {
   LastNodeScenario scenario(GetParam(), 3);
   scenario.cluster.rejoin_node(LastNodeScenario::kThirdNode);

@@ -11,6 +11,7 @@
 #include "metadata/internal_messages.h"
 #include "metadata/links.h"
 #include "metadata/messages.h"
+#include "metadata/possible_survivors.h"
 #include "metadata/users.h"
 #include "metadata/whole_files.h"
 #include "replication/deferred_repairs.h"
@@ -29,10 +30,11 @@ using MessageTypes = boost::mp11::mp_list<
     ReadPrimary, FencePrimary, SealMigration, CancelRequest, LookUp, CreateEntry, RemoveEntry,
     RenameEntry, ListEntries, GetDirectory, AddEntryShard, GetInode, SetAttributes, AddWriter,
     PublishWrites, ReserveAppend, CancelAppend, ExtendFile, AwaitWrites, ReportProgress, WriteData,
-    ReadData, Recall, EndDeferral, ReportHolds, SetLock, GetDataEnd, FindDataChunks, TrimData,
-    DropLink, CheckEmpty, FreeDirectory, BeginMove, GetParents, LinkEntry, IsRenameCommitted,
-    SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile, CreateLink, AddLink,
-    HasLink, PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser, OfferRepair>;
+    ReadData, Recall, EndDeferral, ReportHolds, RestoreHolds, SetLock, GetDataEnd, FindDataChunks,
+    TrimData, DropLink, CheckEmpty, FreeDirectory, BeginMove, GetParents, LinkEntry,
+    IsRenameCommitted, SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile,
+    CreateLink, AddLink, HasLink, PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser,
+    OfferRepair>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

@@ -47,9 +47,10 @@ bool has_met_read_only_store(const History& history, const Operation& operation)
   });
 }
 
-/// A handle keeps its file alive, unless a sole survivor could not record the open.
-bool was_handle_unprotected(const Operation& operation) {
-  return operation.opener != nullptr && operation.opener->end.is_sole_survivor;
+/// A handle keeps its file alive, unless a sole survivor could not record the open and was evicted.
+bool was_handle_unprotected(const History& history, const Operation& operation) {
+  return operation.opener != nullptr && operation.opener->end.is_sole_survivor &&
+         history.was_evicted_during(*operation.opener, operation);
 }
 
 /// Such an append cannot start again, because a part of its first attempt may remain.
@@ -130,7 +131,8 @@ bool has_cause(const History& history, const Operation& operation) {
   switch (operation.error) {
     case EIO:
       // In the second case, `check_namespace` verifies that the file had lost its name.
-      return is_io_error_justified(history, operation) || was_handle_unprotected(operation);
+      return is_io_error_justified(history, operation) ||
+             was_handle_unprotected(history, operation);
     case EAGAIN:
     case EINTR:
       return operation.kind == kLock && (operation.lock_timeout > 0s) == (operation.error == EINTR);
