@@ -28,6 +28,19 @@ bool is_one_of(long number, std::initializer_list<long> numbers) {
   return std::ranges::count(numbers, number) > 0;
 }
 
+/// Returns the user and system time of `thread` in clock ticks.
+std::optional<uint64_t> read_processor_time(pid_t thread) {
+  constexpr int kSkippedFieldCount = 11;  // Between the name and the times.
+  const std::string line = read_thread_file(thread, fmt::format("task/{}/stat", thread));
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string skipped;
+  for (int index = 0; index < kSkippedFieldCount; ++index) fields >> skipped;
+  uint64_t user_ticks = 0;
+  uint64_t system_ticks = 0;
+  if (!(fields >> user_ticks >> system_ticks)) return std::nullopt;
+  return user_ticks + system_ticks;
+}
+
 }  // namespace
 
 std::string read_thread_file(pid_t thread, std::string_view name) {
@@ -68,6 +81,28 @@ std::optional<SystemCall> find_system_call(pid_t thread, int max_attempt_count) 
   fields >> call.number >> std::hex;
   for (uint64_t& argument : call.arguments) fields >> argument;
   return fields ? std::optional(call) : std::nullopt;
+}
+
+std::optional<SystemCall> wait_for_system_call(pid_t thread) {
+  // The two times are rounded separately, and the last tick may be charged late.
+  constexpr uint64_t kMaxTickCount = 3;
+  std::optional<uint64_t> start_ticks;
+  while (true) {
+    if (const auto call = find_system_call(thread, kAsynchronousAttemptCount)) return call;
+    const std::optional<uint64_t> ticks = read_processor_time(thread);
+    if (!ticks) return std::nullopt;
+    if (!read_thread_file(thread, "syscall").starts_with("running"))
+      return find_system_call(thread, kAsynchronousAttemptCount);
+    if (!start_ticks) start_ticks = ticks;
+    if (*ticks > *start_ticks + kMaxTickCount) return std::nullopt;
+  }
+}
+
+bool is_call_without_inode_lock(pid_t thread) {
+  const std::optional<SystemCall> call = find_system_call(thread, kSynchronousAttemptCount);
+  return call && is_one_of(call->number, {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2,
+                                          SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx,
+                                          SYS_open, SYS_openat, SYS_flock, SYS_fcntl});
 }
 
 std::optional<TransferCall> decode_transfer_call(pid_t thread, const SystemCall& call) {

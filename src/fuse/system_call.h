@@ -52,6 +52,13 @@ size_t read_thread_memory(pid_t thread, std::span<const AddressRange> ranges,
 
 std::optional<SystemCall> find_system_call(pid_t thread, int max_attempt_count);
 
+/// As `find_system_call`, for a request that may be asynchronous. It waits for `thread` to sleep,
+/// however long that is descheduled, until it has used more processor time than a request needs.
+std::optional<SystemCall> wait_for_system_call(pid_t thread);
+
+/// Returns whether `thread` is blocked in a call whose requests never hold the file's inode lock.
+bool is_call_without_inode_lock(pid_t thread);
+
 /// Decodes `call`, which is of the `read` or `write` family.
 std::optional<TransferCall> decode_transfer_call(pid_t thread, const SystemCall& call);
 

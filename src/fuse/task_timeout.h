@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "base/condition.h"
@@ -7,7 +8,9 @@
 namespace mayfly {
 
 /// Starts `task`, and returns whether it has finished within `timeout`. If not, it keeps running.
+/// A pause of the daemon, which also stops `task`, counts as one step.
 inline Task<bool> wait_with_timeout(Executor& executor, Task<> task, Duration timeout) {
+  constexpr Duration kStep = 250ms;
   struct State {
     bool is_finished = false;
     Condition finished;
@@ -18,7 +21,8 @@ inline Task<bool> wait_with_timeout(Executor& executor, Task<> task, Duration ti
     shared->is_finished = true;
     shared->finished.notify_one();
   }(std::move(task), state));
-  if (!state->is_finished) co_await state->finished.wait(executor.get_time() + timeout);
+  for (; !state->is_finished && timeout > 0s; timeout -= kStep)
+    co_await state->finished.wait(executor.get_time() + std::min(timeout, kStep));
   co_return state->is_finished;
 }
 

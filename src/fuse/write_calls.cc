@@ -13,12 +13,7 @@ namespace mayfly {
 /// Leaves `Call::buffers` empty if the request needs none of them.
 auto WriteCalls::find_call(const Request& request) -> std::optional<Call> {
   const pid_t thread = request.thread;
-  std::optional<SystemCall> system_call = find_system_call(thread, kAsynchronousAttemptCount);
-  if (!system_call && !read_thread_file(thread, "syscall").empty()) {
-    const std::string maps = read_thread_file(thread, "maps");
-    if (!maps.empty() && !has_io_ring(maps))
-      system_call = find_system_call(thread, kSynchronousAttemptCount);
-  }
+  const std::optional<SystemCall> system_call = wait_for_system_call(thread);
   if (!system_call) return std::nullopt;
   const long number = system_call->number;
   const bool is_vectored = number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;

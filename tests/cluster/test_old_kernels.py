@@ -25,6 +25,7 @@ PAGE_CACHE_TESTS = {
 
 # In a guest of their own, so that neither group nears the guest's timeout.
 VISIBILITY_TESTS = {
+    "test_shared_extensions.py": ["write_has_added", "holder_of_the_inode_lock"],
     "test_growing_files.py": ["each_unflushed_write and fuse"],
     "test_posix_directory_times.py": ["every_change_of_an_entry"],
     "test_posix_sizes.py": ["lock_brings_the_latest_size and read_write"],
