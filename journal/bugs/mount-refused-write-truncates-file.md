@@ -1,19 +1,22 @@
-# A failed direct write truncated the file to the size that its node last saw
+# Where `/proc` hides the call, a direct write that fails before its first request truncates the file
 
 State: open
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** 3 of 3 runs lost another node's closed data after `ENOSPC` or `EFAULT` from an AIO write, or from
-  a `pwrite` with `O_RDWR | O_DIRECT` in the cached mode.
-- **Cause:** after a failed write beyond its size, `fuse_direct_IO` calls `fuse_do_truncate`, and the daemon
-  executed that SETATTR.
-- **Fix:** the daemon refuses the request if `/proc` shows a write call. If it shows neither that nor
-  `ftruncate`, it refuses a handle's first truncate below the end of a failed WRITE with `EINTR` (not tested).
-  Open: a write from an invalid buffer sends no WRITE, so it still truncates through `io_uring` or where `/proc`
-  hides the call.
+- **Symptom:** also with a visible call, 3 of 3 runs lost another node's closed data after `ENOSPC` or `EFAULT` from an AIO
+  write, or from a `pwrite` with `O_RDWR | O_DIRECT` in the cached mode.
+- **Cause:** after a failed write beyond its size, `fuse_direct_IO` calls `fuse_do_truncate` with that outdated
+  size, and the daemon executed the SETATTR.
+- **Fix:** unless `/proc` shows `ftruncate`, the daemon skips a truncate from a write call, one to the kernel's
+  size, and a handle's first one below the end of a failed WRITE (not tested under Yama). It replies `EINTR` if
+  the file has another size. Open where `/proc` hides the call and an invalid buffer or `SIGKILL` ends the write
+  before its first WRITE.
 - **Test:** `tests/cluster/test_page_cache_faults.py::test_refused_write_truncates_nothing`, and
   `tests/cluster/test_write_calls.py::test_write_from_an_invalid_buffer_truncates_nothing`. The open case has
   none.
-- **Cost:** one inspection for each `ftruncate`.
+- **Cost:** one inspection for each `ftruncate`. An `IORING_OP_FTRUNCATE` to the kernel's outdated size gives
+  `EINTR` until the next `stat`.
+- **Failed attempts:** the first fix knew only write calls and failed WRITE requests. A tester then lost data
+  through `io_uring`, with an invalid buffer and in 3 of 5,489 kills.
 - **Evidence:** `update_mtime` (`fs/fuse/dir.c`) removes the mtime from an `ftruncate`, so both requests carry
   only the size and the handle.

@@ -39,12 +39,22 @@ Task<Result<size_t>> WriteGuard::append_in_order(FileHandle handle, Task<Result<
 
 Task<Result<Attributes>> WriteGuard::set_attributes(Caller caller, FileId file, struct stat values,
                                                     int fields, std::optional<FileHandle> handle) {
-  if (handle && co_await may_be_rollback(caller.thread, *handle, values.st_size))
-    co_return Error{EINTR};
+  if (handle) {
+    const auto size = static_cast<uint64_t>(values.st_size);
+    CO_ASSIGN_OR_RETURN(const bool is_skipped,
+                        co_await may_be_rollback(caller.thread, file, *handle, size));
+    if (is_skipped) {
+      CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                          co_await file_system_.measure_attributes(file));
+      if (attributes.size != size) co_return Error{EINTR};
+      co_return attributes;
+    }
+  }
   co_return co_await names_.set_attributes(caller, file, values, fields, handle);
 }
 
-Task<bool> WriteGuard::may_be_rollback(pid_t thread, FileHandle handle, uint64_t size) {
+Task<Result<bool>> WriteGuard::may_be_rollback(pid_t thread, FileId file, FileHandle handle,
+                                               uint64_t size) {
   const auto failed_write = failed_write_ends_.extract(handle);
   const auto query = [thread] { return find_system_call(thread, kSynchronousAttemptCount); };
   const std::optional<SystemCall> call = co_await inspector_.try_query(query);
@@ -60,8 +70,13 @@ Task<bool> WriteGuard::may_be_rollback(pid_t thread, FileHandle handle, uint64_t
     case SYS_io_submit:
       co_return true;
     default:
-      co_return !failed_write.empty() && size < failed_write.mapped();
+      break;
   }
+  if (!failed_write.empty() && size < failed_write.mapped()) co_return true;
+  if (!call) co_return false;
+  // A thread of io_uring may show any call, and can also truncate.
+  CO_ASSIGN_OR_RETURN(const KernelAttributes kernel, co_await descriptors_.get_attributes(file));
+  co_return kernel.size == size;
 }
 
 }  // namespace mayfly

@@ -15,14 +15,20 @@ namespace mayfly {
 ///   writes of other nodes. That request equals the one of an `ftruncate`.
 class WriteGuard {
  public:
-  WriteGuard(FileOperations& files, NamespaceOperations& names, CallerInspector& inspector)
-      : files_(files), names_(names), inspector_(inspector) {}
+  WriteGuard(FileSystem& file_system, FileOperations& files, NamespaceOperations& names,
+             KernelDescriptors& descriptors, CallerInspector& inspector)
+      : file_system_(file_system),
+        files_(files),
+        names_(names),
+        descriptors_(descriptors),
+        inspector_(inspector) {}
 
   /// Call it in the order of the kernel's requests.
   Task<Result<size_t>> write_file(fuse_file_info info, pid_t thread, uint64_t offset,
                                   FuseChannel::Payload payload);
 
-  /// Fails with EINTR, without effect, for a truncate that may be the rollback of a write.
+  /// Skips a truncate that may be the rollback of a write, and fails with EINTR if it would have
+  /// changed the size.
   Task<Result<Attributes>> set_attributes(Caller caller, FileId file, struct stat values,
                                           int fields, std::optional<FileHandle> handle);
 
@@ -40,10 +46,12 @@ class WriteGuard {
   };
 
   Task<Result<size_t>> append_in_order(FileHandle handle, Task<Result<size_t>> append);
-  Task<bool> may_be_rollback(pid_t thread, FileHandle handle, uint64_t size);
+  Task<Result<bool>> may_be_rollback(pid_t thread, FileId file, FileHandle handle, uint64_t size);
 
+  FileSystem& file_system_;
   FileOperations& files_;
   NamespaceOperations& names_;
+  KernelDescriptors& descriptors_;
   CallerInspector& inspector_;
   absl::node_hash_map<FileHandle, AppendQueue> append_queues_;
   absl::flat_hash_map<FileHandle, uint64_t> failed_write_ends_;  ///< Since the last truncate.

@@ -14,7 +14,7 @@ import pytest
 from support.client import Client, write_file
 from support.posix import (KEEP_SIZE, KERNEL_VERSION, MIB, PUNCH_HOLE, allocate_range,
                            expect_errno, map_file, open_descriptor, send_contents,
-                           transfer_asynchronously)
+                           transfer_asynchronously, transfer_with_io_uring)
 from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]
@@ -169,21 +169,10 @@ def test_store_of_the_old_value_after_a_revalidation_is_written(paths):
 
 
 def test_io_uring_read_ends_at_the_end_of_the_file(paths):
-    io_uring_setup, io_uring_enter, read_opcode, entries_offset = 425, 426, 22, 0x10000000
-    call_kernel, parameters = ctypes.CDLL(None).syscall, (ctypes.c_uint32 * 30)()
-    ring = call_kernel(io_uring_setup, 1, parameters)
-    if ring < 0:
-        pytest.skip("the kernel refuses io_uring")
-    tail_offset, completions_offset = parameters[11], parameters[25]
     buffer = ctypes.create_string_buffer(16)
     paths[0].write_bytes(b"data")
-    with open(ring, "rb", 0), open_descriptor(paths[0], os.O_RDONLY) as reader:
-        with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=entries_offset) as entries:
-            struct.pack_into("B3xiQQI", entries, 0, read_opcode, reader, 0,
-                             ctypes.addressof(buffer), len(buffer))
-            struct.pack_into("I", queues, tail_offset, 1)
-            assert call_kernel(io_uring_enter, ring, 1, 1, 1, None, None) == 1
-            [length] = struct.unpack_from("8xi", queues, completions_offset)
+    with open_descriptor(paths[0], os.O_RDONLY) as reader:
+        length = transfer_with_io_uring(reader, buffer)
     assert buffer.raw[:length] == b"data"
 
 

@@ -10,7 +10,7 @@ import pytest
 
 from support.client import Client, write_file
 from support.posix import (KERNEL_VERSION, MIB, expect_errno, open_descriptor, run_in_parallel,
-                           transfer_asynchronously)
+                           transfer_asynchronously, transfer_with_io_uring)
 from support.system import PRELOAD_PREFIX
 
 pytest_plugins = ["posix_fixtures"]
@@ -111,13 +111,14 @@ def test_writes_after_a_short_append_are_stored(paths):
     assert paths[1].read_bytes() == b"first,second"
 
 
-def test_write_from_an_invalid_buffer_truncates_nothing(paths):
+@pytest.mark.parametrize("transfer", [transfer_asynchronously, transfer_with_io_uring])
+def test_write_from_an_invalid_buffer_truncates_nothing(paths, transfer):
     """Linux follows a failed direct write with a truncate to the size that it last saw."""
     with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT | os.O_DIRECT) as writer:
         with open_descriptor(paths[1], os.O_WRONLY) as remote, mmap.mmap(-1, MIB) as buffer:
             os.write(remote, b"remote")
             make_unreadable(buffer)
-            assert transfer_asynchronously(writer, buffer, MIB, is_write=True) == -errno.EFAULT
+            assert transfer(writer, buffer, MIB, is_write=True) == -errno.EFAULT
             with expect_errno(errno.EFAULT):
                 os.pwrite(writer, buffer, MIB)
         assert paths[2].read_bytes() == b"remote"

@@ -104,3 +104,21 @@ def transfer_asynchronously(descriptor, buffer, offset=0, is_write=False):
     if results != [0, 1, 1, 0]:
         raise RuntimeError(f"the AIO calls returned {results}")
     return event[2]
+
+
+def transfer_with_io_uring(descriptor, buffer, offset=0, is_write=False):
+    """As `transfer_asynchronously`."""
+    io_uring_setup, io_uring_enter, read_opcode, entries_offset = 425, 426, 22, 0x10000000
+    call_kernel, parameters = ctypes.CDLL(None).syscall, (ctypes.c_uint32 * 30)()
+    ring = call_kernel(io_uring_setup, 1, parameters)
+    if ring < 0:
+        pytest.skip("the kernel refuses io_uring")
+    tail_offset, completions_offset = parameters[11], parameters[25]
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    with open(ring, "rb", 0):
+        with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=entries_offset) as entries:
+            struct.pack_into("B3xiQQI", entries, 0, read_opcode + is_write, descriptor, offset,
+                             address, len(buffer))
+            struct.pack_into("I", queues, tail_offset, 1)
+            assert call_kernel(io_uring_enter, ring, 1, 1, 1, None, None) == 1
+            return struct.unpack_from("8xi", queues, completions_offset)[0]
