@@ -70,6 +70,8 @@ Task<Status> send_create(Client& client, const CreateEntry& request, RequestScop
     if (grant->hold == Hold::kDelegated) client.cache.install_name(pending, *file, request.name);
     FileCache::install_inode(pending, *file, *std::move(grant));
     if (is_regular) record_creation(pending, *file);
+    if (scope.lease != client.node.membership.get_lease_id())
+      client.users.restore_registration(*file);
   }
   co_await DirectoryChange::finish_change(std::move(change), shard, status.get_code(), scope);
   co_return status;

@@ -75,8 +75,13 @@ void UserRegistry::restore_registration(const FileState& file) {
   if (!needs_registration(client_)) return;
   const auto found = registrations_.find(file.get_id());
   if (found == registrations_.end()) {
-    if (!has_writable_handle(file)) return;
-    // An eviction lists a writer, and only its own request removes it again.
+    const bool may_be_writer =
+        is_bug_planted("closed_writer_stays_listed")
+            ? has_writable_handle(file)
+            : file.activity && file.inode.attributes.type == FileType::kRegular;
+    if (!may_be_writer) return;
+    // An eviction lists a writer, even if its close is in flight, and only its own request removes
+    // it again.
     registrations_.try_emplace(file.get_id());
   } else if (found->second.state != State::kUnlisted) {
     return;

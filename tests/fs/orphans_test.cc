@@ -211,5 +211,26 @@ TEST(OrphansTest, FormerSurvivorIsAskedUntilItHasRestoredItsHolds) {
   EXPECT_EQ(peer.call(&FileSystem::get_attributes, closed.id).get_code(), ESTALE);
 }
 
+TEST(OrphansTest, SilentlyDeadNodeDoesNotKeepAFileThatItClosedDuringAnEviction) {
+  const auto stat_after_unlink = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("data");
+    const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+    cluster.partition_nodes({kClient});
+    const auto close = cluster.client.close_file(handle);
+    cluster.run_for(5s);
+    cluster.heal_partitions();
+    cluster.restore_protection();
+    close.get();
+    cluster.run_for(3s);
+    cluster.crash_node(kClient);
+    cluster.run_for(5s);
+    cluster.observer.unlink_file(file.name).get();
+    return cluster.observer.call(&FileSystem::get_attributes, file.id).get_code();
+  };
+  EXPECT_EQ(stat_after_unlink(), ESTALE);
+  EXPECT_EQ(run_with_bug("closed_writer_stays_listed", stat_after_unlink), 0);
+}
+
 }  // namespace
 }  // namespace mayfly
