@@ -33,3 +33,27 @@ def test_hdf5_and_sqlite_read_on_the_last_node(start_cluster):
     with open(survivor / "frames.h5") as file, pytest.raises(OSError) as error:
         fcntl.flock(file, fcntl.LOCK_EX)
     assert error.value.errno == errno.EROFS
+
+
+def test_last_of_three_nodes_reads_and_stages_out_right_after_a_silent_death(start_cluster,
+                                                                             tmp_path):
+    cluster = start_cluster(node_count=3)
+    survivor, other = (node.mount / "results" for node in cluster.nodes[:2])
+    other.mkdir()
+    names = [f"{index}.h5" for index in range(20)]
+    for name in names:
+        with h5py.File(other / name, "w") as file:
+            file["name"] = name
+        with open(other / name) as file:  # The kernel releases HDF5's lock after the close.
+            fcntl.flock(file, fcntl.LOCK_SH)
+    cluster.crash_daemon(2)
+    cluster.wait_until_protected()
+    cluster.power_off_node(1)
+
+    for name in names:
+        with h5py.File(survivor / name, "r", locking=True) as file:
+            assert file["name"][()] == name.encode()
+    result = cluster.run_command(0, "stage-out", "/results", tmp_path / "archive")
+    assert result.returncode == 0, result.stderr
+    for name in names:
+        assert (tmp_path / "archive" / name).read_bytes() == (survivor / name).read_bytes()
