@@ -7,5 +7,6 @@ State: open
   `/proc/TID/syscall`.
 - **Cause:** Nothing else distinguishes an OFD lock.
 - **Fix:** None.
-- **Test:** None. Reasoned, not reproduced.
+- **Test:** `test_cycle_of_hidden_ofd_lock_waits_gives_no_edeadlk`, an expected failure. It hides the call by
+  dropping the daemon's `CAP_SYS_PTRACE`.
 - **Cost:** None.

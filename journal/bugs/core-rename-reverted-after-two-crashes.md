@@ -7,5 +7,6 @@ State: open
 - **Cause:** Both copies of the shard with the new name and the decision were lost before the source learned
   the outcome.
 - **Fix:** None is possible: the outcome is lost, and the old name keeps the file reachable.
-- **Test:** `LostShardTest.FailedRenameLeavesSourceReachable` in `tests/fs` requires that result.
+- **Test:** `ExpectedFailureTest.VisibleRenameIsNotRevertedByTwoCrashes` in `tests/fs`.
+  `LostShardTest.FailedRenameLeavesSourceReachable` requires the old name if the rename never reached its target.
 - **Cost:** None.

@@ -13,6 +13,7 @@ import sys
 import pytest
 
 from support.posix import expect_errno, map_file, open_descriptor, run_in_parallel
+from support.store import Store
 
 pytest_plugins = ["posix_fixtures"]
 
@@ -171,8 +172,7 @@ def test_killed_process_releases_its_lock(paths, descriptors, function):
     getattr(fcntl, function)(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="Yama may hide the system call from the daemon")
-def test_cycle_of_ofd_lock_waits_gives_no_edeadlk(descriptors):
+def check_cycle_of_ofd_lock_waits(descriptors):
     """Each description holds one byte and waits for the other, until another thread unlocks."""
     for index in (0, 1):
         call_ofd_lock(descriptors[index], fcntl.F_OFD_SETLK, index, 1)
@@ -184,6 +184,23 @@ def test_cycle_of_ofd_lock_waits_gives_no_edeadlk(descriptors):
             unlock = FLOCK_STRUCT.pack(fcntl.F_UNLCK, os.SEEK_SET, index, 1, 0)
             fcntl.fcntl(descriptors[index], fcntl.F_OFD_SETLK, unlock)
         assert [wait.result() for wait in waits] == [fcntl.F_WRLCK] * 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="Yama may hide the system call from the daemon")
+def test_cycle_of_ofd_lock_waits_gives_no_edeadlk(descriptors):
+    check_cycle_of_ofd_lock_waits(descriptors)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability needs root")
+@pytest.mark.xfail(strict=False, raises=OSError,
+                   reason="the daemon cannot tell an OFD lock from a process's lock")
+def test_cycle_of_hidden_ofd_lock_waits_gives_no_edeadlk(tmp_path):
+    """Without CAP_SYS_PTRACE, as under Yama, the daemon may not read /proc/TID/syscall."""
+    with Store(tmp_path / "store") as store:
+        store.command_prefix = ("setpriv", "--bounding-set=-sys_ptrace")
+        store.start(2)
+        with open(store.mounts[0] / "f", "w") as first, open(store.mounts[1] / "f", "r+") as second:
+            check_cycle_of_ofd_lock_waits([first.fileno(), second.fileno()])
 
 
 @pytest.mark.sanitizer

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
+#include "metadata/internal_messages.h"
 #include "replication/messages.h"
 
 namespace mayfly {
@@ -47,6 +48,21 @@ TEST(ExpectedFailureTest, UnlinkedFileOfASilentlyDeadNodeReturnsItsSpace) {
   cluster.run_for(2min);
   const StoreUsage usage = cluster.get_node(kPrimary).get_store().get_usage();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(usage.primary_data_bytes, 0), "primary_data_bytes");
+}
+
+TEST(ExpectedFailureTest, VisibleRenameIsNotRevertedByTwoCrashes) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("data", kOtherShard);
+  const EntryName target = cluster.make_name();
+  cluster.filter_replies<LinkEntry>(kPrimary, FrameAction::kDrop);
+  const auto rename = cluster.client.rename_entry(file.name, target);
+  cluster.run_briefly();
+  ASSERT_EQ(cluster.observer.look_up(target).get().id, file.id);
+  for (const NodeId node : {kPrimary, kBackup}) cluster.crash_node(node);
+  for (const NodeId node : {kPrimary, kBackup}) cluster.restart_node(node);
+  ASSERT_EQ(rename.get_code(), EIO);
+  const int source_code = cluster.observer.look_up(file.name).get_code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(source_code, 0), "source_code");
 }
 
 }  // namespace
