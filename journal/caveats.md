@@ -12,7 +12,7 @@ NFS alone, which is the model that the store promises.
 | Caveat | NFS | Lustre | Now |
 |---|---|---|---|
 | A deadlock of `fcntl` locks waited for ever | `nlmsvc_lock` and `nfsd4_lock` pass on the server's `EDEADLK` | `ldlm_flock_deadlock` | `EDEADLK` |
-| `seekdir` skipped or repeated entries after a change | A position is the server's cookie (`nfs_readdir_use_cookie`) | A position is a hash of the name (`llite/dir.c`) | `EINVAL` from `readdir` |
+| `seekdir` skipped or repeated entries after a change | A position is the server's cookie (`nfs_readdir_use_cookie`) | A position is a hash of the name (`llite/dir.c`) | Resumed; [`EINVAL`](bugs/mount-seekdir-fails-after-change.md) without spare memory |
 | `utimensat` dropped the `atime` | `nfs_setattr` sends it | `ll_setattr_raw` sends it | Stored. pjdfstest has 12 failures fewer |
 
 ### Deadlocks
@@ -38,7 +38,7 @@ command from `/proc/TID/syscall`.
 | Option | Verdict |
 |---|---|
 | Positions that are hashes of names | Not built: shards keep entries in the order of names, and a listing takes unavailable shards last |
-| Remember the names that a stream has returned | Not built: a stream's memory must not grow with the directory |
+| **Remember the names that a stream has returned** | Built as hashes, within spare memory, for the seeks that the next option refuses |
 | **An index, with a sum of the hashes of the names before it** | Built. It is right if the same names precede the index, and an error otherwise |
 
 `ESTALE` was the first choice of errno. The mount takes that for a removed directory, so the listing ended silently.

@@ -6,10 +6,10 @@ State: open
 - **Symptom:** a false end of file after another node's append, through a descriptor that was already open, in
   every run. It is a regression of [the page cache correction](../page-cache-correction.md).
 - **Cause:** `fuse_direct_IO` uses the kernel's size without a request.
-- **Fix:** the preload library revalidates the file in `io_submit`. Open for `io_uring`, and without the
-  library.
-- **Test:** `tests/cluster/test_page_cache.py::test_asynchronous_read_sees_another_nodes_append`; an expected
-  failure.
+- **Fix:** partial. The preload library revalidates the file in `io_submit`, and [a `close` or `fsync`
+  updates the size](mount-sendfile-and-mappings-are-stale.md). Open for writes before those.
+- **Test:** `tests/cluster/test_page_cache.py::test_asynchronous_read_sees_another_nodes_append`;
+  `tests/cluster/test_fuse_limits.py::test_asynchronous_read_sees_an_unclosed_append` is an expected failure.
 - **Cost:** none.
 - **Evidence:** Linux 6.12, `fs/fuse/file.c`: `fuse_direct_IO` returns 0 if `offset >= i_size`, so there is no
   request to fail.

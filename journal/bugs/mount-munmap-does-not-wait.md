@@ -5,7 +5,10 @@ State: open
 - **Found by:** an independent tester (a model).
 - **Symptom:** old bytes just after `munmap` and exit, in 19 of 20 runs on Linux 6.1.
 - **Cause:** `fuse_vma_close` (`fs/fuse/file.c`) only queues copies of the pages, and no FLUSH follows.
-- **Fix:** none; it was not tried. `msync` avoids it.
-- **Test:** `tests/cluster/test_page_cache.py::test_stores_after_the_close_are_visible_after_munmap`; an
-  expected failure on those kernels.
-- **Cost:** none.
+- **Fix:** partial. On those kernels, an `open` for reading of a file with another writer first has the writers
+  finish their writebacks. Open until those arrive, for an S3 `GET`, a descriptor that was already open, and an
+  `open` with `O_WRONLY` or `O_TRUNC`. The last holds the inode lock that a writeback needs.
+- **Test:** `tests/cluster/test_page_cache.py::test_stores_after_the_close_are_visible_after_munmap`, in the
+  guests. The open cases have none.
+- **Cost:** a round of calls to the writers for each such `open`, and a writeback of their dirty pages; not
+  measured.

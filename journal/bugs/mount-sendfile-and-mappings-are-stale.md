@@ -1,12 +1,21 @@
-# `sendfile`, `splice`, `copy_file_range` and mappings of an open file miss another node's `close`
+# Mappings and `sendfile` miss a `close` of a file that three nodes write
 
 State: open
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** every run, until the next `open`, `stat`, `read` or lock on the reader's node. In the direct
-  mode, AIO and `io_uring` reads end at the same outdated size. The preload library corrects the three calls.
+- **Symptom:** with any number of writers, every run was stale until the next `open`, `stat`, `read` or lock on
+  the reader's node.
 - **Cause:** `filemap_splice_read` and page faults use cached pages without a request.
-- **Fix:** none. A close would have to wait for an invalidation on every node, which can block on a page lock.
-- **Test:** `tests/cluster/test_fuse_limits.py::test_sendfile_sees_another_nodes_close`; an expected failure.
-- **Cost:** none.
+- **Fix:** partial. A `close` or `fsync` of changes has the primary call every node that has the file open, and
+  waits until each has revalidated its kernel's size and pages. Open: if three nodes write, a node with several
+  writable handles sends no such request; nor does a `truncate` by path, or a `munmap` after the `close`.
+- **Test:** `tests/cluster/test_close_visibility.py`;
+  `tests/cluster/test_fuse_limits.py::test_mapping_sees_a_close_of_a_file_that_three_nodes_write` is an expected
+  failure.
+- **Cost:** none if no other node has the file open, except in a store of two nodes, which lists no readers.
+  Otherwise a round of calls, a poll of the writers, and a comparison of all pages that are mapped with
+  `O_RDWR`; not measured. The call waits for the eviction of a silent reader. Revalidations drop pages, so
+  [transfers into them](mount-pinned-pages-dropped.md) need their recovery more often.
+- **Failed attempts:** without the exception, 64 opens, writes and closes of a shared file took 517 requests
+  instead of at most 72. The primary does not know which writers can read.
 - **Evidence:** Linux 6.12, `fs/fuse/file.c`: `fuse_splice_read` calls `filemap_splice_read` without a request.

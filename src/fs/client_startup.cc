@@ -5,6 +5,7 @@
 #include "fs/following.h"
 #include "fs/lock_fence.h"
 #include "fs/locks.h"
+#include "fs/mount_updates.h"
 #include "fs/writes.h"
 #include "metadata/possible_survivors.h"
 
@@ -55,6 +56,8 @@ void start_client(Client& client) {
   LockWait::handle_probes(client);
   client.node.endpoint.handle_calls<AwaitUnlock>(
       [&client](CallContext&, AwaitUnlock request) { return serve_await_unlock(client, request); });
+  client.node.endpoint.handle_calls<UpdateMount>(
+      [&client](CallContext&, UpdateMount request) { return serve_mount_update(client, request); });
   client.node.endpoint.handle_calls<ReportProgress>(
       [&client](CallContext&, ReportProgress request) {
         return serve_report_progress(client, request);

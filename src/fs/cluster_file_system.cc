@@ -7,6 +7,7 @@
 #include "fs/killed_writers.h"
 #include "fs/listing.h"
 #include "fs/lock_fence.h"
+#include "fs/mount_updates.h"
 #include "fs/names.h"
 #include "fs/open_file.h"
 #include "fs/posix_attributes.h"
@@ -89,6 +90,11 @@ class ClusterFileSystem final : public FileSystem {
     }
     CO_RETURN_IF_ERROR(co_await run_operation(fetch_inode, std::ref(*file), SizeSource::kWriters));
     co_return file->get_attributes();
+  }
+
+  Task<Status> update_mounts(FileId id, MountAction action) override {
+    CO_ASSIGN_OR_RETURN(const FileRef file, get_file(id));
+    co_return co_await translate_errors(request_mount_updates(client_, *file, action, io_timeout_));
   }
 
   Task<Result<Attributes>> set_attributes(FileId id, AttributeChange change) override {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "fs/cache_observer.h"
@@ -96,6 +98,11 @@ class FileCache {
   /// There is at most one observer. Null removes it.
   void set_observer(CacheObserver* observer) { observer_ = observer; }
 
+  /// Performs an action on the node's mount. Without one, `UpdateMount` has no effect.
+  using MountHandler = std::function<Task<>(FileId, MountAction)>;
+  void set_mount_handler(MountHandler handler) { mount_handler_ = std::move(handler); }
+  const MountHandler& get_mount_handler() const { return mount_handler_; }
+
   /// Passes the attributes of file `id` to the observer if they are delegated, and returns whether
   /// it has. Withdraws them before the delegation ends or the file gets a writer or an exclusive
   /// `flock` lock.
@@ -139,6 +146,7 @@ class FileCache {
   IntrusiveList<PendingGrant> pending_grants_;
   EntryLeases entry_leases_;
   CacheObserver* observer_ = nullptr;
+  MountHandler mount_handler_;
 };
 
 }  // namespace mayfly

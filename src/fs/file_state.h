@@ -51,6 +51,8 @@ struct FileActivity {
   uint64_t written_end = 0;      ///< No write that this node has begun reaches beyond it.
   std::optional<WriteProgress> unpublished;
   uint64_t polled_serial = 0;  ///< Of the last `unpublished` that a poll has returned.
+  uint64_t change_count = 0;   ///< Of the writes and truncates through handles that have ended.
+  uint64_t propagated_change_count = 0;  ///< Those that no other node's kernel can have missed.
   SyncTracker syncs;
   std::vector<LockHolder> lock_holders;
   std::vector<CallingProcess> writable_openers;  ///< One for each writable handle.
@@ -59,6 +61,10 @@ struct FileActivity {
 
   /// Returns whether the inode has yet to learn that the file is damaged or incomplete.
   bool has_pending_marks() const { return damage_report_count > 0 || kill_report_count > 0; }
+
+  void record_propagation(uint64_t count) {
+    propagated_change_count = std::max(propagated_change_count, count);
+  }
 
   void end_deferral() {
     may_defer_flushes = false;

@@ -14,6 +14,7 @@
 #include "metadata/attributes.h"
 #include "metadata/byte_mask.h"
 #include "metadata/file_lock.h"
+#include "metadata/mount_action.h"
 #include "placement/layout.h"
 
 namespace mayfly {
@@ -99,6 +100,9 @@ class FileSystem {
   /// writing, and drops the registrations of those that have closed it. The times of a directory
   /// cover the completed changes of all nodes.
   virtual Task<Result<Attributes>> collect_attributes(FileId file) = 0;
+
+  /// Returns once the mounts of the members that have `file` open have performed `action`.
+  virtual Task<Status> update_mounts(FileId file, MountAction action) = 0;
 
   virtual Task<Result<Attributes>> set_attributes(FileId file, AttributeChange change) = 0;
 

@@ -33,6 +33,9 @@ class ForwardingFileSystem : public FileSystem {
   Task<Result<Attributes>> collect_attributes(FileId file) override {
     return target_.collect_attributes(file);
   }
+  Task<Status> update_mounts(FileId file, MountAction action) override {
+    return target_.update_mounts(file, action);
+  }
   Task<Result<Attributes>> set_attributes(FileId file, AttributeChange change) override {
     return target_.set_attributes(file, change);
   }

@@ -96,6 +96,7 @@ Task<T> OpenFile::run_write(Task<T> write, bool stores_data) {
   if constexpr (!kIsAppend) record_append(0);
   T result = co_await track_write(client_, *file_, std::move(write));
   mark_modified();
+  ++file_->get_activity().change_count;
   has_unsynced_modifications_ |= stores_data && result.is_ok();
   if constexpr (kIsAppend) {
     record_append(result ? *result : 0);

@@ -157,10 +157,12 @@ Task<Status> send_publish(Client& client, FileState& file, PublishMode mode, Req
     request.requests_deferral = activity.is_writer && activity.writable_handle_count > 1;
   }
   const uint64_t deferral_serial = activity.deferral_serial;
+  const uint64_t change_count = activity.change_count;
   CO_ASSIGN_OR_RETURN(PublishWrites::Reply reply,
                       co_await client.shards.call(file.get_shard(), request, scope));
   file.update_inode(std::move(reply.state));
   activity.syncs.confirm_report(request.sync);
+  if (!reply.may_be_open_elsewhere) activity.record_propagation(change_count);
   if (reply.may_defer &&
       (deferral_serial == activity.deferral_serial || is_bug_planted("overtaken_deferral_used"))) {
     activity.may_defer_flushes = true;

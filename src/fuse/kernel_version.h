@@ -16,4 +16,7 @@ inline bool is_kernel_at_least(const char* release) {
 /// `write` is extending the file there.
 inline bool does_writeback_zero_pages() { return is_kernel_at_least("6.17"); }
 
+/// Before Linux 6.16, `munmap` queues copies of the dirty pages, and does not wait for the replies.
+inline bool does_munmap_queue_writebacks() { return !is_kernel_at_least("6.16"); }
+
 }  // namespace mayfly

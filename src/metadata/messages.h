@@ -203,6 +203,7 @@ struct PublishWrites {
   struct Reply {
     InodeState state;
     bool may_defer = false;  ///< The sender's flushes need no message until `EndDeferral`.
+    bool may_be_open_elsewhere = true;
   };
 
   FileId file;

@@ -13,6 +13,7 @@
 #include "metadata/intents.h"
 #include "metadata/links.h"
 #include "metadata/locks.h"
+#include "metadata/mount_updates.h"
 #include "metadata/record_invariants.h"
 #include "metadata/rename.h"
 #include "metadata/unnamed_files.h"
@@ -47,7 +48,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
   handle_requests<AddWriter, PublishWrites, ReserveAppend, CancelAppend>(server);
   handle_requests<AddUser, RemoveUser>(server);
-  handle_requests<ExtendFile, AwaitWrites>(server);
+  handle_requests<ExtendFile, AwaitWrites, UpdateMounts>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);
   handle_requests<BeginImport, AwaitImport, ImportEntry, ImportChunk>(server);
   handle_requests<GetImportState, ListImportFailures>(server);

@@ -7,10 +7,6 @@
 namespace mayfly {
 namespace {
 
-Users load_users(const MetadataShard& shard, FileId file) {
-  return load_record(shard.get_store(), make_users_key(file)).value_or(Users());
-}
-
 /// Returns whether `node` was in `users`.
 bool erase_user(Users& users, NodeId node) {
   return std::erase_if(users, [&](LeasedNode user) { return user.node == node; }) > 0;
@@ -27,6 +23,10 @@ Status submit_user_change(MetadataOperation operation, Mutation mutation) {
 }  // namespace
 
 RecordKey<Users> make_users_key(FileId file) { return {make_key('U', file.value)}; }
+
+Users load_users(const MetadataShard& shard, FileId file) {
+  return load_record(shard.get_store(), make_users_key(file)).value_or(Users());
+}
 
 void add_users(const MetadataShard& shard, Mutation& mutation, FileId file, const Inode& inode,
                std::span<const LeasedNode> nodes) {

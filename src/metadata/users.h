@@ -29,6 +29,7 @@ struct RemoveUser {
 };
 
 RecordKey<Users> make_users_key(FileId file);
+Users load_users(const MetadataShard& shard, FileId file);
 
 /// Makes `mutation` add `nodes` to the users of `file`, unless it has never had a name.
 void add_users(const MetadataShard& shard, Mutation& mutation, FileId file, const Inode& inode,

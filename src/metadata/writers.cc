@@ -6,6 +6,7 @@
 #include "metadata/chunks.h"
 #include "metadata/growth.h"
 #include "metadata/inodes.h"
+#include "metadata/mount_updates.h"
 #include "metadata/users.h"
 #include "metadata/writer_syncs.h"
 
@@ -222,7 +223,8 @@ Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
   Mutation mutation;
   put_inode(mutation, request.file, inode);
   co_return operation.attempt.submit_with_reply(
-      std::move(mutation), PublishWrites::Reply{make_inode_state(request.file, inode), may_defer});
+      std::move(mutation), PublishWrites::Reply{make_inode_state(request.file, inode), may_defer,
+                                                is_open_elsewhere(operation, request.file, inode)});
 }
 
 Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request) {

@@ -1,5 +1,6 @@
 """The pytest plugin of the POSIX tests. A module shares one store for each kernel cache mode."""
 
+import contextlib
 import os
 import tempfile
 from pathlib import Path
@@ -31,3 +32,13 @@ def directories(shared_mounts):
 def paths(directories):
     """One unused name in `directories`."""
     return [directory / "file" for directory in directories]
+
+
+@pytest.fixture
+def write_unclosed():
+    """As `write_file`. The descriptor stays open, so that no other node's kernel is updated."""
+    def write_bytes(path, data, mode):
+        stack.enter_context(open(path, mode, buffering=0)).write(data)
+
+    with contextlib.ExitStack() as stack:
+        yield write_bytes

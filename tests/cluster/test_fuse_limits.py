@@ -9,7 +9,7 @@ import struct
 import pytest
 
 from support.client import write_file
-from support.posix import MIB, map_file, open_descriptor, send_contents
+from support.posix import MIB, map_file, open_descriptor, transfer_asynchronously
 from support.system import wait_until
 
 pytest_plugins = ["posix_fixtures"]
@@ -29,9 +29,9 @@ def has_succeeded(function, *arguments):
 @expect_failure("a writeback does not tell which bytes were stored")
 def test_store_of_the_value_in_an_outdated_page_is_written(paths):
     paths[0].write_bytes(b"a")
-    with map_file(paths[0]) as mapping:
+    with map_file(paths[0]) as mapping, open_descriptor(paths[1], os.O_WRONLY) as writer:
         assert mapping[:] == b"a"
-        write_file(paths[1], b"b", "r+b")
+        os.write(writer, b"b")
         mapping[:] = b"a"
         mapping.flush()
     assert paths[2].read_bytes() == b"a"
@@ -48,14 +48,17 @@ def test_increments_of_a_mapping_under_shared_flock_locks_add_up(paths):
     assert paths[2].read_bytes() == bytes([2])
 
 
-@expect_failure("sendfile uses cached pages without a request")
-@pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
-def test_sendfile_sees_another_nodes_close(paths):
+@expect_failure("a deferred flush updates no other mount", is_race=True)
+def test_mapping_sees_a_close_of_a_file_that_three_nodes_write(paths):
     paths[0].write_bytes(b"old")
-    with open_descriptor(paths[0], os.O_RDWR) as reader, mmap.mmap(reader, 0) as mapping:
-        assert mapping[:] == b"old"
-        write_file(paths[1], b"new", "r+b")
-        assert send_contents(reader) == b"new"
+    with contextlib.ExitStack() as stack:
+        mapping = stack.enter_context(map_file(paths[0]))
+        for path in paths[1:]:
+            stack.enter_context(open_descriptor(path, os.O_WRONLY))
+        for contents in (b"one", b"two", b"end"):
+            assert mapping[:] != contents
+            write_file(paths[1], contents, "r+b")
+            assert mapping[:] == contents
 
 
 @expect_failure("Linux sends no request for flock on a directory")
@@ -67,13 +70,21 @@ def test_directory_flock_excludes_another_node(directories):
 
 
 @expect_failure("Linux resolves SEEK_END in a lock without a request")
-def test_lock_from_the_end_uses_the_current_size(paths):
+def test_lock_from_the_end_follows_an_unclosed_write(paths):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as locker:
-        write_file(paths[1], b"data", "ab")
-        fcntl.lockf(locker, fcntl.LOCK_EX, 0, 0, os.SEEK_END)
-        with open_descriptor(paths[1], os.O_WRONLY) as observer:
+        with open_descriptor(paths[1], os.O_WRONLY) as writer:
+            os.write(writer, b"data")
+            fcntl.lockf(locker, fcntl.LOCK_EX, 0, 0, os.SEEK_END)
             query = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
-            assert struct.unpack("hhqqi4x", fcntl.fcntl(observer, fcntl.F_GETLK, query))[2] == 4
+            assert struct.unpack("hhqqi4x", fcntl.fcntl(writer, fcntl.F_GETLK, query))[2] == 4
+
+
+@expect_failure("AIO uses the kernel's size without a request")
+@pytest.mark.parametrize("shared_mounts", ["direct_reads"], indirect=True)
+def test_asynchronous_read_sees_an_unclosed_append(paths, write_unclosed):
+    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT | os.O_DIRECT) as reader:
+        write_unclosed(paths[1], b"data", "ab")
+        assert transfer_asynchronously(reader, bytearray(16)) == 4
 
 
 @expect_failure("Linux sends no request for an open with O_PATH")

@@ -15,7 +15,8 @@ PAGE_CACHE_TESTS = {
     "test_posix_pinned_pages.py": ["read_directly and (grow_file-local or same_page-remote)"],
     "test_posix_sizes.py": ["locked_append and flock", "another_nodes_truncate"],
     "test_posix_links.py": ["remote_name_is_removed and unlink-read_write"],
-    "test_page_cache.py": ["the_kernels_size", "unsynced_stores", "set_after_the_store"],
+    "test_page_cache.py": ["the_kernels_size", "unsynced_stores", "set_after_the_store",
+                           "visible_after_munmap"],
     "test_write_calls.py": ["invalid_buffer", "append_after_a_write"],
     "test_page_padding.py": ["beyond_the_cached_size"],
     "test_page_records.py": ["scan_drops_no_mapped_page"],
@@ -26,6 +27,7 @@ PAGE_CACHE_TESTS = {
 # In a guest of their own, so that neither group nears the guest's timeout.
 VISIBILITY_TESTS = {
     "test_shared_extensions.py": ["write_has_added", "holder_of_the_inode_lock"],
+    "test_close_visibility.py": ["another_nodes_close", "fsyncs_of_all_nodes"],
     "test_growing_files.py": ["each_unflushed_write and fuse"],
     "test_posix_directory_times.py": ["every_change_of_an_entry"],
     "test_posix_sizes.py": ["lock_brings_the_latest_size and read_write"],

@@ -12,7 +12,7 @@ import subprocess
 import pytest
 
 from support.client import Client, write_file
-from support.posix import (KEEP_SIZE, KERNEL_VERSION, MIB, PUNCH_HOLE, allocate_range,
+from support.posix import (KEEP_SIZE, MIB, PUNCH_HOLE, allocate_range,
                            expect_errno, map_file, open_descriptor, send_contents,
                            transfer_asynchronously, transfer_with_io_uring)
 from support.system import PRELOAD_PREFIX
@@ -21,11 +21,11 @@ pytest_plugins = ["posix_fixtures"]
 pytestmark = pytest.mark.sanitizer
 
 
-def test_writeback_keeps_the_bytes_beyond_the_kernels_size(paths):
+def test_writeback_keeps_the_bytes_beyond_the_kernels_size(paths, write_unclosed):
     """The kernel zeroes them in its page at a writeback, as with slabs of a `numpy.memmap`."""
     paths[0].write_bytes(b"h" * 100)
     with map_file(paths[0]) as header:
-        write_file(paths[1], b"r" * 100, "ab")
+        write_unclosed(paths[1], b"r" * 100, "ab")
         for value in b"12":
             header[0] = value
             header.flush()
@@ -33,10 +33,10 @@ def test_writeback_keeps_the_bytes_beyond_the_kernels_size(paths):
     assert paths[2].read_bytes() == b"2" + b"h" * 99 + b"r" * 100
 
 
-def test_write_beyond_the_kernels_size_keeps_the_bytes_before_it(paths):
+def test_write_beyond_the_kernels_size_keeps_the_bytes_before_it(paths, write_unclosed):
     paths[0].write_bytes(b"h" * 100)
     with open_descriptor(paths[0], os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as header:
-        write_file(paths[1], b"r" * 100, "ab")
+        write_unclosed(paths[1], b"r" * 100, "ab")
         assert header[0] == ord("h")
         os.pwrite(descriptor, b"w" * 100, 200)
         header[0] = ord("m")
@@ -44,11 +44,11 @@ def test_write_beyond_the_kernels_size_keeps_the_bytes_before_it(paths):
     assert paths[2].read_bytes() == b"m" + b"h" * 99 + b"r" * 100 + b"w" * 100
 
 
-def test_zeros_can_be_stored_once_a_write_has_raised_the_kernels_size(paths):
+def test_zeros_can_be_stored_once_a_write_has_raised_the_kernels_size(paths, write_unclosed):
     paths[0].write_bytes(b"h" * 4000)
     with open_descriptor(paths[0], os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
         os.ftruncate(descriptor, 96)
-        write_file(paths[1], b"r" * 8, "ab")
+        write_unclosed(paths[1], b"r" * 8, "ab")
         assert mapping[0] == ord("h")
         os.pwrite(descriptor, b"w", MIB)
         mapping[96:104] = bytes(8)
@@ -56,25 +56,25 @@ def test_zeros_can_be_stored_once_a_write_has_raised_the_kernels_size(paths):
     assert paths[2].read_bytes()[96:104] == bytes(8)
 
 
-def test_writeback_ignores_the_zeros_that_a_lower_size_has_left(paths):
+def test_writeback_ignores_the_zeros_that_a_lower_size_has_left(paths, write_unclosed):
     paths[1].write_bytes(b"h" * MIB)
     with open_descriptor(paths[0], os.O_RDWR) as descriptor, mmap.mmap(descriptor, 1) as header:
         assert header[0] == ord("h")
         os.truncate(paths[1], 100)
         with open(os.memfd_create("sent"), "rb") as output:
             assert os.sendfile(output.fileno(), descriptor, MIB // 2, 1) == 0
-        write_file(paths[1], b"r" * 100, "ab")
+        write_unclosed(paths[1], b"r" * 100, "ab")
         os.ftruncate(descriptor, MIB)
         header[0] = ord("m")
         header.flush()
     assert paths[2].read_bytes()[:200] == b"m" + b"h" * 99 + b"r" * 100
 
 
-def test_sendfile_is_as_current_as_the_preceding_read(paths):
+def test_sendfile_is_as_current_as_the_preceding_read(paths, write_unclosed):
     paths[0].write_bytes(b"old")
     with open_descriptor(paths[0], os.O_RDWR) as reader:
         for contents in (b"newer", b"later"):
-            write_file(paths[1], contents, "r+b")
+            write_unclosed(paths[1], contents, "r+b")
             assert os.pread(reader, 10, 0) == send_contents(reader) == contents
 
 
@@ -95,11 +95,6 @@ def test_asynchronous_read_succeeds_after_a_writeback(paths):
         assert read_asynchronously(descriptor) == b"Data"
 
 
-@pytest.mark.parametrize("shared_mounts", [
-    "page_cache",
-    pytest.param("direct_reads", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="AIO uses the kernel's size without a request")),
-], indirect=True)
 def test_asynchronous_read_sees_another_nodes_append(request, paths):
     is_direct = "direct_reads" in request.node.name  # Not all kernels need O_DIRECT for the bug.
     with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT | is_direct * os.O_DIRECT) as descriptor:
@@ -107,17 +102,17 @@ def test_asynchronous_read_sees_another_nodes_append(request, paths):
         assert read_asynchronously(descriptor) == b"data"
 
 
-def test_preloaded_asynchronous_read_sees_another_nodes_append(directories, paths):
+def test_preloaded_asynchronous_read_sees_another_nodes_append(directories, paths, write_unclosed):
     with Client(directories[0], PRELOAD_PREFIX) as client:
         descriptor = client.call(os.open, "file", os.O_RDWR | os.O_CREAT)
-        write_file(paths[1], b"data", "ab")
+        write_unclosed(paths[1], b"data", "ab")
         assert client.call(read_asynchronously, descriptor) == b"data"
 
 
-def test_preloaded_lock_from_the_end_uses_the_current_size(directories, paths):
+def test_preloaded_lock_from_the_end_uses_the_current_size(directories, paths, write_unclosed):
     with Client(directories[0], PRELOAD_PREFIX) as client:
         locker = client.call(os.open, "file", os.O_WRONLY | os.O_CREAT)
-        write_file(paths[1], b"data", "ab")
+        write_unclosed(paths[1], b"data", "ab")
         client.call(fcntl.lockf, locker, fcntl.LOCK_EX, 0, 0, os.SEEK_END)
         with open_descriptor(paths[1], os.O_WRONLY) as observer:
             query = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
@@ -132,8 +127,6 @@ def test_append_descriptor_reads_unsynced_stores(paths):
             assert os.pread(reader, 3, 0) == b"new"
 
 
-@pytest.mark.xfail(KERNEL_VERSION < (6, 16), strict=False, raises=AssertionError,
-                   reason="munmap does not wait for the replies to its writebacks")
 def test_stores_after_the_close_are_visible_after_munmap(paths):
     libc, length = ctypes.CDLL(None), ctypes.c_size_t(3)
     libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
@@ -146,22 +139,22 @@ def test_stores_after_the_close_are_visible_after_munmap(paths):
 
 
 @pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY], ids=["read_write", "write"])
-def test_write_replaces_an_earlier_unsynced_store(paths, flags):
+def test_write_replaces_an_earlier_unsynced_store(paths, flags, write_unclosed):
     paths[0].write_bytes(b"a")
     with map_file(paths[0]) as mapping, open_descriptor(paths[0], flags) as writer:
         mapping[:] = b"m"
         os.pwrite(writer, b"w", 0)
         assert paths[1].read_bytes() == b"w"
-        write_file(paths[1], b"r", "r+b")
+        write_unclosed(paths[1], b"r", "r+b")
         mapping.flush()
     assert paths[2].read_bytes() == b"r"
 
 
-def test_store_of_the_old_value_after_a_revalidation_is_written(paths):
+def test_store_of_the_old_value_after_a_revalidation_is_written(paths, write_unclosed):
     paths[0].write_bytes(b"a")
     with map_file(paths[0]) as mapping:
         assert mapping[:] == b"a"
-        write_file(paths[1], b"r", "r+b")
+        write_unclosed(paths[1], b"r", "r+b")
         paths[0].stat()
         mapping[:] = b"a"
         mapping.flush()
@@ -206,11 +199,11 @@ def test_rwf_append_follows_a_local_truncate(paths):
     assert paths[1].read_bytes() == b"head,tail"
 
 
-def test_store_into_an_outdated_word_fails_instead_of_tearing_it(paths):
+def test_store_into_an_outdated_word_fails_instead_of_tearing_it(paths, write_unclosed):
     paths[0].write_bytes(struct.pack("<q", 1))
     with map_file(paths[0]) as mapping:
         assert mapping[0] == 1
-        write_file(paths[1], struct.pack("<q", 1000), "r+b")
+        write_unclosed(paths[1], struct.pack("<q", 1000), "r+b")
         mapping[:] = struct.pack("<q", 2)
         with expect_errno(errno.EIO):
             mapping.flush()
@@ -218,12 +211,12 @@ def test_store_into_an_outdated_word_fails_instead_of_tearing_it(paths):
     paths[0].unlink()
 
 
-def test_failed_writeback_fails_the_writers_close_and_no_read(paths):
+def test_failed_writeback_fails_the_writers_close_and_no_read(paths, write_unclosed):
     paths[0].write_bytes(b"aa")
     with expect_errno(errno.EIO), open_descriptor(paths[0], os.O_RDWR) as writer:
         with open_descriptor(paths[0], os.O_RDONLY) as reader, mmap.mmap(writer, 0) as mapping:
             assert mapping[:] == b"aa"
-            write_file(paths[1], b"bb", "r+b")
+            write_unclosed(paths[1], b"bb", "r+b")
             mapping[:] = b"ca"
             contents = os.pread(reader, 2, 0)
     assert contents == b"bb"

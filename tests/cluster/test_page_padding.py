@@ -114,8 +114,8 @@ def test_write_beyond_the_cached_size_keeps_another_nodes_bytes(application_stor
     with open_descriptor(local_path, os.O_RDWR) as local, mmap.mmap(local, 0) as mapping:
         with open_descriptor(remote_path, os.O_WRONLY) as remote:
             os.pwrite(remote, b"b" * 100, 100)
-        mapping[0] = ord("m")
-        os.pwrite(local, b"c" * 100, 200)
+            mapping[0] = ord("m")
+            os.pwrite(local, b"c" * 100, 200)
         expected = b"m" + b"a" * 99 + b"b" * 100 + b"c" * 100
         assert os.pread(local, KIB, 0) == expected
     assert remote_path.read_bytes() == expected

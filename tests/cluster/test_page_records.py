@@ -25,7 +25,7 @@ def test_scan_keeps_the_copy_that_a_merge_needs(start_store):
             for offset in (0, 3000):
                 expected[offset:offset + 100] = generator.randbytes(100)
                 os.pwrite(writer, expected[offset:offset + 100], offset)
-        mapping.flush()
+            mapping.flush()
     assert (remote / "mapped").read_bytes() == expected
 
 

@@ -8,7 +8,7 @@ import os
 
 import pytest
 
-from support.client import Client, write_file
+from support.client import Client
 from support.posix import (KERNEL_VERSION, MIB, expect_errno, open_descriptor, run_in_parallel,
                            transfer_asynchronously, transfer_with_io_uring)
 from support.system import PRELOAD_PREFIX
@@ -21,21 +21,21 @@ needs_rwf_noappend = pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="needs R
 
 
 @pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR], ids=["write", "read_write"])
-def test_rwf_append_follows_another_nodes_append(paths, flags):
+def test_rwf_append_follows_another_nodes_append(paths, flags, write_unclosed):
     records = [b"short", os.urandom(10000), os.urandom(MIB + 5000), b"last"]
     with open_descriptor(paths[0], flags | os.O_CREAT) as writer:
         for record in records:
-            write_file(paths[1], b"remote", "ab")
+            write_unclosed(paths[1], b"remote", "ab")
             assert os.pwritev(writer, [record], 0, os.RWF_APPEND) == len(record)
         os.pwrite(writer, b"R", 0)
     is_intact = paths[2].read_bytes() == b"Remote" + b"remote".join(records)
     assert is_intact
 
 
-def test_rwf_append_follows_another_nodes_append_after_a_write(paths):
+def test_rwf_append_follows_another_nodes_append_after_a_write(paths, write_unclosed):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
         os.write(writer, b"header,")
-        write_file(paths[1], b"first,", "ab")
+        write_unclosed(paths[1], b"first,", "ab")
         os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
     assert paths[2].read_bytes() == b"header,first,second"
 

@@ -11,6 +11,7 @@
 #include "metadata/internal_messages.h"
 #include "metadata/links.h"
 #include "metadata/messages.h"
+#include "metadata/mount_updates.h"
 #include "metadata/possible_survivors.h"
 #include "metadata/users.h"
 #include "metadata/whole_files.h"
@@ -34,7 +35,7 @@ using MessageTypes = boost::mp11::mp_list<
     TrimData, DropLink, CheckEmpty, FreeDirectory, BeginMove, GetParents, LinkEntry,
     IsRenameCommitted, SetParent, ForgetRename, CreateUnnamedFile, CreateWholeFile, LinkFile,
     CreateLink, AddLink, HasLink, PublishEntryChanges, FlushEntryChanges, AddUser, RemoveUser,
-    OfferRepair>;
+    OfferRepair, UpdateMounts, UpdateMount>;
 constexpr size_t kMessageTypeCount = boost::mp11::mp_size<MessageTypes>::value;
 
 /// Whatever the parser accepts, split at `interval`, must serialize to the same bytes.

@@ -1,0 +1,19 @@
+#pragma once
+
+// The client's side of metadata/mount_updates.h.
+
+#include "fs/client.h"
+#include "metadata/mount_updates.h"
+
+namespace mayfly {
+
+/// Sends no message for `MountAction::kRevalidate` if no other node can have missed a change of
+/// this one, or if it defers its flushes and has further writable handles. It waits beyond
+/// `timeout` while the shard is served, since the time that a mount needs grows with its mapped
+/// pages.
+Task<Status> request_mount_updates(Client& client, FileState& file, MountAction action,
+                                   Duration timeout);
+
+Task<Status> serve_mount_update(Client& client, UpdateMount request);
+
+}  // namespace mayfly

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+namespace mayfly {
+
+/// See mount_updates.h.
+enum class MountAction : uint8_t {
+  kWriteBack,   ///< Store the pages whose writeback `munmap` has only queued.
+  kRevalidate,  ///< Bring the kernel's size and pages up to date.
+};
+
+}  // namespace mayfly
