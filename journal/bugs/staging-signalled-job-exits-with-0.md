@@ -1,13 +1,12 @@
-# A COMMAND that exits with 0 after `SIGTERM` gives exit code 0 and a report that does not verify
+# A COMMAND that exited with 0 after `SIGTERM` gave exit code 0 and a report that did not verify
 
-State: open
+State: fixed
 
 - **Found by:** CI.
-- **Symptom:** Seen in 5 of 336 seeded jobs, whose signal came just before the exit. All files are in the archive.
-- **Cause:** `mayfly run` promises COMMAND's exit code, and `verify` promises to fail after a termination signal. A
+- **Symptom:** Seen in 5 of 336 seeded jobs, whose signal came just before the exit. All files were in the archive.
+- **Cause:** `mayfly run` promised COMMAND's exit code, and `verify` promised to fail after a termination signal. A
   finished program cannot be told from one whose handler exits early with 0.
-- **Fix:** none: either change breaks one of the two promises, and a verifying report would be wrong for the second
-  program.
-- **Test:** `tests/cluster/test_staging_known_bugs.py::test_job_that_exits_with_0_after_sigterm_verifies`, an
-  expected failure.
-- **Cost:** none.
+- **Fix:** A job with a stage-out or a checkpoint exits with 143 whenever its report says that it is unfinished.
+- **Test:** `tests/cluster/test_job_reports.py::test_running_and_cancelled_job_does_not_verify`.
+- **Cost:** A program that finishes just after the signal gives 143 too. The summary still has COMMAND's code.
+- **Failed attempts:** Reasoned and rejected: a verifying report would be wrong for a handler that exits early.

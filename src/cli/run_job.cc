@@ -112,10 +112,16 @@ class Job {
                              "or the store was torn down; the report says what is staged out"},
                             kExitStoreFailed);
     }
-    const Status stage_out_status =
-        staging_.stage_out(describe_unfinished_command(outcome, scheduler), outcome.ending);
+    const std::string unfinished_cause = describe_unfinished_command(outcome, scheduler);
+    const Status stage_out_status = staging_.stage_out(unfinished_cause, outcome.ending);
     monitor_.set_exit_policy({OwnerExitPolicy::Action::kTearDown});
-    return conclude_job(outcome.exit_code, stage_out_status);
+    int exit_code = outcome.exit_code;
+    if (exit_code == 0 && has_results() && !unfinished_cause.empty()) {
+      exit_code = report_failure(
+          summary_, make_error(ECANCELED, "the job is unfinished: {}", unfinished_cause),
+          get_signal_exit_code(SIGTERM));
+    }
+    return conclude_job(exit_code, stage_out_status);
   }
 
   /// Takes the last look at the store, and returns the job's exit code.

@@ -108,6 +108,9 @@ class Archive {
  public:
   virtual ~Archive() = default;
 
+  /// Makes later calls resolve no path as it was before this call. It does not block.
+  virtual void discard_cached_names() {}
+
   /// These three do not follow a symlink in the last component of `path`.
   virtual Result<ArchiveAttributes> get_attributes(const std::string& path) = 0;
   virtual Status set_mtime(const std::string& path, int64_t mtime_ns) = 0;

@@ -82,6 +82,10 @@ class Attempt : public ListHook {
   void mark_abandoned() { is_revoked_ = is_abandoned_ = true; }
   bool is_abandoned() const { return is_abandoned_; }
 
+  /// For the root attempt of a job that its client restarts on another daemon after a failure.
+  void mark_restartable() { is_restartable_ = true; }
+  bool is_restartable() const { return is_restartable_; }
+
   bool has_lease_ended() const { return environment_.membership.get_lease_id() != lease_; }
 
   /// Fails with ECANCELED, from then on, if the attempt is revoked, if this node knows that it or
@@ -110,6 +114,7 @@ class Attempt : public ListHook {
   mutable bool is_revoked_ = false;
   size_t name_change_count_ = 0;
   bool is_abandoned_ = false;
+  bool is_restartable_ = false;
   mutable std::atomic<bool> has_found_archive_broken_ = false;
 };
 

@@ -17,6 +17,8 @@ namespace {
 /// A probe is cheaper than remembering more names than this.
 constexpr size_t kMaxUnprobedNameCount = 4096;
 
+}  // namespace
+
 uint64_t hash_folded_name(const std::string& name) {
   static auto* const locale = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
   std::wstring text(name.size(), L'\0');
@@ -28,7 +30,16 @@ uint64_t hash_folded_name(const std::string& name) {
   return hash_name({reinterpret_cast<const char*>(text.data()), length * sizeof(wchar_t)});
 }
 
-}  // namespace
+Result<bool> probe_case_folding(Archive& archive, const std::string& directory,
+                                const std::string& name) {
+  const std::string path = join_path(directory, name);
+  RETURN_IF_ERROR(ignore_error(archive.unlink_file(path), ENOENT));
+  RETURN_IF_ERROR(archive.create_file(path, S_IRUSR | S_IWUSR));
+  const auto entry = find_entry(archive, join_path(directory, absl::AsciiStrToUpper(name)));
+  RETURN_IF_ERROR(archive.unlink_file(path));
+  RETURN_IF_ERROR(entry);
+  return entry->has_value();
+}
 
 CaseCollisions::CaseCollisions(FileSystem& file_system, const Attempt& attempt,
                                const DirectoryWork& work)
@@ -57,13 +68,8 @@ Task<Result<bool>> CaseCollisions::has_other_spelling(FileId directory, const st
 }
 
 Result<bool> CaseCollisions::probe_archive(Archive& archive) const {
-  const std::string directory = attempt_.get_archive_path(work_.path);
-  const std::string name = TemporaryName{attempt_.get_job().id, attempt_.get_id()}.to_string();
-  RETURN_IF_ERROR(archive.create_file(join_path(directory, name), S_IRUSR | S_IWUSR));
-  const auto entry = find_entry(archive, join_path(directory, absl::AsciiStrToUpper(name)));
-  RETURN_IF_ERROR(archive.unlink_file(join_path(directory, name)));
-  RETURN_IF_ERROR(entry);
-  return entry->has_value();
+  return probe_case_folding(archive, attempt_.get_archive_path(work_.path),
+                            TemporaryName{attempt_.get_job().id, attempt_.get_id()}.to_string());
 }
 
 Task<Status> CaseCollisions::claim_name(FileId directory, const std::string& name) {

@@ -8,6 +8,13 @@
 
 namespace mayfly::staging {
 
+/// Returns a hash of the name or path `name` that ignores case.
+uint64_t hash_folded_name(const std::string& name);
+
+/// Returns whether `directory` ignores case, by creating and removing the file `name`. It blocks.
+Result<bool> probe_case_folding(Archive& archive, const std::string& directory,
+                                const std::string& name);
+
 /// Keeps a stage-out from merging the names of one directory in an archive that ignores case.
 class CaseCollisions {
  public:

@@ -6,6 +6,7 @@
 
 #include "base/task_group.h"
 #include "staging/archive_directories.h"
+#include "staging/case_collisions.h"
 #include "staging/copier.h"
 #include "staging/hidden_names.h"
 #include "staging/job_lock.h"
@@ -202,6 +203,25 @@ Task<Status> CheckpointWriter::copy_file(HeldFiles& held_files, const std::strin
   co_return make_error(copy.get_code(), "{:?}: {}", path, copy.get_error().to_string());
 }
 
+Task<Status> CheckpointWriter::check_case_collisions(const Snapshot& snapshot) {
+  absl::flat_hash_map<uint64_t, const std::string*> paths;
+  for (const auto& [path, entry] : snapshot) {
+    const auto [other, is_new] = paths.try_emplace(hash_folded_name(path), &path);
+    if (is_new) continue;
+    const std::string& directory = directory_.get_control_directory();
+    const std::string name =
+        make_hidden_name(directory, context_.environment.executor.get_random());
+    CO_ASSIGN_OR_RETURN(const bool ignores_case,
+                        co_await attempt_.call_archive([&](Archive& archive) {
+                          return probe_case_folding(archive, path_, name);
+                        }));
+    if (!ignores_case) break;
+    co_return make_error(EEXIST, "{:?} and {:?} differ only in case, which the archive ignores",
+                         *other->second, path);
+  }
+  co_return {};
+}
+
 Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
                                                        HeldFiles& held_files,
                                                        std::function<bool()> is_superseded) {
@@ -209,6 +229,7 @@ Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
   const bool is_protected = held_files.has_protection_check();
   CO_RETURN_IF_ERROR(co_await held_files.open_files(files));
   if (clones_files_ && !is_protected) CO_RETURN_IF_ERROR(co_await held_files.clone_files(files));
+  CO_RETURN_IF_ERROR(co_await check_case_collisions(snapshot));
   CO_RETURN_IF_ERROR(co_await remove_obsolete_entries(snapshot));
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot));
   CO_RETURN_IF_ERROR(co_await make_parents_writable(files));

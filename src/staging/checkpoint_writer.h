@@ -51,6 +51,8 @@ class CheckpointWriter {
   Task<Status> keep_previous_commit(const Manifest& next);
   Snapshot select_uncopied_files(const Snapshot& snapshot) const;
   Task<Status> remove_obsolete_entries(const Snapshot& snapshot);
+  /// Fails with EEXIST if the archive would take two paths of `snapshot` for one.
+  Task<Status> check_case_collisions(const Snapshot& snapshot);
   Task<Status> create_directories(const Snapshot& snapshot);
   Task<Status> make_parents_writable(const Snapshot& files);
   std::string get_location(const std::string& directory) const;

@@ -55,6 +55,7 @@ Task<Result<JobUpdate>> CoordinatedJob::poll_update() {
       events_.size() < kMaxQueuedEventCount / 2) {
     co_await update_ready_.wait(environment_.executor.get_time() + kUpdateInterval);
   }
+  if (root_.is_abandoned()) co_return Error{kArchiveFault, "the archive does not respond there"};
   ++update_count_;
   JobUpdate update{std::exchange(events_, {}), progress_,
                    is_node_available(environment_.membership)};
@@ -134,10 +135,6 @@ Task<Result<Totals>> CoordinatedJob::run_pass() {
 Task<Result<Totals>> CoordinatedJob::stage_out_with_precopies() {
   const std::string& directory = root_.get_job().transfer.precopy_directory;
   std::ignore = co_await root_.call_archive([&](Archive& archive) {
-    if (!root_.get_job().transfer.accepts_unconfirmed_closes &&
-        archive.create_file(join_path(directory, kUnfinishedFileName), S_IRUSR)) {
-      std::ignore = archive.sync_directory(directory, {});
-    }
     return archive.create_file(join_path(directory, kPublishingFileName), S_IRUSR).is_ok();
   });
   co_return co_await stage_out_tree();
@@ -250,6 +247,17 @@ Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_job(const OpenJob& req
   auto job = std::make_shared<CoordinatedJob>(environment_, worker_, request, std::move(body));
   if (!jobs_.emplace(request.root_attempt, job).second) return Error{EEXIST};
   environment_.executor.spawn(run_and_remove_job(request.root_attempt));
+  return job;
+}
+
+Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_restartable_job(const OpenJob& request) {
+  if (request.transfer.direction != Direction::kStageOut || request.transfer.is_fallback)
+    return open_job(request);
+  HangDetector& hang_detector = worker_.get_scheduler().get_hang_detector();
+  if (hang_detector.is_hung()) return Error{EAGAIN, "the archive does not respond on the node"};
+  ASSIGN_OR_RETURN(std::shared_ptr<CoordinatedJob> job, open_job(request));
+  job->root_.mark_restartable();
+  hang_detector.start_watching();
   return job;
 }
 

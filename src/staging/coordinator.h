@@ -75,6 +75,10 @@ class Coordinator {
   /// Fails with EAGAIN if the node is not available.
   Result<std::shared_ptr<CoordinatedJob>> open_job(const OpenJob& request, JobBody body = nullptr);
 
+  /// As `open_job`, for a client that can turn to another daemon. The job fails, or is refused with
+  /// EAGAIN, if it needs the archive and that hangs on this node alone.
+  Result<std::shared_ptr<CoordinatedJob>> open_restartable_job(const OpenJob& request);
+
  private:
   Task<> run_and_remove_job(AttemptId root_attempt);
   Task<Status> route_events(NodeId sender, PublishEvents request);

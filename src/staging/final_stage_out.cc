@@ -240,8 +240,21 @@ class FinalStageOut {
     ledgers.reserve(states_.size());
     for (TransferState& state : states_) ledgers.push_back(&state.ledger);
     CO_ASSIGN_OR_RETURN(const auto directories, co_await resolve_archive_directories());
+    const auto conflicts = std::make_shared<NameConflicts>(directories);
     CO_RETURN_IF_ERROR(
-        co_await driver_.run_function([&] { return reject_name_conflicts(ledgers, directories); }));
+        co_await driver_.run_function([&] { return conflicts->find_conflicts(ledgers); }));
+    if (conflicts->has_similar_paths()) {
+      wait_.begin_operation(directories.front(), has_fallback());
+      const std::atomic<uint64_t> step_count = 0;
+      CO_RETURN_IF_ERROR(co_await wait_for_call(start_detached_call([conflicts] {
+                                                  conflicts->read_similar_paths(
+                                                      get_posix_archive());
+                                                  return Status();
+                                                }),
+                                                step_count));
+    }
+    CO_RETURN_IF_ERROR(
+        co_await driver_.run_function([&] { return conflicts->reject_conflicts(ledgers); }));
     for (size_t index = 0; index < states_.size(); ++index) {
       TransferState& state = states_[index];
       const std::string directory = fmt::format(

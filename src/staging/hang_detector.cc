@@ -72,20 +72,27 @@ Task<> HangDetector::watch_attempts() {
   is_watching_ = false;
 }
 
+NodeId HangDetector::select_probed_node(const Job& job) const {
+  if (job.coordinator != environment_.endpoint.get_self()) return job.coordinator;
+  const std::vector<NodeId> nodes = get_participants(environment_);
+  return nodes[stalled_tick_count_ % nodes.size()];
+}
+
 Task<> HangDetector::abandon_attempts() {
   std::map<JobId, Job> jobs;
   for (const Attempt& attempt : attempts_) {
     const Job& job = attempt.get_job();
     // The work of a checkpoint also changes the store, which only an eviction fences.
     if (writes_to_archive(attempt) && !attempt.is_abandoned() && job.mode != JobMode::kCheckpoint &&
-        job.mode != JobMode::kMeasure && job.coordinator != environment_.endpoint.get_self()) {
+        job.mode != JobMode::kMeasure &&
+        (job.coordinator != environment_.endpoint.get_self() || attempt.is_restartable())) {
       jobs.try_emplace(job.id, job);
     }
   }
   for (const auto& [id, job] : jobs) {
     const ProbeArchive probe{job.transfer.archive_directory};
     const CallOptions options{.deadline = environment_.executor.get_time() + kProbeTimeout};
-    if (!co_await environment_.endpoint.call(job.coordinator, probe, options)) continue;
+    if (!co_await environment_.endpoint.call(select_probed_node(job), probe, options)) continue;
     if (!std::exchange(is_hung_, true)) {
       spdlog::warn("{:?} does not respond on this node; other nodes copy its files", probe.path);
     }

@@ -19,6 +19,8 @@ class HangDetector {
 
  private:
   Task<> watch_attempts();
+  /// Returns the coordinator, or each node in turn if that is this one.
+  NodeId select_probed_node(const Job& job) const;
   Task<> abandon_attempts();
   Task<Status> probe_archive(std::string path);
 

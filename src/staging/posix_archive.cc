@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <climits>
 
 #include "base/file_descriptor.h"
@@ -234,6 +235,8 @@ class PosixListing final : public ArchiveListing {
 
 class PosixArchive final : public Archive {
  public:
+  void discard_cached_names() override { discard_time_ = Clock::now(); }
+
   Result<ArchiveAttributes> get_attributes(const std::string& path) override {
     return use_paths([&] { return fetch_attributes(AT_FDCWD, path.c_str()); }, path);
   }
@@ -343,7 +346,8 @@ class PosixArchive final : public Archive {
   template <typename Operation>
   std::invoke_result_t<Operation> use_paths(Operation operation, const auto&... paths) {
     const Clock::time_point start_time = Clock::now();
-    (revalidator_.revalidate_path(paths, start_time - kMaxNameAge), ...);
+    const Clock::time_point min_time = std::max(start_time - kMaxNameAge, discard_time_.load());
+    (revalidator_.revalidate_path(paths, min_time), ...);
     auto result = operation();
     if (!is_lookup_error(result.get_code())) return result;
     (revalidator_.revalidate_path(paths, start_time), ...);
@@ -356,6 +360,7 @@ class PosixArchive final : public Archive {
   }
 
   PathRevalidator revalidator_;
+  std::atomic<Clock::time_point> discard_time_;
 };
 
 }  // namespace

@@ -13,8 +13,6 @@ namespace mayfly::staging {
 inline constexpr std::string_view kJobFileName = "job.jsonl";
 /// Is created when the final stage-out begins.
 inline constexpr std::string_view kPublishingFileName = "publishing";
-/// Is created before that if the final stage-out treats unconfirmed closes as partial.
-inline constexpr std::string_view kUnfinishedFileName = "unfinished";
 inline constexpr std::string_view kUnsavedFileName = "unsaved.jsonl";
 inline constexpr std::string_view kDirectoryJournalPrefix = "directories-";
 inline constexpr std::string_view kFileJournalPrefix = "files-";

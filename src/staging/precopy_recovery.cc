@@ -9,6 +9,7 @@
 #include "base/planted_bug.h"
 #include "staging/archive_directories.h"
 #include "staging/archive_mount.h"
+#include "staging/case_collisions.h"
 #include "staging/hidden_names.h"
 #include "staging/paths.h"
 #include "staging/precopy_cleanup.h"
@@ -77,9 +78,6 @@ class PrecopyRecovery {
         fmt::format("{}/{}/{}unpublished", archive_directory_, kPartialDirectoryName,
                     get_hidden_name_prefix(directory_).substr(1));
     ASSIGN_OR_RETURN(publishing_, find_entry(archive_, join_path(directory_, kPublishingFileName)));
-    ASSIGN_OR_RETURN(const auto unfinished,
-                     find_entry(archive_, join_path(directory_, kUnfinishedFileName)));
-    rejects_unconfirmed_closes_ = unfinished && !is_bug_planted("recovery_publishes_partial_files");
     locations_[""] = {base, base};
     RETURN_IF_ERROR(read_latest_records());
     ASSIGN_OR_RETURN(original_modes_, read_mode_records(archive_, directory_));
@@ -102,16 +100,30 @@ class PrecopyRecovery {
     }
     std::vector<FileRecord> results(groups.size());
     std::vector<uint64_t> claims(groups.size());
-    const auto publish_group = [&](Archive&, size_t index) {
-      const Candidate& first = groups[index][0];
-      const std::string path = join_path(first.location->final_path, first.record->name);
-      if (std::optional<FileRecord> record = publish_newest(groups[index], path)) {
+    const auto get_path = [&](size_t index) {
+      return join_path(groups[index][0].location->final_path, groups[index][0].record->name);
+    };
+    // Paths that differ only in case are published one after another.
+    std::map<uint64_t, std::vector<size_t>> indexes_by_path;
+    for (size_t index = 0; index < groups.size(); ++index)
+      indexes_by_path[hash_folded_name(get_path(index))].push_back(index);
+    std::vector<std::vector<size_t>> similar_groups;
+    similar_groups.reserve(indexes_by_path.size());
+    for (auto& [hash, indexes] : indexes_by_path) similar_groups.push_back(std::move(indexes));
+    std::ranges::sort(similar_groups);
+    const auto publish_groups = [&](Archive&, size_t similar_index) {
+      bool has_published = false;
+      for (const size_t index : similar_groups[similar_index]) {
+        const std::string path = get_path(index);
+        std::optional<FileRecord> record = publish_newest(groups[index], path, has_published);
+        if (!record) continue;
+        has_published |= !record->path.empty() && !record->error;
         if (record->error_code != EBADMSG) claims[index] = hash_path(path);
         results[index] = *std::move(record);
       }
       return Status();
     };
-    RETURN_IF_ERROR(run_archive_step(archive_, {groups.size(), publish_group}, options_));
+    RETURN_IF_ERROR(run_archive_step(archive_, {similar_groups.size(), publish_groups}, options_));
     claimed_paths_.insert(claims.begin(), claims.end());
     std::erase_if(results, [](const FileRecord& record) { return record.path.empty(); });
     ASSIGN_OR_RETURN(const std::vector<FileRecord> open_files, list_open_files(candidates));
@@ -433,8 +445,20 @@ class PrecopyRecovery {
         hash_path(join_path(candidate.location->final_path, record.name)));
   }
 
+  /// Sets the precopy aside and fails if the directory of `path` ignores case.
+  Status check_case_collision(const PrecopyRecord& record, const std::string& precopy_path,
+                              const std::string& path) const {
+    ASSIGN_OR_RETURN(const bool ignores_case,
+                     probe_case_folding(archive_, get_parent_path(path),
+                                        make_hidden_name(directory_, hash_name(path))));
+    if (!ignores_case) return {};
+    RETURN_IF_ERROR(set_aside(precopy_path, path, "the archive ignores case",
+                              fmt::format(".{:016x}", record.id)));
+    return Error{EEXIST, std::string(kNameConflictMessage)};
+  }
+
   Result<Outcome> publish_candidate(const Candidate& candidate, const std::string& path,
-                                    std::string& warning) const {
+                                    bool has_similar_path, std::string& warning) const {
     const PrecopyRecord& record = *candidate.record;
     ASSIGN_OR_RETURN(const std::string precopy_path, find_precopy(candidate));
     if (!precopy_path.empty()) RETURN_IF_ERROR(candidate.location->status);
@@ -459,10 +483,10 @@ class PrecopyRecovery {
       if (is_equal) return Outcome::kPublished;
     }
     if (precopy_path.empty()) return Outcome::kMissing;
-    if (record.is_unconfirmed && rejects_unconfirmed_closes_) {
+    if (record.is_unconfirmed && !is_bug_planted("recovery_publishes_partial_files")) {
       RETURN_IF_ERROR(
           set_aside(precopy_path, path,
-                    "the file is partial: its writer's node failed, and the job did not finish"));
+                    "the file is partial: its writer's node failed before a confirmed close"));
       return Outcome::kMissing;
     }
     if (record.is_open) {
@@ -474,6 +498,7 @@ class PrecopyRecovery {
           set_aside(precopy_path, path, "the job may not have saved the files that preceded it"));
       return Outcome::kMissing;
     }
+    if (has_similar_path) RETURN_IF_ERROR(check_case_collision(record, precopy_path, path));
     if (claimed_paths_.contains(hash_path(path)) ||
         (existing && is_superseded(record, *existing))) {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "a later file has its name"));
@@ -496,15 +521,14 @@ class PrecopyRecovery {
   }
 
   /// Returns nothing if the file had been deleted, and a record with an empty path if it is
-  /// superseded.
+  /// superseded. With `has_similar_path`, one that differs only in case has just been published.
   std::optional<FileRecord> publish_newest(std::span<const Candidate> candidates,
-                                           const std::string& path) const {
+                                           const std::string& path, bool has_similar_path) const {
     if (directory_paths_.contains(path) && first_committed_pass_ == UINT64_MAX) return std::nullopt;
     for (const Candidate& candidate : candidates) {
       const PrecopyRecord& record = *candidate.record;
       std::string warning;
-      const Result<Outcome> outcome = publish_candidate(candidate, path, warning);
-      if (record.is_unconfirmed) warning = kUnconfirmedCloseWarning;
+      const Result<Outcome> outcome = publish_candidate(candidate, path, has_similar_path, warning);
       if (record.has_superseded_death) warning = kSupersededDeathWarning;
       if (outcome && *outcome == Outcome::kMissing) continue;
       if (outcome && *outcome == Outcome::kSuperseded) return FileRecord();
@@ -527,7 +551,7 @@ class PrecopyRecovery {
   Result<std::vector<FileRecord>> list_open_files(std::span<const Candidate> candidates) const {
     std::vector<FileRecord> records;
     for (const auto& [location, record] : candidates) {
-      if (!record->is_open) continue;
+      if (!record->is_open && !record->is_unconfirmed) continue;
       const std::string path = join_path(location->final_path, record->name);
       const std::string kept_path = get_superseded_path(path);
       ASSIGN_OR_RETURN(const auto kept, find_entry(archive_, kept_path));
@@ -563,7 +587,6 @@ class PrecopyRecovery {
   std::set<std::string> used_locations_;   ///< Those of `records_`, once they are needed.
   std::set<std::string> directory_paths_;  ///< Final ones. A file with such a path was deleted.
   std::optional<ArchiveAttributes> publishing_;  ///< Set if the final stage-out had begun.
-  bool rejects_unconfirmed_closes_ = false;      ///< The final stage-out did.
   std::map<std::string, Location> locations_;    ///< By the journals' path.
 };
 

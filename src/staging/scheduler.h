@@ -27,6 +27,8 @@ class Scheduler {
   /// Makes a local `attempt` subject to revocation until it is destroyed.
   void register_attempt(Attempt& attempt) { attempts_.push_back(attempt); }
 
+  HangDetector& get_hang_detector() { return hang_detector_; }
+
   /// Runs `work` on the primary of `shard`, or on this node if that fails, until an attempt
   /// completes. Fails with EBUSY if the node refuses a `DirectoryWork`, with ECANCELED if `parent`
   /// is cancelled, or with the error of `on_loss`, which may be null.

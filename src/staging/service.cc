@@ -52,7 +52,7 @@ class Session final : public StagingSession {
  private:
   Status open_job(const OpenJob& request) {
     if (job_) return Error{EINVAL, "the session already has a job"};
-    ASSIGN_OR_RETURN(job_, coordinator_.open_job(request));
+    ASSIGN_OR_RETURN(job_, coordinator_.open_restartable_job(request));
     return {};
   }
 

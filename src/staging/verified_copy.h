@@ -27,11 +27,7 @@ struct VerifiedCopy {
   FileRecord make_record(CopyMethod method) const;
 };
 
-/// The `FileRecord::warning` for a file that is published despite `WriteInterruption::kUnknown`.
-inline constexpr std::string_view kUnconfirmedCloseWarning =
-    "the file may be incomplete: the node that wrote it failed before a confirmed close";
-
-/// The same for `WriteInterruption::kSuperseded`.
+/// The `FileRecord::warning` for a file with `WriteInterruption::kSuperseded`.
 inline constexpr std::string_view kSupersededDeathWarning =
     "the file may be incomplete: a writer died before closing it, and a later one did not truncate "
     "it";

@@ -66,6 +66,9 @@ std::unique_ptr<Copier> Worker::create_copier(Attempt& attempt, FileSystem& file
 
 Task<Result<WorkResult>> Worker::run_work(Attempt& attempt, const Work& work) {
   CO_RETURN_IF_ERROR(attempt.check_active());
+  // Another host may have replaced a directory just before the job began.
+  if (std::exchange(last_job_, attempt.get_job().id) != attempt.get_job().id)
+    context_.environment.archive.discard_cached_names();
   const std::shared_ptr<FileSystem> file_system = get_fenced_file_system(attempt.get_lease());
   const std::unique_ptr<Copier> copier = create_copier(attempt, *file_system);
   WorkResult result;

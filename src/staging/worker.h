@@ -31,6 +31,7 @@ class Worker {
                                              Credit file_slot);
 
   WorkerContext context_;
+  JobId last_job_;
   LeaseId fenced_lease_;
   std::shared_ptr<FileSystem> fenced_file_system_;
 };

@@ -4,10 +4,10 @@ import subprocess
 
 import pytest
 
-from support.precopies import read_contents, write_contents
+from support.precopies import kill_job, read_contents, wait_until_saved, write_contents
 from support.staging import read_failures
 
-# Converts everything after "/folding/" in a path to lower case.
+# Converts everything after "/folding/" in a path to lower case, and composes one accented letter.
 FOLDING_LIBRARY_SOURCE = r"""
 #define _GNU_SOURCE
 #include <ctype.h>
@@ -15,8 +15,13 @@ FOLDING_LIBRARY_SOURCE = r"""
 #include <string.h>
 static const char *fold_path(const char *path, char *buffer) {
   if (!path || !strstr(path, "/folding/")) return path;
-  for (char *next = strstr(strcpy(buffer, path), "/folding/"); *next; ++next)
+  for (char *next = strstr(strcpy(buffer, path), "/folding/"); *next; ++next) {
+    if (strncmp(next, "e\xcc\x81", 3) == 0) {
+      memmove(next + 2, next + 3, strlen(next + 2));
+      memcpy(next, "\xc3\xa9", 2);
+    }
     *next = tolower(*next);
+  }
   return buffer;
 }
 #define FOLD(path) fold_path(path, (char[4096]){0})
@@ -69,13 +74,41 @@ def test_archive_that_tells_the_names_apart_gets_all_of_them(start_store, tmp_pa
     assert read_contents(tmp_path / "archive") == RESULTS
 
 
-@pytest.mark.parametrize("kind", ["two_stage_outs", "checkpoint"])
-def test_other_collisions_fail_the_job(request, store, archive, kind):
-    options = (["--checkpoint", "/a", archive] if kind == "checkpoint" else
-               ["--stage-out", "/a/Dark", archive, "--stage-out", "/a/dark", archive])
-    script = 'mkdir "$MAYFLY_ROOT/a"; cd "$MAYFLY_ROOT/a"; echo 1 > Dark; echo 2 > dark'
-    exit_code = store.run_job(2, *options, "--", "sh", "-c", script, expected_code=None).returncode
-    assert exit_code in (0, 123)
+@pytest.mark.parametrize("ignores_case", [False, True])
+@pytest.mark.parametrize("kind", ["two_stage_outs", "two_directories", "checkpoint"])
+def test_other_collisions_fail_the_job(store, tmp_path, archive, kind, ignores_case):
+    archive = archive if ignores_case else tmp_path / "archive"
+    archive.mkdir()
+    options = {
+        "two_stage_outs": ["--stage-out", "/a/Dark", archive, "--stage-out", "/a/dark", archive],
+        "two_directories": ["--stage-out", "/b", archive / "B", "--stage-out", "/c", archive / "b"],
+        "checkpoint": ["--checkpoint", "/a", archive],
+    }[kind]
+    script = """cd "$MAYFLY_ROOT"; mkdir a b c; printf 1 | tee a/Dark > b/file
+                printf 2 | tee a/dark > c/file"""
+    store.run_job(2, *options, "--", "sh", "-c", script, expected_code=123 if ignores_case else 0)
+    assert {b"1", b"2"} <= set(read_contents(archive).values())
+
+
+def test_recovery_keeps_all_files_whose_names_differ_only_in_case(store, archive):
+    archive.mkdir()
+    job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/out", archive / "out",
+                          "--", "sh", "-c", "echo; while kill -0 $PPID; do sleep 0.2; done")
+    job.stdout.readline()
+    results = {"Dark": b"1", "dark": b"2", "DARK": b"3"}
+    write_contents(store.get_mounts()[0] / "out", results)
+    wait_until_saved(archive, results)
+    kill_job(store, job)
+    store.run_cli("recover", archive / "out", expected_code=1)
+    store.run_cli("recover", archive / "out")
+    assert set(results.values()) <= set(read_contents(archive).values())
+
+
+def test_names_with_one_normal_form_fail_the_job(request, store, tmp_path, archive):
+    write_contents(tmp_path / "input", {"\u00e9": b"1", "e\u0301": b"2"})
+    result = store.run_job(2, "--stage-in", tmp_path / "input", "/out", "--stage-out", "/out",
+                           archive, "--", "true", expected_code=None)
+    assert result.returncode in (0, 123)
     request.applymarker(pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="only the names of one walk are compared"))
-    assert exit_code == 123
+        strict=True, raises=AssertionError, reason="names are compared only by case"))
+    assert result.returncode == 123

@@ -107,7 +107,7 @@ def test_running_and_cancelled_job_does_not_verify(store, job_options, report):
     assert job.stdout.readline() == "started\n"
     assert check_report(store, report) == (False, False)
     job.send_signal(signal.SIGTERM)
-    wait_for_exit(job, None)
+    wait_for_exit(job, 128 + signal.SIGTERM)
     assert read_report(report)["volume"]["status"] == "ok"
     assert check_report(store, report) == (False, False)
 

@@ -136,9 +136,10 @@ def test_checkpoints_are_published_after_scancel(start_slurm, scancel_options, p
     slurm = start_slurm(3, KillWait=30, ProctrackType=process_tracker)
     job = submit_workers(slurm, f"exec {RUN_IN_SLURM} -- srun --overlap bash worker")
     job.cancel(*scancel_options)
-    assert job.wait_for_end() == ("COMPLETED" if scancel_options else "CANCELLED")
-    assert_results(slurm.shared_directory / "results", range(3))
     is_warning = "--signal=USR1" in scancel_options
+    assert job.wait_for_end() == (
+        "COMPLETED" if is_warning else "FAILED" if scancel_options else "CANCELLED")
+    assert_results(slurm.shared_directory / "results", range(3))
     assert (read_unfinished_cause(slurm.shared_directory / "report") is None) == is_warning
     wait_until(lambda: not slurm.find_leftovers())
 

@@ -7,7 +7,6 @@ import subprocess
 import pytest
 
 from support.precopies import kill_job, read_contents, wait_until_saved, write_contents
-from support.store import wait_for_exit
 from support.system import wait_until
 
 # The first process that is about to create a file in a directory "paused" writes its pid to
@@ -27,15 +26,20 @@ int open(const char *path, int flags, int mode) {
   return descriptor;
 }
 """
-# Every mkdir below a directory "hung" blocks in the first process that tries one.
+# Every mkdir below a directory "hung" blocks in the first process that tries one. With
+# $HANGS_STAT, so does each later `statx` of that process.
 HANGING_LIBRARY_SOURCE = r"""
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+static _Atomic int is_hung;
+int statx(int directory, const char *path, int flags, unsigned mask, void *status) {
+  while (is_hung && getenv("HANGS_STAT") && strstr(path, "/hung/")) pause();
+  return syscall(SYS_statx, directory, path, flags, mask, status);
+}
 int mkdir(const char *path, int mode) {
-  static int is_hung;
   if (strstr(path, "/hung/") && (is_hung |= fopen(getenv("PID_FILE"), "wx") != NULL))
     for (;;) pause();
   return syscall(SYS_mkdirat, -100, path, mode);
@@ -56,14 +60,21 @@ def expect_failure(request):
         pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
-def test_other_nodes_stage_out_if_the_archive_hangs_on_the_coordinator(
-        store, tmp_path, expect_failure):
+@pytest.mark.parametrize("mode", ["blocking", "overlapped"])
+def test_other_nodes_stage_out_if_the_archive_hangs_on_the_coordinator(store, tmp_path, mode):
+    store.environment = build_environment(tmp_path, HANGING_LIBRARY_SOURCE) | {"HANGS_STAT": "1"}
+    store.run_job(3, "--staging", mode, "--stage-out", "/", tmp_path / "hung/results",
+                  "--", "sh", "-c", 'echo 1 > "$MAYFLY_ROOT/a"')
+    assert (tmp_path / "hung/results/a").read_text() == "1\n"
+
+
+def test_other_nodes_stage_out_if_only_writes_hang_on_one(store, tmp_path, expect_failure):
     store.environment = build_environment(tmp_path, HANGING_LIBRARY_SOURCE)
     result = store.run_job(3, "--staging", "blocking", "--archive-timeout", "20s",
                            "--stage-out", "/", tmp_path / "hung/results",
                            "--", "sh", "-c", 'echo 1 > "$MAYFLY_ROOT/a"', expected_code=None)
     assert result.returncode in (0, 123)
-    expect_failure("only an eviction moves the role of the coordinator")
+    expect_failure("a node that still answers `stat` is awaited like a slow one")
     assert result.returncode == 0
 
 
@@ -108,16 +119,3 @@ def test_existing_sticky_directory_keeps_its_mode(start_store, tmp_path, expect_
     store.run_cli("stage-out", "/", tmp_path / "archive")
     expect_failure("a sticky directory looks like one that an earlier attempt has created")
     assert (tmp_path / "archive/scan").stat().st_mode & 0o7777 == 0o1700
-
-
-def test_job_that_exits_with_0_after_sigterm_verifies(store, tmp_path, expect_failure):
-    script = ('trap "exit 0" TERM; mkdir "$MAYFLY_ROOT/out"; echo 1 > "$MAYFLY_ROOT/out/a"; echo;'
-              "while :; do sleep 0.1; done")
-    job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/out", tmp_path / "archive",
-                          "--report", tmp_path / "report", "--", "sh", "-c", script)
-    job.stdout.readline()
-    job.terminate()
-    exit_code = wait_for_exit(job, None).returncode
-    verification = store.run_cli("verify", tmp_path / "report", expected_code=None)
-    expect_failure("the exit code is COMMAND's, but a signalled job counts as unfinished")
-    assert exit_code != 0 or verification.returncode == 0

@@ -289,10 +289,10 @@ class UnconfirmedResultTest : public RestartTest {
   void TearDown() override { planted_bug = {}; }
 };
 
-TEST_F(UnconfirmedResultTest, RestartAfterAKillPublishesItWithAWarning) {
+TEST_F(UnconfirmedResultTest, RestartAfterAKillDoesNotPublishIt) {
   EXPECT_EQ(get_restart_error(), "");
-  EXPECT_EQ(get_results(), (Contents{{"half", "ha"}, {"total", "Tonight"}}));
-  EXPECT_THAT(get_files().read_log(), HasSubstr("warning: \"/night/output/half\""));
+  EXPECT_EQ(get_results(), (Contents{{"total", "tonight"}}));
+  EXPECT_THAT(get_files().read_log(), HasSubstr("the precopy of \"/night/output/half\" is kept"));
 }
 
 TEST_F(UnconfirmedResultTest, RestartDoesNotPublishWhatTheFinalStageOutReportedAsPartial) {
