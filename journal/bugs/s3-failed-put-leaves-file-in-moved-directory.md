@@ -1,16 +1,17 @@
-# A PUT that fails because its directory has moved can leave its file there
+# A PUT that failed because its directory had moved could leave its file there
 
-State: open
+State: fixed
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** `mv incoming done` during PUT `incoming/key`: the PUT gets 503, and `done/key` appears after
-  the move has returned.
-- **Cause:** The link names its directory by id, and nothing holds the path between its check and the link.
-- **Fix:** None yet. The PUT is [not acknowledged](s3-put-lands-in-moved-directory.md) and [replaces no newer
-  file](s3-put-replaces-file-in-moved-directory.md). An exact fix must make a move wait for the links below
-  it.
-- **Test:** `tests/cluster/test_s3_races.py::test_put_creates_no_file_in_moved_directory[any]`, an expected
-  failure.
-- **Frequency:** the window is short, and that test often misses it.
-- **Cost:** None.
-- **Failed attempts:** See those two files.
+- **Symptom:** `mv incoming done` during PUT `incoming/key`: the PUT got 503, and `done/key` appeared after the move
+  had returned.
+- **Cause:** The link names its directory by id, and nothing held the path between its check and the link.
+- **Fix:** The node keeps the delegations of the path's entries while its link is in flight, so a move waits for the
+  link or cancels it. It gives them back after 5 s, because the two can wait for each other, and links without them
+  if it cannot get them. The PUT is then still [not acknowledged](s3-put-lands-in-moved-directory.md) and [replaces
+  no newer file](s3-put-replaces-file-in-moved-directory.md), but may take effect like any 503. So may the
+  completion of a multipart upload.
+- **Test:** `UnnamedFilesTest.MoveOfTheDirectoryWaitsForTheLinkOrCancelsIt`.
+  `tests/cluster/test_s3_races.py::test_put_creates_no_file_in_moved_directory[any]` stays an expected failure,
+  since a stall of 5 s fails it.
+- **Cost:** A move or a `chmod` of a directory waits for the links in flight below it.

@@ -4,11 +4,14 @@
 #include "fs/block_cache.h"
 #include "fs/directory_changes.h"
 #include "fs/following.h"
+#include "fs/path_lease.h"
 #include "metadata/links.h"
 #include "metadata/whole_files.h"
 
 namespace mayfly {
 namespace {
+
+constexpr int kMaxPathLeaseAttempts = 8;
 
 /// Sends `request`, which adds its entry `name` in `shard`, and finishes the change.
 template <typename Request>
@@ -132,16 +135,27 @@ Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope) {
   const FileRef file = client.cache.get_file(request.file);
   const ShardId shard = file->get_shard();
   if (shard != get_entry_shard(client.node.layout, request.name)) co_return Error{EXDEV};
-  DirectoryChange change(client, request.name.directory);
-  CO_RETURN_IF_ERROR(co_await change.begin_create(shard, scope));
+  const std::vector<std::string> names = std::exchange(request.condition.directory_path, {});
+  std::optional<PathLease> path_lease;
+  std::optional<DirectoryChange> change;
+  // A primary whose table of holders is full delegates nothing.
+  for (int attempt = 0; attempt < kMaxPathLeaseAttempts; ++attempt) {
+    change.reset();
+    CO_RETURN_IF_ERROR(
+        co_await path_lease.emplace(client).resolve_path(names, request.name.directory, scope));
+    CO_RETURN_IF_ERROR(
+        co_await change.emplace(client, request.name.directory).begin_create(shard, scope));
+    if (path_lease->try_begin_lease()) break;
+  }
   FileActivity& activity = file->get_activity();
   activity.suspend_writing();
   request.progress = activity.unpublished;
   client.cache.take_back(request.file, shard, false);
   request.released = client.cache.release_file(client.cache.find_name(request.name).get(), shard);
   CO_RETURN_IF_ERROR(co_await client.shards.call(shard, request, scope));
+  path_lease.reset();
   if (activity.unpublished == request.progress) activity.unpublished.reset();
-  co_await DirectoryChange::finish_change(std::move(change), shard, 0, scope);
+  co_await DirectoryChange::finish_change(*std::move(change), shard, 0, scope);
   co_return {};
 }
 

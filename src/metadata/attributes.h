@@ -108,6 +108,9 @@ struct EntryCondition {
   bool must_be_absent = false;
   std::optional<FileId> file;
   std::optional<int64_t> ctime_ns;  ///< Of `file`.
+  /// For `link_file`: the names that must lead from the root to the directory. The sender checks
+  /// it.
+  std::vector<std::string> directory_path;
 };
 
 /// The fields to change; the others keep their values.

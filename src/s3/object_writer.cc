@@ -52,13 +52,15 @@ Task<Status> ObjectWriter::append_object(ObjectReader& reader, ContentHasher* ha
 
 Task<Status> ObjectWriter::publish_object(const ObjectMetadata& metadata,
                                           const WriteConditions& conditions,
-                                          std::function<Task<Status>()> check_path) {
+                                          std::function<Task<Status>()> check_path,
+                                          std::vector<std::string> directory_path) {
   CO_RETURN_IF_ERROR(co_await wait_for_writes(0));
   const std::string annotation = encode(metadata).bytes;
   FileSystem& file_system = context_->file_system;
   co_return co_await replace_entry(
       file_system, entry_, conditions, [&](EntryCondition condition) -> Task<Status> {
         if (check_path) CO_RETURN_IF_ERROR(co_await check_path());
+        condition.directory_path = directory_path;
         co_return co_await file_system.link_file(handle_.get(), entry_.directory, entry_.name,
                                                  annotation, condition);
       });

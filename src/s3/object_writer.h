@@ -36,9 +36,11 @@ class ObjectWriter {
 
   /// Makes the entry refer to the data and `metadata`, atomically and if `conditions` hold. Fails
   /// with ENOENT if the entry's directory has been removed. `check_path`, if set, must succeed
-  /// before each attempt, and no file that has got the name since then is replaced.
+  /// before each attempt, and no file that has got the name since then is replaced. See
+  /// `EntryCondition` for `directory_path`.
   Task<Status> publish_object(const ObjectMetadata& metadata, const WriteConditions& conditions,
-                              std::function<Task<Status>()> check_path = {});
+                              std::function<Task<Status>()> check_path = {},
+                              std::vector<std::string> directory_path = {});
 
  private:
   /// Writes in flight share it, since they may outlive the writer.

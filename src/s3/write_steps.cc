@@ -28,7 +28,12 @@ Task<Status> finish_object(Call& call, ObjectWriter& writer, const ObjectMetadat
   CO_ASSIGN_OR_RETURN(const WriteConditions conditions, parse_write_conditions(call.headers));
   CO_RETURN_IF_ERROR(co_await find_bucket(call.context.file_system, call.target.bucket));
   const auto check_path = [&] { return check_key_entry(call, writer.get_entry()); };
-  const Status status = co_await writer.publish_object(metadata, conditions, check_path);
+  std::vector<std::string> directory_path{call.target.bucket};
+  for (const std::string_view name : split_text(call.target.key, '/'))
+    directory_path.emplace_back(name);
+  directory_path.pop_back();
+  const Status status =
+      co_await writer.publish_object(metadata, conditions, check_path, std::move(directory_path));
   if (!status) co_return status.get_code() == ENOENT ? make_moved_directory_error() : status;
   co_return co_await check_path();
 }

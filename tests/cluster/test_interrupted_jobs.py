@@ -176,9 +176,7 @@ def check_interrupted_job(night, log, fault, exit_code):
     if is_verified or exit_code == 0:
         assert log.read_values("finished")
         night.check_completion()
-    if exit_code == 0 and not is_verified:  # The signal has preceded the exit of COMMAND.
-        assert signal.SIGTERM in fault.signals
-        assert "termination signal" in read_unfinished_cause(night.report)
+    assert is_verified or exit_code != 0
     if not log.read_values("finished"):
         assert read_unfinished_cause(night.report)
     if not fault.kills_daemons():

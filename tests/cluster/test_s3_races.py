@@ -82,7 +82,7 @@ def test_put_beside_deletion_of_its_parent_is_no_internal_error(s3_clients, buck
 
 
 @pytest.mark.parametrize("outcome", ["acknowledged", pytest.param("any", marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a failed PUT can leave its file there"))])
+    strict=False, raises=AssertionError, reason="a stalled PUT can leave its file there"))])
 def test_put_creates_no_file_in_moved_directory(shared_store, s3_clients, bucket, outcome):
     directory = shared_store.mounts[1] / bucket
     for index in range(500):

@@ -73,6 +73,25 @@ TEST_F(UnnamedFilesTest, IsFreedWhenItsNodeCrashes) {
   EXPECT_TRUE(is_freed_soon(opened.attributes.id));
 }
 
+TEST_F(UnnamedFilesTest, MoveOfTheDirectoryWaitsForTheLinkOrCancelsIt) {
+  const TestFile directory = cluster.add_directory();
+  const EntryCondition condition{.directory_path = {directory.name.name}};
+  const EntryName name = cluster.make_name(kOtherShard, directory.id);
+  const OpenedFile first = write_unnamed_file(name, "first");
+  const OpenedFile second = write_unnamed_file(name, "second");
+  cluster.filter_requests<LinkFile>(kClient, FrameAction::kHold);
+  const Future<Empty> link = link_file(first, name, condition);
+  cluster.run_briefly();
+  const Future<Empty> move = observer.rename_entry(directory.name, cluster.make_name());
+  cluster.run_for(1s);
+  EXPECT_FALSE(move.is_ready());
+  cluster.release_frames();
+  link.get();
+  move.get();
+  EXPECT_EQ(link_file(second, name, condition).get_code(), ECANCELED);
+  EXPECT_EQ(observer.load_file(name).get(), "first");
+}
+
 TEST_F(UnnamedFilesTest, ConditionalLinkSucceedsOnceAcrossAFailover) {
   const EntryName name = cluster.make_name();
   const OpenedFile opened = write_unnamed_file(name, large_contents);
