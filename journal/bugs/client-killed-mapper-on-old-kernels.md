@@ -7,6 +7,10 @@ State: open
   runs on Linux 6.1, 8 of 10 on 6.12. Conversely, a file that was unmapped just before the kill can be partial.
 - **Cause:** Neither an exit nor `munmap` waits for the writeback there, so /proc is read after the process has been
   reaped or killed.
-- **Fix:** None yet.
-- **Test:** None yet.
+- **Fix:** None. [A pidfd](client-killed-mapper-is-reaped-early.md) keeps the exit status only from Linux 6.15.
+- **Test:** `tests/cluster/test_old_kernels.py::test_killed_mapper_is_detected_on_an_old_kernel`, an expected
+  failure.
 - **Cost:** None.
+- **Failed attempts:** Reasoned and rejected: counting a reaped mapper as killed would fail programs that exit
+  normally with a mapping. A hidden descriptor in the preload library would drop the process's `fcntl` locks when it
+  is closed.

@@ -23,22 +23,22 @@
 namespace mayfly {
 namespace {
 
-/// Bounds the cost of a close.
-constexpr size_t kMaxEntryCount = 1024;
+/// Of descriptors and processes together. It bounds the cost of a close.
+constexpr size_t kMaxEntryCount = 256;
 /// In the directory /proc, the offset of a process exceeds its id by at least this.
 constexpr off_t kFirstProcessOffset = 256;
 
 /// Returns the numeric names of `path`, which ascend, from `offset` on and up to `max_number`.
-/// Fails with E2BIG if they are too many.
-Result<std::vector<int>> list_numbers(const std::string& path, off_t offset = 0,
+/// Subtracts their count from `budget`, and fails with E2BIG if that is too small.
+Result<std::vector<int>> list_numbers(const std::string& path, size_t& budget, off_t offset = 0,
                                       int max_number = INT_MAX) {
   const long directory = ::syscall(SYS_openat, AT_FDCWD, path.c_str(), O_DIRECTORY);
   if (directory < 0) return Error{errno};
   const absl::Cleanup closer = [&] { ::syscall(SYS_close, directory); };
   if (offset != 0 && ::syscall(SYS_lseek, directory, offset, SEEK_SET) < 0) return Error{errno};
   std::vector<int> numbers;
-  alignas(dirent64) std::array<char, 8 * kKiB> buffer = {};
-  while (numbers.size() <= kMaxEntryCount) {
+  alignas(dirent64) std::array<char, 2 * kKiB> buffer = {};
+  while (true) {
     const long length = ::syscall(SYS_getdents64, directory, buffer.data(), buffer.size());
     if (length < 0) return Error{errno};
     if (length == 0) return numbers;
@@ -48,10 +48,11 @@ Result<std::vector<int>> list_numbers(const std::string& path, off_t offset = 0,
       int number = 0;
       if (!absl::SimpleAtoi(entry->d_name, &number)) continue;
       if (number > max_number) return numbers;
+      if (budget == 0) return Error{E2BIG};
+      --budget;
       numbers.push_back(number);
     }
   }
-  return Error{E2BIG};
 }
 
 /// Returns the number after `label` in the text of /proc/PID/status, or -1.
@@ -66,8 +67,10 @@ bool has_ended(pid_t process) {
   return find_status_field(read_thread_file(process, "status"), "\nVmSize:") < 0;
 }
 
-FileHolder find_descriptor(const HolderSearch& search, pid_t thread) {
-  const Result<std::vector<int>> descriptors = list_numbers(fmt::format("/proc/{}/fd", thread));
+FileHolder find_descriptor(const HolderSearch& search, pid_t thread, size_t& budget) {
+  const Result<std::vector<int>> descriptors =
+      list_numbers(fmt::format("/proc/{}/fd", thread), budget);
+  if (descriptors.get_code() == E2BIG) return FileHolder::kUnknown;
   if (!descriptors) return has_ended(thread) ? FileHolder::kNone : FileHolder::kUnknown;
   for (const int descriptor : *descriptors) {
     const std::string path = fmt::format("/proc/{}/fd/{}", thread, descriptor);
@@ -86,8 +89,8 @@ FileHolder find_descriptor(const HolderSearch& search, pid_t thread) {
   return FileHolder::kNone;
 }
 
-FileHolder search_process(const HolderSearch& search, pid_t thread) {
-  const FileHolder holder = find_descriptor(search, thread);
+FileHolder search_process(const HolderSearch& search, pid_t thread, size_t& budget) {
+  const FileHolder holder = find_descriptor(search, thread, budget);
   if (holder != FileHolder::kNone || !search.is_mappable) return holder;
   const std::string maps = read_thread_file(thread, "maps");
   if (maps.empty()) return has_ended(thread) ? FileHolder::kNone : FileHolder::kUnknown;
@@ -97,23 +100,23 @@ FileHolder search_process(const HolderSearch& search, pid_t thread) {
 
 /// Returns the processes whose ids were allocated after `first_id` and up to `last_id`, in that
 /// order.
-Result<std::vector<int>> list_processes(pid_t first_id, pid_t last_id) {
+Result<std::vector<int>> list_processes(pid_t first_id, pid_t last_id, size_t& budget) {
   if (first_id <= last_id) {
     ASSIGN_OR_RETURN(std::vector<int> processes,
-                     list_numbers("/proc", kFirstProcessOffset + first_id, last_id));
+                     list_numbers("/proc", budget, kFirstProcessOffset + first_id, last_id));
     std::erase_if(processes, [&](pid_t process) { return process <= first_id; });
     return processes;
   }
-  ASSIGN_OR_RETURN(std::vector<int> processes, list_processes(first_id, INT_MAX));
-  ASSIGN_OR_RETURN(const std::vector<int> wrapped, list_processes(0, last_id));
+  ASSIGN_OR_RETURN(std::vector<int> processes, list_processes(first_id, INT_MAX, budget));
+  ASSIGN_OR_RETURN(const std::vector<int> wrapped, list_processes(0, last_id, budget));
   processes.insert(processes.end(), wrapped.begin(), wrapped.end());
   return processes;
 }
 
 /// Only a process that has started since the open can have inherited the handle.
-FileHolder search_new_processes(const HolderSearch& search, pid_t last_process_id) {
+FileHolder search_new_processes(const HolderSearch& search, pid_t last_process_id, size_t& budget) {
   const Result<std::vector<int>> candidates =
-      list_processes(search.last_process_id, last_process_id);
+      list_processes(search.last_process_id, last_process_id, budget);
   if (!candidates) return FileHolder::kUnknown;
   std::vector<pid_t> parents = search.processes;
   std::vector<pid_t> groups(parents.size());
@@ -127,7 +130,7 @@ FileHolder search_new_processes(const HolderSearch& search, pid_t last_process_i
     if (std::ranges::count(groups, group) == 0 && std::ranges::count(parents, get_parent()) == 0)
       continue;
     parents.push_back(process);
-    const FileHolder holder = search_process(search, process);
+    const FileHolder holder = search_process(search, process, budget);
     if (holder != FileHolder::kNone) return holder;
   }
   return FileHolder::kNone;
@@ -147,15 +150,18 @@ pid_t read_last_process_id() {
 }
 
 FileHolder find_file_holder(const HolderSearch& search) {
+  size_t budget = kMaxEntryCount;
   for (const pid_t process : search.processes) {
     const pid_t thread = process == search.processes.front() ? search.caller : process;
-    const FileHolder holder = thread == 0 ? FileHolder::kNone : search_process(search, thread);
+    const FileHolder holder =
+        thread == 0 ? FileHolder::kNone : search_process(search, thread, budget);
     if (holder != FileHolder::kNone) return holder;
   }
   const pid_t last_process_id = read_last_process_id();
   if (last_process_id == 0 || search.last_process_id == 0) return FileHolder::kUnknown;
-  return last_process_id == search.last_process_id ? FileHolder::kNone
-                                                   : search_new_processes(search, last_process_id);
+  return last_process_id == search.last_process_id
+             ? FileHolder::kNone
+             : search_new_processes(search, last_process_id, budget);
 }
 
 }  // namespace mayfly

@@ -23,7 +23,7 @@ Task<> WriterProcesses::add_handle(KernelFile file, pid_t thread) {
   handle.opener = co_await probe_.get_process_id(thread);
   co_await RunUnlocked([&] { handle.last_process_id = read_last_process_id(); });
   // Its data may be in a buffer when it dies.
-  handle.writers[handle.opener] = {.is_open = false, .is_synced = true};
+  handle.writers[handle.opener] = {.is_open = false, .is_synced = true, .has_written = false};
   handles_[file.handle] = std::move(handle);
   file_handles_.emplace(file.id, file.handle);
 }
@@ -59,7 +59,7 @@ void WriterProcesses::record_write_of_opener(FileHandle handle) { add_writer(han
 void WriterProcesses::record_writeback(FileId file, FileHandle handle) {
   record_write_of_opener(handle);
   for (Handle* const other : get_handles(file)) {
-    if (other->is_mappable) other->has_writeback = other->has_unsynced_writeback = true;
+    if (other->is_mappable) other->has_unsynced_writeback = true;
   }
 }
 
@@ -72,14 +72,16 @@ void WriterProcesses::record_sync(FileId file) {
 
 auto WriterProcesses::record_flush(Handle& handle, pid_t process, ThreadState state) -> Flush {
   const auto writer = handle.writers.find(process);
-  // A process that has inherited the handle may have stored into a mapping.
-  bool is_writer = is_killed(state) && (handle.has_unsynced_writeback ||
-                                        (handle.has_writeback && state == ThreadState::kCrashed));
+  handle.has_opener_closed |= process == handle.opener;
+  // Any holder may have stored into a mapping. But pools terminate their idle workers.
+  bool is_writer = handle.has_unsynced_writeback && state == ThreadState::kCrashed;
   bool is_synced = !handle.has_unsynced_writeback;
   if (writer != handle.writers.end()) {
     is_writer = true;
     is_synced &= writer->second.is_synced;
     writer->second.is_open = false;
+    if (state == ThreadState::kTerminated && is_synced && !writer->second.has_written)
+      state = ThreadState::kExited;
     if (state >= ThreadState::kExited) handle.writers.erase(writer);
   }
   if (!is_writer) {
@@ -111,6 +113,7 @@ auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Fl
   Flush flush = record_flush(*find_handle(handle), process, state);
   const bool is_running = state == ThreadState::kRunning;
   const bool may_keep_mapping = is_running && find_handle(handle)->is_mappable;
+  if (!find_handle(handle)->has_opener_closed) co_return flush;
   // Two processes in `execve` would wait for each other.
   if (state == ThreadState::kExecuting || (flush.cause != FlushCause::kClose && !may_keep_mapping))
     co_return flush;

@@ -68,6 +68,7 @@ class WriterProcesses {
   struct Writer {
     bool is_open = true;     ///< Until the process's next FLUSH.
     bool is_synced = false;  ///< An fsync has followed its modifications.
+    bool has_written = true;
   };
 
   struct Handle {
@@ -77,9 +78,9 @@ class WriterProcesses {
     pid_t last_process_id = 0;  ///< See `HolderSearch`.
     absl::flat_hash_map<pid_t, Writer> writers;
     absl::flat_hash_map<pid_t, std::shared_ptr<const MapperProbe>> mappers;
-    bool is_unwritten = false;   ///< The open emptied the file, and no write or fsync has followed.
-    bool has_writeback = false;  ///< Of the file, since the open.
-    bool has_unsynced_writeback = false;
+    bool is_unwritten = false;  ///< The open emptied the file, and no write or fsync has followed.
+    bool has_unsynced_writeback = false;               ///< Of the file.
+    bool has_opener_closed = false;                    ///< Any descriptor. Until then it has one.
     ThreadState holder_state = ThreadState::kUnknown;  ///< The maximum over the non-writers.
   };
 

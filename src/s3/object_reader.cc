@@ -7,6 +7,13 @@ namespace {
 
 Error make_change_error() { return {EIO, "the file was changed while it was being read"}; }
 
+/// A writer that has died after a sync changes nothing.
+bool has_active_writer(const Attributes& file) {
+  return file.has_unsynced_writes ||
+         (file.has_unclosed_writes && file.interruption != WriteInterruption::kAfterSync &&
+          file.interruption != WriteInterruption::kTerminatedAfterSync);
+}
+
 }  // namespace
 
 ObjectReader::ObjectReader(Context& context, Object object)
@@ -92,12 +99,9 @@ Task<Status> ObjectReader::check_unchanged() const {
       opened.has_writer ? &FileSystem::collect_attributes : &FileSystem::get_attributes;
   CO_ASSIGN_OR_RETURN(const Attributes current,
                       co_await (context_->file_system.*read_attributes)(opened.id));
-  const bool has_died_after_sync = current.interruption == WriteInterruption::kAfterSync ||
-                                   current.interruption == WriteInterruption::kTerminatedAfterSync;
   const bool has_idle_writer_written =
-      opened.has_writer && !opened.has_unclosed_writes &&
-      (current.has_unsynced_writes || (current.has_unclosed_writes && !has_died_after_sync) ||
-       current.sync_count != opened.sync_count);
+      opened.has_writer && !has_active_writer(opened) &&
+      (has_active_writer(current) || current.sync_count != opened.sync_count);
   if (has_idle_writer_written || current.registration_count != opened.registration_count ||
       current.truncate_count != opened.truncate_count) {
     co_return make_change_error();

@@ -85,6 +85,12 @@ def store_in_inherited_mapping():
     mapping = mmap.mmap(write(os.O_RDWR), 4)
     run_child(lambda: (mapping.write(b"x"), die()))
 
+def kill_child_beside_synced_mapping():
+    mapping = mmap.mmap(write(os.O_RDWR), 4)
+    mapping.write(b"x")
+    mapping.flush()
+    run_child(die)
+
 def resize_after_kill(resize):
     run_child(lambda: (write(), die()))
     resize(create())
@@ -147,8 +153,6 @@ PARTIAL = {
     "after_sync": write_after_sync,
     "mapping": store_in_mapping,
     "first_mapper": store_beside_later_mapper,
-    "inherited_mapping": store_in_inherited_mapping,
-    "buffered": lambda: (os.close(write()), create(), die()),
     "allocated": lambda: resize_after_kill(lambda file: os.posix_fallocate(file, 0, 8192)),
     "extended": lambda: resize_after_kill(lambda file: os.ftruncate(file, 8192)),
     "mapping_with_threads": lambda: (store_without_descriptor(), start_idle_threads(), die()),
@@ -167,6 +171,7 @@ COMPLETE = {
     "unmapped": lambda: (store_without_descriptor()(), die()),
     "mapping_at_exit": lambda: (store_without_descriptor(), os._exit(1)),
     "mapping_at_exec": lambda: (store_without_descriptor(), os.execvp("true", ["true"])),
+    "synced_mapping": kill_child_beside_synced_mapping,
     "synced_and_closed": sync_and_close,
     "synced_exit": lambda: (os.fsync(write()), os._exit(1)),
     "synced_killed_child": lambda: (os.fsync(write()), run_child(die)),
@@ -179,6 +184,11 @@ COMPLETE = {
     "truncated": lambda: (run_child(lambda: (write(), die())), os.close(create(os.O_WRONLY
                                                                                | os.O_TRUNC))),
 }
+# Such a process is not known to have written, so only its crash marks the file.
+(PARTIAL if os.environ["KILL_SIGNAL"] == "9" else COMPLETE).update({
+    "inherited_mapping": store_in_inherited_mapping,
+    "buffered": lambda: (os.close(write()), create(), die()),
+})
 os.chdir(os.environ["MAYFLY_ROOT"])
 if sys.argv[1] == "all":
     for directory, cases in [("partial", PARTIAL), ("complete", COMPLETE)]:

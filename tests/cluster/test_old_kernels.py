@@ -6,7 +6,8 @@ every `close` takes the inode lock, and before 6.16 a writeback works on a copy 
 
 import pytest
 
-from support.guest import run_pytest_in_guest
+from support.guest import run_in_guest, run_pytest_in_guest
+from support.system import BIN_DIRECTORY
 
 PAGE_CACHE_TESTS = {
     "test_posix_locks.py": ["locked_counter_in_a_mapping and whole_file"],
@@ -41,3 +42,35 @@ def test_mount_on_an_old_kernel(kernel, tests):
     selection = " or ".join(f"({name})" for names in tests.values() for name in names)
     modules = [f"tests/cluster/{module}" for module in tests]
     run_pytest_in_guest(*modules, "-k", f"not direct_reads and ({selection})", kernel=kernel)
+
+
+# Its daemon is stopped until the mapper has been reaped, as if it had no processor.
+KILLED_MAPPER = """
+import ctypes, json, os, signal, subprocess, sys
+
+nodes = json.loads(subprocess.check_output([sys.argv[1], "status", "--json"]))["nodes"]
+if os.fork() == 0:
+    descriptor = os.open(nodes[0]["mount"] + "/half", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(descriptor, 4)
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    address = libc.mmap(None, 4, 3, 1, descriptor, None)
+    os.close(descriptor)
+    ctypes.memmove(address, b"xx", 2)
+    os.kill(nodes[0]["pid"], signal.SIGSTOP)
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+os.kill(nodes[0]["pid"], signal.SIGCONT)
+"""
+
+
+def test_killed_mapper_is_detected_on_an_old_kernel(request):
+    mayfly = BIN_DIRECTORY / "mayfly"
+    result = run_in_guest([mayfly, "run", "--launcher", "local", "--interface", "lo", "--nodes", 2,
+                           "--memory", "256M", "--state-dir", "/scratch/state", "--no-preload",
+                           "--stage-out", "/", "/scratch/archive", "--", "/usr/bin/python3", "-c",
+                           KILLED_MAPPER, mayfly])
+    assert result.returncode in (0, 123), result.stdout
+    request.applymarker(pytest.mark.xfail(
+        strict=False, raises=AssertionError, reason="the exit status of a reaped process is lost"))
+    assert result.returncode == 123

@@ -115,9 +115,13 @@ def test_download_outlasts_the_death_of_an_idle_writer(start_store, node_count, 
     assert body.read() == bytes(LARGE_SIZE - 2) + b"A"
 
 
-def test_download_fails_if_a_node_with_an_idle_descriptor_writes(shared_store, s3_clients, bucket):
+@pytest.mark.parametrize("has_dead_writer", [False, True])
+def test_download_fails_if_a_node_with_an_idle_descriptor_writes(shared_store, s3_clients, bucket,
+                                                                 has_dead_writer):
     path = shared_store.mounts[0] / bucket / "k"
     write_ends(path, b"A")
+    if has_dead_writer:
+        subprocess.run(["sh", "-c", 'exec 3<> "$0"; kill -9 $$', path], timeout=60)
     with open_descriptor(path, os.O_RDWR):
         assert len(read_object(s3_clients[1], bucket, "k")) == LARGE_SIZE
         body = s3_clients[1].get_object(Bucket=bucket, Key="k")["Body"]
