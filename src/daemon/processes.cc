@@ -61,15 +61,14 @@ std::vector<pid_t> list_processes() {
   return pids;
 }
 
-std::optional<pid_t> find_child_process(pid_t parent, std::string_view name) {
-  for (const pid_t pid : list_processes()) {
+std::vector<pid_t> find_child_processes(pid_t parent, std::string_view name_prefix) {
+  std::vector<pid_t> pids = list_processes();
+  std::erase_if(pids, [&](pid_t pid) {
     const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/status", pid));
-    if (text && text->starts_with(fmt::format("Name:\t{}\n", name)) &&
-        text->find(fmt::format("\nPPid:\t{}\n", parent)) != std::string::npos) {
-      return pid;
-    }
-  }
-  return std::nullopt;
+    return !text || !text->starts_with(fmt::format("Name:\t{}", name_prefix)) ||
+           text->find(fmt::format("\nPPid:\t{}\n", parent)) == std::string::npos;
+  });
+  return pids;
 }
 
 std::string find_job_variable() {

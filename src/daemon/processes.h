@@ -6,7 +6,6 @@
 #include <sys/types.h>
 
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,8 +13,8 @@ namespace mayfly {
 
 std::vector<pid_t> list_processes();
 
-/// Returns a child of `parent` whose process name is `name`.
-std::optional<pid_t> find_child_process(pid_t parent, std::string_view name);
+/// Returns the children of `parent` whose process names begin with `name_prefix`.
+std::vector<pid_t> find_child_processes(pid_t parent, std::string_view name_prefix = {});
 
 /// Returns NAME=VALUE of the variable that identifies this process's batch job, or an empty string.
 std::string find_job_variable();

@@ -135,8 +135,10 @@ class MonitorProcess {
     SpawnedProcess& launcher = launchers_.front();
     if (options_.launcher == Launcher::kSlurm) {
       end_srun(launcher.get_pid(), [&] { return launcher.has_exited(); });
-    } else if (const std::optional<pid_t> srun = find_child_process(launcher.get_pid(), "srun")) {
-      end_srun(*srun, [&] { return ::kill(*srun, 0) != 0; });
+      return;
+    }
+    for (const pid_t srun : find_child_processes(launcher.get_pid(), "srun")) {
+      end_srun(srun, [&] { return ::kill(srun, 0) != 0; });
     }
   }
 

@@ -4,8 +4,11 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "daemon/launcher_loss.h"
 #include "daemon/mount_block.h"
+#include "daemon/processes.h"
 
 namespace mayfly {
 namespace {
@@ -35,12 +38,23 @@ Status hold_step(const CommandLine& command) {
   if (get_variable("SLURM_STEP_ID").empty()) execute_program(command);  // Started by ssh.
   ::setenv(kHeldStepVariable, "1", 1);
   const TerminationSignals signals;
+  const BlockedSignals child_exits({SIGCHLD});
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   ASSIGN_OR_RETURN(const SpawnedProcess daemon, SpawnedProcess::start(command));
   int daemon_status = 0;
-  for (int status = 0; const pid_t pid = TEMP_FAILURE_RETRY(::wait(&status));) {
+  for (bool is_terminated = false;;) {
+    int status = 0;
+    const pid_t pid = ::waitpid(-1, &status, WNOHANG);
     if (pid < 0) break;
     if (pid == daemon.get_pid()) daemon_status = status;
+    if (pid > 0) continue;
+    // With proctrack/cgroup, Slurm signals only its tasks. An exit may have added children.
+    if (is_terminated) {
+      for (const pid_t child : find_child_processes(::getpid())) ::kill(child, SIGTERM);
+    }
+    wait_for_input({signals.get_descriptor(), child_exits.get_descriptor()});
+    child_exits.take_signal();
+    is_terminated |= signals.take_signal() != 0;
   }
   if (daemon_status == 0) return {};
   return make_error(ECHILD, "{} ended with the wait status {}", command.front(), daemon_status);

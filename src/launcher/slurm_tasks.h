@@ -15,8 +15,9 @@ inline constexpr const char* kSlurmTaskSubcommand = "slurm-task";
 inline constexpr const char* kBlockMountTask = "block-mount";
 inline constexpr const char* kMountBlockConfirmation = "mayfly: the mount path is guarded";
 
-/// `hold-step COMMAND...`: runs Open MPI's daemon, and outlives all its descendants. Slurm kills
-/// the processes of a step once its tasks have exited, which that daemon does at SIGTERM.
+/// `hold-step COMMAND...`: runs Open MPI's daemon, outlives all its descendants, and passes
+/// termination signals on to those that it has adopted. Slurm kills the processes of a step once
+/// its tasks have exited, which that daemon does at SIGTERM.
 inline constexpr const char* kHoldStepTask = "hold-step";
 
 /// `words` begin with the task's name.

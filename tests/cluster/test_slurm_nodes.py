@@ -151,3 +151,12 @@ def test_mpi_launcher_leaves_the_cores_to_the_steps_of_workers(start_slurm):
           srun --immediate=30 --ntasks 12 sh -c 'touch $MAYFLY_ROOT/$SLURM_PROCID'""")
     assert job.wait_for_end() == "COMPLETED"
     wait_until(lambda: not slurm.find_leftovers(), 60)
+
+
+@pytest.mark.skipif(not FREEZER_DIRECTORY.is_dir(), reason="needs the freezer of cgroup v1")
+def test_store_of_the_mpi_launcher_removes_itself_at_the_end_of_the_job(start_slurm):
+    slurm = start_slurm(3, KillWait=60, ProctrackType="proctrack/cgroup")
+    job = slurm.submit_job("--nodes=3", script="""
+        mayfly up --launcher mpi --interface eth0 --memory 128M --disk 0 --grace-period 1s""")
+    assert job.wait_for_end() == "COMPLETED"
+    wait_until(lambda: not slurm.find_leftovers(), 60)
