@@ -16,3 +16,6 @@ State: fixed
 - **Failed attempts:** Blocking only by the excluded daemon missed ranks that never started, and COMMAND did not
   wait for it. Its first version also kept the rank from joining later. Not built: refusing every task on such a
   node would break those that use only S3.
+  The first blocking step asked for `SLURM_JOB_NUM_NODES` nodes, and so never started in a job that had lost one;
+  an independent tester (a model) found that
+  (`test_node_beyond_the_store_is_blocked_in_a_job_that_has_lost_another`).

@@ -2,7 +2,6 @@
 
 #include <sys/resource.h>
 
-#include <algorithm>
 #include <csignal>
 #include <set>
 
@@ -24,6 +23,7 @@
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 #include "preload/worker_variables.h"
+#include "staging/paths.h"
 
 namespace mayfly {
 namespace {
@@ -165,10 +165,9 @@ class Job {
     ::setenv("MAYFLY_ROOT", store_.get_nearest_node().mount.c_str(), 1);
     ::setenv("MAYFLY_MOUNTS", fmt::format("{}", fmt::join(mounts, ":")).c_str(), 1);
     ::setenv("MAYFLY_STATE_DIR", arguments_.get_state_directory().c_str(), 1);
-    if (std::ranges::any_of(store_.nodes, &NodeDescription::is_excluded) ||
-        count_nodes_of_larger_job(store_, arguments_.launch.launcher) != 0) {
-      ::setenv(preload::kPartialStoreVariable, find_job_variable().c_str(), 1);
-    }
+    ::setenv(preload::kCheckedRootVariable, store_.get_nearest_node().mount.c_str(), 1);
+    ::setenv(preload::kCheckedJobVariable, find_job_variable().c_str(), 1);
+    ::setenv(preload::kLaunchingHostVariable, get_local_host_name().c_str(), 1);
     enable_srun_wrapper(arguments_.get_state_directory());
     if (const Status status = arguments_.disables_preload ? Status() : enable_preload(); !status) {
       report_error({ENOENT, status.get_error().to_string() + "; COMMAND uses FUSE alone"}, 0);

@@ -104,6 +104,36 @@ Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop
                        words[0] == "RUNNING"};
 }
 
+uint32_t get_initial_node_count() {
+  uint32_t node_count = 0;
+  const bool is_known = !get_variable("SLURM_JOB_ID").empty() &&
+                        absl::SimpleAtoi(get_variable("SLURM_JOB_NUM_NODES"), &node_count);
+  return is_known ? node_count : 0;
+}
+
+uint32_t query_node_count() {
+  const Result<std::string> text =
+      run_client({"squeue", "--noheader", "--jobs=" + find_slurm_job().id, "--format=%D"},
+                 kConfigurationTimeout);
+  uint32_t node_count = 0;
+  return text && absl::SimpleAtoi(*text, &node_count) ? node_count : get_initial_node_count();
+}
+
+std::set<std::string> find_failed_launch_nodes(std::string_view output) {
+  // "srun: error: Task launch for StepId=1.0 failed on node node3: Communication connection
+  // failure"
+  constexpr std::string_view kNodePrefix = " failed on node ";
+  std::set<std::string> nodes;
+  for (const std::string& line :
+       std::vector<std::string>(absl::StrSplit(std::string(output), '\n'))) {
+    const size_t index = line.find(kNodePrefix, line.find("Task launch for "));
+    if (index == std::string::npos) continue;
+    const size_t start = index + kNodePrefix.size();
+    nodes.insert(line.substr(start, line.find(':', start) - start));
+  }
+  return nodes;
+}
+
 bool is_owner_node_removed(const SlurmJob& job) {
   if (job.id.empty() || job.owner_node.empty()) return false;
   CommandLine command = {"squeue", "--noheader", "--jobs=" + job.id, "--format=%i",

@@ -3,6 +3,7 @@
 // Calls of Slurm's command-line clients. Each blocks for a few seconds at most.
 
 #include <optional>
+#include <set>
 #include <stop_token>
 
 #include "base/result.h"
@@ -27,6 +28,16 @@ struct SlurmJobState {
 };
 
 Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop_token& stop);
+
+/// Returns the number of nodes with which this process's job began, or 0 outside a job.
+uint32_t get_initial_node_count();
+
+/// Returns the number of nodes that this process's job still has. If Slurm does not answer, it
+/// returns `get_initial_node_count`.
+uint32_t query_node_count();
+
+/// Returns the nodes on which srun's `output` says that it could not launch its tasks.
+std::set<std::string> find_failed_launch_nodes(std::string_view output);
 
 /// Returns true only if Slurm knows the job, and `job.owner_node` is no longer one of its nodes.
 bool is_owner_node_removed(const SlurmJob& job);

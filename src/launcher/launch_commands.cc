@@ -64,16 +64,19 @@ CommandLine make_daemon_command(const ClusterSettings& settings, const std::stri
   return command;
 }
 
-CommandLine make_srun_command(uint32_t node_count) {
+CommandLine make_srun_command(const StepNodes& nodes) {
   CommandLine command = {"srun",       "--job-name=mayfly", "--ntasks-per-node=1",
                          "--mpi=none", "--input=none",      "--export=ALL"};
   // The step outlives any of its tasks and nodes.
   append_words(command, {"--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
   // It shares all the job's cores and memory with the workers' steps, and blocks none of them.
   append_words(command, {"--overlap", "--whole", "--mem=0", "--cpu-bind=none"});
-  if (node_count != 0) {
+  if (nodes.count != 0) {
     append_words(command,
-                 {fmt::format("--nodes={}", node_count), fmt::format("--ntasks={}", node_count)});
+                 {fmt::format("--nodes={}", nodes.count), fmt::format("--ntasks={}", nodes.count)});
+  }
+  if (!nodes.excluded_names.empty()) {
+    command.push_back(fmt::format("--exclude={}", fmt::join(nodes.excluded_names, ",")));
   }
   return command;
 }
@@ -137,7 +140,8 @@ Launcher detect_launcher(const VariableLookup& get_value) {
 
 std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
                                               const std::string& executable,
-                                              const Address& launch_monitor) {
+                                              const Address& launch_monitor,
+                                              const std::optional<StepNodes>& step_nodes) {
   const uint32_t node_count = options.settings.node_count;
   const CommandLine daemon = make_daemon_command(options.settings, executable, launch_monitor);
   if (options.launcher == Launcher::kLocal) {
@@ -147,8 +151,9 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
     }
     return commands;
   }
-  CommandLine command = options.launcher == Launcher::kSlurm ? make_srun_command(node_count)
-                                                             : make_mpirun_command(node_count);
+  CommandLine command = options.launcher == Launcher::kSlurm
+                            ? make_srun_command(step_nodes.value_or(StepNodes{node_count}))
+                            : make_mpirun_command(node_count);
   append_words(command, options.launcher_arguments);
   append_words(command, daemon);
   // Slurm ends all processes of a step, so detaching would gain nothing there.
@@ -157,8 +162,8 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
 }
 
 CommandLine make_block_command(const ClusterSettings& settings, const std::string& executable,
-                               uint32_t job_node_count, const NodeDescription& node) {
-  CommandLine command = make_srun_command(job_node_count);
+                               const StepNodes& step_nodes, const NodeDescription& node) {
+  CommandLine command = make_srun_command(step_nodes);
   append_words(command, {executable, kSlurmTaskSubcommand, kBlockMountTask,
                          settings.state_directory, node.mount, node.supervisor.to_string()});
   return command;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "daemon/control_messages.h"
 #include "daemon/options.h"
@@ -16,6 +17,12 @@ using VariableLookup = std::function<std::string(const char* name)>;
 /// Implements `--launcher auto`.
 Launcher detect_launcher(const VariableLookup& get_value);
 
+/// Where an srun step runs one task each.
+struct StepNodes {
+  uint32_t count = 0;  ///< 0 leaves it to srun.
+  std::set<std::string> excluded_names;
+};
+
 struct LaunchOptions {
   Launcher launcher = Launcher::kLocal;
   ClusterSettings settings;
@@ -23,15 +30,15 @@ struct LaunchOptions {
 };
 
 /// Returns the commands that start `executable` as the daemons: one for each rank with the local
-/// launcher, and otherwise one for all.
+/// launcher, and otherwise one for all. `step_nodes` replaces the node count for srun.
 std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
                                               const std::string& executable,
-                                              const Address& launch_monitor);
+                                              const Address& launch_monitor,
+                                              const std::optional<StepNodes>& step_nodes = {});
 
-/// Returns the command that runs `kBlockMountTask` on all `job_node_count` nodes of the Slurm job.
-/// It blocks the mount path of `node`.
+/// Returns the command that runs `kBlockMountTask` for the mount path of `node`.
 CommandLine make_block_command(const ClusterSettings& settings, const std::string& executable,
-                               uint32_t job_node_count, const NodeDescription& node);
+                               const StepNodes& step_nodes, const NodeDescription& node);
 
 /// Starts one of these commands, without Slurm's variables for the workers' tasks.
 Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_descriptor);

@@ -37,7 +37,7 @@ constexpr Duration kExitReportInterval = 5s;
 /// Searches are counted, so that a suspension of the job does not end the wait.
 constexpr int kMaxUnansweredSearchCount = 10;
 constexpr size_t kMaxQuotedLogBytes = 2000;
-constexpr size_t kMaxBlockOutputBytes = kMiB;
+constexpr size_t kMaxSrunOutputBytes = kMiB;
 
 class MonitorProcess {
  public:
@@ -85,12 +85,30 @@ class MonitorProcess {
     const Secret secret = Secret::generate();
     secret.export_to_environment(kSecretVariable);
     ASSIGN_OR_RETURN(log_, state_->open_log(options_.settings.log_directory, "launcher.log"));
+    Status status = launch_daemons(secret, deadline);
+    while (status.get_code() == ECHILD && exclude_failed_nodes()) {
+      launchers_.clear();
+      status = launch_daemons(secret, deadline);
+    }
+    RETURN_IF_ERROR(status);
+    return state_->save_store(*launched_store_);
+  }
+
+  /// Fails with ECHILD if the launcher exits.
+  Status launch_daemons(const Secret& secret, TimePoint deadline) {
     log_start_offset_ = ::lseek(log_.get(), 0, SEEK_END);
     ASSIGN_OR_RETURN(Listener listener, open_monitor_listener(options_));
     const BringUpTracker tracker(std::move(listener.socket), secret, options_.settings.node_count,
                                  deadline);
     ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
-    for (const auto& command : make_launch_commands(options_, executable, listener.address)) {
+    std::optional<StepNodes> step_nodes;
+    if (may_omit_nodes()) {
+      step_nodes = find_usable_nodes();
+      // The ranks beyond the count are excluded as missing.
+      step_nodes->count = std::min(step_nodes->count, options_.settings.node_count);
+    }
+    for (const auto& command :
+         make_launch_commands(options_, executable, listener.address, step_nodes)) {
       ASSIGN_OR_RETURN(const auto launcher, start_launcher(command, log_.get()));
       launchers_.push_back(launcher);
     }
@@ -100,7 +118,30 @@ class MonitorProcess {
     if (options_.launcher != Launcher::kLocal && !find_slurm_job().id.empty()) {
       slurm_step_id_ = tracker.get_slurm_step_id();
     }
-    return state_->save_store(*launched_store_);
+    return {};
+  }
+
+  bool may_omit_nodes() const {
+    return options_.launcher == Launcher::kSlurm && options_.settings.min_node_count != 0 &&
+           get_initial_node_count() != 0;
+  }
+
+  /// A step that asks for a node that the job has lost never starts.
+  StepNodes find_usable_nodes() const {
+    const auto failed_count = std::ranges::count_if(failed_nodes_, [](const std::string& name) {
+      return !is_owner_node_removed({find_slurm_job().id, name});
+    });
+    const int64_t count = int64_t{query_node_count()} - failed_count;
+    return {static_cast<uint32_t>(std::max<int64_t>(count, 1)), failed_nodes_};
+  }
+
+  /// srun aborts its whole step if the launch fails on one node. Returns whether to try again.
+  bool exclude_failed_nodes() {
+    const size_t previous_count = failed_nodes_.size();
+    failed_nodes_.merge(
+        find_failed_launch_nodes(read_text_at(log_, log_start_offset_, kMaxSrunOutputBytes)));
+    return may_omit_nodes() && failed_nodes_.size() > previous_count &&
+           failed_nodes_.size() + options_.settings.min_node_count <= get_initial_node_count();
   }
 
   Status block_mount_path() {
@@ -112,18 +153,22 @@ class MonitorProcess {
   /// On the nodes of the Slurm job that have no daemon. A node that hangs or is dead must not fail
   /// bring-up; the preload library refuses to start workers there.
   Status block_remote_mount_paths(TimePoint deadline) {
-    const uint32_t node_count = count_nodes_of_larger_job(*launched_store_, options_.launcher);
-    if (node_count == 0) return {};
+    const auto included_count =
+        std::ranges::count_if(launched_store_->nodes, std::not_fn(&NodeDescription::is_excluded));
+    if (options_.launcher == Launcher::kLocal || included_count >= get_initial_node_count()) {
+      return {};
+    }
+    const StepNodes step_nodes = find_usable_nodes();
     ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
     const FileDescriptor output(::memfd_create("block-output", MFD_CLOEXEC));
     if (!output) return make_system_error(errno, "cannot create a file for the output of srun");
-    const CommandLine command = make_block_command(options_.settings, executable, node_count,
+    const CommandLine command = make_block_command(options_.settings, executable, step_nodes,
                                                    launched_store_->get_nearest_node());
     ASSIGN_OR_RETURN(SpawnedProcess srun, start_launcher(command, output.get()));
     const auto is_finished = [&] {
       const std::vector<std::string> parts =
-          absl::StrSplit(read_text_at(output, 0, kMaxBlockOutputBytes), kMountBlockConfirmation);
-      return parts.size() > node_count || srun.has_exited() || signals_.is_pending();
+          absl::StrSplit(read_text_at(output, 0, kMaxSrunOutputBytes), kMountBlockConfirmation);
+      return parts.size() > step_nodes.count || srun.has_exited() || signals_.is_pending();
     };
     poll_until(is_finished, (deadline - get_steady_time()) / 2);
     if (!srun.has_exited()) end_srun(srun.get_pid(), [&] { return srun.has_exited(); });
@@ -291,6 +336,7 @@ class MonitorProcess {
   FileDescriptor log_;
   off_t log_start_offset_ = 0;
   std::vector<SpawnedProcess> launchers_;
+  std::set<std::string> failed_nodes_;  ///< Those on which srun could not launch a task.
   std::optional<StoreAccess> launched_store_;
   std::string slurm_step_id_;  ///< Is set if the step runs without its srun.
   std::vector<ReservedPorts> srun_ports_;

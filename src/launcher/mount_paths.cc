@@ -1,11 +1,7 @@
 #include "launcher/mount_paths.h"
 
-#include <algorithm>
 #include <map>
 
-#include <absl/strings/numbers.h>
-
-#include "daemon/system.h"
 #include "fuse/mount_watchdog.h"
 
 namespace mayfly {
@@ -14,17 +10,6 @@ Result<FileDescriptor> block_unmounted_path(const StoreAccess& store,
                                             const CleanupList& cleanup_list) {
   if (!store.get_local_nodes().empty()) return FileDescriptor();
   return cleanup_list.block_directory(store.get_nearest_node().mount);
-}
-
-uint32_t count_nodes_of_larger_job(const StoreAccess& store, Launcher launcher) {
-  uint32_t job_node_count = 0;
-  if (launcher == Launcher::kLocal || get_variable("SLURM_JOB_ID").empty() ||
-      !absl::SimpleAtoi(get_variable("SLURM_JOB_NUM_NODES"), &job_node_count)) {
-    return 0;
-  }
-  const auto included_count =
-      std::ranges::count_if(store.nodes, std::not_fn(&NodeDescription::is_excluded));
-  return included_count < job_node_count ? job_node_count : 0;
 }
 
 /// A host that stands for several of the scheduler's nodes may show each only its own mount.

@@ -3,7 +3,6 @@
 // While a store runs, the path that its applications are given must lead to it or to an error.
 
 #include "daemon/state_directory.h"
-#include "launcher/launch_commands.h"
 
 namespace mayfly {
 
@@ -11,9 +10,6 @@ namespace mayfly {
 /// the result is closed and `cleanup_list` is removed. The caller must have no threads.
 Result<FileDescriptor> block_unmounted_path(const StoreAccess& store,
                                             const CleanupList& cleanup_list);
-
-/// Returns the number of the Slurm job's nodes if `store` has fewer, and otherwise 0.
-uint32_t count_nodes_of_larger_job(const StoreAccess& store, Launcher launcher);
 
 /// Fails if this process cannot see the mount of the nearest node on this host.
 Status check_mount_visibility(const StoreAccess& store);

@@ -1,14 +1,14 @@
 // What a worker needs before its first instruction, and no daemon can do for it in time.
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/statfs.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -34,8 +34,8 @@ void raise_own_oom_score() {
 }
 
 /// A job that COMMAND submits inherits the variables, but has nothing to do with this store.
-bool is_in_partial_store_job() {
-  const char* const value = std::getenv(kPartialStoreVariable);
+bool is_in_checked_job() {
+  const char* const value = std::getenv(kCheckedJobVariable);
   if (value == nullptr) return false;
   const char* const separator = std::strchr(value, '=');
   if (separator == nullptr) return true;
@@ -47,48 +47,58 @@ bool is_in_partial_store_job() {
   return true;
 }
 
-/// Spares such a host the call to its mount, which may wait.
-bool is_host_of_store(std::string_view host_name) {
-  for (const char* host = std::getenv("MAYFLY_HOSTS"); host != nullptr;) {
-    const size_t length = std::strcspn(host, ",");
-    if (std::string_view(host, length) == host_name) return true;
-    host = host[length] == ',' ? host + length + 1 : nullptr;
-  }
-  return false;
+/// Returns the device of `path`, or 0 after an error. Sends no request to a FUSE mount.
+uint64_t get_device(const char* path) {
+  struct statx status = {};
+  if (call_kernel(SYS_statx, AT_FDCWD, path, AT_STATX_DONT_SYNC, 0, &status) != 0) return 0;
+  return uint64_t{status.stx_dev_major} << 32 | status.stx_dev_minor;
 }
 
-/// Returns whether `mkdir -p` below `root` would create a directory outside a FUSE mount at `root`.
+/// Returns false if `path` has no parent.
+bool remove_last_component(char* path) {
+  char* const separator = std::strrchr(path, '/');
+  if (separator == nullptr || path[1] == '\0') return false;
+  separator[separator == path ? 1 : 0] = '\0';
+  return true;
+}
+
+/// Returns whether `mkdir -p` below `root` would succeed although `root` is no mount point.
 bool is_local_and_writable(const char* root) {
-  struct statfs status = {};
-  if (::statfs(root, &status) == 0 && status.f_type == FUSE_SUPER_MAGIC) return false;
   std::array<char, PATH_MAX> path{};
   std::strncpy(path.data(), root, path.size() - 1);
+  if (!remove_last_component(path.data())) return false;
+  if (const uint64_t device = get_device(root); device != 0) {
+    return device == get_device(path.data()) && ::access(root, W_OK | X_OK) == 0;
+  }
+  if (errno != ENOENT) return false;
   while (::access(path.data(), W_OK | X_OK) != 0) {
-    char* const separator = std::strrchr(path.data(), '/');
-    if (errno != ENOENT || separator == nullptr) return false;
-    separator[separator == path.data() ? 1 : 0] = '\0';
+    if (errno != ENOENT || !remove_last_component(path.data())) return false;
   }
   return true;
 }
 
+/// The host may have had no daemon, or have rebooted since.
 void exit_without_mount(const char* root) {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   ::gethostname(host_name.data(), HOST_NAME_MAX);
-  if (is_host_of_store(host_name.data()) || !is_local_and_writable(root)) return;
+  const char* const launching_host = std::getenv(kLaunchingHostVariable);
+  if (launching_host == nullptr || std::strcmp(launching_host, host_name.data()) == 0 ||
+      !is_in_checked_job() || !is_local_and_writable(root)) {
+    return;
+  }
   ::dprintf(STDERR_FILENO,
-            "mayfly: %s is not started on %s, where MAYFLY_ROOT %s leads to the local disk; start "
-            "workers on MAYFLY_HOSTS, or unset %s\n",
-            program_invocation_short_name, host_name.data(), root, kPartialStoreVariable);
+            "mayfly: %s is not started on %s, where MAYFLY_ROOT %s leads to the local disk; unset "
+            "%s if it does not use that path\n",
+            program_invocation_short_name, host_name.data(), root, kCheckedRootVariable);
   ::_exit(kExitNoMount);
 }
 
 [[gnu::constructor]] void prepare_worker() {
-  const char* const root = std::getenv("MAYFLY_ROOT");
-  // A daemon may join the store from such a host.
-  if (root == nullptr || std::string_view(program_invocation_short_name) == "mayfly") return;
+  // A daemon may join the store from a host without a mount.
+  if (std::string_view(program_invocation_short_name) == "mayfly") return;
   const int saved_errno = errno;
-  raise_own_oom_score();
-  if (is_in_partial_store_job()) exit_without_mount(root);
+  if (std::getenv("MAYFLY_ROOT") != nullptr) raise_own_oom_score();
+  if (const char* const root = std::getenv(kCheckedRootVariable)) exit_without_mount(root);
   errno = saved_errno;
 }
 

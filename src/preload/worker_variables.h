@@ -1,10 +1,15 @@
 #pragma once
 
+// The variables with which `mayfly run` has the preload library check that a worker's host has the
+// mount. Their prefix makes mpirun pass them on without -x.
+
 namespace mayfly::preload {
 
-/// `mayfly run` sets it if a host of the job may have neither a mount nor a blocked mount path. Its
-/// value is NAME=VALUE of the variable that identifies the batch job, or empty outside one. Its
-/// prefix makes mpirun pass it on without -x.
-inline constexpr const char* kPartialStoreVariable = "OMPI_MAYFLY_PARTIAL_STORE";
+/// The mount path. Nothing is checked without it.
+inline constexpr const char* kCheckedRootVariable = "OMPI_MAYFLY_CHECKED_ROOT";
+/// NAME=VALUE of the variable that identifies the batch job, or empty outside one.
+inline constexpr const char* kCheckedJobVariable = "OMPI_MAYFLY_CHECKED_JOB";
+/// The host of `mayfly run`, which is exempt: processes there may outlive the store.
+inline constexpr const char* kLaunchingHostVariable = "OMPI_MAYFLY_LAUNCHING_HOST";
 
 }  // namespace mayfly::preload

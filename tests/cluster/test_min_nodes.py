@@ -144,6 +144,46 @@ def test_consecutive_stores_of_a_slurm_job_each_block_the_other_node(start_slurm
     assert_nothing_left_in_slurm(slurm)
 
 
+def submit_job_that_loses_node3(slurm, options, is_noticed):
+    job = slurm.submit_job("--nodes=4", "--no-kill", script=f"""
+        echo started; until [ -e proceed ]; do sleep 0.1; done
+        exec mayfly run --interface eth0 --memory 128M --disk 0 --no-preload {options} -- \\
+          {WORKER_ON_NODE2}""")
+    job.wait_for_output("started")
+    slurm.power_off_node("node3")
+    if is_noticed:
+        slurm.remove_node("node3")
+    (slurm.shared_directory / "proceed").touch()
+    job.wait_for_output("mayfly: exit code 0")
+    return job
+
+
+@pytest.mark.parametrize("is_noticed", [False, True])
+def test_slurm_node_that_is_dead_at_the_launch_is_excluded(start_slurm, is_noticed):
+    job = submit_job_that_loses_node3(start_slurm(4), "--min-nodes 3 --deadline 60s", is_noticed)
+    assert "excluded rank 3: missing" in job.read_output()
+    assert "mkdir status 0" in job.read_output()
+
+
+def test_node_beyond_the_store_is_blocked_in_a_job_that_has_lost_another(start_slurm):
+    job = submit_job_that_loses_node3(start_slurm(4), "--nodes 2", is_noticed=True)
+    assert "mkdir status 1" in job.read_output()
+
+
+def test_preloaded_worker_does_not_start_on_a_node_that_has_lost_its_mount(start_slurm):
+    slurm = start_slurm(3)
+    job = slurm.submit_job("--nodes=3", script=f"""
+        exec mayfly run --interface eth0 --memory 128M --disk 0 -- bash -c '
+          echo started; until [ -e proceed ]; do sleep 0.1; done; "$@"' bash {WORKER_ON_NODE2}""")
+    job.wait_for_output("started")
+    # As after a reboot, the next process on node2 finds an empty /tmp.
+    subprocess.run([*slurm.hosts["node2"].get_command_prefix("/"), "mount", "-t", "tmpfs", "none",
+                    "/tmp"], check=True, timeout=60)
+    (slurm.shared_directory / "proceed").touch()
+    job.wait_for_end()
+    assert "sh is not started on node2" in job.read_output()
+
+
 def submit_job_without_block(slurm, options=""):
     """A file in place of its state directory keeps node2 from both the store and the block."""
     slurm.run_as_user("touch", "/tmp/state", node_name="node2")
