@@ -77,10 +77,10 @@ class BringUp {
   }
 
   /// After a failed `start_node`: if the store starts without this rank, makes the mount directory
-  /// fail as a dead node's does. Returns whether it did.
-  bool block_mount_if_excluded() {
+  /// fail as a dead node's does. Returns the block's claim if it did.
+  std::optional<FileDescriptor> block_mount_if_excluded() {
     if (settings_.min_node_count == 0 || is_first_rank() || !node_.state || !first_supervisor_) {
-      return false;
+      return std::nullopt;
     }
     rendezvous_ = nullptr;
     // Workers may be starting, so an existing mount must not give way to the local directory.
@@ -89,12 +89,13 @@ class BringUp {
     Result<StoreDescription> store = wait_for_store();
     if (!store || store->nodes.size() != settings_.node_count ||
         !store->nodes[options_.rank.value].is_excluded()) {
-      return false;
+      return std::nullopt;
     }
     node_.store.nodes = std::move(store->nodes);
-    const Result<bool> is_blocked =
+    Result<FileDescriptor> claim =
         block_mount_directory(*node_.state, node_.store, settings_.mount_directory);
-    return is_blocked.is_ok() && *is_blocked;
+    if (!claim) return std::nullopt;
+    return *std::move(claim);
   }
 
  private:
@@ -428,14 +429,14 @@ Result<std::unique_ptr<LocalNode>> bring_up_node(const DaemonOptions& options, c
     node->running_marker = get_running_marker_path(options);
     return node;
   }
-  const bool is_mount_blocked = bring_up->block_mount_if_excluded();
+  std::optional<FileDescriptor> claim = bring_up->block_mount_if_excluded();
   bring_up = nullptr;
-  if (is_mount_blocked && options.launch_monitor &&
+  if (claim && options.launch_monitor &&
       node->state->try_lock_slot(get_mount_block_slot(::getpid()))) {
     std::unique_ptr<StateDirectory> state = std::move(node->state);
     node = nullptr;
     state->unlock_slot(get_supervisor_slot(options.rank));  // The rank may join again.
-    hold_mount_block(std::move(state), options.settings.state_directory);
+    hold_mount_block(std::move(state), *std::move(claim), options.settings.state_directory);
   }
   return status.get_error();
 }

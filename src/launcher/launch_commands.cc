@@ -161,11 +161,11 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
   return {command};
 }
 
-CommandLine make_block_command(const ClusterSettings& settings, const std::string& executable,
-                               const StepNodes& step_nodes, const NodeDescription& node) {
+CommandLine make_task_command(const std::string& executable, const StepNodes& step_nodes,
+                              const CommandLine& words) {
   CommandLine command = make_srun_command(step_nodes);
-  append_words(command, {executable, kSlurmTaskSubcommand, kBlockMountTask,
-                         settings.state_directory, node.mount, node.supervisor.to_string()});
+  append_words(command, {executable, kSlurmTaskSubcommand});
+  append_words(command, words);
   return command;
 }
 

@@ -3,7 +3,6 @@
 #include <functional>
 #include <set>
 
-#include "daemon/control_messages.h"
 #include "daemon/options.h"
 #include "daemon/spawned_process.h"
 
@@ -36,9 +35,9 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
                                               const Address& launch_monitor,
                                               const std::optional<StepNodes>& step_nodes = {});
 
-/// Returns the command that runs `kBlockMountTask` for the mount path of `node`.
-CommandLine make_block_command(const ClusterSettings& settings, const std::string& executable,
-                               const StepNodes& step_nodes, const NodeDescription& node);
+/// Returns the srun command for a task of launcher/slurm_tasks.h. `words` begin with its name.
+CommandLine make_task_command(const std::string& executable, const StepNodes& step_nodes,
+                              const CommandLine& words);
 
 /// Starts one of these commands, without Slurm's variables for the workers' tasks.
 Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_descriptor);

@@ -58,6 +58,7 @@ class MonitorProcess {
       wait_for_teardown();
       tear_down_store(*state_, options_.settings.state_directory);
       cancel_remaining_tasks();
+      wait_for_remote_unblocking();
       wait_for_launchers();
     }
     stop_launchers();
@@ -162,8 +163,12 @@ class MonitorProcess {
     ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
     const FileDescriptor output(::memfd_create("block-output", MFD_CLOEXEC));
     if (!output) return make_system_error(errno, "cannot create a file for the output of srun");
-    const CommandLine command = make_block_command(options_.settings, executable, step_nodes,
-                                                   launched_store_->get_nearest_node());
+    const NodeDescription node = launched_store_->get_nearest_node();
+    const CommandLine command =
+        make_task_command(executable, step_nodes,
+                          {kBlockMountTask, options_.settings.state_directory, node.mount,
+                           node.supervisor.to_string()});
+    has_remote_blocks_ = true;
     ASSIGN_OR_RETURN(SpawnedProcess srun, start_launcher(command, output.get()));
     const auto is_finished = [&] {
       const std::vector<std::string> parts =
@@ -173,6 +178,19 @@ class MonitorProcess {
     poll_until(is_finished, (deadline - get_steady_time()) / 2);
     if (!srun.has_exited()) end_srun(srun.get_pid(), [&] { return srun.has_exited(); });
     return {};
+  }
+
+  /// The job's next store may mount at the same path.
+  void wait_for_remote_unblocking() {
+    const Result<std::filesystem::path> executable = get_executable_path();
+    // A job that was requeued without this host belongs to another store.
+    if (!has_remote_blocks_ || !executable || is_owner_node_removed(find_slurm_job())) return;
+    Result<SpawnedProcess> srun =
+        start_launcher(make_task_command(*executable, find_usable_nodes(),
+                                         {kAwaitUnblockTask, options_.settings.state_directory}),
+                       log_.get());
+    const auto has_exited = [&] { return srun->has_exited(); };
+    if (srun && !poll_until(has_exited, kUnblockTimeout)) end_srun(srun->get_pid(), has_exited);
   }
 
   /// mpirun exits with its srun.
@@ -340,6 +358,7 @@ class MonitorProcess {
   std::optional<StoreAccess> launched_store_;
   std::string slurm_step_id_;  ///< Is set if the step runs without its srun.
   std::vector<ReservedPorts> srun_ports_;
+  bool has_remote_blocks_ = false;
   OwnerExitPolicy policy_;
   TimePoint next_search_time_;
   TimePoint next_report_time_;

@@ -24,13 +24,23 @@ Status block_mount(const std::filesystem::path& state_directory, const std::file
                    call_server(address, secret, DescribeStore{}, kDescriptionTimeouts));
   const StoreAccess store{secret, std::move(description.nodes)};
   std::unique_ptr<StateDirectory> state;
+  FileDescriptor claim;
   if (store.get_local_nodes().empty()) {
     ASSIGN_OR_RETURN(state,
                      StateDirectory::acquire(state_directory, get_mount_block_slot(::getpid())));
-    RETURN_IF_ERROR(block_mount_directory(*state, store, mount));
+    ASSIGN_OR_RETURN(claim, block_mount_directory(*state, store, mount));
   }
   ::dprintf(STDOUT_FILENO, "%s\n", kMountBlockConfirmation);
-  if (state) hold_mount_block(std::move(state), state_directory);
+  if (state) hold_mount_block(std::move(state), std::move(claim), state_directory);
+  return {};
+}
+
+Status wait_for_unblocking(const std::filesystem::path& state_directory) {
+  // Closing the directory completes the removal.
+  const auto state = StateDirectory::open(state_directory);
+  if (state && !(*state)->is_slot_locked(kLaunchMonitorSlot)) {
+    poll_until([&] { return (*state)->find_slot_holders().empty(); }, kUnblockTimeout);
+  }
   return {};
 }
 
@@ -66,6 +76,7 @@ Status run_slurm_task(const CommandLine& words) {
   if (words.size() == 4 && words[0] == kBlockMountTask) {
     return block_mount(words[1], words[2], words[3]);
   }
+  if (words.size() == 2 && words[0] == kAwaitUnblockTask) return wait_for_unblocking(words[1]);
   if (words.size() > 1 && words[0] == kHoldStepTask) {
     return hold_step({words.begin() + 1, words.end()});
   }

@@ -144,6 +144,28 @@ def test_consecutive_stores_of_a_slurm_job_each_block_the_other_node(start_slurm
     assert_nothing_left_in_slurm(slurm)
 
 
+def test_late_block_task_does_not_unblock_the_next_store(start_slurm):
+    slurm = start_slurm(3)
+    (slurm.shared_directory / "worker").write_text(WORKER_ON_NODE2)
+    job = slurm.submit_job("--nodes=3", script="""
+        for name in first second; do
+          mayfly run --interface eth0 --memory 128M --disk 0 --no-preload --nodes 2 \\
+            --state-dir /tmp/$name --mount /tmp/mount -- sh -c "
+              echo $name started; until [ -e $name ]; do sleep 0.1; done; sh worker"
+        done""")
+    job.wait_for_output("first started")
+    host = slurm.hosts["node2"]
+    pids = [pid for pid, name in host.find_processes().items() if name.startswith("mayfly")]
+    signal_processes(pids, signal.SIGSTOP)
+    (slurm.shared_directory / "first").touch()
+    job.wait_for_output("second started")
+    signal_processes(pids, signal.SIGCONT)
+    wait_until(lambda: not host.get_external_path("/tmp/first").exists(), 60)
+    (slurm.shared_directory / "second").touch()
+    job.wait_for_end()
+    assert re.findall(r"mkdir status (\d)", job.read_output()) == ["1", "1"]
+
+
 def submit_job_that_loses_node3(slurm, options, is_noticed):
     job = slurm.submit_job("--nodes=4", "--no-kill", script=f"""
         echo started; until [ -e proceed ]; do sleep 0.1; done
