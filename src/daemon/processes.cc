@@ -34,6 +34,22 @@ std::vector<pid_t> find_applications(const std::vector<std::string>& variables) 
   return pids;
 }
 
+/// A process that sets its title overwrites its environment, so a missing variable proves nothing.
+/// Outside a batch job, an environment without PATH counts as overwritten.
+bool may_belong_to_job(pid_t pid, const std::string& job_variable) {
+  std::error_code error;
+  // Zombies and kernel threads have no executable.
+  if (std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).empty()) return false;
+  const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/environ", pid));
+  const std::string environment = '\0' + (text ? *text : std::string());
+  const auto contains = [&](const std::string& prefix) {
+    return environment.find('\0' + prefix) != std::string::npos;
+  };
+  if (job_variable.empty()) return !contains("PATH=");
+  return contains(job_variable + '\0') ||
+         !contains(job_variable.substr(0, job_variable.find('=') + 1));
+}
+
 /// Returns how many processes it has signalled.
 size_t kill_processes(const std::vector<std::string>& variables, const std::string& mount) {
   const uint64_t own_start_ticks = read_start_ticks("/proc/self");
@@ -109,8 +125,8 @@ bool may_have_workers(const std::string& mount) {
     const uint64_t own_start_ticks = read_start_ticks("/proc/self");
     const auto is_worker = [&](pid_t pid) {
       return has_variables(pid, {"MAYFLY_ROOT=" + mount}) ||
-             (!job_variable.empty() && has_variables(pid, {job_variable}) &&
-              read_start_ticks(fmt::format("/proc/{}", pid)) > own_start_ticks);
+             (read_start_ticks(fmt::format("/proc/{}", pid)) > own_start_ticks &&
+              may_belong_to_job(pid, job_variable));
     };
     return std::ranges::any_of(find_applications({}), is_worker) ? Error{EBUSY} : Status();
   };

@@ -29,7 +29,8 @@ bool has_variables(pid_t pid, const std::vector<std::string>& variables);
 bool has_job_left_host();
 
 /// Returns false only if this user has no process, apart from Mayfly's own, that has `mount` as its
-/// MAYFLY_ROOT, or that the batch job has started after the caller. Blocks for a second at most.
+/// MAYFLY_ROOT, or that is younger than the caller and may belong to its job. Blocks for a second
+/// at most.
 bool may_have_workers(const std::string& mount);
 
 /// Kills this user's processes of this Slurm job that have `mount` as their MAYFLY_ROOT,

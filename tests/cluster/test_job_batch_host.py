@@ -190,12 +190,12 @@ def test_finished_job_is_not_requeued_if_the_batch_host_dies_in_the_stage_out(st
     assert (slurm.shared_directory / "results/volume").stat().st_size == 20 << 20
 
 
-@pytest.mark.parametrize("prefix", ["", "exec env --unset MAYFLY_ROOT"],
-                         ids=["with_root", "without_root"])
+@pytest.mark.parametrize("prefix", ["", "exec env --ignore-environment"],
+                         ids=["with_environment", "without_environment"])
 def test_computing_workers_outlast_a_silence_longer_than_the_timeout(start_slurm, prefix):
     slurm = start_slurm(4)
     job = start_job(slurm, "--silence-timeout 8s", worker=f"""mkdir $MAYFLY_ROOT/results
-        {prefix} sh -c 'echo >> ~/progress; until [ -e stop ]; do sleep 0.2; done'""")
+        {prefix} sh -c 'echo >> progress; until [ -e stop ]; do sleep 0.2; done'""")
     slurm.pause_node("node0")
     time.sleep(45)  # The timeout, and several queries for workers.
     assert job.get_field("JobState") == "RUNNING"
