@@ -13,6 +13,9 @@ State: open
   expected failures.
 - **Cost:** None.
 
-Two more deaths can go unseen, and have no test. One is that of a process that has inherited a mapping without its
-descriptor. The other is that of a node within 200 ms after a close, if the only other descriptor belongs to a
-process that has not written yet and is no child or group member of a writer, as after `SCM_RIGHTS`.
+The mount also cannot tell these from idle processes, as `test_unseen_writer_is_detected` shows with expected
+failures: one that stores into an inherited mapping without a descriptor, and a terminated one that has only buffered
+its data or stored into an inherited mapping ([why](client-idle-holder-counts-as-writer.md)).
+
+A node's death within 200 ms after a close goes unseen if the only other descriptor belongs to a process that has not
+written yet and is no child or group member of a writer, as after `SCM_RIGHTS`. That has no test.

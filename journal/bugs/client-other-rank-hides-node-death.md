@@ -12,3 +12,4 @@ State: fixed
   `InterruptionTest.UnmodifiedHandleCountsAsOpenUntilItsClose`.
 - **Cost:** The close of an unmodified writable descriptor waits for one message. A result that a dead node had only
   opened for writing is partial.
+  A restart does not publish it either, unless it was precopied before that open.

@@ -1,12 +1,13 @@
-# A PUT that failed because its directory had moved could leave its file there
+# A stalled PUT that fails because its directory has moved can leave its file there
 
-State: fixed
+State: open
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** `mv incoming done` during PUT `incoming/key`: the PUT got 503, and `done/key` appeared after the move
   had returned.
 - **Cause:** The link names its directory by id, and nothing held the path between its check and the link.
-- **Fix:** The node keeps the delegations of the path's entries while its link is in flight, so a move waits for the
+- **Fix:** Only in part.
+  The node keeps the delegations of the path's entries while its link is in flight, so a move waits for the
   link or cancels it. It gives them back after 5 s, because the two can wait for each other, and links without them
   if it cannot get them. The PUT is then still [not acknowledged](s3-put-lands-in-moved-directory.md) and [replaces
   no newer file](s3-put-replaces-file-in-moved-directory.md), but may take effect like any 503. So may the

@@ -486,3 +486,36 @@ def test_killed_writer_outside_the_pid_namespace_is_detected(store, tmp_path):
     subprocess.run(["sh", "-c", 'exec > "$0"; echo half; kill -9 $$', path], timeout=60)
     (tmp_path / "done").touch()
     check_partial_result(wait_for_exit(job, expected_code=None))
+
+
+UNSEEN_WRITER = """
+import ctypes, os, signal, sys
+
+path = os.environ["MAYFLY_ROOT"] + "/half"
+with open(path, "wb") as file:
+    file.truncate(4)
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+if sys.argv[1] == "mapping":
+    with open(path, "r+b") as file:
+        address = libc.mmap(None, 4, 3, 1, file.fileno(), None)
+if os.fork() == 0:
+    if sys.argv[1] == "mapping":
+        ctypes.memmove(address, b"xx", 2)
+        os.kill(os.getpid(), signal.SIGKILL)
+    file = open(path, "r+b")
+    file.write(b"xx")
+    os.kill(os.getpid(), signal.SIGTERM)
+os.wait()
+sys.exit(3)
+"""
+
+
+@pytest.mark.parametrize("kind", ["mapping", "buffer"])
+def test_unseen_writer_is_detected(request, store, tmp_path, kind):
+    result = store.run_job(2, "--stage-out", "/", tmp_path / "archive", "--", sys.executable, "-c",
+                           UNSEEN_WRITER, kind, expected_code=None)
+    assert result.returncode in (3, 123) and "Traceback" not in result.stderr
+    request.applymarker(pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="no request shows that the process has written"))
+    assert result.returncode == 123
