@@ -95,7 +95,9 @@ Task<> CheckpointCutter::adopt_replica() {
   const Credit lock = co_await round_mutex_.acquire(1);
   const CutReplica& replica =
       worker_context_.watches.get_watch(checkpoint_.store_path).get_replica();
-  if (replica.serial <= latest_cut_->serial || is_bug_planted("cut_dies_with_leader")) co_return;
+  if (replica.serial <= latest_cut_->serial || replica.is_revoked ||
+      is_bug_planted("cut_dies_with_leader"))
+    co_return;
   const auto cut = std::make_shared<Cut>(CutState{replica.entries}, worker_context_, attempt_);
   cut->serial = replica.serial;
   cut->directory_mode = replica.directory_mode;
@@ -395,7 +397,14 @@ bool CheckpointCutter::preserve_results(const PreserveResults& request) {
       abandon_results(marked, "the results were not saved within the I/O timeout");
     }
   }
-  return is_preserved;
+  return is_preserved && revocation_count_ == 0;
+}
+
+Task<Status> CheckpointCutter::revoke_cut(uint64_t serial) {
+  RoundId round{checkpoint_.store_path, serial};
+  co_await revoke_cuts(context_.environment, std::move(round));
+  --revocation_count_;
+  co_return {};
 }
 
 Task<Status> CheckpointCutter::save_before_removal(std::shared_ptr<MarkedResults> marked) {
@@ -409,7 +418,12 @@ Task<Status> CheckpointCutter::save_before_removal(std::shared_ptr<MarkedResults
 void CheckpointCutter::abandon_results(MarkedResults& marked, std::string_view cause) {
   if (marked.state != ResultState::kUnsaved || !context_.is_active()) return;
   marked.state = ResultState::kLost;
-  for (const auto& cut : cuts_) cut->is_void |= cut->results.get() == &marked;
+  for (const auto& cut : cuts_) {
+    if (cut->results.get() != &marked) continue;
+    cut->is_void = true;
+    ++revocation_count_;
+    tasks_.spawn(revoke_cut(cut->serial));
+  }
   release_superseded_cuts();
   context_.add_message("skipped " + checkpoint_.archive_directory, kWarningInterval,
                        fmt::format("checkpoint {:?}: a generation is skipped: {}: {}",

@@ -98,6 +98,7 @@ class CheckpointCutter final : public CutListener {
   Result<std::shared_ptr<Cut>> choose_cut(const MarkerPolicy::Round& round, bool has_succeeded);
   Task<Status> save_before_removal(std::shared_ptr<MarkedResults> marked);
   void abandon_results(MarkedResults& marked, std::string_view cause);
+  Task<Status> revoke_cut(uint64_t serial);
   Task<> add_cut(std::shared_ptr<Cut> cut);
   void release_superseded_cuts();
   Task<Status> clone_file(std::shared_ptr<Cut> cut, FileId file);
@@ -124,6 +125,7 @@ class CheckpointCutter final : public CutListener {
   uint64_t watched_join_count_ = 0;              ///< That of the last round that reached all nodes.
   TimePoint requested_time_ = TimePoint::max();  ///< When the nodes expect the next round.
   Duration marker_wait_duration_{};              ///< Of the latest round.
+  size_t revocation_count_ = 0;  ///< Removals wait for the running `revoke_cut` calls.
   std::string obstacle_;
   bool is_confirming_ = false;  ///< A cut has been scanned, and is not among `cuts_` yet.
   bool includes_logs_ = false;  ///< Of the running `cut_current_state`.

@@ -177,6 +177,10 @@ void CheckpointWatch::add_replica_part(ReplicateCut request) {
     replica_ = std::exchange(partial_replica_, {});
 }
 
+void CheckpointWatch::revoke_replicas(uint64_t serial) {
+  if (replica_.serial <= serial) replica_ = {.serial = serial, .is_revoked = true};
+}
+
 const WatchedInode* CheckpointWatch::find_inode(FileId id) const {
   const auto found = inodes_.find(id);
   return found == inodes_.end() ? nullptr : &found->second.state;
@@ -462,6 +466,10 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
   endpoint.handle_calls<ReplicateCut>([this](CallContext&, ReplicateCut request) -> Task<Status> {
     CheckpointWatch& watch = get_watch(request.round.store_path);
     watch.add_replica_part(std::move(request));
+    co_return {};
+  });
+  endpoint.handle_calls<RevokeCuts>([this](CallContext&, RevokeCuts request) -> Task<Status> {
+    get_watch(request.round.store_path).revoke_replicas(request.round.serial);
     co_return {};
   });
   endpoint.handle_messages<RequestRound>([this](NodeId, const RequestRound& request) {

@@ -29,6 +29,7 @@ struct CutReplica {
   uint64_t serial = 0;
   std::optional<uint32_t> directory_mode;
   Snapshot entries;
+  bool is_revoked = false;
 };
 
 /// One node's side of the rounds of one checkpoint directory.
@@ -50,6 +51,7 @@ class CheckpointWatch {
   Task<Status> watch_inodes(WatchInodes request);
   void unlock_directory(const UnlockDirectory& request);
   void add_replica_part(ReplicateCut request);
+  void revoke_replicas(uint64_t serial);
 
   uint64_t get_last_serial() const { return round_.serial; }
   const CutReplica& get_replica() const { return replica_; }

@@ -115,6 +115,15 @@ struct ReplicateCut {
   std::vector<Entry> entries;
 };
 
+/// Keeps a successor from committing the cuts up to `round`.
+struct RevokeCuts {
+  static constexpr std::string_view kName = "staging.RevokeCuts";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  RoundId round;
+};
+
 /// Asks the leader for a round after `last_round`.
 struct RequestRound {
   static constexpr std::string_view kName = "staging.RequestRound";

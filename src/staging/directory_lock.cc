@@ -7,6 +7,7 @@ namespace mayfly::staging {
 namespace {
 
 constexpr Duration kCallTimeout = 3s;
+constexpr Duration kRetryDelay = 20ms;
 constexpr size_t kMaxScanCount = 8;
 constexpr size_t kMaxUnlockCallCount = 4;
 constexpr size_t kInodesPerCall = 2048;
@@ -111,6 +112,18 @@ Task<> replicate_cut(const StagingEnvironment& environment, std::string store_pa
         }
         co_return {};
       });
+}
+
+Task<> revoke_cuts(const StagingEnvironment& environment, RoundId round) {
+  const RevokeCuts request{std::move(round)};
+  for (const NodeId holder : get_plan_holders(environment)) {
+    while (is_node_available(environment.membership) &&
+           !environment.membership.is_sole_survivor() &&
+           environment.membership.get_view().is_member(holder) &&
+           !co_await environment.endpoint.call(holder, request, make_call_options(environment))) {
+      co_await sleep_for(kRetryDelay);
+    }
+  }
 }
 
 }  // namespace mayfly::staging

@@ -50,4 +50,7 @@ class DirectoryLock {
 /// Sends `cut` to the holders of the plan. A holder that misses it cannot commit it as a successor.
 Task<> replicate_cut(const StagingEnvironment& environment, std::string store_path, CutReplica cut);
 
+/// Returns once each holder of the plan has revoked the cuts up to `round`, or has been evicted.
+Task<> revoke_cuts(const StagingEnvironment& environment, RoundId round);
+
 }  // namespace mayfly::staging

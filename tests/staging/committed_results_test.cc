@@ -380,6 +380,16 @@ TEST(SlowCommitTest, GenerationIsSkippedIfThePrecopyOfARemovedResultTimesOut) {
   EXPECT_THAT(cluster.read_output(), HasSubstr("was removed before its precopy"));
 }
 
+TEST(SlowCommitTest, SuccessorDoesNotCommitASkippedGeneration) {
+  ResultCluster cluster({20 * kKiB}, "step");
+  ASSERT_TRUE(cluster.write_file("/results/slab", std::string(kMiB, 'x')));
+  ASSERT_TRUE(cluster.write_file("/state/step", "1"));
+  ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), "/results/slab")));
+  cluster.get_nodes().crash_node({0});
+  cluster.get_simulation().run_for(1min);
+  EXPECT_FALSE(cluster.get_archive().get_attributes("/saved/step"));
+}
+
 TEST(SlowCommitTest, RemovalOfAnEntryThatFollowsTheMarkerDoesNotWait) {
   ResultCluster cluster({20 * kKiB}, "step");
   FileSystem& file_system = cluster.get_survivor();
