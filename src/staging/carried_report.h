@@ -19,7 +19,7 @@ Status remove_result_list(const std::string& control_directory);
 /// Begins the first attempt of a job with a checkpoint, which carries nothing.
 Status reset_carried_lines(const std::string& report_path);
 
-/// Begins a later attempt: adds the result list of `control_directory`, and then the verified files
+/// Begins a later attempt: adds the result list of `control_directory`, and the verified files
 /// of the reports that the previous attempt and its recovery have left at and beside
 /// `earlier_path`, its own report path. If that is unknown and thus empty, `report_path` stands for
 /// it, unless a job has succeeded there.

@@ -236,6 +236,11 @@ Status CheckpointDirectory::remove_entry(Archive& archive, const CommitOperation
 
 Status CheckpointDirectory::remove_uncommitted_entries(Archive& archive) const {
   RETURN_IF_ERROR(previous_commit_.remove_pending(archive));
+  // A kill during `update_result_list` leaves its temporary file.
+  RETURN_IF_ERROR(visit_entries(archive, control_directory_, [&](const ListedEntry& entry) {
+    if (!entry.name.ends_with(".tmp")) return Status();
+    return ignore_error(archive.unlink_file(join_path(control_directory_, entry.name)), ENOENT);
+  }));
   return remove_hidden_entries_below(archive, fenced_path_);
 }
 

@@ -245,7 +245,6 @@ Task<Status> CheckpointDrain::free_space_for_results(CheckpointWriter& writer) {
 Task<Status> CheckpointDrain::begin_manifest(const Attempt& attempt, CheckpointWriter& writer,
                                              const std::optional<Manifest>& previous) {
   Manifest next{.owner = context_.plan.drain_id, .report_path = context_.plan.report_paths.report};
-  if (previous && next.report_path.empty()) next.report_path = previous->report_path;
   // The directory was created before its mode in the store was known.
   if (writer.has_created_directory()) next.directory_mode = ACCESSPERMS;
   for (const Transfer& transfer : context_.plan.transfers) {

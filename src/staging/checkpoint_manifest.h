@@ -78,7 +78,7 @@ struct Manifest {
   std::vector<std::string> precopy_directories;
   std::map<std::string, CommittedResults> results;  ///< By the name of the precopy directory.
   uint64_t cut_serial = 0;  ///< Of the round whose cut this generation is, or 0.
-  std::string report_path;  ///< That of the last job that had one.
+  std::string report_path;  ///< That of the owner, or empty.
   Snapshot entries;
   std::map<std::string, ArchivedCopy> copies;  ///< For each entry but the directories.
   std::vector<CommitOperation> operations;     ///< In the order of their stages.

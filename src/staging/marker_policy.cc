@@ -64,6 +64,16 @@ bool has_removed_part(const CutState& cut, const std::set<FileId>& files,
   });
 }
 
+/// Returns the files whose handles `cut` waits for, and which those have still not written.
+std::set<FileId> find_unwritten_parts(const CutState& cut, const MarkerPolicy::Round& round) {
+  std::set<FileId> files;
+  for (const CutTrigger& trigger : round.triggers) {
+    if (trigger.kind == Kind::kIdleHandle && cut.idle_handle_ids.contains(trigger.handle_id))
+      files.insert(trigger.file);
+  }
+  return files;
+}
+
 }  // namespace
 
 // A shell closes a duplicate before the program writes, which leaves an open file synced and empty.
@@ -281,6 +291,30 @@ bool MarkerPolicy::may_open_parts_be_logs(const CutState& cut, const Snapshot& c
          });
 }
 
+/// The node of a new part may return and close it, so the part's own generation waits for that,
+/// without a timeout. Later generations, and those for which it may be a log, leave it out.
+void MarkerPolicy::add_evicted_parts(CutState& cut, const Round& round,
+                                     const std::string& marker_pattern) {
+  const auto earlier_files = std::exchange(evicted_files_, {});
+  if (round.scan.evicted_paths.empty()) return;
+  CutState extended{cut.entries};
+  for (const std::string& path : round.scan.evicted_paths) {
+    if (cut.entries.contains(path) || is_marker(path)) continue;
+    const SnapshotEntry& entry = round.scan.unsynced.at(path);
+    const auto earlier = earlier_files.find(entry.contents.file);
+    OpenFile& file = evicted_files_[entry.contents.file] =
+        earlier == earlier_files.end() ? OpenFile{entry.contents, round.time} : earlier->second;
+    const bool is_marker_repeated = !file.marker_patterns.insert(marker_pattern).second;
+    if (is_marker_repeated && round.time - file.first_time >= kMinGenerationTime) continue;
+    extended.entries[path] = entry;
+    extended.open_parts.insert(entry.contents.file);
+  }
+  if (extended.open_parts.empty() || may_open_parts_be_logs(extended, round.committed)) return;
+  cut.entries = std::move(extended.entries);
+  cut.open_parts.merge(extended.open_parts);
+  cut.open_part_deadline = TimePoint::max();
+}
+
 Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) {
   const std::map<std::string, Kind> markers = find_completed_markers(round);
   if (markers.empty()) return std::nullopt;
@@ -302,12 +336,7 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
         return make_error(kFileNotClosed, "the writer of {:?} died before closing or syncing it",
                           path);
       }
-      if (round.scan.evicted_paths.contains(path) && !is_marker(path)) {
-        open_files[file] = track_open_file(round, path, entry, marker_pattern,
-                                           closed_patterns.contains(get_pattern(path)));
-        if (!open_files[file].is_log) cut.open_parts.insert(file);
-      }
-      if (!round.committed.contains(path) && !cut.open_parts.contains(file)) continue;
+      if (!round.committed.contains(path)) continue;
     } else if (is_open(round.scan, path)) {
       if (is_marker(path) && !round.committed.contains(path)) continue;
       open_files[file] = track_open_file(round, path, entry, marker_pattern,
@@ -339,6 +368,7 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
   if (cut.open_parts.empty() || may_open_parts_be_logs(cut, round.committed))
     cut.open_part_deadline = round.time + kOpenPartTimeout;
   cut.open_parts.insert(cut.idle_files.begin(), cut.idle_files.end());
+  add_evicted_parts(cut, round, marker_pattern);
   assign_generations(cut, round);
   return cut;
 }
@@ -347,8 +377,9 @@ Result<CutState> MarkerPolicy::cut_after_success(const Round& round) const {
   CutState cut{round.scan.synced};
   for (const auto& [path, entry] : round.scan.unsynced) {
     const bool is_log = is_known_log(round, path, entry);
-    if (!is_log && (round.previous.open_parts.contains(entry.contents.file) ||
-                    replaces_committed_bytes(round, path, entry))) {
+    const bool is_awaited = round.previous.open_parts.contains(entry.contents.file) &&
+                            !evicted_files_.contains(entry.contents.file);
+    if (!is_log && (is_awaited || replaces_committed_bytes(round, path, entry))) {
       return make_error(kFileNotClosed, "{:?} has writes that are neither closed nor synced", path);
     }
     if (is_log || round.committed.contains(path)) cut.entries[path] = entry;
@@ -420,11 +451,7 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
     if (!cut.is_void) cut.empty_markers.erase(trigger.file);
   }
   if (cut.is_void || cut.open_parts.empty()) return;
-  std::set<FileId> unwritten_parts;
-  for (const CutTrigger& trigger : round.triggers) {
-    if (trigger.kind == Kind::kIdleHandle && cut.idle_handle_ids.contains(trigger.handle_id))
-      unwritten_parts.insert(trigger.file);
-  }
+  const std::set<FileId> unwritten_parts = find_unwritten_parts(cut, round);
   std::set<FileId> open_parts;
   std::map<FileId, SnapshotEntry> closed_parts;
   std::set<FileId> removed_parts = cut.open_parts;
@@ -445,7 +472,9 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
       cut.is_void = true;
     if (cut.idle_files.contains(file) && cut.overwritten_files.contains(file))
       cut.open_part_deadline = TimePoint::max();
-    if (round.scan.abandoned_paths.contains(path) && !round.scan.evicted_paths.contains(path)) {
+    const bool may_be_closed =
+        round.scan.evicted_paths.contains(path) && cut.open_part_deadline == TimePoint::max();
+    if (round.scan.abandoned_paths.contains(path) && !may_be_closed) {
       cut.is_void = cut.is_void || cut.open_part_deadline == TimePoint::max() ||
                     replaces_committed_bytes(round, path, entry);
     } else if (round.scan.unsynced.contains(path) || round.scan.unwritten_paths.contains(path) ||

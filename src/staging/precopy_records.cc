@@ -40,8 +40,7 @@ Status read_integer_set(const Json& object, const std::string& key, std::set<uin
 Status parse_record(const Json& object, TakeoverRecord& record) {
   RETURN_IF_ERROR(read_integer(object, "first_pass", record.first_pass));
   RETURN_IF_ERROR(read_integer(object, "last_pass", record.last_pass));
-  RETURN_IF_ERROR(read_integer_set(object, "writers", record.writer_ids));
-  return read_integer_set(object, "open_names", record.open_name_hashes);
+  return read_integer_set(object, "writers", record.writer_ids);
 }
 
 Status parse_record(const Json& object, JobRecord& record) {
@@ -131,17 +130,15 @@ uint64_t make_writer_id(NodeId node, LeaseId lease) {
   return hash_name(fmt::format("{} {}", node.value, lease.value)) | 1;
 }
 
-bool TakeoverRecord::supersedes(uint64_t writer_id, uint64_t pass, std::string_view name) const {
-  return writer_id != 0 && pass < first_pass && !writer_ids.contains(writer_id) &&
-         !open_name_hashes.contains(hash_name(name));
+bool TakeoverRecord::supersedes(uint64_t writer_id, uint64_t pass) const {
+  return writer_id != 0 && pass < first_pass && !writer_ids.contains(writer_id);
 }
 
 Status write_takeover_record(Archive& archive, const std::string& precopy_directory,
                              const TakeoverRecord& record) {
   Json object{{"first_pass", record.first_pass},
               {"last_pass", record.last_pass},
-              {"writers", fmt::to_string(fmt::join(record.writer_ids, " "))},
-              {"open_names", fmt::to_string(fmt::join(record.open_name_hashes, " "))}};
+              {"writers", fmt::to_string(fmt::join(record.writer_ids, " "))}};
   const std::string path =
       fmt::format("{}/{}{:016x}.jsonl", precopy_directory, kTakeoverFilePrefix, record.last_pass);
   RETURN_IF_ERROR(write_text(archive, path, 0, finish_line(object)));

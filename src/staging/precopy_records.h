@@ -93,10 +93,9 @@ struct TakeoverRecord {
   uint64_t first_pass = 0;  ///< Of the passes with these writers.
   uint64_t last_pass = 0;
   std::set<uint64_t> writer_ids;
-  std::set<uint64_t> open_name_hashes;  ///< Of the files that those passes could not save.
 
-  /// Returns whether the record of `writer_id` for `name` in `pass` is outdated.
-  bool supersedes(uint64_t writer_id, uint64_t pass, std::string_view name) const;
+  /// Returns whether the record of `writer_id` in `pass` is outdated.
+  bool supersedes(uint64_t writer_id, uint64_t pass) const;
 };
 
 /// A precopy whose file is gone. It counts only while a commit relies on `saving_pass`.

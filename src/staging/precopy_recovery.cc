@@ -173,7 +173,7 @@ class PrecopyRecovery {
   template <typename Record>
   bool is_taken_over(const Record& record) const {
     return std::ranges::any_of(takeovers_, [&](const TakeoverRecord& takeover) {
-      return takeover.supersedes(record.writer_id, record.pass, record.name);
+      return takeover.supersedes(record.writer_id, record.pass);
     });
   }
 

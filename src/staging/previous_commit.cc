@@ -8,6 +8,12 @@
 #include "staging/paths.h"
 
 namespace mayfly::staging {
+namespace {
+
+/// `add_extended_files` reads two copies of this many bytes in one call.
+constexpr uint64_t kMaxComparedSize = 64 * kMiB;
+
+}  // namespace
 
 PreviousCommit::PreviousCommit(std::string checkpoint_path, std::string fence)
     : checkpoint_path_(std::move(checkpoint_path)),
@@ -61,13 +67,23 @@ bool PreviousCommit::has_only_extensions(const Manifest& committed, const Manife
     const ContentVersion& before = old->second.contents;
     const ContentVersion& after = entry->second.contents;
     return operation.type == EntryType::kRegular && before.file == after.file &&
-           before.truncate_count == after.truncate_count && before.size < after.size;
+           before.truncate_count == after.truncate_count && before.size < after.size &&
+           before.size <= kMaxComparedSize;
   });
 }
 
 Status PreviousCommit::add_extended_files(Archive& archive, const Manifest& next) const {
   const std::string root = path_ + "/files";
   RETURN_IF_ERROR(archive.get_attributes(root));
+  for (const CommitOperation& operation : next.operations) {
+    const std::string path = join_path(checkpoint_path_, operation.path);
+    ASSIGN_OR_RETURN(const ArchiveAttributes old, archive.get_attributes(path));
+    ASSIGN_OR_RETURN(const uint64_t old_checksum, read_checksum(archive, path, old));
+    ASSIGN_OR_RETURN(
+        const uint64_t prefix_checksum,
+        read_checksum(archive, join_path(get_parent_path(path), operation.hidden_name), old));
+    if (old_checksum != prefix_checksum) return Error{EINVAL, "a file was overwritten"};
+  }
   for (const CommitOperation& operation : next.operations) {
     const std::string path = join_path(root, operation.path);
     RETURN_IF_ERROR(create_ancestors(archive, path));

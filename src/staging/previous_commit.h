@@ -21,6 +21,7 @@ class PreviousCommit {
   static bool has_only_extensions(const Manifest& committed, const Manifest& next);
 
   /// Adds the files that such a commit replaces to the existing directory, unless it has them.
+  /// Fails if one does not begin with its old contents.
   Status add_extended_files(Archive& archive, const Manifest& next) const;
 
   /// Replaces the directory with the pending one, if that exists.

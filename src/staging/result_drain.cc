@@ -6,7 +6,6 @@
 #include "staging/control_links.h"
 #include "staging/hidden_names.h"
 #include "staging/job_lock.h"
-#include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
@@ -187,7 +186,7 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
         std::exchange(completed_tree_digest_, totals->tree_digest) != totals->tree_digest;
     unconfirmed_pass_ = has_unconfirmed_entries_ || totals->copied_file_count != 0 ? last_pass_ : 0;
   }
-  // Only the other passes name all files whose last closed version they cannot save.
+  // Only the other passes fail for all files whose last closed version they cannot save.
   if (totals && !must_copy_all_files && writer_ids == list_writer_ids(context_.environment))
     co_await track_takeover(writer_ids, *totals);
   co_return totals;
@@ -196,8 +195,7 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
 /// Writes a `TakeoverRecord` once enough passes with the same members have followed an eviction.
 Task<> ResultDrain::track_takeover(std::set<uint64_t> writer_ids, const Totals& totals) {
   if (context_.environment.membership.get_view().get_eviction_count() == 0 ||
-      totals.first_failure || totals.unlisted_directory_count != 0 ||
-      totals.open_file_count > totals.open_file_paths.size()) {
+      totals.failure_count != 0 || totals.unlisted_directory_count != 0) {
     co_return;
   }
   if (writer_ids != takeover_.writer_ids) {
@@ -205,8 +203,6 @@ Task<> ResultDrain::track_takeover(std::set<uint64_t> writer_ids, const Totals& 
     takeover_pass_count_ = 0;
   }
   if (takeover_.last_pass != 0) co_return;
-  for (const std::string& path : totals.open_file_paths)
-    takeover_.open_name_hashes.insert(hash_name(get_last_component(path)));
   if (++takeover_pass_count_ < kMaxMissedPassCount) co_return;
   takeover_.last_pass = last_pass_;
   const Status status = co_await call_archive([this](Archive& archive) {

@@ -261,3 +261,27 @@ def test_earlier_reports_in_the_checkpoint_directory_are_not_restored(run_attemp
     for name in "abc":
         run_attempt(name, 0, "--report", tmp_path / "state/report")
     assert list_verified_files(tmp_path / "state/report") == ["a", "b", "c"]
+
+
+def test_outdated_result_list_does_not_override_a_report(store, run_attempt, report, tmp_path):
+    run_attempt("a", 1)
+    result_list = tmp_path / "state/.mayfly-checkpoint/results.jsonl"
+    outdated_lines = result_list.read_text()
+    run_attempt("a b", 1)
+    result_list.write_text(outdated_lines)
+    leftover = result_list.with_name(".mayfly-report-host-1.tmp")
+    leftover.touch()
+    run_attempt("c", 0)
+    store.run_cli("verify", report)
+    assert not leftover.exists()
+
+
+def test_earlier_report_does_not_override_an_attempt_without_one(store, run_attempt, report,
+                                                                 tmp_path):
+    run_attempt("a", 1)
+    store.run_job(2, "--stage-out", "/results", tmp_path / "results", "--checkpoint", "/state",
+                  tmp_path / "state", "--", "sh", "-ec",
+                  "cd $MAYFLY_ROOT; mkdir results; echo again > results/a")
+    run_attempt("b", 0)
+    assert list_verified_files(report) == ["a", "b"]
+    store.run_cli("verify", report)

@@ -481,6 +481,17 @@ TEST(InferredCommitTest, LineOfALogDoesNotDisplaceThePreviousCommit) {
       (Contents{{"log", "1"}, {"model", "1"}}));
 }
 
+TEST(InferredCommitTest, LongerRewriteAdvancesThePreviousCommit) {
+  MarkerCluster cluster({.marker = "", .restored = {{"model", "1"}}});
+  for (const std::string generation : {"22", "333"}) {
+    cluster.run_call(overwrite_store_file(cluster.get_survivor(), "/state/model", generation));
+    ASSERT_EQ(cluster.get_checkpoint_after(1min)["model"], generation);
+  }
+  EXPECT_EQ(
+      get_contents(cluster.get_archive().get_tree("/saved/.mayfly-checkpoint/previous/files")),
+      (Contents{{"model", "22"}}));
+}
+
 TEST(InferredCommitTest, PreviousCommitLeavesItsSpaceToAResult) {
   for (const bool has_failed : {false, true}) {
     DrainCluster cluster;

@@ -307,8 +307,11 @@ TEST_F(CommittedResultsTest, EvictedWritersPrecopyOfAFileThatIsBeingRewrittenSta
     ASSERT_TRUE(
         write_file(fmt::format("/results/{}", index), expected[std::to_string(index)] = "1"));
   commit_step("1");
-  for (const auto& [name, contents] : expected)
-    ASSERT_TRUE(run_on_survivor(open_and_write_file(get_survivor(), "/results/" + name, "2")));
+  for (const auto& [name, contents] : expected) {
+    const std::string path = "/results/" + name;
+    ASSERT_TRUE(run_on_survivor(open_and_write_file(get_survivor(), path, "2")));
+    ASSERT_TRUE(run_on_survivor(rename_store_file(get_survivor(), path, path + ".renamed")));
+  }
   get_nodes().crash_node({3});
   get_simulation().run_for(20s);
   commit_step("2");

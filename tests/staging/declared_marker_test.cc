@@ -313,15 +313,18 @@ TEST(DeclaredMarkerFaultTest, MarkerWaitsForTheOpenPartOfAnEvictedNode) {
             (Contents{{"DONE", "1"}, {"part0", "1"}, {"part1", "1"}}));
 }
 
-TEST(DeclaredMarkerFaultTest, NewPartOfADeadNodeDoesNotBlockLaterMarkers) {
-  MarkerCluster cluster;
-  cluster.open_file("part1", "1", {3});
-  cluster.get_nodes().crash_node({3});
-  for (const std::string generation : {"1", "2"}) {
-    cluster.get_simulation().run_for(35s);
-    for (const char* name : {"part0", "DONE"}) cluster.save_file(name, generation);
+TEST(DeclaredMarkerFaultTest, NewFileOfADeadNodeIsLeftOutAndBlocksNoLaterMarker) {
+  for (const std::string name : {"part1", "log"}) {
+    MarkerCluster cluster;
+    cluster.open_file(name, "half", {3});
+    cluster.get_nodes().crash_node({3});
+    for (const std::string generation : {"1", "2", "3", "4"}) {
+      for (const char* closed_name : {"part0", "DONE"}) cluster.save_file(closed_name, generation);
+      Contents expected{{"DONE", generation}, {"part0", generation}};
+      if (name == "part1" && generation == "1") expected.clear();
+      EXPECT_EQ(cluster.get_checkpoint_after(generation == "3" ? 1min : 2s), expected) << name;
+    }
   }
-  EXPECT_EQ(cluster.get_checkpoint_after(2s), (Contents{{"DONE", "2"}, {"part0", "2"}}));
 }
 
 TEST_F(DeclaredMarkerTest, OpenFileThatIsTruncatedInEachGenerationBecomesALog) {
