@@ -106,6 +106,11 @@ std::unique_ptr<FileSystem> Node::create_fenced_file_system(LeaseId lease) {
   return create_cluster_file_system(components_->client, components_->io_timeout, lease);
 }
 
+std::unique_ptr<ShardStore> Node::open_committed_copy(ShardId shard) {
+  const std::shared_ptr<PrimaryShard> primary = components_->replicas.find_primary(shard);
+  return primary ? create_committed_store(*primary) : nullptr;
+}
+
 ShardStore* Node::find_copy(ShardId shard, CopyId copy) {
   if (copy.node != components_->context.get_self()) return nullptr;
   const std::shared_ptr<Replica> replica = components_->replicas.find_replica(shard, copy.created);

@@ -66,6 +66,10 @@ class Node {
   /// Returns the contents of `copy` of `shard` for inspection, or null if it is not on this node.
   ShardStore* find_copy(ShardId shard, CopyId copy);
 
+  /// As above, for the primary copy without its uncommitted mutations. Destroy the result before
+  /// the executor runs again.
+  std::unique_ptr<ShardStore> open_committed_copy(ShardId shard);
+
  private:
   struct Components;
 

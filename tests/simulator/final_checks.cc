@@ -108,9 +108,9 @@ class TreeWalk {
       return false;
     }
     const ShardId shard = get_inode_shard(operation.file);
-    const ShardAssignment& copies = node_.get_view().get_assignment(shard);
-    const CopyId copy = copies.primary.node == node_.get_id() ? copies.primary : copies.backup;
-    const ShardStore* store = node_.get_stack().find_copy(shard, copy);
+    const CopyId backup = node_.get_view().get_assignment(shard).backup;
+    const std::unique_ptr<ShardStore> primary = node_.get_stack().open_committed_copy(shard);
+    const ShardStore* store = primary ? primary.get() : node_.get_stack().find_copy(shard, backup);
     return store != nullptr && load_import(*store, operation.file);
   }
 
