@@ -257,7 +257,9 @@ INTERFACES = pytest.mark.parametrize("options", [[], ["--no-preload"], ["--write
 
 
 def find_results(directory):
-    return {str(path.relative_to(directory)) for path in directory.glob("[!.]*/*")}
+    """A failed job keeps the precopy of a version that was closed before its writer's death."""
+    return {str(path.relative_to(directory)) for path in directory.glob("[!.]*/*")
+            if path.suffix != ".precopy"}
 
 
 def run_cases(store, tmp_path, options, number, command_code, expected_code):
