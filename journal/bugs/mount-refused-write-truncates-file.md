@@ -15,7 +15,7 @@ State: open
   `tests/cluster/test_write_calls.py::test_write_from_an_invalid_buffer_truncates_nothing`. The open case has
   none.
 - **Cost:** one inspection for each `ftruncate`. An `IORING_OP_FTRUNCATE` to the kernel's outdated size gives
-  `EINTR` until the next `stat`.
+  `EINTR` until the daemon has updated that size, which it starts at once.
 - **Failed attempts:** the first fix knew only write calls and failed WRITE requests. A tester then lost data
   through `io_uring`, with an invalid buffer and in 3 of 5,489 kills.
 - **Evidence:** `update_mtime` (`fs/fuse/dir.c`) removes the mtime from an `ftruncate`, so both requests carry

@@ -19,7 +19,16 @@
 namespace mayfly {
 namespace {
 
+/// Returns false if /proc belongs to another PID namespace, where ids name other threads.
+bool is_proc_of_own_namespace() {
+  std::array<char, 16> target = {};
+  const long size = ::syscall(SYS_readlinkat, AT_FDCWD, "/proc/self", target.data(), target.size());
+  return size > 0 && std::string_view(target.data(), size) == std::to_string(::getpid());
+}
+
 int open_thread_file(pid_t thread, std::string_view name) {
+  static const bool is_proc_usable = is_proc_of_own_namespace();
+  if (!is_proc_usable) return -1;
   const std::string path = fmt::format("/proc/{}/{}", thread, name);
   return static_cast<int>(::syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY));
 }

@@ -5,7 +5,16 @@
 
 #include <algorithm>
 
+#include "fs/client.h"
+
 namespace mayfly {
+namespace {
+
+/// The numbers in i386 programs. No x86-64 call with these numbers writes or truncates.
+constexpr long kI386Ftruncate = 93;
+constexpr long kI386Ftruncate64 = 194;
+
+}  // namespace
 
 Task<Result<size_t>> WriteGuard::write_file(fuse_file_info info, pid_t thread, uint64_t offset,
                                             FuseChannel::Payload payload) {
@@ -46,8 +55,13 @@ Task<Result<Attributes>> WriteGuard::set_attributes(Caller caller, FileId file, 
     if (is_skipped) {
       CO_ASSIGN_OR_RETURN(const Attributes attributes,
                           co_await file_system_.measure_attributes(file));
-      if (attributes.size != size) co_return Error{EINTR};
-      co_return attributes;
+      if (attributes.size != size) {
+        // Once the kernel has the file's size, a repeated truncate no longer looks like a rollback.
+        (co_await CurrentExecutor()).spawn(discard_status(page_cache_.revalidate_file(attributes)));
+        co_return Error{EINTR};
+      }
+      fields = (fields & ~FUSE_SET_ATTR_SIZE) | FUSE_SET_ATTR_MTIME_NOW;
+      handle.reset();
     }
   }
   co_return co_await names_.set_attributes(caller, file, values, fields, handle);
@@ -60,6 +74,8 @@ Task<Result<bool>> WriteGuard::may_be_rollback(pid_t thread, FileId file, FileHa
   const std::optional<SystemCall> call = co_await inspector_.try_query(query);
   switch (call ? call->number : -1) {
     case SYS_ftruncate:
+    case kI386Ftruncate:
+    case kI386Ftruncate64:
       co_return false;
     // An invalid buffer fails these calls without a WRITE request.
     case SYS_write:

@@ -16,10 +16,11 @@ namespace mayfly {
 class WriteGuard {
  public:
   WriteGuard(FileSystem& file_system, FileOperations& files, NamespaceOperations& names,
-             KernelDescriptors& descriptors, CallerInspector& inspector)
+             PageCache& page_cache, KernelDescriptors& descriptors, CallerInspector& inspector)
       : file_system_(file_system),
         files_(files),
         names_(names),
+        page_cache_(page_cache),
         descriptors_(descriptors),
         inspector_(inspector) {}
 
@@ -51,6 +52,7 @@ class WriteGuard {
   FileSystem& file_system_;
   FileOperations& files_;
   NamespaceOperations& names_;
+  PageCache& page_cache_;
   KernelDescriptors& descriptors_;
   CallerInspector& inspector_;
   absl::node_hash_map<FileHandle, AppendQueue> append_queues_;

@@ -10,8 +10,8 @@ import pytest
 
 from support.client import Client
 from support.posix import (KERNEL_VERSION, MIB, expect_errno, open_descriptor, run_in_parallel,
-                           transfer_asynchronously, transfer_with_io_uring)
-from support.system import PRELOAD_PREFIX
+                           run_io_uring_operation, transfer_asynchronously, transfer_with_io_uring)
+from support.system import PRELOAD_PREFIX, wait_until
 
 pytest_plugins = ["posix_fixtures"]
 pytestmark = pytest.mark.sanitizer
@@ -124,3 +124,15 @@ def test_write_from_an_invalid_buffer_truncates_nothing(paths, transfer):
         assert paths[2].read_bytes() == b"remote"
         os.ftruncate(writer, 0)
     assert paths[2].read_bytes() == b""
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="needs IORING_OP_FTRUNCATE")
+def test_io_uring_truncate_to_the_kernels_outdated_size_can_be_repeated(paths, write_unclosed):
+    truncate_opcode = 55
+    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT) as descriptor:
+        write_unclosed(paths[1], b"data", "ab")
+        wait_until(lambda: run_io_uring_operation(truncate_opcode, descriptor, 0) != -errno.EINTR)
+        assert paths[2].stat().st_size == 0
+        os.utime(descriptor, (1000, 1000))
+        assert run_io_uring_operation(truncate_opcode, descriptor, 0) == 0
+        assert paths[2].stat().st_mtime > 1000

@@ -108,17 +108,20 @@ def transfer_asynchronously(descriptor, buffer, offset=0, is_write=False):
 
 def transfer_with_io_uring(descriptor, buffer, offset=0, is_write=False):
     """As `transfer_asynchronously`."""
-    io_uring_setup, io_uring_enter, read_opcode, entries_offset = 425, 426, 22, 0x10000000
+    read_opcode, address = 22, ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    return run_io_uring_operation(read_opcode + is_write, descriptor, offset, address, len(buffer))
+
+
+def run_io_uring_operation(opcode, descriptor, offset, address=0, length=0):
+    io_uring_setup, io_uring_enter, entries_offset = 425, 426, 0x10000000
     call_kernel, parameters = ctypes.CDLL(None).syscall, (ctypes.c_uint32 * 30)()
     ring = call_kernel(io_uring_setup, 1, parameters)
     if ring < 0:
         pytest.skip("the kernel refuses io_uring")
     tail_offset, completions_offset = parameters[11], parameters[25]
-    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
     with open(ring, "rb", 0):
         with mmap.mmap(ring, 4096) as queues, mmap.mmap(ring, 64, offset=entries_offset) as entries:
-            struct.pack_into("B3xiQQI", entries, 0, read_opcode + is_write, descriptor, offset,
-                             address, len(buffer))
+            struct.pack_into("B3xiQQI", entries, 0, opcode, descriptor, offset, address, length)
             struct.pack_into("I", queues, tail_offset, 1)
             assert call_kernel(io_uring_enter, ring, 1, 1, 1, None, None) == 1
             return struct.unpack_from("8xi", queues, completions_offset)[0]
