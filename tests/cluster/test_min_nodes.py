@@ -231,14 +231,15 @@ def test_plain_worker_gets_an_error_on_a_node_without_a_block(start_slurm):
     assert "mkdir status 0" not in job.read_output()
 
 
-def test_rank_that_hangs_in_the_ready_check_is_excluded_alone(store, daemons, tmp_path):
+@pytest.mark.parametrize("hung_rank", [1, 2])
+def test_rank_that_hangs_in_the_ready_check_is_excluded_alone(store, daemons, tmp_path, hung_rank):
     options = ["--min-nodes=2", "--deadline=60s"]
     (tmp_path / "mount").mkdir()
     descriptor = os.open(tmp_path / "mount", os.O_RDONLY)
     fcntl.flock(descriptor, fcntl.LOCK_EX)  # Rank 3 cannot mount, so no ready check begins.
     supervisors = [daemons.spawn_rank(rank, *options) for rank in range(3)]
     supervisors.append(daemons.spawn_rank(3, *options, "--mount", tmp_path / "mount"))
-    victim = supervisors.pop(1)
+    victim = supervisors.pop(hung_rank)
     wait_until(lambda: list(find_processes(store.directory).values()).count("mayfly-data") == 3)
     time.sleep(1)  # If the victim has not yet reported its start, it hangs in the earlier phase.
     children = Path(f"/proc/{victim.pid}/task/{victim.pid}/children").read_text().split()
@@ -248,6 +249,6 @@ def test_rank_that_hangs_in_the_ready_check_is_excluded_alone(store, daemons, tm
     try:
         for supervisor in supervisors:
             wait_until_ready(supervisor)
-        assert_ready_without(store, [1])
+        assert_ready_without(store, [hung_rank])
     finally:
         signal_processes(pids, signal.SIGKILL)
