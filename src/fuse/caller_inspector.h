@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "fuse/private_threads.h"
 #include "fuse/task_timeout.h"
 
@@ -27,14 +29,22 @@ class CallerInspector {
   template <typename Query, typename Value = std::invoke_result_t<Query>>
   Task<Value> try_query(Query query) {
     const auto value = std::make_shared<Value>();
-    if (!co_await wait_with_timeout(executor_, store_result(std::move(query), value),
-                                    kQueryTimeout))
+    const auto is_started = std::make_shared<std::atomic<bool>>(false);
+    auto marked_query = [query = std::move(query), is_started] {
+      *is_started = true;
+      return query();
+    };
+    const auto is_queued = [is_started] { return !*is_started; };
+    if (!co_await wait_with_timeout(executor_, store_result(std::move(marked_query), value),
+                                    kQueryTimeout, is_queued, kQueueTimeout))
       co_return Value();
     co_return std::move(*value);
   }
 
  private:
   static constexpr Duration kQueryTimeout = 5s;
+  /// All threads may be in queries that wait for the caller's request.
+  static constexpr Duration kQueueTimeout = 120s;
 
   template <typename Query, typename Value>
   Task<> store_result(Query query, std::shared_ptr<Value> value) {

@@ -9,6 +9,21 @@
 #include "fuse/client_interface.h"
 
 namespace mayfly {
+namespace {
+
+/// Returns `query()`, or EINTR after repeated timeouts. A guess could overwrite other nodes' data.
+template <typename Query, typename Value = std::invoke_result_t<Query>>
+Task<Result<Value>> run_inspection(CallerInspector& inspector, Query query) {
+  constexpr int kMaxAttemptCount = 3;
+  const auto wrapped_query = [query] { return std::make_optional(query()); };
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    std::optional<Value> value = co_await inspector.try_query(wrapped_query);
+    if (value) co_return *std::move(value);
+  }
+  co_return Error{EINTR};
+}
+
+}  // namespace
 
 /// Leaves `Call::buffers` empty if the request needs none of them.
 auto WriteCalls::find_call(const Request& request) -> std::optional<Call> {
@@ -36,7 +51,7 @@ auto WriteCalls::find_call(const Request& request) -> std::optional<Call> {
   return call;
 }
 
-Task<WriteCalls::Plan> WriteCalls::plan_write(Request request) {
+Task<Result<WriteCalls::Plan>> WriteCalls::plan_write(Request request) {
   HandleState& state = handles_[request.file.handle];
   Plan plan = {.is_append = request.is_append};
   if (state.remainder.starts_with(request)) {
@@ -57,7 +72,7 @@ Task<WriteCalls::Plan> WriteCalls::plan_write(Request request) {
   if (inspector_ == nullptr || request.thread == 0 || (!starts_call && !request.may_be_zeroed))
     co_return plan;
   const auto query = [request] { return find_call(request); };
-  const std::optional<Call> call = co_await inspector_->try_query(query);
+  CO_ASSIGN_OR_RETURN(const std::optional<Call> call, co_await run_inspection(*inspector_, query));
   state.has_failed |= !call;
   if (!call || call->buffers.empty()) co_return plan;
 
@@ -71,7 +86,8 @@ Task<WriteCalls::Plan> WriteCalls::plan_write(Request request) {
   const uint64_t length = is_joined ? call_length : request.bytes.size();
   if (is_joined || is_append != request.is_append || request.may_be_zeroed) {
     Credit credit = co_await buffer_bytes_.acquire(length);
-    std::vector<std::byte> bytes = co_await load_bytes(request, *call, index, length);
+    CO_ASSIGN_OR_RETURN(std::vector<std::byte> bytes,
+                        co_await load_bytes(request, *call, index, length));
     if (bytes.empty()) {
       state.has_failed |= starts_call;
       co_return plan;
@@ -106,8 +122,8 @@ void WriteCalls::finish_write(const Request& request, std::optional<uint64_t> st
 
 /// Returns `length` bytes of `call` from `index` on, and copies their start into `request`. Returns
 /// none if they are not those of `request`, which may be an asynchronous one of the same thread.
-Task<std::vector<std::byte>> WriteCalls::load_bytes(Request request, const Call& call,
-                                                    uint64_t index, uint64_t length) {
+Task<Result<std::vector<std::byte>>> WriteCalls::load_bytes(Request request, const Call& call,
+                                                            uint64_t index, uint64_t length) {
   std::vector<AddressRange> buffers = call.buffers;
   for (AddressRange& buffer : buffers) {
     const uint64_t skipped_length = std::min(index, buffer.length);
@@ -119,7 +135,7 @@ Task<std::vector<std::byte>> WriteCalls::load_bytes(Request request, const Call&
     loaded.resize(read_thread_memory(thread, buffers, loaded));
     return loaded;
   };
-  std::vector<std::byte> bytes = co_await inspector_->try_query(query);
+  CO_ASSIGN_OR_RETURN(std::vector<std::byte> bytes, co_await run_inspection(*inspector_, query));
   const auto does_match = [&](std::byte received, std::byte original) {
     return received == original || (request.may_be_zeroed && received == std::byte{0});
   };

@@ -11,7 +11,8 @@ namespace mayfly {
 /// Completes WRITE requests from the system calls that cause them. A request has neither the flags
 /// of `pwritev2` nor the end of its call, and the kernel can zero bytes of a cached one.
 ///
-/// Every call is inspected, until an inspection of its handle fails. Methods run on the executor.
+/// Every call is inspected, until /proc does not show one of its handle. Methods run on the
+/// executor.
 class WriteCalls {
  public:
   struct Request {
@@ -35,7 +36,7 @@ class WriteCalls {
   explicit WriteCalls(CallerInspector* inspector) : inspector_(inspector) {}
 
   /// Restores zeroed bytes of `request`. Call `finish_write` once they are stored or refused.
-  Task<Plan> plan_write(Request request);
+  Task<Result<Plan>> plan_write(Request request);
   void finish_write(const Request& request, std::optional<uint64_t> stored_offset);
 
   void remove_handle(FileHandle handle) { handles_.erase(handle); }
@@ -69,8 +70,8 @@ class WriteCalls {
   };
 
   static std::optional<Call> find_call(const Request& request);
-  Task<std::vector<std::byte>> load_bytes(Request request, const Call& call, uint64_t index,
-                                          uint64_t length);
+  Task<Result<std::vector<std::byte>>> load_bytes(Request request, const Call& call, uint64_t index,
+                                                  uint64_t length);
 
   CallerInspector* inspector_;
   absl::node_hash_map<FileHandle, HandleState> handles_;

@@ -1,4 +1,4 @@
-"""After a `close` or `fsync`, calls that make no request see the changes on every node."""
+"""After a `close`, calls that make no request see the changes on every node."""
 
 import fcntl
 import mmap
@@ -32,12 +32,13 @@ def test_lock_from_the_end_uses_the_current_size(paths):
 
 
 @pytest.mark.parametrize("access", [mmap.ACCESS_READ, mmap.ACCESS_WRITE], ids=["read", "write"])
-def test_mapping_sees_another_nodes_fsync(paths, access):
+def test_mapping_sees_another_nodes_close_after_an_fsync(paths, access):
     paths[0].write_bytes(b"0")
-    with map_file(paths[0], access) as mapping, open_descriptor(paths[1], os.O_RDWR) as writer:
+    with map_file(paths[0], access) as mapping:
         for contents in (b"1", b"2", b"3"):
-            os.pwrite(writer, contents, 0)
-            os.fsync(writer)
+            with open_descriptor(paths[1], os.O_RDWR) as writer:
+                os.pwrite(writer, contents, 0)
+                os.fsync(writer)
             assert mapping[:] == contents
 
 
@@ -51,11 +52,20 @@ def test_store_of_the_value_before_another_nodes_close_is_written(paths):
     assert paths[2].read_bytes() == b"a"
 
 
+def test_unsynced_stores_survive_another_nodes_close(paths):
+    paths[0].write_bytes(b"......")
+    with map_file(paths[0]) as mapping:
+        mapping[0], mapping[5] = b"[]"
+        with open_descriptor(paths[1], os.O_WRONLY) as writer:
+            os.pwrite(writer, b"ok", 2)
+    assert paths[2].read_bytes() == b"[.ok.]"
+
+
 def test_concurrent_extensions_and_fsyncs_of_all_nodes_finish(paths):
-    """Each `fsync` holds its node's inode lock, which the other nodes' updates need."""
+    """Each `fsync` holds its node's inode lock, which the other nodes' closes need."""
     def append_records(rank):
-        with open_descriptor(paths[rank], os.O_RDWR) as descriptor:
-            for index in range(30):
+        for index in range(30):
+            with open_descriptor(paths[rank], os.O_RDWR) as descriptor:
                 os.pwrite(descriptor, b"x", 3 * index + rank)
                 os.fsync(descriptor)
 

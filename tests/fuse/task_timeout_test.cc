@@ -24,5 +24,16 @@ TEST(TaskTimeoutTest, PauseOfTheExecutorDoesNotExpireTheTimeout) {
   executor->stop();
 }
 
+TEST(TaskTimeoutTest, TimeInTheQueueHasItsOwnTimeout) {
+  const std::unique_ptr<ThreadedExecutor> executor = *ThreadedExecutor::create();
+  const auto delay_task = []() -> Task<> { co_await sleep_for(50ms); };
+  const auto wait_for_task = [&]() -> Task<Result<bool>> {
+    const std::function<bool()> is_queued = [] { return true; };
+    co_return co_await wait_with_timeout(*executor, delay_task(), 10ms, is_queued, 1min);
+  };
+  EXPECT_TRUE(*executor->run_task(wait_for_task()));
+  executor->stop();
+}
+
 }  // namespace
 }  // namespace mayfly
