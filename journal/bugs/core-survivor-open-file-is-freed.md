@@ -13,5 +13,5 @@ State: fixed
 - **Test:** `OrphansTest.FileThatASoleSurvivorOpenedOutlastsAnUnlinkThatWasInFlight`,
   `SoleSurvivorOpensNoOrphanThatOnlyItsPeerHasOpen` and `FormerSurvivorIsAskedUntilItHasRestoredItsHolds` in
   `tests/fs`.
-- **Cost:** With two members, an unlink frees its file in a second mutation, after it has returned. A new message,
+- **Cost:** With two members, an unlink frees its file in a second mutation. A new message,
   `RestoreHolds`.

@@ -19,4 +19,8 @@ void resume_intents(MetadataShard& shard);
 /// Ends an intent that has no other effect on its shard.
 Status erase_intent(MetadataShard& shard, TransactionId transaction);
 
+/// Beside a possible survivor, even a closed file is freed only by its orphan's first poll. Waits
+/// for those that have been started, so that a write after an unlink finds the space.
+Task<> wait_for_first_polls(MetadataShard& shard);
+
 }  // namespace mayfly

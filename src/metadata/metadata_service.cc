@@ -30,7 +30,12 @@ void MetadataService::handle_requests(ShardServer& server) {
                            Request& request) -> Task<Result<typename Request::Reply>> {
     if (attempt.get_shard().is_deposed()) co_return Error{kNotServing};
     const std::shared_ptr<MetadataShard> shard = get_shard(attempt);
-    co_return co_await serve_request({attempt, *shard}, request);
+    Result<typename Request::Reply> reply = co_await serve_request({attempt, *shard}, request);
+    if constexpr (std::same_as<Request, RemoveEntry> || std::same_as<Request, DropLink> ||
+                  std::same_as<Request, LinkEntry> || std::same_as<Request, LinkFile>) {
+      co_await wait_for_first_polls(*shard);
+    }
+    co_return reply;
   };
   (server.handle_requests<Requests>(handler), ...);
 }

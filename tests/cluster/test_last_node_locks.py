@@ -57,3 +57,17 @@ def test_last_of_three_nodes_reads_and_stages_out_right_after_a_silent_death(sta
     assert result.returncode == 0, result.stderr
     for name in names:
         assert (tmp_path / "archive" / name).read_bytes() == (survivor / name).read_bytes()
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.OperationalError,
+                   reason="F_GETLK cannot know the shared locks of a silent member")
+def test_sqlite_reads_beside_a_persistent_journal_after_a_silent_death(start_cluster):
+    cluster = start_cluster(node_count=2)
+    path = cluster.nodes[0].mount / "rows.db"
+    with closing(sqlite3.connect(path)) as database:
+        database.executescript("PRAGMA journal_mode=PERSIST;"
+                               "CREATE TABLE rows(value); INSERT INTO rows VALUES (7);")
+    cluster.power_off_node(1)
+    wait_until(lambda: cluster.get_status()["state"] == "read_only", "the store is read-only")
+    with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database:
+        assert database.execute("SELECT value FROM rows").fetchall() == [(7,)]

@@ -192,7 +192,7 @@ def test_cycle_of_ofd_lock_waits_gives_no_edeadlk(descriptors):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="dropping a capability needs root")
-@pytest.mark.xfail(strict=False, raises=OSError,
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
                    reason="the daemon cannot tell an OFD lock from a process's lock")
 def test_cycle_of_hidden_ofd_lock_waits_gives_no_edeadlk(tmp_path):
     """Without CAP_SYS_PTRACE, as under Yama, the daemon may not read /proc/TID/syscall."""
@@ -200,7 +200,12 @@ def test_cycle_of_hidden_ofd_lock_waits_gives_no_edeadlk(tmp_path):
         store.command_prefix = ("setpriv", "--bounding-set=-sys_ptrace")
         store.start(2)
         with open(store.mounts[0] / "f", "w") as first, open(store.mounts[1] / "f", "r+") as second:
-            check_cycle_of_ofd_lock_waits([first.fileno(), second.fileno()])
+            try:
+                check_cycle_of_ofd_lock_waits([first.fileno(), second.fileno()])
+            except OSError as error:
+                if error.errno != errno.EDEADLK:
+                    raise
+                pytest.fail("F_OFD_SETLKW gave EDEADLK")
 
 
 @pytest.mark.sanitizer

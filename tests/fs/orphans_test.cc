@@ -232,5 +232,16 @@ TEST(OrphansTest, SilentlyDeadNodeDoesNotKeepAFileThatItClosedDuringAnEviction) 
   EXPECT_EQ(run_with_bug("closed_writer_stays_listed", stat_after_unlink), 0);
 }
 
+TEST(OrphansTest, UnlinkBetweenTwoMembersFreesAClosedFileBeforeItReturns) {
+  const auto count_remaining_bytes = [] {
+    TestCluster cluster({.node_count = 2});
+    const TestFile file = cluster.add_file(make_contents(kBlockSize), {kObserver, kSpare});
+    cluster.observer.unlink_file(file.name).get();
+    return cluster.get_node(kObserver).get_store().get_usage().primary_data_bytes;
+  };
+  EXPECT_EQ(count_remaining_bytes(), 0);
+  EXPECT_GT(run_with_bug("unlink_precedes_first_poll", count_remaining_bytes), 0);
+}
+
 }  // namespace
 }  // namespace mayfly
