@@ -45,12 +45,15 @@ save 1; wait; exit 1
 
 @pytest.mark.parametrize("method", ["read_only", "rename", "symlink", "hard_link", "directory"])
 def test_process_that_polls_the_marker_does_not_overtake_its_cut(store, tmp_path, method):
-    archive = tmp_path / "archive"
-    store.run_job(2, "--checkpoint", "/state", archive, "--checkpoint-marker", "DONE",
-                  "--no-preload", "--", "bash", "-ec",
-                  POLLING_SCRIPT.format(MARKER_COMMANDS[method]), expected_code=123)
-    # A round that fails on an overloaded host skips the generation.
-    assert [path.read_text() for path in archive.glob("part1")] in ([], ["1\n"])
+    # A round that fails on an overloaded host skips the generation, without an archived part.
+    for attempt_index in range(5):
+        archive = tmp_path / f"archive{attempt_index}"
+        store.run_job(2, "--checkpoint", "/state", archive, "--checkpoint-marker", "DONE",
+                      "--no-preload", "--", "bash", "-ec",
+                      POLLING_SCRIPT.format(MARKER_COMMANDS[method]), expected_code=123)
+        if (archive / "part1").exists():
+            break
+    assert (archive / "part1").read_text() == "1\n"
 
 
 # Each worker overwrites its part in place and then its own marker, and never waits for another.
