@@ -47,6 +47,7 @@ struct PassOptions {
   /// It must not defer a copy, because the changed file may precede one that was just added.
   bool confirms_added_files = false;
   bool follows_command = false;  ///< It has begun after COMMAND's end, so it misses no file.
+  bool follows_failure = false;  ///< It creates the hidden directories again if they are missing.
 };
 
 struct Job {

@@ -55,6 +55,9 @@ class PrecopyDirectory final : public StoreDirectory {
                                  get_attributes().mode, job.pass.number,
                                  get_store_directory().value};
     if (table_.mark_directory_found(get_store_directory(), record.location, record.name)) {
+      // Another node's sweep may have removed it while it was empty.
+      if (location_.is_hidden && job.pass.follows_failure)
+        co_return co_await create_hidden_directory(parent);
       co_return {};
     }
     co_await table_.keep_location(location_.path);

@@ -233,11 +233,10 @@ void PrecopyTable::sweep_directories(const PassOptions& pass) {
         sweep_count_ - entry.sweep_count <= kMaxMissedPassCount) {
       return false;
     }
-    const bool is_primary = inode.is_deleted || inode.version;
     if (!entry.name.empty()) {
-      unused_locations_[entry.location] = {entry.sweep_count, inode.is_deleted,
-                                           is_primary ? std::nullopt : std::optional(directory),
-                                           last_swept_pass_};
+      unused_locations_[entry.location] = {
+          entry.sweep_count, inode.is_deleted,
+          inode.is_deleted ? std::nullopt : std::optional(directory), last_swept_pass_};
     }
     return true;
   });

@@ -132,7 +132,7 @@ class PrecopyTable {
   struct UnusedLocation {
     uint32_t sweep_count = 0;
     bool is_deleted = false;  ///< Its directory is, so it cannot be used again.
-    /// Set if this node is not that directory's primary, and has yet to ask whether it is deleted.
+    /// Set unless that directory is known to be deleted: another node may walk it now.
     std::optional<FileId> directory;
     uint64_t pass = 0;  ///< One that did not find the directory.
   };

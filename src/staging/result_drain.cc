@@ -162,10 +162,11 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   has_precopy_directory_ = true;
   pass_start_time_ = context_.environment.executor.get_time();
   pass_progress_ = {};
-  OpenJob request{.transfer = transfer_,
-                  .mode = JobMode::kPrecopy,
-                  .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
-                           has_unconfirmed_entries_, context_.has_command_ended()}};
+  OpenJob request{
+      .transfer = transfer_,
+      .mode = JobMode::kPrecopy,
+      .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
+               has_unconfirmed_entries_, context_.has_command_ended(), has_last_pass_failed_}};
   request.transfer.accepts_unconfirmed_closes = false;
   const std::set<uint64_t> writer_ids = list_writer_ids(context_.environment);
   Result<Totals> totals =
@@ -174,6 +175,7 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
         return must_copy_all_files || may_continue_pass();
       });
   pass_start_time_.reset();
+  has_last_pass_failed_ = !totals || totals->first_failure;
   if (!totals || totals->first_failure) {
     space_fault_count_ +=
         is_space_fault(totals ? make_pass_error(transfer_, *totals) : totals.get_error()) ? 1 : 0;

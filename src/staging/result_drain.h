@@ -66,6 +66,7 @@ class ResultDrain {
   CreditPool pass_mutex_{1};
   bool has_precopy_directory_ = false;
   bool has_run_last_pass_ = false;
+  bool has_last_pass_failed_ = false;
   uint64_t space_fault_count_ = 0;
   uint64_t first_pass_ = 0;  ///< See `PassRecord`.
   uint64_t last_pass_ = 0;

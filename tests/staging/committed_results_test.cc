@@ -328,6 +328,38 @@ TEST(ExpectedFailureTest, RecoveryOmitsAFileThatWasJustDeleted) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restored), "is_restored");
 }
 
+TEST_F(CommittedResultsTest, ResultsInDirectoriesThatHaveStayedEmptyAreSaved) {
+  Contents expected;
+  for (int index = 0; index < 60; ++index) {
+    make_directory(fmt::format("/results/{}", index));
+    make_directory(fmt::format("/results/{}/slices", index));
+    expected[fmt::format("{}/slices/0", index)] = "1";
+  }
+  size_t removal_count = 0;
+  get_archive().set_faults({.before_operation = [&](const Operation& operation) {
+    removal_count += operation.name == "rmdir" ? 1 : 0;
+    return Status();
+  }});
+  get_simulation().run_for(1min);
+  get_archive().set_faults({});
+  EXPECT_EQ(removal_count, 0U);
+  for (const auto& [path, contents] : expected) ASSERT_TRUE(write_file("/results/" + path, "1"));
+  commit_step("1");
+  EXPECT_EQ(get_results_after_kill(), expected);
+}
+
+TEST_F(CommittedResultsTest, HiddenDirectoryThatHasBeenRemovedIsCreatedAgain) {
+  make_directory("/results/slices");
+  get_simulation().run_for(5s);
+  for (const auto& [path, entry] : get_archive().get_tree("/output")) {
+    if (entry.type == EntryType::kDirectory && staging::is_hidden_name(path))
+      std::ignore = get_archive().remove_directory("/output/" + path);
+  }
+  ASSERT_TRUE(write_file("/results/slices/0", "1"));
+  commit_step("1");
+  EXPECT_EQ(get_results_after_kill(), (Contents{{"slices/0", "1"}}));
+}
+
 TEST_F(CommittedResultsTest, RestartFreesAnArchiveThatUncommittedFilesFill) {
   commit_step("1");
   SimulatedArchive archive = get_archive().make_copy();
