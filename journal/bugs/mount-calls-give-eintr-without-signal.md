@@ -7,6 +7,8 @@ State: open
   the daemon cannot inspect a reader that may have a mapping, and pages were just written back. A repeated
   call succeeds. The first replaces wrong bytes; the second is a regression of [the page cache
   correction](../page-cache-correction.md) under Yama from Linux 6.17.
+  For callers outside the daemon's PID namespace, a tester saw over 3,000 consecutive failures of `read` while
+  another process wrote back a mapping.
 - **Cause:** the daemon cannot tell whether the kernel has zeroed or dropped the call's page.
 - **Fix:** partial. A `write` takes its zeroed bytes from the caller's memory, and gives `EINTR` only if `/proc`
   hides that. A direct `read` gives it only if a written page of a file that its process maps was replaced or

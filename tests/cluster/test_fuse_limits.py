@@ -26,6 +26,15 @@ def has_succeeded(function, *arguments):
     return False
 
 
+@expect_failure("an asynchronous write ends the inspections of its descriptor")
+def test_rwf_append_follows_an_unclosed_append_after_an_asynchronous_write(paths, write_unclosed):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        transfer_asynchronously(writer, bytearray(b"header,"), is_write=True)
+        write_unclosed(paths[1], b"first,", "ab")
+        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == b"header,first,second"
+
+
 @expect_failure("a writeback does not tell which bytes were stored")
 def test_store_of_the_value_in_an_outdated_page_is_written(paths):
     paths[0].write_bytes(b"a")
