@@ -6,8 +6,8 @@ State: open
 - **Symptom:** a false end of file after another node's append, through a descriptor that was already open, in
   every run. It is a regression of [the page cache correction](../page-cache-correction.md).
 - **Cause:** `fuse_direct_IO` uses the kernel's size without a request.
-- **Fix:** partial. The preload library revalidates the file in `io_submit`, and [a `close`
-  updates the size](mount-sendfile-and-mappings-are-stale.md). Open for writes before that.
+- **Fix:** partial. The preload library revalidates the file in `io_submit`, and [a `close` updates the
+  size](mount-sendfile-and-mappings-are-stale.md). Open for writes before that.
 - **Test:** `tests/cluster/test_page_cache.py::test_asynchronous_read_sees_another_nodes_append`;
   `tests/cluster/test_fuse_limits.py::test_asynchronous_read_sees_an_unclosed_append` is an expected failure.
 - **Cost:** none.

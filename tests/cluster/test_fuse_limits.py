@@ -57,6 +57,16 @@ def test_increments_of_a_mapping_under_shared_flock_locks_add_up(paths):
     assert paths[2].read_bytes() == bytes([2])
 
 
+@expect_failure("an fsync updates no other mount")
+def test_mapping_sees_another_nodes_fsync(paths):
+    paths[0].write_bytes(b"old")
+    with map_file(paths[0]) as mapping, open_descriptor(paths[1], os.O_RDWR) as writer:
+        assert mapping[:] == b"old"
+        os.write(writer, b"new")
+        os.fsync(writer)
+        assert mapping[:] == b"new"
+
+
 @expect_failure("a deferred flush updates no other mount", is_race=True)
 def test_mapping_sees_a_close_of_a_file_that_three_nodes_write(paths):
     paths[0].write_bytes(b"old")
