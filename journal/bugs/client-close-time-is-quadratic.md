@@ -7,7 +7,7 @@ State: fixed
   machine.
 - **Cause:** [The search for other descriptors](client-close-of-duplicate.md) read up to 1,024 of them in each
   process, at every FLUSH, also those of a child.
-- **Fix:** There is no search while the opener has closed nothing, and one search reads at most 256 entries. The
-  same steps then took 0.08 s and 1.9 s.
+- **Fix:** No descriptors are searched while the opener has closed nothing, and one search reads at most 256 entries.
+  The same steps then took 0.08 s and 1.9 s.
 - **Test:** None: it would be a speed target.
 - **Cost:** More closes are confirmed only by their release.

@@ -16,6 +16,8 @@ State: open
 The mount also cannot tell these from idle processes, as `test_unseen_writer_is_detected` shows with expected
 failures: one that stores into an inherited mapping without a descriptor, and a terminated one that has only buffered
 its data or stored into an inherited mapping ([why](client-idle-holder-counts-as-writer.md)).
+`test_killed_child_of_a_mapper_is_detected` shows the last case, and that of
+[a child that maps a file which its parent has mapped too](client-killed-child-mapper.md).
 
 A node's death within 200 ms after a close goes unseen if the only other descriptor belongs to a process that has not
 written yet and is no child or group member of a writer, as after `SCM_RIGHTS`. That has no test.

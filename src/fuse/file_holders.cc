@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/kcmp.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -62,6 +63,15 @@ int find_status_field(const std::string& status, std::string_view label) {
   return static_cast<int>(std::strtol(status.c_str() + start + label.size(), nullptr, 10));
 }
 
+pid_t read_parent_id(pid_t thread) {
+  return find_status_field(read_thread_file(thread, "status"), "\nPPid:");
+}
+
+/// True between `vfork` and `execve`, when the mappings that /proc shows are the parent's.
+bool shares_memory_with_parent(pid_t thread) {
+  return ::syscall(SYS_kcmp, thread, read_parent_id(thread), KCMP_VM, 0, 0) == 0;
+}
+
 /// The process has ended, or has released its memory and is about to close its descriptors.
 bool has_ended(pid_t process) {
   return find_status_field(read_thread_file(process, "status"), "\nVmSize:") < 0;
@@ -95,7 +105,8 @@ FileHolder search_process(const HolderSearch& search, pid_t thread, size_t& budg
   const std::string maps = read_thread_file(thread, "maps");
   if (maps.empty()) return has_ended(thread) ? FileHolder::kNone : FileHolder::kUnknown;
   if (!has_writable_mapping(maps, search.device, search.file)) return FileHolder::kNone;
-  return thread == search.caller ? FileHolder::kCallerMapping : FileHolder::kOther;
+  return thread == search.caller && !shares_memory_with_parent(thread) ? FileHolder::kCallerMapping
+                                                                       : FileHolder::kOther;
 }
 
 /// Returns the processes whose ids were allocated after `first_id` and up to `last_id`, in that
@@ -124,10 +135,8 @@ FileHolder search_new_processes(const HolderSearch& search, pid_t last_process_i
   for (const pid_t process : *candidates) {
     const pid_t group = ::getpgid(process);
     if (group < 0 || std::ranges::count(parents, process) > 0) continue;
-    const auto get_parent = [&] {
-      return find_status_field(read_thread_file(process, "status"), "\nPPid:");
-    };
-    if (std::ranges::count(groups, group) == 0 && std::ranges::count(parents, get_parent()) == 0)
+    if (std::ranges::count(groups, group) == 0 &&
+        std::ranges::count(parents, read_parent_id(process)) == 0)
       continue;
     parents.push_back(process);
     const FileHolder holder = search_process(search, process, budget);
@@ -147,6 +156,13 @@ pid_t read_last_process_id() {
   const char* const field = std::strrchr(buffer.data(), ' ');
   pid_t process = 0;
   return field != nullptr && absl::SimpleAtoi(field, &process) ? process : 0;
+}
+
+bool has_own_mapping(const HolderSearch& search) {
+  const auto has_mapping = [&](pid_t thread) {
+    return has_writable_mapping(read_thread_file(thread, "maps"), search.device, search.file);
+  };
+  return has_mapping(search.caller) && !has_mapping(read_parent_id(search.caller));
 }
 
 FileHolder find_file_holder(const HolderSearch& search) {

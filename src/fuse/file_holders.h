@@ -36,4 +36,8 @@ enum class FileHolder : uint8_t {
 /// and for `execve`: call it on `PrivateThreads`.
 FileHolder find_file_holder(const HolderSearch& search);
 
+/// Returns whether `search.caller` has a writable mapping of the file and its parent has none, so
+/// that it has not inherited the mapping. Call it on `PrivateThreads`.
+bool has_own_mapping(const HolderSearch& search);
+
 }  // namespace mayfly

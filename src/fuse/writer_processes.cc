@@ -113,7 +113,14 @@ auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Fl
   Flush flush = record_flush(*find_handle(handle), process, state);
   const bool is_running = state == ThreadState::kRunning;
   const bool may_keep_mapping = is_running && find_handle(handle)->is_mappable;
-  if (!find_handle(handle)->has_opener_closed) co_return flush;
+  if (!find_handle(handle)->has_opener_closed) {
+    // The close is not the last, so only the caller's mappings matter.
+    if (!may_keep_mapping || inspector_ == nullptr) co_return flush;
+    const HolderSearch search{find_handle(handle)->file, mount_device_, true, thread, {}, 0};
+    const auto query = [search] { return has_own_mapping(search); };
+    if (co_await inspector_->try_query(query)) co_await add_mapper(handle, process);
+    co_return flush;
+  }
   // Two processes in `execve` would wait for each other.
   if (state == ThreadState::kExecuting || (flush.cause != FlushCause::kClose && !may_keep_mapping))
     co_return flush;

@@ -56,9 +56,9 @@ def store_in_mapping():
     mapping[:2] = b"xx"
     die()
 
-def store_without_descriptor():
+def store_without_descriptor(descriptor=None):
     # Python's mmap would keep a duplicate of the descriptor.
-    descriptor = write(os.O_RDWR)
+    descriptor = descriptor or write(os.O_RDWR)
     libc = ctypes.CDLL(None)
     libc.mmap.restype = ctypes.c_void_p
     address = libc.mmap(None, 4, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0)
@@ -84,6 +84,22 @@ def store_beside_later_mapper():
 def store_in_inherited_mapping():
     mapping = mmap.mmap(write(os.O_RDWR), 4)
     run_child(lambda: (mapping.write(b"x"), die()))
+
+def store_in_mapping_of_child(is_mapped_by_parent=False):
+    descriptor = write(os.O_RDWR)
+    mapping = is_mapped_by_parent and mmap.mmap(descriptor, 4)
+    run_child(lambda: (os.closerange(descriptor + 1, 64), store_without_descriptor(descriptor),
+                       die()))
+
+def kill_subprocess_beside_mapping(closes_descriptor=False, **options):
+    mapping = mmap.mmap(descriptor := write(os.O_RDWR), 4)
+    if closes_descriptor:
+        os.close(descriptor)
+    child = subprocess.Popen(["sh", "-c", "kill -$KILL_SIGNAL $$"], **options)
+    # Every kernel shows the state of a child that has not been reaped.
+    os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+    mapping.write(b"x")
+    mapping.flush()
 
 def kill_child_beside_synced_mapping():
     mapping = mmap.mmap(write(os.O_RDWR), 4)
@@ -157,6 +173,7 @@ PARTIAL = {
     "extended": lambda: resize_after_kill(lambda file: os.ftruncate(file, 8192)),
     "mapping_with_threads": lambda: (store_without_descriptor(), start_idle_threads(), die()),
     "mapping_only": lambda: (store_without_descriptor(), die()),
+    "mapping_of_child": store_in_mapping_of_child,
     "synced": lambda: (os.fsync(write()), die()),
     "synced_before_fork": lambda: (os.fsync(write()), run_child(lambda: None), die()),
     "synchronous": lambda: (write(os.O_WRONLY | os.O_DSYNC), die()),
@@ -172,6 +189,7 @@ COMPLETE = {
     "mapping_at_exit": lambda: (store_without_descriptor(), os._exit(1)),
     "mapping_at_exec": lambda: (store_without_descriptor(), os.execvp("true", ["true"])),
     "synced_mapping": kill_child_beside_synced_mapping,
+    "killed_subprocess": kill_subprocess_beside_mapping,
     "synced_and_closed": sync_and_close,
     "synced_exit": lambda: (os.fsync(write()), os._exit(1)),
     "synced_killed_child": lambda: (os.fsync(write()), run_child(die)),
@@ -184,11 +202,16 @@ COMPLETE = {
     "truncated": lambda: (run_child(lambda: (write(), die())), os.close(create(os.O_WRONLY
                                                                                | os.O_TRUNC))),
 }
+# These run only by name. With a `preexec_fn`, subprocess calls fork instead of vfork.
+SEPARATE = {
+    "second_mapping_of_child": lambda: store_in_mapping_of_child(is_mapped_by_parent=True),
+    "vfork": lambda: kill_subprocess_beside_mapping(closes_descriptor=True),
+    "fork": lambda: kill_subprocess_beside_mapping(closes_descriptor=True, preexec_fn=os.getpid),
+}
 # Such a process is not known to have written, so only its crash marks the file.
-(PARTIAL if os.environ["KILL_SIGNAL"] == "9" else COMPLETE).update({
-    "inherited_mapping": store_in_inherited_mapping,
-    "buffered": lambda: (os.close(write()), create(), die()),
-})
+is_crash = os.environ["KILL_SIGNAL"] == "9"
+(PARTIAL if is_crash else SEPARATE)["inherited_mapping"] = store_in_inherited_mapping
+(PARTIAL if is_crash else COMPLETE)["buffered"] = lambda: (os.close(write()), create(), die())
 os.chdir(os.environ["MAYFLY_ROOT"])
 if sys.argv[1] == "all":
     for directory, cases in [("partial", PARTIAL), ("complete", COMPLETE)]:
@@ -198,7 +221,7 @@ if sys.argv[1] == "all":
             print(f"{directory}/{name}")
     sys.exit(int(sys.argv[2]))
 path = os.path.abspath(sys.argv[1])
-(PARTIAL | COMPLETE)[os.path.basename(path)]()
+(PARTIAL | COMPLETE | SEPARATE)[os.path.basename(path)]()
 """
 
 # The writer is killed in its second generation. Its parent outlasts the pause that the drain needs.
@@ -257,9 +280,7 @@ INTERFACES = pytest.mark.parametrize("options", [[], ["--no-preload"], ["--write
 
 
 def find_results(directory):
-    """A failed job keeps the precopy of a version that was closed before its writer's death."""
-    return {str(path.relative_to(directory)) for path in directory.glob("[!.]*/*")
-            if path.suffix != ".precopy"}
+    return {str(path.relative_to(directory)) for path in directory.glob("[!.]*/*")}
 
 
 def run_cases(store, tmp_path, options, number, command_code, expected_code):
@@ -309,7 +330,9 @@ def test_only_files_of_killed_writers_are_partial(store, tmp_path, options, numb
     result, paths, partial_paths = run_cases(store, tmp_path, options, number, command_code, 123)
     assert set(re.findall(r'warning: ".*/archive/(.*)": ', result.stderr)) == SUPERSEDED_PATHS
     assert result.stderr.count("warning") == len(SUPERSEDED_PATHS)
-    assert find_results(tmp_path / "archive") == paths - partial_paths
+    # A failed job keeps the precopy of a version that was closed before its writer's death.
+    assert {path for path in find_results(tmp_path / "archive")
+            if not path.endswith(".precopy")} == paths - partial_paths
     assert read_failures(tmp_path / "report").keys() == partial_paths
     (directory,) = (tmp_path / "archive/.mayfly-partial").iterdir()
     assert find_results(directory) == partial_paths
@@ -476,6 +499,31 @@ def test_file_whose_feeder_was_killed_is_partial(store, tmp_path):
                                        "-c", script, expected_code=None))
 
 
+def is_case_partial(store, tmp_path, name, number):
+    """COMMAND fails, so that a terminated writer also makes its file partial."""
+    (tmp_path / "cases.py").write_text(CASES)
+    result = store.run_job(2, "--stage-out", "/", tmp_path / "archive", "--", "env",
+                           f"KILL_SIGNAL={number.value}", "sh", "-c", '"$@" && exit 3', "sh",
+                           sys.executable, tmp_path / "cases.py", name, expected_code=None)
+    if result.returncode not in (3, 123) or "Traceback" in result.stderr:
+        raise RuntimeError(f"unexpected exit code {result.returncode}: {result.stderr}")
+    return result.returncode == 123
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a child with its parent's mapping cannot be told from an idle one")
+@pytest.mark.parametrize("name, number", [("inherited_mapping", signal.SIGTERM),
+                                          ("second_mapping_of_child", signal.SIGKILL)])
+def test_killed_child_of_a_mapper_is_detected(store, tmp_path, name, number):
+    assert is_case_partial(store, tmp_path, name, number)
+
+
+@pytest.mark.parametrize("name", ["vfork", pytest.param("fork", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the mount does not see the child's execve"))])
+def test_killed_subprocess_of_a_mapper_marks_nothing(store, tmp_path, name):
+    assert not is_case_partial(store, tmp_path, name, signal.SIGKILL)
+
+
 @requires_root
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="a death outside the daemon's PID namespace counts as a close")
@@ -490,7 +538,7 @@ def test_killed_writer_outside_the_pid_namespace_is_detected(store, tmp_path):
     check_partial_result(wait_for_exit(job, expected_code=None))
 
 
-UNSEEN_WRITER = """
+SEPARATE_WRITER = """
 import ctypes, os, signal, sys
 
 path = os.environ["MAYFLY_ROOT"] + "/half"
@@ -516,7 +564,7 @@ sys.exit(3)
 @pytest.mark.parametrize("kind", ["mapping", "buffer"])
 def test_unseen_writer_is_detected(request, store, tmp_path, kind):
     result = store.run_job(2, "--stage-out", "/", tmp_path / "archive", "--", sys.executable, "-c",
-                           UNSEEN_WRITER, kind, expected_code=None)
+                           SEPARATE_WRITER, kind, expected_code=None)
     assert result.returncode in (3, 123) and "Traceback" not in result.stderr
     request.applymarker(pytest.mark.xfail(
         strict=True, raises=AssertionError, reason="no request shows that the process has written"))
