@@ -349,5 +349,22 @@ TEST(ExpectedFailureTest, StoreOutlivesThreeOfItsFiveVoters) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.wait_for_all_leases(60s)), "all_leases");
 }
 
+TEST(ExpectedFailureTest, RestartReplacesAMemberAfterOneThatProvedNoExitOfIt) {
+  for (const bool has_failed_restart : {false, true}) {
+    MembershipCluster cluster({.node_count = 2});
+    ASSERT_TRUE(cluster.wait_for_all_leases());
+    cluster.crash_node({1});
+    if (has_failed_restart) cluster.start_node({1}, /*knows_predecessor_exit=*/false);
+    cluster.run_for(5s);
+    cluster.start_node({1}, /*knows_predecessor_exit=*/true);
+    const bool is_writable = cluster.wait_for_all_leases(60s);
+    if (has_failed_restart) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_writable), "is_writable");
+    } else {
+      EXPECT_TRUE(is_writable);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace mayfly
