@@ -218,13 +218,14 @@ Status update_carried_lines(const std::string& report_path, const std::string& e
     ASSIGN_OR_RETURN(sources, find_sources(earlier_path, resolve_path(earlier_path) ==
                                                              resolve_path(report_path)));
   }
+  const bool has_previous_reports = !sources.empty();
   // The reports may have moved together with the checkpoint.
   if (sources.empty() && has_carried_lines(report_path)) {
     ASSIGN_OR_RETURN(sources, find_sources(report_path, true));
   }
   // The reports of the previous attempt are at least as new as the list, whose update may fail.
   if (has_result_list(control_directory)) {
-    sources.insert(find_carried_path(earlier_path) ? sources.end() : sources.begin(),
+    sources.insert(has_previous_reports ? sources.end() : sources.begin(),
                    get_result_list_path(control_directory));
   }
   RETURN_IF_ERROR(write_carried_lines(*path, sources));

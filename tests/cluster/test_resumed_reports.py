@@ -285,3 +285,13 @@ def test_earlier_report_does_not_override_an_attempt_without_one(store, run_atte
     run_attempt("b", 0)
     assert list_verified_files(report) == ["a", "b"]
     store.run_cli("verify", report)
+
+
+def test_older_report_does_not_replace_a_deleted_one(store, run_attempt, report, tmp_path):
+    run_attempt("a", 1)
+    run_attempt("a b", 1, "--report", tmp_path / "deleted")
+    for path in tmp_path.glob("deleted*"):
+        path.unlink()
+    run_attempt("c", 0)
+    assert list_verified_files(report) == ["a", "b", "c"]
+    store.run_cli("verify", report)
