@@ -6,6 +6,7 @@ import pytest
 
 from support.precopies import kill_job, read_contents, wait_until_saved, write_contents
 from support.staging import read_failures
+from support.system import wait_until
 
 # Converts everything after "/folding/" in a path to lower case, and composes one accented letter.
 FOLDING_LIBRARY_SOURCE = r"""
@@ -112,3 +113,35 @@ def test_names_with_one_normal_form_fail_the_job(request, store, tmp_path, archi
     request.applymarker(pytest.mark.xfail(
         strict=True, raises=AssertionError, reason="names are compared only by case"))
     assert result.returncode == 123
+
+
+def test_rename_to_another_case_keeps_a_checkpoint_file(request, store, archive):
+    archive.mkdir()
+    options = ["--checkpoint", "/state", archive, "--checkpoint-marker", "done", "--", "sh", "-ec"]
+    script = """cd "$MAYFLY_ROOT"; mkdir -p state/Run; cd state
+                printf data > Run/weights; printf 1 > done
+                until [ -e "$0/done" ]; do sleep 0.05; done
+                mv Run run; printf 2 > done"""
+    result = store.run_job(2, *options, script, archive, expected_code=None)
+    assert result.returncode in (0, 123)
+    request.applymarker(pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="the commit removes the file's old name"))
+    assert read_contents(archive).get("run/weights") == b"data"
+
+
+def test_second_restart_reports_a_result_that_was_set_aside(request, store, tmp_path, archive):
+    archive.mkdir()
+    options = ["--checkpoint", "/state", tmp_path / "state", "--checkpoint-marker", "done",
+               "--stage-out", "/out", archive / "out", "--report", tmp_path / "report"]
+    script = """cd "$MAYFLY_ROOT"; mkdir -p out state
+                printf 1 > out/Dark; printf 2 > out/dark; echo > state/done
+                while kill -0 $PPID; do sleep 0.2; done"""
+    job = store.spawn_cli("run", *store.get_options(2), *options, "--", "sh", "-c", script)
+    wait_until((tmp_path / "state/done").exists, 120)
+    kill_job(store, job)
+    store.run_job(2, *options, "--", "true", expected_code=122)
+    result = store.run_job(2, *options, "--", "sh", "-c", 'mkdir -p "$MAYFLY_ROOT/out"',
+                           expected_code=None)
+    request.applymarker(pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="only the first recovery sees the collision"))
+    assert result.returncode != 0 or "warning" in (tmp_path / "report").read_text()

@@ -569,3 +569,17 @@ def test_unseen_writer_is_detected(request, store, tmp_path, kind):
     request.applymarker(pytest.mark.xfail(
         strict=True, raises=AssertionError, reason="no request shows that the process has written"))
     assert result.returncode == 123
+
+
+def test_new_file_whose_writer_dies_after_the_marker_is_left_out(request, store, tmp_path):
+    archive = tmp_path / "archive"
+    script = """cd "$MAYFLY_ROOT"; mkdir -p state; cd state; echo whole > model
+                sh -c 'exec > optimizer; echo half; sh -c "echo > DONE"; sleep 1; kill -9 $$'
+                sleep 3; exit 1"""
+    result = store.run_job(2, "--checkpoint", "/state", archive, "--checkpoint-marker", "DONE",
+                           "--", "sh", "-c", script, expected_code=None)
+    assert result.returncode in (1, 123)
+    request.applymarker(pytest.mark.xfail(
+        strict=False, raises=AssertionError,
+        reason="the cut keeps the file as a log, if it precedes the death"))
+    assert not (archive / "optimizer").exists()
