@@ -34,17 +34,45 @@ void raise_own_oom_score() {
 }
 
 /// A job that COMMAND submits inherits the variables, but has nothing to do with this store.
-bool is_in_checked_job() {
+bool is_in_other_job() {
   const char* const value = std::getenv(kCheckedJobVariable);
-  if (value == nullptr) return false;
+  if (value == nullptr) return true;
   const char* const separator = std::strchr(value, '=');
-  if (separator == nullptr) return true;
+  if (separator == nullptr) {
+    // `mayfly run` is outside a job. sbatch sets this variable, and srun does not.
+    const char* const kind = std::getenv("ENVIRONMENT");
+    return kind != nullptr && std::strcmp(kind, "BATCH") == 0;
+  }
   for (char* const* entry = environ; *entry != nullptr; ++entry) {
     if (std::strncmp(*entry, value, separator + 1 - value) == 0) {
-      return std::strcmp(*entry, value) == 0;
+      return std::strcmp(*entry, value) != 0;
     }
   }
-  return true;
+  return false;
+}
+
+/// Empties the checked root for this process and its descendants. Shells replace `unsetenv`.
+void disable_check() {
+  const size_t length = std::strlen(kCheckedRootVariable);
+  for (char* const* entry = environ; *entry != nullptr; ++entry) {
+    if (std::strncmp(*entry, kCheckedRootVariable, length) == 0 && (*entry)[length] == '=') {
+      (*entry)[length + 1] = '\0';
+    }
+  }
+}
+
+/// Returns `path` without symlinks, or as it is after an error. Sends no request to a FUSE mount.
+std::array<char, PATH_MAX> resolve_path(const char* path) {
+  std::array<char, PATH_MAX> resolved{};
+  const int file = call_kernel(SYS_openat, AT_FDCWD, path, O_PATH | O_CLOEXEC);
+  if (file >= 0) {
+    std::array<char, 32> link{};
+    std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", file);
+    call_kernel(SYS_readlinkat, AT_FDCWD, link.data(), resolved.data(), resolved.size() - 1);
+    call_kernel(SYS_close, file);
+  }
+  if (resolved[0] == '\0') std::strncpy(resolved.data(), path, resolved.size() - 1);
+  return resolved;
 }
 
 /// Returns the device of `path`, or 0 after an error. Sends no request to a FUSE mount.
@@ -64,8 +92,7 @@ bool remove_last_component(char* path) {
 
 /// Returns whether `mkdir -p` below `root` would succeed although `root` is no mount point.
 bool is_local_and_writable(const char* root) {
-  std::array<char, PATH_MAX> path{};
-  std::strncpy(path.data(), root, path.size() - 1);
+  std::array<char, PATH_MAX> path = resolve_path(root);
   if (!remove_last_component(path.data())) return false;
   if (const uint64_t device = get_device(root); device != 0) {
     return device == get_device(path.data()) && ::access(root, W_OK | X_OK) == 0;
@@ -79,11 +106,15 @@ bool is_local_and_writable(const char* root) {
 
 /// The host may have had no daemon, or have rebooted since.
 void exit_without_mount(const char* root) {
+  if (is_in_other_job()) return disable_check();
+  // A container may have the store at another path, and none at `root`.
+  const char* const own_root = std::getenv("MAYFLY_ROOT");
+  if (own_root != nullptr && std::strcmp(own_root, root) != 0) return;
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   ::gethostname(host_name.data(), HOST_NAME_MAX);
   const char* const launching_host = std::getenv(kLaunchingHostVariable);
   if (launching_host == nullptr || std::strcmp(launching_host, host_name.data()) == 0 ||
-      !is_in_checked_job() || !is_local_and_writable(root)) {
+      !is_local_and_writable(root)) {
     return;
   }
   ::dprintf(STDERR_FILENO,
@@ -98,7 +129,8 @@ void exit_without_mount(const char* root) {
   if (std::string_view(program_invocation_short_name) == "mayfly") return;
   const int saved_errno = errno;
   if (std::getenv("MAYFLY_ROOT") != nullptr) raise_own_oom_score();
-  if (const char* const root = std::getenv(kCheckedRootVariable)) exit_without_mount(root);
+  const char* const root = std::getenv(kCheckedRootVariable);
+  if (root != nullptr && *root != '\0') exit_without_mount(root);
   errno = saved_errno;
 }
 
