@@ -57,6 +57,12 @@ Task<Status> serve_request(MetadataOperation operation, const AddUser& request) 
   const FileLatch latch = co_await operation.shard.latch_file(request.file);
   CO_ASSIGN_OR_RETURN(const Inode inode, operation.shard.load_inode(request.file));
   const LeasedNode sender = operation.get_sender();
+  // An unlink skips a user with a current lease id unless it is a holder, which a rejoined node may
+  // not be yet.
+  if (!is_bug_planted("rejoined_user_is_no_holder")) {
+    operation.shard.get_holders().add_holder(request.file, operation.get_request_id(), false,
+                                             Hold::kHeld);
+  }
   Mutation mutation;
   add_users(operation.shard, mutation, request.file, inode, {&sender, 1});
   co_return submit_user_change(operation, std::move(mutation));

@@ -243,5 +243,23 @@ TEST(OrphansTest, UnlinkBetweenTwoMembersFreesAClosedFileBeforeItReturns) {
   EXPECT_GT(run_with_bug("unlink_precedes_first_poll", count_remaining_bytes), 0);
 }
 
+TEST(OrphansTest, OpenFileOutlastsAnUnlinkBeforeItsRejoinedUserHasAHold) {
+  const auto read_after_unlink = [] {
+    TestCluster cluster;
+    const TestFile file = cluster.add_file("data");
+    const FileHandle handle = cluster.client.open_file(file.id, kWritable).get();
+    cluster.pause_and_evict(kClient);
+    cluster.observer.load_file(file.name).get();  // Ends the writer's registration.
+    cluster.filter_requests<GetInode>(kClient, FrameAction::kDrop);
+    cluster.resume_node(kClient);
+    cluster.run_for(5s);
+    cluster.observer.unlink_file(file.name).get();
+    cluster.clear_filters();
+    return cluster.client.read_file(handle).get_code();
+  };
+  EXPECT_EQ(read_after_unlink(), 0);
+  EXPECT_EQ(run_with_bug("rejoined_user_is_no_holder", read_after_unlink), EIO);
+}
+
 }  // namespace
 }  // namespace mayfly
