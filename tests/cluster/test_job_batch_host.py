@@ -1,5 +1,6 @@
 """A pause, partition or power loss of the host of `mayfly run`, under real Slurm."""
 
+import shutil
 import time
 
 import pytest
@@ -201,6 +202,22 @@ def test_computing_workers_outlast_a_silence_longer_than_the_timeout(start_slurm
     assert job.get_field("JobState") == "RUNNING"
     (slurm.shared_directory / "stop").touch()
     wait_until(lambda: job.get_field("JobState") != "RUNNING", 120, poll_seconds=0.2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a process with unreadable files in /proc is not counted as a worker")
+def test_execute_only_worker_outlasts_a_silence_longer_than_the_timeout(start_slurm):
+    slurm = start_slurm(4)
+    executable = slurm.shared_directory / "execute_only_sleep"
+    shutil.copy("/bin/sleep", executable)
+    executable.chmod(0o711)  # The job's user cannot read it, so the process is not dumpable.
+    job = start_job(slurm, "--silence-timeout 8s",
+                    worker=f"mkdir $MAYFLY_ROOT/results; echo >> progress; exec {executable} 600")
+    slurm.pause_node("node0")
+    deadline = time.monotonic() + 45  # The timeout, and several queries for workers.
+    while time.monotonic() < deadline:
+        assert job.get_field("JobState") == "RUNNING"
+        time.sleep(0.5)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no daemon is left to end the job")
