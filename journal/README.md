@@ -7,32 +7,36 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Checkpoint
 
-- [A resumed job's report omits an attempt that had no `--report`, or whose report was deleted](bugs/checkpoint-attempt-without-report.md)
+- [In an archive that ignores case, a rename that changes only case makes the next commit delete the file](bugs/checkpoint-case-rename-deletes-file.md)
 - [Empty markers are ambiguous](bugs/checkpoint-empty-markers.md)
 - [Without a declared marker, generations can be mixed or missed](bugs/checkpoint-inferred-generations.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
 - [A process that polls for the existence of a marker that stays open can overtake it](bugs/checkpoint-long-open-marker-is-overtaken.md)
 - [A part that stays open after the marker can count as a log](bugs/checkpoint-open-part-counts-as-log.md)
-- [A restart can publish a `_SUCCESS` file beside an earlier version of a part](bugs/checkpoint-success-file-precedes-rewritten-part.md)
+- [A new file that is open at the marker is committed half written if its writer dies after the marker](bugs/checkpoint-writer-dies-after-marker.md)
 
 ### Client
 
 - [A sanitized program with its own default options does not start if the job replaces `ASAN_OPTIONS`](bugs/client-asan-link-order.md)
-- [A node that dies just after the close of a duplicate leaves a half file that can get its name](bugs/client-close-of-duplicate.md)
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
+- [Before Linux 6.15, the death of a writer with only a mapping is misjudged](bugs/client-killed-mapper-on-old-kernels.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
+- [A killed child of `fork` and `exec` can make its parent's complete mapped file partial](bugs/client-killed-subprocess-of-mapper.md)
 
 ### Core
 
+- [The simulator's lock check can reject a shared lock whose conflicting holder has crashed](bugs/core-checker-misses-exit-of-lock-holder.md)
 - [With two members, one silent death during a change of the members stops the store](bugs/core-death-during-change-of-two.md)
+- [After a silent death, the last node cannot read an SQLite database that has a journal file](bugs/core-last-node-refuses-sqlite-with-journal.md)
 - [The store stops for good when a majority of its voters dies](bugs/core-majority-of-voters-lost.md)
 - [Stalled writes and peers take memory outside `--memory`](bugs/core-memory-outside-the-limit.md)
 - [In a full store, a crash during the eviction of the other holder leaves the shard unavailable](bugs/core-merge-without-space.md)
 - [Under Yama, `F_OFD_SETLKW` can still fail with `EDEADLK`](bugs/core-ofd-lock-false-deadlock-under-yama.md)
 - [Unlinked files of a silently dead node keep their space](bugs/core-orphans-of-a-silent-node.md)
 - [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
+- [A restart of one of the last two members can leave the store read-only](bugs/core-restart-with-stale-node-table.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
-- [The last two members, or a sole survivor, show changes of names that are later reverted](bugs/core-separated-members-disagree.md)
+- [The last two members can disagree about a change that was in flight when they were separated](bugs/core-separated-members-disagree.md)
 - [Writes that wait for an unavailable shard block their node's other writes](bugs/core-stalled-writes-hold-memory.md)
 
 ### Mount
@@ -48,41 +52,35 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Before Linux 6.16, another node can miss stores that follow the `close`](bugs/mount-munmap-does-not-wait.md)
 - [`fstat` of an `O_PATH` descriptor, or of an old FIFO, gives `ESTALE` after the unlink](bugs/mount-path-descriptor-is-stale.md)
 - [Bytes that `O_DIRECT` or `process_vm_writev` puts into a mapping vanish if its page is dropped meanwhile](bugs/mount-pinned-pages-dropped.md)
-- [A failed direct write truncated the file to the size that its node last saw](bugs/mount-refused-write-truncates-file.md)
+- [Where `/proc` hides the call, a direct write that fails before its first request truncates the file](bugs/mount-refused-write-truncates-file.md)
 - [Where `/proc` does not show the call, `RWF_APPEND` overwrites another node's appends, and `RWF_NOAPPEND` is ignored](bugs/mount-rwf-append-ignored.md)
 - [`readdir` after `seekdir` gives `EINVAL` if earlier entries have changed](bugs/mount-seekdir-fails-after-change.md)
-- [`sendfile`, `splice`, `copy_file_range` and mappings of an open file miss another node's `close`](bugs/mount-sendfile-and-mappings-are-stale.md)
+- [Mappings and `sendfile` miss an `fsync`, and a `close` of a file that three nodes write](bugs/mount-sendfile-and-mappings-are-stale.md)
 - [Programs that use a mapping as shared memory across nodes, under shared `flock` locks, lose updates](bugs/mount-shared-memory-under-flock.md)
+- [In the cached mode, an update of the kernel's size discarded a concurrent extension](bugs/mount-size-update-undoes-extension.md)
 - [Where `/proc` hides the call, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`](bugs/mount-split-appends-are-torn.md)
 - [A store of the value that an outdated mapped page already holds is dropped](bugs/mount-store-equals-outdated-byte.md)
-- [Continuous truncates on one node starve a writer on another until its I/O timeout](bugs/mount-truncates-starve-remote-writer.md)
 - [In the cached mode from Linux 6.17, an extending `pwrite` is stored as zeros if its page is written back meanwhile](bugs/mount-writeback-zeroes-extending-write.md)
 
 ### Operation
 
-- [With `--launcher mpi` under Slurm's `proctrack/cgroup`, a cancellation ends the daemons at once](bugs/operation-cancellation-ends-mpi-step.md)
-- [The kernel can kill the daemons if workers exhaust the memory within 0.1 s of their start](bugs/operation-early-worker-exhausts-memory.md)
-- [Workers on a node that `--min-nodes` has excluded write to its local disk](bugs/operation-excluded-node-exposes-local-disk.md)
-- [With a hung `--disk-dir`, a failed bring-up returns 26 s after its deadline](bugs/operation-hung-disk-delays-failed-bring-up.md)
-- [With `--min-nodes`, a rank that hangs in the ready check can get healthy ranks excluded](bugs/operation-hung-rank-excludes-healthy-ranks.md)
-- [With `--min-nodes`, rebooted nodes form a second store while all running nodes are paused or cut off](bugs/operation-isolated-restarted-nodes-form-second-store.md)
+- [The kernel can kill the daemons if workers without the preload library exhaust the memory within 0.1 s of their start](bugs/operation-early-worker-exhausts-memory.md)
 - [A Slurm job stays active if its batch host dies once the teardown has begun](bugs/operation-job-outlives-batch-host-after-teardown.md)
 - [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
-- [The daemons end a job whose launching host is silent for `--silence-timeout` while no worker does I/O](bugs/operation-silent-host-ends-computing-job.md)
 - [A teardown can leave files, a dead mount or a process](bugs/operation-teardown-leaves-files.md)
+- [A worker without the preload library writes to the local disk of a host on which no process of Mayfly runs](bugs/operation-unguarded-host-exposes-local-disk.md)
 
 ### S3
 
-- [A PUT that fails because its directory has moved can leave its file there](bugs/s3-failed-put-leaves-file-in-moved-directory.md)
+- [A stalled PUT that fails because its directory has moved can leave its file there](bugs/s3-failed-put-leaves-file-in-moved-directory.md)
 
 ### Staging
 
-- [A hung archive client on the coordinator stops a stage-out that other nodes could finish](bugs/staging-archive-hangs-on-coordinator.md)
-- [An archive that ignores case still merges files of two stage-outs, of a checkpoint, or in a recovery](bugs/staging-other-case-collisions.md)
-- [`recover` brings back files that the job had deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
+- [Some hangs of one node's archive client still stop a stage-out or a commit](bugs/staging-archive-hangs-on-drain-leader.md)
+- [An archive that normalizes Unicode merges files](bugs/staging-normalization-collisions.md)
+- [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
 - [A node that resumes after a stage-out can change a directory's mtime or mode](bugs/staging-resumed-node-changes-directory.md)
-- [A COMMAND that exits with 0 after `SIGTERM` gives exit code 0 and a report that does not verify](bugs/staging-signalled-job-exits-with-0.md)
-- [On NFS, a stage-in may read a stale directory](bugs/staging-stage-in-reads-stale-nfs-directory.md)
+- [A second restart forgets a committed result that a recovery has set aside for its case](bugs/staging-second-restart-forgets-case-collision.md)
 - [Stage-out changes the mode of some existing sticky directories](bugs/staging-sticky-directory-changes-mode.md)
 
 ## Fixed bugs
@@ -90,6 +88,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Checkpoint
 
 - [Two alternating markers beside an open log were never committed](bugs/checkpoint-alternating-markers-never-commit.md)
+- [A resumed job's report omits an attempt that had no `--report`, or whose report was deleted](bugs/checkpoint-attempt-without-report.md)
 - [A marker is committed with old parts whose new contents are still buffered or mapped](bugs/checkpoint-buffered-parts-keep-old-generation.md)
 - [A busy log blocked every commit under a declared marker](bugs/checkpoint-busy-log-blocks-marker.md)
 - [A clock that was 20 ms ahead hid the marker](bugs/checkpoint-clock-offset-hides-marker.md)
@@ -100,33 +99,48 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A worker's crash in a resumed job committed half a file over the only checkpoint](bugs/checkpoint-crashed-worker-commits-half-generation.md)
 - [The new file of a dead writer prevented the last commit](bugs/checkpoint-dead-log-writer-blocks-last-commit.md)
 - [100 nested new directories prevent the commit and every restart](bugs/checkpoint-deep-tree-blocks-restart.md)
+- [An earlier report in the checkpoint's `ARCHIVE_DIR` prevents restarts](bugs/checkpoint-earlier-report-prevents-restart.md)
 - [Of two attempts that appended equal records to a result, one record was lost](bugs/checkpoint-equal-append-is-dropped.md)
 - [A node's death ended a half generation, or hid a whole one](bugs/checkpoint-eviction-changes-newest-file.md)
+- [A resumed job's `O_EXCL` create destroys an earlier result](bugs/checkpoint-exclusive-create-destroys-result.md)
+- [A failed job discards a committed result that it has moved out of the stage-out path](bugs/checkpoint-failed-job-discards-moved-result.md)
 - [The daemons requeued a finished job whose batch host died during the final stage-out](bugs/checkpoint-finished-job-requeued.md)
 - [An archive that uncommitted copies had filled failed every recovery](bugs/checkpoint-full-archive-blocks-recovery.md)
 - [In a full store, a commit replaced the only copy of a restored file](bugs/checkpoint-full-store-loses-restored-file.md)
 - [A part that was overwritten and grew counted as a log](bugs/checkpoint-growing-part-counts-as-log.md)
 - [A result that changed during every copy was never saved](bugs/checkpoint-growing-result-is-never-saved.md)
+- [A half-overwritten open file replaces its committed version if it has also grown](bugs/checkpoint-grown-overwrite-is-committed-torn.md)
 - [A restart published an atomically renamed directory with `_SUCCESS` alone](bugs/checkpoint-half-directory-is-published.md)
 - [A new hard link could take the precopy of another name of its file](bugs/checkpoint-hard-link-takes-precopy.md)
+- [A writable descriptor that is never written blocks all commits](bugs/checkpoint-idle-descriptor-blocks-commits.md)
 - [The commit of a busy directory had states that never existed](bugs/checkpoint-instant-is-not-an-instant.md)
 - [A restart that was killed midway could not be repeated](bugs/checkpoint-killed-restart-is-not-repeatable.md)
 - [A part that is closed and renamed after the marker is committed under its temporary name](bugs/checkpoint-late-part-keeps-temporary-name.md)
 - [A symlink that was replaced during each copy prevented every commit](bugs/checkpoint-latest-link-starves-commits.md)
+- [One line of a log destroys the last whole generation](bugs/checkpoint-log-line-displaces-previous-commit.md)
 - [A race took a marker for a log](bugs/checkpoint-marker-taken-for-log.md)
 - [A process that polls the marker can begin the next generation before the cut](bugs/checkpoint-marker-visible-before-cut.md)
 - [A failover could make the drain forget an inferred marker](bugs/checkpoint-missed-marker-is-forgotten.md)
 - [Renaming a backup directory commits a half-written generation](bugs/checkpoint-moved-backup-completes-generation.md)
+- [The removal of an entry that follows the marker waits for the archive](bugs/checkpoint-new-entry-waits-for-results.md)
 - [On NFS, a deposed leader could remove a file of a later commit](bugs/checkpoint-nfs-removal-bypasses-fence.md)
+- [The report of an older attempt overrode the newer result list](bugs/checkpoint-older-report-overrides-result-list.md)
+- [A marker that stays open delays its own writer by several seconds](bugs/checkpoint-open-marker-delays-its-writer.md)
 - [A restart gave a half-written, open result its name without a warning](bugs/checkpoint-open-result-is-published.md)
 - [`..` in `ARCHIVE_DIR` prevented a restart, or made its report fail](bugs/checkpoint-parent-components-in-paths.md)
+- [A marker is committed without the open part of a paused node](bugs/checkpoint-paused-writer-part-is-left-out.md)
+- [The previous commit takes the space that results need](bugs/checkpoint-previous-commit-displaces-results.md)
 - [A resumed job's report omits what `mayfly recover --report` has published](bugs/checkpoint-recovery-report-is-not-carried.md)
+- [A restart sets committed results aside if their directory was removed and created again](bugs/checkpoint-recreated-directory-hides-results.md)
 - [Three decisions still compare wall clocks](bugs/checkpoint-remaining-clock-comparisons.md)
 - [Deleting the old parts committed the marker alone](bugs/checkpoint-removal-commits-bare-marker.md)
+- [A lock file that is removed after the marker prevents every commit](bugs/checkpoint-removed-lock-file-voids-commits.md)
 - [A half part that is unlinked after the marker is committed](bugs/checkpoint-removed-open-part-is-committed.md)
+- [A result that is removed after the marker can still miss its commit](bugs/checkpoint-removed-result-misses-commit.md)
 - [A marker that got its name by a rename was never the newest file](bugs/checkpoint-renamed-marker-is-not-newest.md)
 - [A `--report` in the checkpoint's `ARCHIVE_DIR` prevented every restart](bugs/checkpoint-report-in-checkpoint-directory.md)
 - [A resumed job's report omitted earlier attempts, and verified](bugs/checkpoint-report-omits-earlier-attempts.md)
+- [A report omits the results of a finished job of version 0.1.0](bugs/checkpoint-report-omits-job-of-earlier-release.md)
 - [A requeued job took over the checkpoint of another, suspended job](bugs/checkpoint-requeued-job-ignores-other-job.md)
 - [After SIGTERM, the restart did not name a synced result that the commit lacked](bugs/checkpoint-restart-hides-missing-result.md)
 - [A restored log that was appended to after the marker hid it](bugs/checkpoint-restored-log-hides-marker.md)
@@ -137,7 +151,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A second job was not refused while the first restored the checkpoint](bugs/checkpoint-second-job-not-refused.md)
 - [With a second marker, an open part is committed with half of the next generation](bugs/checkpoint-second-marker-admits-overwritten-part.md)
 - [Staged-in files below the checkpoint directory were never copied](bugs/checkpoint-staged-in-files-count-as-committed.md)
+- [The rename that publishes a generation is not committed after a status file was rewritten](bugs/checkpoint-status-file-hides-directory-rename.md)
 - [A restart can publish a `_SUCCESS` file before the parts that preceded it](bugs/checkpoint-success-file-precedes-parts.md)
+- [A restart can publish a `_SUCCESS` file beside an earlier version of a part](bugs/checkpoint-success-file-precedes-rewritten-part.md)
+- [A new leader commits a generation whose result was removed unsaved](bugs/checkpoint-successor-commits-skipped-generation.md)
 - [A log that was synced before each checkpoint blocked all commits](bugs/checkpoint-synced-log-blocks-commits.md)
 - [A log with one unsynced record lost its synced records beside each declared marker](bugs/checkpoint-synced-log-keeps-old-version.md)
 - [Half a file of a terminated writer replaced the checkpoint if COMMAND exited with 0](bugs/checkpoint-terminated-writer-replaces-checkpoint.md)
@@ -152,19 +169,25 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mayfly_close` in a child closed an unrelated descriptor](bugs/client-c-api-closes-other-file.md)
 - [After `mayfly_close`, an idle child kept the file from being staged out](bugs/client-c-api-file-open-in-child.md)
 - [Under the preload library, calls of the C API that needed the mount failed](bugs/client-c-api-under-preload.md)
+- [A node that died just after the close of a duplicate left a half file that got its name](bugs/client-close-of-duplicate.md)
+- [Closing many writable files took quadratic time](bugs/client-close-time-is-quadratic.md)
 - [A result that was closed just before its node died counted as unconfirmed](bugs/client-closed-result-unconfirmed.md)
 - [Direct system calls on a placeholder answered wrongly](bugs/client-direct-system-calls.md)
 - [A wait for `flock` on a directory failed with `EINTR` after a stop](bugs/client-directory-lock-interrupted.md)
 - [Another thread's `write` failed with `EBADF` during `dup2`](bugs/client-dup2-not-atomic.md)
 - [A checkpoint that was only opened with `O_TRUNC` counted as closed](bugs/client-emptied-checkpoint-committed.md)
+- [An `fallocate` gave a killed writer's file its name](bugs/client-fallocate-clears-killed-writer.md)
 - [A new, open log blocked commits for 30 s once its preloaded writer had forked](bugs/client-fork-blocks-commit.md)
 - [An `fsync` through a second descriptor did not count as a sync](bugs/client-fsync-through-other-descriptor.md)
 - [`ftruncate` counted as synced, so an empty file replaced the archive's checkpoint](bugs/client-ftruncate-counts-as-synced.md)
 - [Half a file of a dead node got its final name and an `ok` line](bugs/client-half-file-of-dead-node.md)
+- [The death of an idle holder of a descriptor withheld complete files](bugs/client-idle-holder-counts-as-writer.md)
 - [A watcher got no events for an open file whose original path no longer led to it](bugs/client-inotify-misses-open-files.md)
 - [An invalid buffer or path raised `SIGSEGV`, not `EFAULT`](bugs/client-invalid-address.md)
 - [The daemon read an invalid `bool` from a client's memory](bugs/client-invalid-bool.md)
 - [The kernel reported wrong names after a process's own `rename`, `unlink` or `rmdir`](bugs/client-kernel-names-stale.md)
+- [A killed child that had mapped an inherited descriptor left a half file that counted as closed](bugs/client-killed-child-mapper.md)
+- [The death of a writer with only a mapping went unseen if it had just started threads](bugs/client-killed-mapper-is-reaped-early.md)
 - [A killed writer's half file had no warning if it had synced and then forked](bugs/client-killed-writer-unmarked-after-fork.md)
 - [A file that the last node had closed itself counted as unconfirmed](bugs/client-last-node-close-unconfirmed.md)
 - [On the last node, an `O_RDWR` descriptor could not be mapped or inherited](bugs/client-last-node-placeholder.md)
@@ -178,6 +201,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mmap` of a store file failed in MPI programs that use UCX](bugs/client-mmap-fails-with-ucx.md)
 - [After a first `open` at the descriptor limit, `flock` on a directory excluded only on its node](bugs/client-mounts-missed-at-descriptor-limit.md)
 - [A surviving rank's close hid a dead node's half slab of a shared file](bugs/client-other-rank-clears-lost-writer.md)
+- [One rank's close hid that another rank of a dead node had the file open](bugs/client-other-rank-hides-node-death.md)
 - [A placeholder could not be replaced at the node's limit of open files](bugs/client-placeholder-at-open-limit.md)
 - [A dead daemon's descriptor was reopened on the next mount at its path](bugs/client-placeholder-revived.md)
 - [A `read` at the end of a file moved a shared offset](bugs/client-read-moves-shared-offset.md)
@@ -191,6 +215,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restarted node's next writer silently cleared the mark of its crashed predecessor](bugs/client-restarted-node-clears-lost-writer.md)
 - [Repeating a revoked shared `flock` succeeded beside another node's exclusive lock](bugs/client-revoked-lock-granted-again.md)
 - [A preloaded `pwritev2` with `RWF_APPEND` overwrote other nodes' records](bugs/client-rwf-append.md)
+- [A second mapping of a file hid the death of the process that had mapped it first](bugs/client-second-mapper-hides-killed-writer.md)
 - [A preloaded `sendfile` was not as current as `read`](bugs/client-sendfile-stale.md)
 - [A parent and its child that read one descriptor got some records twice and others never](bugs/client-shared-offset-duplicates-records.md)
 - [A follower read NUL bytes from a log that a parent and its child wrote through one descriptor](bugs/client-shared-offset-follower-reads-nul.md)
@@ -206,18 +231,23 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Core
 
+- [`fallocate` could succeed without extending the file after a read-only period](bugs/core-allocation-trusts-survivor-size.md)
 - [One blackholed TCP connection gave `EIO` on healthy nodes](bugs/core-blackholed-connection.md)
 - [Open files and listings took a daemon beyond `--memory`](bugs/core-clients-exceed-memory.md)
+- [A file that a node closed during its eviction kept its space after that node's silent death](bugs/core-closed-writer-stays-a-user.md)
 - [Hundreds of concurrent directory moves gave `EIO` without a fault](bugs/core-concurrent-directory-moves.md)
 - [A shard with a corrupt block kept one copy after a silent death](bugs/core-corrupt-block-delays-reprotection.md)
 - [A disk that kept returning wrong bytes was never retired](bugs/core-corrupting-disk-not-retired.md)
 - [A crash beside a small node ended all writes](bugs/core-crash-beside-small-node-ends-writes.md)
+- [A create that spanned its node's eviction could return a descriptor of a freed file](bugs/core-create-across-eviction-gives-eio.md)
 - [An empty store gave `ENOSPC`, a refused `link` took effect, and a backup moved without end](bugs/core-empty-store-enospc-and-endless-migration.md)
 - [An evicted node's reads over a bad link stalled the healthy nodes for a minute](bugs/core-evicted-reader-blocks-reply-memory.md)
+- [An append that got `ENOSPC` could still leave zeros before a later one](bugs/core-first-refused-append-leaves-zeros.md)
 - [One disk filled early in a store that was 40% full, and applications got `ENOSPC`](bugs/core-full-disk-enospc.md)
 - [A daemon whose disk filled early exceeded `--memory`](bugs/core-full-disk-exceeds-memory.md)
 - [In a full store, rewriting a file in place gave `ENOSPC`](bugs/core-full-store-overwrite.md)
 - [In a full store, a node with many open files could neither read nor delete](bugs/core-full-store-refuses-opens.md)
+- [`F_GETLK` answered wrongly while the last two members were separated](bugs/core-getlk-guesses-on-separated-member.md)
 - [Trimming the heap could outlast the lease](bugs/core-heap-trim-outlasts-lease.md)
 - [With 4 daemons on 3 hosts, the crash of one host stopped the store for good](bugs/core-host-with-half-of-the-voters.md)
 - [With two members, one hung disk made the healthy node fail reads and the stage-out](bugs/core-hung-disk-of-last-two.md)
@@ -237,6 +267,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A pending close dropped a later lock on the last node](bugs/core-pending-close-drops-local-lock.md)
 - [A promotion replicated corrupt blocks over an intact copy on a retired node](bugs/core-promotion-spreads-corruption.md)
 - [A file with many small holes gave `EIO`, and its shard could be neither re-protected nor merged](bugs/core-punched-file-unreadable.md)
+- [Read-only opens depended on the replication between the last two members](bugs/core-reader-waits-for-replication.md)
 - [Renames to longer names took a daemon beyond `--memory`](bugs/core-renames-exceed-memory.md)
 - [After a rolling restart, the store gave `ENOSPC` at 62% full](bugs/core-rolling-restart-halves-capacity.md)
 - [Two of 30,000 simulator seeds failed](bugs/core-simulator-seeds-unexplained.md)
@@ -245,8 +276,12 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A throttled node stayed out for good after a short partition](bugs/core-starved-node-never-rejoins.md)
 - [A shared checkpoint with power-of-two slots got `ENOSPC` at 26% full](bugs/core-strided-checkpoint-enospc.md)
 - [Spilling small strided writes stopped daemons for seconds, and got them evicted](bugs/core-strided-writes-stall-spill.md)
+- [A node read as a sole survivor while its peer still changed files](bugs/core-survivor-beside-writable-peer.md)
+- [A file that a sole survivor had opened was freed when its peer returned and unlinked it](bugs/core-survivor-open-file-is-freed.md)
+- [A sole survivor showed changes that were later reverted](bugs/core-survivor-shows-uncommitted-changes.md)
 - [The data of a node with a larger disk could not be re-protected](bugs/core-unequal-nodes-not-reprotected.md)
 - [A retried `CreateWholeFile` succeeded although a merge had invalidated its data](bugs/core-whole-file-acknowledged-after-loss.md)
+- [In a full store of two members, a write right after an unlink got `ENOSPC`](bugs/core-write-after-unlink-gets-enospc.md)
 - [After one of three nodes died, new writes took the space that re-protection needed](bugs/core-writes-take-reprotection-space.md)
 
 ### Mount
@@ -254,6 +289,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Before Linux 6.6, a `read` with `O_APPEND` misses stores into a mapping](bugs/mount-append-descriptor-misses-stores.md)
 - [The requests of one AIO or `io_uring` append were stored in any order](bugs/mount-asynchronous-append-is-reordered.md)
 - [AIO reads into heap memory fail with `EINTR`](bugs/mount-asynchronous-read-gives-eintr.md)
+- [While the inspector's threads were busy, `RWF_APPEND` began to overwrite other nodes' appends](bugs/mount-busy-inspector-ends-write-inspection.md)
 - [A successful `chown` does not change the ctime](bugs/mount-chown-keeps-ctime.md)
 - [A `close` moves the mtime back, or replaces one that another node has set](bugs/mount-close-reverts-mtime.md)
 - [`open` gives `EIO` with more files open for both writing and reading than the daemon may have descriptors](bugs/mount-descriptor-limit-gives-eio.md)
@@ -263,6 +299,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A store under a revoked lock file lands after the unlock](bugs/mount-fence-ends-before-writeback.md)
 - [The holder of a revoked lock overwrites acknowledged updates through a mapping](bugs/mount-fence-misses-writeback.md)
 - [A follower of a log reads zeros while its node calls `utime`](bugs/mount-follower-reads-zeros-during-touch.md)
+- [A truncate that looked like the rollback of a write gave `EINTR` at every attempt](bugs/mount-genuine-truncate-is-refused.md)
 - [The low 32 bits of inode numbers collide, so `cpio` gives linked files wrong contents](bugs/mount-inode-numbers-collide-in-cpio.md)
 - [An `io_uring` read at the end of a file returns repeated bytes](bugs/mount-io-uring-repeats-short-read.md)
 - [`link` of an existing file gives `ENOENT`](bugs/mount-link-gives-enoent.md)
@@ -270,6 +307,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A renamed file gives `ESTALE` after a lookup of its old name](bugs/mount-new-name-gives-estale.md)
 - [After `ftruncate`, a node reads zeros for its own synced write](bugs/mount-own-write-reads-as-zeros.md)
 - [An acknowledged `pwrite` is replaced by the bytes that another node wrote before it](bugs/mount-patch-reverts-later-write.md)
+- [After a pause of the daemon, `RWF_APPEND` overwrote another node's appends](bugs/mount-pause-ends-write-inspection.md)
 - [One pause lost an open file that another node unlinked meanwhile, or a temporary file in a full store](bugs/mount-pause-loses-unlinked-file.md)
 - [A hole that was punched beyond the end erases another node's later write](bugs/mount-punched-hole-zeroes-later-write.md)
 - [A descriptor with `O_RDONLY | O_TRUNC` reads end of file below another node's write](bugs/mount-read-only-truncating-open.md)
@@ -297,6 +335,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The last node reads the bytes from before an acknowledged write of the crashed node](bugs/mount-survivor-reads-stale-pages.md)
 - [An `open` after the writer's `close` reads a short file during `utime` or `chmod`](bugs/mount-touch-gives-false-end-of-file.md)
 - [`ftruncate` and the readers of a file block each other for 10 s or more](bugs/mount-truncate-stalls-readers.md)
+- [Continuous truncates on one node starved a writer on another until its I/O timeout](bugs/mount-truncates-starve-remote-writer.md)
 - [`open` with `O_TRUNC` succeeds, but the file keeps its length and contents](bugs/mount-truncating-open-restores-stores.md)
 - [A `pwrite` at the end of a shortened file is stored as zeros](bugs/mount-write-stored-as-zeros.md)
 - [A writeback extends a file again after `O_TRUNC`](bugs/mount-writeback-extends-truncated-file.md)
@@ -309,21 +348,31 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Operation
 
 - [`ulimit -v` below `--memory` aborted a daemon](bugs/operation-address-space-limit-aborts-daemons.md)
+- [With `--launcher mpi` under Slurm's `proctrack/cgroup`, a cancellation ended the daemons at once](bugs/operation-cancellation-ends-mpi-step.md)
 - [A closed pipe for the output of `mayfly run` killed COMMAND inside its grace period](bugs/operation-closed-output-kills-job.md)
+- [The check of the mount ended a container that had the store at another path](bugs/operation-container-is-refused.md)
 - [The control ports never timed out a handshake](bugs/operation-control-handshake-timeout.md)
+- [A Slurm node that was dead at the launch failed bring-up despite `--min-nodes`](bugs/operation-dead-slurm-node-defeats-min-nodes.md)
 - [Bring-up succeeded although the ranks had different store options](bugs/operation-differing-options-accepted.md)
 - [`mayfly doctor` on a failed node made its applications write to the local disk](bugs/operation-doctor-unblocks-dead-mount.md)
 - [Bring-up failed with the limit on open files that the manual called sufficient](bugs/operation-documented-descriptor-limit.md)
+- [`mayfly down` just after `SIGKILL` of all processes left the mounts and files](bugs/operation-down-after-kill-leaves-files.md)
+- [Workers on a node of the job without a daemon wrote to its local disk](bugs/operation-excluded-node-exposes-local-disk.md)
 - [A failed restart removed the dead mount, so applications wrote to the local disk](bugs/operation-failed-restart-exposes-local-disk.md)
 - [`mayfly up` that could not print its result failed, but left the store running](bugs/operation-failed-up-leaves-store.md)
 - [One result above `ulimit -f` killed daemons one after another](bugs/operation-file-size-limit-kills-daemons.md)
+- [With a hung `--disk-dir`, a failed bring-up returned 26 s after its deadline](bugs/operation-hung-disk-delays-failed-bring-up.md)
 - [A hung file system of the logs stopped a daemon, or with one crash the whole store](bugs/operation-hung-log-stops-store.md)
+- [With `--min-nodes`, a rank that hung in the ready check got healthy ranks excluded](bugs/operation-hung-rank-excludes-healthy-ranks.md)
+- [With `--min-nodes`, rebooted nodes formed a second store while all running nodes were paused or cut off](bugs/operation-isolated-restarted-nodes-form-second-store.md)
 - [The daemons did not know of `mayfly run` during a blocking stage-in](bugs/operation-job-unknown-during-stage-in.md)
 - [After one of two nodes lost power, the other never cleaned up at the job's cancellation](bugs/operation-last-node-never-cleans-up.md)
+- [The task that blocked a mount path removed it under the job's next store](bugs/operation-late-block-task-unblocks-next-store.md)
 - [In a shared `--log-dir`, the daemons appended to files that another user had planted](bugs/operation-log-of-another-user.md)
 - [Bring-up failed on a login host that could not create the nodes' `--mount`](bugs/operation-login-host-cannot-create-mount.md)
 - [One job's teardown on a login host exposed the local disk to another job with the same `--mount`](bugs/operation-login-jobs-share-blocked-path.md)
 - [A node that was paused during restarts never learned of them](bugs/operation-missed-restart.md)
+- [With `--launcher mpi` under Slurm, the daemons' step blocked the job's own `srun`](bugs/operation-mpi-step-blocks-workers.md)
 - [With the mpi launcher, one host's crash deleted the whole store](bugs/operation-mpirun-abort-ends-store.md)
 - [With `--launcher mpi` under Slurm's `proctrack/cgroup`, one node's death ended all daemons](bugs/operation-node-death-ends-mpi-step.md)
 - [A `mayfly run` whose store had ended tore down the next job's store](bugs/operation-old-run-tears-down-next-store.md)
@@ -331,6 +380,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Under Slurm's `OverTimeLimit`, a short archive fault after the soft limit discarded the results](bugs/operation-over-time-limit.md)
 - [Workers that reached `ulimit -u` made all daemons abort](bugs/operation-process-limit-aborts-daemons.md)
 - [One node's reboot, or the death of `srun`, made Slurm kill the daemons of all nodes](bugs/operation-reboot-makes-srun-kill-all-daemons.md)
+- [Workers on a node that had rebooted wrote to its local disk](bugs/operation-rebooted-node-exposes-local-disk.md)
 - [After `mayfly down` on another node, COMMAND went on and wrote to the local disk](bugs/operation-remote-down-not-noticed.md)
 - [A reset control connection was taken for the exit of a daemon](bugs/operation-reset-taken-for-exit.md)
 - [After a restart of the batch host's node, `srun` in a store directory failed on all other nodes](bugs/operation-restart-breaks-srun.md)
@@ -338,8 +388,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`$MAYFLY_ROOT` was a directory of the local disk on some hosts, and the job succeeded](bugs/operation-root-is-local-directory.md)
 - [`mayfly run` skipped the stage-out of a healthy store after node restarts, and tore it down](bugs/operation-run-forgets-restarted-nodes.md)
 - [`mayfly run` and `down` exited with 0 although a paused node kept its daemon, mount and data](bugs/operation-run-succeeds-without-teardown.md)
+- [The daemons ended a job whose launching host was silent for `--silence-timeout` while its workers computed](bugs/operation-silent-host-ends-computing-job.md)
 - [Two jobs that started at once with one `--mount` wrote into one store](bugs/operation-simultaneous-jobs-share-mount.md)
 - [Tasks that `srun` should start in the store ran in `/tmp`, and the job succeeded](bugs/operation-srun-tasks-run-in-tmp.md)
+- [The check of the mount ended a job that COMMAND had submitted](bugs/operation-submitted-job-is-refused.md)
+- [A worker on a rebooted node wrote to the local disk if `--mount` was a symlink](bugs/operation-symlinked-mount-defeats-check.md)
 - [Teardown left a dead mount if `--mount` was a link to another file system](bugs/operation-symlinked-mount-stays.md)
 - [Teardown deleted logs that were in `--state-dir` before the store](bugs/operation-teardown-deletes-earlier-logs.md)
 - [After `SIGTERM` to `mayfly run`, the teardown killed a batch script that had `MAYFLY_ROOT` in its environment](bugs/operation-teardown-kills-batch-script.md)
@@ -358,6 +411,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A GET that races with a close changes the ETag of an unchanged file](bugs/s3-etag-changes-at-close.md)
 - [An empty bucket whose directory was once a marker cannot be deleted](bugs/s3-former-marker-bucket-stays.md)
 - [A PUT or DELETE of another hard link breaks a download](bugs/s3-hard-link-breaks-download.md)
+- [The death of an idle writer cut a download off](bugs/s3-idle-writer-death-cuts-download.md)
 - [S3 reads a file of mode 000, and changes a read-only directory](bugs/s3-ignores-mode-bits.md)
 - [After one of two nodes dies, a GET mixes two versions and changed data keeps its ETag](bugs/s3-last-node-serves-mixed-download.md)
 - [One listing of long keys takes a daemon above --memory](bugs/s3-listing-exceeds-memory.md)
@@ -380,13 +434,16 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [An absolute symlink through the store's mount dangled after the job](bugs/staging-absolute-symlink-dangles.md)
 - [Two stage-outs with different spellings of one directory lost a result](bugs/staging-aliased-destinations-lose-file.md)
+- [A hung archive client on the coordinator stopped a stage-out that other nodes could finish](bugs/staging-archive-hangs-on-coordinator.md)
 - [One node's hung archive client cost most results](bugs/staging-archive-hangs-on-one-node.md)
 - [An interrupted stage-in deleted files that the job wrote after its exit](bugs/staging-cancelled-stage-in-deletes-file.md)
 - [An archive that ignores case merged two results](bugs/staging-case-insensitive-archive-merges-files.md)
 - [An archive error that only `close` reports was ignored](bugs/staging-close-error-is-ignored.md)
 - [A local mount that the archive covers on other nodes was taken for the archive](bugs/staging-covered-mount-is-taken-for-archive.md)
 - [After a daemon's crash, write-protected archive directories stayed writable](bugs/staging-crash-leaves-directory-writable.md)
+- [`recover` brings back deleted files that a dead node had saved](bugs/staging-dead-node-keeps-deleted-files.md)
 - [Files counted as durable although the entry of a directory above them was never synced](bugs/staging-directory-entries-not-synced.md)
+- [Results in a directory that has stayed empty are never precopied](bugs/staging-empty-directory-is-never-saved.md)
 - [A directory rename that took effect but returned an error made recovery drop all results](bugs/staging-failed-rename-drops-recovery.md)
 - [`--files-from` selected other paths than rsync](bugs/staging-file-list-differs-from-rsync.md)
 - [Recovery failed in an archive that its own uncommitted files filled](bugs/staging-full-archive-blocks-recovery.md)
@@ -403,8 +460,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A mount below `ARCHIVE_DIR` that one node lacked cost input and results](bugs/staging-mount-below-directory-is-missing.md)
 - [An empty directory that was moved out of the results could return in a recovery](bugs/staging-moved-directory-returns.md)
 - [Recovery of an earlier release's journal dropped the warning for a killed writer's file](bugs/staging-old-journal-loses-warning.md)
+- [An archive that ignores case merged files of two stage-outs, of a checkpoint, or in a recovery](bugs/staging-other-case-collisions.md)
 - [A job's outdated precopies filled the quota, and its result was given up](bugs/staging-outdated-precopies-fill-archive.md)
 - [The first user's `.mayfly-partial` kept other users from saving partial files](bugs/staging-partial-directory-of-other-user.md)
+- [A stage-out published a file without the part of a paused writer](bugs/staging-paused-writer-is-left-out.md)
+- [A precopied symlink gets a wrong target when its directory is renamed](bugs/staging-precopied-symlink-has-wrong-target.md)
 - [One node's read-only archive mount cost its share of the results](bugs/staging-read-only-archive-on-one-node.md)
 - [Recovery deleted the committed checkpoint through a symlink](bugs/staging-recovery-deletes-through-symlink.md)
 - [`recover --replace` put a stale precopy over the version that the final stage-out had published](bugs/staging-recovery-reverts-published-result.md)
@@ -418,9 +478,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A retry removed the warning that a result's earlier contents were moved](bugs/staging-retry-drops-append-warning.md)
 - [`--retry` with a filter dropped the failed lines of what it skipped](bugs/staging-retry-drops-filtered-failures.md)
 - [`--retry` of an interrupted `--files-from` copied the whole tree](bugs/staging-retry-ignores-file-list.md)
+- [A COMMAND that exited with 0 after `SIGTERM` gave exit code 0 and a report that did not verify](bugs/staging-signalled-job-exits-with-0.md)
 - [A slow archive took all of the job's time, and `--fallback-dir` received nothing](bugs/staging-slow-archive-skips-fallback.md)
 - [A slow `fsync` was taken for a hung archive](bugs/staging-slow-fsync-is-taken-for-hang.md)
 - [Stage-in changed the other hard links of a file that it replaced](bugs/staging-stage-in-overwrites-hard-links.md)
+- [On NFS, a stage-in could read a stale directory](bugs/staging-stage-in-reads-stale-nfs-directory.md)
 - [A repeated stage-in truncated files that were open](bugs/staging-stage-in-truncates-open-file.md)
 - [A stage-out replaced the only copy of input that had not arrived](bugs/staging-stage-out-destroys-unarrived-input.md)
 - [The job's summary was appended to a checkpoint file with the same path](bugs/staging-summary-corrupts-checkpoint-file.md)
@@ -433,6 +495,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Tests that fork fail on one worker of a run, now and then](bugs/tests-forked-children-exit-with-1.md)
 - [A test's guest hangs at boot, now and then](bugs/tests-guest-hangs-at-boot.md)
 - [A fixture started daemons under the preload library, which failed with ThreadSanitizer](bugs/tests-preloaded-daemons-under-tsan.md)
+- [Some seeds of `SeededCheckpointTest` miss its bound on the last generation](bugs/tests-seeded-checkpoint-misses-commit-rate.md)
 - [The full test run fails because its own steps starve each other](bugs/tests-starved-by-builds.md)
 
 ## Decisions and checks
