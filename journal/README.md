@@ -37,6 +37,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restart of one of the last two members can leave the store read-only](bugs/core-restart-with-stale-node-table.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
 - [The last two members can disagree about a change that was in flight when they were separated](bugs/core-separated-members-disagree.md)
+- [Four of 95,000 simulator seeds fail for causes that are not established](bugs/core-simulator-seeds-undiagnosed.md)
 - [Writes that wait for an unavailable shard block their node's other writes](bugs/core-stalled-writes-hold-memory.md)
 
 ### Mount
@@ -65,7 +66,9 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Operation
 
 - [The kernel can kill the daemons if workers without the preload library exhaust the memory within 0.1 s of their start](bugs/operation-early-worker-exhausts-memory.md)
+- [The silence timeout ends a job whose workers run an execute-only program](bugs/operation-execute-only-worker-is-not-counted.md)
 - [A Slurm job stays active if its batch host dies once the teardown has begun](bugs/operation-job-outlives-batch-host-after-teardown.md)
+- [`--min-nodes` does not exclude a dead Slurm node with a user's `--exclude` or with MPI](bugs/operation-min-nodes-retry-has-gaps.md)
 - [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
 - [A teardown can leave files, a dead mount or a process](bugs/operation-teardown-leaves-files.md)
 - [A worker without the preload library writes to the local disk of a host on which no process of Mayfly runs](bugs/operation-unguarded-host-exposes-local-disk.md)
@@ -268,6 +271,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A promotion replicated corrupt blocks over an intact copy on a retired node](bugs/core-promotion-spreads-corruption.md)
 - [A file with many small holes gave `EIO`, and its shard could be neither re-protected nor merged](bugs/core-punched-file-unreadable.md)
 - [Read-only opens depended on the replication between the last two members](bugs/core-reader-waits-for-replication.md)
+- [An unlink right after a node's rejoin could free a file that it had open](bugs/core-rejoined-user-loses-open-file.md)
 - [Renames to longer names took a daemon beyond `--memory`](bugs/core-renames-exceed-memory.md)
 - [After a rolling restart, the store gave `ENOSPC` at 62% full](bugs/core-rolling-restart-halves-capacity.md)
 - [Two of 30,000 simulator seeds failed](bugs/core-simulator-seeds-unexplained.md)
@@ -513,6 +517,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The caveats, compared with NFS and Lustre](caveats.md)
 - [A review of changed tests](changed-tests-review.md)
 - [Second review of changed tests](changed-tests-second-review.md)
+- [Third review of changed tests](changed-tests-third-review.md)
 - [The allowances of the simulator's checker](checker-allowances.md)
 - [Checkpoints are cut at the marker's own call](checkpoint-cuts.md)
 - [Checkpoints: which state, and how to commit it](checkpoints.md)
@@ -548,6 +553,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Keeping 1,000 nodes from overloading their leader](leader-overload.md)
 - [Placing data on its writer's node, and reading from backups](local-placement.md)
 - [Many waiters for one lock](lock-queues.md)
+- [What became of the testers' leads](leads.md)
 - [Locks and unlinked files of a silent node](lock-revocation.md)
 - [Membership](membership.md)
 - [Keeping resident memory under `--memory`](memory-budget.md)

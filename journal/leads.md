@@ -1,0 +1,25 @@
+# What became of the testers' leads
+
+Independent testers (models) had seen these once, or only reasoned about them.
+
+| Lead | Outcome |
+|---|---|
+| Processes stay in state D after `SIGKILL` of a whole node | Open, not reproduced: [a reader](bugs/mount-dead-daemon-leaves-reader-blocked.md) |
+| A failed writeback makes a file unreadable | [Fixed](bugs/mount-failed-writeback-makes-file-unreadable.md) |
+| A killed client's request acts late; an append follows a failed deferred write | Fixed: [the first](bugs/client-reaped-request-applied-late.md), [the second](bugs/client-append-after-failed-write.md) |
+| A refused write stores more than its count | [Fixed](bugs/client-write-beyond-count.md) |
+| A storm on too few cores loses its leases | [Open](bugs/core-saturated-link-evicts.md) |
+| A hung `--disk-dir` delays a failed bring-up; `ulimit -v` aborts a daemon; a failed `up` leaves its store | Fixed: [the first](bugs/operation-hung-disk-delays-failed-bring-up.md), [the second](bugs/operation-address-space-limit-aborts-daemons.md), [the third](bugs/operation-failed-up-leaves-store.md) |
+| `ENOENT` for a directory that `rename` keeps replacing | [Fixed](bugs/mount-replaced-directory-is-absent.md) |
+| S3 paging skips keys after a name that is not UTF-8 | Read, not run: such a listing is refused without `encoding-type=url` |
+| Killed jobs leave report files in `TMPDIR` | Read, not run: the file has no name, or is unlinked at once where `O_TMPFILE` fails |
+| `recover` cannot work in a full archive; import failures are not synced | Fixed: [the first](bugs/staging-full-archive-blocks-recovery.md), [the second](bugs/staging-import-failures-are-not-synced.md) |
+| The preload library misses direct system calls, and blocks signals | Fixed: [the first](bugs/client-direct-system-calls.md), [the second](bugs/client-signal-blocked-during-wait.md) |
+| An archive hangs on one node | [Partly open](bugs/staging-archive-hangs-on-drain-leader.md) |
+| Concurrent jobs in one `ARCHIVE_DIR` | No failure in 27 rounds of three jobs |
+| A restart during staging | No failure in 9 jobs with 17 restarts |
+| A killed `slurmstepd` | No failure in 5 cases |
+
+Not settled: checkpoints on real NFS; an ETag that is final too early after a write across the first chunk boundary;
+a hang of all disks for 100 s; false holes from `SEEK_DATA`; erased chunks that stay in the archive when a job stages one
+directory in and out; a paused node's preloaded write at the teardown; and `run` exiting 35 s after `down`.
