@@ -12,6 +12,9 @@ State: open
   `test_killed_writer_outside_the_pid_namespace_is_detected` in `tests/cluster/test_killed_writers.py`, both
   expected failures.
 - **Cost:** None.
+- **Evidence:** `fs/fuse/dev.c` fills a request's thread with `pid_nr_ns`, which returns 0 for a thread outside the
+  mount's namespace (`kernel/pid.c`). `fuse_flush` (`fs/fuse/file.c`) sends only the handle and the lock owner. The
+  process that feeds a pipe has no descriptor of the mount, so it causes no request.
 
 The mount also cannot tell these from idle processes, as `test_unseen_writer_is_detected` shows with expected
 failures: one that stores into an inherited mapping without a descriptor, and a terminated one that has only buffered

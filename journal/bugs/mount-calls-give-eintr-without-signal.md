@@ -12,9 +12,10 @@ State: open
 - **Cause:** the daemon cannot tell whether the kernel has zeroed or dropped the call's page.
 - **Fix:** partial. A `write` takes its zeroed bytes from the caller's memory, and gives `EINTR` only if `/proc`
   hides that. A direct `read` gives it only if a written page of a file that its process maps was replaced or
-  has no record (not tested). The cached `read` is unchanged.
-- **Test:** `tests/cluster/test_page_cache_races.py::test_write_at_a_new_end_needs_no_repetition`, for the fix.
-  The open cases have none; Yama was not available.
-- **Cost:** none.
+  has no record. The preload library and the C API retry reads, writes and `ftruncate`. Open without them, and for
+  the calls that they do not replace: those of stdio, `sendfile`, AIO and `io_uring`.
+- **Test:** `tests/cluster/test_page_cache_races.py::test_write_at_a_new_end_needs_no_repetition`, and the tests
+  `test_*_gives_no_eintr` of `tests/cluster/test_hidden_calls.py`. Their cases `fuse` are expected failures.
+- **Cost:** a retried `read` waits, using a processor, for as long as it would have failed.
 - **Evidence:** Linux 6.12, `fs/fuse/dev.c`: `fuse_dev_do_write` rejects `ERESTARTSYS`, so a reply cannot
   restart the call.

@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 
 #include "client/file.h"
+#include "client/interrupted_calls.h"
 
 namespace mayfly::client {
 
@@ -22,7 +23,8 @@ size_t get_joined_length(int descriptor, const iovec* segments, int count, bool 
 ssize_t write_vector(int descriptor, const iovec* segments, int count, bool is_append,
                      auto forward) {
   const size_t length = get_joined_length(descriptor, segments, count, is_append);
-  if (length == 0) return forward(segments, count);
+  if (length == 0)
+    return retry_interrupted_call(descriptor, [&] { return forward(segments, count); });
   const iovec joined = {
       ::mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), length};
   if (joined.iov_base == MAP_FAILED) return -1;
@@ -30,14 +32,15 @@ ssize_t write_vector(int descriptor, const iovec* segments, int count, bool is_a
   for (const iovec& segment : std::span(segments, count)) {
     output = std::copy_n(static_cast<const std::byte*>(segment.iov_base), segment.iov_len, output);
   }
-  const ssize_t result = forward(&joined, 1);
+  const ssize_t result = retry_interrupted_call(descriptor, [&] { return forward(&joined, 1); });
   ::munmap(joined.iov_base, length);
   return result;
 }
 
 /// As above for `forward(buffer, length)`.
 ssize_t write_buffer(int descriptor, const void* buffer, size_t length, auto forward) {
-  if (length <= kMaxIoSize - ::getpagesize()) return forward(buffer, length);
+  if (length <= kMaxIoSize - ::getpagesize())
+    return retry_interrupted_call(descriptor, [&] { return forward(buffer, length); });
   const iovec segment = {const_cast<void*>(buffer), length};
   return write_vector(descriptor, &segment, 1, /*is_append=*/false, [&](const iovec* part, int) {
     return forward(part->iov_base, part->iov_len);

@@ -9,6 +9,7 @@
 #include "client/append.h"
 #include "client/call_scope.h"
 #include "client/file.h"
+#include "client/interrupted_calls.h"
 #include "client/rename.h"
 
 using mayfly::FileDescriptor;
@@ -121,7 +122,8 @@ int64_t mayfly_pread(mayfly_file* file, void* buffer, size_t length, int64_t off
     const int64_t result = file->shared->read({&segment, 1}, offset);
     if (result != kUseMount) return result;
   }
-  return call_kernel([&] { return ::pread(descriptor, buffer, length, offset); });
+  const auto read_bytes = [&] { return ::pread(descriptor, buffer, length, offset); };
+  return call_kernel([&] { return client::retry_interrupted_call(descriptor, read_bytes); });
 }
 
 int64_t mayfly_pwrite(mayfly_file* file, const void* buffer, size_t length, int64_t offset) {
@@ -137,7 +139,9 @@ int mayfly_fsync(mayfly_file* file) {
 }
 
 int mayfly_ftruncate(mayfly_file* file, int64_t size) {
-  return call_kernel([&] { return ::ftruncate(get_descriptor(file), size); });
+  const int descriptor = get_descriptor(file);
+  const auto truncate_file = [&] { return ::ftruncate(descriptor, size); };
+  return call_kernel([&] { return client::retry_interrupted_call(descriptor, truncate_file); });
 }
 
 int mayfly_fstat(mayfly_file* file, struct stat* status) {

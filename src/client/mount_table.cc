@@ -87,6 +87,11 @@ bool has_mounts() {
   return has_mount_list && !mount_list.get_entries().empty();
 }
 
+bool is_regular_store_file(int descriptor) {
+  const std::optional<InodeIdentity> file = identify_store_file(descriptor);
+  return file && file->type == S_IFREG;
+}
+
 std::optional<InodeIdentity> identify_store_file(int descriptor) {
   return identify_store_inode(descriptor, "", AT_EMPTY_PATH);
 }

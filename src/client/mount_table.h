@@ -10,6 +10,7 @@ namespace mayfly::client {
 // Mayfly mounts.
 
 bool has_mounts();
+bool is_regular_store_file(int descriptor);
 std::optional<InodeIdentity> identify_store_file(int descriptor);
 
 /// Has the arguments of `fstatat`, and does not follow a symlink.

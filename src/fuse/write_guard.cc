@@ -57,7 +57,7 @@ Task<Result<Attributes>> WriteGuard::set_attributes(Caller caller, FileId file, 
                           co_await file_system_.measure_attributes(file));
       if (attributes.size != size) {
         // Once the kernel has the file's size, a repeated truncate no longer looks like a rollback.
-        (co_await CurrentExecutor()).spawn(discard_status(page_cache_.revalidate_file(attributes)));
+        (co_await CurrentExecutor()).spawn(page_cache_.revalidate_with_inode_lock(attributes));
         co_return Error{EINTR};
       }
       fields = (fields & ~FUSE_SET_ATTR_SIZE) | FUSE_SET_ATTR_MTIME_NOW;
@@ -89,8 +89,7 @@ Task<Result<bool>> WriteGuard::may_be_rollback(pid_t thread, FileId file, FileHa
       break;
   }
   if (!failed_write.empty() && size < failed_write.mapped()) co_return true;
-  if (!call) co_return false;
-  // A thread of io_uring may show any call, and can also truncate.
+  // The call is hidden, or of a thread of io_uring, which may show any call and can also truncate.
   CO_ASSIGN_OR_RETURN(const KernelAttributes kernel, co_await descriptors_.get_attributes(file));
   co_return kernel.size == size;
 }

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include "client/interrupted_calls.h"
 #include "preload/append_mapping.h"
 #include "preload/descriptor_table.h"
 #include "preload/interpose.h"
@@ -13,7 +14,7 @@ namespace {
 
 /// Returns `forward()`, which reads `input` with the size and the pages that the kernel has cached.
 ssize_t copy_current_data(int input, auto forward) {
-  if (!is_regular_store_file(input)) return forward();
+  if (!client::is_regular_store_file(input)) return forward();
   if (!revalidate_file(input)) return -1;
   return use_kernel_offset(input, forward);
 }
@@ -39,6 +40,12 @@ MAYFLY_INTERPOSE(void*, mmap, void* address, size_t length, int protection, int 
   return map_append_descriptor({address, length, protection, flags, descriptor, offset});
 }
 MAYFLY_ALIAS(mmap64, mmap);
+
+MAYFLY_INTERPOSE(int, ftruncate, int descriptor, off_t size) {
+  return client::retry_interrupted_call(descriptor,
+                                        [&] { return next_ftruncate(descriptor, size); });
+}
+MAYFLY_ALIAS(ftruncate64, ftruncate);
 
 MAYFLY_INTERPOSE(ssize_t, sendfile, int output, int input, off_t* offset, size_t length) {
   return copy_current_data(input, [&] { return next_sendfile(output, input, offset, length); });

@@ -1,5 +1,6 @@
 // The replacements of the calls that read an open file or move its offset.
 
+#include "client/interrupted_calls.h"
 #include "client/user_memory.h"
 #include "preload/descriptor_table.h"
 #include "preload/interpose.h"
@@ -9,10 +10,11 @@ namespace {
 
 /// Returns `operation()` in libc's convention, or `forward()` if that is `kUseMount`.
 ssize_t run_read(int descriptor, bool uses_file_offset, auto operation, auto forward) {
-  if (!is_tracked(descriptor)) return forward();
+  const auto call_kernel = [&] { return client::retry_interrupted_call(descriptor, forward); };
+  if (!is_tracked(descriptor)) return call_kernel();
   ::pthread_testcancel();
   return run_or_forward(true, operation, [&] {
-    return uses_file_offset ? use_kernel_offset(descriptor, forward) : forward();
+    return uses_file_offset ? use_kernel_offset(descriptor, call_kernel) : call_kernel();
   });
 }
 
@@ -76,7 +78,10 @@ MAYFLY_ALIAS(preadv64, preadv);
 MAYFLY_INTERPOSE(ssize_t, preadv2, int descriptor, const iovec* segments, int count, off_t offset,
                  int flags) {
   const auto forward = [&] { return next_preadv2(descriptor, segments, count, offset, flags); };
-  if (flags != 0) return use_kernel_offset(descriptor, forward);
+  if (flags != 0) {
+    return use_kernel_offset(descriptor,
+                             [&] { return client::retry_interrupted_call(descriptor, forward); });
+  }
   return read_vector(descriptor, segments, count,
                      offset == -1 ? std::nullopt : std::optional(offset), forward);
 }

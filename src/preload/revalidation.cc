@@ -1,7 +1,6 @@
 #include "preload/revalidation.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <limits>
@@ -12,11 +11,7 @@
 namespace mayfly::preload {
 
 using client::is_memory_readable;
-
-bool is_regular_store_file(int descriptor) {
-  const std::optional<client::InodeIdentity> file = client::identify_store_file(descriptor);
-  return file && file->type == S_IFREG;
-}
+using client::is_regular_store_file;
 
 bool revalidate_file(int descriptor) {
   // This revalidates the file, and then fails without moving the offset.

@@ -6,10 +6,7 @@
 
 namespace mayfly::preload {
 
-/// Returns whether `descriptor` is of a regular file in a store.
-bool is_regular_store_file(int descriptor);
-
-/// Revalidates such a file as `read` does. Sets errno only if it returns false.
+/// Revalidates a regular file of a store as `read` does. Sets errno only if it returns false.
 bool revalidate_file(int descriptor);
 
 /// As above, for the file of a call of `fcntl` that refers to its end.

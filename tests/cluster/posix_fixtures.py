@@ -7,16 +7,17 @@ from pathlib import Path
 
 import pytest
 
+from support.posix import CACHE_MODES
 from support.store import Store
 
 
-@pytest.fixture(scope="module", params=["page_cache", "direct_reads"])
+@pytest.fixture(scope="module", params=CACHE_MODES)
 def shared_mounts(request, tmp_path_factory):
     if "MAYFLY_MOUNTS" in os.environ:  # test_preload.py runs pytest under `mayfly run`.
         yield [Path(mount) for mount in os.environ["MAYFLY_MOUNTS"].split(":")]
         return
     with Store(tmp_path_factory.mktemp("posix") / "store") as store:
-        store.environment["MAYFLY_FUSE_DIRECT_READS"] = str(int(request.param == "direct_reads"))
+        store.environment.update(CACHE_MODES[request.param])
         store.start(3)
         yield store.mounts
 

@@ -11,10 +11,9 @@ import time
 import pytest
 
 from support.client import Client, write_file
-from support.posix import MIB, expect_errno, map_file, open_descriptor, transfer_asynchronously
+from support.posix import (CACHE_MODES, CACHED_MODE, MIB, expect_errno, map_file, open_descriptor,
+                           transfer_asynchronously)
 from support.system import wait_until
-
-CACHED_MODE = {"MAYFLY_FUSE_DIRECT_READS": "0"}
 
 
 def test_refused_write_leaves_no_cached_bytes(start_store):
@@ -141,10 +140,9 @@ def test_node_opens_more_files_than_its_daemon_has_descriptors(start_store):
         assert len(os.listdir(store.mounts[0])) == 400
 
 
-@pytest.mark.parametrize("uses_direct_reads", "01")
-def test_refused_write_truncates_nothing(start_store, uses_direct_reads):
-    store = start_store(2, "--disk", "0",
-                        environment={"MAYFLY_FUSE_DIRECT_READS": uses_direct_reads})
+@pytest.mark.parametrize("mode", CACHE_MODES)
+def test_refused_write_truncates_nothing(start_store, mode):
+    store = start_store(2, "--disk", "0", environment=CACHE_MODES[mode])
     local_path, remote_path = (mount / "file" for mount in store.mounts)
     with open_descriptor(local_path, os.O_RDWR | os.O_CREAT | os.O_DIRECT) as writer:
         with open_descriptor(remote_path, os.O_WRONLY) as remote, mmap.mmap(-1, MIB) as buffer:

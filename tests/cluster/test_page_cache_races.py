@@ -16,7 +16,8 @@ from pathlib import Path
 import pytest
 
 from support.client import read_file, write_file
-from support.posix import KIB, MIB, map_file, open_descriptor, run_in_parallel, send_contents
+from support.posix import (CACHED_MODE, KERNEL_VERSION, KIB, MIB, map_file, open_descriptor,
+                           run_in_parallel, send_contents, uses_direct_reads)
 
 pytest_plugins = ["posix_fixtures"]
 
@@ -348,7 +349,7 @@ def test_reads_continue_while_a_process_with_many_open_files_exits(directories, 
     "direct_reads",
 ], indirect=True)
 def test_extending_writes_are_stored_while_their_page_is_written_back(paths, open_file):
-    """The cached mode fails only from Linux 6.17 on, where it is never the default."""
+    """The cached mode fails only from Linux 6.17 on, where only tests can select it."""
     def update_header():
         with mmap.mmap(writer, 1) as header:
             header[0] = ord("h")
@@ -361,8 +362,13 @@ def test_extending_writes_are_stored_while_their_page_is_written_back(paths, ope
     assert paths[1].read_bytes() == b"h" + b"r" * 4000
 
 
+def test_setting_selects_the_cached_mode_only_where_writebacks_zero_nothing(start_store):
+    store = start_store(2, environment={"MAYFLY_FUSE_DIRECT_READS": "0"})
+    assert uses_direct_reads(store.mounts[0] / "file") == (KERNEL_VERSION >= (6, 17))
+
+
 def test_allocation_succeeds_during_continuous_remote_truncates(start_store):
-    store = start_store(3, "--io-timeout", "3s", environment={"MAYFLY_FUSE_DIRECT_READS": "0"})
+    store = start_store(3, "--io-timeout", "3s", environment=CACHED_MODE)
 
     def has_succeeded(function, *arguments):
         with contextlib.suppress(OSError):

@@ -5,11 +5,10 @@ import mmap
 import os
 import random
 
-from support.posix import MIB, map_file, open_descriptor
+from support.posix import CACHED_MODE, MIB, map_file, open_descriptor
 
 # A daemon with 256 MiB has records for about 230 MiB, and copies of less than 1 MiB.
 SCANNED_SIZE = 400 * MIB
-CACHED_MODE = {"MAYFLY_FUSE_DIRECT_READS": "0"}
 
 
 def test_scan_keeps_the_copy_that_a_merge_needs(start_store):

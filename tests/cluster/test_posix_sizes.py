@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import multiprocessing
 import os
+import subprocess
 import random
 
 import pytest
@@ -139,3 +140,32 @@ def test_truncates_of_a_mapped_file_take_effect_at_once(paths):
                 expected = expected[:size].ljust(size, b"\0")
             check_contents(descriptor, index, expected)
     assert paths[1].read_bytes() == expected
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR], ids=["read", "read_write"])
+def test_seeks_find_no_hole_in_unclosed_writes(paths, flags):
+    paths[0].touch()
+    with open_descriptor(paths[0], flags) as reader:
+        with open_descriptor(paths[1], os.O_WRONLY) as writer:
+            for offset in (0, 5000, 3 << 20, 1 << 30):
+                os.pwrite(writer, b"x", offset)
+                assert os.lseek(reader, offset, os.SEEK_DATA) == offset
+                os.pwrite(writer, b"y", offset + 1)
+                assert os.lseek(reader, offset, os.SEEK_HOLE) == offset + 2
+
+
+@pytest.mark.parametrize("script", ['cp --sparse=always file "$0"', 'cp --sparse=auto file "$0"',
+                                    'tar --sparse -c file | tar -xC "$0"'],
+                         ids=["cp_always", "cp_auto", "tar"])
+def test_sparse_copy_has_unclosed_writes(paths, tmp_path, script):
+    expected = bytearray()
+    with open_descriptor(paths[1], os.O_WRONLY | os.O_CREAT) as writer:
+        with open_descriptor(paths[0], os.O_RDONLY):  # The kernel keeps its size and pages.
+            for offset in (5000, 3 << 20, 1 << 20):
+                os.pwrite(writer, b"x", offset)
+                expected = expected.ljust(offset + 1, b"\0")
+                expected[offset] = ord("x")
+                subprocess.run(["sh", "-c", script, tmp_path], cwd=paths[0].parent, check=True,
+                               timeout=60)
+                is_intact = (tmp_path / "file").read_bytes() == expected
+                assert is_intact

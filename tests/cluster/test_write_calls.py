@@ -9,14 +9,14 @@ import os
 import pytest
 
 from support.client import Client
-from support.posix import (KERNEL_VERSION, MIB, expect_errno, open_descriptor, run_in_parallel,
-                           run_io_uring_operation, transfer_asynchronously, transfer_with_io_uring)
+from support.posix import (KERNEL_VERSION, MIB, RWF_NOAPPEND, expect_errno, make_unreadable,
+                           open_descriptor, run_in_parallel, run_io_uring_operation,
+                           transfer_asynchronously, transfer_with_io_uring)
 from support.system import PRELOAD_PREFIX, wait_until
 
 pytest_plugins = ["posix_fixtures"]
 pytestmark = pytest.mark.sanitizer
 
-RWF_NOAPPEND = 0x20
 needs_rwf_noappend = pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="needs RWF_NOAPPEND")
 
 
@@ -95,11 +95,6 @@ def test_asynchronous_append_keeps_the_order_of_its_requests(paths):
             with open_descriptor(paths[0], flags) as writer:
                 assert transfer_asynchronously(writer, buffer, is_write=True) == len(buffer)
             assert paths[1].read_bytes()[::MIB] == b"abcd"
-
-
-def make_unreadable(buffer):
-    address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
-    assert ctypes.CDLL(None).mprotect(address, ctypes.c_size_t(len(buffer)), 0) == 0
 
 
 def test_writes_after_a_short_append_are_stored(paths):

@@ -17,6 +17,11 @@ MIB = 1024 * KIB
 
 # The modes of `fallocate`.
 KEEP_SIZE, PUNCH_HOLE, COLLAPSE_RANGE, ZERO_RANGE = 0x01, 0x02, 0x08, 0x10
+RWF_NOAPPEND = 0x20
+
+# The daemons' environment for each mode of the page cache.
+CACHED_MODE = {"MAYFLY_TEST_CACHED_MODE": "1"}
+CACHE_MODES = {"page_cache": CACHED_MODE, "direct_reads": {"MAYFLY_FUSE_DIRECT_READS": "1"}}
 
 
 @contextlib.contextmanager
@@ -38,6 +43,11 @@ def map_file(path, access=mmap.ACCESS_WRITE):
     flags = os.O_RDWR if access == mmap.ACCESS_WRITE else os.O_RDONLY
     with open_descriptor(path, flags) as descriptor:
         return mmap.mmap(descriptor, 0, access=access)
+
+
+def make_unreadable(buffer):
+    address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
+    assert ctypes.CDLL(None).mprotect(address, ctypes.c_size_t(len(buffer)), 0) == 0
 
 
 def send_contents(descriptor):

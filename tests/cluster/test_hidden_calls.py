@@ -1,0 +1,139 @@
+"""Calls that /proc hides from the daemon, as Yama does. Here the store is in a PID namespace."""
+
+import ctypes
+import errno
+import mmap
+import os
+from pathlib import Path
+
+import pytest
+
+from support.client import Client
+from support.posix import (CACHE_MODES, KERNEL_VERSION, MIB, RWF_NOAPPEND, make_unreadable,
+                           map_file, open_descriptor, run_in_parallel, transfer_asynchronously,
+                           transfer_with_io_uring)
+from support.store import Store, wait_for_exit
+from support.system import BIN_DIRECTORY, PRELOAD_PREFIX
+
+pytest_plugins = ["posix_fixtures"]
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="PID namespaces need root")
+
+
+@pytest.fixture(scope="module", params=CACHE_MODES)
+def shared_mounts(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("hidden")
+    script = 'echo "$MAYFLY_MOUNTS"; until [ -e "$0" ]; do sleep 0.05; done'
+    with Store(directory / "store") as store:
+        store.environment.update(CACHE_MODES[request.param])
+        job = store.spawn_cli("run", *store.get_options(3), "--", "sh", "-c", script,
+                              directory / "done",
+                              command_prefix=["unshare", "--pid", "--fork", "--kill-child"])
+        mounts = [Path(mount) for mount in job.stdout.readline().strip().split(":")]
+        if len(mounts) != 3:
+            raise RuntimeError(f"the store has not started: {wait_for_exit(job, None)}")
+        yield mounts
+        (directory / "done").touch()
+        wait_for_exit(job)
+
+
+def call_libc(name, *arguments):
+    """Returns the result or a negated errno. Unlike `os`, it does not retry after EINTR."""
+    result = getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments)
+    return result if result >= 0 else -ctypes.get_errno()
+
+
+@pytest.mark.parametrize("transfer", [transfer_asynchronously, transfer_with_io_uring])
+def test_hidden_write_from_an_invalid_buffer_truncates_nothing(paths, transfer, write_unclosed):
+    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT | os.O_DIRECT) as writer:
+        write_unclosed(paths[1], b"remote", "ab")
+        with mmap.mmap(-1, MIB) as buffer:
+            make_unreadable(buffer)
+            assert transfer(writer, buffer, MIB, is_write=True) == -errno.EFAULT
+    assert paths[2].read_bytes() == b"remote"
+
+
+@pytest.mark.parametrize("remote_size", [1, 9], ids=["shortened", "extended"])
+def test_truncate_to_the_kernels_outdated_size_can_be_retried_at_once(paths, remote_size):
+    paths[0].write_bytes(b"data")
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor:
+        for _ in range(20):
+            os.truncate(paths[1], remote_size)
+            os.ftruncate(descriptor, 4)
+            assert paths[2].stat().st_size == 4
+
+
+def expect_eintr(is_strict):
+    return pytest.mark.parametrize("command_prefix", [
+        pytest.param(PRELOAD_PREFIX, id="preload"),
+        pytest.param((), id="fuse", marks=pytest.mark.xfail(
+            strict=is_strict, raises=AssertionError, reason="a reply cannot restart its call")),
+    ])
+
+
+@expect_eintr(is_strict=True)
+def test_truncate_gives_no_eintr(directories, paths, write_unclosed, command_prefix):
+    with Client(directories[0], command_prefix) as client:
+        descriptor = client.call(os.open, "file", os.O_RDWR | os.O_CREAT)
+        write_unclosed(paths[1], b"data", "ab")
+        assert client.call(call_libc, "ftruncate", descriptor, ctypes.c_long(0)) == 0
+        client.call(os.close, descriptor)
+    assert paths[2].read_bytes() == b""
+
+
+def truncate_with_c_api(remote_path):
+    library, file = ctypes.CDLL(BIN_DIRECTORY.parent / "lib/libmayfly.so"), ctypes.c_void_p()
+    assert library.mayfly_open(b"file", os.O_RDWR | os.O_CREAT, 0o644, ctypes.byref(file)) == 0
+    with open_descriptor(remote_path, os.O_WRONLY) as writer:
+        os.write(writer, b"data")
+        return library.mayfly_ftruncate(file, ctypes.c_long(0)), library.mayfly_close(file)
+
+
+def test_c_api_gives_no_eintr(directories, paths):
+    with Client(directories[0]) as client:
+        assert client.call(truncate_with_c_api, paths[1]) == (0, 0)
+    assert paths[2].read_bytes() == b""
+
+
+def read_after_replacing_a_mapped_page():
+    flags = os.O_RDWR | os.O_APPEND  # Reads then bypass the page cache in both modes.
+    with map_file("file") as mapping, open_descriptor("file", flags) as descriptor:
+        mapping[0] = ord("D")
+        os.write(descriptor, b"!")
+        mapping.read()
+        buffer = ctypes.create_string_buffer(9)
+        return call_libc("pread", descriptor, buffer, len(buffer), ctypes.c_long(0)), buffer.value
+
+
+@expect_eintr(is_strict=False)  # The read fails only within 1 s of the writeback.
+def test_read_gives_no_eintr(directories, paths, command_prefix):
+    paths[0].write_bytes(b"data")
+    with Client(directories[0], command_prefix) as client:
+        assert client.call(read_after_replacing_a_mapped_page) == (5, b"Data!")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request lacks the call's flags")
+def test_hidden_rwf_append_follows_an_unclosed_append(paths, write_unclosed):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as writer:
+        write_unclosed(paths[1], b"first,", "ab")
+        os.pwritev(writer, [b"second"], 0, os.RWF_APPEND)
+    assert paths[2].read_bytes() == b"first,second"
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="needs RWF_NOAPPEND")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request lacks the call's flags")
+def test_hidden_rwf_noappend_overwrites(paths):
+    paths[0].write_bytes(b"old")
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND) as writer:
+        os.pwritev(writer, [b"new"], 0, RWF_NOAPPEND)
+    assert paths[1].read_bytes() == b"new"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="no request marks a call's end")
+def test_hidden_appends_of_many_buffers_are_whole(paths):
+    def append_records(rank):
+        with open_descriptor(paths[rank], os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
+            for _ in range(50):
+                os.writev(writer, [b"%d" % rank] * 299 + [b"\n"])
+
+    run_in_parallel(append_records, [0, 1])
+    assert set(paths[2].read_bytes().split()) == {b"0" * 299, b"1" * 299}
