@@ -7,13 +7,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Checkpoint
 
-- [In an archive that ignores case, a rename that changes only case makes the next commit delete the file](bugs/checkpoint-case-rename-deletes-file.md)
 - [Empty markers are ambiguous](bugs/checkpoint-empty-markers.md)
 - [Without a declared marker, generations can be mixed or missed](bugs/checkpoint-inferred-generations.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
 - [A process that polls for the existence of a marker that stays open can overtake it](bugs/checkpoint-long-open-marker-is-overtaken.md)
 - [A part that stays open after the marker can count as a log](bugs/checkpoint-open-part-counts-as-log.md)
-- [A new file that is open at the marker is committed half written if its writer dies after the marker](bugs/checkpoint-writer-dies-after-marker.md)
 
 ### Client
 
@@ -94,6 +92,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A resumed job's report omits an attempt that had no `--report`, or whose report was deleted](bugs/checkpoint-attempt-without-report.md)
 - [A marker is committed with old parts whose new contents are still buffered or mapped](bugs/checkpoint-buffered-parts-keep-old-generation.md)
 - [A busy log blocked every commit under a declared marker](bugs/checkpoint-busy-log-blocks-marker.md)
+- [In an archive that ignores case, a rename that changes only case makes the next commit delete the file](bugs/checkpoint-case-rename-deletes-file.md)
 - [A clock that was 20 ms ahead hid the marker](bugs/checkpoint-clock-offset-hides-marker.md)
 - [A leader with a fast clock made old precopies supersede new ones](bugs/checkpoint-clock-offset-recovers-old-result.md)
 - [With clocks 130 s apart and node-local locks, `recover` took over a running job](bugs/checkpoint-clock-offset-recovers-running-job.md)
@@ -165,6 +164,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An open status file that is truncated in each generation blocks all commits](bugs/checkpoint-truncated-status-file-blocks-commits.md)
 - [A cut that cannot be copied cancels the running commit](bugs/checkpoint-unreadable-cut-cancels-commit.md)
 - [A new marker that a failure closes unwritten commits half a generation](bugs/checkpoint-unwritten-marker-commits-half-generation.md)
+- [A new file that is open at the marker is committed half written if its writer dies after the marker](bugs/checkpoint-writer-dies-after-marker.md)
 
 ### Client
 

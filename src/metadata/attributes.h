@@ -86,7 +86,8 @@ struct Attributes {
   /// version, and is never set again.
   bool is_importing = false;
   /// If all unclosed writes are appends, the size before them, and otherwise 0. It is current only
-  /// in the result of `collect_attributes`.
+  /// in the result of `collect_attributes`. With `has_dead_writer()`, it is the size at a close or
+  /// sync that appends have followed, and other writes are unknown.
   uint64_t closed_size = 0;
 
   bool has_dead_writer() const {
@@ -126,6 +127,7 @@ struct AttributeChange {
   bool marks_killed_synced_writer = false;  ///< Like `marks_killed_writer`.
   bool was_writer_terminated = false;  ///< With either mark. See `WriteInterruption::kTerminated`.
   bool keeps_readable = false;         ///< With `marks_damaged`: no acknowledged byte is missing.
+  bool was_writer_appending = false;   ///< With `marks_killed_writer`: its handle had O_APPEND.
 };
 
 struct DirectoryEntry {

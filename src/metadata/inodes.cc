@@ -31,7 +31,8 @@ Task<Status> finish_truncate(MetadataShard& shard, FileId file, Inode& inode) {
 /// Sets the size at once. Data in other shards is erased afterwards, under `needs_trim`.
 void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size) {
   inode.size = size;
-  inode.append_end = 0;
+  inode.append_end = inode.size_before_appends = 0;
+  inode.append_sync_count = inode.sync_count;
   inode.annotation.clear();
   if (size == 0) inode.is_damaged = inode.is_unreadable = false;
   inode.needs_trim = has_remote_chunks(inode);
@@ -106,34 +107,38 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
   co_return InodeGrant{make_inode_state(file, inode)};
 }
 
+uint64_t get_closed_size(const Inode& inode) {
+  if (has_dead_writer(inode)) return inode.size_before_appends;
+  return inode.writers.empty() ? 0 : inode.closed_size;
+}
+
 }  // namespace
 
 InodeState make_inode_state(FileId file, const Inode& inode) {
-  const Attributes attributes{
-      .id = file,
-      .type = inode.type,
-      .has_unclosed_writes = has_unclosed_writes(inode),
-      .has_atime = inode.atime_ns.has_value(),
-      .may_continue_file = inode.may_continue_file,
-      .mode = inode.mode,
-      .size = inode.size,
-      .mtime_ns = inode.mtime_ns,
-      .ctime_ns = inode.ctime_ns,
-      .atime_ns = inode.atime_ns.value_or(0),
-      .version = inode.version,
-      .truncate_count = static_cast<uint32_t>(inode.generation),
-      .registration_count = inode.registration_count,
-      .sync_count = inode.sync_count,
-      .link_count = inode.count_links(),
-      .is_linked = inode.count_links() > 0,
-      .has_writer = !inode.writers.empty(),
-      .has_several_writers = inode.writers.size() > 1,
-      .has_unsynced_writes = !inode.writers.empty() && !inode.is_synced,
-      .has_lost_writer = !inode.lost_writers.empty(),
-      .interruption = get_interruption(inode),
-      .is_damaged = inode.is_damaged,
-      .is_importing = inode.is_importing,
-      .closed_size = inode.writers.empty() || has_dead_writer(inode) ? 0 : inode.closed_size};
+  const Attributes attributes{.id = file,
+                              .type = inode.type,
+                              .has_unclosed_writes = has_unclosed_writes(inode),
+                              .has_atime = inode.atime_ns.has_value(),
+                              .may_continue_file = inode.may_continue_file,
+                              .mode = inode.mode,
+                              .size = inode.size,
+                              .mtime_ns = inode.mtime_ns,
+                              .ctime_ns = inode.ctime_ns,
+                              .atime_ns = inode.atime_ns.value_or(0),
+                              .version = inode.version,
+                              .truncate_count = static_cast<uint32_t>(inode.generation),
+                              .registration_count = inode.registration_count,
+                              .sync_count = inode.sync_count,
+                              .link_count = inode.count_links(),
+                              .is_linked = inode.count_links() > 0,
+                              .has_writer = !inode.writers.empty(),
+                              .has_several_writers = inode.writers.size() > 1,
+                              .has_unsynced_writes = !inode.writers.empty() && !inode.is_synced,
+                              .has_lost_writer = !inode.lost_writers.empty(),
+                              .interruption = get_interruption(inode),
+                              .is_damaged = inode.is_damaged,
+                              .is_importing = inode.is_importing,
+                              .closed_size = get_closed_size(inode)};
   // A limit of 0 makes a registered node ask again before its first write.
   const uint64_t chunk_limit = inode.is_unwritten ? 0 : inode.chunk_limit;
   return {attributes,          inode.generation,         inode.emptied_generation, chunk_limit,

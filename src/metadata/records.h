@@ -135,6 +135,9 @@ struct Inode {
   uint64_t emptied_generation = 0;  ///< The generation that the last truncate to size 0 began.
   uint64_t chunk_limit = 1;  ///< No chunk from this index on holds data. Writers raise it first.
   uint64_t append_end = 0;   ///< The end of the last range that was assigned to an append.
+  /// The size at a close or sync that appends have followed, or 0. A truncate resets it.
+  uint64_t size_before_appends = 0;
+  uint32_t append_sync_count = 0;  ///< The `sync_count` at the last append or truncate.
   LeasedNode last_appender;
   int64_t last_append_time_ns = 0;
   bool has_refused_append = false;

@@ -12,6 +12,10 @@ void count_sync(Inode& inode) {
   if (!inode.has_killed_writer) inode.sync_count = std::max(inode.sync_count + 1, 1U);
 }
 
+bool has_announced_writes(const WriterSync& sync) {
+  return sync.announced_serial > sync.synced_serial;
+}
+
 /// Returns whether the eviction of `node` was recorded.
 bool erase_eviction(Inode& inode, NodeId node) {
   const bool was_lost = std::erase(inode.lost_writers, node) > 0;
@@ -153,6 +157,11 @@ void apply_writer_change(Inode& inode, const AttributeChange& change) {
     inode.has_superseded_death = !is_bug_planted("later_write_hides_dead_writer");
     count_sync(inode);
   }
+  // The writer's appends were still in its buffer.
+  if (change.was_writer_appending && inode.sync_count > 0 && !has_dead_writer(inode) &&
+      std::ranges::none_of(inode.writer_syncs, has_announced_writes)) {
+    inode.size_before_appends = inode.size;
+  }
   inode.has_killed_synced_writer |= change.marks_killed_synced_writer;
   inode.has_killed_writer |=
       change.marks_killed_writer && !is_bug_planted("killed_writer_counts_as_closed");
@@ -173,7 +182,7 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
     if (inode.sync_count == 0 && inode.lost_writers.empty()) count_sync(inode);
     return;
   }
-  const bool is_lost = sync.announced_serial > sync.synced_serial;
+  const bool is_lost = has_announced_writes(sync);
   if (is_bug_planted("unannounced_writes_count_as_closed")) return count_sync(inode);
   if (is_lost) {
     // The node may have overwritten data.

@@ -245,6 +245,8 @@ Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveA
   const uint64_t offset = std::max({inode.size, inode.append_end, request.minimum_offset});
   if (offset > kMaxFileSize || request.length > kMaxFileSize - offset) co_return Error{EFBIG};
   inode.append_end = offset + request.length;
+  if (std::exchange(inode.append_sync_count, inode.sync_count) != inode.sync_count)
+    inode.size_before_appends = offset;
   inode.last_appender = operation.get_sender();
   inode.last_append_time_ns = operation.shard.get_context().executor.get_wall_time_ns();
   inode.may_continue_file |= offset == 0 && inode.generation == 0;

@@ -186,7 +186,8 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(DirectoryLoc
   is_confirming_ = false;
   CO_RETURN_IF_ERROR(confirmation);
   latest_cut_->check_membership();
-  const MarkerPolicy::Round round{scan, triggers, *latest_cut_, committed_, executor_.get_time()};
+  const MarkerPolicy::Round round{
+      scan, triggers, *latest_cut_, committed_, executor_.get_time(), context_.has_command_ended()};
   for (const auto& cut : cuts_) {
     policy_.resolve_open_files(*cut, round);
     cut->files.update_entries(cut->entries);

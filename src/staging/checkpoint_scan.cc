@@ -134,6 +134,11 @@ class Scanner {
     }
     if (is_abandoned(*attributes)) scan_.abandoned_paths.insert(path);
     if (attributes->has_lost_writer) scan_.evicted_paths.insert(path);
+    if (attributes->has_lost_writer && attributes->has_unsynced_writes &&
+        attributes->interruption != WriteInterruption::kKilled) {
+      scan_.resumed_paths.insert(path);
+    }
+    if (!is_synced(*attributes) && attributes->closed_size != 0) scan_.appended_paths.insert(path);
     if (is_synced(*attributes) && attributes->interruption == WriteInterruption::kUnknown) {
       scan_.unconfirmed_paths.insert(path);
     }

@@ -16,6 +16,8 @@ struct CheckpointScan {
   std::optional<uint32_t> directory_mode;   ///< Absent if the directory does not exist.
   std::set<std::string> abandoned_paths;    ///< The unsynced files whose writer has died.
   std::set<std::string> evicted_paths;      ///< Those of them whose node may return and close them.
+  std::set<std::string> resumed_paths;      ///< Those of these that a live node is writing.
+  std::set<std::string> appended_paths;     ///< The unsynced files with appends to closed contents.
   std::set<std::string> unconfirmed_paths;  ///< The synced ones with `WriteInterruption::kUnknown`.
   std::set<std::string> interrupted_paths;  ///< The synced ones with any `WriteInterruption`.
   std::set<std::string> unwritten_paths;    ///< The synced ones whose writer has not written yet.

@@ -205,9 +205,11 @@ Task<Status> CheckpointWriter::copy_file(HeldFiles& held_files, const std::strin
 
 Task<Status> CheckpointWriter::check_case_collisions(const Snapshot& snapshot) {
   absl::flat_hash_map<uint64_t, const std::string*> paths;
+  // The removal of a committed path would delete the copy that has its new spelling.
+  for (const auto& [path, entry] : committed_.entries) paths[hash_folded_name(path)] = &path;
   for (const auto& [path, entry] : snapshot) {
-    const auto [other, is_new] = paths.try_emplace(hash_folded_name(path), &path);
-    if (is_new) continue;
+    const auto other = paths.try_emplace(hash_folded_name(path), &path).first;
+    if (*other->second == path) continue;
     const std::string& directory = directory_.get_control_directory();
     const std::string name =
         make_hidden_name(directory, context_.environment.executor.get_random());

@@ -115,7 +115,10 @@ Snapshot HeldFiles::find_entries(FileId file) const {
 }
 
 void HeldFiles::update_entries(const Snapshot& entries) {
-  for (auto& [key, held] : files_) held.entry = entries.at(key.second);
+  for (auto& [key, held] : files_) {
+    if (const auto found = entries.find(key.second); found != entries.end())
+      held.entry = found->second;
+  }
 }
 
 std::optional<FileId> HeldFiles::find_clone(const std::string& path,

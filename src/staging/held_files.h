@@ -29,7 +29,7 @@ class HeldFiles {
   /// Returns the held entries of `file`.
   Snapshot find_entries(FileId file) const;
 
-  /// Replaces the held entries with their later versions in `entries`, which has all their paths.
+  /// Replaces the held entries with their later versions in `entries`, which may lack some.
   void update_entries(const Snapshot& entries);
 
   std::optional<FileId> find_clone(const std::string& path, const SnapshotEntry& entry) const;

@@ -1,5 +1,7 @@
 #include "staging/marker_policy.h"
 
+#include <ranges>
+
 #include "base/planted_bug.h"
 #include "staging/checkpoint_changes.h"
 #include "staging/paths.h"
@@ -74,12 +76,82 @@ std::set<FileId> find_unwritten_parts(const CutState& cut, const MarkerPolicy::R
   return files;
 }
 
+/// Returns the unsynced files that extend neither closed contents nor those of the previous cut,
+/// under any name.
+std::set<FileId> find_new_files(const MarkerPolicy::Round& round) {
+  const CutState& previous = round.previous;
+  std::map<FileId, const SnapshotEntry*> files;
+  for (const auto& [path, entry] : round.scan.unsynced) {
+    if (!round.scan.appended_paths.contains(path)) files[entry.contents.file] = &entry;
+  }
+  for (const auto& [path, old] : previous.entries) {
+    const FileId file = old.contents.file;
+    const auto found = files.find(file);
+    if (found == files.end() || old.contents.size == 0 || !is_untruncated(old, *found->second) ||
+        previous.new_files.contains(file) || previous.overwritten_files.contains(file)) {
+      continue;
+    }
+    if (previous.has_protection || old.is_log || old.contents.size < found->second->contents.size)
+      files.erase(found);
+  }
+  const auto ids = std::views::keys(files);
+  return {ids.begin(), ids.end()};
+}
+
+/// Returns the path under which one of `files` is a part of `committed`, or null.
+const std::string* find_committed_part(const Snapshot& committed, const std::set<FileId>& files) {
+  for (const auto& [path, entry] : committed) {
+    if (!entry.is_log && entry.contents.size != 0 && files.contains(entry.contents.file))
+      return &path;
+  }
+  return nullptr;
+}
+
+/// Moves the new ones of `files` from the entries of `cut` to its `omitted_parts`.
+void omit_new_parts(CutState& cut, const std::set<FileId>& files, const Snapshot& committed) {
+  std::set<FileId> omitted_files;
+  for (const auto& [path, entry] : cut.entries) {
+    const FileId file = entry.contents.file;
+    if (!files.contains(file) || !cut.new_files.contains(file) || committed.contains(path))
+      continue;
+    omitted_files.insert(file);
+    cut.omitted_parts[path] = entry;
+  }
+  // `amend_cut` needs the open parts of a void cut.
+  cut.is_void = find_committed_part(committed, omitted_files) != nullptr;
+  if (cut.is_void) return;
+  for (const auto& [path, entry] : cut.omitted_parts) cut.entries.erase(path);
+}
+
+void resolve_empty_markers(CutState& cut, const MarkerPolicy::Round& round) {
+  for (const CutTrigger& trigger : round.triggers) {
+    if (cut.is_void || !cut.empty_markers.contains(trigger.file)) continue;
+    cut.is_void = trigger.kind != Kind::kClose;
+    if (!cut.is_void) cut.empty_markers.erase(trigger.file);
+  }
+}
+
+Error make_dead_writer_error(const std::string& path) {
+  return make_error(kFileNotClosed, "the writer of {:?} died before closing or syncing it", path);
+}
+
+Error make_unsynced_error(const std::string& path) {
+  return make_error(kFileNotClosed, "{:?} has writes that are neither closed nor synced", path);
+}
+
 }  // namespace
 
 // A shell closes a duplicate before the program writes, which leaves an open file synced and empty.
 bool MarkerPolicy::is_open(const CheckpointScan& scan, const std::string& path) const {
   return scan.unsynced.contains(path) || (scan.unwritten_paths.contains(path) && !is_marker(path) &&
                                           scan.synced.at(path).contents.size == 0);
+}
+
+/// Returns whether a cut that does not wait for the unsynced file `path` leaves it out.
+bool MarkerPolicy::is_omitted(const Round& round, const std::set<FileId>& new_files,
+                              const std::string& path) const {
+  return new_files.contains(round.scan.unsynced.at(path).contents.file) ||
+         (is_marker(path) && !round.committed.contains(path));
 }
 
 /// Appends do not change the hash.
@@ -291,8 +363,8 @@ bool MarkerPolicy::may_open_parts_be_logs(const CutState& cut, const Snapshot& c
          });
 }
 
-/// The node of a new part may return and close it, so the part's own generation waits for that,
-/// without a timeout. Later generations, and those for which it may be a log, leave it out.
+/// The node of a new part may return and close it, so the part's own generation waits for that, as
+/// for any open file. Later generations leave it out.
 void MarkerPolicy::add_evicted_parts(CutState& cut, const Round& round,
                                      const std::string& marker_pattern) {
   const auto earlier_files = std::exchange(evicted_files_, {});
@@ -307,12 +379,13 @@ void MarkerPolicy::add_evicted_parts(CutState& cut, const Round& round,
     const bool is_marker_repeated = !file.marker_patterns.insert(marker_pattern).second;
     if (is_marker_repeated && round.time - file.first_time >= kMinGenerationTime) continue;
     extended.entries[path] = entry;
+    extended.entries[path].is_log = true;
     extended.open_parts.insert(entry.contents.file);
   }
-  if (extended.open_parts.empty() || may_open_parts_be_logs(extended, round.committed)) return;
+  if (extended.open_parts.empty()) return;
+  if (!may_open_parts_be_logs(extended, round.committed)) cut.open_part_deadline = TimePoint::max();
   cut.entries = std::move(extended.entries);
   cut.open_parts.merge(extended.open_parts);
-  cut.open_part_deadline = TimePoint::max();
 }
 
 Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) {
@@ -328,15 +401,19 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
       rewritten_patterns.insert(get_pattern(path));
   }
   const auto new_handles = track_idle_handles(round);
+  const std::set<FileId> new_files = find_new_files(round);
+  std::set<FileId> omitted_files;
   std::map<FileId, OpenFile> open_files;
   for (auto& [path, entry] : round.scan.get_all_entries()) {
     const FileId file = entry.contents.file;
-    if (round.scan.abandoned_paths.contains(path) && !is_known_log(round, path, entry)) {
-      if (replaces_committed_bytes(round, path, entry)) {
-        return make_error(kFileNotClosed, "the writer of {:?} died before closing or syncing it",
-                          path);
+    const bool is_resumed = new_files.contains(file) && round.scan.resumed_paths.contains(path);
+    if (round.scan.abandoned_paths.contains(path) && !is_resumed &&
+        !is_known_log(round, path, entry)) {
+      if (replaces_committed_bytes(round, path, entry)) return make_dead_writer_error(path);
+      if (is_omitted(round, new_files, path)) {
+        omitted_files.insert(file);
+        continue;
       }
-      if (!round.committed.contains(path)) continue;
     } else if (is_open(round.scan, path)) {
       if (is_marker(path) && !round.committed.contains(path)) continue;
       open_files[file] = track_open_file(round, path, entry, marker_pattern,
@@ -361,6 +438,8 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
     }
     cut.entries.emplace_hint(cut.entries.end(), path, entry);
   }
+  if (const std::string* path = find_committed_part(round.committed, omitted_files))
+    return make_dead_writer_error(*path);
   for (const auto& [path, kind] : markers) {
     if (kind == Kind::kEmptyMarker) cut.empty_markers.insert(cut.entries.at(path).contents.file);
   }
@@ -369,21 +448,34 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
     cut.open_part_deadline = round.time + kOpenPartTimeout;
   cut.open_parts.insert(cut.idle_files.begin(), cut.idle_files.end());
   add_evicted_parts(cut, round, marker_pattern);
+  for (const auto& [path, entry] : cut.entries) {
+    const FileId file = entry.contents.file;
+    const bool is_new =
+        new_files.contains(file) || (entry.contents.size == 0 && !round.committed.contains(path));
+    if (is_new && cut.open_parts.contains(file)) cut.new_files.insert(file);
+  }
   assign_generations(cut, round);
   return cut;
 }
 
 Result<CutState> MarkerPolicy::cut_after_success(const Round& round) const {
   CutState cut{round.scan.synced};
+  std::set<FileId> omitted_files;
+  const std::set<FileId> new_files = find_new_files(round);
   for (const auto& [path, entry] : round.scan.unsynced) {
     const bool is_log = is_known_log(round, path, entry);
     const bool is_awaited = round.previous.open_parts.contains(entry.contents.file) &&
                             !evicted_files_.contains(entry.contents.file);
-    if (!is_log && (is_awaited || replaces_committed_bytes(round, path, entry))) {
-      return make_error(kFileNotClosed, "{:?} has writes that are neither closed nor synced", path);
+    if (!is_log && (is_awaited || replaces_committed_bytes(round, path, entry)))
+      return make_unsynced_error(path);
+    if (is_log || !is_omitted(round, new_files, path)) {
+      cut.entries[path] = entry;
+    } else {
+      omitted_files.insert(entry.contents.file);
     }
-    if (is_log || round.committed.contains(path)) cut.entries[path] = entry;
   }
+  if (const std::string* path = find_committed_part(round.committed, omitted_files))
+    return make_unsynced_error(*path);
   assign_generations(cut, round);
   return cut;
 }
@@ -415,6 +507,14 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
       cut.late_parts.erase(late->first);
     }
     if (old == nullptr && !is_file(entry)) continue;  // It belongs to the next generation.
+    // The writer's node has returned and has closed the part.
+    if (const SnapshotEntry* omitted = find_entry(previous.omitted_parts, path);
+        omitted != nullptr && is_untruncated(*omitted, entry) && round.scan.synced.contains(path) &&
+        !round.scan.interrupted_paths.contains(path)) {
+      cut.entries[path] = entry;
+      cut.entries[path].order_ns = omitted->order_ns;
+      continue;
+    }
     if (old == nullptr) return make_change_error(path);
     const bool is_unchanged = *old == entry && !round.scan.unsynced.contains(path);
     const bool is_extended = extends_cut(previous, path, entry) &&
@@ -445,14 +545,14 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
 }
 
 void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
-  for (const CutTrigger& trigger : round.triggers) {
-    if (cut.is_void || !cut.empty_markers.contains(trigger.file)) continue;
-    cut.is_void = trigger.kind != Kind::kClose;
-    if (!cut.is_void) cut.empty_markers.erase(trigger.file);
-  }
+  resolve_empty_markers(cut, round);
   if (cut.is_void || cut.open_parts.empty()) return;
   const std::set<FileId> unwritten_parts = find_unwritten_parts(cut, round);
   std::set<FileId> open_parts;
+  std::set<FileId> abandoned_parts;
+  const bool awaits_evicted_nodes =
+      cut.open_part_deadline == TimePoint::max() ||
+      (round.time < cut.open_part_deadline && !round.has_command_ended);
   std::map<FileId, SnapshotEntry> closed_parts;
   std::set<FileId> removed_parts = cut.open_parts;
   std::erase_if(removed_parts, [&](FileId file) {
@@ -472,11 +572,11 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
       cut.is_void = true;
     if (cut.idle_files.contains(file) && cut.overwritten_files.contains(file))
       cut.open_part_deadline = TimePoint::max();
-    const bool may_be_closed =
-        round.scan.evicted_paths.contains(path) && cut.open_part_deadline == TimePoint::max();
+    const bool may_be_closed = awaits_evicted_nodes && round.scan.evicted_paths.contains(path);
     if (round.scan.abandoned_paths.contains(path) && !may_be_closed) {
       cut.is_void = cut.is_void || cut.open_part_deadline == TimePoint::max() ||
                     replaces_committed_bytes(round, path, entry);
+      abandoned_parts.insert(file);
     } else if (round.scan.unsynced.contains(path) || round.scan.unwritten_paths.contains(path) ||
                unwritten_parts.contains(file)) {
       open_parts.insert(file);
@@ -501,6 +601,7 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
     cut.is_void = cut.is_void || has_overwritten_closed_file ||
                   (!has_sibling_markers && round.committed.contains(path));
   }
+  if (!cut.is_void) omit_new_parts(cut, abandoned_parts, round.committed);
   if (cut.is_void) return;
   for (auto& [path, entry] : cut.entries) {
     const auto closed = closed_parts.find(entry.contents.file);
@@ -511,6 +612,7 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
     if (!round.committed.contains(path)) cut.late_parts.insert(closed->first);
   }
   cut.open_parts = round.time < cut.open_part_deadline ? open_parts : std::set<FileId>();
+  std::erase_if(cut.new_files, [&](FileId file) { return !cut.open_parts.contains(file); });
 }
 
 }  // namespace mayfly::staging

@@ -13,6 +13,8 @@ struct CutState {
   std::set<FileId> open_parts;
   std::set<FileId> idle_files;      ///< Those of them that were unchanged, as were their siblings.
   std::set<FileId> reopened_files;  ///< Those of them that this generation had written and closed.
+  std::set<FileId> new_files;       ///< Those of them that have never had complete contents.
+  Snapshot omitted_parts;           ///< Former `new_files`, whose writers have died or are evicted.
   std::set<uint64_t> idle_handle_ids;  ///< The unwritten handles that it waits for.
   std::set<FileId> late_parts;  ///< Former `open_parts`, which may still get their final names.
   /// The markers that are complete if their handles are released without a write.
@@ -43,6 +45,7 @@ class MarkerPolicy {
     const CutState& previous;  ///< The latest cut.
     const Snapshot& committed;
     TimePoint time;
+    bool has_command_ended = false;
   };
 
   explicit MarkerPolicy(PathFilter marker) : marker_(std::move(marker)) {}
@@ -74,6 +77,8 @@ class MarkerPolicy {
   uint64_t hash_parts(const CheckpointScan& scan) const;
   void track_unwritten_markers(const CheckpointScan& scan);
   bool is_open(const CheckpointScan& scan, const std::string& path) const;
+  bool is_omitted(const Round& round, const std::set<FileId>& new_files,
+                  const std::string& path) const;
   std::map<std::string, CutTrigger::Kind> find_completed_markers(const Round& round);
   bool has_rewritten_part_outside(const Round& round, const std::string& directory) const;
   bool is_known_log(const Round& round, const std::string& path, const SnapshotEntry& entry) const;

@@ -249,7 +249,8 @@ class Precopier final : public Copier {
     if (source->interruption == WriteInterruption::kUnknown && source->size == 0) {
       co_return Error{kFileNotClosed, "the file's writer died before its first write"};
     }
-    if (source->closed_size == 0) co_return co_await copy_contents(batch, entry, *source, false);
+    if (source->closed_size == 0 || source->has_dead_writer())
+      co_return co_await copy_contents(batch, entry, *source, false);
     Attributes closed = *source;
     closed.size = source->closed_size;
     closed.has_unclosed_writes = false;
@@ -266,8 +267,9 @@ class Precopier final : public Copier {
     if (!is_prefix) co_return co_await check_contents(file_system_, expected);
     const Result<Attributes> current = co_await file_system_.collect_attributes(expected.file);
     if (current.get_code() != ESTALE) CO_RETURN_IF_ERROR(current);
-    if (current && expected == ContentVersion{current->id, current->sync_count,
-                                              current->truncate_count, current->closed_size}) {
+    if (current && !current->has_dead_writer() &&
+        expected == ContentVersion{current->id, current->sync_count, current->truncate_count,
+                                   current->closed_size}) {
       co_return {};
     }
     co_return Error{kFileNotClosed, "the file changed during the copy"};

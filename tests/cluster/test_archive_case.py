@@ -115,7 +115,7 @@ def test_names_with_one_normal_form_fail_the_job(request, store, tmp_path, archi
     assert result.returncode == 123
 
 
-def test_rename_to_another_case_keeps_a_checkpoint_file(request, store, archive):
+def test_rename_to_another_case_keeps_a_checkpoint_file(store, archive):
     archive.mkdir()
     options = ["--checkpoint", "/state", archive, "--checkpoint-marker", "done", "--", "sh", "-ec"]
     script = """cd "$MAYFLY_ROOT"; mkdir -p state/Run; cd state
@@ -124,8 +124,6 @@ def test_rename_to_another_case_keeps_a_checkpoint_file(request, store, archive)
                 mv Run run; printf 2 > done"""
     result = store.run_job(2, *options, script, archive, expected_code=None)
     assert result.returncode in (0, 123)
-    request.applymarker(pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="the commit removes the file's old name"))
     assert read_contents(archive).get("run/weights") == b"data"
 
 

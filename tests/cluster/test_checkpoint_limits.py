@@ -261,3 +261,19 @@ def test_marker_is_not_committed_without_the_part_of_a_paused_node(store, spawn_
     wait_for_marker(tmp_path, "1")
     kill_job(store, job)
     assert (tmp_path / "state/part").exists()
+
+
+def test_closed_files_are_committed_after_the_death_of_an_appender(run_job, tmp_path):
+    run_job("""
+for name in ["buffered", "flushed"]:
+    Path("state", name).write_text("closed")
+if os.fork() == 0:
+    files = [open("state/" + name, "a") for name in ["buffered", "flushed", "new"]]
+    for file in 2 * files:
+        print(end="+", file=file, flush=file is not files[0])
+    os.kill(os.getpid(), 9)
+os.wait()
+Path("state/DONE").write_text("1")
+sys.exit(99)""", "--checkpoint-marker", "DONE")
+    assert {path.name: path.read_text() for path in tmp_path.glob("state/[!.]*")} == {
+        "DONE": "1", "buffered": "closed", "flushed": "closed++"}

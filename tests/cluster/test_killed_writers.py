@@ -571,7 +571,7 @@ def test_unseen_writer_is_detected(request, store, tmp_path, kind):
     assert result.returncode == 123
 
 
-def test_new_file_whose_writer_dies_after_the_marker_is_left_out(request, store, tmp_path):
+def test_new_file_whose_writer_dies_after_the_marker_is_left_out(store, tmp_path):
     archive = tmp_path / "archive"
     script = """cd "$MAYFLY_ROOT"; mkdir -p state; cd state; echo whole > model
                 sh -c 'exec > optimizer; echo half; sh -c "echo > DONE"; sleep 1; kill -9 $$'
@@ -579,7 +579,5 @@ def test_new_file_whose_writer_dies_after_the_marker_is_left_out(request, store,
     result = store.run_job(2, "--checkpoint", "/state", archive, "--checkpoint-marker", "DONE",
                            "--", "sh", "-c", script, expected_code=None)
     assert result.returncode in (1, 123)
-    request.applymarker(pytest.mark.xfail(
-        strict=False, raises=AssertionError,
-        reason="the cut keeps the file as a log, if it precedes the death"))
+    assert (archive / "model").read_text() == "whole\n"
     assert not (archive / "optimizer").exists()

@@ -29,6 +29,11 @@ class DeclaredMarkerTest : public testing::Test, public MarkerCluster {
     return run_on_survivor(get_survivor().open_file(file, {.is_writable = true}))->handle;
   }
 
+  void append_text(FileHandle handle, std::string_view text) {
+    EXPECT_TRUE(
+        run_on_survivor(get_survivor().append_file(handle, std::as_bytes(std::span(text)))));
+  }
+
   void close_file(FileHandle handle) { run_call(get_survivor().close_file(handle)); }
 };
 
@@ -322,10 +327,120 @@ TEST(DeclaredMarkerFaultTest, NewFileOfADeadNodeIsLeftOutAndBlocksNoLaterMarker)
       for (const char* closed_name : {"part0", "DONE"}) cluster.save_file(closed_name, generation);
       Contents expected{{"DONE", generation}, {"part0", generation}};
       if (name == "part1" && generation == "1") expected.clear();
-      EXPECT_EQ(cluster.get_checkpoint_after(generation == "3" ? 1min : 2s), expected) << name;
+      const Duration delay = generation == "1" ? 32s : generation == "3" ? 60s : 2s;
+      EXPECT_EQ(cluster.get_checkpoint_after(delay), expected) << name;
     }
   }
 }
+
+TEST(DeclaredMarkerFaultTest, NewFileWhoseNodeDiesAfterTheMarkerIsLeftOut) {
+  MarkerCluster cluster;
+  cluster.open_file("optimizer", "half", {3});
+  for (const char* closed_name : {"model", "DONE"}) cluster.save_file(closed_name, "1");
+  cluster.get_nodes().crash_node({3});
+  EXPECT_EQ(cluster.get_checkpoint_after(1min), (Contents{{"DONE", "1"}, {"model", "1"}}));
+}
+
+TEST(DeclaredMarkerFaultTest, MarkerWaitsForThePartWithoutSiblingsOfAPausedNode) {
+  for (const bool is_paused_before_marker : {false, true}) {
+    for (const Duration pause_duration : {10s, 60s}) {
+      SCOPED_TRACE(fmt::format("{} {} s", is_paused_before_marker, pause_duration / 1s));
+      MarkerCluster cluster;
+      const NodeId victim{3};
+      FileSystem& file_system = cluster.get_file_system(victim);
+      const FileHandle part = cluster.open_file("optimizer", "ha", victim);
+      if (is_paused_before_marker) cluster.get_nodes().pause_node(victim);
+      for (const char* name : {"model", "DONE"}) cluster.save_file(name, "1");
+      if (!is_paused_before_marker) cluster.get_nodes().pause_node(victim);
+      Contents expected{{"DONE", "1"}, {"model", "1"}};
+      EXPECT_EQ(cluster.get_checkpoint_after(pause_duration),
+                pause_duration < 30s ? Contents() : expected);
+      cluster.get_nodes().resume_node(victim);
+      cluster.get_simulation().run_for(5s);
+      ASSERT_TRUE(cluster.run_task(write_text_at(file_system, part, 2, "lf"), victim));
+      ASSERT_TRUE(cluster.run_task(file_system.close_file(part), victim));
+      expected["optimizer"] = "half";
+      EXPECT_EQ(cluster.get_checkpoint_after(5s), expected);
+    }
+  }
+}
+
+TEST_F(DeclaredMarkerTest, NewLogOfAReturnedNodeIsCommittedWithTheNextMarker) {
+  const NodeId victim{3};
+  const FileHandle log = open_file("log", "a", victim);
+  save_generation("1");
+  get_nodes().pause_node(victim);
+  get_simulation().run_for(10s);
+  get_nodes().resume_node(victim);
+  get_simulation().run_for(5s);
+  ASSERT_TRUE(run_task(write_text_at(get_file_system(victim), log, 1, "b"), victim));
+  EXPECT_EQ(get_checkpoint_after(20s)["DONE"], "1");
+  save_generation("2");
+  EXPECT_EQ(get_checkpoint_after(2s)["log"], "ab");
+}
+
+TEST_F(DeclaredMarkerTest, NewLogOfAnEvictedNodeDoesNotBlockTheLastCommit) {
+  open_file("log", "started", {3});
+  const Contents expected = save_generation("1");
+  get_nodes().crash_node({3});
+  get_simulation().run_for(5s);
+  EXPECT_FALSE(finish_job(false));
+  EXPECT_EQ(get_checkpoint_after(0s), expected);
+}
+
+/// The parameter says whether the writer dies before the marker.
+class DeadWriterTest : public DeclaredMarkerTest, public testing::WithParamInterface<bool> {
+ protected:
+  void commit_and_rename_directory() {
+    run_call(make_store_directory(get_survivor(), "/state/old"));
+    save_file("old/history", "closed");
+    save_generation("1");
+    get_simulation().run_for(2s);
+    run_call(rename_store_file(get_survivor(), "/state/old", "/state/new"));
+  }
+
+  Contents kill_writer_at_marker(const std::string& path, FileHandle handle) {
+    if (!GetParam()) save_generation("2");
+    mark_killed_writer(path);
+    close_file(handle);
+    if (GetParam()) save_generation("2");
+    return get_checkpoint_after(2s);
+  }
+};
+
+TEST_P(DeadWriterTest, ExtendedFileInARenamedDirectoryIsCommitted) {
+  commit_and_rename_directory();
+  const FileHandle handle = reopen_file("new/history");
+  run_call(write_text_at(get_survivor(), handle, 6, "+"));
+  EXPECT_EQ(kill_writer_at_marker("new/history", handle)["new/history"], "closed+");
+}
+
+TEST_P(DeadWriterTest, OverwrittenFileInARenamedDirectoryPreventsCommits) {
+  commit_and_rename_directory();
+  const Contents expected = get_checkpoint_after(0s);
+  const FileHandle handle = reopen_file("new/history");
+  run_call(write_text_at(get_survivor(), handle, 0, "+"));
+  EXPECT_EQ(kill_writer_at_marker("new/history", handle), expected);
+  save_generation("3");
+  EXPECT_EQ(get_checkpoint_after(2s), expected);
+}
+
+TEST_P(DeadWriterTest, UncommittedFileThatWasClosedBeforeItsAppendsIsCommitted) {
+  save_file("history", "closed");
+  const FileHandle handle = reopen_file("history");
+  append_text(handle, "+");
+  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], "closed+");
+}
+
+TEST_P(DeadWriterTest, FileThatWasClosedOnlyWhileEmptyIsLeftOut) {
+  const FileHandle handle = open_file("optimizer", "");
+  run_call(get_survivor().flush_file(handle));
+  for (const char* text : {"ha", "lf"}) append_text(handle, text);
+  EXPECT_EQ(kill_writer_at_marker("optimizer", handle),
+            (Contents{{"DONE", "2"}, {"part0", "2"}, {"part1", "2"}}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Order, DeadWriterTest, testing::Bool());
 
 TEST_F(DeclaredMarkerTest, OpenFileThatIsTruncatedInEachGenerationBecomesALog) {
   save_file("status", "starting");
