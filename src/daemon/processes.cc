@@ -18,6 +18,25 @@ namespace {
 constexpr Duration kKillTimeout = 2s;
 constexpr Duration kScanTimeout = 1s;
 
+/// Returns whether the executable and the environment of `pid` are unreadable, as after the exec of
+/// a file that is execute-only, set-group-ID or has capabilities.
+bool is_undumpable(pid_t pid) {
+  std::error_code error;
+  std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error);
+  return error.value() == EACCES;
+}
+
+bool is_zombie(pid_t pid) {
+  const Result<std::string> text = read_whole_file(fmt::format("/proc/{}/status", pid));
+  return text && text->find("\nState:\tZ") != std::string::npos;
+}
+
+/// Identifies Mayfly's processes if its own executable makes them undumpable.
+bool has_mayfly_name(pid_t pid) {
+  const Result<std::string> name = read_whole_file(fmt::format("/proc/{}/comm", pid));
+  return name && (name->starts_with("mayfly") || *name == "mount-watchdog\n");
+}
+
 /// Returns this user's processes with all `variables`, except Mayfly's own: a replacement daemon
 /// may have been started by COMMAND.
 std::vector<pid_t> find_applications(const std::vector<std::string>& variables) {
@@ -29,7 +48,8 @@ std::vector<pid_t> find_applications(const std::vector<std::string>& variables) 
     struct stat status = {};
     return ::stat(directory.c_str(), &status) != 0 || status.st_uid != ::geteuid() ||
            std::filesystem::read_symlink(directory / "exe", error) == own_executable ||
-           !has_variables(pid, variables);
+           (is_undumpable(pid) && has_mayfly_name(pid)) ||
+           (!variables.empty() && !has_variables(pid, variables));
   });
   return pids;
 }
@@ -37,6 +57,7 @@ std::vector<pid_t> find_applications(const std::vector<std::string>& variables) 
 /// A process that sets its title overwrites its environment, so a missing variable proves nothing.
 /// Outside a batch job, an environment without PATH counts as overwritten.
 bool may_belong_to_job(pid_t pid, const std::string& job_variable) {
+  if (is_undumpable(pid)) return !is_zombie(pid);
   std::error_code error;
   // Zombies and kernel threads have no executable.
   if (std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).empty()) return false;
@@ -117,7 +138,12 @@ bool has_variables(pid_t pid, const std::vector<std::string>& variables) {
 
 bool has_job_left_host() {
   const std::string job_variable = find_job_variable();
-  return !job_variable.empty() && find_applications({job_variable}).empty();
+  const uint64_t own_start_ticks = read_start_ticks("/proc/self");
+  const auto is_in_job = [&](pid_t pid) {
+    if (!is_undumpable(pid)) return has_variables(pid, {job_variable});
+    return !is_zombie(pid) && read_start_ticks(fmt::format("/proc/{}", pid)) > own_start_ticks;
+  };
+  return !job_variable.empty() && std::ranges::none_of(find_applications({}), is_in_job);
 }
 
 bool may_have_workers(const std::string& mount) {

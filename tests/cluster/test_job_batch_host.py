@@ -204,8 +204,6 @@ def test_computing_workers_outlast_a_silence_longer_than_the_timeout(start_slurm
     wait_until(lambda: job.get_field("JobState") != "RUNNING", 120, poll_seconds=0.2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a process with unreadable files in /proc is not counted as a worker")
 def test_execute_only_worker_outlasts_a_silence_longer_than_the_timeout(start_slurm):
     slurm = start_slurm(4)
     executable = slurm.shared_directory / "execute_only_sleep"
