@@ -283,7 +283,7 @@ Status JobStaging::prepare_stage_out() {
                                              !plan_.transfers.empty());
   if (has_drain) enable_drain(plan_, make_system_client_runtime());
   if (!heartbeat_) RETURN_IF_ERROR(register_job());
-  RETURN_IF_ERROR(heartbeat_->update_plan(plan_));
+  RETURN_IF_ERROR(heartbeat_->update_plan(plan_, [] { return false; }));
   if (!has_drain) return {};
   RETURN_IF_ERROR(drain_.start_drain(has_checkpoints));
   for (staging::CheckpointClaim& claim : claims_) claim.keep_lock_file();
@@ -298,11 +298,16 @@ std::optional<Duration> JobStaging::get_remaining_time() const {
   return Duration(end_time_ns) - std::chrono::system_clock::now().time_since_epoch();
 }
 
-Status JobStaging::stage_out(std::string unfinished_cause, CommandEnding ending) {
-  if (plan_.transfers.empty()) return {};
+void JobStaging::record_command_ending(std::string unfinished_cause, CommandEnding ending,
+                                       absl::FunctionRef<bool()> is_cancelled) {
+  if (plan_.transfers.empty()) return;
   plan_.unfinished_cause = std::move(unfinished_cause);
   plan_.command_ending = ending;
-  std::ignore = heartbeat_->update_plan(plan_);  // The next steps report a failed store.
+  std::ignore = heartbeat_->update_plan(plan_, is_cancelled);  // Later steps report a failure.
+}
+
+Status JobStaging::stage_out() {
+  if (plan_.transfers.empty()) return {};
   StoreAccess store = store_;
   std::ignore = store.refresh_nodes();
   bool is_interrupted = false;

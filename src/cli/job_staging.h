@@ -51,9 +51,13 @@ class JobStaging {
     return stage_in_monitor_ && stage_in_monitor_->is_input_too_large();
   }
 
-  /// Runs the final stage-out, and records it in the summary. Unless `unfinished_cause` is empty,
-  /// the report does not verify.
-  Status stage_out(std::string unfinished_cause, CommandEnding ending);
+  /// Adds the ending to the plan, and sends that to the daemons until they have it, `is_cancelled`
+  /// or a timeout. Unless `unfinished_cause` is empty, the report does not verify.
+  void record_command_ending(std::string unfinished_cause, CommandEnding ending,
+                             absl::FunctionRef<bool()> is_cancelled);
+
+  /// Runs the final stage-out, and records it in the summary.
+  Status stage_out();
 
   /// Fails if an overlapped stage-in has failed. The store must be available.
   Status finish_stage_in();

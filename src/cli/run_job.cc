@@ -105,15 +105,15 @@ class Job {
     summary_.end_phase("command");
 
     if (has_results() ? !ownership.confirm_ownership(signals_) : ownership.is_lost()) {
-      ownership.wait_for_daemons(signals_);
-      return report_failure(summary_,
-                            {EIO,
-                             "the daemons have ended the job while this process was silent, "
-                             "or the store was torn down; the report says what is staged out"},
-                            kExitStoreFailed);
+      return report_lost_ownership(ownership);
     }
     const std::string unfinished_cause = describe_unfinished_command(outcome, scheduler);
-    const Status stage_out_status = staging_.stage_out(unfinished_cause, outcome.ending);
+    // A teardown since the last heartbeat may be what has ended COMMAND.
+    bool is_lost = false;
+    staging_.record_command_ending(unfinished_cause, outcome.ending,
+                                   [&] { return is_lost = ownership.is_lost(); });
+    if (is_lost) return report_lost_ownership(ownership);
+    const Status stage_out_status = staging_.stage_out();
     monitor_.set_exit_policy({OwnerExitPolicy::Action::kTearDown});
     int exit_code = outcome.exit_code;
     if (exit_code == 0 && has_results() && !unfinished_cause.empty()) {
@@ -122,6 +122,15 @@ class Job {
           get_signal_exit_code(SIGTERM));
     }
     return conclude_job(exit_code, stage_out_status);
+  }
+
+  int report_lost_ownership(const JobOwnership& ownership) {
+    ownership.wait_for_daemons(signals_);
+    return report_failure(summary_,
+                          {EIO,
+                           "the daemons have ended the job while this process was silent, "
+                           "or the store was torn down; the report says what is staged out"},
+                          kExitStoreFailed);
   }
 
   /// Takes the last look at the store, and returns the job's exit code.

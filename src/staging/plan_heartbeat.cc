@@ -48,13 +48,13 @@ class HeartbeatThread final : public PlanHeartbeat {
     return {};
   }
 
-  Status update_plan(StageOutPlan plan) override {
+  Status update_plan(StageOutPlan plan, absl::FunctionRef<bool()> is_cancelled) override {
     RETURN_IF_ERROR(normalize_plan(plan));
     {
       const std::lock_guard lock(mutex_);
       request_.plan = std::move(plan);
     }
-    return send_until_confirmed();
+    return send_until_confirmed(is_cancelled);
   }
 
   Status set_ending_policy(EndingPolicy policy) override {
@@ -75,10 +75,12 @@ class HeartbeatThread final : public PlanHeartbeat {
   bool is_taken_over() const override { return is_taken_over_; }
 
  private:
-  Status send_until_confirmed() {
+  Status send_until_confirmed(absl::FunctionRef<bool()> is_cancelled = [] { return false; }) {
     const TimePoint deadline = std::chrono::steady_clock::now() + kConfirmationTimeout;
     for (Status status = send_heartbeat(); !status; status = send_heartbeat()) {
-      if (is_taken_over_ || std::chrono::steady_clock::now() > deadline) return status;
+      if (is_taken_over_ || std::chrono::steady_clock::now() > deadline || is_cancelled()) {
+        return status;
+      }
       std::this_thread::sleep_for(kRetryDelay);
     }
     return {};

@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include <absl/functional/function_ref.h>
+
 #include "staging/daemon_channel.h"
 #include "staging/job_ending.h"
 #include "staging/transfer.h"
@@ -16,8 +18,9 @@ class PlanHeartbeat {
   virtual ~PlanHeartbeat() = default;
 
   /// Replaces the plan, except for its end time, and returns once the daemons have it. After a
-  /// failure, the heartbeats still carry the new plan. Thread-safe.
-  virtual Status update_plan(StageOutPlan plan) = 0;
+  /// failure, the heartbeats still carry the new plan. `is_cancelled` ends the retries.
+  /// Thread-safe.
+  virtual Status update_plan(StageOutPlan plan, absl::FunctionRef<bool()> is_cancelled) = 0;
 
   /// Returns once the daemons have `policy`. Thread-safe, as are the remaining methods.
   virtual Status set_ending_policy(EndingPolicy policy) = 0;

@@ -58,6 +58,17 @@ def test_run_whose_store_has_ended_spares_the_next_store(store, tmp_path):
     assert_job_completes(new_job, tmp_path / "new")
 
 
+def test_run_reports_the_teardown_that_has_ended_its_command(store, tmp_path):
+    job = store.spawn_cli(
+        "run", *store.get_options(2), "--no-preload", "--stage-out", "/out", tmp_path / "out", "--",
+        "sh", "-c",
+        'mkdir "$MAYFLY_ROOT/out"; echo started; while [ -e "$MAYFLY_ROOT/out" ]; do :; done')
+    assert job.stdout.readline() == "started\n"
+    crash_node(store, 1)  # Otherwise it might outlive COMMAND, and accept a heartbeat.
+    store.run_cli("down")
+    assert "the store was torn down" in wait_for_exit(job, 125).stderr
+
+
 @pytest.mark.sanitizer
 def test_node_that_was_paused_during_all_restarts_learns_of_them(store, daemons):
     own_state = ["--state-dir", store.directory / "own-state"]
