@@ -6,11 +6,13 @@
 
 #include <csignal>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include "daemon/spawned_process.h"
 #include "daemon/system.h"
+#include "staging/paths.h"
 
 namespace mayfly {
 namespace {
@@ -111,12 +113,23 @@ uint32_t get_initial_node_count() {
   return is_known ? node_count : 0;
 }
 
-uint32_t query_node_count() {
+Result<std::vector<std::string>> expand_node_list(std::string node_list) {
+  if (node_list.find('/') != std::string::npos) {
+    ASSIGN_OR_RETURN(const std::string path, make_absolute_path(node_list));
+    ASSIGN_OR_RETURN(node_list, run_client({"scontrol", "show", "hostlist", path}));
+  }
+  absl::StripAsciiWhitespace(&node_list);
+  if (node_list.empty()) return std::vector<std::string>();
+  ASSIGN_OR_RETURN(const std::string text,
+                   run_client({"scontrol", "show", "hostnames", node_list}));
+  return split_words(text);
+}
+
+Result<std::vector<std::string>> query_node_names() {
   const Result<std::string> text =
-      run_client({"squeue", "--noheader", "--jobs=" + find_slurm_job().id, "--format=%D"},
+      run_client({"squeue", "--noheader", "--jobs=" + find_slurm_job().id, "--format=%N"},
                  kConfigurationTimeout);
-  uint32_t node_count = 0;
-  return text && absl::SimpleAtoi(*text, &node_count) ? node_count : get_initial_node_count();
+  return expand_node_list(text && !text->empty() ? *text : get_variable("SLURM_JOB_NODELIST"));
 }
 
 std::set<std::string> find_failed_launch_nodes(std::string_view output) {

@@ -32,9 +32,11 @@ Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop
 /// Returns the number of nodes with which this process's job began, or 0 outside a job.
 uint32_t get_initial_node_count();
 
-/// Returns the number of nodes that this process's job still has. If Slurm does not answer, it
-/// returns `get_initial_node_count`.
-uint32_t query_node_count();
+/// `node_list` is an expression such as node[1-3] or, if it has a slash, the path of a file.
+Result<std::vector<std::string>> expand_node_list(std::string node_list);
+
+/// Returns the nodes that this process's job still has or, if Slurm does not answer, had at first.
+Result<std::vector<std::string>> query_node_names();
 
 /// Returns the nodes on which srun's `output` says that it could not launch its tasks.
 std::set<std::string> find_failed_launch_nodes(std::string_view output);

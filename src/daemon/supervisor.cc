@@ -10,6 +10,7 @@
 #include "daemon/control_server.h"
 #include "daemon/job_notices.h"
 #include "daemon/launcher_loss.h"
+#include "daemon/mpi_session.h"
 #include "daemon/node_announcer.h"
 #include "daemon/oom_priority.h"
 #include "daemon/processes.h"
@@ -298,6 +299,9 @@ Status run_supervisor(const DaemonOptions& options) {
   // The launch monitor now ends srun, which has forwarded standard error so far.
   if (options.launch_monitor && !get_variable("SLURM_STEP_ID").empty()) {
     ::dup2(node->log.get(), STDERR_FILENO);
+  }
+  if (options.launch_monitor && options.is_detached) {
+    remove_task_session_directory(node->state->get_cleanup_list());
   }
   start_background_log();
   start_worker_scanner();

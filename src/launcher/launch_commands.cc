@@ -100,6 +100,16 @@ CommandLine make_mpirun_command(uint32_t node_count) {
   return command;
 }
 
+CommandLine make_mpirun_command(const StepNodes& nodes) {
+  CommandLine command = make_mpirun_command(nodes.count);
+  // Otherwise mpirun discards the output of its srun, which names the nodes that have failed.
+  command.emplace_back("--leave-session-attached");
+  if (!nodes.usable_names.empty()) {
+    append_words(command, {"--host", fmt::format("{}", fmt::join(nodes.usable_names, ","))});
+  }
+  return command;
+}
+
 /// Version 5 has another daemon than `orted`.
 bool is_mpirun_of_open_mpi_4() {
   for (const std::string& directory :
@@ -151,9 +161,12 @@ std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
     }
     return commands;
   }
-  CommandLine command = options.launcher == Launcher::kSlurm
-                            ? make_srun_command(step_nodes.value_or(StepNodes{node_count}))
-                            : make_mpirun_command(node_count);
+  CommandLine command;
+  if (options.launcher == Launcher::kSlurm) {
+    command = make_srun_command(step_nodes.value_or(StepNodes{node_count}));
+  } else {
+    command = step_nodes ? make_mpirun_command(*step_nodes) : make_mpirun_command(node_count);
+  }
   append_words(command, options.launcher_arguments);
   append_words(command, daemon);
   // Slurm ends all processes of a step, so detaching would gain nothing there.

@@ -20,6 +20,7 @@ Launcher detect_launcher(const VariableLookup& get_value);
 struct StepNodes {
   uint32_t count = 0;  ///< 0 leaves it to srun.
   std::set<std::string> excluded_names;
+  std::vector<std::string> usable_names;  ///< Is empty if unknown, or if all nodes are usable.
 };
 
 struct LaunchOptions {
@@ -29,7 +30,7 @@ struct LaunchOptions {
 };
 
 /// Returns the commands that start `executable` as the daemons: one for each rank with the local
-/// launcher, and otherwise one for all. `step_nodes` replaces the node count for srun.
+/// launcher, and otherwise one for all. `step_nodes` replaces the node count.
 std::vector<CommandLine> make_launch_commands(const LaunchOptions& options,
                                               const std::string& executable,
                                               const Address& launch_monitor,

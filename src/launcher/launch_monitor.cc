@@ -11,6 +11,7 @@
 #include <absl/strings/str_split.h>
 
 #include "daemon/job_notices.h"
+#include "daemon/mpi_session.h"
 #include "daemon/processes.h"
 #include "daemon/slurm_client.h"
 #include "daemon/srun_link.h"
@@ -18,6 +19,7 @@
 #include "launcher/mount_paths.h"
 #include "launcher/reserved_ports.h"
 #include "launcher/slurm_tasks.h"
+#include "launcher/srun_options.h"
 #include "launcher/srun_wrapper.h"
 #include "launcher/teardown.h"
 #include "runtime/socket.h"
@@ -92,6 +94,9 @@ class MonitorProcess {
       status = launch_daemons(secret, deadline);
     }
     RETURN_IF_ERROR(status);
+    if (options_.launcher == Launcher::kMpi) {
+      remove_mpirun_session_directory(launchers_.front().get_pid(), state_->get_cleanup_list());
+    }
     return state_->save_store(*launched_store_);
   }
 
@@ -102,14 +107,13 @@ class MonitorProcess {
     const BringUpTracker tracker(std::move(listener.socket), secret, options_.settings.node_count,
                                  deadline);
     ASSIGN_OR_RETURN(const std::string executable, get_executable_path());
+    LaunchOptions options = options_;
     std::optional<StepNodes> step_nodes;
     if (may_omit_nodes()) {
-      step_nodes = find_usable_nodes();
-      // The ranks beyond the count are excluded as missing.
-      step_nodes->count = std::min(step_nodes->count, options_.settings.node_count);
+      ASSIGN_OR_RETURN(step_nodes, select_daemon_nodes(options.launcher_arguments));
     }
     for (const auto& command :
-         make_launch_commands(options_, executable, listener.address, step_nodes)) {
+         make_launch_commands(options, executable, listener.address, step_nodes)) {
       ASSIGN_OR_RETURN(const auto launcher, start_launcher(command, log_.get()));
       launchers_.push_back(launcher);
     }
@@ -123,17 +127,46 @@ class MonitorProcess {
   }
 
   bool may_omit_nodes() const {
-    return options_.launcher == Launcher::kSlurm && options_.settings.min_node_count != 0 &&
+    return options_.launcher != Launcher::kLocal && options_.settings.min_node_count != 0 &&
            get_initial_node_count() != 0;
   }
 
+  /// srun uses only its last --exclude, so one in `launcher_arguments` gets a merged successor.
+  Result<StepNodes> select_daemon_nodes(CommandLine& launcher_arguments) const {
+    CommandLine wrapper_command;
+    std::string node_list;
+    if (options_.launcher == Launcher::kSlurm) {
+      for (const auto& option : split_off_command("srun", launcher_arguments, wrapper_command)) {
+        if (option.matches('x', "--exclude")) node_list = option.value;
+      }
+    }
+    ASSIGN_OR_RETURN(const auto excluded_names, expand_node_list(node_list));
+    StepNodes nodes = find_usable_nodes(excluded_names);
+    if (!node_list.empty()) {
+      launcher_arguments.push_back(
+          fmt::format("--exclude={}", fmt::join(nodes.excluded_names, ",")));
+    }
+    std::ranges::copy(wrapper_command, std::back_inserter(launcher_arguments));
+    const uint32_t rank_count = options_.settings.node_count;
+    const bool shares_hosts =
+        options_.launcher == Launcher::kMpi && rank_count > get_initial_node_count();
+    // The ranks beyond the count are excluded as missing.
+    nodes.count = shares_hosts ? rank_count : std::min(nodes.count, rank_count);
+    return nodes;
+  }
+
   /// A step that asks for a node that the job has lost never starts.
-  StepNodes find_usable_nodes() const {
-    const auto failed_count = std::ranges::count_if(failed_nodes_, [](const std::string& name) {
-      return !is_owner_node_removed({find_slurm_job().id, name});
-    });
-    const int64_t count = int64_t{query_node_count()} - failed_count;
-    return {static_cast<uint32_t>(std::max<int64_t>(count, 1)), failed_nodes_};
+  StepNodes find_usable_nodes(const std::vector<std::string>& excluded_names = {}) const {
+    StepNodes nodes{.excluded_names = failed_nodes_};
+    nodes.excluded_names.insert(excluded_names.begin(), excluded_names.end());
+    int64_t count = get_initial_node_count() - std::ssize(failed_nodes_);
+    if (Result<std::vector<std::string>> names = query_node_names()) {
+      std::erase_if(*names, [&](const auto& name) { return nodes.excluded_names.contains(name); });
+      count = std::ssize(*names);
+      if (count < get_initial_node_count()) nodes.usable_names = *std::move(names);
+    }
+    nodes.count = std::max<int64_t>(count, 1);
+    return nodes;
   }
 
   /// srun aborts its whole step if the launch fails on one node. Returns whether to try again.

@@ -10,22 +10,12 @@
 #include "daemon/srun_link.h"
 #include "daemon/state_directory.h"
 #include "daemon/system.h"
+#include "launcher/srun_options.h"
 #include "preload/srun_variables.h"
 #include "staging/paths.h"
 
 namespace mayfly {
 namespace {
-
-struct SrunOption {
-  std::string name;  ///< With its dashes, and possibly abbreviated.
-  std::string value;
-
-  /// `long_name` has its dashes. getopt accepts any prefix that is not ambiguous.
-  bool matches(char letter, std::string_view long_name) const {
-    return name.starts_with("--") ? name.size() > 2 && long_name.starts_with(name)
-                                  : name.back() == letter;
-  }
-};
 
 Result<std::string> find_real_srun() {
   if (std::string caller = get_variable(preload::kSrunProgramVariable); !caller.empty()) {
@@ -40,40 +30,6 @@ Result<std::string> find_real_srun() {
     if (::access(path.c_str(), X_OK) == 0) return std::filesystem::absolute(path).string();
   }
   return Error{ENOENT, "srun is not on PATH"};
-}
-
-/// `word` is a long option, or a group of short ones such as -lDDIR. The result's value is the rest
-/// of the group.
-std::optional<SrunOption> find_option_with_value(const std::string& srun, const std::string& word) {
-  if (word.starts_with("--")) {
-    return does_srun_option_need_value(srun, word) ? std::optional(SrunOption{word}) : std::nullopt;
-  }
-  for (size_t index = 1; index < word.size(); ++index) {
-    const std::string name{'-', word[index]};
-    if (does_srun_option_need_value(srun, name)) return SrunOption{name, word.substr(index + 1)};
-  }
-  return std::nullopt;
-}
-
-/// Returns the options, and removes all other words from `words` to `command`.
-std::vector<SrunOption> split_off_command(const std::string& srun, CommandLine& words,
-                                          CommandLine& command) {
-  std::vector<SrunOption> options;
-  auto word = words.begin();
-  for (; word != words.end() && word->starts_with('-') && *word != "--"; ++word) {
-    const size_t separator = word->starts_with("--") ? word->find('=') : std::string::npos;
-    if (separator != std::string::npos) {
-      options.push_back({word->substr(0, separator), word->substr(separator + 1)});
-    } else if (std::optional<SrunOption> option = find_option_with_value(srun, *word)) {
-      if (option->value.empty() && word + 1 != words.end()) option->value = *++word;
-      options.push_back(*std::move(option));
-    } else if (word->starts_with("--")) {
-      options.push_back({*word});
-    }
-  }
-  command.assign(word != words.end() && *word == "--" ? word + 1 : word, words.end());
-  words.erase(word, words.end());
-  return options;
 }
 
 class SrunRewriter {

@@ -146,3 +146,18 @@ def test_job_keeps_a_node_that_is_signalled_during_the_stage_in(store, tmp_path)
     os.kill(store.get_node(2)["supervisor_pid"], signal.SIGTERM)
     wait_for_exit(job)
     assert sorted(os.listdir(tmp_path / "out")) == ["0", "1", "2"]
+
+
+@pytest.mark.parametrize("has_remote_hosts", [False, True])
+def test_killed_open_mpi_leaves_no_session_directory(request, store, tmp_path, has_remote_hosts):
+    if has_remote_hosts:
+        request.getfixturevalue("mpi_store")
+    store.environment["TMPDIR"] = str(tmp_path)
+    job = start_job(store, "mpi")
+    task_parents = [int(Path(f"/proc/{pid}/stat").read_text().split()[3])
+                    for pid in find_named_processes(store, ["mayfly-task"])]
+    pids = [*task_parents, *find_named_processes(store, ["mpirun"]), job.pid]
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        signal_processes(pids, signal_number)
+    store.assert_nothing_left(60)
+    assert not list(tmp_path.rglob("ompi.*"))

@@ -187,22 +187,24 @@ def test_slurm_node_that_is_dead_at_the_launch_is_excluded(start_slurm, is_notic
     assert "mkdir status 0" in job.read_output()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the launch is not repeated without the dead node")
-@pytest.mark.parametrize("options", ["--nodes 3 --launcher-arg=--exclude=node1", "--launcher mpi"],
-                         ids=["exclude_argument", "mpi"])
+@pytest.mark.parametrize("options", [
+    "--nodes 3 --launcher-arg=--exclude=node1",
+    "--launcher-arg=-x --launcher-arg=./excluded --launcher-arg=env",
+    "--launcher mpi",
+], ids=["exclude_argument", "exclude_file", "mpi"])
 def test_dead_slurm_node_is_excluded_with_launcher_options(start_slurm, options):
     slurm = start_slurm(4)
     job = slurm.submit_job("--nodes=4", "--no-kill", script=f"""
-        echo started; until [ -e proceed ]; do sleep 0.1; done
+        echo node1 > excluded; echo started; until [ -e proceed ]; do sleep 0.1; done
         mayfly run --interface eth0 --memory 128M --disk 0 --no-preload --min-nodes 2 \\
-          --deadline 60s {options} -- true
+          --deadline 60s {options} -- printenv MAYFLY_HOSTS
         echo run status $?""")
     job.wait_for_output("started")
     slurm.power_off_node("node3")
     (slurm.shared_directory / "proceed").touch()
     job.wait_for_output("run status")
-    assert "run status 0" in job.read_output()
+    expected_hosts = "node0,node1,node2" if "mpi" in options else "node0,node2"
+    assert {expected_hosts, "run status 0"} <= set(job.read_output().splitlines())
 
 
 def test_node_beyond_the_store_is_blocked_in_a_job_that_has_lost_another(start_slurm):
