@@ -42,14 +42,17 @@ DiskHealth DiskRetirement::get_health() const {
 
 Task<> DiskRetirement::probe_until_recovered(uint32_t max_service_time_us) {
   DiskMonitor& monitor = page_io_.get_monitor();
-  for (int success_count = 0; success_count < required_probe_count_;) {
+  int success_count = 0;
+  // After a fault of all disks, the last two storage members must have recovered when the retired
+  // nodes return, or they would be retired in turn.
+  while (success_count < (is_retired_ ? required_probe_count_ : required_probe_count_ / 2)) {
     co_await sleep_for(kProbeInterval);
     const Status status = co_await probe_disk();
     const bool has_succeeded =
         status && monitor.get_health().service_time_us <= max_service_time_us;
     success_count = has_succeeded ? success_count + 1 : 0;
   }
-  spdlog::info("the disk has passed {} consecutive probes", required_probe_count_);
+  spdlog::info("the disk has passed {} consecutive probes", success_count);
   required_probe_count_ = std::min(2 * required_probe_count_, kMaxProbeCount);
   monitor.clear_failure();
   is_probing_ = false;

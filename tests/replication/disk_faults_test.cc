@@ -310,6 +310,32 @@ TEST(DiskFaultRuleTest, LoadOnAllDisksRetiresNobody) {
   }
 }
 
+TEST(DiskFaultRuleTest, RecoveryFromAHangOfAllDisksRetiresNoFurtherNode) {
+  SpilledStore store;
+  const std::vector<NodeId> nodes = store.cluster.get_live_nodes();
+  std::vector<Future<FileId>> writes;
+  for (const NodeId node : nodes) {
+    store.set_faults(node, {.is_hung = true});
+    writes.push_back(store.cluster.get_client(node).store_file(
+        {kRootDirectory, fmt::format("large{}", node)}, make_contents(4 * kMiB)));
+  }
+  store.cluster.run_for(100s);
+  const auto is_retired = [&](NodeId node) { return store.get_view().is_retired(node); };
+  std::vector<NodeId> unretired_nodes = nodes;
+  std::erase_if(unretired_nodes, is_retired);
+  ASSERT_EQ(unretired_nodes.size(), 2);
+  for (const NodeId node : nodes) {
+    if (is_retired(node)) store.set_faults(node, kFastDisk);
+  }
+  store.cluster.run_for(3s);
+  for (const NodeId node : unretired_nodes) store.set_faults(node, kFastDisk);
+  EXPECT_FALSE(store.cluster.get_simulation().run_until(
+      [&] { return std::ranges::any_of(unretired_nodes, is_retired); }, 45s));
+  EXPECT_EQ(store.get_view().get_storage_member_count(), nodes.size());
+  EXPECT_EQ(store.get_view().get_eviction_count(), 0);
+  EXPECT_EQ(store.count_unreadable_files(kClient), 0);
+}
+
 TEST(DiskFaultRuleTest, PauseDoesNotCountAgainstTheDisk) {
   SpilledStore store;
   store.set_faults(kFaultyNode, {.is_hung = true});
