@@ -20,7 +20,10 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | Concurrent jobs in one `ARCHIVE_DIR` | No failure in 27 rounds of three jobs |
 | A restart during staging | No failure in 9 jobs with 17 restarts |
 | A killed `slurmstepd` | No failure in 5 cases |
+| `run` exits 35 s after `down` | [Fixed](bugs/operation-run-misses-teardown-that-ends-command.md) |
+| All disks hang for 100 s | With 4 frozen disks under load, no `EIO`, eviction or wrong byte in 2 runs. Reads took up to 10 s, and writes gave `ENOSPC` once RAM was full, as documented. The recovery had [a bug, now fixed](bugs/core-recovered-disks-are-retired-in-turn.md) |
+| A paused node's preloaded write reaches the local disk at the teardown | All 160 creates and writes that waited in 40 teardowns gave `ENOTCONN` or `ECONNABORTED`. The library no longer serves writes, so it cannot repeat one after the unmount |
 
 Not settled: checkpoints on real NFS; an ETag that is final too early after a write across the first chunk boundary;
-a hang of all disks for 100 s; erased chunks that stay in the archive when a job stages one
-directory in and out; a paused node's preloaded write at the teardown; and `run` exiting 35 s after `down`.
+and erased chunks that stay in the archive when a job stages one
+directory in and out.
