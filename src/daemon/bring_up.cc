@@ -242,6 +242,7 @@ class BringUp {
                      rendezvous_->register_rank(
                          {server_.transport_listener.address.to_string(), get_local_host_name(),
                           format_shared_options(settings_), settings_.mount_directory}));
+    server_.first_addresses = server_.roster.addresses;
     const std::vector<std::string> exclusion_causes = server_.roster.exclusion_causes;
     const std::vector<uint32_t>& host_indexes = server_.roster.host_indexes;
     RETURN_IF_ERROR(share_failure(
@@ -304,6 +305,7 @@ class BringUp {
     server_.incarnation = make_next_incarnation(previous.incarnation);
     for (const NodeDescription& node : node_.store.nodes) {
       server_.roster.addresses.push_back(node.transport.to_string());
+      server_.first_addresses.push_back(node.is_restarted() ? "" : node.transport.to_string());
       server_.roster.host_indexes.push_back(node.host_index);
     }
     const NodeTable local_nodes = node_.store.get_local_nodes();

@@ -120,14 +120,18 @@ class DataServer {
                       get_timeout_factor(options_.settings.node_count));
     store_ = create_store(*executor_, disk_.get(),
                           {get_budget().store_bytes, options_.resources.disk_bytes});
-    membership_ = create_membership(*executor_, *endpoint_,
-                                    {.host_indexes = options_.roster.host_indexes,
-                                     .shard_count = layout.shard_count,
-                                     .incarnation = options_.incarnation,
-                                     .address = options_.transport_listener.address.to_string(),
-                                     .exited_predecessor = options_.exited_predecessor,
-                                     .startup_grace = options_.settings.deadline,
-                                     .get_processor_time = get_processor_time});
+    const Address& address = options_.transport_listener.address;
+    membership_ =
+        create_membership(*executor_, *endpoint_,
+                          {.host_indexes = options_.roster.host_indexes,
+                           .shard_count = layout.shard_count,
+                           .incarnation = options_.incarnation,
+                           .address = address.to_string(),
+                           .exited_predecessor = options_.exited_predecessor,
+                           .first_addresses = std::move(options_.first_addresses),
+                           .has_predecessor_exited = std::bind_front(is_listener_closed, address),
+                           .startup_grace = options_.settings.deadline,
+                           .get_processor_time = get_processor_time});
     membership_->add_observer([this](const auto&...) { count_reprotected_shards(); });
     MemoryBudget budget = get_budget();
     const uint64_t write_behind_bytes =

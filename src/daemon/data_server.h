@@ -14,6 +14,7 @@ struct DataServerOptions {
   NodeId rank;
   Incarnation incarnation;
   std::optional<Incarnation> exited_predecessor;  ///< See `MembershipOptions`.
+  std::vector<std::string> first_addresses;       ///< See `MembershipOptions`.
   Roster roster;
   NodeResources resources;
   Listener transport_listener;

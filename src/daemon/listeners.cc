@@ -51,6 +51,17 @@ Result<Listener> open_listener(const std::string& host, PortRange ports) {
                     host);
 }
 
+bool is_listener_closed(const Address& own_address, const std::string& address) {
+  const Result<Address> parsed = parse_address(address);
+  if (!parsed || parsed->host != own_address.host) return false;
+  if (parsed->port == own_address.port) return true;
+  const Result<FileDescriptor> socket = start_connecting(*parsed);
+  if (!socket) return socket.get_code() == ECONNREFUSED;
+  char byte = 0;
+  const iovec segment{&byte, 1};
+  return receive_bytes(socket->get(), {&segment, 1}).get_code() == ECONNREFUSED;
+}
+
 Result<Listener> open_rendezvous_listener(const Address& rendezvous,
                                           const std::string& local_host) {
   const PortRange ports{rendezvous.port, rendezvous.port};

@@ -19,6 +19,10 @@ Result<std::string> select_local_host(const std::string& interface, const Addres
 /// Listens on `host`, at the first free port of `ports`.
 Result<Listener> open_listener(const std::string& host, PortRange ports);
 
+/// Returns whether another process's listener at `address` is certainly closed: it was on the host
+/// of this one's listener `own_address`, and has the same port or refuses. Does not block.
+bool is_listener_closed(const Address& own_address, const std::string& address);
+
 /// Listens on `rendezvous`, which names this node.
 Result<Listener> open_rendezvous_listener(const Address& rendezvous, const std::string& local_host);
 

@@ -31,6 +31,12 @@ struct MembershipOptions {
   /// An earlier incarnation of this node that has certainly exited. It counts as an exit notice.
   std::optional<Incarnation> exited_predecessor;
 
+  /// The address of each node's first incarnation. An unknown one is empty or missing.
+  std::vector<std::string> first_addresses;
+
+  /// Returns whether the earlier incarnation of this node with this address has certainly exited.
+  std::function<bool(const std::string&)> has_predecessor_exited;
+
   /// A silent node is evicted slightly more than this long after its last renewal.
   Duration lease_duration = get_lease_duration(host_indexes.size());
 

@@ -56,6 +56,7 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
   context_.log.request_changes(request.epoch, sender);
   if (request.exited_predecessor)
     context_.processes.record_exit(sender, *request.exited_predecessor);
+  const Incarnation sender_incarnation = request.incarnation;
   bool is_granted = false;
   if (consensus_.is_last_voter()) {
     // No batch can complete, and a restarted sender learns the epoch only from a timely reply.
@@ -74,8 +75,13 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
              leader && context_.log.can_vote() && request.lease_id != LeaseId{}) {
     context_.endpoint.send(*leader, RelayedRenewal{sender});
   }
-  co_return RenewalRequest::Reply{context_.log.get_epoch(), is_granted,
-                                  context_.leader_tracker.get_active_leader()};
+  RenewalRequest::Reply reply{context_.log.get_epoch(), is_granted,
+                              context_.leader_tracker.get_active_leader()};
+  const Incarnation member_incarnation = context_.view.get_incarnation(sender);
+  if (context_.view.is_member(sender) && member_incarnation < sender_incarnation) {
+    reply.predecessor = {sender, member_incarnation, context_.log.get_address(sender)};
+  }
+  co_return reply;
 }
 
 void Leader::replace_exited_peer(NodeId sender, const RenewalRequest& request) {

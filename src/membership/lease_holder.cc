@@ -131,7 +131,7 @@ void LeaseHolder::send_requests() {
                                .is_urgent = !has_lease(),
                                .is_leader = leader == context_.self,
                                .incarnation = context_.options.incarnation,
-                               .exited_predecessor = context_.options.exited_predecessor,
+                               .exited_predecessor = get_exited_predecessor(),
                                .address = context_.options.address,
                                .unreachable_peers = probe_unreachable_members(),
                                .synced = prune_reports(synced_),
@@ -177,12 +177,27 @@ Task<> LeaseHolder::request_lease(NodeId target, RenewalRequest request) {
   if (!reply || !co_await log.wait_for_epoch(reply->epoch, target, deadline)) co_return;
   if (is_bug_planted("count_lease_from_reply")) request_time = context_.executor.get_time();
   if (reply->is_granted) extend_lease(request.lease_id, request_time);
+  if (reply->predecessor) probe_predecessor(*reply->predecessor);
   if (log.can_vote() || !reply->leader || !log.is_voter(*reply->leader)) co_return;
   if (reply->is_granted) {
     context_.leader_tracker.record_contact(*reply->leader);
   } else {
     context_.leader_tracker.set_leader(*reply->leader);
   }
+}
+
+/// `MembershipOptions::exited_predecessor` can be older than the member, or may never have joined.
+void LeaseHolder::probe_predecessor(const JoinedNode& predecessor) {
+  const auto& has_exited = context_.options.has_predecessor_exited;
+  if (exited_member_ < predecessor.incarnation && has_exited && has_exited(predecessor.address) &&
+      !is_bug_planted("predecessor_not_probed")) {
+    exited_member_ = predecessor.incarnation;
+  }
+}
+
+std::optional<Incarnation> LeaseHolder::get_exited_predecessor() const {
+  const bool is_current = exited_member_ == context_.view.get_incarnation(context_.self);
+  return is_current ? exited_member_ : context_.options.exited_predecessor;
 }
 
 void LeaseHolder::extend_lease(LeaseId lease_id, TimePoint request_time) {

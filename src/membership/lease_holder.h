@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "membership/context.h"
 #include "membership/messages.h"
 #include "membership/processor_monitor.h"
@@ -39,6 +41,8 @@ class LeaseHolder {
   std::vector<NodeId> probe_unreachable_members();
   Task<> probe_link(NodeId peer);
   Task<> request_lease(NodeId target, RenewalRequest request);
+  void probe_predecessor(const JoinedNode& predecessor);
+  std::optional<Incarnation> get_exited_predecessor() const;
   void extend_lease(LeaseId lease_id, TimePoint request_time);
 
   MembershipContext& context_;
@@ -55,6 +59,7 @@ class LeaseHolder {
   std::vector<BackupReplacement> replaced_;     ///< At most one for each shard.
   std::vector<MigrationStep> migration_steps_;  ///< At most one for each shard.
   DiskHealth disk_health_;
+  std::optional<Incarnation> exited_member_;  ///< Set by `probe_predecessor`.
   Condition schedule_changed_;
 };
 

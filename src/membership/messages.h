@@ -76,6 +76,7 @@ struct RenewalRequest {
     Epoch epoch;
     bool is_granted = false;
     std::optional<NodeId> leader;
+    std::optional<JoinedNode> predecessor;  ///< The sender's earlier incarnation that is a member.
   };
 
   Epoch epoch;

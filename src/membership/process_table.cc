@@ -18,15 +18,11 @@ void ProcessTable::merge_unstarted_nodes(std::vector<NodeId> unstarted_nodes) {
 }
 
 void ProcessTable::record_exit(NodeId node, Incarnation incarnation) {
-  if (node.value >= view_.get_node_count()) return;
-  if (has_exited(node)) return;  // A successor that never joined must not hide the member's exit.
-  Incarnation& latest = latest_exits_[node];
-  latest = std::max(latest, incarnation);
+  if (node.value < view_.get_node_count()) exits_.emplace(node, incarnation);
 }
 
 bool ProcessTable::has_exited(NodeId node) const {
-  const auto found = latest_exits_.find(node);
-  return found != latest_exits_.end() && found->second == view_.get_incarnation(node);
+  return exits_.contains({node, view_.get_incarnation(node)});
 }
 
 }  // namespace mayfly

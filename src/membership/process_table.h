@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "placement/view.h"
 
@@ -30,7 +30,7 @@ class ProcessTable {
  private:
   const View& view_;
   std::vector<NodeId> unstarted_nodes_;
-  absl::btree_map<NodeId, Incarnation> latest_exits_;
+  absl::btree_set<std::pair<NodeId, Incarnation>> exits_;
 };
 
 }  // namespace mayfly

@@ -47,7 +47,9 @@ ViewLog::ViewLog(Executor& executor, Endpoint& endpoint, const MembershipOptions
     : executor_(executor),
       endpoint_(endpoint),
       incarnation_(options.incarnation),
-      view_(options.host_indexes, options.shard_count) {
+      view_(options.host_indexes, options.shard_count),
+      addresses_(options.first_addresses) {
+  addresses_.resize(view_.get_node_count());
   update_voters(view_, voters_);
   endpoint_.handle_calls<HistoryRequest>(
       [this](CallContext& call, HistoryRequest request) -> Task<Result<HistoryRequest::Reply>> {
@@ -140,6 +142,7 @@ void ViewLog::update_connections(const ViewChange& change) {
   }
   for (const auto& [node, incarnation, address] : change.joined) {
     const bool has_restarted = incarnation != view_.get_incarnation(node);
+    addresses_[node.value] = address;
     if (node == endpoint_.get_self()) {
       // The peers' resets may have been lost, and a pause hides how long this node was away.
       if (has_restarted || incarnation != incarnation_) continue;

@@ -34,6 +34,9 @@ class ViewLog {
   /// votes, so it does not vote in the views that precede its own join.
   bool can_vote() const;
 
+  /// Returns the address of the incarnation that `node` has in the view, or an empty string.
+  const std::string& get_address(NodeId node) const { return addresses_[node.value]; }
+
   /// Appends the decided `change` if `epoch` is the next epoch. Ignores an invalid change.
   void append_change(Epoch epoch, const ViewChange& change);
 
@@ -59,6 +62,7 @@ class ViewLog {
   Endpoint& endpoint_;
   const Incarnation incarnation_;
   View view_;
+  std::vector<std::string> addresses_;
   std::vector<NodeId> voters_;
   std::vector<ViewChange> changes_;  ///< Element `i` follows epoch `i + 1`.
   bool is_last_change_withheld_ = false;

@@ -1,7 +1,9 @@
 """Several faults in one run, under the promise checker's load."""
 
 import json
+import os
 import shutil
+import signal
 import time
 
 import pytest
@@ -128,6 +130,23 @@ def test_restarts_restore_a_store_of_two_nodes(start_cluster):
     cluster.crashed_ranks.clear()  # No call was in flight at a crash, so none may fail.
     for fill in fills:
         fill.check_promises()
+
+
+def test_restart_replaces_a_member_after_a_restart_that_never_joined(start_cluster):
+    cluster = start_cluster(node_count=2)
+    survivor_pid = cluster.get_status()["nodes"][0]["pid"]
+    cluster.power_off_node(1)
+    cluster.network.heal_partitions()
+    # The survivor's supervisor records the first restart, which its daemon does not hear of.
+    os.kill(survivor_pid, signal.SIGSTOP)
+    cluster.restart_node(1)
+    cluster.power_off_node(1)
+    os.kill(survivor_pid, signal.SIGCONT)
+    cluster.network.heal_partitions()
+    cluster.restart_node(1)
+    cluster.wait_until_protected()
+    (cluster.nodes[1].mount / "file").write_text("data")
+    assert (cluster.nodes[0].mount / "file").read_text() == "data"
 
 
 def test_crash_of_both_holders_gives_eio_and_stage_out_names_the_loss(start_cluster):

@@ -76,6 +76,7 @@ void MembershipCluster::start_node(NodeId node, bool knows_predecessor_exit) {
        .shard_count = 4 * options_.node_count,
        .incarnation = {state.start_count++},
        .exited_predecessor = exited_predecessor,
+       .has_predecessor_exited = [=](const std::string&) { return knows_predecessor_exit; },
        .get_processor_time = std::bind_front(&MembershipCluster::get_processor_time, this, node)});
   get_membership(node).add_observer([this, node](const ViewChange& change, auto shards) {
     record_change(get_view(node), change);

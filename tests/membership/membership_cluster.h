@@ -46,7 +46,7 @@ class MembershipCluster {
   /// Returns the running node with the highest epoch.
   Membership& find_latest_membership();
 
-  /// Starts the next incarnation of `node`, which may know that its predecessor has exited.
+  /// Starts the next incarnation of `node`, which may know that its predecessors have exited.
   void start_node(NodeId node, bool knows_predecessor_exit = false);
   void crash_node(NodeId node);
 

@@ -269,6 +269,17 @@ TEST(LastVoterTest, RestartedNodeReplacesItsExitedPredecessor) {
   }
 }
 
+TEST(LastVoterTest, RestartReplacesAMemberAfterOneThatProvedNoExitOfIt) {
+  for (const std::string_view bug : {"", "predecessor_not_probed"}) {
+    MembershipCluster cluster({.node_count = 2, .planted_bug = bug});
+    ASSERT_TRUE(cluster.wait_for_all_leases());
+    cluster.start_node({1}, /*knows_predecessor_exit=*/false);
+    cluster.run_for(5s);
+    cluster.start_node({1}, /*knows_predecessor_exit=*/true);
+    EXPECT_EQ(cluster.wait_for_all_leases(60s), bug.empty());
+  }
+}
+
 TEST(LastVoterTest, EvictedNodeReplacesOnlyAMemberThatIsKnownToHaveExited) {
   for (const bool has_notice : {true, false}) {
     MembershipCluster cluster({.node_count = 3});
@@ -347,23 +358,6 @@ TEST(ExpectedFailureTest, StoreOutlivesThreeOfItsFiveVoters) {
   ASSERT_TRUE(cluster.wait_for_all_leases());
   for (const uint32_t rank : {0, 1, 2}) cluster.crash_node({rank});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.wait_for_all_leases(60s)), "all_leases");
-}
-
-TEST(ExpectedFailureTest, RestartReplacesAMemberAfterOneThatProvedNoExitOfIt) {
-  for (const bool has_failed_restart : {false, true}) {
-    MembershipCluster cluster({.node_count = 2});
-    ASSERT_TRUE(cluster.wait_for_all_leases());
-    cluster.crash_node({1});
-    if (has_failed_restart) cluster.start_node({1}, /*knows_predecessor_exit=*/false);
-    cluster.run_for(5s);
-    cluster.start_node({1}, /*knows_predecessor_exit=*/true);
-    const bool is_writable = cluster.wait_for_all_leases(60s);
-    if (has_failed_restart) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_writable), "is_writable");
-    } else {
-      EXPECT_TRUE(is_writable);
-    }
-  }
 }
 
 }  // namespace

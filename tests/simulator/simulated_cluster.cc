@@ -22,12 +22,14 @@ MembershipOptions make_membership_options(Simulation& simulation, const Simulate
   std::optional<Incarnation> exited_predecessor;
   if (incarnation.value > 0 && simulation.draw_bool(0.5))
     exited_predecessor = {incarnation.value - 1};
-  return {.host_indexes = std::move(host_indexes),
-          .shard_count = options.shard_count,
-          .incarnation = incarnation,
-          .exited_predecessor = exited_predecessor,
-          .lease_duration = options.lease_duration,
-          .get_processor_time = [&executor] { return executor.get_processor_time(); }};
+  return {
+      .host_indexes = std::move(host_indexes),
+      .shard_count = options.shard_count,
+      .incarnation = incarnation,
+      .exited_predecessor = exited_predecessor,
+      .has_predecessor_exited = [=](const std::string&) { return exited_predecessor.has_value(); },
+      .lease_duration = options.lease_duration,
+      .get_processor_time = [&executor] { return executor.get_processor_time(); }};
 }
 
 StoreOptions make_store_options(const ClusterOptions& options, NodeId node) {
