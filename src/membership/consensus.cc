@@ -9,6 +9,18 @@ constexpr Duration kResendInterval = 50ms;
 constexpr Duration kRoundTimeout = 1s;
 constexpr Duration kMaxVoteAge = 3 * kHeartbeatInterval;
 
+/// Returns whether `node` still holds each of its copies after `change`. A join withdraws those of
+/// a retired node, and the new holders need no quorum to change them.
+bool keeps_all_copies(const View& view, const ViewChange& change, NodeId node) {
+  View next_view = view;
+  return std::ranges::all_of(next_view.apply_change(change), [&](ShardId shard) {
+    const auto is_holder = [&](const ShardAssignment& assignment) {
+      return assignment.primary.node == node || assignment.backup.node == node;
+    };
+    return !is_holder(view.get_assignment(shard)) || is_holder(next_view.get_assignment(shard));
+  });
+}
+
 }  // namespace
 
 void Consensus::Promises::add_promise(const std::optional<Proposal>& accepted,
@@ -35,6 +47,7 @@ Consensus::Consensus(MembershipContext& context)
 }
 
 Task<Result<Consensus::Promises>> Consensus::prepare_ballot() {
+  if (is_abstaining()) co_return Error{kConflict};
   const Ballot ballot{state_.highest_ballot.number + 1, context_.self};
   state_.highest_ballot = ballot;
   // The own promise comes last: after a failed election, this node still accepts the old leader.
@@ -74,9 +87,38 @@ Task<bool> Consensus::decide_change(const ViewChange& change) {
   co_return true;
 }
 
-bool Consensus::has_accepted_member_change() const {
+bool Consensus::can_be_outvoted() const {
   const std::optional<Proposal>& accepted = state_.acceptor.get_accepted();
-  return accepted && accepted->change && accepted->change->changes_members();
+  if (!accepted || !accepted->change || !accepted->change->changes_members()) return false;
+  return state_.abstention_ballot != accepted->ballot ||
+         context_.executor.get_time() >= state_.abstention_expiry;
+}
+
+std::optional<AbstentionToken> Consensus::renew_abstention(NodeId sender,
+                                                           const RenewalRequest& request) {
+  const std::optional<Proposal>& accepted = state_.acceptor.get_accepted();
+  if (context_.view.get_member_count() != kMinMemberCount || is_prepared() || !accepted ||
+      !accepted->change) {
+    return std::nullopt;
+  }
+  const ViewChange& change = *accepted->change;
+  if (!change.evicted.empty() || change.joined.size() != 1 || change.joined[0].node != sender ||
+      change.joined[0].incarnation != request.incarnation ||
+      !keeps_all_copies(context_.view, change, context_.self)) {
+    return std::nullopt;
+  }
+  const Epoch epoch = context_.log.get_epoch();
+  if (const auto& token = request.abstention;
+      token && token->issuer == context_.self && token->epoch == epoch) {
+    const TimePoint expiry =
+        TimePoint(token->issue_time_ns * 1ns) + context_.options.lease_duration;
+    const bool is_first =
+        std::exchange(state_.abstention_ballot, accepted->ballot) != accepted->ballot;
+    state_.abstention_expiry = is_first ? expiry : std::max(state_.abstention_expiry, expiry);
+    context_.log.get_change_condition().notify_all();
+  }
+  return AbstentionToken{context_.self, epoch,
+                         context_.executor.get_time().time_since_epoch() / 1ns};
 }
 
 bool Consensus::is_last_voter() const {
@@ -156,6 +198,7 @@ void Consensus::receive_request(NodeId sender, const VoteRequest& request) {
 
 bool Consensus::grant_request(NodeId sender, const VoteRequest& request) {
   const auto& [ballot, change] = request.proposal;
+  if (is_abstaining()) return false;
   // A voter that has lost only its own link to the leader must not depose it.
   if (request.is_prepare && context_.leader_tracker.has_other_active_leader(sender)) return false;
   if (change && !context_.view.validate_change(*change)) return false;

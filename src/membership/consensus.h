@@ -44,8 +44,14 @@ class Consensus {
   /// Returns whether this call has decided `change` and appended it to the log.
   Task<bool> decide_change(const ViewChange& change);
 
-  /// Returns whether this node has accepted a change of the members that may have been decided.
-  bool has_accepted_member_change() const;
+  /// For one of two members: returns whether it has accepted a change of the members that may have
+  /// been decided, and the next view may have a quorum without it. That is not so while the only
+  /// joining node abstains.
+  bool can_be_outvoted() const;
+
+  /// Records the token in `request`. Returns a new one if the outcome of the join of `sender` is
+  /// unknown, and its abstention lets this node serve reads.
+  std::optional<AbstentionToken> renew_abstention(NodeId sender, const RenewalRequest& request);
 
   /// Returns whether this node is one of two voters and the other has exited. Every change that a
   /// living node knows to be decided then has this node's vote.
@@ -70,10 +76,13 @@ class Consensus {
     PaxosAcceptor acceptor;
     Ballot highest_ballot;
     std::optional<Ballot> prepared_ballot;
+    std::optional<Ballot> abstention_ballot;  ///< Of the proposal whose joining node abstains.
+    TimePoint abstention_expiry;
   };
 
   size_t get_quorum_size() const { return context_.log.get_voters().size() / 2 + 1; }
   Duration get_idle_duration() const { return context_.executor.get_time() - state_.idle_since; }
+  bool is_abstaining() const { return context_.executor.get_time() < context_.abstention_end; }
   void record_accepted_round(NodeId leader);
   Task<bool> run_accept_phase(std::optional<ViewChange> change);
   Task<bool> collect_votes(VoteRequest request);

@@ -16,6 +16,8 @@ struct MembershipContext {
   LeaderTracker leader_tracker{executor, log, processes};
   /// No lease that another leader has granted with this node's vote lasts longer.
   TimePoint supported_lease_expiry = TimePoint::min();
+  /// This node casts no vote before this time. See `AbstentionToken`.
+  TimePoint abstention_end = TimePoint::min();
 };
 
 }  // namespace mayfly

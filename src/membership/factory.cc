@@ -32,7 +32,7 @@ class MembershipService final : public Membership {
   // While the peer may have a lease, it goes on changing the files that this node would read.
   bool is_sole_survivor() const override {
     return context_.view.get_member_count() == 2 && get_lease_id() != LeaseId{} && !has_lease() &&
-           !consensus_.has_accepted_member_change() &&
+           !consensus_.can_be_outvoted() &&
            (context_.executor.get_time() >= context_.supported_lease_expiry ||
             is_bug_planted("survivor_beside_leased_peer"));
   }

@@ -57,10 +57,15 @@ Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, Renewal
   if (request.exited_predecessor)
     context_.processes.record_exit(sender, *request.exited_predecessor);
   const Incarnation sender_incarnation = request.incarnation;
+  const std::optional<AbstentionToken> abstention = consensus_.renew_abstention(sender, request);
   bool is_granted = false;
   if (consensus_.is_last_voter()) {
     // No batch can complete, and a restarted sender learns the epoch only from a timely reply.
     replace_exited_peer(sender, request);
+  } else if (abstention) {
+    // No batch may complete before the token expires.
+    co_return RenewalRequest::Reply{
+        .epoch = abstention->epoch, .leader = context_.self, .abstention = abstention};
   } else if (request.is_leader && sender != context_.self && request.lease_id != LeaseId{}) {
     // A deposed leader that can only send would keep a lease that it never learns of. One that can
     // receive asks again after the next heartbeat.

@@ -139,7 +139,8 @@ void LeaseHolder::send_requests() {
                                .replaced = replaced_,
                                .migration_steps = migration_steps_,
                                .disk_health = disk_health_,
-                               .processor_health = processor_.get_health()};
+                               .processor_health = processor_.get_health(),
+                               .abstention = abstention_};
   context_.executor.spawn(request_lease(leader, request));
   if (attempt_count_ <= 1) return;
   const NodeId alternative = select_alternative_target();
@@ -178,6 +179,7 @@ Task<> LeaseHolder::request_lease(NodeId target, RenewalRequest request) {
   if (is_bug_planted("count_lease_from_reply")) request_time = context_.executor.get_time();
   if (reply->is_granted) extend_lease(request.lease_id, request_time);
   if (reply->predecessor) probe_predecessor(*reply->predecessor);
+  if (reply->abstention) begin_abstention(*reply->abstention);
   if (log.can_vote() || !reply->leader || !log.is_voter(*reply->leader)) co_return;
   if (reply->is_granted) {
     context_.leader_tracker.record_contact(*reply->leader);
@@ -198,6 +200,14 @@ void LeaseHolder::probe_predecessor(const JoinedNode& predecessor) {
 std::optional<Incarnation> LeaseHolder::get_exited_predecessor() const {
   const bool is_current = exited_member_ == context_.view.get_incarnation(context_.self);
   return is_current ? exited_member_ : context_.options.exited_predecessor;
+}
+
+void LeaseHolder::begin_abstention(const AbstentionToken& token) {
+  if (token.epoch != context_.log.get_epoch()) return;  // This node may have voted already.
+  abstention_ = token;
+  if (is_bug_planted("abstaining_node_votes")) return;
+  // The margin covers the drift of the clocks.
+  context_.abstention_end = context_.executor.get_time() + context_.options.lease_duration * 9 / 8;
 }
 
 void LeaseHolder::extend_lease(LeaseId lease_id, TimePoint request_time) {

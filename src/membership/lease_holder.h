@@ -43,6 +43,7 @@ class LeaseHolder {
   Task<> request_lease(NodeId target, RenewalRequest request);
   void probe_predecessor(const JoinedNode& predecessor);
   std::optional<Incarnation> get_exited_predecessor() const;
+  void begin_abstention(const AbstentionToken& token);
   void extend_lease(LeaseId lease_id, TimePoint request_time);
 
   MembershipContext& context_;
@@ -60,6 +61,7 @@ class LeaseHolder {
   std::vector<MigrationStep> migration_steps_;  ///< At most one for each shard.
   DiskHealth disk_health_;
   std::optional<Incarnation> exited_member_;  ///< Set by `probe_predecessor`.
+  std::optional<AbstentionToken> abstention_;
   Condition schedule_changed_;
 };
 

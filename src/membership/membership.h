@@ -39,8 +39,8 @@ class Membership {
   virtual TimePoint get_lease_expiry() const = 0;
 
   /// Returns whether this node has no lease, but cannot be outvoted: the latest view that it has
-  /// accepted has two members, both voters, and its votes support no lease of the other. It may
-  /// then serve reads from its in-sync copies.
+  /// accepted has two members, both voters, or a third that abstains; and its votes support no
+  /// lease of the other. It may then serve reads from its in-sync copies.
   virtual bool is_sole_survivor() const = 0;
 
   /// Returns whether the incarnation that `node` has in the view is known here to have exited.

@@ -66,6 +66,14 @@ struct LeaderUpdate {
   std::optional<ViewChange> change;  ///< The change that led to `epoch`.
 };
 
+/// Asks a joining node not to vote for one lease duration. The node consents by returning the
+/// token. See `Consensus::can_be_outvoted`.
+struct AbstentionToken {
+  NodeId issuer;
+  Epoch epoch;
+  int64_t issue_time_ns = 0;  ///< On the clock of `issuer`.
+};
+
 /// Renews `lease_id`, or asks to join if that is 0.
 struct RenewalRequest {
   static constexpr std::string_view kName = "membership.renewal";
@@ -77,6 +85,7 @@ struct RenewalRequest {
     bool is_granted = false;
     std::optional<NodeId> leader;
     std::optional<JoinedNode> predecessor;  ///< The sender's earlier incarnation that is a member.
+    std::optional<AbstentionToken> abstention;
   };
 
   Epoch epoch;
@@ -93,6 +102,7 @@ struct RenewalRequest {
   std::vector<MigrationStep> migration_steps;
   DiskHealth disk_health;
   ProcessorHealth processor_health;
+  std::optional<AbstentionToken> abstention;
 
   bool is_valid() const { return address.size() <= kMaxAddressSize; }
 };

@@ -250,6 +250,50 @@ TEST(SoleSurvivorTest, NodeThatAcceptedAThirdMemberCanBeOutvoted) {
   EXPECT_FALSE(cluster.get_membership({1}).is_sole_survivor());
 }
 
+/// Node 2 decides the join of node 0, and is cut off before node 1 learns of the decision.
+void isolate_follower_during_join(MembershipCluster& cluster) {
+  const Epoch join_epoch{cluster.get_view({2}).get_epoch().value + 1};
+  cluster.start_node({0});
+  ASSERT_TRUE(wait_for_epoch(cluster, {2}, join_epoch));
+  cluster.isolate_node({2});
+  cluster.run_for(5s);
+}
+
+TEST(SoleSurvivorTest, SurvivorOfTwoServesReadsAfterADeathDuringAJoin) {
+  MembershipCluster cluster({.node_count = 3});
+  crash_lowest_ranks(cluster, 1);
+  isolate_follower_during_join(cluster);
+  cluster.crash_node({2});
+  const Membership& survivor = cluster.get_membership({1});
+  EXPECT_FALSE(cluster.run_until([&] { return !survivor.is_sole_survivor(); }, 60s));
+  cluster.get_network().unblock_all_links();
+  cluster.start_node({2}, /*knows_predecessor_exit=*/true);
+  EXPECT_TRUE(cluster.wait_for_all_leases(20s));
+}
+
+TEST(SoleSurvivorTest, JoiningNodeVotesOnlyAfterItsAbstention) {
+  for (const std::string_view bug : {"", "abstaining_node_votes"}) {
+    MembershipCluster cluster({.node_count = 3, .planted_bug = bug});
+    crash_lowest_ranks(cluster, 1);
+    isolate_follower_during_join(cluster);
+    cluster.get_network().unblock_all_links();
+    cluster.isolate_node({1});
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_membership({2}).has_lease(); }, 10s));
+    EXPECT_EQ(cluster.get_membership({1}).is_sole_survivor(), !bug.empty());
+  }
+}
+
+TEST(SoleSurvivorTest, RetiredNodeServesNoCopyThatAJoinMayHaveWithdrawn) {
+  MembershipCluster cluster({.node_count = 3, .completes_backfills = true});
+  cluster.get_membership({1}).report_disk_health({DiskState::kFailed});
+  cluster.run_for(5s);
+  crash_lowest_ranks(cluster, 1);
+  cluster.run_for(5s);
+  isolate_follower_during_join(cluster);
+  ASSERT_EQ(cluster.get_view({2}).count_copies({1}), 0);
+  EXPECT_FALSE(cluster.get_membership({1}).is_sole_survivor());
+}
+
 TEST(LastVoterTest, RestartedNodeReplacesItsExitedPredecessor) {
   for (const NodeId node : {NodeId{0}, NodeId{1}}) {
     MembershipCluster cluster({.node_count = 2});
@@ -338,19 +382,6 @@ TEST(LastVoterTest, UnilateralDecisionVanishesWithItsNode) {
     ASSERT_TRUE(wait_for_epoch(cluster, {1}, {3}));
     EXPECT_EQ(cluster.take_violation().empty(), bug.empty());
   }
-}
-
-TEST(ExpectedFailureTest, SurvivorOfTwoServesReadsAfterADeathDuringAJoin) {
-  MembershipCluster cluster({.node_count = 3});
-  crash_lowest_ranks(cluster, 1);
-  cluster.start_node({0});
-  ASSERT_TRUE(wait_for_epoch(cluster, {2}, {3}));
-  cluster.isolate_node({2});
-  cluster.crash_node({2});
-  cluster.run_for(60s);
-  const Membership& survivor = cluster.get_membership({1});
-  const bool can_read = survivor.has_lease() || survivor.is_sole_survivor();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read), "can_read");
 }
 
 TEST(ExpectedFailureTest, StoreOutlivesThreeOfItsFiveVoters) {
