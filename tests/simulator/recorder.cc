@@ -54,12 +54,15 @@ Task<const Operation*> Recorder::execute_operation(Operation request) {
 }
 
 checker::Instant Recorder::take_instant() {
-  return {history_.next_tick++,
-          simulation_.get_time(),
-          node_.get_view().get_epoch(),
-          history_.latest_epoch,
-          node_.get_membership().is_sole_survivor(),
-          node_.get_executor().get_wall_time_ns()};
+  const Membership& membership = node_.get_membership();
+  checker::Instant instant{history_.next_tick++,          simulation_.get_time(),
+                           node_.get_view().get_epoch(),  history_.latest_epoch,
+                           membership.is_sole_survivor(), node_.get_executor().get_wall_time_ns()};
+  if (!instant.is_sole_survivor) return instant;
+  for (const NodeId member : node_.get_view().get_members()) {
+    if (membership.has_exited(member)) instant.exited_peer = member;
+  }
+  return instant;
 }
 
 Task<Status> Recorder::call_file_system(Operation& operation) {

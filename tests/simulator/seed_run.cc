@@ -299,20 +299,23 @@ class SeedRun {
     }
   }
 
-  /// Without clients and faults, the rebalancer must stop proposing migrations.
+  /// Without clients and faults, the rebalancer must stop proposing migrations. The quiet time
+  /// also follows the last rejoin, after which the primaries poll that node for its orphans.
   Status wait_for_stable_view() {
     const TimePoint deadline = simulation_.get_time() + kRecoveryTimeout;
     const auto get_quiet_time = [&] {
       return history_.epoch_times[history_.latest_epoch].front() + kQuietTime;
     };
-    while (history_.latest_epoch > Epoch{1} && simulation_.get_time() < get_quiet_time()) {
+    while (true) {
+      RETURN_IF_ERROR(wait_for_availability());
+      if (history_.latest_epoch == Epoch{1} || simulation_.get_time() >= get_quiet_time())
+        return {};
       if (simulation_.get_time() >= deadline) {
         return make_error(ETIMEDOUT, "recovery: the view keeps changing; it is now {}",
                           describe_view(cluster_.get_latest_view()));
       }
       simulation_.run_for(get_quiet_time() - simulation_.get_time());
     }
-    return {};
   }
 
   Status check_recovery() {
@@ -338,7 +341,6 @@ class SeedRun {
     simulation_.run_for(kSettlingTime);
     RETURN_IF_ERROR(restart_users_of_orphans());
     RETURN_IF_ERROR(wait_for_stable_view());
-    RETURN_IF_ERROR(wait_for_availability());
     history_.quiescent_tick = history_.next_tick;
     RETURN_IF_ERROR(check_final_state(cluster_, history_));
     return wait_for_protection();

@@ -161,6 +161,31 @@ TEST_F(FileChecksTest, OverwriteShowsInTheSyncStateAndTheVersion) {
   EXPECT_THAT(find_violation_with(collection), StartsWith("sync"));
 }
 
+TEST_F(FileChecksTest, CloseOnASoleSurvivorReportsNoSync) {
+  add_operation({.kind = kClose, .opener = writer});
+  Operation stat = make_stat(0);
+  stat.attributes->has_lost_writer = true;
+  EXPECT_THAT(find_violation_with(stat), StartsWith("sync"));
+  history.operations.back().end.is_sole_survivor = true;
+  EXPECT_EQ(find_violation_with(stat), "");
+}
+
+TEST_F(FileChecksTest, RefusedTruncateIsUnclosedOnlyOnItsNodeAndUntilItReturns) {
+  add_operation({.kind = kClose, .opener = writer});
+  Operation stat = make_stat(0);
+  stat.attributes->has_unclosed_writes = true;
+  Operation& create = start_operation(
+      {.kind = kCreate, .node = stat.node, .error = ENOSPC, .entry = kA, .truncates = true});
+  history.space_shortages.push_back({time - 1s});
+  add_operation(stat);
+  end_operation(create);
+  EXPECT_EQ(find_violation(), "");
+  EXPECT_THAT(find_violation_with(stat), StartsWith("sync"));
+  add_operation(make_stat(0));
+  create.node = writer->node;
+  EXPECT_THAT(find_violation(), StartsWith("sync"));
+}
+
 TEST_F(FileChecksTest, SizeIsVisibleAfterTheWritersEviction) {
   Operation open = make_stat(0, kOpen);
   open.is_writable = true;
@@ -221,6 +246,15 @@ TEST_F(LockCheckTest, LockExcludesUntilTheGracePeriodOfItsHolderHasEnded) {
   EXPECT_EQ(find_violation_with(put_under_lock(make_write(0, "a", EIO), first_lock)), "");
   EXPECT_THAT(find_violation_with(put_under_lock(make_write(0, "a"), first_lock)),
               StartsWith("lock"));
+}
+
+TEST_F(LockCheckTest, SoleSurvivorIgnoresALockOnlyAfterItsHoldersExit) {
+  add_operation(make_lock(contender));
+  Instant& grant = history.operations.back().end;
+  grant.is_sole_survivor = true;
+  EXPECT_THAT(find_violation(), StartsWith("lock"));
+  grant.exited_peer = writer->node;
+  EXPECT_EQ(find_violation(), "");
 }
 
 TEST_F(LockCheckTest, LockOfADeadHolderRefusesNothing) {

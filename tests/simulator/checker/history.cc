@@ -95,6 +95,8 @@ bool History::was_space_short(Period period) const {
 }
 
 bool History::was_alone_during(const Operation& operation) const {
+  // After a pause, a survival can end before the task that records it has run.
+  if (operation.start.is_sole_survivor || operation.end.is_sole_survivor) return true;
   return std::ranges::any_of(sole_survivals, [&](const SoleSurvival& survival) {
     return survival.node == operation.node && survival.begin <= operation.end.time &&
            operation.start.time <= survival.end;

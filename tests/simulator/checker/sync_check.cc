@@ -51,6 +51,17 @@ bool may_have_unclosed_create(const FileHistory& file, const Operation& observer
   });
 }
 
+/// Returns whether `observer` overlaps a create with O_TRUNC on its node that has a modified handle
+/// of the file until it is refused.
+bool may_see_refused_truncate(const FileHistory& file, const Operation& observer) {
+  const std::set<EntryKey> names = find_possible_names(*file.history, observer.attributes->id);
+  return std::ranges::any_of(file.history->operations, [&](const Operation& create) {
+    return create.kind == kCreate && create.truncates && !create.may_take_effect() &&
+           create.is_on_same_daemon(observer) && create.start.tick < observer.end.tick &&
+           observer.start.tick < create.end.tick && names.contains(create.entry);
+  });
+}
+
 /// Returns whether a sole survivor may have answered `observer` before the other node had closed
 /// `modification`. It treats that node as evicted.
 bool is_lost_to_survivor(const FileHistory& file, const Operation& modification,
@@ -82,7 +93,7 @@ Status check_unclosed_writes(const FileHistory& file, const Operation& observer)
            !is_synced(file, *operation, &observer);
   };
   if (!file.possible_truncates.empty() || std::ranges::any_of(file.operations, is_unclosed) ||
-      may_have_unclosed_create(file, observer)) {
+      may_have_unclosed_create(file, observer) || may_see_refused_truncate(file, observer)) {
     return {};
   }
   return make_error(EINVAL, "sync: all writes were closed, but some are unclosed in {}",
