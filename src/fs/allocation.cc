@@ -1,5 +1,6 @@
 #include "fs/allocation.h"
 
+#include "base/planted_bug.h"
 #include "fs/writes.h"
 
 namespace mayfly {
@@ -10,9 +11,19 @@ Status check_allocation(const Allocation& allocation) {
   return {};
 }
 
+FileSystemUsage estimate_usage(const Client& client) {
+  const auto [limit_bytes, unused_bytes] = client.ledger.get_last_sample();
+  // Retired nodes take the copies for which there is no storage member.
+  const uint64_t node_count =
+      std::max(client.node.get_view().get_storage_member_count(), kMinMemberCount);
+  return {limit_bytes * node_count / 2, unused_bytes * node_count / 2};
+}
+
 Task<Status> check_space(Client& client, FileState& file, const Allocation& allocation,
-                         FileSystemUsage usage, RequestScope scope) {
+                         RequestScope scope) {
   if (allocation.is_hole) co_return {};
+  const bool is_sample_current = (co_await client.ledger.sample_application_space()).is_ok();
+  const FileSystemUsage usage = estimate_usage(client);
   // Whatever lies within the size is assumed to be stored.
   const auto count_missing_bytes = [&] {
     const uint64_t end = allocation.offset + allocation.length;
@@ -22,6 +33,9 @@ Task<Status> check_space(Client& client, FileState& file, const Allocation& allo
     CO_RETURN_IF_ERROR(co_await get_measured_attributes(client, file, scope));
   }
   if (count_missing_bytes() <= usage.available_bytes) co_return {};
+  if (!is_sample_current && !is_bug_planted("stale_sample_refuses_allocation")) {
+    co_return Error{client.shards.is_store_read_only() ? EROFS : kConflict};
+  }
   co_return make_error(ENOSPC, "file {} needs {} more bytes, and the store has {} available",
                        file.get_id(), count_missing_bytes(), usage.available_bytes);
 }

@@ -1,5 +1,6 @@
 #include "fs/cluster_file_system.h"
 
+#include "fs/allocation.h"
 #include "fs/damage.h"
 #include "fs/data_search.h"
 #include "fs/directory_changes.h"
@@ -309,8 +310,7 @@ class ClusterFileSystem final : public FileSystem {
       CO_RETURN_IF_ERROR(
           co_await wait_before_write(client_, file.id, allocation.offset, length, io_timeout_));
     }
-    CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await get_usage());
-    co_return co_await call_handle<Empty>(handle, &OpenFile::allocate, allocation, usage);
+    co_return co_await call_handle<Empty>(handle, &OpenFile::allocate, allocation);
   }
 
   Task<Result<Attributes>> truncate_file(FileHandle handle, AttributeChange change) override {
@@ -345,11 +345,8 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<FileSystemUsage>> get_usage() override {
-    const auto [limit_bytes, unused_bytes] = co_await client_.ledger.sample_application_space();
-    // Retired nodes take the copies for which there is no storage member.
-    const uint64_t node_count =
-        std::max(client_.node.get_view().get_storage_member_count(), kMinMemberCount);
-    co_return FileSystemUsage{limit_bytes * node_count / 2, unused_bytes * node_count / 2};
+    std::ignore = co_await client_.ledger.sample_application_space();
+    co_return estimate_usage(client_);
   }
 
  private:

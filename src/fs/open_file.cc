@@ -195,12 +195,11 @@ Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryL
   co_return co_await run_write(retry_with_locks(limits, attempt), /*stores_data=*/true);
 }
 
-Task<Status> OpenFile::allocate(Allocation allocation, FileSystemUsage usage, RetryLimits limits) {
+Task<Status> OpenFile::allocate(Allocation allocation, RetryLimits limits) {
   CO_RETURN_IF_ERROR(check_allocation(allocation));
   if (!is_writable_) co_return Error{EBADF};
-  CO_RETURN_IF_ERROR(co_await retry_with_locks(limits, [&](RequestScope scope) {
-    return check_space(client_, *file_, allocation, usage, scope);
-  }));
+  CO_RETURN_IF_ERROR(co_await retry_with_locks(
+      limits, [&](RequestScope scope) { return check_space(client_, *file_, allocation, scope); }));
   const auto attempt = [&](RequestScope scope) {
     return apply_allocation(client_, *file_, allocation, scope);
   };

@@ -26,7 +26,7 @@ class OpenFile {
   Task<Status> write(uint64_t offset, std::span<const std::byte> bytes, const ByteMask* mask,
                      RetryLimits limits);
   Task<Result<uint64_t>> append(std::span<const std::byte> bytes, RetryLimits limits);
-  Task<Status> allocate(Allocation allocation, FileSystemUsage usage, RetryLimits limits);
+  Task<Status> allocate(Allocation allocation, RetryLimits limits);
   Task<Result<Attributes>> truncate(AttributeChange change, RetryLimits limits);
   Task<Status> link(LinkFile request, RetryLimits limits);
   Task<Status> flush(CloseState next_state, RetryLimits limits);

@@ -288,7 +288,7 @@ Space SpaceLedger::get_unused_space() const {
   return get_application_limit() - context_.store.get_usage().used;
 }
 
-Task<GetApplicationSpace::Reply> SpaceLedger::sample_application_space() {
+Task<Result<GetApplicationSpace::Reply>> SpaceLedger::sample_application_space() {
   const View& view = context_.get_view();
   const NodeId self = context_.get_self();
   const bool is_representative =
@@ -300,9 +300,8 @@ Task<GetApplicationSpace::Reply> SpaceLedger::sample_application_space() {
   const NodeId node =
       (assignment.primary.node == self ? assignment.backup : assignment.primary).node;
   const CallOptions options{context_.executor.get_time() + kSampleTimeout};
-  if (const auto reply = co_await context_.endpoint.call(node, GetApplicationSpace{}, options)) {
-    last_sample_ = *reply;
-  }
+  CO_ASSIGN_OR_RETURN(last_sample_,
+                      co_await context_.endpoint.call(node, GetApplicationSpace{}, options));
   co_return last_sample_;
 }
 

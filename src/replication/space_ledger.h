@@ -66,8 +66,9 @@ class SpaceLedger {
   Space get_unused_space() const;
 
   /// Returns the limit and the unused space of this node or, if it is retired or its disk has
-  /// failed or filled, of another node with copies.
-  Task<GetApplicationSpace::Reply> sample_application_space();
+  /// failed or filled, of another node with copies. Fails if that does not answer.
+  Task<Result<GetApplicationSpace::Reply>> sample_application_space();
+  GetApplicationSpace::Reply get_last_sample() const { return last_sample_; }
 
   /// Notes that a merge into a copy on this node has begun or progressed. Its shard is unavailable,
   /// so backfill and applications leave the re-protection reserve to it until it ends or stalls.

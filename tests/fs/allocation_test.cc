@@ -1,5 +1,6 @@
 #include "file_system_fixture.h"
 #include "metadata/messages.h"
+#include "replication/messages.h"
 
 namespace mayfly {
 namespace {
@@ -44,6 +45,27 @@ TEST_F(AllocationTest, RefusesInvalidArgumentsAndWhatCannotFit) {
     EXPECT_EQ(allocate_range(client, handle, {0, length, keeps_size}).get_code(), ENOSPC);
   }
   EXPECT_EQ(observer.look_up(file.name).get().size, 4);
+}
+
+TEST(AllocationRuleTest, StaleSampleOfTheFreeSpaceRefusesNothing) {
+  const auto scenario = [] {
+    ClusterOptions options = make_test_options();
+    const uint64_t length = 10 * options.budget.store_bytes;
+    for (const NodeId node : {kObserver, kSpare, kPrimary, kBackup}) {
+      options.extra_store_bytes[node] = length;
+    }
+    TestCluster cluster(options);
+    const FileHandle handle = cluster.client.create_file(cluster.make_name()).get();
+    cluster.get_node(kClient).get_membership().report_disk_health({DiskState::kFailed});
+    cluster.run_for(5s);
+    cluster.filter_requests<GetApplicationSpace>(kClient, FrameAction::kDrop);
+    const auto allocation = allocate_range(cluster.client, handle, {0, length});
+    cluster.run_for(1s);
+    cluster.clear_filters();
+    return allocation.get_code();
+  };
+  EXPECT_EQ(scenario(), 0);
+  EXPECT_EQ(run_with_bug("stale_sample_refuses_allocation", scenario), ENOSPC);
 }
 
 TEST_F(AllocationTest, PunchesAHoleAcrossChunksAndIntoUnflushedWrites) {
