@@ -4,6 +4,7 @@
 
 #include "base/planted_bug.h"
 #include "fs/lock_fence.h"
+#include "fs/reads.h"
 #include "fs/writes.h"
 #include "metadata/locks.h"
 
@@ -221,6 +222,32 @@ Task<Result<SetLock::Reply>> send_unlock(Client& client, FileState& file, FileHa
   co_return reply;
 }
 
+/// See `SurvivorLocks::test_as_survivor`. A reader of an SQLite database tests one byte, on which
+/// SQLite never takes a shared lock. No member grants a local lock on it, so each can answer alone.
+Task<Result<SurvivorLocks::Conflict>> test_as_survivor(Client& client, FileState& file,
+                                                       FileLock lock, LockMode mode,
+                                                       RequestScope scope) {
+  constexpr auto kSqliteMagic = std::to_array("SQLite format 3");
+  constexpr LockRange kReservedByte{LockType::kExclusive, kGiB + 1, kGiB + 2};
+  const bool is_shared = lock.range.type == LockType::kShared;
+  const bool depends_on_format =
+      lock.owner.kind == LockKind::kPosix &&
+      (is_shared ? mode != LockMode::kTest && lock.range.overlaps(kReservedByte)
+                 : lock.range.begin == kReservedByte.begin && lock.range.end == kReservedByte.end);
+  std::array<char, kSqliteMagic.size()> magic{};
+  if (depends_on_format) {
+    CO_ASSIGN_OR_RETURN(const ReadResult header,
+                        co_await read_data(client, file, 0, magic.size(), scope));
+    copy_blocks(header.blocks, 0, std::as_writable_bytes(std::span(magic).first(header.length)));
+  }
+  const bool is_range_reserved = magic == kSqliteMagic;
+  if (is_range_reserved && is_shared) {
+    co_return Error{client.shards.is_store_read_only() ? EROFS : kConflict};
+  }
+  co_return co_await client.survivor_locks.test_as_survivor(file.get_id(), lock, is_range_reserved,
+                                                            scope);
+}
+
 /// In a read-only store, it takes a local lock unless a stored one conflicts.
 Task<Result<SetLock::Reply>> send_shared_lock(Client& client, FileState& file, FileHandle handle,
                                               SetLock request, RequestScope scope) {
@@ -232,7 +259,7 @@ Task<Result<SetLock::Reply>> send_shared_lock(Client& client, FileState& file, F
     if (!is_unanswered || !client.shards.is_store_read_only()) co_return reply;
   }
   const CallingProcess process = co_await CurrentProcess();
-  const auto conflict = co_await client.survivor_locks.test_as_survivor(request.file, lock, scope);
+  const auto conflict = co_await test_as_survivor(client, file, lock, request.mode, scope);
   if (conflict.get_code() == kConflict) co_return conflict.get_error();
   if (!conflict || *conflict) co_return reply;
   if (const LockHolder* known = find_holder(file, lock.owner)) {
@@ -269,12 +296,13 @@ Task<Result<SetLock::Reply>> send_exclusive_lock(Client& client, FileState& file
   co_return reply;
 }
 
-Task<Result<SetLock::Reply>> send_test(Client& client, SetLock request, RequestScope scope) {
+Task<Result<SetLock::Reply>> send_test(Client& client, FileState& file, SetLock request,
+                                       RequestScope scope) {
   SurvivorLocks& survivors = client.survivor_locks;
   SetLock::Reply reply;
   if (client.node.membership.is_sole_survivor()) {
     CO_ASSIGN_OR_RETURN(reply.conflict,
-                        co_await survivors.test_as_survivor(request.file, request.lock, scope));
+                        co_await test_as_survivor(client, file, request.lock, request.mode, scope));
   } else if (request.lock.range.type == LockType::kExclusive) {
     CO_ASSIGN_OR_RETURN(reply.conflict,
                         co_await survivors.find_conflict(request.file, request.lock, scope));
@@ -334,7 +362,7 @@ Task<Result<std::optional<FileLock>>> request_lock(Client& client, FileState& fi
   }
   const SetLock request{file.get_id(), lock, mode};
   const auto send_request = [&] {
-    if (mode == LockMode::kTest) return send_test(client, request, scope);
+    if (mode == LockMode::kTest) return send_test(client, file, request, scope);
     if (is_unlock) return send_unlock(client, file, handle, request, scope);
     const bool is_shared = lock.range.type == LockType::kShared;
     return (is_shared ? send_shared_lock : send_exclusive_lock)(client, file, handle, request,

@@ -100,6 +100,7 @@ Task<Status> SurvivorLocks::confirm_exclusive_lock(FileId file, FileLock lock, T
 }
 
 Task<Result<SurvivorLocks::Conflict>> SurvivorLocks::test_as_survivor(FileId file, FileLock lock,
+                                                                      bool is_range_reserved,
                                                                       RequestScope scope) {
   CO_ASSIGN_OR_RETURN(const Conflict stored,
                       co_await shards_.call(get_inode_shard(file), TestLock{file, lock}, scope));
@@ -112,7 +113,8 @@ Task<Result<SurvivorLocks::Conflict>> SurvivorLocks::test_as_survivor(FileId fil
   if (const std::optional<FileLock> own = find_own_conflict(node_.get_self(), file, lock, true)) {
     co_return SetLock::Conflict{node_.get_self(), *own};
   }
-  if (lock.range.type != LockType::kExclusive) co_return std::nullopt;
+  if (lock.range.type != LockType::kExclusive || (is_range_reserved && !stored))
+    co_return std::nullopt;
   if (is_bug_planted("survivor_guesses_shared_locks")) co_return stored;
   for (const NodeId member : node_.get_view().get_members()) {
     if (member == node_.get_self() || node_.membership.has_exited(member)) continue;

@@ -53,8 +53,10 @@ class SurvivorLocks {
 
   /// Returns a stored or local lock on this node that conflicts with `lock`. Returns kConflict
   /// unless the store is read-only at the end, and EROFS if the answer depends on the shared locks
-  /// of a member that may be alive.
-  Task<Result<Conflict>> test_as_survivor(FileId file, FileLock lock, RequestScope scope);
+  /// of a member that may be alive. With `is_range_reserved`, no member has a local lock in the
+  /// range.
+  Task<Result<Conflict>> test_as_survivor(FileId file, FileLock lock, bool is_range_reserved,
+                                          RequestScope scope);
 
  private:
   struct PossibleHolder {

@@ -59,8 +59,6 @@ def test_last_of_three_nodes_reads_and_stages_out_right_after_a_silent_death(sta
         assert (tmp_path / "archive" / name).read_bytes() == (survivor / name).read_bytes()
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.OperationalError,
-                   reason="F_GETLK cannot know the shared locks of a silent member")
 def test_sqlite_reads_beside_a_persistent_journal_after_a_silent_death(start_cluster):
     cluster = start_cluster(node_count=2)
     path = cluster.nodes[0].mount / "rows.db"

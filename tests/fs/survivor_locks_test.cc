@@ -254,6 +254,32 @@ TEST(SurvivorPosixLocksTest, TestIsRefusedIfItDependsOnTheSharedLocksOfASeparate
   }
 }
 
+TEST(SurvivorPosixLocksTest, SeparatedMembersAgreeOnTheReservedByteOfAnSqliteDatabase) {
+  for (const auto& [is_database, is_lock_stored] :
+       {std::pair(false, false), {true, false}, {true, true}}) {
+    LastNodeScenario scenario(LockKind::kPosix);
+    if (is_database)
+      scenario.peer.write_file(scenario.peer_handle, 0, std::string("SQLite format 3") + '\0')
+          .get();
+    if (is_lock_stored) scenario.lock_remotely(kShared).get();
+    scenario.cluster.partition_nodes({kSpare});
+    scenario.cluster.run_for(10s);
+    const auto lock_from = [&](uint64_t offset) {
+      const FileLock lock{{LockKind::kPosix, 2}, {kShared, offset}};
+      return scenario.peer.set_lock(scenario.peer_handle, lock).get_code();
+    };
+    EXPECT_EQ(lock_from(kGiB + 2), 0);
+    EXPECT_EQ(lock_from(kGiB + 1), is_database ? EROFS : 0);
+    const FileLock reserved_lock{{LockKind::kPosix, 1}, {kExclusive, kGiB + 1, kGiB + 2}};
+    const auto test = scenario.reader.call(&FileSystem::test_lock, scenario.handle, reserved_lock);
+    if (is_database && !is_lock_stored) {
+      EXPECT_FALSE(test.get());
+    } else {
+      EXPECT_EQ(test.get_code(), EROFS);
+    }
+  }
+}
+
 TEST(SurvivorPosixLocksTest, TestIsAnsweredOnceThePeerHasExited) {
   LastNodeScenario scenario(LockKind::kPosix);
   scenario.lock_remotely(kShared).get();
