@@ -210,7 +210,7 @@ void FaultInjector::crash_node(NodeId node) {
     if (!scenario_.allows_excess_crashes) return;
     history_.allow_data_loss();
   }
-  has_crashed_ = true;
+  ++history_.crash_count;
   cluster_.crash_node(node, simulation_.draw_bool(0.5));
   record_excess_faults();  // The node may have been the only one to know the latest view.
   std::string description = fmt::format("{}crash of node {}", is_tolerable ? "" : "excess ", node);
@@ -300,7 +300,7 @@ bool FaultInjector::has_dead_member() const {
 bool FaultInjector::is_crash_tolerable(NodeId node) const {
   const View& view = cluster_.get_latest_view();
   if (view.get_member_count() == 2 && view.is_member(node)) return false;
-  return !has_crashed_ || (is_protected(view) && !has_dead_member());
+  return history_.crash_count == 0 || (is_protected(view) && !has_dead_member());
 }
 
 void FaultInjector::schedule_repair(std::string description, std::function<void()> repair,

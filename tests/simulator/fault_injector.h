@@ -67,7 +67,6 @@ class FaultInjector {
   const std::function<void()> start_burst_;
   const NodeId faulty_disk_node_;
   bool is_healed_ = false;
-  bool has_crashed_ = false;
   bool is_disk_failing_ = false;
   uint32_t remaining_view_faults_;
   uint64_t next_repair_id_ = 0;

@@ -196,6 +196,14 @@ bool holds_everything_alone(SimulatedNode& node) {
          view.count_shards(ShardState::kProtected) == view.get_shard_count();
 }
 
+/// A retired node is left out: see journal/bugs/core-retired-survivor-during-join.md.
+bool is_unavailable_survivor(SimulatedNode& node) {
+  const Membership& membership = node.get_membership();
+  return node.get_view().get_member_count() == 2 && membership.get_lease_id() != LeaseId{} &&
+         !node.get_view().is_retired(node.get_id()) && !membership.has_lease() &&
+         !membership.is_sole_survivor();
+}
+
 Status compare_intact_copies(SimulatedCluster& cluster, const History& history) {
   const Status status = cluster.compare_copies();
   return status.get_code() == EIO && history.may_have_corrupt_blocks ? Status() : status;
@@ -241,6 +249,9 @@ Status check_final_state(SimulatedCluster& cluster, History& history) {
 
 Status check_remaining_files(SimulatedCluster& cluster, History& history) {
   for (const NodeId node : cluster.get_live_nodes()) {
+    if (history.crash_count == 1 && is_unavailable_survivor(cluster.get_node(node))) {
+      return make_error(EINVAL, "final state: node {} serves nothing after one crash", node);
+    }
     if (!holds_everything_alone(cluster.get_node(node))) continue;
     history.quiescent_tick = history.next_tick;
     return TreeWalk(cluster, node, history).get_status();

@@ -159,6 +159,7 @@ struct History {
   /// When a node with copies had little space: in a small store, or without the use of its disk.
   std::vector<Period> space_shortages;
   bool is_fault_free = false;
+  uint32_t crash_count = 0;
   bool has_slow_source = false;          ///< The source of an import can outlast the I/O timeout.
   bool may_have_corrupt_blocks = false;  ///< A copy keeps such a block until a read repairs it.
 
