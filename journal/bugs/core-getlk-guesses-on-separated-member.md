@@ -9,5 +9,5 @@ State: fixed
 - **Fix:** Such a test gives `EROFS` unless a lock of this node or an exclusive lock conflicts, or the other daemon
   has exited.
 - **Test:** `SurvivorPosixLocksTest.TestIsRefusedIfItDependsOnTheSharedLocksOfASeparatedPeer` in `tests/fs`.
-- **Cost:** After a silent death, the last node
-  [cannot read an SQLite database that has a journal file](core-last-node-refuses-sqlite-with-journal.md).
+- **Cost:** After a silent death, such a test fails on the last node. That at first [broke
+  SQLite](core-last-node-refuses-sqlite-with-journal.md).

@@ -1,6 +1,6 @@
 # A restart of one of the last two members can leave the store read-only
 
-State: open
+State: fixed
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** Rank 0 is cut off and misses a restart of rank 1. Rank 1 later dies silently, and is restarted on its
@@ -9,8 +9,10 @@ State: open
 - **Cause:** From the code: `find_running_store` takes the node table of one random supervisor. Rank 0's is stale,
   so the new daemon proves the exit of an older incarnation than the member's. The next restart proves only that of
   the daemon that never joined.
-- **Fix:** None tried. The tables of all supervisors could be merged, and a proven exit could cover the earlier
-  incarnations on its host.
-- **Test:** `ExpectedFailureTest.RestartReplacesAMemberAfterOneThatProvedNoExitOfIt` in `tests/membership` shows
-  that the next restart fails. The choice of the stale table has no test.
-- **Cost:** None.
+- **Fix:** The reply to a renewal names the incarnation that is a member, and its address. The new daemon proves its
+  exit if that address is on its own host and refuses a connection. The voters keep every reported exit, not only
+  the latest.
+- **Test:** `test_restart_replaces_a_member_after_a_restart_that_never_joined`, and
+  `LastVoterTest.RestartReplacesAMemberAfterOneThatProvedNoExitOfIt` in `tests/membership`.
+- **Cost:** One more field in the reply.
+- **Failed attempts:** Binding the old port as the proof took 60 s, because the dead daemon's connections linger.

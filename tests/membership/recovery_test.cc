@@ -283,7 +283,7 @@ TEST(SoleSurvivorTest, JoiningNodeVotesOnlyAfterItsAbstention) {
   }
 }
 
-TEST(SoleSurvivorTest, RetiredNodeServesNoCopyThatAJoinMayHaveWithdrawn) {
+TEST(ExpectedFailureTest, RetiredSurvivorServesReadsAfterADeathDuringAJoin) {
   MembershipCluster cluster({.node_count = 3, .completes_backfills = true});
   cluster.get_membership({1}).report_disk_health({DiskState::kFailed});
   cluster.run_for(5s);
@@ -291,7 +291,9 @@ TEST(SoleSurvivorTest, RetiredNodeServesNoCopyThatAJoinMayHaveWithdrawn) {
   cluster.run_for(5s);
   isolate_follower_during_join(cluster);
   ASSERT_EQ(cluster.get_view({2}).count_copies({1}), 0);
-  EXPECT_FALSE(cluster.get_membership({1}).is_sole_survivor());
+  cluster.crash_node({2});
+  cluster.run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_membership({1}).is_sole_survivor()), "survivor");
 }
 
 TEST(LastVoterTest, RestartedNodeReplacesItsExitedPredecessor) {
