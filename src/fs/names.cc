@@ -80,6 +80,23 @@ Task<Status> send_create(Client& client, const CreateEntry& request, RequestScop
   co_return status;
 }
 
+/// Begins `change`, which creates `name`, and moves the path of `condition` to `path_lease`.
+Task<Status> begin_creation(Client& client, const EntryName& name, EntryCondition& condition,
+                            std::optional<PathLease>& path_lease,
+                            std::optional<DirectoryChange>& change, RequestScope scope) {
+  const ShardId shard = get_entry_shard(client.node.layout, name);
+  const std::vector<std::string> names = std::exchange(condition.directory_path, {});
+  // A primary whose table of holders is full delegates nothing.
+  for (int attempt = 0; attempt < kMaxPathLeaseAttempts; ++attempt) {
+    change.reset();
+    CO_RETURN_IF_ERROR(
+        co_await path_lease.emplace(client).resolve_path(names, name.directory, scope));
+    CO_RETURN_IF_ERROR(co_await change.emplace(client, name.directory).begin_create(shard, scope));
+    if (path_lease->try_begin_lease()) break;
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<FileRef>> look_up_name(Client& client, const EntryName& name, LookUpPurpose purpose,
@@ -135,18 +152,10 @@ Task<Status> link_inode(Client& client, LinkFile request, RequestScope scope) {
   const FileRef file = client.cache.get_file(request.file);
   const ShardId shard = file->get_shard();
   if (shard != get_entry_shard(client.node.layout, request.name)) co_return Error{EXDEV};
-  const std::vector<std::string> names = std::exchange(request.condition.directory_path, {});
   std::optional<PathLease> path_lease;
   std::optional<DirectoryChange> change;
-  // A primary whose table of holders is full delegates nothing.
-  for (int attempt = 0; attempt < kMaxPathLeaseAttempts; ++attempt) {
-    change.reset();
-    CO_RETURN_IF_ERROR(
-        co_await path_lease.emplace(client).resolve_path(names, request.name.directory, scope));
-    CO_RETURN_IF_ERROR(
-        co_await change.emplace(client, request.name.directory).begin_create(shard, scope));
-    if (path_lease->try_begin_lease()) break;
-  }
+  CO_RETURN_IF_ERROR(
+      co_await begin_creation(client, request.name, request.condition, path_lease, change, scope));
   FileActivity& activity = file->get_activity();
   activity.suspend_writing();
   request.progress = activity.unpublished;
@@ -208,12 +217,15 @@ Task<Status> move_entry(Client& client, RenameEntry request, RequestScope scope)
     CO_RETURN_IF_ERROR(
         co_await removal.emplace(client, request.source.directory).begin_removal(scope));
   }
-  DirectoryChange creation(client, request.target.directory);
-  CO_RETURN_IF_ERROR(co_await creation.begin_create(target_shard, scope));
+  std::optional<PathLease> path_lease;
+  std::optional<DirectoryChange> creation;
+  CO_RETURN_IF_ERROR(co_await begin_creation(client, request.target, request.condition, path_lease,
+                                             creation, scope));
   const ShardId shard = get_entry_shard(client.node.layout, request.source);
   request.released = client.cache.release_file(client.cache.find_name(request.source).get(), shard);
   const Status status = co_await client.shards.call(shard, request, scope);
-  co_await DirectoryChange::finish_change(std::move(creation), shard, status.get_code(), scope);
+  path_lease.reset();
+  co_await DirectoryChange::finish_change(*std::move(creation), shard, status.get_code(), scope);
   if (removal) {
     co_await DirectoryChange::finish_change(*std::move(removal), shard, status.get_code(), scope);
   }

@@ -188,6 +188,13 @@ void record_unpublished_write(Client& client, FileActivity& activity, WriteProgr
   activity.unpublished = progress;
 }
 
+/// Gives a change in several steps a later time than `progress`, which other nodes may have seen
+/// together with the data of only some steps.
+void record_last_step(Client& client, FileState& file, WriteProgress progress) {
+  progress.mtime_ns = std::max(progress.mtime_ns + 1, client.node.executor.get_wall_time_ns());
+  record_unpublished_write(client, file.get_activity(), progress);
+}
+
 /// Keeps a file in use, so that it is not freed before a timed-out write arrives at `shard`.
 /// Nothing would erase that write's data.
 Task<> hold_until_cancelled(Client& client, FileRef file, ShardId shard) {
@@ -240,11 +247,13 @@ Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, 
   const std::vector<ChunkPiece> pieces =
       ChunkMap{client.node.layout, file.get_id(), file.inode.local_range}.split_range(
           offset, offset + bytes.size());
-  co_return co_await run_concurrently(pieces.size(), pieces.size(), [&](size_t index) {
+  const Status status = co_await run_concurrently(pieces.size(), pieces.size(), [&](size_t index) {
     const ChunkPiece& piece = pieces[index];
     return write_chunk(client, file, progress, piece,
                        bytes.subspan(piece.begin - offset, piece.end - piece.begin), mask, scope);
   });
+  if (pieces.size() > 1 && file.activity->unpublished) record_last_step(client, file, progress);
+  co_return status;
 }
 
 /// Registers this node as a writer of `range`, and fixes the placement of the chunks up to its end.
@@ -430,7 +439,9 @@ Task<Status> erase_data(Client& client, FileState& file, FileRange range, bool e
     CO_RETURN_IF_ERROR(co_await send_extension(client, file, progress, scope));
   }
   range.end = progress.end;
-  co_return co_await erase_chunks(client, file, range, progress, scope);
+  const Status status = co_await erase_chunks(client, file, range, progress, scope);
+  record_last_step(client, file, progress);
+  co_return status;
 }
 
 Task<Status> publish_writes(Client& client, FileState& file, RequestScope scope) {

@@ -58,6 +58,7 @@ Task<Status> move_to_key(Call& call, const Claim& claim) {
                       co_await create_directories(file_system, call.bucket, call.target.key));
   const auto rename_candidate = [&](EntryCondition condition) -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await check_key_entry(call, entry));
+    condition.directory_path = get_directory_path(call);
     co_return co_await file_system.rename_file_if(claim.candidate.directory, claim.candidate.name,
                                                   entry.directory, entry.name, condition);
   };

@@ -24,16 +24,19 @@ Task<Status> check_key_entry(Call& call, const EntryName& expected) {
   co_return entry && *entry == expected ? Status() : make_moved_directory_error();
 }
 
+std::vector<std::string> get_directory_path(const Call& call) {
+  std::vector<std::string> names{call.target.bucket};
+  for (const std::string_view name : split_text(call.target.key, '/')) names.emplace_back(name);
+  names.pop_back();
+  return names;
+}
+
 Task<Status> finish_object(Call& call, ObjectWriter& writer, const ObjectMetadata& metadata) {
   CO_ASSIGN_OR_RETURN(const WriteConditions conditions, parse_write_conditions(call.headers));
   CO_RETURN_IF_ERROR(co_await find_bucket(call.context.file_system, call.target.bucket));
   const auto check_path = [&] { return check_key_entry(call, writer.get_entry()); };
-  std::vector<std::string> directory_path{call.target.bucket};
-  for (const std::string_view name : split_text(call.target.key, '/'))
-    directory_path.emplace_back(name);
-  directory_path.pop_back();
   const Status status =
-      co_await writer.publish_object(metadata, conditions, check_path, std::move(directory_path));
+      co_await writer.publish_object(metadata, conditions, check_path, get_directory_path(call));
   if (!status) co_return status.get_code() == ENOENT ? make_moved_directory_error() : status;
   co_return co_await check_path();
 }

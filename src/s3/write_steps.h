@@ -15,6 +15,9 @@ Task<Result<ObjectWriter>> begin_object(Call& call);
 /// directory from being moved during a write, so a write succeeds only if this does after it.
 Task<Status> check_key_entry(Call& call, const EntryName& expected);
 
+/// Returns the `EntryCondition::directory_path` of the request's key.
+std::vector<std::string> get_directory_path(const Call& call);
+
 /// Publishes the result of `begin_object` under the request's conditions.
 Task<Status> finish_object(Call& call, ObjectWriter& writer, const ObjectMetadata& metadata);
 

@@ -92,6 +92,22 @@ TEST_F(UnnamedFilesTest, MoveOfTheDirectoryWaitsForTheLinkOrCancelsIt) {
   EXPECT_EQ(observer.load_file(name).get(), "first");
 }
 
+TEST_F(UnnamedFilesTest, MoveOfTheDirectoryWaitsForAConditionalRename) {
+  const TestFile directory = cluster.add_directory();
+  const EntryCondition condition{.directory_path = {directory.name.name}};
+  const EntryName name = cluster.make_name(kOtherShard, directory.id);
+  cluster.filter_requests<RenameEntry>(kClient, FrameAction::kHold);
+  const Future<Empty> rename = client.call(&FileSystem::rename_file_if, file.name.directory,
+                                           file.name.name, name.directory, name.name, condition);
+  cluster.run_briefly();
+  const Future<Empty> move = observer.rename_entry(directory.name, cluster.make_name());
+  cluster.run_for(1s);
+  EXPECT_FALSE(move.is_ready());
+  cluster.release_frames();
+  rename.get();
+  move.get();
+}
+
 TEST_F(UnnamedFilesTest, ConditionalLinkSucceedsOnceAcrossAFailover) {
   const EntryName name = cluster.make_name();
   const OpenedFile opened = write_unnamed_file(name, large_contents);
