@@ -23,7 +23,8 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | `run` exits 35 s after `down` | [Fixed](bugs/operation-run-misses-teardown-that-ends-command.md) |
 | All disks hang for 100 s | With 4 frozen disks under load, no `EIO`, eviction or wrong byte in 2 runs. Reads took up to 10 s, and writes gave `ENOSPC` once RAM was full, as documented. The recovery had [a bug, now fixed](bugs/core-recovered-disks-are-retired-in-turn.md) |
 | A paused node's preloaded write reaches the local disk at the teardown | All 160 creates and writes that waited in 40 teardowns gave `ENOTCONN` or `ECONNABORTED`. The library no longer serves writes, so it cannot repeat one after the unmount |
+| An ETag is final too early after a write across the first chunk boundary | [Fixed](bugs/s3-etag-is-final-during-write.md) |
+| Erased chunks stay in the archive when a job stages one directory in and out | Not in 12 jobs (`PUNCH_HOLE` and `ZERO_RANGE`; both staging modes; `--stage-out`, the command and `--checkpoint`). A stage-out skips only a version that it has copied itself, and an erasure changes the version first |
+| An unreadable `x` beside `X` gives exit code 123 | [Fixed](bugs/staging-unreadable-result-counts-as-conflict.md) |
 
-Not settled: checkpoints on real NFS; an ETag that is final too early after a write across the first chunk boundary;
-and erased chunks that stay in the archive when a job stages one
-directory in and out.
+Not settled: checkpoints on real NFS.

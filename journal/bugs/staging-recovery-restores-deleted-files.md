@@ -10,3 +10,5 @@ State: open
   returned; see [staging-dead-node-keeps-deleted-files.md](staging-dead-node-keeps-deleted-files.md).
 - **Test:** `tests/staging/committed_results_test.cc`, `RecoveryOmitsAFileThatWasJustDeleted`, expected to fail.
 - **Cost:** None.
+- **Failed attempts:** Reasoned and rejected: that wait. A recovery sees only the archive, so nothing weaker can
+  work, and an archive that hangs or is full would then stop or fail the program's `unlink` and `rename`.

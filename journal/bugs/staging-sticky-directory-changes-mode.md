@@ -10,3 +10,6 @@ State: open
 - **Test:** `tests/cluster/test_staging_known_bugs.py::test_existing_sticky_directory_keeps_its_mode`, an expected
   failure.
 - **Cost:** none.
+- **Failed attempts:** A hidden marker file beside the directory, created before it, passed that test. But an
+  interrupted stage-out must leave it, and publishing a saved directory must create it, which failed
+  `InterruptionStopsTheJobAndLeavesNoTemporaryFile` and `PassPublishesNothingAndFinalStageOutTransfersNoData`.

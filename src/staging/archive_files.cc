@@ -38,7 +38,10 @@ Status visit_entries(Archive& archive, const std::string& path,
 }
 
 Status remove_tree(Archive& archive, const std::string& path, EntryType type) {
-  if (type != EntryType::kDirectory) return ignore_error(archive.unlink_file(path), ENOENT);
+  if (type != EntryType::kDirectory) {
+    const Status status = archive.unlink_file(path);
+    if (status.get_code() != EISDIR) return ignore_error(status, ENOENT);
+  }
   Status status = archive.remove_directory(path);
   for (size_t count = 0; status.get_code() == ENOTEMPTY && count < kMaxRemovalTryCount; ++count) {
     status = visit_entries(archive, path, [&](const ListedEntry& entry) {

@@ -9,6 +9,7 @@
 
 #include "staging/archive_files.h"
 #include "staging/copier.h"
+#include "staging/equivalent_names.h"
 #include "staging/temporary_name.h"
 
 namespace mayfly::staging {
@@ -45,7 +46,10 @@ CaseCollisions::CaseCollisions(FileSystem& file_system, const Attempt& attempt,
                                const DirectoryWork& work)
     : file_system_(file_system), attempt_(attempt), work_(work) {
   for (const std::string& path : work.selected_paths) {
-    if (!path.empty()) archived_names_[hash_folded_name(path.substr(0, path.find('/')))];
+    if (path.empty()) continue;
+    const std::string name = path.substr(0, path.find('/'));
+    archived_names_[hash_folded_name(name)];
+    selected_names_.insert(name);
   }
 }
 
@@ -67,12 +71,54 @@ Task<Result<bool>> CaseCollisions::has_other_spelling(FileId directory, const st
   co_return name_hashes_.try_emplace(key, hash_name(name)).first->second != hash_name(name);
 }
 
+std::string CaseCollisions::get_scratch_directory() const {
+  return join_path(attempt_.get_archive_path(work_.path),
+                   TemporaryName{attempt_.get_job().id, attempt_.get_id()}.to_string());
+}
+
 Result<bool> CaseCollisions::probe_archive(Archive& archive) const {
   return probe_case_folding(archive, attempt_.get_archive_path(work_.path),
-                            TemporaryName{attempt_.get_job().id, attempt_.get_id()}.to_string());
+                            get_last_component(get_scratch_directory()));
+}
+
+/// In ARCHIVE_DIR the names that are not selected count too, so that a retry fails the same ones.
+bool CaseCollisions::belongs_to_destination(const DirectoryEntry& entry) const {
+  const Transfer& transfer = attempt_.get_job().transfer;
+  if (selected_names_.contains(entry.name)) return true;
+  if (!selected_names_.empty() && (transfer.is_partial || transfer.is_fallback)) return false;
+  return !transfer.filter.is_excluded(join_path(work_.path, entry.name),
+                                      entry.type == FileType::kDirectory);
+}
+
+Task<Result<std::set<std::string>>> CaseCollisions::list_colliding_names(FileId directory) {
+  const std::string scratch_directory = get_scratch_directory();
+  if (!folds_names_) {
+    CO_ASSIGN_OR_RETURN(folds_names_, co_await attempt_.call_archive([&](Archive& archive) {
+      return probe_name_folding(archive, scratch_directory);
+    }));
+  }
+  std::set<std::string> names;
+  if (folds_names_ == false) co_return names;
+  for (DirectoryCursor cursor{.directory = directory};;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> page,
+                        co_await call_store("readdir", file_system_.read_directory(cursor)));
+    if (page.empty()) break;
+    for (const DirectoryEntry& entry : page) {
+      if (belongs_to_destination(entry)) names.insert(entry.name);
+    }
+  }
+  co_return co_await attempt_.call_archive(
+      [&](Archive& archive) { return find_colliding_names(archive, scratch_directory, names); });
 }
 
 Task<Status> CaseCollisions::claim_name(FileId directory, const std::string& name) {
+  if (!is_plain_name(name)) {
+    if (!colliding_names_) colliding_names_ = co_await list_colliding_names(directory);
+    const Result<std::set<std::string>>& names = *colliding_names_;
+    CO_RETURN_IF_ERROR(names);
+    if (names->contains(name)) co_return Error{EEXIST, std::string(kNameConflictMessage)};
+    co_return {};
+  }
   if (ignores_case_ == false) co_return {};
   CO_ASSIGN_OR_RETURN(const bool may_collide, co_await has_other_spelling(directory, name));
   if (!ignores_case_ && (may_collide || name_hashes_.size() % kMaxUnprobedNameCount == 0)) {

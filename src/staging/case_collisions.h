@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -15,7 +16,7 @@ uint64_t hash_folded_name(const std::string& name);
 Result<bool> probe_case_folding(Archive& archive, const std::string& directory,
                                 const std::string& name);
 
-/// Keeps a stage-out from merging the names of one directory in an archive that ignores case.
+/// Keeps a stage-out from merging the names of one directory in an archive that folds names.
 class CaseCollisions {
  public:
   /// The arguments must outlive the object.
@@ -25,17 +26,28 @@ class CaseCollisions {
   void add_archived_name(const std::string& name);
 
   /// Fails if the archive would take `name` for one that was claimed before, or for another name of
-  /// the store's `directory` that it has already.
+  /// the store's `directory` that it has already. For names that are not plain,
+  /// `find_colliding_names` decides.
   Task<Status> claim_name(FileId directory, const std::string& name);
+
+  std::string get_scratch_directory() const;
+
+  /// Supplies an earlier result of `probe_name_folding`, which a full archive would refuse.
+  void set_name_folding(std::optional<bool> folds_names) { folds_names_ = folds_names; }
 
  private:
   Task<Result<bool>> has_other_spelling(FileId directory, const std::string& name);
   Result<bool> probe_archive(Archive& archive) const;
+  bool belongs_to_destination(const DirectoryEntry& entry) const;
+  Task<Result<std::set<std::string>>> list_colliding_names(FileId directory);
 
   FileSystem& file_system_;
   const Attempt& attempt_;
   const DirectoryWork& work_;
+  std::set<std::string> selected_names_;  ///< Empty if all are selected.
   std::optional<bool> ignores_case_;
+  std::optional<bool> folds_names_;
+  std::optional<Result<std::set<std::string>>> colliding_names_;
   absl::flat_hash_map<uint64_t, uint64_t> name_hashes_;  ///< By the hash of the folded name.
   /// The archive's spelling of each selected name, or "". By the hash of the folded name.
   std::map<uint64_t, std::string> archived_names_;

@@ -7,6 +7,7 @@
 #include "base/task_group.h"
 #include "staging/archive_directories.h"
 #include "staging/case_collisions.h"
+#include "staging/checkpoint_names.h"
 #include "staging/copier.h"
 #include "staging/hidden_names.h"
 #include "staging/job_lock.h"
@@ -220,6 +221,14 @@ Task<Status> CheckpointWriter::check_case_collisions(const Snapshot& snapshot) {
     if (!ignores_case) break;
     co_return make_error(EEXIST, "{:?} and {:?} differ only in case, which the archive ignores",
                          *other->second, path);
+  }
+  for (const auto& group : find_ambiguous_siblings(committed_.entries, snapshot)) {
+    const std::string scratch_directory =
+        join_path(path_, make_hidden_name(directory_.get_control_directory(),
+                                          context_.environment.executor.get_random()));
+    CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
+      return check_siblings(archive, scratch_directory, group.first, group.second);
+    }));
   }
   co_return {};
 }

@@ -28,6 +28,9 @@ constexpr Duration kCallPollInterval = 1s;
 
 bool is_unclosed(const FileRecord& record) { return record.error_code == kFileNotClosed; }
 bool is_name_conflict(const FileRecord& record) { return record.error == kNameConflictMessage; }
+bool is_conflicting_file(const FileRecord& record) {
+  return is_name_conflict(record) && record.type != EntryType::kDirectory;
+}
 bool is_any_failure(const FileRecord&) { return true; }
 
 /// A directory's failure may be the consequence of a fault below it.
@@ -245,13 +248,12 @@ class FinalStageOut {
         co_await driver_.run_function([&] { return conflicts->find_conflicts(ledgers); }));
     if (conflicts->has_similar_paths()) {
       wait_.begin_operation(directories.front(), has_fallback());
-      const std::atomic<uint64_t> step_count = 0;
-      CO_RETURN_IF_ERROR(co_await wait_for_call(start_detached_call([conflicts] {
-                                                  conflicts->read_similar_paths(
-                                                      get_posix_archive());
-                                                  return Status();
-                                                }),
-                                                step_count));
+      const auto step_count = std::make_shared<std::atomic<uint64_t>>(0);
+      std::future<Status> result = start_detached_call([conflicts, step_count] {
+        conflicts->read_similar_paths(get_posix_archive(), *step_count);
+        return Status();
+      });
+      CO_RETURN_IF_ERROR(co_await wait_for_call(std::move(result), *step_count));
     }
     CO_RETURN_IF_ERROR(
         co_await driver_.run_function([&] { return conflicts->reject_conflicts(ledgers); }));
@@ -260,9 +262,16 @@ class FinalStageOut {
       const std::string directory = fmt::format(
           "{}-{}", get_partial_directory(state.transfer.archive_directory, plan_.policy),
           index + 1);
-      const PathSelection selection = co_await select_paths(state, is_name_conflict);
-      co_await run_pass(state, PassKind::kConflict, redirect_transfer(state.transfer, directory),
-                        selection);
+      PathSelection selection = co_await select_paths(state, is_name_conflict);
+      // The files of one transfer can also conflict with each other in its partial directory.
+      for (size_t number = 1; !selection.is_empty(); ++number) {
+        const uint64_t saved_count = state.ledger.get_counts().partial_count;
+        const std::string path = number == 1 ? directory : fmt::format("{}.{}", directory, number);
+        co_await run_pass(state, PassKind::kConflict, redirect_transfer(state.transfer, path),
+                          selection);
+        if (state.ledger.get_counts().partial_count <= saved_count) break;
+        selection = co_await select_paths(state, is_conflicting_file);
+      }
     }
     co_return {};
   }

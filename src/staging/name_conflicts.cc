@@ -4,6 +4,7 @@
 
 #include "staging/archive_files.h"
 #include "staging/case_collisions.h"
+#include "staging/equivalent_names.h"
 #include "staging/paths.h"
 #include "staging/temporary_name.h"
 
@@ -21,6 +22,25 @@ bool may_be_nested(const std::string& first, const std::string& second) {
   const std::vector<uint64_t> second_hashes = hash_components(second);
   const auto ends = std::ranges::mismatch(first_hashes, second_hashes);
   return ends.in1 == first_hashes.end() || ends.in2 == second_hashes.end();
+}
+
+/// Returns a hash that all spellings of `path` share, and sets `attributes` if it can be examined.
+/// It omits the inode number, which an SMB client may choose for each spelling.
+uint64_t identify_file(Archive& archive, const std::string& path,
+                       std::optional<ArchiveAttributes>& attributes) {
+  std::string ancestor = path;
+  Result<ArchiveAttributes> entry = archive.get_attributes(path);
+  if (entry) {
+    attributes = *entry;
+    return hash_name(
+        fmt::format("{} {} {}", entry->size, entry->preserved.mtime_ns, entry->ctime_ns));
+  }
+  // The mode of a staged directory may deny its owner the search.
+  while (entry.get_code() == EACCES && ancestor.size() > 1) {
+    ancestor = get_parent_path(ancestor);
+    entry = archive.get_attributes(ancestor);
+  }
+  return hash_folded_name(path) ^ (entry ? entry->inode : 0);
 }
 
 }  // namespace
@@ -50,15 +70,18 @@ Status NameConflicts::find_conflicts(const std::vector<TransferLedger*>& ledgers
   const auto add_checksum = [&](uint64_t hash, uint64_t checksum) {
     return checksums.try_emplace(hash, checksum).first->second == checksum;
   };
+  SimilarPathHasher hasher;
+  RETURN_IF_ERROR(
+      visit_files(ledgers, [&](const std::string& path, uint64_t) { hasher.add_path(path); }));
   absl::flat_hash_set<uint64_t> candidates;
   RETURN_IF_ERROR(visit_files(ledgers, [&](const std::string& path, uint64_t checksum) {
-    const uint64_t hash = hash_folded_name(path);
+    const uint64_t hash = hasher.hash_path(path);
     if (!add_checksum(hash, checksum)) candidates.insert(hash);
   }));
   if (candidates.empty()) return {};
   checksums.clear();
   RETURN_IF_ERROR(visit_files(ledgers, [&](const std::string& path, uint64_t checksum) {
-    if (!candidates.contains(hash_folded_name(path))) return;
+    if (!candidates.contains(hasher.hash_path(path))) return;
     if (!add_checksum(hash_name(path), checksum)) conflicts_.insert(hash_name(path));
     similar_files_.push_back({path, checksum});
   }));
@@ -67,22 +90,44 @@ Status NameConflicts::find_conflicts(const std::vector<TransferLedger*>& ledgers
   return {};
 }
 
-void NameConflicts::read_similar_paths(Archive& archive) {
-  for (const auto& [path, checksum] : similar_files_) {
-    const Result<ArchiveAttributes> attributes = archive.get_attributes(path);
+void NameConflicts::read_similar_paths(Archive& archive, std::atomic<uint64_t>& step_count) {
+  absl::flat_hash_map<uint64_t, std::vector<const SimilarFile*>> groups;
+  for (SimilarFile& file : similar_files_) {
+    groups[identify_file(archive, file.path, file.attributes)].push_back(&file);
+    ++step_count;
+  }
+  for (const auto& [identity, files] : groups) {
+    const auto [least, greatest] = std::ranges::minmax(files, {}, &SimilarFile::checksum);
+    if (least->checksum != greatest->checksum) compare_files(archive, files, step_count);
+  }
+}
+
+/// `files` have equal attributes. If one cannot be read, only its inode number tells it apart.
+void NameConflicts::compare_files(Archive& archive, const std::vector<const SimilarFile*>& files,
+                                  std::atomic<uint64_t>& step_count) {
+  const auto get_inode = [](const SimilarFile* file) {
+    return file->attributes ? file->attributes->inode : 0;
+  };
+  for (const SimilarFile* file : files) {
     const Result<uint64_t> actual =
-        attributes ? read_checksum(archive, path, *attributes) : attributes.get_error();
-    if (!actual || *actual != checksum) folded_conflicts_.insert(hash_folded_name(path));
+        file->attributes ? read_checksum(archive, file->path, *file->attributes) : Error{EIO};
+    ++step_count;
+    if (actual && *actual == file->checksum) continue;
+    if (actual) conflicts_.insert(hash_name(file->path));
+    for (const SimilarFile* other : files) {
+      if (other != file &&
+          (actual ? other->checksum == *actual : get_inode(other) == get_inode(file)))
+        conflicts_.insert({hash_name(file->path), hash_name(other->path)});
+    }
   }
 }
 
 Status NameConflicts::reject_conflicts(const std::vector<TransferLedger*>& ledgers) const {
-  if (conflicts_.empty() && folded_conflicts_.empty()) return {};
+  if (conflicts_.empty()) return {};
   for (const size_t index : overlapping_indexes_) {
     const auto is_conflict = [&](const ReportLine& line) {
       const std::string path = join_path(directories_[index], line.record.path);
-      return conflicts_.contains(hash_name(path)) ||
-             folded_conflicts_.contains(hash_folded_name(path));
+      return conflicts_.contains(hash_name(path));
     };
     RETURN_IF_ERROR(
         ledgers[index]->reject_records(is_conflict, {EEXIST, std::string(kNameConflictMessage)}));

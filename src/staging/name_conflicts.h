@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include <absl/container/flat_hash_set.h>
 
 #include "staging/archive.h"
@@ -16,11 +18,11 @@ class NameConflicts {
 
   Status find_conflicts(const std::vector<TransferLedger*>& ledgers);
 
-  /// Returns whether some paths differ only in case, and need `read_similar_paths`.
+  /// Returns whether some paths may be one in the archive, and need `read_similar_paths`.
   bool has_similar_paths() const { return !similar_files_.empty(); }
 
-  /// Counts such paths as conflicts unless each has its own contents in `archive`.
-  void read_similar_paths(Archive& archive);
+  /// Counts such paths as conflicts if they lead to one file in `archive`.
+  void read_similar_paths(Archive& archive, std::atomic<uint64_t>& step_count);
 
   /// Fails the records of the conflicting paths with EEXIST.
   Status reject_conflicts(const std::vector<TransferLedger*>& ledgers) const;
@@ -29,16 +31,18 @@ class NameConflicts {
   struct SimilarFile {
     std::string path;
     uint64_t checksum = 0;
+    std::optional<ArchiveAttributes> attributes;
   };
 
   using FileHandler = std::function<void(const std::string& path, uint64_t checksum)>;
   Status visit_files(const std::vector<TransferLedger*>& ledgers, const FileHandler& on_file) const;
+  void compare_files(Archive& archive, const std::vector<const SimilarFile*>& files,
+                     std::atomic<uint64_t>& step_count);
 
   const std::vector<std::string> directories_;
   std::vector<size_t> overlapping_indexes_;
   std::vector<SimilarFile> similar_files_;
-  absl::flat_hash_set<uint64_t> conflicts_;         ///< Hashes of paths.
-  absl::flat_hash_set<uint64_t> folded_conflicts_;  ///< Hashes of folded paths.
+  absl::flat_hash_set<uint64_t> conflicts_;  ///< Hashes of paths.
 };
 
 }  // namespace mayfly::staging

@@ -7,6 +7,7 @@
 #include "staging/archive_files.h"
 #include "staging/archive_writer.h"
 #include "staging/checkpoint_scan.h"
+#include "staging/equivalent_names.h"
 #include "staging/held_files.h"
 #include "staging/hidden_names.h"
 #include "staging/store_directory.h"
@@ -65,6 +66,21 @@ class PrecopyDirectory final : public StoreDirectory {
     co_return co_await table_.add_directory(get_attempt(), get_store_directory(), record);
   }
 
+  /// Probes for the final stage-out, which needs no space in the archive for a saved directory.
+  Task<Status> claim_name(const std::string& name) override {
+    if (is_plain_name(name) || std::exchange(has_probed_, true) ||
+        table_.find_name_folding(get_store_directory()).has_value()) {
+      co_return {};
+    }
+    const std::string scratch_directory = join_path(
+        location_.path, make_hidden_name(get_attempt().get_job().transfer.precopy_directory,
+                                         get_attempt().get_id().value));
+    const Result<bool> folds_names = co_await get_attempt().call_archive(
+        [&](Archive& archive) { return probe_name_folding(archive, scratch_directory); });
+    if (folds_names) table_.record_name_folding(get_store_directory(), *folds_names);
+    co_return {};
+  }
+
  private:
   Task<Result<bool>> is_writable_directory(std::string path) {
     CO_ASSIGN_OR_RETURN(const std::optional<ArchiveAttributes> entry,
@@ -94,6 +110,7 @@ class PrecopyDirectory final : public StoreDirectory {
 
   PrecopyTable& table_;
   PrecopyLocation location_;
+  bool has_probed_ = false;
 };
 
 class Precopier final : public Copier {

@@ -10,6 +10,8 @@
 #include "staging/archive_directories.h"
 #include "staging/archive_mount.h"
 #include "staging/case_collisions.h"
+#include "staging/checkpoint_names.h"
+#include "staging/equivalent_names.h"
 #include "staging/hidden_names.h"
 #include "staging/paths.h"
 #include "staging/precopy_cleanup.h"
@@ -56,15 +58,38 @@ bool is_later_file(const PrecopyRecord& record, const ArchiveAttributes& existin
          (record.replaced_file && record.replaced_file != get_identity(existing));
 }
 
+using IndexGroups = std::vector<std::vector<size_t>>;
+
+/// Returns two stages of groups of the indexes below `count`. Paths that the archive may take for
+/// one are in one group or in different stages, so they are not published concurrently.
+std::array<IndexGroups, 2> group_similar_paths(size_t count,
+                                               absl::FunctionRef<std::string(size_t)> get_path) {
+  SimilarPathHasher hasher;
+  for (size_t index = 0; index < count; ++index) hasher.add_path(get_path(index));
+  std::map<std::pair<size_t, uint64_t>, std::vector<size_t>> groups;
+  for (size_t index = 0; index < count; ++index) {
+    const std::string path = get_path(index);
+    const bool is_plain = std::ranges::all_of(split_path(path), is_plain_name);
+    groups[{is_plain ? 0 : 1, is_plain ? hash_folded_name(path) : hasher.hash_path(path)}]
+        .push_back(index);
+  }
+  std::array<IndexGroups, 2> stages;
+  for (auto& [key, indexes] : groups) stages[key.first].push_back(std::move(indexes));
+  for (IndexGroups& stage : stages) std::ranges::sort(stage);
+  return stages;
+}
+
 class PrecopyRecovery {
  public:
   PrecopyRecovery(Archive& archive, const std::string& directory, const RecoveryOptions& options,
-                  const std::string& resolved_directory, ClaimedPaths& claimed_paths)
+                  const std::string& resolved_directory, ClaimedPaths& claimed_paths,
+                  PublishedPaths& published_paths)
       : archive_(archive),
         directory_(directory),
         options_(options),
         resolved_directory_(resolved_directory),
-        claimed_paths_(claimed_paths) {}
+        claimed_paths_(claimed_paths),
+        published_paths_(published_paths) {}
 
   /// Fails if the rename of a directory has. It may still have taken effect, which hides the
   /// precopies below it from this recovery.
@@ -87,6 +112,7 @@ class PrecopyRecovery {
           std::ranges::max(passes, {}, &PassRecord::completed_pass).completed_pass;
     }
     RETURN_IF_ERROR(publish_directories());
+    RETURN_IF_ERROR(register_directories());
     const std::vector<Candidate> candidates = sort_candidates();
     for (const auto& [location, record] : candidates) {
       if (options_.needs_whole_directories && record->pass <= last_completed_pass_)
@@ -103,27 +129,21 @@ class PrecopyRecovery {
     const auto get_path = [&](size_t index) {
       return join_path(groups[index][0].location->final_path, groups[index][0].record->name);
     };
-    // Paths that differ only in case are published one after another.
-    std::map<uint64_t, std::vector<size_t>> indexes_by_path;
-    for (size_t index = 0; index < groups.size(); ++index)
-      indexes_by_path[hash_folded_name(get_path(index))].push_back(index);
-    std::vector<std::vector<size_t>> similar_groups;
-    similar_groups.reserve(indexes_by_path.size());
-    for (auto& [hash, indexes] : indexes_by_path) similar_groups.push_back(std::move(indexes));
-    std::ranges::sort(similar_groups);
-    const auto publish_groups = [&](Archive&, size_t similar_index) {
-      bool has_published = false;
-      for (const size_t index : similar_groups[similar_index]) {
-        const std::string path = get_path(index);
-        std::optional<FileRecord> record = publish_newest(groups[index], path, has_published);
-        if (!record) continue;
-        has_published |= !record->path.empty() && !record->error;
-        if (record->error_code != EBADMSG) claims[index] = hash_path(path);
-        results[index] = *std::move(record);
-      }
-      return Status();
-    };
-    RETURN_IF_ERROR(run_archive_step(archive_, {similar_groups.size(), publish_groups}, options_));
+    for (const IndexGroups& stage : group_similar_paths(groups.size(), get_path)) {
+      const auto publish_groups = [&](Archive&, size_t similar_index) {
+        for (const size_t index : stage[similar_index]) {
+          const std::string path = get_path(index);
+          const bool has_similar_path = stage[similar_index].size() > 1 ||
+                                        !std::ranges::all_of(split_path(path), is_plain_name);
+          std::optional<FileRecord> record = publish_newest(groups[index], path, has_similar_path);
+          if (!record) continue;
+          if (record->error_code != EBADMSG) claims[index] = hash_path(path);
+          results[index] = *std::move(record);
+        }
+        return Status();
+      };
+      RETURN_IF_ERROR(run_archive_step(archive_, {stage.size(), publish_groups}, options_));
+    }
     claimed_paths_.insert(claims.begin(), claims.end());
     std::erase_if(results, [](const FileRecord& record) { return record.path.empty(); });
     ASSIGN_OR_RETURN(const std::vector<FileRecord> open_files, list_open_files(candidates));
@@ -154,8 +174,24 @@ class PrecopyRecovery {
   }
 
  private:
-  uint64_t hash_path(const std::string& path) const {
-    return hash_name(join_path(resolved_directory_, strip_directory(path, archive_directory_)));
+  std::string get_resolved_path(const std::string& path) const {
+    return join_path(resolved_directory_, strip_directory(path, archive_directory_));
+  }
+
+  uint64_t hash_path(const std::string& path) const { return hash_name(get_resolved_path(path)); }
+
+  /// Records the final directories, and the checkpoints among them, for `check_collision`.
+  Status register_directories() {
+    for (const auto& [journal_path, location] : locations_) {
+      const std::string& path = location.final_path;
+      if (location.current_path.empty() || !is_path_within(path, archive_directory_)) continue;
+      published_paths_.add_path(get_resolved_path(path), {EntryType::kDirectory});
+      if (location.is_new || !location.status || first_committed_pass_ == UINT64_MAX) continue;
+      const auto control = find_entry(archive_, join_path(path, kCheckpointControlName));
+      if (control.get_code() == EACCES || (control && !*control)) continue;
+      ASSIGN_OR_RETURN(checkpoints_[path], CheckpointNames::load_names(archive_, path, directory_));
+    }
+    return {};
   }
 
   Status for_each_location(const std::function<Status(const Location&)>& function) {
@@ -287,7 +323,10 @@ class PrecopyRecovery {
     if ((is_incomplete || has_successor) && !has_precopies_below(journal_path)) return {};
     if (is_replaced || is_incomplete || has_successor) {
       const std::string path = location.final_path;
-      const std::string suffix = has_successor ? fmt::format(".{:x}", record.pass) : "";
+      std::string suffix = has_successor ? fmt::format(".{:x}", record.pass) : "";
+      // The job may have created several directories with this path.
+      if (!kept_directories_.insert(get_superseded_path(path) + suffix).second)
+        suffix = fmt::format(".{:x}", hash_name(journal_path));
       location.final_path = get_superseded_path(path) + suffix;
       if (hidden && !(has_successor && archive_.remove_directory(hidden_path))) {
         const char* cause = is_replaced     ? "a file has replaced the directory"
@@ -420,10 +459,16 @@ class PrecopyRecovery {
     return join_path(superseded_directory_, strip_directory(path, archive_directory_));
   }
 
+  /// Returns what the file for `path` has appended to its superseded path.
+  std::string get_file_suffix(const std::string& path) const {
+    return kept_directories_.contains(get_superseded_path(path)) ? ".file" : "";
+  }
+
   /// Keeps `hidden_path`, which does not become `path` because of `cause`.
   Status set_aside(const std::string& hidden_path, const std::string& path, std::string_view cause,
-                   const std::string& suffix = "") const {
-    const std::string kept_path = get_superseded_path(path) + suffix;
+                   const std::optional<std::string>& suffix = std::nullopt) const {
+    const std::string kept_path =
+        get_superseded_path(path) + suffix.value_or(get_file_suffix(path));
     RETURN_IF_ERROR(create_root_directory(archive_, superseded_directory_, S_IRWXU));
     RETURN_IF_ERROR(create_ancestors(archive_, kept_path));
     RETURN_IF_ERROR(archive_.rename_file(hidden_path, kept_path));
@@ -445,16 +490,28 @@ class PrecopyRecovery {
         hash_path(join_path(candidate.location->final_path, record.name)));
   }
 
-  /// Sets the precopy aside and fails if the directory of `path` ignores case.
-  Status check_case_collision(const PrecopyRecord& record, const std::string& precopy_path,
-                              const std::string& path) const {
-    ASSIGN_OR_RETURN(const bool ignores_case,
-                     probe_case_folding(archive_, get_parent_path(path),
-                                        make_hidden_name(directory_, hash_name(path))));
-    if (!ignores_case) return {};
-    RETURN_IF_ERROR(set_aside(precopy_path, path, "the archive ignores case",
-                              fmt::format(".{:016x}", record.id)));
-    return Error{EEXIST, std::string(kNameConflictMessage)};
+  /// Fails if `path`, which has `existing`, belongs to the job's checkpoint or is another spelling
+  /// of a published path. The precopy stays, so that each repetition fails too.
+  Status check_collision(const std::string& precopy_path, const std::string& path,
+                         const ArchiveAttributes& existing) const {
+    const std::string scratch_directory =
+        join_path(get_parent_path(path), make_hidden_name(directory_, hash_name(path)));
+    const auto make_collision_error = [&](const std::string& other) {
+      return make_error(
+          EEXIST, "{} has the same path in the archive; move the precopy {:?} to another name",
+          other, precopy_path);
+    };
+    for (const auto& [directory, names] : checkpoints_) {
+      if (path == directory || !is_path_within(path, directory)) continue;
+      const Status status = names.check_name(archive_, scratch_directory,
+                                             split_path(strip_directory(path, directory)).front());
+      if (status.get_code() == EEXIST) return make_collision_error("an entry of the checkpoint");
+      RETURN_IF_ERROR(status);
+    }
+    ASSIGN_OR_RETURN(const auto other_path,
+                     published_paths_.find_other_spelling(archive_, scratch_directory,
+                                                          get_resolved_path(path), existing));
+    return other_path ? make_collision_error(fmt::format("{:?}", *other_path)) : Status();
   }
 
   Result<Outcome> publish_candidate(const Candidate& candidate, const std::string& path,
@@ -469,7 +526,7 @@ class PrecopyRecovery {
     }
     std::optional<ArchiveAttributes> existing;
     // A lookup that fails is repeated without the cache, for each ancestor.
-    if (!candidate.location->is_new) {
+    if (!candidate.location->is_new || has_similar_path) {
       ASSIGN_OR_RETURN(existing, find_entry(archive_, path));
     }
     // Two attempts may append equal bytes.
@@ -480,7 +537,10 @@ class PrecopyRecovery {
         (!precopy_path.empty() ||
          existing->preserved.mtime_ns == record.attributes.preserved.mtime_ns)) {
       ASSIGN_OR_RETURN(const bool is_equal, has_contents(path, *existing, record));
-      if (is_equal) return Outcome::kPublished;
+      if (is_equal) {
+        published_paths_.add_path(get_resolved_path(path), *existing);
+        return Outcome::kPublished;
+      }
     }
     if (precopy_path.empty()) return Outcome::kMissing;
     if (record.is_unconfirmed && !is_bug_planted("recovery_publishes_partial_files")) {
@@ -498,7 +558,7 @@ class PrecopyRecovery {
           set_aside(precopy_path, path, "the job may not have saved the files that preceded it"));
       return Outcome::kMissing;
     }
-    if (has_similar_path) RETURN_IF_ERROR(check_case_collision(record, precopy_path, path));
+    if (existing) RETURN_IF_ERROR(check_collision(precopy_path, path, *existing));
     if (claimed_paths_.contains(hash_path(path)) ||
         (existing && is_superseded(record, *existing))) {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "a later file has its name"));
@@ -517,11 +577,13 @@ class PrecopyRecovery {
               record.keeps_replaced_file ? kAppendedResultWarning : kLaterFileWarning));
     }
     RETURN_IF_ERROR(archive_.rename_file(precopy_path, path));
+    ASSIGN_OR_RETURN(const ArchiveAttributes published, archive_.get_attributes(path));
+    published_paths_.add_path(get_resolved_path(path), published);
     return Outcome::kPublished;
   }
 
   /// Returns nothing if the file had been deleted, and a record with an empty path if it is
-  /// superseded. With `has_similar_path`, one that differs only in case has just been published.
+  /// superseded. With `has_similar_path`, another spelling of `path` may have been published.
   std::optional<FileRecord> publish_newest(std::span<const Candidate> candidates,
                                            const std::string& path, bool has_similar_path) const {
     if (directory_paths_.contains(path) && first_committed_pass_ == UINT64_MAX) return std::nullopt;
@@ -553,7 +615,7 @@ class PrecopyRecovery {
     for (const auto& [location, record] : candidates) {
       if (!record->is_open && !record->is_unconfirmed) continue;
       const std::string path = join_path(location->final_path, record->name);
-      const std::string kept_path = get_superseded_path(path);
+      const std::string kept_path = get_superseded_path(path) + get_file_suffix(path);
       ASSIGN_OR_RETURN(const auto kept, find_entry(archive_, kept_path));
       if (!kept) continue;
       ASSIGN_OR_RETURN(const bool is_equal, has_contents(kept_path, *kept, *record));
@@ -573,6 +635,8 @@ class PrecopyRecovery {
   const RecoveryOptions& options_;
   const std::string& resolved_directory_;
   ClaimedPaths& claimed_paths_;
+  PublishedPaths& published_paths_;
+  std::map<std::string, CheckpointNames> checkpoints_;  ///< By final path.
   Status rename_status_;
   std::string archive_directory_;
   std::string superseded_directory_;
@@ -584,8 +648,9 @@ class PrecopyRecovery {
   ClaimedPaths completed_paths_;               ///< The files that a pass up to that one has saved.
   std::set<std::string> completed_locations_;  ///< Those that a pass up to that one has found.
   std::map<std::string, uint64_t> completed_directories_;  ///< The newest inode of each final path.
-  std::set<std::string> used_locations_;   ///< Those of `records_`, once they are needed.
-  std::set<std::string> directory_paths_;  ///< Final ones. A file with such a path was deleted.
+  std::set<std::string> used_locations_;    ///< Those of `records_`, once they are needed.
+  std::set<std::string> kept_directories_;  ///< The paths of those that are set aside.
+  std::set<std::string> directory_paths_;   ///< Final ones. A file with such a path was deleted.
   std::optional<ArchiveAttributes> publishing_;  ///< Set if the final stage-out had begun.
   std::map<std::string, Location> locations_;    ///< By the journals' path.
 };
@@ -601,9 +666,10 @@ std::optional<std::string> find_unpublished_path(std::string_view path) {
 
 Status recover_precopies(Archive& archive, const std::string& precopy_directory,
                          const RecoveryOptions& options, const std::string& resolved_directory,
-                         ClaimedPaths& claimed_paths,
+                         ClaimedPaths& claimed_paths, PublishedPaths& published_paths,
                          absl::FunctionRef<Status(const std::vector<FileRecord>&)> write_report) {
-  PrecopyRecovery recovery(archive, precopy_directory, options, resolved_directory, claimed_paths);
+  PrecopyRecovery recovery(archive, precopy_directory, options, resolved_directory, claimed_paths,
+                           published_paths);
   ASSIGN_OR_RETURN(const std::vector<FileRecord> records, recovery.publish_files());
   RETURN_IF_ERROR(write_report(records));
   const size_t failure_count = std::ranges::count_if(

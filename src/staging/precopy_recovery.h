@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "staging/published_paths.h"
 #include "staging/recovery_options.h"
 #include "staging/report_format.h"
 
@@ -19,11 +20,11 @@ using ClaimedPaths = absl::flat_hash_set<uint64_t>;
 /// and nothing has failed, it removes all hidden files outside `precopy_directory`; otherwise it
 /// can be repeated. It blocks. The first records are those of open files that it has set aside.
 ///
-/// It sets the precopies for `claimed_paths` aside, and adds its own paths. In those,
-/// `resolved_directory` stands for the job's ARCHIVE_DIR.
+/// It sets the precopies for `claimed_paths` aside, and adds its own paths to those and to
+/// `published_paths`. In both, `resolved_directory` stands for the job's ARCHIVE_DIR.
 Status recover_precopies(Archive& archive, const std::string& precopy_directory,
                          const RecoveryOptions& options, const std::string& resolved_directory,
-                         ClaimedPaths& claimed_paths,
+                         ClaimedPaths& claimed_paths, PublishedPaths& published_paths,
                          absl::FunctionRef<Status(const std::vector<FileRecord>&)> write_report);
 
 }  // namespace mayfly::staging

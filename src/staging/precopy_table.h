@@ -108,6 +108,16 @@ class PrecopyTable {
     return found != directories_.end() && found->second.location == location;
   }
 
+  /// These keep the result of `probe_name_folding` in the location of `directory`.
+  std::optional<bool> find_name_folding(FileId directory) const {
+    const auto found = directories_.find(directory);
+    return found != directories_.end() ? found->second.folds_names : std::nullopt;
+  }
+  void record_name_folding(FileId directory, bool folds_names) {
+    const auto found = directories_.find(directory);
+    if (found != directories_.end()) found->second.folds_names = folds_names;
+  }
+
   /// Keeps the sweeps from removing `location`, which a directory is about to use again.
   Task<> keep_location(std::string location);
 
@@ -124,6 +134,7 @@ class PrecopyTable {
     std::string name;
     uint32_t sweep_count = 0;
     LeaseId lease;  ///< As in `Entry`.
+    std::optional<bool> folds_names;
   };
   struct LocationEntry {
     uint64_t directory_hash = 0;  ///< Of `BatchWork::directory_path`.

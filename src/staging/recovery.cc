@@ -129,8 +129,9 @@ class Recovery {
   /// A failure of one does not keep the others from being published.
   Status recover_stage_outs() {
     // The newest job claims a contested name.
-    std::ranges::sort(stage_outs_, std::greater(),
-                      [](const AbandonedStageOut& item) { return item.job.start_time_ns; });
+    std::ranges::sort(stage_outs_, std::greater(), [](const AbandonedStageOut& item) {
+      return std::pair(item.job.start_time_ns, get_last_component(item.directory));
+    });
     std::vector<std::string> directories(stage_outs_.size());
     std::ranges::transform(stage_outs_, directories.begin(),
                            &AbandonedStageOut::get_archive_directory);
@@ -236,6 +237,7 @@ class Recovery {
     }
     return recover_precopies(
         archive_, stage_out.directory, options_, resolved_directory, claimed_paths_,
+        published_paths_,
         [&](const std::vector<FileRecord>& records) { return write_report(stage_out, records); });
   }
 
@@ -324,6 +326,7 @@ class Recovery {
   bool ignores_locks_ = options_.ignores_locks;
   std::vector<AbandonedStageOut> stage_outs_;
   ClaimedPaths claimed_paths_;
+  PublishedPaths published_paths_;
   std::vector<ControlLink> links_;  ///< Of the checkpoint.
   Status checkpoint_status_;        ///< The results of a damaged checkpoint are still published.
   std::map<std::string, ReportWriter> reports_;  ///< By path.

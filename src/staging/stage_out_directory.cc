@@ -6,7 +6,9 @@
 
 #include "base/planted_bug.h"
 #include "staging/archive_directories.h"
+#include "staging/archive_files.h"
 #include "staging/case_collisions.h"
+#include "staging/checkpoint_names.h"
 #include "staging/hidden_names.h"
 #include "staging/precopy_cleanup.h"
 #include "staging/store_directory.h"
@@ -43,6 +45,10 @@ class StageOutDirectory final : public StoreDirectory {
   Task<Status> create_destination() override {
     if (!control_directory_.empty()) CO_RETURN_IF_ERROR(co_await publish_hidden_directory());
     CO_RETURN_IF_ERROR(co_await (is_root_ ? create_root() : create_subdirectory()));
+    if (!control_directory_.empty()) {
+      case_collisions_.set_name_folding(
+          precopies_.get_table(attempt_.get_job()).find_name_folding(get_store_directory()));
+    }
     co_return co_await attempt_.call_archive(
         [this](Archive& archive) { return scan_temporary_files(archive); });
   }
@@ -62,7 +68,13 @@ class StageOutDirectory final : public StoreDirectory {
   }
 
   Task<Status> claim_name(const std::string& name) override {
-    return case_collisions_.claim_name(get_store_directory(), name);
+    if (!checkpoint_names_.is_empty()) {
+      CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
+        return checkpoint_names_.check_name(archive, case_collisions_.get_scratch_directory(),
+                                            name);
+      }));
+    }
+    co_return co_await case_collisions_.claim_name(get_store_directory(), name);
   }
 
   Task<Result<uint64_t>> finish_precopies(bool is_complete) override {
@@ -157,6 +169,11 @@ class StageOutDirectory final : public StoreDirectory {
     return visit_entries(archive, archive_path_, [&](const ListedEntry& entry) -> Status {
       has_hidden_entries_ |= !control_directory_.empty() && entry.name.starts_with(hidden_prefix);
       case_collisions_.add_archived_name(entry.name);
+      if (entry.name == kCheckpointControlName &&
+          attempt_.get_job().transfer.has_committed_precopies) {
+        ASSIGN_OR_RETURN(checkpoint_names_,
+                         CheckpointNames::load_names(archive, archive_path_, control_directory_));
+      }
       const std::optional<TemporaryName> name = parse_temporary_name(entry.name);
       if (!name) return {};
       if (name->job == attempt_.get_job().id ||
@@ -170,10 +187,11 @@ class StageOutDirectory final : public StoreDirectory {
 
   Status unlink_temporary_file(Archive& archive, const TemporaryName& name) const {
     if (is_bug_planted("staging_keeps_temporary_files")) return {};
-    Status status = archive.unlink_file(join_path(archive_path_, name.to_string()));
+    // It may be a scratch directory.
+    Status status = remove_tree(archive, join_path(archive_path_, name.to_string()), {});
     // A sticky directory protects the temporary files of other users.
     if (status.get_code() == EPERM && name.job != attempt_.get_job().id) return {};
-    return status.get_code() == ENOENT ? Status() : status;
+    return status;
   }
 
   Task<> unlink_foreign_temporary_files(std::string_view final_name) {
@@ -198,6 +216,7 @@ class StageOutDirectory final : public StoreDirectory {
   const bool is_root_;
   const std::string archive_path_;
   CaseCollisions case_collisions_;
+  CheckpointNames checkpoint_names_;
   bool has_hidden_entries_ = false;
   std::optional<uint32_t> original_mode_;  ///< Set while the directory is made writable.
   std::multimap<uint64_t, TemporaryName> foreign_temporaries_;  ///< By name hash.

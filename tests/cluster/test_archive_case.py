@@ -1,5 +1,7 @@
 """Stage-out to an archive that ignores case, as an SMB share does."""
 
+import os
+import re
 import subprocess
 
 import pytest
@@ -8,7 +10,8 @@ from support.precopies import kill_job, read_contents, wait_until_saved, write_c
 from support.staging import read_failures
 from support.system import wait_until
 
-# Converts everything after "/folding/" in a path to lower case, and composes one accented letter.
+# Converts everything after "/folding/" in a path to lower case, composes one accented letter, and
+# replaces the sharp s with "ss".
 FOLDING_LIBRARY_SOURCE = r"""
 #define _GNU_SOURCE
 #include <ctype.h>
@@ -21,6 +24,7 @@ static const char *fold_path(const char *path, char *buffer) {
       memmove(next + 2, next + 3, strlen(next + 2));
       memcpy(next, "\xc3\xa9", 2);
     }
+    if (strncmp(next, "\xc3\x9f", 2) == 0) memcpy(next, "ss", 2);
     *next = tolower(*next);
   }
   return buffer;
@@ -31,6 +35,7 @@ typedef const char *Path;
 long open(Path path, int flags, int mode) { return NEXT(open)(FOLD(path), flags, mode); }
 long opendir(Path path) { return NEXT(opendir)(FOLD(path)); }
 long mkdir(Path path, int mode) { return NEXT(mkdir)(FOLD(path), mode); }
+long rmdir(Path path) { return NEXT(rmdir)(FOLD(path)); }
 long unlink(Path path) { return NEXT(unlink)(FOLD(path)); }
 long rename(Path path, Path new_path) { return NEXT(rename)(FOLD(path), FOLD(new_path)); }
 long statx(int directory, Path path, int flags, int mask, void *status) {
@@ -91,28 +96,64 @@ def test_other_collisions_fail_the_job(store, tmp_path, archive, kind, ignores_c
     assert {b"1", b"2"} <= set(read_contents(archive).values())
 
 
-def test_recovery_keeps_all_files_whose_names_differ_only_in_case(store, archive):
-    archive.mkdir()
-    job = store.spawn_cli("run", *store.get_options(2), "--stage-out", "/out", archive / "out",
+def kill_after_precopies(store, archive, results, *options):
+    (archive / "out").mkdir(parents=True)
+    job = store.spawn_cli("run", *store.get_options(2), *options,
                           "--", "sh", "-c", "echo; while kill -0 $PPID; do sleep 0.2; done")
     job.stdout.readline()
-    results = {"Dark": b"1", "dark": b"2", "DARK": b"3"}
-    write_contents(store.get_mounts()[0] / "out", results)
+    write_contents(store.get_mounts()[0], results)
     wait_until_saved(archive, results)
     kill_job(store, job)
-    store.run_cli("recover", archive / "out", expected_code=1)
+
+
+def test_recovery_keeps_all_files_whose_names_differ_only_in_case(store, archive):
+    results = {"a/Dark": b"1", "a/dark": b"2", "a/DARK": b"3", "b/darK": b"4", "a/\u00e9": b"5",
+               "b/e\u0301": b"6", "a/ss": b"7", "a/\u00df": b"8", "a/Scan/x": b"9", "a/scan": b"0"}
+    kill_after_precopies(store, archive, results, "--stage-out", "/a", archive / "out",
+                         "--stage-out", "/b", archive / "out")
+    for options in [[], ["--replace"]]:
+        result = store.run_cli("recover", archive / "out", *options, expected_code=1)
+    precopies = re.findall(r"move the precopy \W*(/\S*\.precopy)", result.stderr)
+    assert len(precopies) == 6
+    for index, path in enumerate(precopies):
+        os.rename(path, archive / f"moved{index}")
     store.run_cli("recover", archive / "out")
     assert set(results.values()) <= set(read_contents(archive).values())
 
 
-def test_names_with_one_normal_form_fail_the_job(request, store, tmp_path, archive):
-    write_contents(tmp_path / "input", {"\u00e9": b"1", "e\u0301": b"2"})
-    result = store.run_job(2, "--stage-in", tmp_path / "input", "/out", "--stage-out", "/out",
-                           archive, "--", "true", expected_code=None)
-    assert result.returncode in (0, 123)
-    request.applymarker(pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="names are compared only by case"))
-    assert result.returncode == 123
+@pytest.mark.parametrize("folds_names", [False, True])
+@pytest.mark.parametrize("second_directory", ["a", "b"])
+def test_names_with_one_normal_form_fail_the_job(store, tmp_path, archive, second_directory,
+                                                 folds_names):
+    archive = archive if folds_names else tmp_path / "archive"
+    results = {"a/\u00e9": b"1", f"{second_directory}/e\u0301": b"2", "a/ss/x": b"3",
+               f"{second_directory}/\u00df/x": b"4", "a/\u00e4": b"5", "b/\u00f6": b"6",
+               "a/E\u0301": b"7"}
+    write_contents(tmp_path / "input", results)
+    store.run_job(2, "--stage-in", tmp_path / "input", "/out", "--stage-out", "/out/a", archive,
+                  "--stage-out", "/out/b", archive, "--report", tmp_path / "report",
+                  "--", "true", expected_code=123 if folds_names else 0)
+    assert not {"\u00e4", "\u00f6"} & set(read_failures(tmp_path / "report"))
+    saved = {data for path, data in read_contents(archive).items() if ".precopy" not in path}
+    assert saved == set(results.values())
+
+
+def test_checkpoint_files_with_one_normal_form_fail_the_job(store, archive):
+    archive.mkdir()
+    script = 'cd "$MAYFLY_ROOT"; mkdir a; printf 1 > a/\u00e9; printf 2 > a/e\u0301'
+    store.run_job(2, "--checkpoint", "/a", archive, "--", "sh", "-c", script, expected_code=123)
+    assert {b"1", b"2"} <= set(read_contents(archive).values())
+
+
+@pytest.mark.parametrize("path", ["state/weights", "State/Weights", "state/other"])
+def test_result_does_not_replace_a_checkpoint_file(store, archive, path):
+    archive.mkdir()
+    script = """cd "$MAYFLY_ROOT"; mkdir -p state "out/${0%/*}"
+                printf 1 > state/weights; printf 2 > "out/$0" """
+    store.run_job(2, "--checkpoint", "/state", archive / "state", "--stage-out", "/out", archive,
+                  "--", "sh", "-c", script, path, expected_code=0 if "other" in path else 123)
+    contents = read_contents(archive)
+    assert contents["state/weights"] == b"1" and b"2" in contents.values()
 
 
 def test_rename_to_another_case_keeps_a_checkpoint_file(store, archive):
@@ -127,7 +168,7 @@ def test_rename_to_another_case_keeps_a_checkpoint_file(store, archive):
     assert read_contents(archive).get("run/weights") == b"data"
 
 
-def test_second_restart_reports_a_result_that_was_set_aside(request, store, tmp_path, archive):
+def test_second_restart_reports_a_result_that_was_set_aside(store, tmp_path, archive):
     archive.mkdir()
     options = ["--checkpoint", "/state", tmp_path / "state", "--checkpoint-marker", "done",
                "--stage-out", "/out", archive / "out", "--report", tmp_path / "report"]
@@ -137,9 +178,7 @@ def test_second_restart_reports_a_result_that_was_set_aside(request, store, tmp_
     job = store.spawn_cli("run", *store.get_options(2), *options, "--", "sh", "-c", script)
     wait_until((tmp_path / "state/done").exists, 120)
     kill_job(store, job)
-    store.run_job(2, *options, "--", "true", expected_code=122)
-    result = store.run_job(2, *options, "--", "sh", "-c", 'mkdir -p "$MAYFLY_ROOT/out"',
-                           expected_code=None)
-    request.applymarker(pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="only the first recovery sees the collision"))
-    assert result.returncode != 0 or "warning" in (tmp_path / "report").read_text()
+    for _ in range(2):
+        result = store.run_job(2, *options, "--", "true", expected_code=122)
+        assert "has the same path in the archive" in result.stderr
+    assert {b"1", b"2"} <= set(read_contents(archive).values())

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from support.precopies import kill_job, wait_until_saved
+from support.precopies import kill_job, read_contents, wait_until_saved
 from support.store import Store
 from support.unprivileged import copy_programs, get_unprivileged_prefix
 
@@ -181,3 +181,15 @@ def test_recovery_publishes_into_a_read_only_directory(user_store):
 
     assert (archive / "scan/new").read_text() == "new\n"
     assert stat.S_IMODE((archive / "scan").stat().st_mode) == 0o555
+
+
+@requires_root
+def test_unreadable_result_is_no_conflict_with_one_in_another_case(user_store):
+    archive = user_store.directory.parent / "archive"
+    script = """cd "$MAYFLY_ROOT"; mkdir -p a/X a/x b
+                printf 1 | tee a/X/file > a/Y; printf 2 | tee a/x/file > a/y; chmod 200 a/x a/y"""
+    user_store.run_job(2, "--stage-out", "/a", archive, "--stage-out", "/b", archive / "b",
+                       "--", "sh", "-c", script)
+    for name in "xy":
+        (archive / name).chmod(0o700)
+    assert read_contents(archive) == {"X/file": b"1", "Y": b"1", "x/file": b"2", "y": b"2"}

@@ -113,6 +113,23 @@ TEST_F(CommittedResultsTest, FailedJobLeavesNoPrecopyOfAResultThatWasMovedAfterT
   EXPECT_EQ(get_results_after_kill(), (Contents{{"slab", "slab"}}));
 }
 
+TEST_F(CommittedResultsTest, DirectoriesWithOneNameAreAllSetAside) {
+  for (const std::string step : {"1", "2"}) {
+    make_directory("/results/latest");
+    ASSERT_TRUE(write_file("/results/latest/data", step));
+    if (step == "1") commit_step(step);
+    get_simulation().run_for(5s);
+    get_archive().set_faults({.before_operation = [](const Operation& operation) {
+      return operation.name == "unlink" ? Status(Error{EIO}) : Status();
+    }});
+    ASSERT_TRUE(run_on_survivor(get_survivor().unlink_file(find_file("/results/latest"), "data")));
+    ASSERT_TRUE(run_on_survivor(get_survivor().remove_directory(find_file("/results"), "latest")));
+  }
+  ASSERT_TRUE(write_file("/results/latest", "file"));
+  get_simulation().run_for(5s);
+  EXPECT_EQ(get_results_after_kill()["latest"], "file");
+}
+
 TEST_F(CommittedResultsTest, CommittedResultThatADirectoryHasReplacedIsKept) {
   ASSERT_TRUE(write_file("/results/volume", "file"));
   commit_step("1");
