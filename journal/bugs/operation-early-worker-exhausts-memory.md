@@ -10,3 +10,5 @@ State: open
 - **Test:** `tests/cluster/test_out_of_memory.py::test_tasks_are_raised_from_their_start`; it failed without the
   fix, and is expected to fail with `--no-preload`.
 - **Cost:** Three system calls at the start of each preloaded process.
+- **Rejected:** A task prolog for every `srun` could raise the value. But Slurm starts no task whose prolog cannot run,
+  as in a container that a site's plugin enters, which is worse than a kill that nobody has observed.

@@ -12,6 +12,7 @@
 #include "cli/staging_commands.h"
 #include "cli/status_commands.h"
 #include "cli/store_status.h"
+#include "cli/task_prolog.h"
 #include "cli/text_output.h"
 #include "daemon/supervisor.h"
 #include "launcher/launch_monitor.h"
@@ -105,9 +106,13 @@ int main(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("mayfly"));
   std::signal(SIGCHLD, SIG_DFL);  // If it is inherited as ignored, exit statuses are discarded.
   if (argc > 0 && std::filesystem::path(argv[0]).filename() == "srun") {
+    enable_task_prolog({argv + 1, argv + argc});
     const Result<CommandLine> command = rewrite_srun_command({argv + 1, argv + argc});
     if (command) execute_program(*command);
     return report_error(command.get_error(), kExitFailure);
+  }
+  if (argc == 1) {
+    if (const std::optional<int> exit_code = run_task_prolog(argv[0])) return *exit_code;
   }
   if (argc > 1 && std::string_view(argv[1]) == kSlurmTaskSubcommand) {
     const Status status = run_slurm_task({argv + 2, argv + argc});

@@ -58,6 +58,10 @@ bool SpawnedProcess::reap_process(int wait_flags) {
 
 int SpawnedProcess::kill_and_wait() {
   send_signal_to_leader(SIGKILL);
+  return wait_for_exit();
+}
+
+int SpawnedProcess::wait_for_exit() {
   MAYFLY_CHECK(reap_process(0));
   return get_exit_code();
 }

@@ -46,6 +46,9 @@ class SpawnedProcess {
   /// Sends SIGKILL unless the process has exited, and returns its exit code.
   int kill_and_wait();
 
+  /// Returns the exit code.
+  int wait_for_exit();
+
   /// Returns whether the process has a group of its own that is not empty.
   bool has_group_members() const;
 

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from support.expected_failures import require_success
 from support.system import wait_until
 
 # The worker on node2 closes files until `stop` exists. Then COMMAND waits for `proceed`.
@@ -128,10 +129,11 @@ def test_returning_batch_host_does_not_cancel_the_steps_of_the_requeued_job(star
         exec mayfly run --interface eth0 --memory 128M --disk 0 --grace-period 2s \\
           --silence-timeout 10s --checkpoint /checkpoint checkpoint -- srun --overlap bash -c '
             echo attempt ${SLURM_RESTART_COUNT:-0}; until [ -e proceed ]; do sleep 0.1; done'""")
-    job.wait_for_output("attempt 0", count=4)
-    getattr(slurm, fault)("node0")
-    slurm.remove_node("node0")
-    job.wait_for_output("attempt 1", count=3)
+    with require_success():
+        job.wait_for_output("attempt 0", count=4)
+        getattr(slurm, fault)("node0")
+        slurm.remove_node("node0")
+        job.wait_for_output("attempt 1", count=3)
     slurm.resume_node("node0")
     slurm.heal_partitions()
     if fault == "isolate_node":
@@ -220,9 +222,10 @@ def test_execute_only_worker_outlasts_a_silence_longer_than_the_timeout(start_sl
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no daemon is left to end the job")
 def test_job_ends_if_the_batch_host_dies_after_the_teardown(start_slurm):
-    slurm = start_slurm(2)
-    job = slurm.submit_job("--nodes=2", "--no-kill", script="""
-        mayfly run --interface eth0 --memory 128M --disk 0 -- true; echo ended; sleep 600""")
-    job.wait_for_output("ended")
-    remove_batch_host(slurm)
+    with require_success():
+        slurm = start_slurm(2)
+        job = slurm.submit_job("--nodes=2", "--no-kill", script="""
+            mayfly run --interface eth0 --memory 128M --disk 0 -- true; echo ended; sleep 600""")
+        job.wait_for_output("ended")
+        remove_batch_host(slurm)
     wait_until(lambda: job.get_field("JobState") != "RUNNING", 20, poll_seconds=0.5)

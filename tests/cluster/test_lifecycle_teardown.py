@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from support.expected_failures import require_success
 from support.manual_daemons import wait_until_ready
 from support.store import wait_for_exit
 from support.system import find_mounts, find_processes, signal_processes, wait_until
@@ -239,7 +240,8 @@ def test_bring_up_waits_for_a_simultaneous_mount_at_its_directory(store, daemons
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="no process is left to remove the mounts and files")
 def test_nothing_is_left_after_sigkill_of_all_processes(start_store):
-    store = start_store(2)
+    with require_success():
+        store = start_store(2)
     pids = find_processes(store.directory)
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         signal_processes(pids, signal_number)

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from support.expected_failures import require_success
 from support.manual_daemons import wait_until_ready
 from support.store import wait_for_exit
 from support.system import find_processes, signal_processes, wait_until
@@ -226,12 +227,12 @@ def test_preloaded_worker_does_not_start_on_a_node_that_has_lost_its_mount(start
     assert "sh is not started on node2" in job.read_output()
 
 
-def submit_job_without_block(slurm, options=""):
+def submit_job_without_block(slurm, options="", command=WORKER_ON_NODE2):
     """A file in place of its state directory keeps node2 from both the store and the block."""
     slurm.run_as_user("touch", "/tmp/state", node_name="node2")
     job = slurm.submit_job("--nodes=3", script=f"""
         exec mayfly run --interface eth0 --memory 128M --disk 0 --min-nodes 2 {options} \\
-          --state-dir /tmp/state --mount /tmp/mount -- {WORKER_ON_NODE2}""")
+          --state-dir /tmp/state --mount /tmp/mount -- {command}""")
     job.wait_for_end()
     if "excluded rank 2" not in job.read_output():
         pytest.fail("bring-up did not exclude rank 2")
@@ -244,10 +245,26 @@ def test_preloaded_worker_does_not_start_on_a_node_without_a_block(start_slurm):
     assert job.get_field("ExitCode") == "125:0"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="no process of Mayfly precedes a worker without the preload library")
 def test_plain_worker_gets_an_error_on_a_node_without_a_block(start_slurm):
-    job = submit_job_without_block(start_slurm(3), "--no-preload")
+    slurm = start_slurm(3)
+    (slurm.shared_directory / "steps").write_text(f"""
+        for variables in ALL NONE MAYFLY_ROOT; do
+          srun --overlap --nodes 2 --ntasks 2 --nodelist $MAYFLY_HOSTS --export=$variables \\
+            /bin/sh -c 'echo started with prolog [$SLURM_TASK_PROLOG]'
+        done
+        {WORKER_ON_NODE2}""")
+    output = submit_job_without_block(slurm, "--no-preload", "sh steps").read_output()
+    assert output.count("started with prolog []") == 6
+    assert "the task is not started on node2" in output
+    assert "mkdir status 0" not in output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the user's prolog replaces the one that checks the mount")
+def test_plain_worker_with_own_prolog_gets_an_error_on_a_node_without_a_block(start_slurm):
+    command = WORKER_ON_NODE2.replace("srun", "srun --task-prolog=/bin/true")
+    with require_success():
+        job = submit_job_without_block(start_slurm(3), "--no-preload", command)
     assert "mkdir status 0" not in job.read_output()
 
 

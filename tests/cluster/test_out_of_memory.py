@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from support.expected_failures import require_success
 from support.guest import GUEST_TESTS_DIRECTORY, run_pytest_in_guest
 from support.system import wait_until
 
@@ -82,5 +83,6 @@ def test_kernel_kills_workers():
 def test_tasks_are_raised_from_their_start(start_slurm, option):
     job = start_slurm(2).submit_job("--nodes=2", script=f"""
         mayfly run {STORE_OPTIONS} {option} -- srun --overlap cat /proc/self/oom_score_adj""")
-    job.wait_for_end()
+    with require_success():
+        job.wait_for_end()
     assert job.read_output().startswith("1000\n1000\n")
