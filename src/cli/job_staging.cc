@@ -169,12 +169,17 @@ Status JobStaging::register_job() {
 
 Status JobStaging::stage_in() {
   std::vector<Transfer> transfers = select_transfers(arguments_.transfers, Direction::kStageIn);
+  RETURN_IF_ERROR(normalize_transfers(transfers));
   ASSIGN_OR_RETURN(const std::vector<Transfer> restores, prepare_restores_with_retries());
   follows_finished_job_ = !restores.empty() && !has_carried_lines(plan_.report_paths.report);
   for (Transfer& transfer : plan_.transfers) {
     if (restores.empty() || transfer.is_checkpoint) continue;
     transfer.replaced_directory =
         staging::get_replaced_directory(transfer.archive_directory, plan_.policy.job_label);
+    for (const Transfer& input : transfers) {
+      if (are_paths_nested(input.store_path, transfer.store_path))
+        transfer.inputs.push_back({input.archive_directory, input.store_path});
+    }
   }
   RETURN_IF_ERROR(prepare_carried_lines(plan_, !restores.empty()));
   transfers.insert(transfers.end(), restores.begin(), restores.end());

@@ -254,9 +254,10 @@ Status remove_carried_lines(const std::string& report_path) {
                : Status();
 }
 
-Status read_with_carried_lines(const std::string& report_path, const LineSource& lines,
-                               const LineHandler& on_line) {
-  const std::optional<std::string> path = find_carried_path(report_path);
+Status read_with_carried_lines(const std::string& report_path, const std::string& control_directory,
+                               const LineSource& lines, const LineHandler& on_line) {
+  std::optional<std::string> path = find_carried_path(report_path);
+  if (!path && !control_directory.empty()) path = get_result_list_path(control_directory);
   std::error_code error;
   if (!path || std::filesystem::file_size(*path, error) == 0 || error.value() == ENOENT) {
     return lines(on_line);

@@ -34,8 +34,9 @@ bool has_carried_lines(const std::string& report_path);
 
 Status remove_carried_lines(const std::string& report_path);
 
-/// Passes on `lines`, and then the carried lines for all other paths.
-Status read_with_carried_lines(const std::string& report_path, const LineSource& lines,
-                               const LineHandler& on_line);
+/// Passes on `lines`, and then the carried lines for all other paths. If `report_path` is empty or
+/// a stream, they are the result list of `control_directory`, unless that is empty too.
+Status read_with_carried_lines(const std::string& report_path, const std::string& control_directory,
+                               const LineSource& lines, const LineHandler& on_line);
 
 }  // namespace mayfly

@@ -477,16 +477,22 @@ class FinalStageOut {
     const std::string path =
         paths.report.empty() || is_list_a_stream ? paths.checksum_list : paths.report;
     const bool has_succeeded = plan_.unfinished_cause.empty() && sum_counts().failure_count == 0;
+    const auto checkpoint = std::ranges::find_if(plan_.transfers, &Transfer::is_checkpoint);
+    const std::string control_directory =
+        checkpoint == plan_.transfers.end() || path.empty() || wait_.is_archive_hung()
+            ? ""
+            : checkpoint->precopy_directory;
     const Status status = co_await call_file_system(
         path,
-        [paths, mount, has_succeeded, label = plan_.policy.job_label,
+        [paths, mount, has_succeeded, control_directory, label = plan_.policy.job_label,
          lines = get_report_lines()](std::atomic<uint64_t>& step_count) -> Status {
           if (mount) RETURN_IF_ERROR(MountChecker().check_mount(*mount));
           RETURN_IF_ERROR(write_report_unless_poorer(paths, label, [&](const LineHandler& on_line) {
-            return read_with_carried_lines(paths.report, lines, [&](const ReportLine& line) {
-              ++step_count;
-              on_line(line);
-            });
+            return read_with_carried_lines(paths.report, control_directory, lines,
+                                           [&](const ReportLine& line) {
+                                             ++step_count;
+                                             on_line(line);
+                                           });
           }));
           return has_succeeded ? remove_carried_lines(paths.report) : Status();
         });

@@ -18,10 +18,10 @@ struct DescribeArchiveMount {
   std::string path;
 };
 
-struct GetImportDirectories {
-  static constexpr std::string_view kName = "staging.GetImportDirectories";
+struct GetHeldPlan {
+  static constexpr std::string_view kName = "staging.GetHeldPlan";
   static constexpr Channel kChannel = Channel::kMetadata;
-  using Reply = std::vector<std::string>;
+  using Reply = StageOutPlan;
 };
 
 void add_mount(std::vector<ArchiveMount>& mounts, const ArchiveMount& mount) {
@@ -46,9 +46,8 @@ Task<Result<DescribeArchiveMount::Reply>> describe_mount(const StagingEnvironmen
   co_return mount ? std::optional(*mount) : std::nullopt;
 }
 
-Task<Result<GetImportDirectories::Reply>> get_import_directories(const PlanGuard& plan_guard) {
-  const std::optional<StageOutPlan>& plan = plan_guard.get_plan();
-  co_return plan ? plan->import_directories : GetImportDirectories::Reply();
+Task<Result<StageOutPlan>> get_held_plan(const PlanGuard& plan_guard) {
+  co_return plan_guard.get_plan().value_or(StageOutPlan());
 }
 
 }  // namespace
@@ -59,10 +58,8 @@ NodeQueries::NodeQueries(const StagingEnvironment& environment, const PlanGuard&
       [&environment](CallContext&, DescribeArchiveMount request) {
         return describe_mount(environment, std::move(request.path));
       });
-  environment.endpoint.handle_calls<GetImportDirectories>(
-      [&plan_guard](CallContext&, GetImportDirectories) {
-        return get_import_directories(plan_guard);
-      });
+  environment.endpoint.handle_calls<GetHeldPlan>(
+      [&plan_guard](CallContext&, GetHeldPlan) { return get_held_plan(plan_guard); });
 }
 
 Task<Result<SurveyArchiveMounts::Reply>> NodeQueries::survey_mounts(std::string path) const {
@@ -88,15 +85,15 @@ Task<Result<SurveyArchiveMounts::Reply>> NodeQueries::survey_mounts(std::string 
   co_return survey;
 }
 
-Task<Result<ListImportDirectories::Reply>> NodeQueries::list_import_directories() const {
+Task<Result<StageOutPlan>> NodeQueries::query_plan() const {
   const CallOptions options{.deadline = environment_.executor.get_time() + kImportRequestTimeout};
   for (const NodeId node : get_plan_holders(environment_)) {
-    CO_ASSIGN_OR_RETURN(const auto directories,
-                        co_await environment_.endpoint.call(node, GetImportDirectories{}, options));
+    CO_ASSIGN_OR_RETURN(const StageOutPlan plan,
+                        co_await environment_.endpoint.call(node, GetHeldPlan{}, options));
     // A holder may lack the latest plan.
-    if (!directories.empty()) co_return directories;
+    if (!plan.import_directories.empty() || !plan.transfers.empty()) co_return plan;
   }
-  co_return ListImportDirectories::Reply();
+  co_return StageOutPlan();
 }
 
 }  // namespace mayfly::staging

@@ -12,7 +12,7 @@ class NodeQueries {
   NodeQueries(const StagingEnvironment& environment, const PlanGuard& plan_guard);
 
   Task<Result<SurveyArchiveMounts::Reply>> survey_mounts(std::string path) const;
-  Task<Result<ListImportDirectories::Reply>> list_import_directories() const;
+  Task<Result<StageOutPlan>> query_plan() const;
 
  private:
   const StagingEnvironment& environment_;

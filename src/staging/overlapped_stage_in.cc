@@ -189,8 +189,10 @@ Status OverlappedStageIn::visit_failures(
   return {};
 }
 
-Result<bool> OverlappedStageIn::wait_until_replaceable(const std::string& archive_directory) {
-  ASSIGN_OR_RETURN(const auto inputs, call_daemon(staging::ListImportDirectories{}));
+Result<StageOutPlan> OverlappedStageIn::query_plan() { return call_daemon(staging::QueryPlan{}); }
+
+Result<bool> OverlappedStageIn::wait_until_replaceable(const std::string& archive_directory,
+                                                       const std::vector<std::string>& inputs) {
   const auto input =
       std::ranges::find_if(inputs, std::bind_front(are_directories_nested, archive_directory));
   if (input == inputs.end()) return true;

@@ -30,9 +30,12 @@ class OverlappedStageIn {
   /// Fails if there is one.
   Status report_failures(const std::string& report_path);
 
+  Result<StageOutPlan> query_plan();
+
   /// Returns true once a stage-out to the absolute `archive_directory` cannot replace a file that
-  /// an import of any client still needs. Returns false if such a file has failed or cannot arrive.
-  Result<bool> wait_until_replaceable(const std::string& archive_directory);
+  /// an import of `inputs` still needs. Returns false if such a file has failed or cannot arrive.
+  Result<bool> wait_until_replaceable(const std::string& archive_directory,
+                                      const std::vector<std::string>& inputs);
 
  private:
   template <typename Request>

@@ -10,6 +10,7 @@
 #include "staging/equivalent_names.h"
 #include "staging/held_files.h"
 #include "staging/hidden_names.h"
+#include "staging/replaced_results.h"
 #include "staging/store_directory.h"
 #include "staging/temporary_name.h"
 
@@ -163,7 +164,11 @@ class Precopier final : public Copier {
     }
     CO_RETURN_IF_ERROR(source);
     const std::string path = attempt_.get_archive_path(join_path(batch.directory_path, entry.name));
-    if (published_copies_.find_copy(*source, path, job_.transfer)) co_return skipped;
+    // A restart learns the results of a commit only from the journal.
+    if (!job_.transfer.has_committed_precopies &&
+        published_copies_.find_copy(*source, path, job_.transfer))
+      co_return skipped;
+    if (co_await is_outdated_input(*source, path)) co_return skipped;
     if (job_.mode == JobMode::kBacklog) co_return FileRecord{.size = source->size};
     const std::string& location = batch.precopy_location;
     const PrecopyTable::Entry* found = table_.mark_found(file, batch, entry.name);
@@ -185,16 +190,16 @@ class Precopier final : public Copier {
     std::vector<PrecopyRecord> records;
     records.reserve(updates_.size());
     for (const Update& update : updates_) {
-      records.push_back(
-          {location, update.entry.precopy.id, update.name, job_.pass.number, update.copy.attributes,
-           update.copy.checksum, update.copy.sha256, std::nullopt,
-           update.source.has_unclosed_writes,
-           update.source.interruption == WriteInterruption::kUnknown,
-           update.source.may_continue_file && !job_.transfer.replaced_directory.empty(),
-           update.source.interruption == WriteInterruption::kSuperseded});
+      records.push_back({location, update.entry.precopy.id, update.name, job_.pass.number,
+                         update.copy.attributes, update.copy.checksum, update.copy.sha256,
+                         std::nullopt, update.source.has_unclosed_writes,
+                         update.source.interruption == WriteInterruption::kUnknown,
+                         /*keeps_replaced_file=*/false,
+                         update.source.interruption == WriteInterruption::kSuperseded});
     }
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
       add_replaced_files(archive, batch, records);
+      mark_kept_results(archive, batch, records);
       return archive.sync_directory(location, {});
     }));
     CO_RETURN_IF_ERROR(co_await table_.add_records(attempt_, std::move(records)));
@@ -234,6 +239,26 @@ class Precopier final : public Copier {
 
   std::string get_path(const std::string& location, uint64_t id) const {
     return join_path(location, make_hidden_name(job_.transfer.precopy_directory, id));
+  }
+
+  /// The final stage-out reports such a file.
+  Task<bool> is_outdated_input(const Attributes& source, const std::string& path) {
+    if (job_.transfer.inputs.empty()) co_return false;
+    const Result<bool> must_keep = co_await attempt_.call_archive(
+        [&](Archive& archive) { return must_keep_result(archive, job_.transfer, path, source); });
+    co_return must_keep.get_code() == EEXIST;
+  }
+
+  /// `records` are those of `updates_`.
+  void mark_kept_results(Archive& archive, const BatchWork& batch,
+                         std::vector<PrecopyRecord>& records) const {
+    for (size_t index = 0; index < records.size(); ++index) {
+      const Update& update = updates_[index];
+      const std::string path =
+          attempt_.get_archive_path(join_path(batch.directory_path, update.name));
+      const Result<bool> must_keep = must_keep_result(archive, job_.transfer, path, update.source);
+      records[index].keeps_replaced_file = !must_keep || *must_keep;
+    }
   }
 
   /// After an error, a restart does not replace the file if its ctime changes.

@@ -4,14 +4,80 @@
 
 #include "staging/archive_directories.h"
 #include "staging/archive_files.h"
+#include "staging/path_aliases.h"
 #include "staging/paths.h"
-#include "staging/transfer.h"
 
 namespace mayfly::staging {
+namespace {
+
+/// An archive may round an mtime down to seconds.
+bool is_copy_of(const ArchiveAttributes& copy, uint64_t size, int64_t mtime_ns) {
+  const Duration mtime(mtime_ns);
+  const Duration copy_mtime(copy.preserved.mtime_ns);
+  return copy.size == size && copy_mtime <= mtime &&
+         copy_mtime >= std::chrono::floor<std::chrono::seconds>(mtime);
+}
+
+/// Returns the paths from which the file that `transfer` copies to `path` may have been staged in.
+std::vector<std::string> list_input_paths(const Transfer& transfer, const std::string& path) {
+  const std::string store_path =
+      join_path(transfer.store_path, strip_directory(path, transfer.archive_directory));
+  std::vector<std::string> paths;
+  for (const StagedInput& input : transfer.inputs) {
+    if (!is_path_within(store_path.substr(1), input.store_path.substr(1))) continue;
+    paths.push_back(
+        join_path(input.archive_directory, strip_directory(store_path, input.store_path)));
+  }
+  return paths;
+}
+
+}  // namespace
 
 std::string get_replaced_directory(std::string_view archive_directory, std::string_view job_label) {
   return fmt::format("{}/{}-replaced", join_path(archive_directory, kPartialDirectoryName),
                      job_label);
+}
+
+void inherit_result_protection(Transfer& transfer, const StageOutPlan& plan) {
+  for (const Transfer& planned : plan.transfers) {
+    if (planned.replaced_directory.empty() ||
+        !are_directories_nested(transfer.archive_directory, planned.archive_directory))
+      continue;
+    const auto suffix = find_relative_path(transfer.archive_directory, planned.archive_directory);
+    transfer.replaced_directory =
+        suffix ? join_path(planned.replaced_directory, *suffix)
+               : get_replaced_directory(transfer.archive_directory, plan.policy.job_label);
+    transfer.inputs = planned.inputs;
+  }
+}
+
+Result<bool> must_keep_result(Archive& archive, const Transfer& transfer, const std::string& path,
+                              const Attributes& source) {
+  if (transfer.replaced_directory.empty()) return false;
+  const std::vector<std::string> input_paths = list_input_paths(transfer, path);
+  bool must_keep = source.may_continue_file;
+  if (input_paths.empty()) return must_keep;
+  const Result<ArchiveAttributes> result = archive.get_attributes(path);
+  if (result.get_code() == ENOENT || result.get_code() == ENOTDIR) return must_keep;
+  RETURN_IF_ERROR(result);
+  if (result->type != EntryType::kRegular) return must_keep;
+  for (const std::string& input_path : input_paths) {
+    const Result<ArchiveAttributes> input = archive.get_attributes(input_path);
+    if (input ? is_copy_of(*result, input->size, input->preserved.mtime_ns)
+              : input.get_code() == ENOENT)
+      continue;
+    must_keep = true;
+    // An older file is replaced, because the user has changed the input since the earlier attempt.
+    // The mtimes decide only which of the two files has the name.
+    if (input && input->size == source.size && input->preserved.mtime_ns == source.mtime_ns &&
+        result->preserved.mtime_ns > source.mtime_ns) {
+      return make_error(EEXIST,
+                        "the resumed job has the unchanged input {:?}, but an earlier attempt has "
+                        "changed the file; that result stays",
+                        input_path);
+    }
+  }
+  return must_keep;
 }
 
 Result<std::string> keep_replaced_result(Archive& archive, const std::string& archive_directory,

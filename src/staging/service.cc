@@ -39,8 +39,8 @@ class Session final : public StagingSession {
     if (const auto* survey = std::get_if<SurveyArchiveMounts>(&*decoded)) {
       co_return encode(co_await queries_.survey_mounts(survey->path)).bytes;
     }
-    if (std::holds_alternative<ListImportDirectories>(*decoded)) {
-      co_return encode(co_await queries_.list_import_directories()).bytes;
+    if (std::holds_alternative<QueryPlan>(*decoded)) {
+      co_return encode(co_await queries_.query_plan()).bytes;
     }
     if (!job_) co_return encode(Status(Error{EINVAL, "the session has no job"})).bytes;
     if (std::holds_alternative<CancelJob>(*decoded)) {

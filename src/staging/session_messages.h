@@ -56,9 +56,9 @@ struct SurveyArchiveMounts {
   std::string path;
 };
 
-/// Returns `StageOutPlan::import_directories`, or none if the store has no plan.
-struct ListImportDirectories {
-  using Reply = std::vector<std::string>;
+/// Returns the plan of the store's job, or an empty one if it has none.
+struct QueryPlan {
+  using Reply = StageOutPlan;
 };
 
 /// The error of a `RenewPlan` after the daemons have begun to end the job themselves.
@@ -74,7 +74,7 @@ struct RenewPlan {
 };
 
 using SessionRequest = std::variant<OpenJob, PollJob, RenewPlan, ImportRequest, AdvanceDrain,
-                                    CancelJob, SurveyArchiveMounts, ListImportDirectories>;
+                                    CancelJob, SurveyArchiveMounts, QueryPlan>;
 
 template <typename Request>
 Result<typename Request::Reply> decode_session_reply(const Result<std::string>& bytes) {

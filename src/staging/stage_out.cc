@@ -123,7 +123,8 @@ class StageOutCopier final : public Copier {
     CO_RETURN_IF_ERROR(co_await writer_.confirm_no_successor());
     const Transfer& transfer = job_.transfer;
     const Status status = co_await attempt_.call_archive([&](Archive& archive) -> Status {
-      if (source.may_continue_file && !transfer.replaced_directory.empty()) {
+      ASSIGN_OR_RETURN(const bool must_keep, must_keep_result(archive, transfer, path, source));
+      if (must_keep) {
         ASSIGN_OR_RETURN(copy->warning,
                          keep_replaced_result(archive, transfer.archive_directory, path,
                                               transfer.replaced_directory, kAppendedResultWarning));

@@ -13,6 +13,12 @@ namespace mayfly {
 
 enum class Direction : uint8_t { kStageIn, kStageOut };
 
+/// The normalized paths of a stage-in.
+struct StagedInput {
+  std::string archive_directory;
+  std::string store_path;
+};
+
 /// A request to copy the contents of one directory into another, which is created if necessary.
 struct Transfer {
   Direction direction = Direction::kStageIn;
@@ -34,8 +40,9 @@ struct Transfer {
   PathFilter marker;  ///< Of a checkpoint. It excludes the files that end a generation.
   /// A stage-out publishes a file with `WriteInterruption::kTerminated`, with a warning.
   bool accepts_unconfirmed_closes = true;
-  /// Is set for the stage-outs of a resumed job. See staging/replaced_results.h.
+  /// These two are set for the stage-outs of a resumed job. See staging/replaced_results.h.
   std::string replaced_directory;
+  std::vector<StagedInput> inputs;
   /// The paths, relative to `archive_directory`, that the job's reports will replace. A stage-out
   /// fails the files that have them.
   std::vector<std::string> reserved_paths;

@@ -1,0 +1,22 @@
+# A resumed job replaced a result by the unchanged input
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** One directory of the store was staged in from `input` and out to `results`. The first attempt changed a
+  file and committed. The second imported the original again and published it over the result, with exit code 0 (3 of 3
+  runs).
+- **Cause:** Results are not restored, and only a file that the job had created without truncating counted as a
+  continuation.
+- **Fix:** `must_keep_result` compares the archive's file with the input. If they differ and the store has the unchanged
+  input, the file fails (exit code 123) and the result stays; the drain makes no precopy of it. If the job has changed
+  it again, or the input is newer than the result, the earlier result is kept in the replaced directory. Mtimes thus
+  choose which version has the name, but none is destroyed.
+- **Test:** `test_unchanged_input_does_not_replace_a_result` and
+  `test_input_that_two_attempts_change_keeps_both_versions` in `tests/cluster/test_resumed_results.py`; seen to fail
+  without the fix.
+- **Cost:** Such a job ends with 123. In resumed jobs whose stage-in and stage-out overlap in the store, up to six more
+  `stat` calls for each file.
+- **Rejected:** Reasoned, not built: importing the results over the input needs room for all of them, and hides a
+  corrected input. Skipping the file with exit code 0 hides that the job may have read the outdated input. Failing
+  whatever the mtimes would refuse a corrected configuration file.

@@ -1,0 +1,95 @@
+"""A resumed job's stage-ins and `mayfly stage-out` commands keep the earlier attempts' results."""
+
+import os
+
+import pytest
+
+from support.precopies import kill_job, read_contents, write_contents
+from support.staging import read_report
+from support.system import BIN_DIRECTORY, wait_until
+
+EXECUTABLE = BIN_DIRECTORY / "mayfly"
+
+
+@pytest.fixture
+def run_attempt(store, tmp_path):
+    """Returns a function that runs `script` and commits. `exit_code` None then kills the job."""
+    write_contents(tmp_path / "input", {"a": b"raw\n", "b": b"raw\n"})
+    for path in (tmp_path / "input").iterdir():
+        os.utime(path, (1000, 1000))
+    generation = 0
+
+    def run_job(script, exit_code, outputs=("--report", tmp_path / "report")):
+        nonlocal generation
+        generation += 1
+        ending = {None: "while kill -0 $PPID; do sleep 0.2; done", 1: "exit 1"}.get(exit_code, "")
+        options = ["--stage-in", tmp_path / "input", "/work", *outputs,
+                   "--stage-out", "/work", tmp_path / "results",
+                   "--checkpoint", "/state", tmp_path / "state", "--checkpoint-marker", "done",
+                   "--", "sh", "-ec", f"""cd $MAYFLY_ROOT/work; mkdir -p ../state; {script}
+                                          echo {generation} > ../state/done; {ending}"""]
+        if exit_code is not None:
+            store.run_job(2, *options, expected_code=exit_code)
+            return
+        job = store.spawn_cli("run", *store.get_options(2), *options)
+        wait_until(lambda: read_contents(tmp_path / "state").get("done") == b"%d\n" % generation)
+        kill_job(store, job)
+    return run_job
+
+
+def read_replaced_results(directory):
+    return {path.name: path.read_text()
+            for path in directory.glob("results/.mayfly-partial/*-replaced/**/*") if path.is_file()}
+
+
+@pytest.mark.parametrize("has_killed_attempt", [False, True])
+def test_unchanged_input_does_not_replace_a_result(run_attempt, tmp_path, has_killed_attempt):
+    run_attempt("echo new > a", None)
+    if has_killed_attempt:
+        run_attempt("cat a b", None)
+    run_attempt("echo new > b", 123)
+    assert [(tmp_path / "results" / name).read_text() for name in "ab"] == ["new\n"] * 2
+    lines = read_report(tmp_path / "report")
+    assert (lines["a"]["status"], lines["b"]["status"]) == ("failed", "ok")
+    assert read_replaced_results(tmp_path) == {}
+
+
+def test_input_that_two_attempts_change_keeps_both_versions(run_attempt, tmp_path):
+    run_attempt("echo first >> a", 1)
+    run_attempt("echo second >> a", 0)
+    assert (tmp_path / "results/a").read_text() == "raw\nsecond\n"
+    assert read_replaced_results(tmp_path) == {"a": "raw\nfirst\n"}
+
+
+def test_input_that_the_user_has_corrected_is_staged_out(run_attempt, tmp_path):
+    run_attempt("true", 1)
+    (tmp_path / "input/a").write_text("corrected\n")
+    run_attempt("true", 0)
+    assert (tmp_path / "results/a").read_text() == "corrected\n"
+
+
+@pytest.mark.parametrize("suffix", ["", "/sub"])
+def test_stage_out_command_keeps_an_appended_result(run_attempt, tmp_path, suffix):
+    run_attempt("mkdir sub; echo first >> sub/table", 1)
+    run_attempt(f"""mkdir sub; echo second >> sub/table
+                    {EXECUTABLE} stage-out /work{suffix} {tmp_path}/results{suffix}""", 0)
+    assert (tmp_path / "results/sub/table").read_text() == "second\n"
+    assert read_replaced_results(tmp_path) == {"table": "first\n"}
+
+
+def test_report_has_the_files_of_a_killed_attempts_stage_out_command(run_attempt, tmp_path):
+    """The drain may save some files before the command does, but hardly all ten."""
+    run_attempt(f"""for name in $(seq 0 9); do
+                      echo > $name; {EXECUTABLE} stage-out /work {tmp_path}/results >/dev/null 2>&1
+                    done""", None)
+    run_attempt("echo > second", 0)
+    assert sorted(read_report(tmp_path / "report")) == [*"0123456789ab", "second"]
+
+
+@pytest.mark.parametrize("exit_code", [1, None])
+def test_checksum_list_without_a_report_has_all_attempts(run_attempt, tmp_path, exit_code):
+    outputs = ["--checksum", "sha256", "--checksum-file", tmp_path / "list"]
+    run_attempt("echo > first", exit_code, outputs)
+    run_attempt("echo > second", 0, outputs)
+    names = [os.path.basename(line) for line in (tmp_path / "list").read_text().splitlines()]
+    assert sorted(names) == ["a", "b", "first", "second"]
