@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/option_values.h"
+#include "staging/path_aliases.h"
 #include "staging/path_selection.h"
 
 namespace mayfly {
@@ -180,6 +181,15 @@ void add_recover_options(CLI::App& app, Arguments& arguments) {
 }
 
 Status complete_staging_options(Arguments& arguments) {
+  const std::string log_directory = arguments.launch.settings.log_directory;
+  for (const Transfer& transfer : arguments.transfers) {
+    // The logs would be restored and committed, and would then count as changed.
+    if (transfer.is_checkpoint && !log_directory.empty() &&
+        find_relative_path(log_directory, transfer.archive_directory)) {
+      return make_error(EINVAL, "--log-dir {:?} must not be within the --checkpoint directory {:?}",
+                        log_directory, transfer.archive_directory);
+    }
+  }
   if (!arguments.computes_sha256) return {};
   for (Transfer& transfer : arguments.transfers) {
     transfer.computes_sha256 =

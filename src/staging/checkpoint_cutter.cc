@@ -250,7 +250,10 @@ Result<std::shared_ptr<Cut>> CheckpointCutter::choose_cut(const MarkerPolicy::Ro
     return std::make_shared<Cut>(*std::move(state), worker_context_, attempt_);
   };
   if (!has_declared_marker()) {
-    CutState state{includes_logs_ ? round.scan.select_extended_files(committed_) : Snapshot()};
+    CutState state{round.scan.select_extended_files(committed_)};
+    if (!includes_logs_)
+      std::erase_if(state.entries,
+                    [this](const auto& item) { return committed_.contains(item.first); });
     for (const CutTrigger& trigger : round.triggers) {
       if (trigger.kind != CutTrigger::Kind::kOverwrite) continue;
       std::erase_if(state.entries, [&](const auto& item) {

@@ -198,6 +198,11 @@ Task<Status> CheckpointDrain::commit_final_cut(const Attempt& attempt, Checkpoin
     co_await sleep_for(2 * kMinScanDelay);
     scan = co_await cutter_->cut_current_state();
   }
+  // The last state may only amend a cut once that is committed.
+  if (const auto cut = cutter_->find_ready_cut(); cut && !cutter_->get_obstacle().empty()) {
+    CO_RETURN_IF_ERROR(co_await commit_cut(writer, cut));
+    if (scan && !has_open_file()) co_return co_await commit_final_cut(attempt, writer);
+  }
   const std::string obstacle = cutter_->get_obstacle();
   if (const std::shared_ptr<Cut> cut = cutter_->find_ready_cut())
     CO_RETURN_IF_ERROR(co_await commit_cut(writer, cut));

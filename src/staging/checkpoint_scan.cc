@@ -15,6 +15,11 @@ ContentVersion get_content_version(const Attributes& attributes) {
   return {attributes.id, attributes.sync_count, attributes.truncate_count, attributes.size};
 }
 
+bool has_grown(const ContentVersion& old, const ContentVersion& current) {
+  return old.file == current.file && old.truncate_count == current.truncate_count &&
+         old.size < current.size;
+}
+
 bool is_abandoned(const Attributes& attributes) {
   return attributes.has_lost_writer || attributes.interruption == WriteInterruption::kKilled ||
          attributes.interruption == WriteInterruption::kTerminated;
@@ -182,13 +187,22 @@ Snapshot CheckpointScan::make_snapshot(const Snapshot& committed) const {
 
 Snapshot CheckpointScan::select_extended_files(const Snapshot& committed) const {
   Snapshot files;
-  for (const auto& [path, entry] : unsynced) {
-    const auto found = committed.find(path);
-    if (found == committed.end() || abandoned_paths.contains(path)) continue;
-    const ContentVersion& old = found->second.contents;
-    if (old.file == entry.contents.file && old.truncate_count == entry.contents.truncate_count &&
-        old.size < entry.contents.size) {
-      files[path] = entry;
+  std::multimap<FileId, const Snapshot::value_type*> uncommitted_paths;
+  for (const Snapshot::value_type& item : unsynced) {
+    const auto& [path, entry] = item;
+    if (const auto found = committed.find(path); found != committed.end()) {
+      if (!abandoned_paths.contains(path) && has_grown(found->second.contents, entry.contents))
+        files.insert(item);
+    } else if (appended_paths.contains(path)) {
+      files.insert(item);
+    } else {
+      uncommitted_paths.emplace(entry.contents.file, &item);
+    }
+  }
+  for (const auto& [path, old] : committed) {
+    for (auto [next, end] = uncommitted_paths.equal_range(old.contents.file); next != end; ++next) {
+      if (old.contents.size != 0 && has_grown(old.contents, next->second->second.contents))
+        files.insert(*next->second);
     }
   }
   return files;

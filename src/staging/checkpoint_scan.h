@@ -36,7 +36,7 @@ struct CheckpointScan {
   Snapshot make_snapshot(const Snapshot& committed) const;
 
   /// Returns the `unsynced` files that have only grown since `committed`, as far as their sizes
-  /// show.
+  /// show. Under a path that it lacks, those are renamed files and the `appended_paths`.
   Snapshot select_extended_files(const Snapshot& committed) const;
 
   /// Scans or cuts, the policy, two manifests and the writer each have a copy of an entry.

@@ -131,6 +131,18 @@ void resolve_empty_markers(CutState& cut, const MarkerPolicy::Round& round) {
   }
 }
 
+/// Adds the entries that `cut` lacks for `path` and its ancestors from `previous`.
+void keep_entry(CutState& cut, const CutState& previous, std::string path) {
+  for (; !path.empty(); path = get_parent_path(path)) {
+    if (const SnapshotEntry* entry = find_entry(previous.entries, path))
+      cut.entries.try_emplace(path, *entry);
+  }
+}
+
+Error make_change_error(const std::string& path) {
+  return make_error(kFileNotClosed, "no --checkpoint-marker has followed the change of {:?}", path);
+}
+
 Error make_dead_writer_error(const std::string& path) {
   return make_error(kFileNotClosed, "the writer of {:?} died before closing or syncing it", path);
 }
@@ -481,10 +493,6 @@ Result<CutState> MarkerPolicy::cut_after_success(const Round& round) const {
 }
 
 Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
-  const auto make_change_error = [](const std::string& path) {
-    return make_error(kFileNotClosed, "no --checkpoint-marker has followed the change of {:?}",
-                      path);
-  };
   const CutState& previous = round.previous;
   for (const auto& [path, entry] : previous.entries) {
     const FileId file = entry.contents.file;
@@ -498,6 +506,7 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     if (previous.late_parts.contains(entry.contents.file)) late_parts[entry.contents.file] = &entry;
   }
   std::map<std::string, int64_t> newest_orders;  // By name pattern.
+  std::set<FileId> new_directories;
   for (const auto& [path, entry] : round.scan.get_all_entries()) {
     const SnapshotEntry* old = find_entry(previous.entries, path);
     // A rotation moves a part to a free name, so only a part that replaces a file has a final name.
@@ -506,7 +515,10 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
       old = late->second;
       cut.late_parts.erase(late->first);
     }
-    if (old == nullptr && !is_file(entry)) continue;  // It belongs to the next generation.
+    if (old == nullptr && !is_file(entry)) {  // It belongs to the next generation.
+      new_directories.insert(entry.contents.file);
+      continue;
+    }
     // The writer's node has returned and has closed the part.
     if (const SnapshotEntry* omitted = find_entry(previous.omitted_parts, path);
         omitted != nullptr && is_untruncated(*omitted, entry) && round.scan.synced.contains(path) &&
@@ -527,7 +539,10 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     int64_t& newest_order_ns = newest_orders[get_name_pattern(path)];
     newest_order_ns = std::max(newest_order_ns, old->order_ns);
   }
+  // Only the next marker shows that the program no longer needs what it has removed.
+  std::map<std::string, size_t> superseded_counts = previous.superseded_counts;
   for (const auto& [path, entry] : previous.entries) {
+    if (new_directories.contains(entry.contents.file)) keep_entry(cut, previous, path);
     if (!is_file(entry) || cut.entries.contains(path)) continue;
     if (late_parts.contains(entry.contents.file) && !cut.late_parts.contains(entry.contents.file))
       continue;
@@ -535,11 +550,13 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     const bool is_lock_file =
         newest == newest_orders.end() && entry.contents.size == 0 && !is_marker(path);
     if (is_lock_file) continue;
+    const SnapshotEntry* committed = find_entry(round.committed, path);
     if (newest == newest_orders.end() || newest->second <= entry.order_ns ||
-        cut.superseded_counts[newest->first] == 0) {
+        superseded_counts[newest->first] == 0 || committed == nullptr || *committed != entry) {
       return make_change_error(path);
     }
-    --cut.superseded_counts[newest->first];
+    --superseded_counts[newest->first];
+    keep_entry(cut, previous, path);
   }
   return cut;
 }

@@ -60,6 +60,7 @@ class MarkerPolicy {
   Result<CutState> cut_after_success(const Round& round) const;
 
   /// Returns the cut of a state that only appends to the previous cut and removes superseded files.
+  /// It keeps the removed ones, which must have been committed.
   Result<CutState> amend_cut(const Round& round) const;
 
   /// Updates `cut` with the files that it waits for.

@@ -300,6 +300,18 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     co_return {};
   }
 
+  /// An unclosed file is no later version of the result that it replaces.
+  Task<Status> wait_before_rename(MutationTarget source, MutationTarget entry) {
+    CO_RETURN_IF_ERROR(co_await wait_for_saved_results(source));
+    if (get_marked_serials().empty()) co_return {};
+    Result<Attributes> moved =
+        co_await get_target().look_up_for_opening(source.inode, std::string(source.name));
+    if (moved && moved->has_writer) moved = co_await get_target().collect_attributes(moved->id);
+    if (moved && !moved->has_unsynced_writes && !moved->has_dead_writer()) co_return {};
+    const Status status = co_await wait_for_saved_results(entry);
+    co_return status.get_code() == ENOENT ? Status() : status;
+  }
+
   Task<> wait_for_rounds(CutTrigger trigger) {
     for (auto& [path, watch] : watches_.get_watches()) co_await watch.wait_for_round(trigger);
   }
@@ -327,7 +339,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   /// `call` gives `entry` a complete file or directory.
   template <typename Call>
   std::invoke_result_t<Call> set_entry(MutationTarget entry, MutationTarget source, Call call) {
-    if (!source.name.empty()) CO_RETURN_IF_ERROR(co_await wait_for_saved_results(source));
+    if (!source.name.empty()) CO_RETURN_IF_ERROR(co_await wait_before_rename(source, entry));
     co_await record_entry_if_free(entry);
     co_await announce_change(entry);
     bool is_directory = false;

@@ -277,3 +277,10 @@ Path("state/DONE").write_text("1")
 sys.exit(99)""", "--checkpoint-marker", "DONE")
     assert {path.name: path.read_text() for path in tmp_path.glob("state/[!.]*")} == {
         "DONE": "1", "buffered": "closed", "flushed": "closed++"}
+
+
+@pytest.mark.parametrize("path, expected_code", [("saved", 2), ("saved/logs", 2), ("saved2", 0)])
+def test_log_directory_within_the_checkpoint_is_refused(store, tmp_path, path, expected_code):
+    store.run_job(2, "--checkpoint", "/state", tmp_path / "saved", "--log-dir", tmp_path / path,
+                  "--", "true", expected_code=expected_code)
+    assert (tmp_path / path).exists() == (expected_code == 0)

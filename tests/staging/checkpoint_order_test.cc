@@ -52,6 +52,25 @@ TEST_P(CheckpointOrderTest, NewFileOfADeadWriterDoesNotBlockTheLastCommit) {
   EXPECT_EQ(get_checkpoint_after(0s)["DONE"], "1");
 }
 
+TEST_P(CheckpointOrderTest, ExtendedFileIsCommittedUnderAPathThatTheLastCommitLacks) {
+  for (const char* name : {"old", "model", "DONE"}) save_file(name, "1");
+  get_simulation().run_for(5s);
+  run_call(rename_store_file(get_survivor(), "/state/old", "/state/renamed"));
+  save_file("reopened", "1");
+  for (const std::string name : {"renamed", "reopened"}) {
+    const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), "/state/" + name));
+    const FileHandle handle =
+        run_on_survivor(get_survivor().open_file(file, {.is_writable = true}))->handle;
+    if (name == "renamed") run_call(write_text_at(get_survivor(), handle, 1, "+"));
+    ASSERT_TRUE(
+        run_on_survivor(get_survivor().append_file(handle, std::as_bytes(std::span("+", 1)))));
+  }
+  get_simulation().run_for(2s);
+  for (const char* name : {"model", "DONE"}) save_file(name, "2");
+  EXPECT_EQ(get_checkpoint_after(1min),
+            (Contents{{"DONE", "2"}, {"model", "2"}, {"renamed", "1++"}, {"reopened", "1+"}}));
+}
+
 INSTANTIATE_TEST_SUITE_P(Markers, CheckpointOrderTest, testing::Values("DONE", ""));
 
 TEST(InferredOrderTest, SuccessorKnowsTheOrderOfTheChangesBeforeIt) {

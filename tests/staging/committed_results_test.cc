@@ -497,6 +497,16 @@ TEST(SlowCommitTest, CommitHasAResultThatIsRewrittenAndThenRemoved) {
   }
 }
 
+TEST(SlowCommitTest, CommitHasAResultThatAnOpenFileReplaces) {
+  expect_result_in_commit("slab", [](ResultCluster& cluster) {
+    FileSystem& file_system = cluster.get_survivor();
+    ASSERT_TRUE(cluster.run_on_survivor(open_and_write_file(file_system, "/next", "2")));
+    for (const char* path : {"/results/slab", "/state/step"})
+      ASSERT_TRUE(cluster.write_file(path, "1"));
+    ASSERT_TRUE(cluster.run_on_survivor(rename_store_file(file_system, "/next", "/results/slab")));
+  });
+}
+
 TEST(SlowCommitTest, CommitHasAResultThatIsClosedWhileTheMarkerIsOpen) {
   expect_result_in_commit("slab", [](ResultCluster& cluster) {
     FileSystem& file_system = cluster.get_survivor();

@@ -73,14 +73,45 @@ TEST_F(DeclaredMarkerTest, RemovalOfTheCurrentGenerationIsNotCommitted) {
   EXPECT_EQ(get_checkpoint_after(0s), expected);
 }
 
-TEST_F(DeclaredMarkerTest, RemovalOfAnEarlierGenerationIsCommitted) {
+TEST_F(DeclaredMarkerTest, RemovalOfAnEarlierFileIsCommittedWithTheNextMarker) {
   for (const std::string step : {"1", "2"}) {
     save_file("model" + step, step);
     save_file("DONE", step);
   }
   get_simulation().run_for(5s);
   run_call(remove_store_entry(get_survivor(), "/state/model1"));
-  EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", "2"}, {"model2", "2"}}));
+  EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", "2"}, {"model1", "1"}, {"model2", "2"}}));
+  save_file("DONE", "3");
+  EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", "3"}, {"model2", "2"}}));
+}
+
+TEST(DeclaredMarkerEndTest, RemovalOfAnEarlierFileLeavesNothingUncommitted) {
+  for (const Duration delay : {0s, 60s}) {
+    MarkerCluster cluster({.limits = kSlowArchive});
+    cluster.save_file("log", "1");
+    for (const std::string step : {"1", "2"}) {
+      cluster.save_file("model" + step, make_large_part(step[0]));
+      cluster.save_file("DONE", step);
+      cluster.get_simulation().run_for(delay);
+    }
+    cluster.run_call(remove_store_entry(cluster.get_survivor(), "/state/model1"));
+    cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/log", "2"));
+    EXPECT_TRUE(check_success(cluster.finish_job(false)));
+    Contents checkpoint = cluster.get_checkpoint_after(0s);
+    EXPECT_EQ(checkpoint["log"], "12");
+    EXPECT_TRUE(checkpoint.contains("model1"));
+  }
+}
+
+TEST_F(DeclaredMarkerTest, EmptyDirectoryThatIsRenamedAfterTheMarkerKeepsItsOldName) {
+  for (const char* path : {"/state/current", "/state/lock"})
+    run_call(make_store_directory(get_survivor(), path));
+  save_generation("1");
+  run_call(remove_store_entry(get_survivor(), "/state/lock"));
+  run_call(rename_store_file(get_survivor(), "/state/current", "/state/previous"));
+  get_simulation().run_for(5s);
+  EXPECT_TRUE(get_archive().get_attributes("/saved/current"));
+  EXPECT_FALSE(get_archive().get_attributes("/saved/lock"));
 }
 
 TEST_F(DeclaredMarkerTest, RenameCompletesAMarker) {
