@@ -52,6 +52,7 @@ Result<ReportQuality> measure_existing_report(const std::string& path, std::stri
 Status set_earlier_report_aside(const ReportPaths& paths) {
   const std::optional<std::string> suffix = choose_suffix(paths.report);
   for (const std::string& path : {paths.report, paths.checksum_list}) {
+    remove_abandoned_report_files(path);
     if (!is_regular_file(path)) continue;
     const std::string file = find_replaceable_path(path).value_or(path);
     const int result = suffix

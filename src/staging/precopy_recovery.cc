@@ -514,6 +514,17 @@ class PrecopyRecovery {
     return other_path ? make_collision_error(fmt::format("{:?}", *other_path)) : Status();
   }
 
+  /// Returns whether `existing`, which has the contents of `candidate`, precedes that precopy and
+  /// lacks its mode or mtime.
+  bool should_replace_equal_file(const Candidate& candidate, const std::string& precopy_path,
+                                 const std::string& path, const ArchiveAttributes& existing) const {
+    const PrecopyRecord& record = *candidate.record;
+    return !precopy_path.empty() && existing.preserved != record.attributes.preserved &&
+           !record.is_open && !record.is_unconfirmed && !may_precede_earlier_files(candidate) &&
+           !claimed_paths_.contains(hash_path(path)) && !is_later_file(record, existing) &&
+           !is_superseded(record, existing) && check_collision(precopy_path, path, existing);
+  }
+
   Result<Outcome> publish_candidate(const Candidate& candidate, const std::string& path,
                                     bool has_similar_path, std::string& warning) const {
     const PrecopyRecord& record = *candidate.record;
@@ -533,11 +544,16 @@ class PrecopyRecovery {
     const bool must_keep_existing = existing && !precopy_path.empty() &&
                                     record.keeps_replaced_file &&
                                     record.replaced_file == get_identity(*existing);
+    bool has_equal_contents = false;
     if (existing && !must_keep_existing &&
         (!precopy_path.empty() ||
          existing->preserved.mtime_ns == record.attributes.preserved.mtime_ns)) {
-      ASSIGN_OR_RETURN(const bool is_equal, has_contents(path, *existing, record));
-      if (is_equal) {
+      const Result<bool> is_equal = has_contents(path, *existing, record);
+      // A file that its owner cannot read counts as a different one.
+      if (is_equal.get_code() != EACCES || precopy_path.empty()) RETURN_IF_ERROR(is_equal);
+      has_equal_contents = is_equal && *is_equal;
+      if (has_equal_contents &&
+          !should_replace_equal_file(candidate, precopy_path, path, *existing)) {
         published_paths_.add_path(get_resolved_path(path), *existing);
         return Outcome::kPublished;
       }
@@ -564,7 +580,7 @@ class PrecopyRecovery {
       RETURN_IF_ERROR(set_aside(precopy_path, path, "a later file has its name"));
       return Outcome::kSuperseded;
     }
-    if (existing && options_.replace_policy == ReplacePolicy::kNone) {
+    if (existing && !has_equal_contents && options_.replace_policy == ReplacePolicy::kNone) {
       return Error{EEXIST, "another file has this name; --replace replaces it with the precopy"};
     }
     if (record.keeps_replaced_file || (existing && is_later_file(record, *existing))) {

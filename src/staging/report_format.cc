@@ -98,10 +98,11 @@ std::string format_report_line(const ReportLine& line) {
 }
 
 std::string format_checksum_line(const ReportLine& line) {
-  if (line.record.marks_unfinished_job) {
+  if (line.record.error) {
+    const char* name = line.record.marks_unfinished_job ? ".mayfly-the-job-is-unfinished"
+                                                        : ".mayfly-some-files-have-failed";
     return format_checksum_line(
-        {line.archive_directory,
-         {.path = ".mayfly-the-job-is-unfinished", .sha256 = std::string(64, '0')}});
+        {line.archive_directory, {.path = name, .sha256 = std::string(64, '0')}});
   }
   std::string path = join_path(line.archive_directory, line.record.path);
   const int escape_count =

@@ -78,8 +78,8 @@ ReportLine make_unfinished_job_line(std::string archive_directory, std::string_v
 /// Returns one JSON object, without a line terminator.
 std::string format_report_line(const ReportLine& line);
 
-/// Returns what `sha256sum` prints for the absolute path of `line`, without a line terminator. The
-/// line of an unfinished job names a file that does not exist, so that `sha256sum -c` fails.
+/// Returns what `sha256sum` prints for the absolute path of `line`, without a line terminator. A
+/// failed line names a file that does not exist, so that `sha256sum -c` fails.
 std::string format_checksum_line(const ReportLine& line);
 
 /// Fails with EINVAL and names the field if `text` is malformed.

@@ -1,11 +1,16 @@
 #include "staging/report_writer.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <filesystem>
 
+#include "base/file_descriptor.h"
+#include "staging/archive_files.h"
 #include "staging/paths.h"
 #include "staging/posix_archive.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly {
 namespace {
@@ -32,6 +37,11 @@ Status check_report_path(const std::string& report_path) {
   return {};
 }
 
+/// Returns the end of the names of all temporary files that are to become `file`.
+std::string make_temporary_suffix(const std::string& file) {
+  return fmt::format(".{:016x}.tmp", staging::hash_name(get_last_component(file)));
+}
+
 /// The destination of a report. It remembers its first error for `commit_lines`.
 class ReportFile {
  public:
@@ -39,11 +49,13 @@ class ReportFile {
       : path_(find_replaceable_path(path).value_or(path)),
         written_path_(find_replaceable_path(path)
                           ? join_path(get_parent_directory(path_),
-                                      fmt::format(".mayfly-{}-{}-{}.tmp", kind,
-                                                  get_local_host_name(), ::getpid()))
-                          : path),
-        file_(std::fopen(written_path_.c_str(), "we"), std::fclose) {
-    if (!file_) error_code_ = errno;
+                                      fmt::format(".mayfly-{}-{}-{}{}", kind, get_local_host_name(),
+                                                  ::getpid(), make_temporary_suffix(path_)))
+                          : path) {
+    do {
+      file_.reset(std::fopen(written_path_.c_str(), "we"));
+      if (!file_) error_code_ = errno;
+    } while (file_ && written_path_ != path_ && !lock_file());
   }
   ~ReportFile() {
     if (written_path_ != path_) ::unlink(written_path_.c_str());
@@ -62,6 +74,13 @@ class ReportFile {
   }
 
  private:
+  /// Returns false if `remove_abandoned_report_files` has removed the file before it was locked.
+  bool lock_file() {
+    lock_ = FileDescriptor(::fcntl(::fileno(file_.get()), F_DUPFD_CLOEXEC, 0));
+    if (TEMP_FAILURE_RETRY(::flock(lock_.get(), LOCK_EX)) != 0) return true;
+    return ::access(written_path_.c_str(), F_OK) == 0 || errno != ENOENT;
+  }
+
   int publish_file() {
     if (::fsync(::fileno(file_.get())) != 0 || std::fclose(file_.release()) != 0) return errno;
     if (::rename(written_path_.c_str(), path_.c_str()) != 0) return errno;
@@ -70,7 +89,8 @@ class ReportFile {
 
   const std::string path_;
   const std::string written_path_;
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
+  FileDescriptor lock_;  ///< Outlasts `file_`, which is closed before the rename.
   int error_code_ = 0;
 };
 
@@ -105,14 +125,32 @@ Status write_report_files(const ReportPaths& paths, const LineSource& read_lines
   std::optional<ReportFile> checksum_list;
   if (!paths.report.empty()) report.emplace(paths.report, "report");
   if (!paths.checksum_list.empty()) checksum_list.emplace(paths.checksum_list, "checksums");
+  bool has_failed_line = false;
   RETURN_IF_ERROR(read_lines([&](const ReportLine& line) {
     if (report) report->write_line(format_report_line(line));
-    if (checksum_list && (!line.record.sha256.empty() || line.record.marks_unfinished_job))
-      checksum_list->write_line(format_checksum_line(line));
+    const bool is_listed =
+        line.record.error ? !std::exchange(has_failed_line, true) : !line.record.sha256.empty();
+    if (checksum_list && is_listed) checksum_list->write_line(format_checksum_line(line));
   }));
   Status list_status = checksum_list ? checksum_list->commit_lines() : Status();
   if (report) RETURN_IF_ERROR(report->commit_lines());
   return list_status;
+}
+
+void remove_abandoned_report_files(const std::string& path) {
+  const auto file = path.empty() ? std::nullopt : find_replaceable_path(path);
+  if (!file) return;
+  Archive& archive = get_posix_archive();
+  const std::string directory = get_parent_directory(*file);
+  const std::string suffix = make_temporary_suffix(*file);
+  std::ignore = staging::visit_entries(archive, directory, [&](const ListedEntry& entry) {
+    if (!entry.name.starts_with(".mayfly-") || !entry.name.ends_with(suffix)) return Status();
+    const std::string temporary_path = join_path(directory, entry.name);
+    const auto temporary_file = archive.open_file(temporary_path, OpenMode::kUpdate);
+    if (temporary_file && (*temporary_file)->try_lock(ArchiveLock::kExclusive))
+      std::ignore = archive.unlink_file(temporary_path);
+    return Status();
+  });
 }
 
 std::optional<std::string> find_replaceable_path(const std::string& path) {

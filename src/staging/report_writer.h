@@ -32,6 +32,10 @@ class ReportWriter {
 /// Makes the files at `paths` appear complete and durable. It blocks.
 Status write_report_files(const ReportPaths& paths, const LineSource& read_lines);
 
+/// Tries to remove the temporary files that killed writers of `path` have left. A live writer has
+/// a lock on its file, so nothing is removed from a file system without locks. It blocks.
+void remove_abandoned_report_files(const std::string& path);
+
 /// Returns the path that a new report at `path` replaces, which is the target of a symlink. Returns
 /// nothing for a stream such as /dev/stdout, which is written in place. It blocks.
 std::optional<std::string> find_replaceable_path(const std::string& path);

@@ -1,5 +1,7 @@
 #include "staging/snapshot_copier.h"
 
+#include <sys/stat.h>
+
 #include "base/planted_bug.h"
 #include "staging/archive_writer.h"
 #include "staging/checkpoint_scan.h"
@@ -51,7 +53,7 @@ Task<Result<VerifiedCopy>> write_to_archive(WorkerContext& context, Attempt& att
   const Attributes source{
       .id = work.clone.value_or(entry.contents.file),
       .type = entry.type == EntryType::kSymlink ? FileType::kSymlink : FileType::kRegular,
-      .mode = entry.attributes.mode,
+      .mode = entry.attributes.mode | S_IRUSR,  // A restart has to read the copy.
       .size = entry.contents.size,
       .mtime_ns = entry.attributes.mtime_ns,
       .version = UINT64_MAX};

@@ -12,6 +12,7 @@ import pytest
 
 from support.precopies import kill_job, read_contents, wait_until_saved
 from support.store import Store
+from support.system import wait_until
 from support.unprivileged import copy_programs, get_unprivileged_prefix
 
 ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
@@ -193,3 +194,28 @@ def test_unreadable_result_is_no_conflict_with_one_in_another_case(user_store):
     for name in "xy":
         (archive / name).chmod(0o700)
     assert read_contents(archive) == {"X/file": b"1", "Y": b"1", "x/file": b"2", "y": b"2"}
+
+
+@requires_root
+def test_unreadable_checkpoint_files_are_restored(user_store):
+    directory = user_store.directory.parent
+    for script in ["mkdir state; cd state; echo 1 | tee a > b; chmod 200 a; chmod 0 b",
+                   "chmod u+r state/*; grep 1 state/a; grep 1 state/b"]:
+        user_store.run_job(2, "--checkpoint", "/state", directory / "archive", "--", "sh", "-ec",
+                           f"cd $MAYFLY_ROOT; {script}", cwd=directory)
+
+
+@requires_root
+def test_restart_replaces_an_unreadable_result(user_store):
+    directory = user_store.directory.parent
+    arguments = ["--checkpoint", "/state", directory / "state", "--checkpoint-marker", "DONE",
+                 "--stage-out", "/out", directory / "out", "--", "sh", "-ec"]
+    script = "cd $MAYFLY_ROOT; mkdir out; echo {} > out/result; chmod 200 out/result"
+    user_store.run_job(2, *arguments, script.format(1), cwd=directory)
+    job = user_store.spawn_cli("run", *user_store.get_options(2), *arguments, script.format(2) + """
+                               mkdir state; echo > state/DONE; cd /
+                               while kill -0 $PPID; do sleep 0.2; done""", cwd=directory)
+    wait_until((directory / "state/DONE").exists)
+    kill_job(user_store, job)
+    user_store.run_job(2, *arguments, "mkdir $MAYFLY_ROOT/out", cwd=directory)
+    assert (directory / "out/result").read_text() == "2\n"

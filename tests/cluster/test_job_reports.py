@@ -141,3 +141,11 @@ def test_stage_in_refuses_a_source_in_or_around_the_store(start_store, tmp_path)
         result = store.run_cli("stage-in", source, "/results", expected_code=1)
         assert f"{message} the store's mount" in result.stderr
     assert (directory / "volume").stat().st_size == 1000
+
+
+def test_checksum_list_of_a_failed_stage_out_does_not_verify(store, job_options, report, tmp_path):
+    (tmp_path / "archive/blocked/directory").mkdir(parents=True)
+    script = f'{WRITE_RESULT}; echo > "$MAYFLY_ROOT/out/blocked"'
+    store.run_job(2, *job_options, "--", "sh", "-c", script, expected_code=123)
+    assert check_report(store, report) == (False, False)
+    subprocess.run(["sha256sum", "--ignore-missing", "-c", f"{report}.sha256"], check=True)

@@ -128,3 +128,17 @@ def test_precopied_symlink_keeps_its_target_when_its_directory_is_renamed(store,
     else:
         wait_for_exit(job)
     assert (archive / "old/latest").readlink() == Path("../current/volume")
+
+
+def test_existing_file_with_equal_contents_gets_the_mode_of_the_result(store, archive):
+    write_contents(archive / "results", {"volume": RESULTS["volume"]})
+    (archive / "results/volume").chmod(0o777)
+    job = start_job(store, archive)
+    expected = (store.get_mounts()[0] / "results/volume").stat()
+    kill_job(store, job)
+
+    store.run_cli("recover", archive / "results")
+
+    actual = (archive / "results/volume").stat()
+    assert (actual.st_mode, actual.st_mtime_ns) == (expected.st_mode, expected.st_mtime_ns)
+    assert not list(archive.rglob(".*"))

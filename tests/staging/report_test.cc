@@ -1,9 +1,13 @@
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <fstream>
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include "staging/checksum.h"
+#include "staging/job_report.h"
 #include "staging/report_files.h"
 #include "staging/report_writer.h"
 #include "staging/verify.h"
@@ -41,6 +45,36 @@ class VerifyTest : public testing::Test, public ReportFiles {
     return status ? "" : status.get_error().to_string();
   }
 };
+
+class ReportLeftoverTest : public testing::Test, public ReportFiles {
+ protected:
+  ptrdiff_t count_temporary_files() const {
+    return std::ranges::count_if(
+        std::filesystem::directory_iterator(get_path("")),
+        [](const auto& entry) { return entry.path().extension() == ".tmp"; });
+  }
+
+  ReportPaths get_report_paths() const { return {get_path("report"), get_path("list")}; }
+};
+
+TEST_F(ReportLeftoverTest, NextJobRemovesTheFilesOfAKilledWriter) {
+  const pid_t child = ::fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) {
+    std::ignore =
+        write_report_files(get_report_paths(), [](const LineHandler&) -> Status { ::_exit(0); });
+  }
+  ASSERT_EQ(::waitpid(child, nullptr, 0), child);
+  ASSERT_EQ(count_temporary_files(), 2);
+  EXPECT_TRUE(set_earlier_report_aside(get_report_paths()));
+  EXPECT_EQ(count_temporary_files(), 0);
+}
+
+TEST_F(ReportLeftoverTest, FilesOfALiveWriterStay) {
+  EXPECT_TRUE(write_report_files(get_report_paths(), [&](const LineHandler&) {
+    return set_earlier_report_aside(get_report_paths());
+  }));
+}
 
 TEST_F(VerifyTest, ReadsVersionOne) {
   EXPECT_EQ(verify_text(get_successful_lines()), "");
