@@ -6,7 +6,8 @@
 namespace mayfly {
 
 Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, std::string name) {
-  const bool should_pin = retries_.contains(caller.thread);
+  const bool should_pin = is_retrying(caller);
+  if (!should_pin) end_retry(caller);
   while (true) {
     Result<Attributes> attributes = co_await file_system_.look_up_for_opening(directory, name);
     if (attributes) retained_attributes_.record_attributes(*attributes);
@@ -58,6 +59,8 @@ Task<bool> PathResolver::is_rename_target(Caller caller, FileId directory, std::
 }
 
 Task<Result<Attributes>> PathResolver::get_attributes(Caller caller, FileId file) {
+  if (find_pinned_inode(caller, file) != nullptr)
+    retries_.at(caller.thread).has_pending_getattr = true;
   Result<Attributes> attributes =
       co_await use_pin_if_freed(caller, file, file_system_.get_attributes(file));
   if (attributes.get_code() == ESTALE) co_return retained_attributes_.get_removed_attributes(file);
@@ -86,9 +89,23 @@ Task<Status> PathResolver::check_access(Caller caller, FileId file, int access) 
 }
 
 int PathResolver::begin_retry(Caller caller) {
-  const bool is_retrying = retries_.contains(caller.thread);
+  const bool was_retrying = is_retrying(caller);
   record_retry(caller, {});
-  return is_retrying ? ENOENT : ESTALE;
+  return was_retrying ? ENOENT : ESTALE;
+}
+
+bool PathResolver::is_retrying(Caller caller) const {
+  const auto retry = retries_.find(caller.thread);
+  return retry != retries_.end() && !retry->second.may_have_ended;
+}
+
+void PathResolver::finish_request(Caller caller) {
+  const auto retry = retries_.find(caller.thread);
+  if (retry != retries_.end() && std::exchange(retry->second.has_pending_getattr, false)) {
+    retry->second.may_have_ended = true;
+  } else {
+    end_retry(caller);
+  }
 }
 
 void PathResolver::end_retry(Caller caller) {

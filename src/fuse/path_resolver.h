@@ -52,6 +52,10 @@ class PathResolver {
   /// Records that a request has completed a system call of `caller`.
   void end_retry(Caller caller);
 
+  /// As `end_retry`, but after `get_attributes` the pin stays until the next request of `caller`:
+  /// `chown` and `execve` continue after their GETATTR.
+  void finish_request(Caller caller);
+
   RetainedAttributes& get_retained_attributes() { return retained_attributes_; }
 
   /// Stands for an ESTALE that begins no retry.
@@ -81,8 +85,11 @@ class PathResolver {
   struct Retry {
     TimerId timer;
     PinnedInode pinned;
+    bool has_pending_getattr = false;
+    bool may_have_ended = false;  ///< A further lookup or ESTALE belongs to another call.
   };
 
+  bool is_retrying(Caller caller) const;
   Task<bool> is_rename_target(Caller caller, FileId directory, std::string name);
   Task<Result<PinnedInode>> pin_inode(Attributes attributes);
   Task<> close_handle(FileHandle handle);

@@ -115,6 +115,7 @@ def test_path_never_fails_while_rename_replaces_it(directories, paths, file_type
         for _ in range(1000):
             assert path.stat().st_size == len(contents)
             assert path.read_bytes() == contents
+            os.chown(path, os.getuid(), os.getgid())
 
     with repeat_in_background(replace_path):
         run_in_parallel(read_repeatedly, paths * 2)
