@@ -8,4 +8,7 @@ State: open
 - **Fix:** none.
 - **Test:** `tests/cluster/test_fuse_limits.py::test_path_descriptor_outlasts_an_unlink`; an expected failure.
 - **Cost:** none.
+- **Failed attempts:** reasoned and rejected. Answering from the attributes of the last lookup would turn the error
+  into a wrong size. Keeping each inode until the kernel's FORGET would make every node that has looked a file up
+  hold its space after the unlink.
 - **Evidence:** Linux 6.12, `fs/open.c`: `do_dentry_open` returns early for `O_PATH`.

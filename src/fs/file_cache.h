@@ -98,8 +98,9 @@ class FileCache {
   /// There is at most one observer. Null removes it.
   void set_observer(CacheObserver* observer) { observer_ = observer; }
 
-  /// Performs an action on the node's mount. Without one, `UpdateMount` has no effect.
-  using MountHandler = std::function<Task<>(FileId, MountAction)>;
+  /// Performs an action on the node's mount, and returns whether that has a readable descriptor.
+  /// Without one, `UpdateMount` has no effect.
+  using MountHandler = std::function<Task<bool>(FileId, MountAction)>;
   void set_mount_handler(MountHandler handler) { mount_handler_ = std::move(handler); }
   const MountHandler& get_mount_handler() const { return mount_handler_; }
 

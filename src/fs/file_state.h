@@ -53,6 +53,8 @@ struct FileActivity {
   uint64_t polled_serial = 0;  ///< Of the last `unpublished` that a poll has returned.
   uint64_t change_count = 0;   ///< Of the writes and truncates through handles that have ended.
   uint64_t propagated_change_count = 0;  ///< Those that no other node's kernel can have missed.
+  bool has_found_readers = false;        ///< `MountAction::kFindReaders` has failed with EBUSY.
+  std::optional<uint64_t> probed_deferral_serial;  ///< `deferral_serial` at its last request.
   SyncTracker syncs;
   std::vector<LockHolder> lock_holders;
   std::vector<CallingProcess> writable_openers;  ///< One for each writable handle.

@@ -81,6 +81,7 @@ Task<> FileLocks::discard_fenced_stores(KernelFile file) {
 }
 
 Task<> FileLocks::remove_handle(KernelFile file) {
+  page_cache_.get_mapped_pages().record_shared_flock(file, /*is_held=*/false);
   if (!page_cache_.is_file_open(file.id)) ever_locked_files_.erase(file.id);
   const auto locked = files_.find(file.id);
   if (locked == files_.end()) co_return;
@@ -110,6 +111,8 @@ Task<Status> FileLocks::apply_lock(KernelFile file, FileLock lock, std::stop_tok
     files_[file.id].presence_locks.try_emplace(lock.owner.id, PresenceLock{lock.range.begin});
   }
   const Status status = co_await file_system_.set_lock(file.handle, lock, std::move(wait));
+  if (status && lock.owner.kind == LockKind::kFlock)
+    page_cache_.get_mapped_pages().record_shared_flock(file, lock.is_flock(LockType::kShared));
   PresenceLock* presence = find_presence_lock(file.id, lock.owner);
   if (presence == nullptr) co_return status;
   presence->handle = file.handle;

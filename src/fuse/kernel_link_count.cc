@@ -9,10 +9,20 @@
 
 namespace mayfly {
 
+bool PageCache::may_be_hard_linked(FileId file) const {
+  return hard_linked_files_.test(file.value % hard_linked_files_.size());
+}
+
 bool PageCache::must_ignore_reply(const Attributes& attributes) const {
   return attributes.type == FileType::kRegular &&
-         (is_file_open(attributes.id) ||
-          hard_linked_files_.test(attributes.id.value % hard_linked_files_.size()));
+         (is_file_open(attributes.id) || may_be_hard_linked(attributes.id));
+}
+
+/// A load must not lower the kernel's count, because a pending removal would lower it again.
+Task<Result<uint32_t>> PageCache::get_min_loaded_link_count(FileId file) {
+  if (!may_be_hard_linked(file)) co_return 0U;
+  CO_ASSIGN_OR_RETURN(const KernelAttributes kernel, co_await descriptors_.get_attributes(file));
+  co_return kernel.link_count;
 }
 
 bool PageCache::needs_load(const KernelAttributes& kernel, const Attributes& attributes) const {

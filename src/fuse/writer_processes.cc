@@ -59,8 +59,13 @@ void WriterProcesses::record_write_of_opener(FileHandle handle) { add_writer(han
 void WriterProcesses::record_writeback(FileId file, FileHandle handle) {
   record_write_of_opener(handle);
   for (Handle* const other : get_handles(file)) {
-    if (other->is_mappable) other->has_unsynced_writeback = true;
+    if (other->is_mappable) other->has_writeback = other->has_unsynced_writeback = true;
   }
+}
+
+bool WriterProcesses::has_writeback(FileHandle handle) {
+  const Handle* const found = find_handle(handle);
+  return found != nullptr && found->has_writeback;
 }
 
 void WriterProcesses::record_sync(FileId file) {

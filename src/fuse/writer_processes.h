@@ -56,6 +56,9 @@ class WriterProcesses {
   /// process that can have mapped the file may have made them.
   void record_writeback(FileId file, FileHandle handle);
 
+  /// Returns whether a mapping of `handle` may ever have been written back.
+  bool has_writeback(FileHandle handle);
+
   void record_sync(FileId file);
   Task<Flush> classify_flush(FileHandle handle, pid_t thread);
 
@@ -78,7 +81,8 @@ class WriterProcesses {
     pid_t last_process_id = 0;  ///< See `HolderSearch`.
     absl::flat_hash_map<pid_t, Writer> writers;
     absl::flat_hash_map<pid_t, std::shared_ptr<const MapperProbe>> mappers;
-    bool is_unwritten = false;  ///< The open emptied the file, and no write or fsync has followed.
+    bool is_unwritten = false;   ///< The open emptied the file, and no write or fsync has followed.
+    bool has_writeback = false;  ///< Of the file.
     bool has_unsynced_writeback = false;               ///< Of the file.
     bool has_opener_closed = false;                    ///< Any descriptor. Until then it has one.
     ThreadState holder_state = ThreadState::kUnknown;  ///< The maximum over the non-writers.

@@ -6,8 +6,9 @@ namespace mayfly {
 
 /// See mount_updates.h.
 enum class MountAction : uint8_t {
-  kWriteBack,   ///< Store the pages whose writeback `munmap` has only queued.
-  kRevalidate,  ///< Bring the kernel's size and pages up to date.
+  kWriteBack,    ///< Store the pages whose writeback `munmap` has only queued.
+  kRevalidate,   ///< Bring the kernel's size and pages up to date.
+  kFindReaders,  ///< Change nothing, but fail with EBUSY if a mount has a readable descriptor.
 };
 
 }  // namespace mayfly

@@ -12,7 +12,7 @@ std::vector<LeasedNode> select_nodes(const MetadataShard& shard, FileId file, co
                                      MountAction action) {
   const NodeContext& context = shard.get_context();
   Users nodes = inode.writers;
-  if (action == MountAction::kRevalidate) {
+  if (action != MountAction::kWriteBack) {
     std::ranges::copy(load_users(shard, file), std::back_inserter(nodes));
     // A store of two nodes does not list its readers.
     if (context.get_view().get_node_count() <= kMinMemberCount) {
@@ -34,8 +34,12 @@ bool has_other_node(std::span<const LeasedNode> nodes, NodeId sender) {
 Task<Status> call_mounts(MetadataShard& shard, FileId file, MountAction action) {
   CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(file));
   const UpdateMount request{.file = file, .action = action};
-  CO_RETURN_IF_ERROR(
-      co_await shard.get_holders().call_writers(request, select_nodes(shard, file, inode, action)));
+  CO_ASSIGN_OR_RETURN(const auto replies, co_await shard.get_holders().call_writers(
+                                              request, select_nodes(shard, file, inode, action)));
+  if (action == MountAction::kFindReaders &&
+      std::ranges::any_of(replies, &UpdateMount::Reply::has_readers)) {
+    co_return Error{EBUSY};
+  }
   co_return {};
 }
 

@@ -21,7 +21,9 @@ struct UpdateMounts {
 struct UpdateMount {
   static constexpr std::string_view kName = "metadata.update_mount";
   static constexpr Channel kChannel = Channel::kMetadata;
-  using Reply = Empty;
+  struct Reply {
+    bool has_readers = false;
+  };
 
   FileId file;
   LeaseId lease;  ///< See `EndDeferral`.

@@ -1,5 +1,7 @@
 """After a `close`, calls that make no request see the changes on every node."""
 
+import contextlib
+import ctypes
 import fcntl
 import mmap
 import os
@@ -7,8 +9,9 @@ import struct
 
 import pytest
 
-from support.client import write_file
+from support.client import Client, write_file
 from support.posix import map_file, open_descriptor, run_in_parallel, send_contents
+from support.system import wait_until
 
 pytest_plugins = ["posix_fixtures"]
 pytestmark = pytest.mark.sanitizer
@@ -81,3 +84,67 @@ def test_mapping_sees_a_close_in_a_store_of_two_nodes(start_store):
         for contents in (b"1", b"2", b"3"):
             write_file(remote_path, contents, "r+b")
             assert mapping[:] == contents
+
+
+@pytest.mark.parametrize("access", [mmap.ACCESS_READ, mmap.ACCESS_WRITE], ids=["read", "write"])
+@pytest.mark.parametrize("flags, earlier_close_count", [(os.O_RDWR, 0), (os.O_WRONLY, 3)])
+def test_mapping_sees_a_close_of_a_file_that_three_nodes_write(paths, access, flags,
+                                                               earlier_close_count):
+    """Node 1 defers its flushes. Its earlier closes have found no reader."""
+    def overwrite_file(contents):
+        with open_descriptor(paths[1], flags) as writer:
+            os.write(writer, contents)
+
+    paths[0].write_bytes(b"old")
+    with contextlib.ExitStack() as stack:
+        for path in paths:
+            stack.enter_context(open_descriptor(path, os.O_WRONLY))
+        for _ in range(earlier_close_count):
+            overwrite_file(b"old")
+        mapping = stack.enter_context(map_file(paths[0], access))
+        for contents in (b"one", b"two", b"end"):
+            assert mapping[:] != contents
+            overwrite_file(contents)
+            assert mapping[:] == contents
+
+
+def store_in_forked_child():
+    read_end, write_end = os.pipe()
+    with map_file("file") as mapping:
+        if os.fork() == 0:
+            os.read(read_end, 1)
+            mapping[:] = b"new"
+            mapping.close()
+            os._exit(0)
+    os.write(write_end, b"x")
+    os.wait()
+
+
+def write_and_sync():
+    descriptor = os.open("file", os.O_WRONLY)
+    os.write(descriptor, b"new")
+    os.fsync(descriptor)
+
+
+@pytest.mark.parametrize("change_file", [store_in_forked_child, write_and_sync])
+def test_mapping_sees_the_changes_of_a_child_or_a_killed_process(directories, paths, change_file):
+    paths[0].write_bytes(b"old")
+    with map_file(paths[0]) as mapping:
+        with Client(directories[1]) as writer:
+            assert mapping[:] == b"old"
+            writer.call(change_file)
+        assert mapping[:] == b"new"
+
+
+def test_mapping_sees_stores_between_a_close_and_munmap(paths):
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    paths[0].write_bytes(b"old")
+    with map_file(paths[0]) as mapping:
+        with open_descriptor(paths[1], os.O_RDWR) as writer:
+            address = libc.mmap(None, ctypes.c_size_t(3), mmap.PROT_READ | mmap.PROT_WRITE,
+                                mmap.MAP_SHARED, writer, None)
+        assert mapping[:] == b"old"
+        ctypes.memmove(address, b"new", 3)
+        assert libc.munmap(ctypes.c_void_p(address), ctypes.c_size_t(3)) == 0
+        wait_until(lambda: mapping[:] == b"new")

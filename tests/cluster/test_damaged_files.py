@@ -105,3 +105,10 @@ def test_damaged_file_fails_the_job(store, repair, expected_code):
     command = ["sh", "-ec", script, sys.executable, DAMAGE_FILE]
     result = store.run_job(3, "--disk", "0", "--", *command, expected_code=expected_code)
     assert ('damaged files including "/data"' in result.stderr) == (expected_code != 0)
+
+
+def test_removed_file_fails_the_job_if_no_sync_has_returned_its_error(store):
+    script = f'cd "$MAYFLY_ROOT"; truncate -s {SIZE} data; "$0" -c "$1" data; rm data'
+    command = ["sh", "-ec", script, sys.executable, DAMAGE_FILE.replace("mapping.flush()", "pass")]
+    result = store.run_job(3, "--disk", "0", "--", *command, expected_code=125)
+    assert "damaged files including inode" in result.stderr

@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import mmap
 import os
 import struct
 
@@ -46,17 +45,6 @@ def test_store_of_the_value_in_an_outdated_page_is_written(paths):
     assert paths[2].read_bytes() == b"a"
 
 
-@expect_failure("nothing refuses shared memory that only shared flock locks announce")
-def test_increments_of_a_mapping_under_shared_flock_locks_add_up(paths):
-    paths[0].write_bytes(bytes(1))
-    with contextlib.ExitStack() as stack:
-        for path in paths[:2]:
-            descriptor = stack.enter_context(open_descriptor(path, os.O_RDWR))
-            fcntl.flock(descriptor, fcntl.LOCK_SH)
-            stack.enter_context(mmap.mmap(descriptor, 0))[0] += 1
-    assert paths[2].read_bytes() == bytes([2])
-
-
 @expect_failure("an fsync updates no other mount")
 def test_mapping_sees_another_nodes_fsync(paths):
     paths[0].write_bytes(b"old")
@@ -65,19 +53,6 @@ def test_mapping_sees_another_nodes_fsync(paths):
         os.write(writer, b"new")
         os.fsync(writer)
         assert mapping[:] == b"new"
-
-
-@expect_failure("a deferred flush updates no other mount", is_race=True)
-def test_mapping_sees_a_close_of_a_file_that_three_nodes_write(paths):
-    paths[0].write_bytes(b"old")
-    with contextlib.ExitStack() as stack:
-        mapping = stack.enter_context(map_file(paths[0]))
-        for path in paths[1:]:
-            stack.enter_context(open_descriptor(path, os.O_WRONLY))
-        for contents in (b"one", b"two", b"end"):
-            assert mapping[:] != contents
-            write_file(paths[1], contents, "r+b")
-            assert mapping[:] == contents
 
 
 @expect_failure("Linux sends no request for flock on a directory")

@@ -180,3 +180,20 @@ def test_concurrent_rmtree_calls_that_ignore_errors_raise_nothing(paths):
         run_in_parallel(lambda path: shutil.rmtree(path, ignore_errors=True), paths * 2)
         shutil.rmtree(paths[0], ignore_errors=True)
         assert not paths[1].exists()
+
+
+def test_links_succeed_during_another_nodes_appends(directories, paths):
+    def append_line():
+        with open(paths[1], "ab") as file:
+            file.write(b"line\n")
+
+    def repeat_links(name):
+        (directories[0] / name).mkdir()
+        for _ in range(200):
+            os.link(paths[0], directories[0] / name / "link")
+            os.unlink(directories[0] / name / "link")
+
+    paths[0].touch()
+    with open_descriptor(paths[0], os.O_RDONLY), repeat_in_background(append_line):
+        run_in_parallel(repeat_links, ["first", "second"])
+    assert paths[0].stat().st_nlink == 1

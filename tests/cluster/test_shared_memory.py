@@ -1,0 +1,63 @@
+"""Mappings that several nodes change while they hold shared `flock` locks."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+
+import pytest
+
+from support.posix import open_descriptor, run_in_parallel
+
+pytest_plugins = ["posix_fixtures"]
+pytestmark = pytest.mark.sanitizer
+
+
+@contextlib.contextmanager
+def map_under_shared_locks(paths):
+    """Yields the descriptors and the mappings of two nodes, for a file of two zero bytes."""
+    paths[0].write_bytes(bytes(2))
+    with contextlib.ExitStack() as stack:
+        descriptors = [stack.enter_context(open_descriptor(path, os.O_RDWR)) for path in paths[:2]]
+        for descriptor in descriptors:
+            fcntl.flock(descriptor, fcntl.LOCK_SH)
+        yield descriptors, [stack.enter_context(mmap.mmap(number, 0)) for number in descriptors]
+
+
+def get_fsync_error(descriptor):
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        return error.errno
+    return 0
+
+
+@pytest.mark.parametrize("run_calls", [map, run_in_parallel], ids=["sequential", "concurrent"])
+def test_one_of_two_conflicting_increments_fails(paths, run_calls):
+    for index in range(20):
+        counter_paths = [path.with_name(str(index)) for path in paths]
+        with map_under_shared_locks(counter_paths) as (descriptors, mappings):
+            for mapping, value in [(mapping, mapping[0]) for mapping in mappings]:
+                mapping[0] = value + 1
+            assert sorted(run_calls(get_fsync_error, descriptors)) == [0, errno.EIO]
+        assert counter_paths[2].read_bytes() == b"\1\0"
+
+
+def test_disjoint_stores_are_merged(paths):
+    with map_under_shared_locks(paths) as (descriptors, mappings):
+        for _ in range(20):
+            for rank, mapping in enumerate(mappings):
+                mapping[rank] += 1
+            run_in_parallel(os.fsync, descriptors)
+    assert paths[2].read_bytes() == bytes([20, 20])
+
+
+def test_store_after_the_unlock_overwrites_another_nodes_store(paths):
+    with map_under_shared_locks(paths) as (descriptors, mappings):
+        fcntl.flock(descriptors[1], fcntl.LOCK_UN)
+        assert mappings[1][0] == 0
+        for value, mapping in zip(b"ab", mappings):
+            mapping[0] = value
+            mapping.flush()
+    assert paths[2].read_bytes() == b"b\0"
