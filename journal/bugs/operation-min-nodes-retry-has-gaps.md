@@ -14,3 +14,7 @@ State: fixed
 - **Test:** `tests/cluster/test_min_nodes.py::test_dead_slurm_node_is_excluded_with_launcher_options`. It failed without
   the fix.
 - **Cost:** One to three calls of `scontrol` before such a launch, which do not contact the controller.
+- **Failed attempts:** An independent tester (a model) found two regressions of the first fix, which both failed the
+  bring-up. It read an `--exclude` file with `scontrol show hostlist`, which takes comments for names. And it took the
+  lines that `squeue` prints for a heterogeneous job for one expression
+  (`test_store_has_the_nodes_of_its_component_of_a_heterogeneous_job`).

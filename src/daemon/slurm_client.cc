@@ -6,13 +6,11 @@
 
 #include <csignal>
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include "daemon/spawned_process.h"
 #include "daemon/system.h"
-#include "staging/paths.h"
 
 namespace mayfly {
 namespace {
@@ -113,12 +111,22 @@ uint32_t get_initial_node_count() {
   return is_known ? node_count : 0;
 }
 
+std::string parse_host_file(const std::string& text) {
+  std::vector<std::string> expressions;
+  for (const std::string& line : std::vector<std::string>(absl::StrSplit(text, '\n'))) {
+    // Joining the parts restores a comma between brackets.
+    const std::vector<std::string> parts = absl::StrSplit(
+        line.substr(0, line.find('#')), absl::ByAnyChar(", \t\r"), absl::SkipEmpty());
+    for (const std::string& part : parts) expressions.push_back(part.substr(0, part.find('*')));
+  }
+  return fmt::format("{}", fmt::join(expressions, ","));
+}
+
 Result<std::vector<std::string>> expand_node_list(std::string node_list) {
   if (node_list.find('/') != std::string::npos) {
-    ASSIGN_OR_RETURN(const std::string path, make_absolute_path(node_list));
-    ASSIGN_OR_RETURN(node_list, run_client({"scontrol", "show", "hostlist", path}));
+    ASSIGN_OR_RETURN(node_list, read_whole_file(node_list));
   }
-  absl::StripAsciiWhitespace(&node_list);
+  node_list = parse_host_file(node_list);
   if (node_list.empty()) return std::vector<std::string>();
   ASSIGN_OR_RETURN(const std::string text,
                    run_client({"scontrol", "show", "hostnames", node_list}));
@@ -126,10 +134,18 @@ Result<std::vector<std::string>> expand_node_list(std::string node_list) {
 }
 
 Result<std::vector<std::string>> query_node_names() {
+  ASSIGN_OR_RETURN(auto names, expand_node_list(get_variable("SLURM_JOB_NODELIST")));
+  if (names.empty()) return Error{ENOENT, "SLURM_JOB_NODELIST is not set"};
+  // It prints a line for each component of a heterogeneous job.
   const Result<std::string> text =
       run_client({"squeue", "--noheader", "--jobs=" + find_slurm_job().id, "--format=%N"},
                  kConfigurationTimeout);
-  return expand_node_list(text && !text->empty() ? *text : get_variable("SLURM_JOB_NODELIST"));
+  const auto current_names = expand_node_list(text ? *text : "");
+  if (current_names && !current_names->empty()) {
+    const std::set<std::string> remaining_names(current_names->begin(), current_names->end());
+    std::erase_if(names, [&](const std::string& name) { return !remaining_names.contains(name); });
+  }
+  return names;
 }
 
 std::set<std::string> find_failed_launch_nodes(std::string_view output) {

@@ -32,6 +32,9 @@ Result<SlurmJobState> query_job_state(const std::string& job_id, const std::stop
 /// Returns the number of nodes with which this process's job began, or 0 outside a job.
 uint32_t get_initial_node_count();
 
+/// Returns the nodes of a host file of srun as one expression, without comments and task counts.
+std::string parse_host_file(const std::string& text);
+
 /// `node_list` is an expression such as node[1-3] or, if it has a slash, the path of a file.
 Result<std::vector<std::string>> expand_node_list(std::string node_list);
 

@@ -142,7 +142,7 @@ class MonitorProcess {
     }
     ASSIGN_OR_RETURN(const auto excluded_names, expand_node_list(node_list));
     StepNodes nodes = find_usable_nodes(excluded_names);
-    if (!node_list.empty()) {
+    if (!node_list.empty() && !failed_nodes_.empty()) {
       launcher_arguments.push_back(
           fmt::format("--exclude={}", fmt::join(nodes.excluded_names, ",")));
     }

@@ -196,7 +196,8 @@ def test_slurm_node_that_is_dead_at_the_launch_is_excluded(start_slurm, is_notic
 def test_dead_slurm_node_is_excluded_with_launcher_options(start_slurm, options):
     slurm = start_slurm(4)
     job = slurm.submit_job("--nodes=4", "--no-kill", script=f"""
-        echo node1 > excluded; echo started; until [ -e proceed ]; do sleep 0.1; done
+        (echo '# node2 is repaired'; echo node1) > excluded
+        echo started; until [ -e proceed ]; do sleep 0.1; done
         mayfly run --interface eth0 --memory 128M --disk 0 --no-preload --min-nodes 2 \\
           --deadline 60s {options} -- printenv MAYFLY_HOSTS
         echo run status $?""")
@@ -206,6 +207,16 @@ def test_dead_slurm_node_is_excluded_with_launcher_options(start_slurm, options)
     job.wait_for_output("run status")
     expected_hosts = "node0,node1,node2" if "mpi" in options else "node0,node2"
     assert {expected_hosts, "run status 0"} <= set(job.read_output().splitlines())
+
+
+def test_store_has_the_nodes_of_its_component_of_a_heterogeneous_job(start_slurm):
+    # Only the backfill scheduler starts such a job.
+    slurm = start_slurm(4, SchedulerParameters="bf_interval=1")
+    job = slurm.submit_job("--nodes=3", ":", "--nodes=1", script="""
+        exec mayfly run --interface eth0 --memory 128M --disk 0 --min-nodes 2 -- \\
+          printenv MAYFLY_HOSTS""")
+    job.wait_for_output("mayfly: exit code 0")
+    assert re.search(r"^node\d,node\d,node\d$", job.read_output(), re.MULTILINE)
 
 
 def test_node_beyond_the_store_is_blocked_in_a_job_that_has_lost_another(start_slurm):

@@ -31,5 +31,11 @@ TEST(SlurmClientTest, OverTimeLimitOfThePartitionOverridesThatOfTheCluster) {
   EXPECT_EQ(query_with_values("NONE", "UNLIMITED"), std::chrono::years(1));
 }
 
+TEST(SlurmClientTest, HostFileLosesItsCommentsAndTaskCounts) {
+  EXPECT_EQ(parse_host_file("# n3 is repaired\n\n n[1,5-6]*2, n8 # bad disk\r\nn9\r\n"),
+            "n[1,5-6],n8,n9");
+  EXPECT_EQ(parse_host_file("# none\n"), "");
+}
+
 }  // namespace
 }  // namespace mayfly
