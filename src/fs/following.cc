@@ -34,6 +34,7 @@ bool may_have_unfilled_range(const Client& client, const FileState& file, uint64
     return false;
   }
   return (file.activity && file.activity->syncs.has_pending_write(client.modification_count)) ||
+         file.inode.may_have_interrupted_append ||
          (file.inode.attributes.has_writer && !client.cache.has_hold(file, Hold::kDelegated));
 }
 
@@ -44,7 +45,7 @@ Task<Status> wait_for_writes(Client& client, FileState& file, RequestScope scope
   const auto send_request = [&]() -> Task<Status> {
     co_return co_await client.shards.call(file.get_shard(), AwaitWrites{file.get_id()}, scope);
   };
-  if (!client.cache.has_hold(file, Hold::kDelegated)) {
+  if (!client.cache.has_hold(file, Hold::kDelegated) || file.inode.may_have_interrupted_append) {
     CO_RETURN_IF_ERROR(co_await client.coalescer.share_request(
         RequestCoalescer::make_key<AwaitWrites>(file.get_id()), scope.deadline, send_request));
   }

@@ -45,10 +45,34 @@ Task<Status> poll_progress(MetadataShard& shard, FileId file, bool is_for_append
 }
 
 Task<Status> wait_for_writers(MetadataShard& shard, FileId file) {
-  CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(file));
+  CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
+  const View& view = shard.get_context().get_view();
+  const auto list_possible_appenders = [&] {
+    std::vector<LeasedNode> nodes;
+    const bool has_eviction =
+        make_inode_state(file, inode).may_have_interrupted_append ||
+        std::ranges::any_of(inode.writers, std::bind_front(is_evicted, std::cref(shard)));
+    if (inode.append_end == 0 || !has_eviction || is_bug_planted("paused_append_reads_as_hole"))
+      return nodes;
+    for (const NodeId node : shard.get_evictions().list_nodes_in_grace_period(view.get_epoch())) {
+      nodes.push_back({node, view.get_lease_id(node)});
+    }
+    return nodes;
+  };
+  const std::vector<LeasedNode> appenders = list_possible_appenders();
+  std::vector<LeasedNode> writers = inode.writers;
+  for (const LeasedNode appender : appenders) {
+    if (!view.is_member(appender.node)) {
+      co_return make_error(kConflict, "evicted node {} may resume an append to file {}",
+                           appender.node, file);
+    }
+    // A node that has rejoined may not have registered yet.
+    if (std::ranges::count(writers, appender) == 0) writers.push_back(appender);
+  }
   const ReportProgress request{.file = file, .awaits_writes = true};
-  CO_RETURN_IF_ERROR(co_await shard.get_holders().call_writers(request, inode.writers));
-  co_return {};
+  CO_RETURN_IF_ERROR(co_await shard.get_holders().call_writers(request, writers));
+  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
+  co_return appenders == list_possible_appenders() ? Status() : Error{kConflict};
 }
 
 }  // namespace

@@ -17,7 +17,8 @@ struct ExtendFile {
   bool is_valid() const { return progress.end <= kMaxFileSize; }
 };
 
-/// Returns once the writes and appends that the writers of `file` had begun have ended.
+/// Returns once the writes and appends that the writers of `file` had begun have ended. Fails with
+/// kConflict during the grace period of an evicted node that may resume an append.
 struct AwaitWrites {
   MAYFLY_SHARD_REQUEST("metadata.await_writes", kMetadata, kReadRecords);
   using Reply = Empty;

@@ -141,9 +141,18 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .closed_size = get_closed_size(inode)};
   // A limit of 0 makes a registered node ask again before its first write.
   const uint64_t chunk_limit = inode.is_unwritten ? 0 : inode.chunk_limit;
-  return {attributes,          inode.generation,         inode.emptied_generation, chunk_limit,
-          inode.local_range,   inode.is_placement_final, inode.symlink_target,     inode.annotation,
-          inode.birth_time_ns, inode.kill_count,         inode.is_unreadable};
+  return {attributes,
+          inode.generation,
+          inode.emptied_generation,
+          chunk_limit,
+          inode.local_range,
+          inode.is_placement_final,
+          inode.symlink_target,
+          inode.annotation,
+          inode.birth_time_ns,
+          inode.kill_count,
+          inode.is_unreadable,
+          inode.append_end > 0 && (attributes.has_lost_writer || inode.has_superseded_death)};
 }
 
 Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file) {

@@ -1,5 +1,7 @@
 // A reader follows a file that other nodes are still writing.
 
+#include <gtest/gtest-spi.h>
+
 #include "file_system_fixture.h"
 #include "metadata/growth_messages.h"
 
@@ -120,6 +122,38 @@ TEST(FollowingTest, EvictedAppenderLeavesAHole) {
   EXPECT_FALSE(read.is_ready());
   cluster.crash_and_evict(kClient);
   EXPECT_EQ(read.get(), "data\0\0"s + "22");
+}
+
+/// Returns what a read yields that begins after the eviction of an appender, which resumes later.
+std::string read_beside_paused_append(Duration pause_duration, bool has_other_writer) {
+  FollowedFile followed;
+  TestCluster& cluster = followed.cluster;
+  const TestClient peer = cluster.get_client(kSpare);
+  cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
+  const auto append = cluster.client.append_file(followed.writer, "11");
+  cluster.run_briefly();
+  cluster.pause_and_evict(kClient);
+  const FileHandle handle = peer.open_file(followed.file.id, kWritable).get();
+  peer.append_file(handle, "22").get();
+  if (!has_other_writer) peer.close_file(handle).get();
+  const auto read = cluster.observer.read_file(followed.reader);
+  cluster.run_for(pause_duration);
+  cluster.rejoin_node(kClient);
+  EXPECT_EQ(append.get(), 4);
+  return read.get();
+}
+
+TEST(FollowingTest, ReadWaitsForAPausedAppenderDuringItsGracePeriod) {
+  for (const bool has_other_writer : {false, true}) {
+    const auto scenario = [&] { return read_beside_paused_append(3s, has_other_writer); };
+    EXPECT_EQ(scenario(), "data1122");
+    EXPECT_EQ(run_with_bug("paused_append_reads_as_hole", scenario), "data\0\0"s + "22");
+  }
+}
+
+TEST(ExpectedFailureTest, ReadShowsNoZerosForAnAppendThatResumesAfterTheGracePeriod) {
+  const std::string contents = read_beside_paused_append(20s, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, "data1122"), "contents");
 }
 
 TEST(FollowingTest, HolesWithinOneSizeCostOneWait) {
