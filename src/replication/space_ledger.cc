@@ -228,6 +228,14 @@ void SpaceLedger::record_backfill(Space amount) {
 void SpaceLedger::record_view(const ViewChange& change) {
   close_ended_accounts();
   const View& view = context_.get_view();
+  const bool is_protected =
+      view.count_shards(ShardState::kSyncing) + view.count_shards(ShardState::kWaiting) == 0;
+  for (const auto& [peer, capacity] : peer_capacities_) {
+    const bool has_changed = view.is_storage_member(peer)
+                                 ? replaced_peers_.erase(peer) > 0
+                                 : is_protected && replaced_peers_.insert(peer).second;
+    if (has_changed) update_max_capacity();
+  }
   bool has_syncing_backup = false;
   if (view.get_storage_member_count() <= kMinMemberCount) {
     for (ShardId shard; shard.value < view.get_shard_count(); ++shard.value) {
@@ -250,12 +258,16 @@ void SpaceLedger::record_peer_capacity(NodeId peer, Space capacity) {
 
 // Each node's reserve is in proportion to its capacity, so together they cover a node of their mean
 // capacity. The largest is left out, since it may be the other holder of most of this node's
-// shards. Evicted peers still count, so that the limit does not fall while their copies arrive.
+// shards. An evicted peer counts until its copies have arrived, so that the limit admits them.
 void SpaceLedger::update_max_capacity() {
   for (const auto component : {&Space::total_bytes, &Space::metadata_bytes}) {
     std::vector<uint64_t> sizes;
     sizes.reserve(peer_capacities_.size());
-    for (const auto& [peer, capacity] : peer_capacities_) sizes.push_back(capacity.*component);
+    for (const auto& [peer, capacity] : peer_capacities_) {
+      if (replaced_peers_.contains(peer) && !is_bug_planted("dead_peer_raises_limit")) continue;
+      sizes.push_back(capacity.*component);
+    }
+    if (sizes.empty()) sizes.push_back(nominal_capacity_.*component);
     if (sizes.size() > 1) sizes.erase(std::ranges::max_element(sizes));
     const uint64_t mean = std::reduce(sizes.begin(), sizes.end()) / sizes.size();
     max_capacity_.*component = mean < nominal_capacity_.*component ? mean : UINT64_MAX;

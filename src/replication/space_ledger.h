@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "replication/messages.h"
 #include "replication/node_context.h"
@@ -116,6 +117,7 @@ class SpaceLedger {
   const Space nominal_capacity_ = context_.store.get_usage().capacity;
   /// The nominal capacities of the nodes that share a shard with this one, a sample of all.
   absl::btree_map<NodeId, Space> peer_capacities_;
+  absl::btree_set<NodeId> replaced_peers_;  ///< No storage members, and their copies are restored.
   /// The most capacity whose copies the other nodes' reserves could take.
   Space max_capacity_{UINT64_MAX, UINT64_MAX};
   /// Set while this node is one of the last two storage members and has a syncing backup: what

@@ -39,6 +39,29 @@ TEST(ReprotectionSpaceTest, CrashKeepsTheLimitOfNodesThatAreLargerThanOnePeer) {
   EXPECT_GT(get_capacity(), old_capacity / 2);
 }
 
+TEST(ReprotectionSpaceTest, CapacityOfADeadNodeAdmitsNoData) {
+  const auto scenario = [] {
+    ClusterOptions options = make_small_store_options(4);
+    for (const uint32_t rank : {0, 2, 3}) options.extra_store_bytes[{rank}] = 2 * kStoreBytes;
+    TestCluster cluster(options);
+    store_files(cluster, 8);
+    cluster.crash_and_evict(kBackup);
+    cluster.restore_protection();
+    // Migrations make space on the small node between the rounds.
+    for (int round = 0; round < 5; ++round) {
+      for (int index = 0; index < 40; ++index) {
+        const EntryName name{kRootDirectory, fmt::format("{}-{}", round, index)};
+        std::ignore = cluster.observer.store_file(name, make_contents(5 * kBlockSize)).get_code();
+      }
+      cluster.run_for(15s);
+    }
+    cluster.crash_and_evict(kPrimary);
+    return cluster.wait_until_protected();
+  };
+  EXPECT_TRUE(scenario());
+  EXPECT_FALSE(run_with_bug("dead_peer_raises_limit", scenario));
+}
+
 TEST(ReprotectionSpaceTest, MigrationsMakeSpaceForStalledBackfill) {
   const auto scenario = [] {
     TestCluster cluster(make_small_store_options(5));
