@@ -83,7 +83,8 @@ std::vector<std::filesystem::path> find_temporary_directories(std::filesystem::p
   std::vector<std::filesystem::path> directories;
   for (; directory.has_relative_path(); directory = directory.parent_path()) {
     const Result<uint32_t> mode = get_mode(directory);
-    if (mode ? (*mode & ~S_ISGID) != kTemporaryMode : mode.get_code() != ENOENT) break;
+    // The umask may have cleared permissions of the owner.
+    if (mode ? ((*mode | S_IRWXU) & ~S_ISGID) != kTemporaryMode : mode.get_code() != ENOENT) break;
     directories.insert(directories.begin(), directory);
   }
   return directories;

@@ -134,6 +134,7 @@ Result<std::unique_ptr<StateDirectory>> StateDirectory::acquire(const std::files
         return file.get_code() != ENOENT;
       },
       kCleanupTimeout);
+  if (file.get_code() == EACCES) remove_temporary_directories(path);
   RETURN_IF_ERROR(file);
   std::unique_ptr<StateDirectory> state(new StateDirectory(path, *std::move(file)));
   if (!find_lock(state->lock_file_, kCleanupProcessRange)) state->start_cleanup_process();

@@ -26,6 +26,9 @@ void ChangeOrder::order_scan(CheckpointScan& scan, TimePoint start_time) {
       const auto old = old_versions.find(file);
       const bool is_unchanged = old != old_versions.end() && old->second.ctime_ns == entry.ctime_ns;
       TimePoint time = is_unchanged ? old->second.time : find_announcement(file, "");
+      // An empty file is announced at its close, which does not change the ctime.
+      if (entry.contents.size == 0 && announcements_.contains({file, ""}))
+        time = std::max(time, find_announcement(file, ""));
       if (const auto named = old_entries.find(key);
           named == old_entries.end() || named->second != file) {
         time = std::max(time, find_announcement(key.first, key.second));

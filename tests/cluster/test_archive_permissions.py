@@ -219,3 +219,12 @@ def test_restart_replaces_an_unreadable_result(user_store):
     kill_job(user_store, job)
     user_store.run_job(2, *arguments, "mkdir $MAYFLY_ROOT/out", cwd=directory)
     assert (directory / "out/result").read_text() == "2\n"
+
+
+@requires_root
+def test_umask_without_write_permission_fails_the_bring_up_cleanly(user_store):
+    user_store.command_prefix = [*user_store.command_prefix,
+                                 "sh", "-c", 'umask 277; exec "$@"', "sh"]
+    job = user_store.run_job(2, "--", "true", cwd=user_store.directory.parent, expected_code=121)
+    assert "Permission denied" in job.stderr
+    user_store.assert_nothing_left()
