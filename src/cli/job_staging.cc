@@ -31,11 +31,6 @@ std::vector<Transfer> select_transfers(std::vector<Transfer> transfers, Directio
   return transfers;
 }
 
-std::string make_job_label(const JobSummary& summary) {
-  return fmt::format("{:%Y%m%dT%H%M%SZ}-{:04x}", fmt::gmtime(summary.wall_start_time),
-                     static_cast<uint16_t>(make_system_client_runtime().get_random()));
-}
-
 std::vector<Transfer> resolve_archive_aliases(std::vector<Transfer> transfers) {
   std::vector<std::string> directories(transfers.size());
   std::ranges::transform(transfers, directories.begin(), &Transfer::archive_directory);
@@ -65,13 +60,29 @@ Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
     const bool is_unrecorded =
         manifest && earlier_path.empty() && !has_result_list(control_directory);
     return update_carried_lines(report_path, is_unrecorded ? report_path : earlier_path,
-                                control_directory);
+                                earlier_path.empty() ? 0 : manifest->owner, control_directory);
   }
   for (const Transfer& transfer : plan.transfers) {
     if (transfer.is_checkpoint)
       RETURN_IF_ERROR(remove_result_list(get_control_directory(transfer)));
   }
   return reset_carried_lines(report_path);
+}
+
+/// Keeps `stage_ins` from bringing back what the commits have replaced or removed.
+Status exclude_checkpoint_files(std::vector<Transfer>& stage_ins, const StageOutPlan& plan,
+                                const std::vector<Transfer>& restores) {
+  for (Transfer& stage_in : stage_ins) {
+    exclude_checkpoint_sources(stage_in, plan.transfers);
+    for (const Transfer& restore : restores) {
+      if (!are_paths_nested(restore.store_path, stage_in.store_path)) continue;
+      ASSIGN_OR_RETURN(const std::optional<staging::Manifest> manifest,
+                       staging::CheckpointDirectory(restore.archive_directory, plan.drain_id)
+                           .load_manifest(get_posix_archive()));
+      if (manifest && !manifest->entries.empty()) exclude_restored_files(stage_in, restore);
+    }
+  }
+  return {};
 }
 
 std::string get_scheduler_job_id() {
@@ -110,11 +121,14 @@ JobStaging::JobStaging(const Arguments& arguments, const StoreAccess& store,
             .unfinished_cause = "`mayfly run` was lost before COMMAND had ended"},
       drain_(make_daemon_connector(store),
              {.is_interrupted = [this] { return signals_.is_pending(); }}) {
-  plan_.policy.job_label = make_job_label(summary);
   plan_.scheduler_job_id = get_scheduler_job_id();
   if (std::ranges::any_of(plan_.transfers, &Transfer::is_checkpoint)) {
     plan_.drain_id = make_drain_id(make_system_client_runtime());
   }
+  plan_.policy.job_label = fmt::format(
+      "{:%Y%m%dT%H%M%SZ}{}", fmt::gmtime(summary.wall_start_time),
+      make_label_suffix(plan_.drain_id != 0 ? plan_.drain_id
+                                            : make_system_client_runtime().get_random()));
 }
 
 Status JobStaging::check_paths() {
@@ -182,6 +196,7 @@ Status JobStaging::stage_in() {
     }
   }
   RETURN_IF_ERROR(prepare_carried_lines(plan_, !restores.empty()));
+  RETURN_IF_ERROR(exclude_checkpoint_files(transfers, plan_, restores));
   transfers.insert(transfers.end(), restores.begin(), restores.end());
   if (transfers.empty()) return {};
   Status status = run_stage_in(std::move(transfers));

@@ -40,6 +40,7 @@ Task<Status> ObjectReader::open_file() {
   // The registration of a writer outlasts its close.
   CO_ASSIGN_OR_RETURN(const Attributes collected, co_await file_system.collect_attributes(file));
   CO_ASSIGN_OR_RETURN(auto current, co_await file_system.get_annotated_attributes(file));
+  collected_mtime_ns_ = collected.mtime_ns;
   // The times stay those that HEAD reports.
   const Attributes reported = std::exchange(current.attributes, collected);
   current.attributes.mtime_ns = reported.mtime_ns;
@@ -102,7 +103,11 @@ Task<Status> ObjectReader::check_unchanged() const {
   const bool has_idle_writer_written =
       opened.has_writer && !has_active_writer(opened) &&
       (has_active_writer(current) || current.sync_count != opened.sync_count);
-  if (has_idle_writer_written || current.registration_count != opened.registration_count ||
+  // The writes of a dead writer stay unclosed, and can keep `sync_count` from changing.
+  const bool has_write_followed_death =
+      opened.has_writer && opened.has_dead_writer() && current.mtime_ns != collected_mtime_ns_;
+  if (has_idle_writer_written || has_write_followed_death ||
+      current.registration_count != opened.registration_count ||
       current.truncate_count != opened.truncate_count) {
     co_return make_change_error();
   }

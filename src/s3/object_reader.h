@@ -53,6 +53,7 @@ class ObjectReader {
 
   Context* context_;
   Object object_;
+  int64_t collected_mtime_ns_ = 0;      ///< At the open, if the file had a writer.
   std::optional<ScopedHandle> handle_;  ///< A directory marker has none.
   ByteRange range_;
   uint64_t fetch_offset_ = 0;

@@ -93,9 +93,12 @@ Task<Result<Attributes>> ArchiveWriter::get_stable_attributes(FileId file) {
   }
   CO_RETURN_IF_ERROR(result);
   const Transfer& transfer = attempt_.get_job().transfer;
-  if (!transfer.is_partial) CO_RETURN_IF_ERROR(check_closed(*result, transfer));
-  if (result->is_damaged) co_return Error{EIO, "a writeback of mapped pages of the file failed"};
-  co_return result;
+  if (transfer.is_partial) co_return result;
+  CO_RETURN_IF_ERROR(check_closed(*result, transfer));
+  if (!result->is_damaged) co_return result;
+  // With kFileNotClosed, the final stage-out saves the acknowledged bytes as a partial file.
+  co_return Error{attempt_.get_job().mode == JobMode::kCopy ? kFileNotClosed : EIO,
+                  "a writeback of mapped pages of the file failed"};
 }
 
 Task<Status> ArchiveWriter::check_unchanged(const Attributes& source) {

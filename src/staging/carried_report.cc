@@ -202,6 +202,10 @@ Status remove_result_list(const std::string& control_directory) {
       get_posix_archive().unlink_file(get_result_list_path(control_directory)), ENOENT);
 }
 
+std::string make_label_suffix(uint64_t job_id) {
+  return fmt::format("-{:04x}", static_cast<uint16_t>(job_id >> 16));
+}
+
 Status reset_carried_lines(const std::string& report_path) {
   const std::optional<std::string> path = find_carried_path(report_path);
   if (!path) return {};
@@ -210,13 +214,20 @@ Status reset_carried_lines(const std::string& report_path) {
 }
 
 Status update_carried_lines(const std::string& report_path, const std::string& earlier_path,
-                            const std::string& control_directory) {
+                            uint64_t earlier_job_id, const std::string& control_directory) {
   const std::optional<std::string> path = find_carried_path(report_path);
   if (!path) return {};
   std::vector<std::string> sources;
   if (find_carried_path(earlier_path)) {
     ASSIGN_OR_RETURN(sources, find_sources(earlier_path, resolve_path(earlier_path) ==
                                                              resolve_path(report_path)));
+  }
+  // Another job may have used the report's path since.
+  if (earlier_job_id != 0 && !has_carried_lines(earlier_path)) {
+    std::erase_if(sources, [&](const std::string& source) {
+      const auto line = ReportReader(source).read_line();
+      return line && *line && !(*line)->job_label.ends_with(make_label_suffix(earlier_job_id));
+    });
   }
   const bool has_previous_reports = !sources.empty();
   // The reports may have moved together with the checkpoint.

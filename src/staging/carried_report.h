@@ -16,15 +16,18 @@ Status update_result_list(const std::string& control_directory, const LineSource
 bool has_result_list(const std::string& control_directory);
 Status remove_result_list(const std::string& control_directory);
 
+/// Returns the end of the label of the job `job_id`, which with a checkpoint is its `drain_id`.
+std::string make_label_suffix(uint64_t job_id);
+
 /// Begins the first attempt of a job with a checkpoint, which carries nothing.
 Status reset_carried_lines(const std::string& report_path);
 
 /// Begins a later attempt: adds the result list of `control_directory`, and the verified files
 /// of the reports that the previous attempt and its recovery have left at and beside
 /// `earlier_path`, its own report path. If that is unknown and thus empty, `report_path` stands for
-/// it, unless a job has succeeded there.
+/// it, unless a job has succeeded there. `earlier_job_id` is that attempt's, or 0.
 Status update_carried_lines(const std::string& report_path, const std::string& earlier_path,
-                            const std::string& control_directory);
+                            uint64_t earlier_job_id, const std::string& control_directory);
 
 /// Returns the reports that earlier jobs and recoveries have left beside `report_path`.
 Result<std::vector<std::string>> list_earlier_reports(const std::string& report_path);

@@ -1,6 +1,7 @@
 #include "staging/drain_plan.h"
 
 #include "staging/hidden_names.h"
+#include "staging/path_aliases.h"
 #include "staging/paths.h"
 
 namespace mayfly {
@@ -59,6 +60,27 @@ Transfer make_restore_transfer(const Transfer& checkpoint) {
           .store_path = checkpoint.store_path,
           .filter = checkpoint.filter,
           .is_checkpoint = true};
+}
+
+void exclude_checkpoint_sources(Transfer& stage_in, const std::vector<Transfer>& stage_outs) {
+  for (const Transfer& checkpoint : stage_outs) {
+    if (!checkpoint.is_checkpoint) continue;
+    const auto path = find_relative_path(checkpoint.archive_directory, stage_in.archive_directory);
+    if (!path || path->empty()) continue;
+    const auto copies_back = [&](const Transfer& other) {
+      const auto target = find_relative_path(checkpoint.archive_directory, other.archive_directory);
+      return !other.is_checkpoint && target && !other.filter.is_excluded(*target, true) &&
+             join_path(other.store_path, *target) == join_path(stage_in.store_path, *path);
+    };
+    if (std::ranges::any_of(stage_outs, copies_back))
+      stage_in.filter.excluded_paths.push_back(*path);
+  }
+}
+
+void exclude_restored_files(Transfer& stage_in, const Transfer& restore) {
+  if (stage_in.is_checkpoint || !is_within(restore.store_path, stage_in.store_path)) return;
+  stage_in.filter.excluded_subtrees.push_back(
+      {strip_directory(restore.store_path, stage_in.store_path), restore.filter.rules});
 }
 
 }  // namespace mayfly

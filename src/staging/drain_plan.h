@@ -16,4 +16,11 @@ void enable_drain(StageOutPlan& plan, const ClientRuntime& runtime);
 /// Returns the stage-in that restores `checkpoint`.
 Transfer make_restore_transfer(const Transfer& checkpoint);
 
+/// Makes `stage_in` leave out the ARCHIVE_DIR of each checkpoint of `stage_outs`, if another of
+/// those would copy its outdated files back.
+void exclude_checkpoint_sources(Transfer& stage_in, const std::vector<Transfer>& stage_outs);
+
+/// Makes `stage_in` leave out what `restore` is responsible for, which the job may have deleted.
+void exclude_restored_files(Transfer& stage_in, const Transfer& restore);
+
 }  // namespace mayfly

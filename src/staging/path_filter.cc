@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "staging/checksum.h"
+#include "staging/paths.h"
 
 namespace mayfly {
 namespace {
@@ -83,6 +84,25 @@ bool match_pattern(std::string_view pattern, std::string_view path, bool is_dire
   return match_wildcards(pattern, text, is_anchored);
 }
 
+bool match_rules(const std::vector<PathFilter::Rule>& rules, std::string_view path,
+                 bool is_directory) {
+  const auto rule = std::ranges::find_if(rules, [&](const PathFilter::Rule& rule) {
+    return match_pattern(rule.pattern, path, is_directory);
+  });
+  return rule != rules.end() && !rule->is_include;
+}
+
+/// Returns whether the rules of `subtree` select `path` and everything below it.
+bool is_selected(const PathFilter::Subtree& subtree, std::string_view path, bool is_directory) {
+  if (path == subtree.path || !is_path_within(path, subtree.path)) return false;
+  if (is_directory) return subtree.rules.empty();
+  const std::string file = strip_directory(path, subtree.path);
+  for (std::string entry = file; !entry.empty(); entry = get_parent_path(entry)) {
+    if (match_rules(subtree.rules, entry, entry != file)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Status PathFilter::add_rule(bool is_include, std::string_view text) {
@@ -115,9 +135,10 @@ std::string PathFilter::compute_digest() const {
 
 bool PathFilter::is_excluded(std::string_view path, bool is_directory) const {
   if (std::ranges::count(excluded_paths, path) != 0) return true;
-  const auto rule = std::ranges::find_if(
-      rules, [&](const Rule& rule) { return match_pattern(rule.pattern, path, is_directory); });
-  return rule != rules.end() && !rule->is_include;
+  return match_rules(rules, path, is_directory) ||
+         std::ranges::any_of(excluded_subtrees, [&](const Subtree& subtree) {
+           return is_selected(subtree, path, is_directory);
+         });
 }
 
 }  // namespace mayfly

@@ -15,8 +15,15 @@ struct PathFilter {
     std::string pattern;
   };
 
+  /// A subdirectory of which another transfer copies what its `rules` select.
+  struct Subtree {
+    std::string path;
+    std::vector<Rule> rules;
+  };
+
   std::vector<Rule> rules;
   std::vector<std::string> excluded_paths;  ///< Exact ones, whatever `rules` say.
+  std::vector<Subtree> excluded_subtrees;   ///< What the other transfers copy is excluded.
 
   /// Appends the value of `--include` or `--exclude`. The prefixes "+ " and "- " override
   /// `is_include`, and "!" removes all earlier rules. Fails if the rules exceed 64 KiB.

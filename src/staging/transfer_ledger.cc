@@ -148,12 +148,14 @@ std::optional<FileRecord> TransferLedger::convert_record(FileRecord record) cons
   return FileRecord{
       .path = record.path,
       .type = record.type,
-      .error = is_conflict ? fmt::format("{}; this one is saved as {}", kNameConflictMessage, path)
-                           : fmt::format("{} {}",
-                                         is_partial ? "partial: the file is open for writing, or "
-                                                      "its writer died; its bytes are in"
-                                                    : "the archive failed; the file is saved as",
-                                         path),
+      .error =
+          is_conflict
+              ? fmt::format("{}; this one is saved as {}", kNameConflictMessage, path)
+              : fmt::format("{} {}",
+                            is_partial ? "partial: the file is open for writing or damaged, or "
+                                         "its writer died; its bytes are in"
+                                       : "the archive failed; the file is saved as",
+                            path),
       .saved_copy = SavedCopy{path, record.size, record.checksum, is_partial || is_conflict}};
 }
 

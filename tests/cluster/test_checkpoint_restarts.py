@@ -26,6 +26,26 @@ def test_staged_in_file_below_the_checkpoint_is_committed(store, tmp_path):
     assert store.run_job(2, *options, *make_command("cat case/restart/*")).stdout == "1\nrefined\n"
 
 
+@pytest.mark.parametrize("rules", [[], ["--exclude", "mesh"]])
+def test_stage_in_does_not_restore_a_deleted_checkpoint_file(store, tmp_path, rules):
+    write_contents(tmp_path / "input", {"state/todo/1": b"1", "state/mesh/grid": b"2"})
+    options = ["--stage-in", tmp_path / "input", "/",
+               "--checkpoint", "/state", tmp_path / "saved", *rules]
+    store.run_job(2, *options, *make_command("mv state/todo state/finished"))
+    result = store.run_job(2, *options, *make_command("cd state; echo */*"))
+    assert result.stdout == "finished/1 mesh/grid\n"
+
+
+def test_directory_that_is_staged_in_and_out_keeps_its_checkpoint(store, tmp_path):
+    project = tmp_path / "project"
+    write_contents(project, {"input": b"input"})
+    options = ["--stage-in", project, "/work", "--stage-out", "/work", project,
+               "--checkpoint", "/state", project / "saved"]
+    for generation in range(2):
+        store.run_job(2, *options, *make_command(f"mkdir -p state; echo {generation} > state/data"))
+        assert (project / "saved/data").read_text() == f"{generation}\n"
+
+
 @pytest.mark.parametrize("results_path, report_path", [("missing/../results", "report"),
                                                        ("saved/../results", "report"),
                                                        ("results", "saved/report")])

@@ -295,3 +295,11 @@ def test_older_report_does_not_replace_a_deleted_one(store, run_attempt, report,
     run_attempt("c", 0)
     assert list_verified_files(report) == ["a", "b", "c"]
     store.run_cli("verify", report)
+
+
+def test_report_of_an_unrelated_job_is_not_carried(store, run_attempt, report, tmp_path):
+    run_attempt("a", 0)
+    store.run_job(2, "--stage-out", "/", tmp_path / "results", "--report", report,
+                  "--", "sh", "-c", 'echo > "$MAYFLY_ROOT/unrelated"')
+    run_attempt("b", 0)
+    assert list_verified_files(report) == ["a", "b"]

@@ -119,3 +119,25 @@ def test_existing_sticky_directory_keeps_its_mode(start_store, tmp_path, expect_
     store.run_cli("stage-out", "/", tmp_path / "archive")
     expect_failure("a sticky directory looks like one that an earlier attempt has created")
     assert (tmp_path / "archive/scan").stat().st_mode & 0o7777 == 0o1700
+
+
+def test_restart_publishes_a_directory_that_a_symlink_has_replaced(store, tmp_path, expect_failure):
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    options = ["--checkpoint", "/state", tmp_path / "saved", "--checkpoint-marker", "done",
+               "--stage-out", "/out", archive, "--", "sh", "-c"]
+    job = store.spawn_cli("run", *store.get_options(2), *options,
+                          "echo; while kill -0 $PPID; do sleep 0.2; done")
+    job.stdout.readline()
+    root = store.get_mounts()[0]
+    write_contents(root, {"out/current/volume": b"volume", "state/done": b"1"})
+    wait_until((tmp_path / "saved/done").exists, 120)
+    (root / "out/current").rename(root / "out/first")
+    (root / "out/current").symlink_to("second")
+    for index in range(3):  # Each takes another pass.
+        write_contents(root / "out", {f"new{index}": b"new%d" % index})
+        wait_until_saved(archive, {f"new{index}": b"new%d" % index})
+    kill_job(store, job)
+    store.run_job(2, *options, 'mkdir "$MAYFLY_ROOT/out"')
+    expect_failure("a recovery prefers the later entry, even if it follows the last commit")
+    assert read_contents(archive).get("current/volume") == b"volume"

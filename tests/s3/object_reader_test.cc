@@ -67,6 +67,18 @@ TEST_F(ObjectReaderTest, ChangeIsDetectedWhileAClosedWriterIsStillRegistered) {
   EXPECT_EQ(download.get_code(), EIO);
 }
 
+TEST_F(ObjectReaderTest, ChangeIsDetectedAfterAKilledWriter) {
+  const TestFile file = cluster.add_file();
+  const FileHandle handle = observer.open_file(file.id, kWritable).get();
+  observer.set_attributes(file.id, {.marks_killed_writer = true}).get();
+  client.start_task(download_object(context, file.name, 500ms)).get();
+  const Future<Empty> download = client.start_task(download_object(context, file.name, 500ms));
+  cluster.run_briefly();
+  observer.write_file(handle, 0, "DATA").get();
+  observer.call(&FileSystem::sync_file, handle).get();
+  EXPECT_EQ(download.get_code(), EIO);
+}
+
 TEST_F(ObjectReaderTest, DownloadThatOvertakesACloseKeepsTheCtime) {
   const TestFile file = cluster.add_file();
   const FileHandle handle = observer.open_file(file.id, kWritable).get();

@@ -395,6 +395,14 @@ TEST_P(FinalStageOutTest, OpenFileIsSavedAsPartial) {
   EXPECT_EQ(get_failures().size(), 1);
 }
 
+TEST_P(FinalStageOutTest, FileWithAFailedWritebackIsSavedAsPartial) {
+  const FileId file = *run_task(resolve_store_path(get_file_system(), "/data/small"));
+  ASSERT_TRUE(run_task(
+      get_file_system().set_attributes(file, {.marks_damaged = true, .keeps_readable = true})));
+  run_stage_out();
+  expect_partial_file("small", "/output/.mayfly-partial/job", get_input().at("small").contents);
+}
+
 TEST_P(FinalStageOutTest, FileOfLostWriterIsSavedAsPartial) {
   const std::string contents = write_unclosed_file({2});
   lose_node({2});
