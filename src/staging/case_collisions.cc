@@ -90,6 +90,18 @@ bool CaseCollisions::belongs_to_destination(const DirectoryEntry& entry) const {
                                       entry.type == FileType::kDirectory);
 }
 
+Task<Result<std::set<std::string>>> CaseCollisions::list_names(FileId directory) {
+  std::set<std::string> names;
+  for (DirectoryCursor cursor{.directory = directory};;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> page,
+                        co_await call_store("readdir", file_system_.read_directory(cursor)));
+    if (page.empty()) co_return names;
+    for (const DirectoryEntry& entry : page) {
+      if (belongs_to_destination(entry)) names.insert(entry.name);
+    }
+  }
+}
+
 Task<Result<std::set<std::string>>> CaseCollisions::list_colliding_names(FileId directory) {
   const std::string scratch_directory = get_scratch_directory();
   if (!folds_names_) {
@@ -97,26 +109,31 @@ Task<Result<std::set<std::string>>> CaseCollisions::list_colliding_names(FileId 
       return probe_name_folding(archive, scratch_directory);
     }));
   }
-  std::set<std::string> names;
-  if (folds_names_ == false) co_return names;
-  for (DirectoryCursor cursor{.directory = directory};;) {
-    CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> page,
-                        co_await call_store("readdir", file_system_.read_directory(cursor)));
-    if (page.empty()) break;
-    for (const DirectoryEntry& entry : page) {
-      if (belongs_to_destination(entry)) names.insert(entry.name);
-    }
-  }
+  if (folds_names_ == false) co_return std::set<std::string>();
+  CO_ASSIGN_OR_RETURN(const std::set<std::string> names, co_await list_names(directory));
   co_return co_await attempt_.call_archive(
       [&](Archive& archive) { return find_colliding_names(archive, scratch_directory, names); });
 }
 
+Task<Status> CaseCollisions::compare_names(FileId directory) {
+  colliding_names_ = co_await list_colliding_names(directory);
+  if (colliding_names_) co_return {};
+  // A directory that is full or another user's takes no scratch directory.
+  CO_ASSIGN_OR_RETURN(const std::set<std::string> names, co_await list_names(directory));
+  CO_ASSIGN_OR_RETURN(distinct_names_, co_await attempt_.call_archive([&](Archive& archive) {
+    return find_distinct_names(archive, attempt_.get_archive_path(work_.path), names);
+  }));
+  co_return {};
+}
+
 Task<Status> CaseCollisions::claim_name(FileId directory, const std::string& name) {
   if (!is_plain_name(name)) {
-    if (!colliding_names_) colliding_names_ = co_await list_colliding_names(directory);
-    const Result<std::set<std::string>>& names = *colliding_names_;
-    CO_RETURN_IF_ERROR(names);
-    if (names->contains(name)) co_return Error{EEXIST, std::string(kNameConflictMessage)};
+    if (!std::exchange(has_compared_names_, true))
+      CO_RETURN_IF_ERROR(co_await compare_names(directory));
+    if (distinct_names_.contains(name)) co_return {};
+    CO_RETURN_IF_ERROR(colliding_names_);
+    if (colliding_names_->contains(name))
+      co_return Error{EEXIST, std::string(kNameConflictMessage)};
     co_return {};
   }
   if (ignores_case_ == false) co_return {};

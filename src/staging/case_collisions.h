@@ -39,7 +39,9 @@ class CaseCollisions {
   Task<Result<bool>> has_other_spelling(FileId directory, const std::string& name);
   Result<bool> probe_archive(Archive& archive) const;
   bool belongs_to_destination(const DirectoryEntry& entry) const;
+  Task<Result<std::set<std::string>>> list_names(FileId directory);
   Task<Result<std::set<std::string>>> list_colliding_names(FileId directory);
+  Task<Status> compare_names(FileId directory);
 
   FileSystem& file_system_;
   const Attempt& attempt_;
@@ -47,7 +49,9 @@ class CaseCollisions {
   std::set<std::string> selected_names_;  ///< Empty if all are selected.
   std::optional<bool> ignores_case_;
   std::optional<bool> folds_names_;
-  std::optional<Result<std::set<std::string>>> colliding_names_;
+  bool has_compared_names_ = false;
+  Result<std::set<std::string>> colliding_names_ = std::set<std::string>();
+  std::set<std::string> distinct_names_;                 ///< They need no `colliding_names_`.
   absl::flat_hash_map<uint64_t, uint64_t> name_hashes_;  ///< By the hash of the folded name.
   /// The archive's spelling of each selected name, or "". By the hash of the folded name.
   std::map<uint64_t, std::string> archived_names_;

@@ -240,8 +240,8 @@ Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
   const bool is_protected = held_files.has_protection_check();
   CO_RETURN_IF_ERROR(co_await held_files.open_files(files));
   if (clones_files_ && !is_protected) CO_RETURN_IF_ERROR(co_await held_files.clone_files(files));
-  CO_RETURN_IF_ERROR(co_await check_case_collisions(snapshot));
   CO_RETURN_IF_ERROR(co_await remove_obsolete_entries(snapshot));
+  CO_RETURN_IF_ERROR(co_await check_case_collisions(snapshot));  // It needs the freed space.
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot));
   CO_RETURN_IF_ERROR(co_await make_parents_writable(files));
   auto next = files.begin();

@@ -99,6 +99,26 @@ Result<bool> are_paths_equivalent(Archive& archive, const std::string& scratch_d
   });
 }
 
+Result<std::set<std::string>> find_distinct_names(Archive& archive, const std::string& directory,
+                                                  std::set<std::string> names) {
+  if (names.size() == 1) return names;
+  std::set<std::string> distinct_names;
+  RETURN_IF_ERROR(visit_entries(archive, directory, [&](const ListedEntry& entry) {
+    distinct_names.insert(names.extract(entry.name));
+    return Status();
+  }));
+  for (const std::string& name : names) {
+    const auto entry = find_entry(archive, join_path(directory, name));
+    if (is_name_refusal(entry.get_code())) continue;
+    RETURN_IF_ERROR(entry);
+    if (entry->has_value())
+      return std::set<std::string>();  // It is another spelling of some entry.
+  }
+  if (!names.empty() && std::ranges::none_of(names, is_plain_name))
+    distinct_names.insert(*names.begin());
+  return distinct_names;
+}
+
 void SimilarPathHasher::add_path(std::string_view path) {
   size_t depth = 0;
   for (const auto name : std::views::split(path, '/')) {

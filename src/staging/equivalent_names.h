@@ -27,6 +27,12 @@ Result<std::set<std::string>> find_colliding_names(Archive& archive,
 Result<bool> are_paths_equivalent(Archive& archive, const std::string& scratch_directory,
                                   const std::string& first, const std::string& second);
 
+/// Returns those of `names` that can be written to `directory` together with the plain ones, as far
+/// as lookups show: those that exist with their exact spelling, and one missing name if no plain
+/// one is missing. It creates nothing, and blocks.
+Result<std::set<std::string>> find_distinct_names(Archive& archive, const std::string& directory,
+                                                  std::set<std::string> names);
+
 /// Hashes a set of paths so that those which an archive may take for one have equal hashes.
 class SimilarPathHasher {
  public:

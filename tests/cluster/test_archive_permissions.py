@@ -228,3 +228,18 @@ def test_umask_without_write_permission_fails_the_bring_up_cleanly(user_store):
     job = user_store.run_job(2, "--", "true", cwd=user_store.directory.parent, expected_code=121)
     assert "Permission denied" in job.stderr
     user_store.assert_nothing_left()
+
+
+@requires_root
+def test_non_ascii_directories_in_an_unwritable_parent_are_filled(user_store):
+    archive = user_store.directory.parent / "archive"
+    names = ["m\u00fcller", "j\u00f6rg", "smith"]
+    for name in names:
+        (archive / "users" / name).mkdir(parents=True)
+        (archive / "users" / name).chmod(0o777)
+    archive.chmod(0o777)
+    (archive / "users").chmod(0o755)
+    script = 'cd "$MAYFLY_ROOT"; for name; do mkdir -p users/$name; printf 1 > users/$name/a; done'
+    user_store.run_job(2, "--staging", "blocking", "--stage-out", "/", archive,
+                       "--", "sh", "-c", script, "sh", *names)
+    assert read_contents(archive) == {f"users/{name}/a": b"1" for name in names}

@@ -94,20 +94,24 @@ TEST_F(ObjectReaderTest, DownloadThatOvertakesACloseKeepsTheCtime) {
 
 TEST_F(ObjectReaderTest, EtagIsNotFinalDuringAWriteToSeveralChunks) {
   const uint64_t chunk_size = cluster.get_layout().chunk_size;
-  const TestFile file = cluster.add_file(std::string(chunk_size + 1, 'a'));
-  const auto get_etag = [&] {
-    return make_object({client.look_up(file.name).get()}).metadata.etag;
-  };
-  const FileHandle handle = observer.open_file(file.id, kWritable).get();
-  cluster.filter_replies<WriteData>(kPrimary, FrameAction::kHold);
-  const Future<Empty> write = observer.write_file(handle, chunk_size - 1, "bb");
-  cluster.run_briefly();
-  ASSERT_FALSE(write.is_ready());
-  const std::string earlier_etag = get_etag();
-  cluster.release_frames();
-  write.get();
-  observer.close_file(handle).get();
-  EXPECT_NE(get_etag(), earlier_etag);
+  // The second chunks of the files have different primaries.
+  for (int index = 0; index < 8; ++index) {
+    const TestFile file = cluster.add_file(std::string(chunk_size + 1, 'a'));
+    const auto get_etag = [&] {
+      return make_object({client.look_up(file.name).get()}).metadata.etag;
+    };
+    const FileHandle handle = observer.open_file(file.id, kWritable).get();
+    for (const NodeId node : {kPrimary, kBackup, kSpare, kClient})
+      cluster.filter_replies<WriteData>(node, FrameAction::kHold);
+    const Future<Empty> write = observer.write_file(handle, chunk_size - 1, "bb");
+    cluster.run_briefly();
+    ASSERT_FALSE(write.is_ready());
+    const std::string earlier_etag = get_etag();
+    cluster.release_frames();
+    write.get();
+    observer.close_file(handle).get();
+    EXPECT_NE(get_etag(), earlier_etag) << index;
+  }
 }
 
 TEST_F(ObjectReaderTest, HoldsNoBufferWhileItWaitsForAnImport) {

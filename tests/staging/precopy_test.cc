@@ -85,6 +85,22 @@ TEST_F(PrecopyTest, PassPublishesNothingAndFinalStageOutTransfersNoData) {
   EXPECT_TRUE(finish_stage_out());
 }
 
+TEST_F(PrecopyTest, NonAsciiNameIsPublishedWithoutAScratchDirectory) {
+  ASSERT_TRUE(run_pass());
+  const FileId parent = *run_task(resolve_store_path(get_file_system(), "/data"));
+  const FileId directory = run_task(get_file_system().make_directory(parent, "new", 0755))->id;
+  ASSERT_TRUE(run_task(get_file_system().create_whole_file(directory, "a", {.mode = 0644})));
+  ASSERT_TRUE(run_pass());
+  ASSERT_TRUE(run_task(rename_store_file(get_file_system(), "/data/new/a", "/data/new/\u00e9")));
+  get_archive().set_faults({.before_operation = [](const Operation& operation) {
+    return operation.name == "mkdir" && operation.path.starts_with("/output/new/")
+               ? Status(Error{EDQUOT})
+               : Status();
+  }});
+  std::ignore = finish_stage_out();
+  EXPECT_TRUE(get_archive().get_attributes("/output/new/\u00e9"));
+}
+
 TEST_F(PrecopyTest, PassFreesThePrecopyOfADeletedFile) {
   ASSERT_TRUE(run_pass());
   get_simulation().run_for(1s);
