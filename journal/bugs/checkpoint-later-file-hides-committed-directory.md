@@ -1,13 +1,16 @@
-# A restart sets a committed result directory aside if a file has replaced it since
+# A restart sets committed results aside if their name later gets another file type
 
-State: open
+State: fixed
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** The job commits `out/scan/slice`, replaces `out/scan` by a file, and is killed. The restart publishes the
-  file, and keeps the directory in `.mayfly-partial`. It says so, and the report names the kept files.
-- **Cause:** `is_replaced_by_file` in `precopy_recovery.cc` lets the later entry win. That is right if the replacement
-  precedes the commit, and the recovery cannot tell: a manifest's `first_pass` is only a lower bound.
-- **Fix:** None tried, for lack of time. The manifest would have to say which entry had the name at the cut.
-- **Test:**
-  `tests/cluster/test_checkpoint_path_conflicts.py::test_restart_publishes_a_committed_directory_that_a_file_has_replaced`,
-  an expected failure.
+- **Symptom:** After a commit, the program renamed `current` to `run1` and made `current` a symlink. The restart kept
+  `current/volume` only in `.mayfly-partial`. A directory that replaced a committed file had the same effect.
+- **Cause:** Between a file and a directory with one path, the recovery always chose the later one.
+- **Fix:** The one that the last commit includes gets the path, unless the archive already has the other type there. The
+  later one is set aside.
+- **Test:** `CommittedEntriesKeepTheirTypesIfTheRestartFailsAtAnyCall` in `tests/staging/committed_results_test.cc`.
+  `CommittedResultThatADirectoryHasReplacedIsKept` expected this bug, and now requires the committed file under its
+  name. `DirectoriesWithOneNameAreAllSetAside` now commits before its first directory, so that both are still set aside.
+- **Cost:** The resumed job finds the earlier type in the archive, as it does after a kill just after the commit.
+  If a new leader has adopted the commit's cut, `first_pass` is that of the commit before. An entry of that commit
+  then wins, and the one that replaced it before the cut is set aside and named.

@@ -108,8 +108,12 @@ class FinalStageOut {
   };
 
   void add_states(const std::vector<UncommittedFiles>& uncommitted_files) {
+    const bool is_last_commit_outdated = std::ranges::any_of(
+        uncommitted_files,
+        [](const UncommittedFiles& files) { return std::ranges::count(files.paths, "") != 0; });
     std::vector<Transfer> checkpoints;
-    for (const Transfer& transfer : plan_.transfers) {
+    for (Transfer transfer : plan_.transfers) {
+      transfer.is_last_commit_outdated = is_last_commit_outdated;
       if (transfer.is_checkpoint) {
         checkpoints.push_back(transfer);
       } else {

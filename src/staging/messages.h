@@ -48,6 +48,7 @@ struct PassOptions {
   bool confirms_added_files = false;
   bool follows_command = false;  ///< It has begun after COMMAND's end, so it misses no file.
   bool follows_failure = false;  ///< It creates the hidden directories again if they are missing.
+  uint64_t confirmed_pass = 0;  ///< A recovery publishes what the passes up to this one have saved.
 };
 
 struct Job {

@@ -210,7 +210,13 @@ class Precopier final : public Copier {
       table_.put_entry(update.source.id, batch,
                        update.uses_open_entry ? get_open_entry_name(update.name) : update.name,
                        std::move(update.entry), old_id);
-      if (is_new_copy && old_id != 0) co_await unlink_precopy(location, old_id);
+      if (!is_new_copy || old_id == 0) continue;
+      // A restart publishes the successor only together with the files that preceded it.
+      if (job_.transfer.has_committed_precopies && !job_.pass.follows_command) {
+        table_.unlink_after_pass(get_path(location, old_id), job_.pass.number);
+      } else {
+        co_await unlink_precopy(location, old_id);
+      }
     }
     co_return {};
   }

@@ -21,10 +21,11 @@ Result<uint64_t> count_hidden_entries(Archive& archive, const std::string& contr
 Result<std::vector<std::string>> list_visible_locations(Archive& archive,
                                                         const std::string& precopy_directory);
 
-/// Returns whether the final stage-out `transfer` belongs to a failed job with a checkpoint. The
-/// last commit may need any precopy that it does not publish.
+/// Returns whether the final stage-out `transfer` belongs to a job with a checkpoint whose COMMAND
+/// or final commit has failed. The last commit may need any precopy that it does not publish.
 inline bool keeps_precopies_for_restart(const Transfer& transfer) {
-  return transfer.has_committed_precopies && !transfer.accepts_unconfirmed_closes;
+  return transfer.has_committed_precopies &&
+         (!transfer.accepts_unconfirmed_closes || transfer.is_last_commit_outdated);
 }
 
 /// Durably removes `precopy_directory`, which ends the recovery of its precopies.

@@ -114,15 +114,11 @@ class PrecopyRecovery {
     RETURN_IF_ERROR(publish_directories());
     RETURN_IF_ERROR(register_directories());
     const std::vector<Candidate> candidates = sort_candidates();
-    for (const auto& [location, record] : candidates) {
-      if (options_.needs_whole_directories && record->pass <= last_completed_pass_)
-        completed_paths_.insert(hash_path(join_path(location->final_path, record->name)));
-    }
     std::vector<std::span<const Candidate>> groups;
     for (auto begin = candidates.begin(), end = begin; begin != candidates.end(); begin = end) {
       end = std::ranges::upper_bound(begin, candidates.end(), begin->get_key(), {},
                                      &Candidate::get_key);
-      groups.emplace_back(begin, end);
+      RETURN_IF_ERROR(check_completed_precopy(groups.emplace_back(begin, end)));
     }
     std::vector<FileRecord> results(groups.size());
     std::vector<uint64_t> claims(groups.size());
@@ -234,15 +230,40 @@ class PrecopyRecovery {
     return {};
   }
 
-  /// Returns whether a later pass has found a file in the place of the directory of `record`.
-  bool is_replaced_by_file(const Location& parent, const DirectoryRecord& record) const {
-    return std::ranges::any_of(
-        std::ranges::equal_range(records_, record.name, {}, &PrecopyRecord::name),
-        [&](const PrecopyRecord& file) {
-          const auto found = locations_.find(file.location);
-          return file.pass > record.pass && found != locations_.end() &&
-                 found->second.final_path == parent.final_path;
-        });
+  /// Returns whether a file gets the path of the directory of `record`. The entry that
+  /// the last commit includes gets the path if it can, and otherwise the later one does.
+  Result<bool> is_replaced_by_file(const Location& parent, const std::string& journal_path,
+                                   const DirectoryRecord& record, bool is_hidden) {
+    bool has_later_file = false;
+    bool has_committed_file = false;
+    bool has_file_precopy = false;
+    const bool is_committed = committed_locations_.contains(journal_path);
+    for (const PrecopyRecord& file :
+         std::ranges::equal_range(records_, record.name, {}, &PrecopyRecord::name)) {
+      const auto found = locations_.find(file.location);
+      if (found == locations_.end() || found->second.final_path != parent.final_path) continue;
+      has_later_file |= file.pass > record.pass;
+      has_committed_file |=
+          precedes_commit(file.pass) && (!is_committed || file.pass > record.pass);
+      if (is_committed || file.is_open || found->second.current_path.empty()) continue;
+      const Result<std::string> precopy_path = find_precopy({&found->second, &file});
+      if (precopy_path.get_code() != EBADMSG) RETURN_IF_ERROR(precopy_path);
+      has_file_precopy |= precopy_path && !precopy_path->empty();
+    }
+    if (!has_later_file && !has_committed_file) return false;
+    ASSIGN_OR_RETURN(const auto existing,
+                     find_entry(archive_, join_path(parent.final_path, record.name)));
+    const bool is_file_published = existing && existing->type != EntryType::kDirectory;
+    if (has_later_file) {
+      return !is_committed || has_committed_file || is_file_published ||
+             !has_precopies_below(journal_path);
+    }
+    // An earlier recovery may have set the directory aside, and published the file.
+    return is_file_published ? has_file_precopy || !is_hidden : has_file_precopy && !existing;
+  }
+
+  bool precedes_commit(uint64_t pass) const {
+    return first_committed_pass_ != UINT64_MAX && pass <= first_committed_pass_;
   }
 
   Status publish_directories() {
@@ -258,6 +279,7 @@ class PrecopyRecovery {
     std::map<std::string, const DirectoryRecord*> latest_records;  // By hidden name.
     for (const DirectoryRecord& record : records) {
       if (record.pass <= last_completed_pass_) completed_locations_.insert(record.location);
+      if (precedes_commit(record.pass)) committed_locations_.insert(record.location);
       if (record.name.empty()) continue;
       const DirectoryRecord*& latest = latest_records[get_last_component(record.location)];
       if (latest == nullptr || latest->pass < record.pass) latest = &record;
@@ -313,7 +335,8 @@ class PrecopyRecovery {
     location.status = parent.status;
     ASSIGN_OR_RETURN(auto hidden, find_entry(archive_, hidden_path));
     // The directory was deleted, or renamed just before the kill.
-    const bool is_replaced = is_replaced_by_file(parent, record);
+    ASSIGN_OR_RETURN(const bool is_replaced,
+                     is_replaced_by_file(parent, journal_path, record, hidden.has_value()));
     ASSIGN_OR_RETURN(
         const bool is_incomplete,
         is_directory_incomplete(journal_path, location.final_path, hidden.has_value()));
@@ -329,7 +352,7 @@ class PrecopyRecovery {
         suffix = fmt::format(".{:x}", hash_name(journal_path));
       location.final_path = get_superseded_path(path) + suffix;
       if (hidden && !(has_successor && archive_.remove_directory(hidden_path))) {
-        const char* cause = is_replaced     ? "a file has replaced the directory"
+        const char* cause = is_replaced     ? "a file has the directory's name"
                             : has_successor ? "another directory has replaced it"
                                             : "the job had not saved the whole directory";
         RETURN_IF_ERROR(set_aside(hidden_path, path, cause, suffix));
@@ -475,6 +498,24 @@ class PrecopyRecovery {
     print_recovery_line(options_, fmt::format("the precopy of {:?} is kept as {:?}, because {}",
                                               path, kept_path, cause));
     return archive_.sync_directory(get_parent_path(kept_path), {});
+  }
+
+  /// Adds the path of `candidates` to `completed_paths_` if an unconfirmed precopy has displaced
+  /// the newest one of a completed pass.
+  Status check_completed_precopy(std::span<const Candidate> candidates) {
+    const auto completed = std::ranges::find_if(candidates, [this](const Candidate& candidate) {
+      const PrecopyRecord& record = *candidate.record;
+      return record.pass <= last_completed_pass_ && !record.is_open && !record.is_unconfirmed;
+    });
+    if (!options_.needs_whole_directories || completed == candidates.begin() ||
+        completed == candidates.end())
+      return {};
+    const Result<std::string> precopy_path = find_precopy(*completed);
+    if (precopy_path.get_code() != EBADMSG) RETURN_IF_ERROR(precopy_path);
+    if (!precopy_path || precopy_path->empty())
+      completed_paths_.insert(
+          hash_path(join_path(completed->location->final_path, completed->record->name)));
+    return {};
   }
 
   /// Returns whether a restart must not publish `candidate`, which may be a `_SUCCESS` file. One
@@ -661,8 +702,9 @@ class PrecopyRecovery {
   std::vector<ModeRecord> original_modes_;      ///< Those that earlier recoveries have changed.
   uint64_t first_committed_pass_ = UINT64_MAX;  ///< See `RetainedPrecopies`.
   uint64_t last_completed_pass_ = UINT64_MAX;
-  ClaimedPaths completed_paths_;               ///< The files that a pass up to that one has saved.
+  ClaimedPaths completed_paths_;               ///< See `check_completed_precopy`.
   std::set<std::string> completed_locations_;  ///< Those that a pass up to that one has found.
+  std::set<std::string> committed_locations_;  ///< Those that precede the last commit.
   std::map<std::string, uint64_t> completed_directories_;  ///< The newest inode of each final path.
   std::set<std::string> used_locations_;    ///< Those of `records_`, once they are needed.
   std::set<std::string> kept_directories_;  ///< The paths of those that are set aside.

@@ -278,7 +278,11 @@ Task<> PrecopyTable::remove_unused_locations(const Attempt& attempt,
 Task<> PrecopyTable::record_retained_precopies(const Attempt& attempt) {
   std::string lines;
   for (RetainedPrecopy& precopy : retained_) {
-    if (!std::exchange(precopy.is_recorded, true)) lines += format_record(precopy.record);
+    if (precopy.record.id == 0 || std::exchange(precopy.is_recorded, true)) continue;
+    RetentionRecord record = precopy.record;
+    // It only awaits the confirmation, so a commit that follows the removal makes it obsolete.
+    if (!is_needed_by_commit(record.saving_pass)) record.saving_pass = precopy.replacing_pass - 1;
+    lines += format_record(record);
   }
   if (lines.empty()) co_return;
   if (co_await retention_journal_.append_lines(attempt, environment_.executor, std::move(lines)))
@@ -300,10 +304,16 @@ Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
     }
     retained_.push_back(
         {{entry.precopy.id, entry.saving_pass},
-         join_path(*entry.location, make_hidden_name(control_directory, entry.precopy.id))});
+         join_path(*entry.location, make_hidden_name(control_directory, entry.precopy.id)),
+         request.job.pass.number});
     return true;
   });
+  // A pass that fails may need the space.
+  const bool awaits_confirmation = request.job.transfer.has_committed_precopies &&
+                                   !request.job.pass.follows_command && !request.has_error;
   std::erase_if(retained_, [&](const RetainedPrecopy& precopy) {
+    if (awaits_confirmation && precopy.replacing_pass > request.job.pass.confirmed_pass)
+      return false;
     if (is_needed_by_commit(precopy.record.saving_pass)) return false;
     file_paths.push_back(precopy.path);
     return true;

@@ -94,6 +94,11 @@ class PrecopyTable {
   void put_entry(FileId file, const BatchWork& batch, std::string_view name, Entry entry,
                  uint64_t replaced_id);
 
+  /// Makes a sweep unlink the precopy `path` once `pass`, which has replaced it, is confirmed.
+  void unlink_after_pass(std::string path, uint64_t pass) {
+    retained_.push_back({.path = std::move(path), .replacing_pass = pass});
+  }
+
   /// Makes `records`, whose locations are absolute, durable.
   Task<Status> add_records(const Attempt& attempt, std::vector<PrecopyRecord> records);
 
@@ -148,8 +153,9 @@ class PrecopyTable {
     uint64_t pass = 0;  ///< One that did not find the directory.
   };
   struct RetainedPrecopy {
-    RetentionRecord record;
+    RetentionRecord record;  ///< Its `id` is 0 if the file still exists.
     std::string path;
+    uint64_t replacing_pass = 0;  ///< It may have saved another version of the file.
     bool is_recorded = false;
   };
   using EntryMap = absl::btree_multimap<std::pair<FileId, uint64_t>, Entry>;
@@ -170,7 +176,7 @@ class PrecopyTable {
   absl::btree_map<FileId, DirectoryEntry> directories_;
   /// The hidden locations that are still to be removed, children first.
   std::map<std::string, UnusedLocation, std::greater<>> unused_locations_;
-  std::vector<RetainedPrecopy> retained_;  ///< Obsolete, but a commit needs them.
+  std::vector<RetainedPrecopy> retained_;  ///< Obsolete, but a recovery may need them.
   std::set<FileId> cloned_files_;
   PassOptions pass_;  ///< The latest.
   CreditPool removal_mutex_{1};

@@ -235,8 +235,13 @@ class Recovery {
     if (unsaved.file_count != 0) {
       print_line(unsaved.format_warning(stage_out.get_archive_directory()));
     }
+    // A restart may follow, and relies on what has been published.
+    ASSIGN_OR_RETURN(const auto checkpoint_links,
+                     read_control_links(archive_, stage_out.directory));
+    RecoveryOptions options = options_;
+    options.needs_whole_directories |= !checkpoint_links.empty();
     return recover_precopies(
-        archive_, stage_out.directory, options_, resolved_directory, claimed_paths_,
+        archive_, stage_out.directory, options, resolved_directory, claimed_paths_,
         published_paths_,
         [&](const std::vector<FileRecord>& records) { return write_report(stage_out, records); });
   }

@@ -19,7 +19,7 @@ struct RecoveryOptions {
       requeued_job_id;  ///< As `ignores_locks`, if the checkpoint's `LockOwner` has this id.
   /// If set, it replaces the lock file of the checkpoint's control directory, before any change.
   std::function<Status(const std::string& control_directory)> claim_checkpoint;
-  /// Sets a new directory aside unless a completed pass has saved it.
+  /// Sets a new directory aside unless a completed pass has saved it. A checkpoint implies it.
   bool needs_whole_directories = false;
   std::string report_path;  ///< If empty, a report goes to its job's path or to ARCHIVE_DIR.
   /// The job's report path is the restarted job's now, and a job without a report needs none.

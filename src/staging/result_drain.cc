@@ -162,11 +162,11 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   has_precopy_directory_ = true;
   pass_start_time_ = context_.environment.executor.get_time();
   pass_progress_ = {};
-  OpenJob request{
-      .transfer = transfer_,
-      .mode = JobMode::kPrecopy,
-      .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
-               has_unconfirmed_entries_, context_.has_command_ended(), has_last_pass_failed_}};
+  OpenJob request{.transfer = transfer_,
+                  .mode = JobMode::kPrecopy,
+                  .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
+                           has_unconfirmed_entries_, context_.has_command_ended(),
+                           has_last_pass_failed_, confirmed_pass_}};
   request.transfer.accepts_unconfirmed_closes = false;
   const std::set<uint64_t> writer_ids = list_writer_ids(context_.environment);
   Result<Totals> totals =
@@ -187,6 +187,7 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
     has_unconfirmed_entries_ =
         std::exchange(completed_tree_digest_, totals->tree_digest) != totals->tree_digest;
     unconfirmed_pass_ = has_unconfirmed_entries_ || totals->copied_file_count != 0 ? last_pass_ : 0;
+    if (unconfirmed_pass_ == 0) confirmed_pass_ = last_pass_;
   }
   // Only the other passes fail for all files whose last closed version they cannot save.
   if (totals && !must_copy_all_files && writer_ids == list_writer_ids(context_.environment))
@@ -215,7 +216,10 @@ Task<> ResultDrain::track_takeover(std::set<uint64_t> writer_ids, const Totals& 
 
 /// A listing is no snapshot, so only the next pass finds all files that preceded those of `pass`.
 Task<Status> ResultDrain::confirm_pass(uint64_t pass) {
-  return call_archive([this, pass](Archive& archive) { return append_pass_record(archive, pass); });
+  CO_RETURN_IF_ERROR(co_await call_archive(
+      [this, pass](Archive& archive) { return append_pass_record(archive, pass); }));
+  confirmed_pass_ = std::max(confirmed_pass_, pass);
+  co_return {};
 }
 
 uint64_t ResultDrain::get_first_committed_pass() {

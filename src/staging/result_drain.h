@@ -73,6 +73,7 @@ class ResultDrain {
   uint64_t pass_journal_size_ = 0;
   uint64_t completed_tree_digest_ = 0;  ///< That of the last completed pass.
   uint64_t unconfirmed_pass_ = 0;  ///< A completed one with changes that the journal lacks, or 0.
+  uint64_t confirmed_pass_ = 0;    ///< See `PassOptions`.
   bool has_unconfirmed_entries_ = false;  ///< That pass has found other entries than the previous.
   std::map<std::string, uint64_t> first_committed_passes_;  ///< By the checkpoint's store path.
   TakeoverRecord takeover_;  ///< Its `last_pass` is 0 until it has been written.

@@ -15,8 +15,6 @@ def get_checkpoint_options(directory):
     return ["--checkpoint", "/state", directory / "state", "--checkpoint-marker", "DONE"]
 
 
-@pytest.mark.xfail(raises=KnownBugError, strict=True,
-                   reason="journal/bugs/checkpoint-later-file-hides-committed-directory.md")
 def test_restart_publishes_a_committed_directory_that_a_file_has_replaced(store, tmp_path):
     arguments = [*get_checkpoint_options(tmp_path), "--stage-out", "/out", tmp_path / "out",
                  "--", "sh", "-ec"]
@@ -30,8 +28,7 @@ def test_restart_publishes_a_committed_directory_that_a_file_has_replaced(store,
     wait_until_saved(tmp_path / "out", {"scan": b"replacement\n"})
     kill_job(store, job)
     store.run_job(2, *arguments, "mkdir $MAYFLY_ROOT/out")
-    if not (tmp_path / "out/scan/slice").exists():
-        raise KnownBugError("scan/slice was not published")
+    assert (tmp_path / "out/scan/slice").exists()
 
 
 @pytest.mark.xfail(raises=KnownBugError, strict=False,

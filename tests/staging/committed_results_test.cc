@@ -89,6 +89,18 @@ TEST_F(CommittedResultsTest, FailedJobLeavesTheDeletedResultsOfItsLastCommit) {
   EXPECT_EQ(get_results_after_kill(), (Contents{{"log", "log"}, {"slab", "slab"}}));
 }
 
+TEST(FailedJobTest, FailedFinalCommitLeavesTheDeletedResultsOfTheLastOne) {
+  ResultCluster cluster({}, "step");
+  for (const char* path : {"/results/slab", "/state/data"})
+    ASSERT_TRUE(cluster.write_file(path, "1"));
+  cluster.commit_step("1");
+  FileSystem& file_system = cluster.get_survivor();
+  ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(file_system, "/results/slab")));
+  ASSERT_TRUE(cluster.run_on_survivor(open_and_write_file(file_system, "/state/data", "2")));
+  EXPECT_FALSE(cluster.finish_job());
+  EXPECT_EQ(cluster.get_results_after_kill(), (Contents{{"slab", "1"}}));
+}
+
 TEST(FailedJobTest, RestartPublishesACommittedResultThatHasJustLeftItsPath) {
   for (const char* path : {"/results/existing/slab", "/results/existing", "/results"}) {
     ResultCluster cluster;
@@ -114,10 +126,10 @@ TEST_F(CommittedResultsTest, FailedJobLeavesNoPrecopyOfAResultThatWasMovedAfterT
 }
 
 TEST_F(CommittedResultsTest, DirectoriesWithOneNameAreAllSetAside) {
+  commit_step("0");
   for (const std::string step : {"1", "2"}) {
     make_directory("/results/latest");
     ASSERT_TRUE(write_file("/results/latest/data", step));
-    if (step == "1") commit_step(step);
     get_simulation().run_for(5s);
     get_archive().set_faults({.before_operation = [](const Operation& operation) {
       return operation.name == "unlink" ? Status(Error{EIO}) : Status();
@@ -127,7 +139,10 @@ TEST_F(CommittedResultsTest, DirectoriesWithOneNameAreAllSetAside) {
   }
   ASSERT_TRUE(write_file("/results/latest", "file"));
   get_simulation().run_for(5s);
-  EXPECT_EQ(get_results_after_kill()["latest"], "file");
+  SimulatedArchive archive = get_archive().make_copy();
+  ASSERT_TRUE(check_success(restart_job(archive)));
+  EXPECT_EQ(get_contents(archive.get_tree("/output")), (Contents{{"latest", "file"}}));
+  EXPECT_EQ(get_contents(archive.get_tree("/output/.mayfly-partial")).size(), 2U);
 }
 
 TEST_F(CommittedResultsTest, CommittedResultThatADirectoryHasReplacedIsKept) {
@@ -135,11 +150,41 @@ TEST_F(CommittedResultsTest, CommittedResultThatADirectoryHasReplacedIsKept) {
   commit_step("1");
   ASSERT_TRUE(run_on_survivor(remove_store_entry(get_survivor(), "/results/volume")));
   make_directory("/results/volume");
+  ASSERT_TRUE(write_file("/results/volume/slab", "later"));
   get_simulation().run_for(5s);
   SimulatedArchive archive = get_archive().make_copy();
   ASSERT_TRUE(check_success(restart_job(archive)));
+  EXPECT_EQ(get_contents(archive.get_tree("/output")), (Contents{{"volume", "file"}}));
   EXPECT_THAT(get_contents(archive.get_tree("/output/.mayfly-partial")),
-              testing::ElementsAre(testing::Pair(testing::EndsWith("/volume.file"), "file")));
+              testing::ElementsAre(testing::Pair(testing::EndsWith("/volume/slab"), "later")));
+}
+
+TEST_F(CommittedResultsTest, CommittedEntriesKeepTheirTypesIfTheRestartFailsAtAnyCall) {
+  make_directory("/results/current");
+  for (const char* path : {"/results/current/slab", "/results/volume"})
+    ASSERT_TRUE(write_file(path, "1"));
+  commit_step("1");
+  ASSERT_TRUE(
+      run_on_survivor(rename_store_file(get_survivor(), "/results/current", "/results/run")));
+  ASSERT_TRUE(run_on_survivor(replace_store_symlink(get_survivor(), "/results/current", "run")));
+  ASSERT_TRUE(run_on_survivor(remove_store_entry(get_survivor(), "/results/volume")));
+  make_directory("/results/volume");
+  ASSERT_TRUE(write_file("/results/volume/slab", "2"));
+  get_simulation().run_for(5s);
+  for (int call_limit = 0;; ++call_limit) {
+    SimulatedArchive archive = get_archive().make_copy();
+    int call_count = 0;
+    archive.set_faults({.before_operation = [&](const Operation&) {
+      return ++call_count > call_limit ? Error{EPERM} : Status();
+    }});
+    std::ignore = restart_job(archive);
+    archive.set_faults({});
+    ASSERT_TRUE(check_success(restart_job(archive))) << call_limit;
+    ASSERT_EQ(get_contents(archive.get_tree("/output")),
+              (Contents{{"current/slab", "1"}, {"run/slab", "1"}, {"volume", "1"}}))
+        << call_limit;
+    if (call_count <= call_limit) break;
+  }
 }
 
 TEST_F(CommittedResultsTest, ResultThatWasDeletedBeforeTheLastCommitIsNotPublished) {
@@ -149,6 +194,16 @@ TEST_F(CommittedResultsTest, ResultThatWasDeletedBeforeTheLastCommitIsNotPublish
   get_simulation().run_for(2s);
   commit_step("2", 0s);
   EXPECT_EQ(get_results_after_kill(), Contents());
+}
+
+TEST(DeletedResultTest, UncommittedResultThatIsDeletedJustBeforeAMarkerIsNotPublished) {
+  ResultCluster cluster({}, "step");
+  ASSERT_TRUE(cluster.write_file("/results/temporary", "1"));
+  cluster.get_simulation().run_for(5s);
+  ASSERT_TRUE(
+      cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), "/results/temporary")));
+  cluster.commit_step("1", 0s);
+  EXPECT_EQ(cluster.get_results_after_kill(), Contents());
 }
 
 TEST_F(CommittedResultsTest, RenamedDirectoryKeepsItsCommittedFilesUntilTheNextCommit) {
@@ -566,6 +621,28 @@ TEST(SlowCommitTest, RestartDoesNotPublishASuccessFileBeforeItsPart) {
     EXPECT_EQ(cluster.get_results_after_kill().size(), 2U);
     return testing::AssertionResult(has_part_first);
   });
+}
+
+TEST(SlowCommitTest, RecoveryDoesNotPublishAnIndexBeforeItsResult) {
+  for (const std::string name : {"index", "temporary"}) {
+    ResultCluster cluster({20 * kKiB}, "step");
+    cluster.make_directory("/results/meta");
+    ASSERT_TRUE(cluster.write_file("/results/meta/index", "none"));
+    cluster.commit_step("1");
+    ASSERT_TRUE(cluster.write_file("/results/part", std::string(100 * kKiB, 'x')));
+    ASSERT_TRUE(cluster.write_file("/results/meta/" + name, "part"));
+    ASSERT_TRUE(cluster.run_on_survivor(
+        rename_store_file(cluster.get_survivor(), "/results/meta/" + name, "/results/meta/index")));
+    Contents results;
+    for (int step = 0; step < 40; ++step) {
+      cluster.get_simulation().run_for(500ms);
+      results = get_contents(cluster.recover_copy("/saved").get_tree("/output"));
+      ASSERT_EQ(cluster.get_results_after_kill(), results) << name;
+      ASSERT_TRUE(results.contains("part") || results["meta/index"] == "none")
+          << name << " at step " << step << ": " << results["meta/index"];
+    }
+    EXPECT_EQ(results["meta/index"], "part") << name;
+  }
 }
 
 TEST(RewrittenResultTest, SuccessFileDoesNotPrecedeARewrittenPart) {

@@ -1,6 +1,7 @@
 """Waits for a job's precopies, and kills the job."""
 
 import os
+import re
 import signal
 import subprocess
 
@@ -39,11 +40,17 @@ def read_contents(directory):
 
 
 def wait_until_saved(directory, contents):
-    """Waits until a copy of each file exists, and a record of the precopies names it."""
+    """Waits until a copy of each file exists, and a record of the precopies names it. A job
+    with a checkpoint must also have confirmed the pass of each record."""
 
     def is_saved():
         files = read_contents(directory)
         records = b"".join(data for name, data in files.items() if ".precopy/" in name)
+        if any(".precopy/link-" in name for name in files):
+            passes = re.findall(rb'"pass":(\d+)', records)
+            completed_passes = re.findall(rb'"completed_pass":(\d+)', records)
+            if max(map(int, passes), default=0) > max(map(int, completed_passes), default=0):
+                return False
         return all(data in files.values() and f'"{os.path.basename(name)}"'.encode() in records
                    for name, data in contents.items())
 
