@@ -10,7 +10,7 @@ State: fixed
   continuation.
 - **Fix:** `must_keep_result` compares the archive's file with the input. If they differ and the store has the unchanged
   input, the file fails (exit code 123) and the result stays; the drain makes no precopy of it. If the job has changed
-  it again, or the input is newer than the result, the earlier result is kept in the replaced directory. Mtimes thus
+  it again, or the input is newer than the result, the earlier result is kept in the replaced directory. Timestamps thus
   choose which version has the name, but none is destroyed.
 - **Test:** `test_unchanged_input_does_not_replace_a_result` and
   `test_input_that_two_attempts_change_keeps_both_versions` in `tests/cluster/test_resumed_results.py`; seen to fail
@@ -20,3 +20,6 @@ State: fixed
 - **Rejected:** Reasoned, not built: importing the results over the input needs room for all of them, and hides a
   corrected input. Skipping the file with exit code 0 hides that the job may have read the outdated input. Failing
   whatever the mtimes would refuse a corrected configuration file.
+- **Failed attempt:** The first fix compared the two mtimes. Another independent tester replaced an input by a file with
+  an older mtime, and every later run exited with 123; now the input's ctime counts. That fix also missed symlinks, and
+  a command that names one file. [Two cases remain](checkpoint-input-and-result-are-confused.md).

@@ -164,9 +164,8 @@ class Precopier final : public Copier {
     }
     CO_RETURN_IF_ERROR(source);
     const std::string path = attempt_.get_archive_path(join_path(batch.directory_path, entry.name));
-    // A restart learns the results of a commit only from the journal.
-    if (!job_.transfer.has_committed_precopies &&
-        published_copies_.find_copy(*source, path, job_.transfer))
+    const auto published = published_copies_.find_copy(*source, path, job_.transfer);
+    if (published && (!job_.transfer.has_committed_precopies || job_.mode == JobMode::kBacklog))
       co_return skipped;
     if (co_await is_outdated_input(*source, path)) co_return skipped;
     if (job_.mode == JobMode::kBacklog) co_return FileRecord{.size = source->size};
@@ -180,7 +179,16 @@ class Precopier final : public Copier {
     } else if (source->link_count == 1) {
       old = table_.find_renamed(file, location);
     }
-    co_return co_await update_precopy(*source, batch, entry.name, old);
+    if (!published || get_parent_path(path) != location)
+      co_return co_await update_precopy(*source, batch, entry.name, old);
+    // A restart learns the results of a commit from the journal. This record needs no precopy.
+    const uint64_t id = environment_.executor.get_random();
+    updates_.push_back({*source,
+                        entry.name,
+                        *published,
+                        {{id, *published, batch.directory_path}},
+                        old ? old->precopy.id : 0});
+    co_return skipped;
   }
 
   /// An outdated precopy stays until the journal has its successor.

@@ -20,15 +20,33 @@ bool is_copy_of(const ArchiveAttributes& copy, uint64_t size, int64_t mtime_ns) 
 
 /// Returns the paths from which the file that `transfer` copies to `path` may have been staged in.
 std::vector<std::string> list_input_paths(const Transfer& transfer, const std::string& path) {
-  const std::string store_path =
-      join_path(transfer.store_path, strip_directory(path, transfer.archive_directory));
+  const std::string relative_path = strip_directory(path, transfer.archive_directory);
+  std::vector<std::string> store_paths{join_path(transfer.store_path, relative_path)};
+  // The transfer may name a single file.
+  if (relative_path == get_last_component(transfer.store_path))
+    store_paths.push_back(transfer.store_path);
   std::vector<std::string> paths;
-  for (const StagedInput& input : transfer.inputs) {
-    if (!is_path_within(store_path.substr(1), input.store_path.substr(1))) continue;
-    paths.push_back(
-        join_path(input.archive_directory, strip_directory(store_path, input.store_path)));
+  for (const std::string& store_path : store_paths) {
+    for (const StagedInput& input : transfer.inputs) {
+      if (!is_path_within(store_path.substr(1), input.store_path.substr(1))) continue;
+      paths.push_back(
+          join_path(input.archive_directory, strip_directory(store_path, input.store_path)));
+    }
   }
   return paths;
+}
+
+/// An archive may not keep the mtimes of symlinks.
+bool have_same_target(Archive& archive, const std::string& first, const std::string& second) {
+  const Result<std::string> first_target = archive.read_symlink(first);
+  const Result<std::string> second_target = archive.read_symlink(second);
+  return first_target && second_target && *first_target == *second_target;
+}
+
+/// Returns whether the lookup has shown that there is no file or symlink.
+bool is_absent(const Result<ArchiveAttributes>& entry) {
+  return entry ? entry->type == EntryType::kDirectory
+               : entry.get_code() == ENOENT || entry.get_code() == ENOTDIR;
 }
 
 }  // namespace
@@ -58,23 +76,25 @@ Result<bool> must_keep_result(Archive& archive, const Transfer& transfer, const 
   bool must_keep = source.may_continue_file;
   if (input_paths.empty()) return must_keep;
   const Result<ArchiveAttributes> result = archive.get_attributes(path);
-  if (result.get_code() == ENOENT || result.get_code() == ENOTDIR) return must_keep;
+  if (is_absent(result)) return must_keep;
   RETURN_IF_ERROR(result);
-  if (result->type != EntryType::kRegular) return must_keep;
   for (const std::string& input_path : input_paths) {
     const Result<ArchiveAttributes> input = archive.get_attributes(input_path);
-    if (input ? is_copy_of(*result, input->size, input->preserved.mtime_ns)
-              : input.get_code() == ENOENT)
+    if (is_absent(input) ||
+        (input && is_copy_of(*result, input->size, input->preserved.mtime_ns)) ||
+        (result->type == EntryType::kSymlink && have_same_target(archive, path, input_path)))
       continue;
     must_keep = true;
-    // An older file is replaced, because the user has changed the input since the earlier attempt.
-    // The mtimes decide only which of the two files has the name.
-    if (input && input->size == source.size && input->preserved.mtime_ns == source.mtime_ns &&
-        result->preserved.mtime_ns > source.mtime_ns) {
-      return make_error(EEXIST,
-                        "the resumed job has the unchanged input {:?}, but an earlier attempt has "
-                        "changed the file; that result stays",
-                        input_path);
+    // A later ctime means that the user has replaced the input since. The times decide only which
+    // of two regular files has the name.
+    if (input && input->preserved.mtime_ns == source.mtime_ns &&
+        (input->size == source.size || input->type == EntryType::kSymlink) &&
+        result->preserved.mtime_ns > input->ctime_ns) {
+      return make_error(
+          EEXIST,
+          "the resumed job has the unchanged input {:?}, and the archive a later "
+          "version, which may be an earlier attempt's result; it stays until it is removed",
+          input_path);
     }
   }
   return must_keep;

@@ -64,8 +64,33 @@ def test_input_that_two_attempts_change_keeps_both_versions(run_attempt, tmp_pat
 def test_input_that_the_user_has_corrected_is_staged_out(run_attempt, tmp_path):
     run_attempt("true", 1)
     (tmp_path / "input/a").write_text("corrected\n")
+    os.utime(tmp_path / "input/a", (500, 500))
     run_attempt("true", 0)
     assert (tmp_path / "results/a").read_text() == "corrected\n"
+
+
+def test_unchanged_input_does_not_replace_a_symlink(run_attempt, tmp_path):
+    (tmp_path / "input/latest").symlink_to("a")
+    (tmp_path / "input/constant").symlink_to("a")
+    run_attempt("ln -sf b latest; ln -sf b a", 1)
+    run_attempt("true", 123)
+    assert [os.readlink(tmp_path / "results" / name) for name in ["a", "latest"]] == ["b", "b"]
+    assert read_report(tmp_path / "report")["constant"]["status"] == "ok"
+
+
+def test_stage_out_command_for_one_unchanged_input_fails(run_attempt, tmp_path):
+    run_attempt("echo new > a", 1)
+    run_attempt(f"{EXECUTABLE} stage-out /work/a {tmp_path}/results || rm a", 0)
+    assert (tmp_path / "results/a").read_text() == "new\n"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="results and input are compared by size and mtime")
+def test_result_with_the_size_and_mtime_of_its_input_is_kept(run_attempt, tmp_path):
+    run_attempt("echo new > a; touch -r b a", 1)
+    run_attempt("true", 1)
+    if b"new\n" not in read_contents(tmp_path / "results").values():
+        pytest.fail("the input has replaced the result")
 
 
 @pytest.mark.parametrize("suffix", ["", "/sub"])
@@ -77,13 +102,22 @@ def test_stage_out_command_keeps_an_appended_result(run_attempt, tmp_path, suffi
     assert read_replaced_results(tmp_path) == {"table": "first\n"}
 
 
-def test_report_has_the_files_of_a_killed_attempts_stage_out_command(run_attempt, tmp_path):
+def make_stage_out_loop(directory):
     """The drain may save some files before the command does, but hardly all ten."""
-    run_attempt(f"""for name in $(seq 0 9); do
-                      echo > $name; {EXECUTABLE} stage-out /work {tmp_path}/results >/dev/null 2>&1
-                    done""", None)
+    return f"""for name in $(seq 0 9); do
+                 echo result > $name; {EXECUTABLE} stage-out /work {directory}/results 2>&1
+               done > /dev/null"""
+
+
+def test_report_has_the_files_of_a_killed_attempts_stage_out_command(run_attempt, tmp_path):
+    run_attempt(make_stage_out_loop(tmp_path), None)
     run_attempt("echo > second", 0)
     assert sorted(read_report(tmp_path / "report")) == [*"0123456789ab", "second"]
+
+
+def test_drain_does_not_copy_the_files_of_a_stage_out_command(run_attempt, tmp_path):
+    run_attempt(make_stage_out_loop(tmp_path), None)
+    assert list(read_contents(tmp_path / "results").values()).count(b"result\n") < 20
 
 
 @pytest.mark.parametrize("exit_code", [1, None])
