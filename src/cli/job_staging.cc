@@ -62,6 +62,13 @@ Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
     return update_carried_lines(report_path, is_unrecorded ? report_path : earlier_path,
                                 earlier_path.empty() ? 0 : manifest->owner, control_directory);
   }
+  // An attempt has failed before its first commit, and has left no report.
+  if (const std::string directory = get_control_directory(*checkpoint);
+      manifest && manifest->copies.empty() && has_result_list(directory)) {
+    RETURN_IF_ERROR(prune_result_list(directory));
+    RETURN_IF_ERROR(reset_carried_lines(report_path));
+    return update_carried_lines(report_path, "", 0, directory);
+  }
   for (const Transfer& transfer : plan.transfers) {
     if (transfer.is_checkpoint)
       RETURN_IF_ERROR(remove_result_list(get_control_directory(transfer)));
@@ -185,7 +192,6 @@ Status JobStaging::stage_in() {
   std::vector<Transfer> transfers = select_transfers(arguments_.transfers, Direction::kStageIn);
   RETURN_IF_ERROR(normalize_transfers(transfers));
   ASSIGN_OR_RETURN(const std::vector<Transfer> restores, prepare_restores_with_retries());
-  follows_finished_job_ = !restores.empty() && !has_carried_lines(plan_.report_paths.report);
   for (Transfer& transfer : plan_.transfers) {
     if (restores.empty() || transfer.is_checkpoint) continue;
     transfer.replaced_directory =
@@ -340,14 +346,12 @@ Status JobStaging::stage_out() {
   summary_.stage_out = run_stage_out_as_owner(make_daemon_connector(store), drain_, plan_, options,
                                               [this] { return get_remaining_time(); });
   summary_.end_phase("stage-out");
-  RETURN_IF_ERROR(summary_.stage_out->status);
-  // A job that is requeued just after its end has nothing left to write.
-  return follows_finished_job_ ? reinstate_previous_report(plan_.report_paths) : Status();
+  return summary_.stage_out->status;
 }
 
 Status JobStaging::finish_stage_in() {
   if (!stage_in_monitor_) return {};
-  return stage_in_monitor_->finish_stage_in(plan_.report_paths.report);
+  return stage_in_monitor_->finish_stage_in(plan_.report_paths);
 }
 
 }  // namespace mayfly

@@ -78,7 +78,6 @@ class JobStaging {
   JobSummary& summary_;
   StageOutPlan plan_;
   std::list<staging::CheckpointClaim> claims_;
-  bool follows_finished_job_ = false;  ///< It resumes from the checkpoint of a job that succeeded.
   std::optional<StageInMonitor> stage_in_monitor_;
   std::unique_ptr<PlanHeartbeat> heartbeat_;
   DrainClient drain_;

@@ -23,12 +23,12 @@ Status StageInMonitor::begin_stage_in() {
   return {};
 }
 
-Status StageInMonitor::finish_stage_in(const std::string& report_path) {
+Status StageInMonitor::finish_stage_in(const ReportPaths& report_paths) {
   is_stopping_ = true;
   Status status = watch_status_.get();
   is_stopping_ = false;
   // The imports do not depend on the watch, so its other errors are not theirs.
-  return is_input_too_large_ ? status : stage_in_.report_failures(report_path);
+  return is_input_too_large_ ? status : stage_in_.report_failures(report_paths);
 }
 
 }  // namespace mayfly

@@ -24,7 +24,7 @@ class StageInMonitor {
 
   /// Does not wait for files that nobody has needed. Fails if the input is too large or a file has
   /// failed; such files are printed and appended to the report.
-  Status finish_stage_in(const std::string& report_path);
+  Status finish_stage_in(const ReportPaths& report_paths);
 
  private:
   StagingClientOptions add_stop_condition(StagingClientOptions options);

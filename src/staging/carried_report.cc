@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "staging/archive_files.h"
+#include "staging/checkpoint_commit.h"
 #include "staging/path_aliases.h"
 #include "staging/paths.h"
 #include "staging/posix_archive.h"
@@ -167,6 +168,7 @@ Result<std::vector<std::string>> find_sources(const std::string& report_path, bo
 }
 
 Status write_carried_lines(const std::string& path, const std::vector<std::string>& sources) {
+  remove_abandoned_report_files(path);
   return write_report_files({path}, [&](const LineHandler& on_line) -> Status {
     PathSet known_paths;
     for (const std::string& source : sources) {
@@ -253,6 +255,32 @@ bool has_carried_lines(const std::string& report_path) {
   const std::optional<std::string> path = find_carried_path(report_path);
   std::error_code error;
   return path && std::filesystem::exists(*path, error);
+}
+
+Status prune_result_list(const std::string& control_directory) {
+  const std::string path = get_result_list_path(control_directory);
+  const Status status = write_report_files({path}, [&](const LineHandler& on_line) {
+    PathSet known_paths;
+    return read_new_verified_lines(path, known_paths, [&](const ReportLine& line) {
+      const std::string file = join_path(line.archive_directory, line.record.path);
+      if (get_posix_archive().get_attributes(file).get_code() != ENOENT) on_line(line);
+    });
+  });
+  // A full archive must not prevent the job.
+  return staging::ignore_error(staging::ignore_error(status, ENOSPC), EDQUOT);
+}
+
+Status remove_unneeded_result_lists(const std::vector<Transfer>& transfers) {
+  auto checkpoints = std::views::filter(transfers, &Transfer::is_checkpoint);
+  for (const Transfer& checkpoint : checkpoints) {
+    const staging::CheckpointDirectory directory(checkpoint.archive_directory, 0);
+    ASSIGN_OR_RETURN(const auto manifest, directory.load_manifest(get_posix_archive()));
+    if (!manifest || !manifest->entries.empty()) return {};
+  }
+  for (const Transfer& checkpoint : checkpoints) {
+    RETURN_IF_ERROR(remove_result_list(checkpoint.precopy_directory));
+  }
+  return {};
 }
 
 Status remove_carried_lines(const std::string& report_path) {

@@ -19,6 +19,13 @@ Status remove_result_list(const std::string& control_directory);
 /// Returns the end of the label of the job `job_id`, which with a checkpoint is its `drain_id`.
 std::string make_label_suffix(uint64_t job_id);
 
+/// Removes the lines of the files that no longer exist from the result list.
+Status prune_result_list(const std::string& control_directory);
+
+/// Ends a successful job. If none of the checkpoints among `transfers` has anything to restore, the
+/// next job is no attempt of this one, and their result lists are removed.
+Status remove_unneeded_result_lists(const std::vector<Transfer>& transfers);
+
 /// Begins the first attempt of a job with a checkpoint, which carries nothing.
 Status reset_carried_lines(const std::string& report_path);
 

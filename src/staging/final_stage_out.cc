@@ -93,6 +93,7 @@ class FinalStageOut {
     const StageOutOutcome outcome{describe_outcome(report_status ? conflict_status : report_status),
                                   sum_counts()};
     for (TransferState& state : states_) co_await remove_precopies(state);
+    if (outcome.status && plan_.unfinished_cause.empty()) co_await remove_result_lists();
     co_return outcome;
   }
 
@@ -524,6 +525,17 @@ class FinalStageOut {
           });
       if (!status) driver_.show_message("stage-out: " + status.get_error().to_string());
     }
+  }
+
+  Task<> remove_result_lists() {
+    const auto checkpoint = std::ranges::find_if(plan_.transfers, &Transfer::is_checkpoint);
+    if (checkpoint == plan_.transfers.end() || wait_.is_archive_hung()) co_return;
+    wait_.begin_operation(checkpoint->precopy_directory, has_fallback());
+    const Status status = co_await call_file_system(
+        checkpoint->precopy_directory, [transfers = plan_.transfers](std::atomic<uint64_t>&) {
+          return remove_unneeded_result_lists(transfers);
+        });
+    if (!status) driver_.show_message("stage-out: " + status.get_error().to_string());
   }
 
   Task<> write_fallback_report() {

@@ -65,22 +65,6 @@ Status set_earlier_report_aside(const ReportPaths& paths) {
   return {};
 }
 
-Status reinstate_previous_report(const ReportPaths& paths) {
-  std::error_code error;
-  if (!is_regular_file(paths.report) || std::filesystem::file_size(paths.report, error) != 0)
-    return {};
-  for (const std::string& path : {paths.report, paths.checksum_list}) {
-    if (!is_regular_file(path)) continue;
-    const std::string file = find_replaceable_path(path).value_or(path);
-    std::filesystem::rename(file + ".previous", file, error);
-    if (error && error.value() != ENOENT) {
-      return make_system_error(error.value(),
-                               fmt::format("cannot reinstate the report {:?}", path));
-    }
-  }
-  return {};
-}
-
 void write_unfinished_report(const ReportPaths& paths, const std::string& archive_directory) {
   ReportPaths file_paths = paths;  // A stream would keep the line.
   for (std::string* path : {&file_paths.report, &file_paths.checksum_list}) {

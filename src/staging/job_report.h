@@ -13,9 +13,6 @@ namespace mayfly {
 /// Removes a report that has only the line of an unfinished job.
 Status set_earlier_report_aside(const ReportPaths& paths);
 
-/// Undoes `set_earlier_report_aside` for a finished job's report, if the new one has no line.
-Status reinstate_previous_report(const ReportPaths& paths);
-
 /// Tries to write a report that has only the line of an unfinished job. A missing report does not
 /// verify either, and a full archive may have space again at the end.
 void write_unfinished_report(const ReportPaths& paths, const std::string& archive_directory);

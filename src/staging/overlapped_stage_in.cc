@@ -37,6 +37,30 @@ EntryType get_entry_type(std::optional<FileType> type) {
   return type == FileType::kDirectory ? EntryType::kDirectory : EntryType::kOther;
 }
 
+/// An existing report or checksum list. An empty path stands for no file.
+class AppendedFile {
+ public:
+  explicit AppendedFile(const std::string& path)
+      : has_path_(!path.empty()), file_(std::fopen(path.c_str(), "ae"), std::fclose) {}
+
+  void append_line(const std::string& line) {
+    if (file_) std::fprintf(file_.get(), "%s\n", line.c_str());
+  }
+
+  /// Returns false if a line may be missing.
+  bool close_file() {
+    if (!file_) return !has_path_;
+    // A stream cannot be synced.
+    return std::fflush(file_.get()) == 0 && std::ferror(file_.get()) == 0 &&
+           (::fsync(::fileno(file_.get())) == 0 || errno == EINVAL) &&
+           std::fclose(file_.release()) == 0;
+  }
+
+ private:
+  const bool has_path_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+};
+
 }  // namespace
 
 Status check_overlap_support(std::vector<Transfer> transfers) {
@@ -153,27 +177,24 @@ void OverlappedStageIn::show_summary(const ImportState& state) const {
   }
 }
 
-Status OverlappedStageIn::report_failures(const std::string& report_path) {
+Status OverlappedStageIn::report_failures(const ReportPaths& report_paths) {
   ASSIGN_OR_RETURN(const auto reply, call_daemon(staging::QueryImportState{}));
   if (reply.state.shards_with_failures.empty()) return {};
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> report(std::fopen(report_path.c_str(), "ae"),
-                                                         std::fclose);
+  AppendedFile report(report_paths.report);
+  AppendedFile checksum_list(report_paths.checksum_list);
   uint64_t failure_count = 0;
   RETURN_IF_ERROR(visit_failures(reply.state, [&](const ImportFailure& failure) {
     const ReportLine line = make_report_line(failure);
     std::fprintf(options_.output, "%s\n", describe_failure(line).c_str());
-    if (report) std::fprintf(report.get(), "%s\n", format_report_line(line).c_str());
-    ++failure_count;
+    report.append_line(format_report_line(line));
+    if (failure_count++ == 0) checksum_list.append_line(format_checksum_line(line));
     return Status();
   }));
-  // A stream cannot be synced.
-  const bool is_added = report && std::fflush(report.get()) == 0 &&
-                        std::ferror(report.get()) == 0 &&
-                        (::fsync(::fileno(report.get())) == 0 || errno == EINVAL) &&
-                        std::fclose(report.release()) == 0;
+  const bool is_report_complete = report.close_file();
+  const bool is_list_complete = checksum_list.close_file();
   return make_error(
       EIO, "stage-in failed for {}{}", format_count(failure_count, "path"),
-      is_added || report_path.empty() ? "" : "; they could not be added to the report");
+      is_report_complete && is_list_complete ? "" : "; they could not be added to the report");
 }
 
 Status OverlappedStageIn::visit_failures(

@@ -26,9 +26,9 @@ class OverlappedStageIn {
   /// as the files found need more than the store holds, and with ECANCELED if it is interrupted.
   Status wait_for_imports();
 
-  /// Prints the failures so far and appends them to `report_path`, unless that is empty.
+  /// Prints the failures so far and appends them to the files of `report_paths`.
   /// Fails if there is one.
-  Status report_failures(const std::string& report_path);
+  Status report_failures(const ReportPaths& report_paths);
 
   Result<StageOutPlan> query_plan();
 

@@ -149,3 +149,12 @@ def test_checksum_list_of_a_failed_stage_out_does_not_verify(store, job_options,
     store.run_job(2, *job_options, "--", "sh", "-c", script, expected_code=123)
     assert check_report(store, report) == (False, False)
     subprocess.run(["sha256sum", "--ignore-missing", "-c", f"{report}.sha256"], check=True)
+
+
+def test_checksum_list_of_a_failed_stage_in_does_not_verify(store, job_options, report, tmp_path):
+    (tmp_path / "input").mkdir()
+    os.mkfifo(tmp_path / "input/fifo")
+    store.run_job(2, *job_options, "--stage-in", tmp_path / "input", "/in", "--", "sh", "-c",
+                  f'ls "$MAYFLY_ROOT/in"; {WRITE_RESULT}', expected_code=122)
+    assert read_report(report)["volume"]["status"] == "ok"
+    assert check_report(store, report) == (False, False)

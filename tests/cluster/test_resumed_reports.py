@@ -303,3 +303,27 @@ def test_report_of_an_unrelated_job_is_not_carried(store, run_attempt, report, t
                   "--", "sh", "-c", 'echo > "$MAYFLY_ROOT/unrelated"')
     run_attempt("b", 0)
     assert list_verified_files(report) == ["a", "b"]
+
+
+@pytest.mark.parametrize("exit_code, expected", [(1, ["a", "b"]), (0, ["b"])])
+def test_job_without_a_report_or_a_commit_is_carried_only_if_it_failed(store, run_attempt, report,
+                                                                       tmp_path, exit_code,
+                                                                       expected):
+    store.run_job(2, "--stage-out", "/results", tmp_path / "results", "--checkpoint", "/state",
+                  tmp_path / "state", "--", "sh", "-ec", f"""cd $MAYFLY_ROOT; mkdir results
+                  echo | tee results/a results/deleted; exit {exit_code}""",
+                  expected_code=exit_code)
+    (tmp_path / "results/deleted").unlink()
+    run_attempt("b", 0)
+    assert list_verified_files(report) == expected
+    store.run_cli("verify", report)
+
+
+@pytest.mark.parametrize("first_report", ["report", "first_report"])
+def test_finished_job_does_not_get_the_report_of_another_job(store, run_attempt, report, tmp_path,
+                                                             first_report):
+    run_attempt("", 0, "--report", tmp_path / first_report)
+    store.run_job(2, "--stage-out", "/", tmp_path / "other", "--report", report, "--", "sh", "-ec",
+                  "echo > $MAYFLY_ROOT/other")
+    run_attempt("", 0)
+    assert list_verified_files(report) == []

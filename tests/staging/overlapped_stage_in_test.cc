@@ -43,7 +43,7 @@ class OverlappedStageInTest : public testing::Test {
   /// Runs the stage-in to its end, and returns the failures of the report.
   std::map<std::string, std::string> finish_stage_in() {
     EXPECT_TRUE(check_success(stage_in.wait_for_imports()));
-    if (stage_in.report_failures(cluster.get_files().get_report_path())) return {};
+    if (stage_in.report_failures({cluster.get_files().get_report_path()})) return {};
     return cluster.get_failures();
   }
 
