@@ -7,10 +7,14 @@ State: fixed
   the job was killed. The archive had marker 2 without `part1` (3 of 3 runs).
 - **Cause:** `MarkerPolicy::amend_cut` took any new sibling for the successor of an older one, and committed its
   removal.
-- **Fix:** Such a file stays in the commit until the next marker or COMMAND's success. The guess now only decides
-  whether appends that follow the removal are committed.
-- **Test:** `RemovalOfAnEarlierFileIsCommittedWithTheNextMarker` and `RemovalOfAnEarlierFileLeavesNothingUncommitted` in
+- **Fix:** Such a file stays in the commit until the next marker or COMMAND's success, unless the program removes an
+  older marker too. If the next marker's cut lacks the file and finds the archive full, the removal is committed first.
+- **Test:** `RemovalOfAnEarlierFileIsCommittedWithTheNextMarker`, `RemovalOfAnEarlierFileLeavesNothingUncommitted`,
+  `GenerationThatIsRemovedWithItsMarkerLeavesTheCommit` and `ArchiveWithSpaceForTwoGenerationsGetsEach` in
   `tests/staging/declared_marker_test.cc`. The first replaces `RemovalOfAnEarlierGenerationIsCommitted`, whose calls
   were those of this bug.
-- **Cost:** A restart also gets the generation that the program removed after its last marker, beside later appends to
-  logs. If the archive has skipped that generation, the commit copies it too.
+- **Cost:** If the marker is rewritten in each generation, a restart also gets the files that the program removed after
+  the last one, beside later appends to logs. If the archive has skipped those, the commit copies them too. Only the
+  leader that saw their removal can free their space first.
+- **Failed attempts:** Keeping all such files made the archive need space for three generations. With a quota of 2.5,
+  every later commit failed. An independent tester (a model) found that.

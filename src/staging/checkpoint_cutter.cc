@@ -260,7 +260,7 @@ Result<std::shared_ptr<Cut>> CheckpointCutter::choose_cut(const MarkerPolicy::Ro
         return trigger.file == FileId() || trigger.file == item.second.contents.file;
       });
     }
-    state.entries.merge(round.scan.make_snapshot(committed_));
+    state.entries = round.scan.make_snapshot(committed_, state.entries);
     return make_cut(std::move(state));
   }
   if (has_succeeded) return make_cut(policy_.cut_after_success(round));
@@ -270,7 +270,29 @@ Result<std::shared_ptr<Cut>> CheckpointCutter::choose_cut(const MarkerPolicy::Ro
     return Error{kFileNotClosed, std::string(kLostResultMessage)};
   ASSIGN_OR_RETURN(std::shared_ptr<Cut> amended, make_cut(policy_.amend_cut(round)));
   amended->results = latest_cut_->results;
+  const uint64_t serial =
+      amended->results->serial != 0 ? amended->results->serial : latest_cut_->serial;
+  for (const auto& [path, entry] : amended->retained_files)
+    retained_files_.try_emplace(path, entry, serial);
   return amended;
+}
+
+void CheckpointCutter::set_committed(Snapshot entries) {
+  committed_ = std::move(entries);
+  std::erase_if(retained_files_, [this](const auto& item) {
+    const auto found = committed_.find(item.first);
+    return found == committed_.end() || found->second != item.second.first;
+  });
+}
+
+std::vector<std::string> CheckpointCutter::list_removable_paths(uint64_t committed_serial) const {
+  const std::shared_ptr<Cut> ready = find_ready_cut();
+  std::vector<std::string> paths;
+  for (const auto& [path, file] : retained_files_) {
+    if (file.second <= committed_serial && ready && !ready->entries.contains(path))
+      paths.push_back(path);
+  }
+  return paths;
 }
 
 Task<> CheckpointCutter::add_cut(std::shared_ptr<Cut> cut) {

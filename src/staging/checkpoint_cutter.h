@@ -58,7 +58,11 @@ class CheckpointCutter final : public CutListener {
 
   ChangeOrder& get_change_order() { return change_order_; }
   const Snapshot& get_committed() const { return committed_; }
-  void set_committed(Snapshot entries) { committed_ = std::move(entries); }
+  void set_committed(Snapshot entries);
+
+  /// Returns the `CutState::retained_files` that the committed cut `committed_serial` supersedes,
+  /// and that the next cut lacks.
+  std::vector<std::string> list_removable_paths(uint64_t committed_serial) const;
 
   /// Returns why the latest round has yielded no cut, or "".
   const std::string& get_obstacle() const { return obstacle_; }
@@ -115,6 +119,8 @@ class CheckpointCutter final : public CutListener {
       worker_context_.watches.get_watch(checkpoint_.store_path).get_recent_changes(),
       executor_.get_time()};
   Snapshot committed_;
+  /// By path, with the serial of the cut that has superseded each.
+  std::map<std::string, std::pair<SnapshotEntry, uint64_t>> retained_files_;
   std::vector<std::shared_ptr<Cut>> cuts_;  ///< The uncommitted ones, oldest first.
   std::shared_ptr<Cut> latest_cut_;         ///< Also if it has been committed.
   TaskGroup tasks_{executor_};

@@ -135,8 +135,8 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
   const LockOwner owner{context_.plan.drain_id, context_.plan.scheduler_job_id};
   CO_ASSIGN_OR_RETURN(const std::optional<Manifest> previous,
                       co_await writer.take_over(owner, is_restored));
-  if (std::exchange(is_archive_full_, false))
-    CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
+  const bool is_archive_full = std::exchange(is_archive_full_, false);
+  if (is_archive_full) CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
   if (!previous || previous->owner != context_.plan.drain_id) {
     CO_RETURN_IF_ERROR(co_await begin_manifest(attempt, writer, previous));
   }
@@ -157,11 +157,24 @@ Task<Status> CheckpointDrain::commit_repeatedly(Attempt& attempt) {
       co_await context_.sleep_within_phase(kMinScanDelay);
     CO_RETURN_IF_ERROR(co_await free_space_for_results(writer));
   } else {
+    if (is_archive_full) CO_RETURN_IF_ERROR(co_await commit_removals(writer));
     CO_RETURN_IF_ERROR(co_await commit_marked_states(attempt, writer));
   }
   if (context_.get_phase() == DrainPhase::kCommandSucceeded && uncommitted_paths_.empty())
     CO_RETURN_IF_ERROR(co_await writer.remove_previous_commit());
   co_return co_await writer.finish_directory();
+}
+
+/// Frees the space of the files that the next commit would remove only after its copies.
+Task<Status> CheckpointDrain::commit_removals(CheckpointWriter& writer) {
+  Manifest next = writer.get_committed();
+  const std::vector<std::string> paths = cutter_->list_removable_paths(next.cut_serial);
+  if (paths.empty()) co_return {};
+  for (const std::string& path : paths) next.entries.erase(path);
+  next.copies.clear();
+  CO_RETURN_IF_ERROR(co_await writer.commit_snapshot(std::move(next), nullptr));
+  cutter_->set_committed(writer.get_committed().entries);
+  co_return {};
 }
 
 Task<Status> CheckpointDrain::commit_marked_states(const Attempt& attempt,

@@ -48,6 +48,7 @@ class CheckpointDrain {
   Task<Status> commit_repeatedly(Attempt& attempt);
   Task<Status> commit_inferred_states(Attempt& attempt, CheckpointWriter& writer);
   Task<Status> free_space_for_results(CheckpointWriter& writer);
+  Task<Status> commit_removals(CheckpointWriter& writer);
   Task<Status> commit_marked_states(const Attempt& attempt, CheckpointWriter& writer);
   Task<Status> commit_final_cut(const Attempt& attempt, CheckpointWriter& writer);
   Task<Status> commit_cut(CheckpointWriter& writer, std::shared_ptr<Cut> cut);

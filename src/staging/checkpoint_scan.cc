@@ -177,10 +177,26 @@ Snapshot CheckpointScan::get_all_entries() const {
   return entries;
 }
 
-Snapshot CheckpointScan::make_snapshot(const Snapshot& committed) const {
+void add_entry_with_ancestors(Snapshot& snapshot, const Snapshot& source, std::string path) {
+  Snapshot entries;
+  for (; !path.empty() && !snapshot.contains(path); path = get_parent_path(path)) {
+    if (const auto found = source.find(path); found != source.end()) entries.insert(*found);
+  }
+  if (path.empty() || snapshot.at(path).type == EntryType::kDirectory) snapshot.merge(entries);
+}
+
+Snapshot CheckpointScan::make_snapshot(const Snapshot& committed,
+                                       const Snapshot& open_files) const {
   Snapshot snapshot = synced;
+  snapshot.insert(open_files.begin(), open_files.end());
+  std::set<FileId> missing_files;
   for (const auto& [path, entry] : unsynced) {
     if (const auto found = committed.find(path); found != committed.end()) snapshot.insert(*found);
+    if (!snapshot.contains(path)) missing_files.insert(entry.contents.file);
+  }
+  for (const auto& [path, entry] : committed) {
+    if (missing_files.contains(entry.contents.file))
+      add_entry_with_ancestors(snapshot, committed, path);
   }
   return snapshot;
 }
@@ -195,7 +211,7 @@ Snapshot CheckpointScan::select_extended_files(const Snapshot& committed) const 
         files.insert(item);
     } else if (appended_paths.contains(path)) {
       files.insert(item);
-    } else {
+    } else if (!abandoned_paths.contains(path)) {
       uncommitted_paths.emplace(entry.contents.file, &item);
     }
   }

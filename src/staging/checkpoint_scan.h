@@ -32,8 +32,9 @@ struct CheckpointScan {
 
   Snapshot get_all_entries() const;
 
-  /// Returns `synced`, and the versions that the `unsynced` files have in `committed`.
-  Snapshot make_snapshot(const Snapshot& committed) const;
+  /// Returns `synced`, `open_files`, and the versions that the other `unsynced` files have in
+  /// `committed`. A renamed one has its old path, if that is free.
+  Snapshot make_snapshot(const Snapshot& committed, const Snapshot& open_files = {}) const;
 
   /// Returns the `unsynced` files that have only grown since `committed`, as far as their sizes
   /// show. Under a path that it lacks, those are renamed files and the `appended_paths`.
@@ -42,6 +43,10 @@ struct CheckpointScan {
   /// Scans or cuts, the policy, two manifests and the writer each have a copy of an entry.
   uint64_t estimate_memory_bytes() const { return (synced.size() + unsynced.size()) * 2 * kKiB; }
 };
+
+/// Adds what `snapshot` lacks of `path` and its ancestors from `source`. Does nothing if one of the
+/// ancestors is a file in `snapshot`.
+void add_entry_with_ancestors(Snapshot& snapshot, const Snapshot& source, std::string path);
 
 /// Fails with kConflict if a directory vanished during the scan. An entry that cannot be examined
 /// fails the scan, so that it is never taken for a deleted one. If `committed` is set, a file with

@@ -131,16 +131,22 @@ void resolve_empty_markers(CutState& cut, const MarkerPolicy::Round& round) {
   }
 }
 
-/// Adds the entries that `cut` lacks for `path` and its ancestors from `previous`.
-void keep_entry(CutState& cut, const CutState& previous, std::string path) {
-  for (; !path.empty(); path = get_parent_path(path)) {
-    if (const SnapshotEntry* entry = find_entry(previous.entries, path))
-      cut.entries.try_emplace(path, *entry);
-  }
-}
-
 Error make_change_error(const std::string& path) {
   return make_error(kFileNotClosed, "no --checkpoint-marker has followed the change of {:?}", path);
+}
+
+/// Keeps the removed `paths` in `cut`, whose marker may still need them.
+Status retain_files(CutState& cut, const MarkerPolicy::Round& round,
+                    const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    const SnapshotEntry* committed = find_entry(round.committed, path);
+    if (committed == nullptr || *committed != round.previous.entries.at(path))
+      return make_change_error(path);
+    add_entry_with_ancestors(cut.entries, round.previous.entries, path);
+    cut.retained_files[path] = *committed;
+  }
+  cut.superseded_counts = round.previous.superseded_counts;
+  return {};
 }
 
 Error make_dead_writer_error(const std::string& path) {
@@ -539,10 +545,10 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     int64_t& newest_order_ns = newest_orders[get_name_pattern(path)];
     newest_order_ns = std::max(newest_order_ns, old->order_ns);
   }
-  // Only the next marker shows that the program no longer needs what it has removed.
-  std::map<std::string, size_t> superseded_counts = previous.superseded_counts;
+  std::vector<std::string> removed_paths;
   for (const auto& [path, entry] : previous.entries) {
-    if (new_directories.contains(entry.contents.file)) keep_entry(cut, previous, path);
+    if (new_directories.contains(entry.contents.file))
+      add_entry_with_ancestors(cut.entries, previous.entries, path);
     if (!is_file(entry) || cut.entries.contains(path)) continue;
     if (late_parts.contains(entry.contents.file) && !cut.late_parts.contains(entry.contents.file))
       continue;
@@ -550,14 +556,17 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     const bool is_lock_file =
         newest == newest_orders.end() && entry.contents.size == 0 && !is_marker(path);
     if (is_lock_file) continue;
-    const SnapshotEntry* committed = find_entry(round.committed, path);
     if (newest == newest_orders.end() || newest->second <= entry.order_ns ||
-        superseded_counts[newest->first] == 0 || committed == nullptr || *committed != entry) {
+        cut.superseded_counts[newest->first] == 0) {
       return make_change_error(path);
     }
-    --superseded_counts[newest->first];
-    keep_entry(cut, previous, path);
+    --cut.superseded_counts[newest->first];
+    removed_paths.push_back(path);
   }
+  cut.has_removed_marker =
+      previous.has_removed_marker ||
+      std::ranges::any_of(removed_paths, std::bind_front(&MarkerPolicy::is_marker, this));
+  if (!cut.has_removed_marker) RETURN_IF_ERROR(retain_files(cut, round, removed_paths));
   return cut;
 }
 

@@ -23,6 +23,8 @@ struct CutState {
   bool is_void = false;                             ///< It must not be committed.
   /// How many older files the generation supersedes, by the pattern of their names.
   std::map<std::string, size_t> superseded_counts;
+  bool has_removed_marker = false;  ///< An older generation has been removed with its own marker.
+  Snapshot retained_files;      ///< The superseded `entries` that have been removed without one.
   bool has_protection = false;  ///< Every node asks before it overwrites a file.
   std::set<FileId> overwritten_files;
 
@@ -60,7 +62,6 @@ class MarkerPolicy {
   Result<CutState> cut_after_success(const Round& round) const;
 
   /// Returns the cut of a state that only appends to the previous cut and removes superseded files.
-  /// It keeps the removed ones, which must have been committed.
   Result<CutState> amend_cut(const Round& round) const;
 
   /// Updates `cut` with the files that it waits for.

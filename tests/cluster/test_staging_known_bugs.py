@@ -121,7 +121,7 @@ def test_existing_sticky_directory_keeps_its_mode(start_store, tmp_path, expect_
     assert (tmp_path / "archive/scan").stat().st_mode & 0o7777 == 0o1700
 
 
-def test_restart_publishes_a_directory_that_a_symlink_has_replaced(store, tmp_path, expect_failure):
+def test_restart_publishes_a_directory_that_a_symlink_has_replaced(store, tmp_path):
     archive = tmp_path / "archive"
     archive.mkdir()
     options = ["--checkpoint", "/state", tmp_path / "saved", "--checkpoint-marker", "done",
@@ -139,5 +139,4 @@ def test_restart_publishes_a_directory_that_a_symlink_has_replaced(store, tmp_pa
         wait_until_saved(archive, {f"new{index}": b"new%d" % index})
     kill_job(store, job)
     store.run_job(2, *options, 'mkdir "$MAYFLY_ROOT/out"')
-    expect_failure("a recovery prefers the later entry, even if it follows the last commit")
     assert read_contents(archive).get("current/volume") == b"volume"

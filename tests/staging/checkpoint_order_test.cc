@@ -73,6 +73,28 @@ TEST_P(CheckpointOrderTest, ExtendedFileIsCommittedUnderAPathThatTheLastCommitLa
 
 INSTANTIATE_TEST_SUITE_P(Markers, CheckpointOrderTest, testing::Values("DONE", ""));
 
+TEST(InferredCommitTest, RenamedFileThatIsBeingOverwrittenKeepsItsCommittedVersion) {
+  for (const bool is_killed : {false, true}) {
+    MarkerCluster cluster({.marker = ""});
+    FileSystem& file_system = cluster.get_survivor();
+    for (const char* name : {"old", "model", "DONE"}) cluster.save_file(name, "1");
+    cluster.get_simulation().run_for(5s);
+    cluster.run_call(rename_store_file(file_system, "/state/old", "/state/new"));
+    const FileId file = *cluster.run_on_survivor(resolve_store_path(file_system, "/state/new"));
+    const FileHandle handle =
+        cluster.run_on_survivor(file_system.open_file(file, {.is_writable = true}))->handle;
+    cluster.run_call(write_text_at(file_system, handle, 0, "torn"));
+    if (is_killed) {
+      cluster.mark_killed_writer("new");
+      cluster.run_call(file_system.close_file(handle));
+    }
+    cluster.get_simulation().run_for(2s);
+    for (const char* name : {"model", "DONE"}) cluster.save_file(name, "2");
+    EXPECT_EQ(cluster.get_checkpoint_after(1min),
+              (Contents{{"DONE", "2"}, {"model", "2"}, {"old", "1"}}));
+  }
+}
+
 TEST(InferredOrderTest, SuccessorKnowsTheOrderOfTheChangesBeforeIt) {
   expect_rule_is_needed("order_dies_with_leader", [] {
     MarkerCluster cluster({.marker = ""});

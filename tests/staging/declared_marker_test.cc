@@ -103,6 +103,34 @@ TEST(DeclaredMarkerEndTest, RemovalOfAnEarlierFileLeavesNothingUncommitted) {
   }
 }
 
+TEST(DeclaredMarkerRemovalTest, GenerationThatIsRemovedWithItsMarkerLeavesTheCommit) {
+  MarkerCluster cluster({.marker = "DONE*"});
+  for (const char* name : {"model1", "DONE1", "model2", "DONE2"}) cluster.save_file(name, "x");
+  for (const char* path : {"/state/DONE1", "/state/model1"}) {
+    cluster.get_simulation().run_for(2s);
+    cluster.run_call(remove_store_entry(cluster.get_survivor(), path));
+  }
+  EXPECT_EQ(cluster.get_checkpoint_after(2s), (Contents{{"DONE2", "x"}, {"model2", "x"}}));
+}
+
+TEST_F(DeclaredMarkerTest, ArchiveWithSpaceForTwoGenerationsGetsEach) {
+  get_archive().set_faults(
+      {.before_operation = [this](const SimulatedArchive::Operation& operation) -> Status {
+        if (operation.name != "write") return {};
+        uint64_t used_bytes = 0;
+        for (const auto& [path, entry] : get_archive().get_tree("/saved"))
+          used_bytes += entry.contents.size();
+        return used_bytes > 250 * kKiB ? Error{ENOSPC} : Status();
+      }});
+  for (int step = 1; step <= 5; ++step) {
+    save_file(fmt::format("model{}", step), make_large_part('x'));
+    save_file("DONE", std::to_string(step));
+    if (step > 1)
+      run_call(remove_store_entry(get_survivor(), fmt::format("/state/model{}", step - 1)));
+    EXPECT_EQ(get_checkpoint_after(5s)["DONE"], std::to_string(step));
+  }
+}
+
 TEST_F(DeclaredMarkerTest, EmptyDirectoryThatIsRenamedAfterTheMarkerKeepsItsOldName) {
   for (const char* path : {"/state/current", "/state/lock"})
     run_call(make_store_directory(get_survivor(), path));
