@@ -20,12 +20,20 @@ Task<Status> restore_hold(Client& client, FileRef file, LeaseId lease) {
                                      });
 }
 
+/// No close has updated this node's mount while it was evicted.
+Task<> restore_hold_and_mount(Client& client, FileRef file, LeaseId lease) {
+  const FileId id = file->get_id();
+  if (!co_await restore_hold(client, std::move(file), lease)) co_return;
+  // It fails if `lease` has ended, and the next rejoin repeats it.
+  std::ignore = co_await serve_mount_update(client, {id, lease, MountAction::kRevalidate});
+}
+
 void restore_holds(Client& client) {
   if (is_bug_planted("holds_not_restored")) return;
   const LeaseId lease = client.node.membership.get_lease_id();
   for (FileRef& file : client.cache.get_files_in_use()) {
     client.users.restore_registration(*file);
-    client.node.executor.spawn(discard_status(restore_hold(client, std::move(file), lease)));
+    client.node.executor.spawn(restore_hold_and_mount(client, std::move(file), lease));
   }
 }
 

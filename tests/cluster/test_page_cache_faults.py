@@ -84,6 +84,12 @@ def lock_and_store(lock_name):
     return descriptor
 
 
+def read_mapping():
+    if not mappings:
+        mappings.append(map_file("file"))
+    return mappings[0][:]
+
+
 def sync_mapping():
     mappings[0].flush()
 
@@ -113,6 +119,19 @@ def test_fenced_writeback_fails_its_writer_and_the_stage_out_only(start_store, t
     write_file(store.mounts[0] / "file", b"!", "ab")  # It clears the mark of the evicted writer.
     result = store.run_cli("stage-out", "/file", tmp_path / "archive", expected_code=1)
     assert "a writeback of mapped pages" in result.stderr
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("mode", CACHE_MODES)
+def test_mapping_sees_a_close_during_its_nodes_eviction(start_store, mode):
+    store = start_store(3, environment=CACHE_MODES[mode])
+    (store.mounts[0] / "file").write_bytes(b"old")
+    with Client(store.mounts[1]) as reader:
+        assert reader.call(read_mapping) == b"old"
+        store.pause_node(1)
+        write_file(store.mounts[0] / "file", b"new", "r+b")
+        store.resume_node(1)
+        wait_until(lambda: reader.call(read_mapping) == b"new", 60)
 
 
 def test_open_file_outlasts_an_unlink_during_a_pause(start_store):
