@@ -23,6 +23,7 @@ constexpr ControlTimeouts kReportTimeouts{.connect = 5s};
 constexpr ControlTimeouts kReplacementTimeouts{.reply = 10s};
 constexpr Duration kLeasePollInterval = 10ms;
 constexpr Duration kStorePollInterval = 20ms;
+constexpr Duration kSearchInterval = 500ms;
 
 /// The clock also orders incarnations that died before any node had recorded them.
 Incarnation make_next_incarnation(Incarnation previous) {
@@ -147,10 +148,20 @@ class BringUp {
                       status.get_error().to_string(), marker_status.get_error().to_string());
   }
 
+  /// The other ranks find a silent store later, at the rendezvous. Rank 0 cannot, so it repeats the
+  /// search, and leaves half of the deadline for a new store.
   Result<NodeTable> find_previous_store() const {
     ASSIGN_OR_RETURN(StoreAccess previous, load_store(settings_.state_directory));
     previous.secret = secret_;
-    return find_running_store(previous, interrupt_descriptor_);
+    while (true) {
+      Result<NodeTable> nodes = find_running_store(previous, interrupt_descriptor_);
+      const bool is_silent = nodes.get_code() == ETIMEDOUT || nodes.get_code() == EHOSTUNREACH;
+      const TimePoint now = get_steady_time();
+      if (!is_silent || !is_first_rank() || now >= deadline_ - settings_.deadline / 2 ||
+          wait_for_input({interrupt_descriptor_}, now + kSearchInterval) >= 0) {
+        return nodes;
+      }
+    }
   }
 
   Result<StoreDescription> describe_store(const Address& supervisor) const {

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -141,6 +142,20 @@ def test_mount_keeps_failing_after_a_restart_attempt_that_reaches_no_peer(store)
             supervisor.send_signal(signal.SIGSTOP)
         wait_for_exit(daemons.spawn_rank(2, *options, "--deadline=2s"), 1)
         assert_writes_fail(store, store.directory / "own-state/mnt")
+
+
+def test_restarted_rank_0_waits_for_a_silent_peer(store):
+    with reserve_port() as port:
+        daemons = ManualDaemons(store, 2, port)
+        supervisors = daemons.start_all()
+        supervisors[0].kill()
+        wait_until(lambda: store.get_node(0)["state"] == "dead")
+        supervisors[1].send_signal(signal.SIGSTOP)
+        successor = daemons.spawn_rank(0, "--deadline=60s")
+        time.sleep(3)  # The first search times out.
+        supervisors[1].send_signal(signal.SIGCONT)
+        wait_until_ready(successor)
+        store.wait_until_protected(2)
 
 
 def test_teardown_removes_a_dead_mount_behind_a_link_to_another_file_system(store):
