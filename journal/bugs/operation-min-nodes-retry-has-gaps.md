@@ -18,3 +18,5 @@ State: fixed
   bring-up. It read an `--exclude` file with `scontrol show hostlist`, which takes comments for names. And it took the
   lines that `squeue` prints for a heterogeneous job for one expression
   (`test_store_has_the_nodes_of_its_component_of_a_heterogeneous_job`).
+  With `mpirun`, it also gave the dead node no rank, and left the session directories of the aborted launch. All
+  launches of a store now use the same ones.

@@ -35,6 +35,17 @@ std::filesystem::path get_session_base_directory() {
 
 }  // namespace
 
+void export_session_directory() {
+  const std::string session = get_variable(kMpiSessionVariable);
+  if (session.empty()) return;
+  // Nodes may share a host name or the base directory.
+  const std::filesystem::path parent =
+      get_session_base_directory() /
+      fmt::format("ompi.{}.{}", get_variable("SLURMD_NODENAME"), session);
+  ::setenv("OMPI_MCA_orte_top_session_dir", parent.c_str(), /*replace=*/0);
+  ::setenv("OMPI_MCA_orte_jobfam_session_dir", (parent / "jf.0").c_str(), /*replace=*/0);
+}
+
 void remove_task_session_directory(const CleanupList& cleanup_list) {
   remove_session_directory(get_variable("OMPI_MCA_orte_jobfam_session_dir"), cleanup_list);
 }

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <random>
 
 #include <absl/strings/str_split.h>
 
@@ -88,6 +89,10 @@ class MonitorProcess {
     const Secret secret = Secret::generate();
     secret.export_to_environment(kSecretVariable);
     ASSIGN_OR_RETURN(log_, state_->open_log(options_.settings.log_directory, "launcher.log"));
+    if (options_.launcher == Launcher::kMpi && may_omit_nodes()) {
+      ::setenv(kMpiSessionVariable,
+               fmt::format("{}.{}", find_slurm_job().id, std::random_device{}()).c_str(), 1);
+    }
     Status status = launch_daemons(secret, deadline);
     while (status.get_code() == ECHILD && exclude_failed_nodes()) {
       launchers_.clear();
@@ -111,6 +116,10 @@ class MonitorProcess {
     std::optional<StepNodes> step_nodes;
     if (may_omit_nodes()) {
       ASSIGN_OR_RETURN(step_nodes, select_daemon_nodes(options.launcher_arguments));
+      // mpirun would size the store for the usable nodes, and a dead one would have no rank.
+      if (options.settings.node_count == 0 && !step_nodes->usable_names.empty()) {
+        options.settings.node_count = get_initial_node_count();
+      }
     }
     for (const auto& command :
          make_launch_commands(options, executable, listener.address, step_nodes)) {

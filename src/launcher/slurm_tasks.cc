@@ -8,6 +8,7 @@
 
 #include "daemon/launcher_loss.h"
 #include "daemon/mount_block.h"
+#include "daemon/mpi_session.h"
 #include "daemon/processes.h"
 
 namespace mayfly {
@@ -47,6 +48,7 @@ Status wait_for_unblocking(const std::filesystem::path& state_directory) {
 Status hold_step(const CommandLine& command) {
   if (get_variable("SLURM_STEP_ID").empty()) execute_program(command);  // Started by ssh.
   ::setenv(kHeldStepVariable, "1", 1);
+  export_session_directory();
   const TerminationSignals signals;
   const BlockedSignals child_exits({SIGCHLD});
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);

@@ -207,6 +207,9 @@ def test_dead_slurm_node_is_excluded_with_launcher_options(start_slurm, options)
     job.wait_for_output("run status")
     expected_hosts = "node0,node1,node2" if "mpi" in options else "node0,node2"
     assert {expected_hosts, "run status 0"} <= set(job.read_output().splitlines())
+    assert "excluded rank" in job.read_output()
+    for name in expected_hosts.split(","):
+        wait_until(lambda: not any(slurm.hosts[name].get_external_path("/tmp").glob("ompi.*")))
 
 
 def test_store_has_the_nodes_of_its_component_of_a_heterogeneous_job(start_slurm):
