@@ -11,6 +11,7 @@ State: fixed
 - **Test:** `DiskFaultRuleTest.FullDiskCausesNoErrorWhileItsShardsMoveSlowly` in `tests/replication`. It
   failed without the fix.
 - **Failed attempts:** at 12 Mbit/s, the migration now [gets the node evicted](core-saturated-link-evicts.md).
-  Writes are then slow, but none failed. The tester's script therefore still ends at its timeout of 170 s: in a
-  longer run on a loaded machine, 125 of its 200 writes took 244 s, each at most 9.5 s, and none gave an error.
+  Writes are then slow, but none failed. The tester's script therefore usually ends at its timeout of 170 s, since
+  the writes share the links with the re-protection. With a longer timeout, 4 runs on a loaded machine took 191 to
+  493 s, no write took over 9.8 s, and none gave an error.
 - **Cost:** In a nearly full store, `ENOSPC` can come later than after 10 s.

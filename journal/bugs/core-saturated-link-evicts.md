@@ -13,3 +13,7 @@ State: open
   again.
 - **Test:** `ExpectedFailureTest.MigrationThatSaturatesAVerySlowLinkEvictsNobody` in `tests/replication`.
 - **Cost:** None.
+- **Failed attempts:** At 12 Mbit/s on real daemons. With one migration page in flight for the whole node, 4 of 4 runs
+  had an eviction: one flow fills the link's queue. Pausing an urgent migration while peers measure its node, and
+  repeating a measurement that overlapped a page, left 3 of 8: a page can outlast the measurement, and other nodes
+  send backfill too. That also delays the eviction of a lossy node by 4.5 s, so it was removed.
