@@ -1,18 +1,21 @@
 # Programs that use a mapping as shared memory across nodes, under shared `flock` locks, lose updates
 
-State: fixed
+State: open
 
 - **Found by:** reasoning about the design.
 - **Symptom:** every run of two increments. An LMDB process that joins as the last one leaves may do so too;
   that was not shown.
 - **Cause:** mappings are close-to-open, and only a shared `fcntl` lock on one byte marks such a program. HDF5
   takes shared `flock` locks without sharing memory.
-- **Fix:** the loss is now an error. While a node has a shared `flock` lock on the file, a writeback fails with
-  `EIO` if another writer has changed one of its bytes since the page was read. Such writebacks take a lock across
-  nodes, so that one of two concurrent ones sees the other.
-- **Test:** `tests/cluster/test_shared_memory.py`; its conflicts were seen to go unnoticed without the fix.
-- **Cost:** two lock requests for each such writeback. Two nodes that store equal bytes get the error too.
-- **Failed attempts:** reserving the file, as for SQLite, was rejected without a trial: it would refuse disjoint
+- **Fix:** partial. While a node has a shared `flock` lock on the file, a writeback fails with `EIO` if another
+  writer has changed one of its bytes since the page was read. Open: two concurrent writebacks can each compare
+  before the other's write. That needs a conditional write at the chunk's primary, which was not tried.
+- **Test:** `tests/cluster/test_shared_memory.py`; its conflicts were seen to go unnoticed without the fix. The case
+  `concurrent` is an expected failure.
+- **Cost:** two nodes that store equal bytes get the error too.
+- **Failed attempts:** a lock across nodes around each such writeback detected concurrent ones too, and was removed.
+  A tester paused its holder for 15 s: in 4 of 4 runs the lock was revoked, and an `msync` of disjoint bytes failed.
+  Reserving the file, as for SQLite, was rejected without a trial: it would refuse disjoint
   slabs, which merge correctly.
 - **Evidence:** Linux 6.12, `fs/fuse/file.c`: neither `fuse_file_mmap` nor `fuse_page_mkwrite` announces a
   mapping.

@@ -9,7 +9,6 @@ enum class LockKind : uint8_t {
   kPosix,         ///< `fcntl` locks.
   kFlock,         ///< `flock` locks.
   kSharedMemory,  ///< A node's reservation of a file whose mapping is shared memory.
-  kWriteback,     ///< Serializes the writebacks that check for conflicts.
 };
 
 enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };
