@@ -12,6 +12,10 @@ namespace {
 /// The rest is for mutations that need no reservation, such as deletes and size updates.
 constexpr double kRepairFraction = 0.995;
 
+/// The last two of more nodes keep this part free. After a rejoin and a crash, a third node must
+/// hold all of their data, and a copy can take a little more space than its source.
+constexpr double kLastMembersReserveFraction = 1.0 / 32;
+
 /// Unspent grants to all peers together stay below this fraction of the free space.
 constexpr double kGrantFraction = 0.125;
 constexpr Space kMaxGrant = {64 * kMiB, kMiB};
@@ -213,12 +217,17 @@ Space SpaceLedger::get_application_limit() const {
   const auto subtract_reserve = [&](uint32_t min_member_count) {
     const uint32_t count =
         std::max(context_.get_view().get_storage_member_count(), min_member_count);
+    if (count == kMinMemberCount && context_.get_view().get_node_count() > count &&
+        !is_bug_planted("last_members_keep_no_reserve")) {
+      return limit * (1 - kLastMembersReserveFraction);
+    }
     return limit * (1 - get_reprotection_fraction(context_.layout, count, limit.total_bytes));
   };
   // Two members keep only what a merge, or the rest of a third member's copies, may need.
   if (is_merging()) return subtract_reserve(kMinMemberCount + 1);
   if (!final_backfill_) return subtract_reserve(kMinMemberCount);
-  return get_minimum(limit, subtract_reserve(kMinMemberCount + 1) + *final_backfill_);
+  return get_minimum(subtract_reserve(kMinMemberCount),
+                     subtract_reserve(kMinMemberCount + 1) + *final_backfill_);
 }
 
 void SpaceLedger::record_backfill(Space amount) {

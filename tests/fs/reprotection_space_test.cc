@@ -62,6 +62,25 @@ TEST(ReprotectionSpaceTest, CapacityOfADeadNodeAdmitsNoData) {
   EXPECT_FALSE(run_with_bug("dead_peer_raises_limit", scenario));
 }
 
+TEST(ReprotectionSpaceTest, StoreThatFillsDuringAPauseSurvivesACrash) {
+  const auto scenario = [] {
+    TestCluster cluster(make_small_store_options(3));
+    cluster.pause_and_evict(kPrimary);
+    cluster.run_for(5s);
+    for (size_t index = 0; index < 1000; ++index) {
+      const EntryName name{kRootDirectory, std::to_string(index)};
+      std::ignore =
+          cluster.observer.store_file(name, make_contents(index * 7919 % 30000)).get_code();
+    }
+    cluster.rejoin_node(kPrimary);
+    cluster.run_for(5s);
+    cluster.crash_and_evict(kSpare);
+    return cluster.wait_until_protected();
+  };
+  EXPECT_TRUE(scenario());
+  EXPECT_FALSE(run_with_bug("last_members_keep_no_reserve", scenario));
+}
+
 TEST(ReprotectionSpaceTest, MigrationsMakeSpaceForStalledBackfill) {
   const auto scenario = [] {
     TestCluster cluster(make_small_store_options(5));
