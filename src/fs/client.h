@@ -30,7 +30,7 @@ struct Client {
   BlockCache& blocks;
   SpaceLedger& ledger;
   LocalityOptions locality;
-  TransferMemory memory{node.budget.client_bytes};
+  TransferMemory memory{node.membership, node.budget.client_bytes};
   RequestCoalescer coalescer{node};
   ClientMemory client_memory{node, ledger};
   ListingCache listings{node, client_memory};

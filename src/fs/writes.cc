@@ -4,6 +4,7 @@
 #include "base/task_group.h"
 #include "base/verify.h"
 #include "fs/local_placement.h"
+#include "fs/write_payload.h"
 #include "metadata/growth_messages.h"
 
 namespace mayfly {
@@ -214,14 +215,12 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
   request.may_use_reserve = may_use_reserve;
   if (offset < client.node.layout.chunk_size && !piece.is_in_local_range)
     request.progress = progress;
-  co_await RunUnlocked(
-      [&] {
-        request.update.blocks = make_blocks(offset, bytes);
-        if (mask != nullptr && !mask->contains_range(offset, progress.end)) {
-          request.mask = mask->slice_range(offset, progress.end);
-        }
-      },
-      bytes.size() >= kMinBulkBytes);
+  if (mask != nullptr && !mask->contains_range(offset, progress.end)) {
+    co_await RunUnlocked([&] { request.mask = mask->slice_range(offset, progress.end); },
+                         bytes.size() >= kMinBulkBytes);
+  }
+  WritePayload payload(client.memory, request.update.blocks, offset, bytes);
+  scope.payload = &payload;
   Result<WriteData::Reply> reply = co_await client.shards.call(shard, request, scope);
   if (reply.get_code() == ETIMEDOUT && !is_bug_planted("timed_out_write_forgotten")) {
     client.node.executor.spawn(

@@ -74,6 +74,25 @@ FuseChannel::Payload FuseChannel::retain_payload(std::span<std::byte> bytes) {
   return {{copy.get(), bytes.size()}, std::move(copy)};
 }
 
+Task<> FuseChannel::admit_payload(Payload& payload, CreditPool& pool, bool may_yield) {
+  struct Admission {
+    Credit credit;
+    std::shared_ptr<void> buffer;
+  };
+  Credit credit = co_await pool.acquire(1);
+  const auto admission =
+      std::make_shared<Admission>(Admission{std::move(credit), std::move(payload.owner)});
+  payload.owner = admission;
+  if (!may_yield) co_return;
+  Executor& executor = co_await CurrentExecutor();
+  executor.start_timer(executor.get_time() + kStallTimeout, [weak = std::weak_ptr(admission)] {
+    if (const std::shared_ptr<Admission> stalled = weak.lock()) {
+      release_resident_pages(static_cast<std::byte*>(stalled->buffer.get()), kBufferSize);
+      stalled->credit = {};
+    }
+  });
+}
+
 Status FuseChannel::watch_device(size_t thread_index) {
   FileDescriptor duplicate(::fcntl(device_, F_DUPFD_CLOEXEC, 0));
   if (!duplicate) return make_system_error(errno, "cannot duplicate the FUSE device");

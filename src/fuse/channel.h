@@ -30,7 +30,6 @@ class FuseChannel {
     std::span<std::byte> bytes;
     std::shared_ptr<void> owner;
     bool is_in_file = false;  ///< `bytes` take no memory until they are accessed.
-    Credit credit;            ///< For the user to account for that memory.
   };
 
   FuseChannel(ThreadedExecutor& executor, int device, uint64_t memory_bytes, Handler handler);
@@ -39,6 +38,10 @@ class FuseChannel {
 
   /// Returns the id of the current message. Call it inside the handler.
   static uint64_t get_request_id();
+
+  /// Waits for a credit of `pool`, which allows the access to a `payload` in a file. The credit and
+  /// the resident pages return with the payload, or with `may_yield` once its write has stalled.
+  static Task<> admit_payload(Payload& payload, CreditPool& pool, bool may_yield);
 
   /// Extends the life of `bytes`, a part of the current message. Call it inside the handler.
   Payload retain_payload(std::span<std::byte> bytes);

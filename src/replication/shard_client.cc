@@ -75,6 +75,9 @@ Task<Result<Encoded>> ShardClient::call_encoded(
 
   SpaceWait space_wait;
   for (Backoff backoff(context_);; co_await backoff.wait()) {
+    if (scope.payload && !scope.payload->is_loaded() && find_server(shard, traits.access)) {
+      co_await scope.payload->load_data();
+    }
     if (context_.get_view().get_assignment(shard).state == ShardState::kLost) {
       co_return make_error(ENODATA, "both copies of shard {} are lost", shard);
     }
@@ -113,6 +116,7 @@ Task<Result<Encoded>> ShardClient::call_encoded(
                            scope.deadline.has_passed() ? "within the I/O timeout"
                                                        : "before the store became read-only");
     }
+    if (scope.payload) scope.payload->release_data();
   }
 }
 

@@ -14,6 +14,19 @@ namespace mayfly {
 /// How long the last node waits for the other one before it refuses mutations.
 inline constexpr Duration kReadOnlyDelay = 5s;
 
+/// The file data of a request, which need not be in memory between its attempts.
+class RequestPayload {
+ public:
+  /// Precedes each attempt, unless `is_loaded`.
+  virtual Task<> load_data() = 0;
+  virtual bool is_loaded() const = 0;
+  /// May free the data. Precedes each wait for another attempt.
+  virtual void release_data() = 0;
+
+ protected:
+  ~RequestPayload() = default;
+};
+
 /// The conditions under which a request is sent.
 struct RequestScope {
   LeaseId lease;  ///< A mutation takes effect only under this lease id of the sender.
@@ -22,6 +35,7 @@ struct RequestScope {
   /// steps of an operation must.
   bool is_refusable = false;
   std::optional<ShardTerm> sender_term;  ///< See `RequestHeader`. The call fails once it has ended.
+  RequestPayload* payload = nullptr;
 };
 
 /// Sends requests to the primaries of shards, and repeats them across lost messages and failovers.

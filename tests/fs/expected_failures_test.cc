@@ -24,21 +24,6 @@ TEST(ExpectedFailureTest, TwoSeparatedMembersAgreeOnAnUnacknowledgedName) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(own_code, peer_code), "peer_code");
 }
 
-TEST(ExpectedFailureTest, WritesToAnUnavailableShardDelayNoOtherWrite) {
-  ClusterOptions options = make_test_options();
-  options.budget.client_bytes = kBlockSize;
-  TestCluster cluster(options);
-  const TestClient& client = cluster.client;
-  const FileHandle unavailable = client.create_file(cluster.make_name()).get();
-  const FileHandle intact = client.create_file(cluster.make_name(kOtherShard)).get();
-  cluster.pause_node(kPrimary);
-  cluster.pause_and_evict(kBackup);
-  const auto stalled_write = client.write_file(unavailable, 0, make_contents(kBlockSize));
-  const auto write = client.write_file(intact, 0, "data");
-  cluster.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(write.is_ready()), "is_ready");
-}
-
 TEST(ExpectedFailureTest, UnlinkedFileOfASilentlyDeadNodeReturnsItsSpace) {
   TestCluster cluster;
   const TestFile file = cluster.add_file(make_contents(kBlockSize));

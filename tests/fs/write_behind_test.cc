@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include <gtest/gtest-spi.h>
+
 #include "file_system_fixture.h"
 #include "metadata/messages.h"
 
@@ -41,6 +43,17 @@ TEST_F(WriteBehindTest, WriteReturnsEarlyAndOtherOperationsWait) {
   flush.get();
   cluster.crash_and_evict(kClient);
   EXPECT_EQ(observer.load_file(file.name).get(), "data more");
+}
+
+// See journal/bugs/core-stalled-writes-fill-front-ends.md.
+TEST_F(WriteBehindTest, ExpectedFailureWritesToAnUnavailableShardDelayNoOtherWrite) {
+  const FileHandle intact = writer.create_file(cluster.make_name(kOtherShard)).get();
+  cluster.pause_node(kPrimary);
+  cluster.pause_and_evict(kBackup);
+  const auto stalled_write = writer.write_file(handle, 0, make_contents(kMiB));
+  const auto write = writer.write_file(intact, 0, "data");
+  cluster.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(write.is_ready()), "is_ready");
 }
 
 TEST_F(WriteBehindTest, TruncateRemovesEarlierWrites) {

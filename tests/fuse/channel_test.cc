@@ -7,9 +7,11 @@
 #include <thread>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/units.h"
 #include "fuse/message.h"
+#include "support/simulation.h"
 
 namespace mayfly {
 namespace {
@@ -79,6 +81,25 @@ TEST_F(FuseChannelTest, ReadsRequestsWhileStalledWritesHoldAllBuffers) {
     EXPECT_EQ(payloads_[index].is_in_file, index >= kBufferCount);
     EXPECT_TRUE(std::ranges::equal(payloads_[index].bytes, make_large_write(index)));
   }
+}
+
+// See journal/bugs/core-memory-outside-the-limit.md.
+TEST_F(FuseChannelTest, ExpectedFailureStalledWritesStayWithinTheChannelsMemory) {
+  ASSERT_NO_FATAL_FAILURE(send_writes(kBufferCount + 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(payloads_.back().is_in_file), "is_in_file");
+}
+
+TEST_F(FuseChannelTest, StalledPayloadInAFileDoesNotBlockTheNext) {
+  ASSERT_NO_FATAL_FAILURE(send_writes(kBufferCount + 2));
+  Simulation simulation;
+  CreditPool pool(1);
+  SimulatedExecutor executor(simulation);
+  for (size_t index = kBufferCount; index < payloads_.size(); ++index) {
+    executor.run_task(FuseChannel::admit_payload(payloads_[index], pool, /*may_yield=*/true), 1s);
+  }
+  EXPECT_GT(simulation.get_time(), TimePoint());
+  EXPECT_TRUE(std::ranges::equal(payloads_[kBufferCount].bytes, make_large_write(kBufferCount)));
+  payloads_.clear();
 }
 
 TEST_F(FuseChannelTest, NextRequestDoesNotOverwriteALargeReadDuringAStall) {
