@@ -59,8 +59,8 @@ checker::Instant Recorder::take_instant() {
                            node_.get_view().get_epoch(),  history_.latest_epoch,
                            membership.is_sole_survivor(), node_.get_executor().get_wall_time_ns()};
   if (!instant.is_sole_survivor) return instant;
-  for (const NodeId member : node_.get_view().get_members()) {
-    if (membership.has_exited(member)) instant.exited_peer = member;
+  for (NodeId peer; peer.value < node_.get_view().get_node_count(); ++peer.value) {
+    if (membership.has_exited(peer)) instant.exited_peers.insert(peer);
   }
   return instant;
 }

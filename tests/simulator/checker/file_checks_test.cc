@@ -253,7 +253,7 @@ TEST_F(LockCheckTest, SoleSurvivorIgnoresALockOnlyAfterItsHoldersExit) {
   Instant& grant = history.operations.back().end;
   grant.is_sole_survivor = true;
   EXPECT_THAT(find_violation(), StartsWith("lock"));
-  grant.exited_peer = writer->node;
+  grant.exited_peers = {writer->node};
   EXPECT_EQ(find_violation(), "");
 }
 

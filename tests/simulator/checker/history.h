@@ -73,7 +73,7 @@ struct Instant {
   Epoch latest_epoch;  ///< Of the view on any node.
   bool is_sole_survivor = false;
   int64_t wall_time_ns = 0;
-  std::optional<NodeId> exited_peer;  ///< The other member, if a sole survivor knows of its exit.
+  std::set<NodeId> exited_peers;  ///< On a sole survivor: the daemons whose exit was reported.
 };
 
 /// One call of `FileSystem` with its arguments and results. Each kind uses some of the fields.

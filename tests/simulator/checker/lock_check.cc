@@ -141,7 +141,7 @@ Status check_exclusion(const FileHistory& file, const Operation& first, const Op
     return {};
   }
   if (!is_holder_dead(history, first, second.end.latest_epoch) &&
-      second.end.exited_peer != first.node && !has_grace_expired(history, first, second) &&
+      !second.end.exited_peers.contains(first.node) && !has_grace_expired(history, first, second) &&
       !has_local_lock_ended(history, first, second)) {
     return make_error(EINVAL, "lock: {} while {} is held", second.to_string(), first.to_string());
   }
