@@ -49,13 +49,12 @@ Task<Status> wait_for_writers(MetadataShard& shard, FileId file) {
   const View& view = shard.get_context().get_view();
   const auto list_possible_appenders = [&] {
     std::vector<LeasedNode> nodes;
-    const bool has_eviction =
-        make_inode_state(file, inode).may_have_interrupted_append ||
-        std::ranges::any_of(inode.writers, std::bind_front(is_evicted, std::cref(shard)));
-    if (inode.append_end == 0 || !has_eviction || is_bug_planted("paused_append_reads_as_hole"))
-      return nodes;
+    if (inode.append_end == 0 || is_bug_planted("paused_append_reads_as_hole")) return nodes;
     for (const NodeId node : shard.get_evictions().list_nodes_in_grace_period(view.get_epoch())) {
-      nodes.push_back({node, view.get_lease_id(node)});
+      if (std::ranges::count(inode.evicted_appenders, node) > 0 ||
+          std::ranges::count(inode.writers, node, &LeasedNode::node) > 0) {
+        nodes.push_back({node, view.get_lease_id(node)});
+      }
     }
     return nodes;
   };

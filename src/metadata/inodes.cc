@@ -40,6 +40,7 @@ void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size
   // The flag costs each writer a request, which pays only if another truncate would be expensive.
   inode.is_unwritten = size == 0 && (inode.needs_trim || inode.writers.size() > 1);
   ++inode.generation;
+  if (size == 0) inode.evicted_appenders.clear();
   if (size == 0) inode.emptied_generation = inode.generation;
   add_trim(mutation, file, size);
 }
@@ -141,18 +142,10 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .closed_size = get_closed_size(inode)};
   // A limit of 0 makes a registered node ask again before its first write.
   const uint64_t chunk_limit = inode.is_unwritten ? 0 : inode.chunk_limit;
-  return {attributes,
-          inode.generation,
-          inode.emptied_generation,
-          chunk_limit,
-          inode.local_range,
-          inode.is_placement_final,
-          inode.symlink_target,
-          inode.annotation,
-          inode.birth_time_ns,
-          inode.kill_count,
-          inode.is_unreadable,
-          inode.append_end > 0 && (attributes.has_lost_writer || inode.has_superseded_death)};
+  return {attributes,           inode.generation,    inode.emptied_generation,
+          chunk_limit,          inode.local_range,   inode.is_placement_final,
+          inode.symlink_target, inode.annotation,    inode.birth_time_ns,
+          inode.kill_count,     inode.is_unreadable, !inode.evicted_appenders.empty()};
 }
 
 Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file) {

@@ -138,6 +138,8 @@ struct Inode {
   /// The size at a close or sync that appends have followed, or 0. A truncate resets it.
   uint64_t size_before_appends = 0;
   uint32_t append_sync_count = 0;  ///< The `sync_count` at the last append or truncate.
+  /// Were evicted with unsynced writes after an append, and have not registered again.
+  std::vector<NodeId> evicted_appenders;
   LeasedNode last_appender;
   int64_t last_append_time_ns = 0;
   bool has_refused_append = false;

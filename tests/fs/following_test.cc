@@ -156,6 +156,37 @@ TEST(ExpectedFailureTest, ReadShowsNoZerosForAnAppendThatResumesAfterTheGracePer
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, "data1122"), "contents");
 }
 
+TEST(FollowingTest, ReadDoesNotWaitForAPausedNodeThatIsNoWriter) {
+  FollowedFile followed;
+  TestCluster& cluster = followed.cluster;
+  cluster.observer.set_attributes(followed.file.id, {.size = 6}).get();
+  cluster.client.append_file(followed.writer, "11").get();
+  cluster.crash_and_evict(kClient);
+  cluster.run_for(10s);
+  cluster.pause_and_evict(kSpare);
+  const auto read = cluster.observer.read_file(followed.reader);
+  cluster.run_for(1s);
+  EXPECT_TRUE(read.is_ready());
+  EXPECT_EQ(read.get(), "data\0\0"s + "11");
+}
+
+TEST(ExpectedFailureTest, ReadShowsNoZerosForTheExtendingWriteOfAnEvictedNode) {
+  FollowedFile followed;
+  TestCluster& cluster = followed.cluster;
+  cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
+  const auto first_part = cluster.client.write_file(followed.writer, 4, "11");
+  cluster.run_briefly();
+  cluster.clear_filters();
+  cluster.client.write_file(followed.writer, 6, "22").get();
+  cluster.pause_and_evict(kClient);
+  const auto read = cluster.observer.read_file(followed.reader);
+  cluster.run_for(1s);
+  cluster.rejoin_node(kClient);
+  ASSERT_EQ(first_part.get_code(), 0);
+  const std::string contents = read.get();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, "data1122"), "contents");
+}
+
 TEST(FollowingTest, HolesWithinOneSizeCostOneWait) {
   FollowedFile followed;
   followed.cluster.client.write_file(followed.writer, followed.remote_offset, "x").get();
