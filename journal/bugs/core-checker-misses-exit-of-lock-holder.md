@@ -7,7 +7,7 @@ State: fixed
   member, which had an exclusive one.
 - **Cause:** The last node ignores the locks of a peer whose exit was reported, and the check counted a daemon as
   dead only from the view that says so. No running process held the lock.
-- **Fix:** The history records whether a sole survivor knows of its peer's exit. The seed then passed with the same
-  digest.
+- **Fix:** The history records the exits that a sole survivor knows of. The seed then passed with the same digest.
 - **Test:** `LockCheckTest.SoleSurvivorIgnoresALockOnlyAfterItsHoldersExit`.
 - **Cost:** None.
+- **Failed attempts:** Recording only the other member's exit missed that of an evicted node (1 of 40,000 seeds).

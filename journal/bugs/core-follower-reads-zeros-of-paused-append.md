@@ -11,5 +11,5 @@ State: fixed
   for the writes of a node that has rejoined. The tester's case then showed no zeros in 5 runs. [Longer pauses
   remain](core-follower-reads-zeros-after-grace-period.md).
 - **Test:** `FollowingTest.ReadWaitsForAPausedAppenderDuringItsGracePeriod` in `tests/fs`.
-- **Cost:** After a silent death, such a read waits 8 s longer. The file bypasses the block cache until it is
-  truncated.
+- **Cost:** After a silent death, such a read waits 8 s longer. The file bypasses the block cache until that node
+  writes it again, or it is emptied.

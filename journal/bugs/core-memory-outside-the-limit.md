@@ -7,5 +7,6 @@ State: open
   budgeted.
 - **Cause:** Neither is charged to the budget in full.
 - **Fix:** None built.
-- **Test:** None. Reasoned, not reproduced.
+- **Test:** `FuseChannelTest.ExpectedFailureStalledWritesStayWithinTheChannelsMemory` in `tests/fuse`. The peers'
+  part has none.
 - **Cost:** None.
