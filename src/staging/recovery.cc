@@ -296,7 +296,8 @@ class Recovery {
   Status write_report(const AbandonedStageOut& stage_out, const std::vector<FileRecord>& records) {
     const std::string archive_directory = stage_out.get_archive_directory();
     if (records.empty() && options_.report_path.empty()) {
-      print_line(fmt::format("the job had saved no file for {:?}", archive_directory));
+      print_line(fmt::format("the job had saved no file that can be published in {:?}",
+                             archive_directory));
       return {};
     }
     const bool has_report = !options_.precedes_restart || !stage_out.job.report_path.empty();
