@@ -81,12 +81,16 @@ Status exclude_checkpoint_files(std::vector<Transfer>& stage_ins, const StageOut
                                 const std::vector<Transfer>& restores) {
   for (Transfer& stage_in : stage_ins) {
     exclude_checkpoint_sources(stage_in, plan.transfers);
-    for (const Transfer& restore : restores) {
-      if (!are_paths_nested(restore.store_path, stage_in.store_path)) continue;
+    for (const Transfer& checkpoint : plan.transfers) {
+      if (checkpoint.input_digest == 0 ||
+          std::ranges::count(restores, checkpoint.store_path, &Transfer::store_path) == 0)
+        continue;
       ASSIGN_OR_RETURN(const std::optional<staging::Manifest> manifest,
-                       staging::CheckpointDirectory(restore.archive_directory, plan.drain_id)
+                       staging::CheckpointDirectory(checkpoint.archive_directory, plan.drain_id)
                            .load_manifest(get_posix_archive()));
-      if (manifest && !manifest->entries.empty()) exclude_restored_files(stage_in, restore);
+      // Otherwise the commit may lack an input because its job never had that.
+      if (manifest && manifest->input_digest == checkpoint.input_digest)
+        exclude_restored_files(stage_in, checkpoint);
     }
   }
   return {};
@@ -202,6 +206,9 @@ Status JobStaging::stage_in() {
     }
   }
   RETURN_IF_ERROR(prepare_carried_lines(plan_, !restores.empty()));
+  for (Transfer& transfer : plan_.transfers) {
+    if (transfer.is_checkpoint) transfer.input_digest = compute_input_digest(transfer, transfers);
+  }
   RETURN_IF_ERROR(exclude_checkpoint_files(transfers, plan_, restores));
   transfers.insert(transfers.end(), restores.begin(), restores.end());
   if (transfers.empty()) return {};

@@ -277,6 +277,9 @@ Task<Status> CheckpointDrain::begin_manifest(const Attempt& attempt, CheckpointW
       if (entry.type == EntryType::kDirectory) continue;
       next.copies[path] = {entry.contents.size, entry.attributes.mtime_ns};
     }
+    const auto is_restored = [&](const auto& item) { return next.entries.contains(item.first); };
+    if (previous && std::ranges::all_of(previous->copies, is_restored))
+      next.input_digest = previous->input_digest;
     if (previous) CO_RETURN_IF_ERROR(compare_with_restored(*previous, scan, next));
   }
   co_return co_await writer.commit_unchanged(std::move(next));
@@ -417,6 +420,7 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest
   next.owner = committed.owner;
   next.precopy_directories = committed.precopy_directories;
   next.report_path = committed.report_path;
+  next.input_digest = checkpoint_.input_digest;
   // The results do not wait for the copy: the program may delete them after its next generation.
   TaskGroup result_tasks(context_.environment.executor);
   result_tasks.spawn(cutter_->save_results(std::move(results), next));

@@ -95,6 +95,8 @@ Status parse_summary(const Json& object, Manifest& manifest) {
   manifest.is_marker_confirmed = object.value("marker_confirmed", Json()) != false;
   if (object.contains("store_cut"))
     RETURN_IF_ERROR(read_integer(object, "store_cut", manifest.cut_serial));
+  if (object.contains("input_digest"))
+    RETURN_IF_ERROR(read_integer(object, "input_digest", manifest.input_digest));
   if (object.contains("report")) {
     ASSIGN_OR_RETURN(manifest.report_path, get_path(object, "report"));
   }
@@ -133,6 +135,7 @@ std::string format_manifest(const Manifest& manifest) {
   if (!manifest.report_path.empty()) set_path(summary, "report", manifest.report_path);
   if (!manifest.marker_pattern.empty()) summary["marker_confirmed"] = manifest.is_marker_confirmed;
   if (manifest.cut_serial != 0) summary["store_cut"] = manifest.cut_serial;
+  if (manifest.input_digest != 0) summary["input_digest"] = manifest.input_digest;
   add_line(text, summary);
   return text;
 }

@@ -77,8 +77,9 @@ struct Manifest {
   /// Those of the job's stage-outs, whose closed files are a part of each generation. Absolute.
   std::vector<std::string> precopy_directories;
   std::map<std::string, CommittedResults> results;  ///< By the name of the precopy directory.
-  uint64_t cut_serial = 0;  ///< Of the round whose cut this generation is, or 0.
-  std::string report_path;  ///< That of the owner, or empty.
+  uint64_t cut_serial = 0;    ///< Of the round whose cut this generation is, or 0.
+  std::string report_path;    ///< That of the owner, or empty.
+  uint64_t input_digest = 0;  ///< That of the job which has committed `entries`, or 0.
   Snapshot entries;
   std::map<std::string, ArchivedCopy> copies;  ///< For each entry but the directories.
   std::vector<CommitOperation> operations;     ///< In the order of their stages.

@@ -3,6 +3,7 @@
 #include "staging/hidden_names.h"
 #include "staging/path_aliases.h"
 #include "staging/paths.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly {
 namespace {
@@ -75,6 +76,24 @@ void exclude_checkpoint_sources(Transfer& stage_in, const std::vector<Transfer>&
     if (std::ranges::any_of(stage_outs, copies_back))
       stage_in.filter.excluded_paths.push_back(*path);
   }
+}
+
+uint64_t compute_input_digest(const Transfer& checkpoint, const std::vector<Transfer>& stage_ins) {
+  uint64_t digest = 0;
+  for (const Transfer& stage_in : stage_ins) {
+    if (!is_within(checkpoint.store_path, stage_in.store_path)) continue;
+    const std::string directory = join_path(
+        stage_in.archive_directory, strip_directory(checkpoint.store_path, stage_in.store_path));
+    const uint64_t seed =
+        staging::hash_name(stage_in.filter.compute_digest() + checkpoint.filter.compute_digest());
+    std::error_code error;
+    for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
+         !error && entry != end; entry.increment(error)) {
+      digest += staging::hash_name(strip_directory(entry->path().native(), directory), seed);
+    }
+    if (error && error.value() != ENOENT) return 0;
+  }
+  return digest;
 }
 
 void exclude_restored_files(Transfer& stage_in, const Transfer& restore) {

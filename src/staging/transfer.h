@@ -52,6 +52,7 @@ struct Transfer {
   /// Is set for the stage-outs of a job with a checkpoint. A renamed directory gets new precopies,
   /// because a commit may need the old ones under their names.
   bool has_committed_precopies = false;
+  uint64_t input_digest = 0;             ///< Of a checkpoint. See `compute_input_digest`.
   bool is_last_commit_outdated = false;  ///< A checkpoint's final state has not been committed.
 
   bool is_valid() const { return direction <= Direction::kStageOut; }

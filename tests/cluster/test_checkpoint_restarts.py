@@ -36,6 +36,19 @@ def test_stage_in_does_not_restore_a_deleted_checkpoint_file(store, tmp_path, ru
     assert result.stdout == "finished/1 mesh/grid\n"
 
 
+def test_stage_in_has_the_files_that_no_commit_has_seen(store, tmp_path):
+    write_contents(tmp_path, {"input/state/mesh": b"1", "saved/weights": b"2"})
+    options = ["--stage-in", tmp_path / "input", "/",
+               "--checkpoint", "/state", tmp_path / "saved", "--checkpoint-marker", "done"]
+    job = store.spawn_cli("run", *store.get_options(2), *options,
+                          *make_command(f"echo; {WAIT_FOR_KILL}"))
+    job.stdout.readline()
+    kill_job(store, job)
+    assert store.run_job(2, *options, *make_command("cat state/*")).stdout == "12"
+    write_contents(tmp_path, {"input/state/added": b"0"})
+    assert store.run_job(2, *options, *make_command("cat state/*")).stdout == "012"
+
+
 def test_directory_that_is_staged_in_and_out_keeps_its_checkpoint(store, tmp_path):
     project = tmp_path / "project"
     write_contents(project, {"input": b"input"})
