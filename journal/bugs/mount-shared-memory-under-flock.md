@@ -7,7 +7,7 @@ State: open
   that was not shown.
 - **Cause:** mappings are close-to-open, and only a shared `fcntl` lock on one byte marks such a program. HDF5
   takes shared `flock` locks without sharing memory.
-- **Fix:** partial. While a node has a shared `flock` lock on the file, a writeback fails with `EIO` if another
+- **Fix:** partial. While a node has a shared `flock` lock through `O_RDWR`, a writeback fails with `EIO` if another
   writer has changed one of its bytes since the page was read. Open: two concurrent writebacks can each compare
   before the other's write. That needs a conditional write at the chunk's primary, which was not tried.
 - **Test:** `tests/cluster/test_shared_memory.py`; its conflicts were seen to go unnoticed without the fix. The case
@@ -15,6 +15,7 @@ State: open
 - **Cost:** two nodes that store equal bytes get the error too.
 - **Failed attempts:** a lock across nodes around each such writeback detected concurrent ones too, and was removed.
   A tester paused its holder for 15 s: in 4 of 4 runs the lock was revoked, and an `msync` of disjoint bytes failed.
+  Counting the locks of read-only descriptors let any reader fail slabs that overlap with equal bytes.
   Reserving the file, as for SQLite, was rejected without a trial: it would refuse disjoint
   slabs, which merge correctly.
 - **Evidence:** Linux 6.12, `fs/fuse/file.c`: neither `fuse_file_mmap` nor `fuse_page_mkwrite` announces a

@@ -111,7 +111,7 @@ Task<Status> FileLocks::apply_lock(KernelFile file, FileLock lock, std::stop_tok
     files_[file.id].presence_locks.try_emplace(lock.owner.id, PresenceLock{lock.range.begin});
   }
   const Status status = co_await file_system_.set_lock(file.handle, lock, std::move(wait));
-  if (status && lock.owner.kind == LockKind::kFlock)
+  if (status && file.is_read_write && lock.owner.kind == LockKind::kFlock)
     page_cache_.get_mapped_pages().record_shared_flock(file, lock.is_flock(LockType::kShared));
   PresenceLock* presence = find_presence_lock(file.id, lock.owner);
   if (presence == nullptr) co_return status;

@@ -108,7 +108,21 @@ def test_damaged_file_fails_the_job(store, repair, expected_code):
 
 
 def test_removed_file_fails_the_job_if_no_sync_has_returned_its_error(store):
-    script = f'cd "$MAYFLY_ROOT"; truncate -s {SIZE} data; "$0" -c "$1" data; rm data'
+    script = f'cd "$MAYFLY_ROOT"; truncate -s {SIZE} data; "$0" -c "$1" data; cksum data; rm data'
     command = ["sh", "-ec", script, sys.executable, DAMAGE_FILE.replace("mapping.flush()", "pass")]
     result = store.run_job(3, "--disk", "0", "--", *command, expected_code=125)
     assert "damaged files including inode" in result.stderr
+
+
+def test_job_succeeds_after_handling_the_error_of_a_close(store, request):
+    program = DAMAGE_FILE.replace("    mapping.flush()", """\
+    os.close(descriptor)
+    sys.exit("close returned no error")""").replace(", 0)\n", """, 0)
+    descriptor = os.dup(file.fileno())\n""")
+    script = f'cd "$MAYFLY_ROOT"; truncate -s {SIZE} data; "$0" -c "$1" data; rm data; echo done'
+    result = store.run_job(3, "--disk", "0", "--", "sh", "-ec", script, sys.executable, program,
+                           expected_code=None)
+    assert result.stdout == "done\n"
+    request.applymarker(pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="the error of a close counts as ignored"))
+    assert result.returncode == 0

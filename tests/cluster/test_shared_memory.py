@@ -8,7 +8,7 @@ import os
 
 import pytest
 
-from support.posix import open_descriptor, run_in_parallel
+from support.posix import map_file, open_descriptor, run_in_parallel
 
 pytest_plugins = ["posix_fixtures"]
 pytestmark = pytest.mark.sanitizer
@@ -68,3 +68,14 @@ def test_store_after_the_unlock_overwrites_another_nodes_store(paths):
             mapping[0] = value
             mapping.flush()
     assert paths[2].read_bytes() == b"b\0"
+
+
+def test_lock_of_a_reader_refuses_no_store(paths):
+    paths[0].write_bytes(bytes(3))
+    with open_descriptor(paths[1], os.O_RDONLY) as reader:
+        fcntl.flock(reader, fcntl.LOCK_SH)
+        with map_file(paths[0]) as first, map_file(paths[1]) as second:
+            first[:2] = second[1:] = b"xx"
+            first.flush()
+            second.flush()
+    assert paths[2].read_bytes() == b"xxx"
