@@ -137,3 +137,13 @@ def test_hidden_appends_of_many_buffers_are_whole(paths):
 
     run_in_parallel(append_records, [0, 1])
     assert set(paths[2].read_bytes().split()) == {b"0" * 299, b"1" * 299}
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="thread 0 counts as the daemon")
+def test_mapping_of_a_hidden_reader_sees_another_nodes_close(paths):
+    paths[1].write_bytes(b"0")
+    with map_file(paths[0], mmap.ACCESS_READ) as mapping:
+        for value in b"123456789":
+            with open_descriptor(paths[1], os.O_WRONLY) as writer:
+                os.write(writer, bytes([value]))
+            assert mapping[0] == value
