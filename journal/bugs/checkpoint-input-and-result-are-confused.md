@@ -15,3 +15,5 @@ State: open
 - **Test:** `test_result_with_the_size_and_mtime_of_its_input_is_kept` in `tests/cluster/test_resumed_results.py`, an
   expected failure.
 - **Cost:** None.
+- **Also:** after a `chmod` of the input, it takes the name, and the result is kept elsewhere with a warning (seen once). An
+  equal copy of over 256 MiB with a later mtime gives exit code 123 (reasoned).

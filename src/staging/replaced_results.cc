@@ -36,11 +36,18 @@ std::vector<std::string> list_input_paths(const Transfer& transfer, const std::s
   return paths;
 }
 
-/// An archive may not keep the mtimes of symlinks.
-bool have_same_target(Archive& archive, const std::string& first, const std::string& second) {
-  const Result<std::string> first_target = archive.read_symlink(first);
-  const Result<std::string> second_target = archive.read_symlink(second);
-  return first_target && second_target && *first_target == *second_target;
+/// A copy may lack the mtime of its original. Larger files count as different, because one archive
+/// call must not last long.
+bool have_same_contents(Archive& archive, const std::string& first_path,
+                        const ArchiveAttributes& first, const std::string& second_path,
+                        const ArchiveAttributes& second) {
+  constexpr uint64_t kMaxComparedSize = 256 * kMiB;
+  if (first.type != second.type || first.size != second.size || first.size > kMaxComparedSize ||
+      (first.type != EntryType::kRegular && first.type != EntryType::kSymlink))
+    return false;
+  const Result<uint64_t> first_checksum = read_checksum(archive, first_path, first);
+  const Result<uint64_t> second_checksum = read_checksum(archive, second_path, second);
+  return first_checksum && second_checksum && *first_checksum == *second_checksum;
 }
 
 /// Returns whether the lookup has shown that there is no file or symlink.
@@ -82,7 +89,7 @@ Result<bool> must_keep_result(Archive& archive, const Transfer& transfer, const 
     const Result<ArchiveAttributes> input = archive.get_attributes(input_path);
     if (is_absent(input) ||
         (input && is_copy_of(*result, input->size, input->preserved.mtime_ns)) ||
-        (result->type == EntryType::kSymlink && have_same_target(archive, path, input_path)))
+        (input && have_same_contents(archive, path, *result, input_path, *input)))
       continue;
     must_keep = true;
     // A later ctime means that the user has replaced the input since. The times decide only which

@@ -69,6 +69,13 @@ def test_input_that_the_user_has_corrected_is_staged_out(run_attempt, tmp_path):
     assert (tmp_path / "results/a").read_text() == "corrected\n"
 
 
+def test_equal_copy_of_the_input_with_a_later_mtime_is_no_result(run_attempt, tmp_path):
+    run_attempt("true", 1)
+    os.utime(tmp_path / "results/a")
+    run_attempt("true", 0)
+    assert read_replaced_results(tmp_path) == {}
+
+
 def test_unchanged_input_does_not_replace_a_symlink(run_attempt, tmp_path):
     (tmp_path / "input/latest").symlink_to("a")
     (tmp_path / "input/constant").symlink_to("a")
