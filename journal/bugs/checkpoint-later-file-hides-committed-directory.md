@@ -13,4 +13,4 @@ State: fixed
   name. `DirectoriesWithOneNameAreAllSetAside` now commits before its first directory, so that both are still set aside.
 - **Cost:** The resumed job finds the earlier type in the archive, as it does after a kill just after the commit.
   If a new leader has adopted the commit's cut, `first_pass` is that of the commit before. An entry of that commit
-  then wins, and the one that replaced it before the cut is set aside and named.
+  [then wins](checkpoint-adopted-cut-publishes-older-file-type.md), and the one that replaced it before the cut is set aside and named.

@@ -11,4 +11,4 @@ State: fixed
   recoveries at each instant.
 - **Cost:** For such a job, `mayfly recover` keeps the uncommitted results of the last two passes in `.mayfly-partial`,
   and names them.
-  While one result cannot be saved, no pass is confirmed, so that applies to all later results.
+  While one result cannot be saved, no pass is confirmed, so that applies to [all later results](checkpoint-failing-result-withholds-later-results.md).

@@ -10,4 +10,4 @@ State: fixed
   not carried. The checkpoint's result list has the attempt's own lines.
 - **Test:** `test_report_of_an_unrelated_job_is_not_carried` in `tests/cluster/test_resumed_reports.py`.
 - **Cost:** None. The tester had not recorded the commands; this sequence comes from reading the source. Two jobs with
-  different checkpoints and one `--report` still share `REPORT.carried` (not tried).
+  different checkpoints and one `--report` [still share `REPORT.carried`](staging-report-carries-unfinished-job.md).

@@ -645,6 +645,57 @@ TEST(SlowCommitTest, RecoveryDoesNotPublishAnIndexBeforeItsResult) {
   }
 }
 
+/// Writes the result `path`, whose precopies never pass their verification.
+void write_failing_result(ResultCluster& cluster, const std::string& path) {
+  constexpr uint64_t kSize = 12'345;
+  cluster.get_archive().set_faults({.corrupts_read = [](uint64_t size) { return size == kSize; }});
+  ASSERT_TRUE(cluster.write_file(path, std::string(kSize, 'x')));
+}
+
+TEST(ExpectedFailureTest, SuccessfulRecoveryPublishesTheResultsAfterAFailingOne) {
+  ResultCluster cluster({}, "step");
+  cluster.commit_step("1");
+  write_failing_result(cluster, "/results/part");
+  ASSERT_TRUE(cluster.write_file("/results/later", "later"));
+  cluster.get_simulation().run_for(2min);
+  const Contents unpublished =
+      get_contents(cluster.recover_copy("/saved").get_tree("/output/.mayfly-partial"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(unpublished, testing::IsEmpty()), "unpublished/later");
+}
+
+TEST(ExpectedFailureTest, RestartDoesNotPublishAnIndexBeforeItsFailingResult) {
+  ResultCluster cluster({}, "step");
+  ASSERT_TRUE(cluster.write_file("/results/index", "none"));
+  cluster.commit_step("1");
+  write_failing_result(cluster, "/results/part");
+  ASSERT_TRUE(cluster.write_file("/results/index", "part"));
+  cluster.get_simulation().run_for(2min);
+  const bool has_only_index = cluster.get_results_after_kill() == Contents{{"index", "part"}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_only_index), "has_only_index");
+}
+
+TEST(ExpectedFailureTest, RestartPublishesTheFileTypeOfAnAdoptedCut) {
+  ResultCluster cluster({20 * kKiB}, "step");
+  const std::array<std::string, 4> paths = {"/results/a", "/results/b", "/results/c", "/results/d"};
+  for (const std::string& path : paths) ASSERT_TRUE(cluster.write_file(path, "old"));
+  cluster.commit_step("0");
+  for (const std::string& path : paths) {
+    ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), path)));
+    cluster.make_directory(path);
+    ASSERT_TRUE(cluster.write_file(path + "/slab", "new"));
+  }
+  ASSERT_TRUE(cluster.write_file("/state/part", std::string(200 * kKiB, 'x')));
+  ASSERT_TRUE(cluster.write_file("/state/step", "1"));
+  cluster.get_simulation().run_for(5s);
+  ASSERT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "0");
+  cluster.get_nodes().crash_node({0});
+  cluster.get_simulation().run_for(2min);
+  ASSERT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "1");
+  const Contents results = cluster.get_results_after_kill();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(results, testing::Each(testing::Pair(testing::_, "new"))),
+                          "\"old\"");
+}
+
 TEST(RewrittenResultTest, SuccessFileDoesNotPrecedeARewrittenPart) {
   ResultCluster cluster;
   cluster.commit_step("1");
