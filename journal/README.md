@@ -518,6 +518,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A review of changed tests](changed-tests-review.md)
 - [Second review of changed tests](changed-tests-second-review.md)
 - [Third review of changed tests](changed-tests-third-review.md)
+- [Fourth review of changed tests](changed-tests-fourth-review.md)
 - [The allowances of the simulator's checker](checker-allowances.md)
 - [Checkpoints are cut at the marker's own call](checkpoint-cuts.md)
 - [Checkpoints: which state, and how to commit it](checkpoints.md)
