@@ -90,7 +90,7 @@ Status exclude_checkpoint_files(std::vector<Transfer>& stage_ins, const StageOut
                            .load_manifest(get_posix_archive()));
       // Otherwise the commit may lack an input because its job never had that.
       if (manifest && manifest->input_digest == checkpoint.input_digest)
-        exclude_restored_files(stage_in, checkpoint);
+        exclude_restored_files(stage_in, checkpoint, manifest->omitted_paths);
     }
   }
   return {};

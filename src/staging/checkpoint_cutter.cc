@@ -200,6 +200,7 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(DirectoryLoc
     cut->serial = serial_;
     if (cut->results != latest_cut_->results) cut->results->serial = serial_;
     cut->directory_mode = scan.directory_mode;
+    cut->unclosed_paths = scan.list_unclosed_paths();
     co_await add_cut(cut);
   }
   release_superseded_cuts();

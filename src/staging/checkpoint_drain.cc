@@ -278,8 +278,10 @@ Task<Status> CheckpointDrain::begin_manifest(const Attempt& attempt, CheckpointW
       next.copies[path] = {entry.contents.size, entry.attributes.mtime_ns};
     }
     const auto is_restored = [&](const auto& item) { return next.entries.contains(item.first); };
-    if (previous && std::ranges::all_of(previous->copies, is_restored))
+    if (previous && std::ranges::all_of(previous->copies, is_restored)) {
       next.input_digest = previous->input_digest;
+      next.omitted_paths = previous->omitted_paths;
+    }
     if (previous) CO_RETURN_IF_ERROR(compare_with_restored(*previous, scan, next));
   }
   co_return co_await writer.commit_unchanged(std::move(next));
@@ -374,6 +376,7 @@ Task<Status> CheckpointDrain::commit_cut(CheckpointWriter& writer, std::shared_p
   };
   Manifest next{
       .directory_mode = cut->directory_mode, .cut_serial = cut->serial, .entries = cut->entries};
+  if (cut->unclosed_paths) next.record_input(checkpoint_.input_digest, *cut->unclosed_paths);
   if (policy_) {
     next.marker_pattern = policy_->get_marker_pattern();
     next.is_marker_confirmed = policy_->is_marker_confirmed();
@@ -389,10 +392,11 @@ Task<Status> CheckpointDrain::commit_cut(CheckpointWriter& writer, std::shared_p
 Task<Status> CheckpointDrain::commit_scanned_state(Attempt& attempt, CheckpointWriter& writer) {
   if (!policy_->get_scan().select_extended_files(writer.get_committed().entries).empty())
     co_return co_await commit_with_open_logs(writer);
-  const Manifest next{.directory_mode = policy_->get_scan().directory_mode,
-                      .marker_pattern = policy_->get_marker_pattern(),
-                      .is_marker_confirmed = policy_->is_marker_confirmed(),
-                      .entries = make_snapshot(writer)};
+  Manifest next{.directory_mode = policy_->get_scan().directory_mode,
+                .marker_pattern = policy_->get_marker_pattern(),
+                .is_marker_confirmed = policy_->is_marker_confirmed(),
+                .entries = make_snapshot(writer)};
+  next.record_input(checkpoint_.input_digest, policy_->get_scan().list_unclosed_paths());
   const auto is_superseded = [&, checked_state = state_count_]() mutable {
     return has_new_final_state(checked_state) && make_snapshot(writer) != next.entries;
   };
@@ -420,7 +424,6 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest
   next.owner = committed.owner;
   next.precopy_directories = committed.precopy_directories;
   next.report_path = committed.report_path;
-  next.input_digest = checkpoint_.input_digest;
   // The results do not wait for the copy: the program may delete them after its next generation.
   TaskGroup result_tasks(context_.environment.executor);
   result_tasks.spawn(cutter_->save_results(std::move(results), next));

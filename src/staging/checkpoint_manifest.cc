@@ -110,6 +110,14 @@ CommittedResults Manifest::find_results(const std::string& precopy_directory) co
   return found == results.end() ? CommittedResults() : found->second;
 }
 
+void Manifest::record_input(uint64_t digest, const std::set<std::string>& unclosed_paths) {
+  input_digest = digest;
+  if (digest == 0) return;
+  for (const std::string& path : unclosed_paths) {
+    if (!entries.contains(path)) omitted_paths.insert(path);
+  }
+}
+
 std::string format_manifest(const Manifest& manifest) {
   std::string text;
   for (const std::string& directory : manifest.precopy_directories) {
@@ -122,6 +130,11 @@ std::string format_manifest(const Manifest& manifest) {
   }
   for (const auto& [path, entry] : manifest.entries) {
     Json object = format_entry(manifest, path, entry);
+    add_line(text, object);
+  }
+  for (const std::string& path : manifest.omitted_paths) {
+    Json object{{"record", "omitted"}};
+    set_relative_path(object, "path", path);
     add_line(text, object);
   }
   for (const CommitOperation& operation : manifest.operations) {
@@ -150,8 +163,13 @@ Result<Manifest> read_manifest(Archive& archive, const std::string& path) {
     if (has_summary) return parse_summary(object, manifest);
     if (kind == "entry") return parse_entry(object, manifest);
     if (kind == "operation") return parse_operation(object, manifest.operations.emplace_back());
+    if (kind == "omitted") {
+      ASSIGN_OR_RETURN(std::string omitted_path, get_relative_path(object, "path"));
+      manifest.omitted_paths.insert(std::move(omitted_path));
+      return {};
+    }
     if (kind != "precopies") {
-      return make_field_error(object, "record", "precopies, entry, operation or summary");
+      return make_field_error(object, "record", "precopies, entry, omitted, operation or summary");
     }
     ASSIGN_OR_RETURN(manifest.precopy_directories.emplace_back(), get_path(object, "path"));
     CommittedResults& results =

@@ -4,6 +4,7 @@
 // stay readable. Paths are relative to the checkpoint directory.
 
 #include <map>
+#include <set>
 
 #include "base/ids.h"
 #include "staging/archive.h"
@@ -69,6 +70,9 @@ struct CommittedResults {
 struct Manifest {
   CommittedResults find_results(const std::string& precopy_directory) const;
 
+  /// Sets `input_digest`, and `omitted_paths` to the `unclosed_paths` that `entries` lacks.
+  void record_input(uint64_t digest, const std::set<std::string>& unclosed_paths);
+
   uint64_t owner = 0;  ///< The `StageOutPlan::drain_id` of the job whose store `entries` refer to.
   uint64_t generation = 0;
   std::optional<uint32_t> directory_mode;  ///< That of the directory itself, in the store.
@@ -80,6 +84,8 @@ struct Manifest {
   uint64_t cut_serial = 0;    ///< Of the round whose cut this generation is, or 0.
   std::string report_path;    ///< That of the owner, or empty.
   uint64_t input_digest = 0;  ///< That of the job which has committed `entries`, or 0.
+  /// With an `input_digest`: the files that the store had, and that `entries` lacks.
+  std::set<std::string> omitted_paths;
   Snapshot entries;
   std::map<std::string, ArchivedCopy> copies;  ///< For each entry but the directories.
   std::vector<CommitOperation> operations;     ///< In the order of their stages.

@@ -177,6 +177,12 @@ Snapshot CheckpointScan::get_all_entries() const {
   return entries;
 }
 
+std::set<std::string> CheckpointScan::list_unclosed_paths() const {
+  std::set<std::string> paths = unwritten_paths;
+  for (const auto& [path, entry] : unsynced) paths.insert(path);
+  return paths;
+}
+
 void add_entry_with_ancestors(Snapshot& snapshot, const Snapshot& source, std::string path) {
   Snapshot entries;
   for (; !path.empty() && !snapshot.contains(path); path = get_parent_path(path)) {

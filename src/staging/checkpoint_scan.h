@@ -32,6 +32,9 @@ struct CheckpointScan {
 
   Snapshot get_all_entries() const;
 
+  /// Returns the paths of `unsynced`, and `unwritten_paths`.
+  std::set<std::string> list_unclosed_paths() const;
+
   /// Returns `synced`, `open_files`, and the versions that the other `unsynced` files have in
   /// `committed`. A renamed one has its old path, if that is free.
   Snapshot make_snapshot(const Snapshot& committed, const Snapshot& open_files = {}) const;

@@ -26,6 +26,17 @@ bool is_conflicting(const Transfer& checkpoint, const Transfer& other) {
          !other.filter.is_excluded(strip_directory(checkpoint.store_path, other.store_path), true);
 }
 
+/// Returns a pattern of `PathFilter` that matches only `path`.
+std::string make_exact_pattern(const std::string& path) {
+  const bool has_wildcard = path.find_first_of("*?[") != std::string::npos;
+  std::string pattern = "/";
+  for (const char character : path) {
+    if (has_wildcard) pattern += '\\';
+    pattern += character;
+  }
+  return pattern;
+}
+
 }  // namespace
 
 Status check_checkpoint_paths(const std::vector<Transfer>& transfers) {
@@ -82,24 +93,42 @@ uint64_t compute_input_digest(const Transfer& checkpoint, const std::vector<Tran
   uint64_t digest = 0;
   for (const Transfer& stage_in : stage_ins) {
     if (!is_within(checkpoint.store_path, stage_in.store_path)) continue;
-    const std::string directory = join_path(
-        stage_in.archive_directory, strip_directory(checkpoint.store_path, stage_in.store_path));
+    const std::string prefix = strip_directory(checkpoint.store_path, stage_in.store_path);
+    const std::string directory = join_path(stage_in.archive_directory, prefix);
     const uint64_t seed =
         staging::hash_name(stage_in.filter.compute_digest() + checkpoint.filter.compute_digest());
     std::error_code error;
     for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
          !error && entry != end; entry.increment(error)) {
-      digest += staging::hash_name(strip_directory(entry->path().native(), directory), seed);
+      const std::string path = strip_directory(entry->path().native(), directory);
+      std::error_code type_error;
+      const bool is_directory = !entry->is_symlink(type_error) && entry->is_directory(type_error);
+      if (stage_in.filter.is_excluded(join_path(prefix, path), is_directory) ||
+          checkpoint.filter.is_excluded(path, is_directory)) {
+        entry.disable_recursion_pending();
+      } else {
+        digest += staging::hash_name(path, seed);
+      }
     }
     if (error && error.value() != ENOENT) return 0;
   }
   return digest;
 }
 
-void exclude_restored_files(Transfer& stage_in, const Transfer& restore) {
+void exclude_restored_files(Transfer& stage_in, const Transfer& restore,
+                            const std::set<std::string>& omitted_paths) {
   if (stage_in.is_checkpoint || !is_within(restore.store_path, stage_in.store_path)) return;
-  stage_in.filter.excluded_subtrees.push_back(
-      {strip_directory(restore.store_path, stage_in.store_path), restore.filter.rules});
+  PathFilter::Subtree subtree{strip_directory(restore.store_path, stage_in.store_path),
+                              restore.filter.rules};
+  const std::string directory = join_path(stage_in.archive_directory, subtree.path);
+  for (const std::string& path : omitted_paths) {
+    using std::filesystem::file_type;
+    std::error_code error;
+    const auto type = std::filesystem::symlink_status(join_path(directory, path), error).type();
+    if (type != file_type::not_found && type != file_type::directory)
+      subtree.rules.insert(subtree.rules.begin(), {false, make_exact_pattern(path)});
+  }
+  stage_in.filter.excluded_subtrees.push_back(std::move(subtree));
 }
 
 }  // namespace mayfly

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "staging/client.h"
 
 namespace mayfly {
@@ -25,6 +27,8 @@ void exclude_checkpoint_sources(Transfer& stage_in, const std::vector<Transfer>&
 uint64_t compute_input_digest(const Transfer& checkpoint, const std::vector<Transfer>& stage_ins);
 
 /// Makes `stage_in` leave out what `restore` is responsible for, which the job may have deleted.
-void exclude_restored_files(Transfer& stage_in, const Transfer& restore);
+/// It still copies the `omitted_paths` of the commit. It blocks.
+void exclude_restored_files(Transfer& stage_in, const Transfer& restore,
+                            const std::set<std::string>& omitted_paths);
 
 }  // namespace mayfly

@@ -49,6 +49,36 @@ def test_stage_in_has_the_files_that_no_commit_has_seen(store, tmp_path):
     assert store.run_job(2, *options, *make_command("cat state/*")).stdout == "012"
 
 
+@pytest.mark.parametrize("option_index", [3, 6], ids=["stage_in", "checkpoint"])
+def test_excluded_input_does_not_restore_a_deleted_checkpoint_file(store, tmp_path, option_index):
+    write_contents(tmp_path, {"input/state/pending.task": b"1"})
+    options = ["--stage-in", tmp_path / "input", "/", "--checkpoint", "/state", tmp_path / "saved"]
+    options[option_index:option_index] = ["--exclude", "logs/"]
+    store.run_job(2, *options, *make_command("mv state/pending.task state/done.task"))
+    write_contents(tmp_path, {"input/state/logs/1": b"1"})
+    assert store.run_job(2, *options, *make_command("ls */*.task")).stdout == "state/done.task\n"
+
+
+def test_stage_in_has_the_files_that_a_commit_omits_for_their_dead_writer(store, tmp_path):
+    write_contents(tmp_path / "input/state", {"table": b"1", "table[2]": b"2", "table2": b"3"})
+    options = ["--stage-in", tmp_path / "input", "/",
+               "--checkpoint", "/state", tmp_path / "saved", "--checkpoint-marker", "done"]
+    (tmp_path / "writer.py").write_text("""import os
+for path in "state/table", "state/table[2]":
+    os.pwrite(os.open(path, os.O_RDWR), b"row", 1)
+os.kill(os.getpid(), 9)""")
+    job = store.spawn_cli("run", *store.get_options(2), *options, *make_command(
+        f"""rm state/table2; {sys.executable} {tmp_path}/writer.py || echo 1 > state/done
+            {WAIT_FOR_KILL}"""))
+    wait_until((tmp_path / "saved/done").exists, 120)
+    kill_job(store, job)
+    job = store.spawn_cli("run", *store.get_options(2), *options,
+                          *make_command(f"echo $(cat state/table*); {WAIT_FOR_KILL}"))
+    assert job.stdout.readline() == "12\n"
+    kill_job(store, job)
+    assert store.run_job(2, *options, *make_command("cat state/table*")).stdout == "12"
+
+
 def test_directory_that_is_staged_in_and_out_keeps_its_checkpoint(store, tmp_path):
     project = tmp_path / "project"
     write_contents(project, {"input": b"input"})

@@ -297,6 +297,37 @@ def test_older_report_does_not_replace_a_deleted_one(store, run_attempt, report,
     store.run_cli("verify", report)
 
 
+def test_finished_job_with_an_empty_subdirectory_is_not_carried(store, run_attempt, report,
+                                                                tmp_path, request):
+    store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
+                  "cd $MAYFLY_ROOT; mkdir -p results state/rank0; echo > results/a")
+    run_attempt("b", 0)
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="a job that restores a directory is resumed"))
+    assert list_verified_files(report) == ["b"]
+
+
+def test_report_has_a_result_that_was_staged_out_and_removed(store, run_attempt, report, tmp_path,
+                                                             request):
+    job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path),
+                          "--checkpoint-marker", "done", "--", "sh", "-c",
+                          "echo; while kill -0 $PPID; do sleep 0.2; done")
+    job.stdout.readline()
+    root = store.get_mounts()[0]
+    write_contents(root, {"results/a": b"1"})
+    store.run_cli("stage-out", "/results", tmp_path / "results")
+    (root / "results/a").unlink()
+    write_contents(root, {"state/done": b"1"})
+    wait_until((tmp_path / "state/done").exists, 120)
+    kill_job(store, job)
+    run_attempt("b", 0)
+    assert (tmp_path / "results/a").read_bytes() == b"1"
+    # A pass can find the file before its removal.
+    request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError,
+                                          reason="only a pass records a published result"))
+    assert list_verified_files(report) == ["a", "b"]
+
+
 def test_report_of_an_unrelated_job_is_not_carried(store, run_attempt, report, tmp_path):
     run_attempt("a", 0)
     store.run_job(2, "--stage-out", "/", tmp_path / "results", "--report", report,
