@@ -230,7 +230,10 @@ Task<Result<SurvivorLocks::Conflict>> test_as_survivor(Client& client, FileState
   constexpr auto kSqliteMagic = std::to_array("SQLite format 3");
   constexpr LockRange kReservedByte{LockType::kExclusive, kGiB + 1, kGiB + 2};
   const bool is_shared = lock.range.type == LockType::kShared;
+  // Once its peer has exited, a member does grant that lock, and keeps it beside the next one.
+  const std::optional<NodeId> peer = client.survivor_locks.find_silent_peer();
   const bool depends_on_format =
+      peer && (is_shared || !client.survivor_locks.had_other_peer(*peer)) &&
       lock.owner.kind == LockKind::kPosix &&
       (is_shared ? mode != LockMode::kTest && lock.range.overlaps(kReservedByte)
                  : lock.range.begin == kReservedByte.begin && lock.range.end == kReservedByte.end);

@@ -30,7 +30,22 @@ void SurvivorLocks::record_view() {
   if (view.get_member_count() != kMinMemberCount) return;
   for (const NodeId member : view.get_members()) {
     possible_holders_[member] = {view.get_lease_id(member), view.get_epoch()};
+    if (node_.membership.get_lease_id() == LeaseId{}) {
+      leases_with_other_peer_[member] = view.get_lease_id(member);
+    }
   }
+}
+
+std::optional<NodeId> SurvivorLocks::find_silent_peer() const {
+  for (const NodeId member : node_.get_view().get_members()) {
+    if (member != node_.get_self() && !node_.membership.has_exited(member)) return member;
+  }
+  return std::nullopt;
+}
+
+bool SurvivorLocks::had_other_peer(NodeId peer) const {
+  const auto found = leases_with_other_peer_.find(peer);
+  return found != leases_with_other_peer_.end() && node_.is_lease_current(peer, found->second);
 }
 
 Result<FindLocalLock::Reply> SurvivorLocks::serve_query(NodeId sender, const FindLocalLock& query) {
@@ -116,9 +131,8 @@ Task<Result<SurvivorLocks::Conflict>> SurvivorLocks::test_as_survivor(FileId fil
   if (lock.range.type != LockType::kExclusive || (is_range_reserved && !stored))
     co_return std::nullopt;
   if (is_bug_planted("survivor_guesses_shared_locks")) co_return stored;
-  for (const NodeId member : node_.get_view().get_members()) {
-    if (member == node_.get_self() || node_.membership.has_exited(member)) continue;
-    co_return make_error(EROFS, "silent node {} may have taken or released a shared lock", member);
+  if (const std::optional<NodeId> peer = find_silent_peer()) {
+    co_return make_error(EROFS, "silent node {} may have taken or released a shared lock", *peer);
   }
   co_return std::nullopt;
 }

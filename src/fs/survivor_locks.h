@@ -58,6 +58,12 @@ class SurvivorLocks {
   Task<Result<Conflict>> test_as_survivor(FileId file, FileLock lock, bool is_range_reserved,
                                           RequestScope scope);
 
+  /// Returns the other member of a view of two, unless it has exited.
+  std::optional<NodeId> find_silent_peer() const;
+
+  /// Returns whether `peer` has been in a view of two without this daemon under its lease id.
+  bool had_other_peer(NodeId peer) const;
+
  private:
   struct PossibleHolder {
     LeaseId lease;
@@ -73,6 +79,7 @@ class SurvivorLocks {
   ShardClient& shards_;
   FileCache& cache_;
   absl::btree_map<NodeId, PossibleHolder> possible_holders_;
+  absl::btree_map<NodeId, LeaseId> leases_with_other_peer_;
   /// Each holder of a local lock shares it.
   const std::shared_ptr<const Empty> grant_ = std::make_shared<Empty>();
 };

@@ -2,6 +2,8 @@
 
 #include "fs/survivor_locks.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "file_system_fixture.h"
 #include "replication/messages.h"
 
@@ -24,6 +26,10 @@ struct LastNodeScenario {
   }
   Future<Empty> lock_remotely(LockType type) const {
     return peer.set_lock(peer_handle, make_lock(type));
+  }
+
+  void write_sqlite_header() const {
+    peer.write_file(peer_handle, 0, std::string("SQLite format 3") + '\0').get();
   }
 
   void lose_peer() {
@@ -258,9 +264,7 @@ TEST(SurvivorPosixLocksTest, SeparatedMembersAgreeOnTheReservedByteOfAnSqliteDat
   for (const auto& [is_database, is_lock_stored] :
        {std::pair(false, false), {true, false}, {true, true}}) {
     LastNodeScenario scenario(LockKind::kPosix);
-    if (is_database)
-      scenario.peer.write_file(scenario.peer_handle, 0, std::string("SQLite format 3") + '\0')
-          .get();
+    if (is_database) scenario.write_sqlite_header();
     if (is_lock_stored) scenario.lock_remotely(kShared).get();
     scenario.cluster.partition_nodes({kSpare});
     scenario.cluster.run_for(10s);
@@ -278,6 +282,28 @@ TEST(SurvivorPosixLocksTest, SeparatedMembersAgreeOnTheReservedByteOfAnSqliteDat
       EXPECT_EQ(test.get_code(), EROFS);
     }
   }
+}
+
+TEST(SurvivorPosixLocksTest, WholeSqliteDatabaseIsLockedOnceThePeerHasExited) {
+  LastNodeScenario scenario(LockKind::kPosix);
+  scenario.write_sqlite_header();
+  scenario.cluster.crash_node(kSpare, /*announces_exit=*/true);
+  ASSERT_EQ(scenario.lock_locally(kShared), 0);
+  scenario.cluster.restart_node(kSpare);
+  scenario.cluster.restore_protection();
+  const TestClient successor = scenario.cluster.get_client(kSpare);
+  const FileHandle handle = successor.open_file(scenario.file.id).get();
+  scenario.cluster.partition_nodes({kSpare});
+  scenario.cluster.run_for(10s);
+  const FileLock reserved_lock{{LockKind::kPosix, 1}, {kExclusive, kGiB + 1, kGiB + 2}};
+  EXPECT_EQ(successor.call(&FileSystem::test_lock, handle, reserved_lock).get_code(), EROFS);
+}
+
+TEST(ExpectedFailureTest, WholeSqliteDatabaseIsLockedBesideASilentPeer) {
+  LastNodeScenario scenario(LockKind::kPosix);
+  scenario.write_sqlite_header();
+  scenario.lose_peer();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(scenario.lock_locally(kShared), EROFS), "lock_locally");
 }
 
 TEST(SurvivorPosixLocksTest, TestIsAnsweredOnceThePeerHasExited) {
