@@ -72,7 +72,7 @@ std::shared_ptr<MetadataShard> MetadataService::get_shard(const ShardOperation& 
   PrimaryShard& primary = attempt.get_shard();
   if (!attempt.is_read_only()) return shards_.at(primary.get_id());
   std::shared_ptr<MetadataShard> shard = create_shard(primary.shared_from_this());
-  if (!is_bug_planted("survivor_shows_pending_records")) shard->hide_pending_mutations();
+  shard->hide_pending_mutations();
   return shard;
 }
 

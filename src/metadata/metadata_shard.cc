@@ -28,6 +28,18 @@ MetadataShard::MetadataShard(const NodeContext& context, ShardClient& client,
       holders_(std::make_shared<HolderTable>(context, primary_, holder_total, evictions)),
       imports_(*this, importer) {}
 
+void MetadataShard::hide_pending_mutations() {
+  is_read_only_ = true;
+  if (is_bug_planted("survivor_shows_pending_records")) return;
+  committed_store_ = create_committed_store(*primary_);
+}
+
+std::optional<ShardTerm> MetadataShard::get_term() const {
+  if (is_read_only_) return std::nullopt;
+  const ShardId shard = primary_->get_id();
+  return ShardTerm{shard, context_.get_view().get_assignment(shard).primary_since};
+}
+
 Result<Inode> MetadataShard::load_inode(FileId file) const {
   if (std::optional<Inode> inode = load_record(get_store(), make_inode_key(file))) {
     return *std::move(inode);

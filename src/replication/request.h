@@ -55,7 +55,8 @@ struct RequestHeader {
   /// In a mutating request: the sender's oldest one, to any shard, that it may still repeat.
   LeaseId oldest_lease;
   uint64_t oldest_serial = 0;
-  /// In a mutation that a primary sends for its shard: it takes effect only during that term.
+  /// In a request that a primary sends for its shard. A mutation takes effect only during that
+  /// term, and a sole survivor answers no such read.
   std::optional<ShardTerm> sender_term;
 };
 

@@ -157,7 +157,8 @@ Task<Status> ShardClient::call_batch(Fanout& fanout, std::span<const size_t> ind
   if (const auto server = find_server(fanout.shards[indexes.front()], fanout.traits.access)) {
     RequestBatch batch{fanout.traits.message_type};
     for (const size_t index : indexes) {
-      const RequestHeader header = make_header(fanout.shards[index], fanout.scope.lease);
+      RequestHeader header = make_header(fanout.shards[index], fanout.scope.lease);
+      header.sender_term = fanout.scope.sender_term;
       batch.requests.push_back(fanout.encode_attempt(index, header).bytes);
     }
     CallOptions options{fanout.scope.deadline.get_earliest_time()};

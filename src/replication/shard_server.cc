@@ -159,7 +159,10 @@ Task<Status> ShardServer::open_shard(ShardOperation& operation, Access access) {
   if (header.id.node != operation.call_.sender) co_return Error{EBADMSG};
   CO_RETURN_IF_ERROR(co_await context_.catch_up(header.id.node, header.epoch, header.shard));
   replicas_.record_application_request();
-  operation.is_read_only_ = access != Access::kMutate && header.id.node == context_.get_self() &&
+  // A primary stores what it concludes from an answer, so that must not omit a pending mutation.
+  const bool is_from_primary = header.sender_term && !is_bug_planted("primary_reads_as_survivor");
+  operation.is_read_only_ = access != Access::kMutate && !is_from_primary &&
+                            header.id.node == context_.get_self() &&
                             context_.membership.is_sole_survivor();
   operation.shard_ = operation.is_read_only_ ? replicas_.open_read_only(header.shard)
                                              : replicas_.find_primary(header.shard);

@@ -22,6 +22,36 @@ TEST(SoleSurvivorTest, MeasuredSizeDoesNotShrinkWhenThePeerReturns) {
   EXPECT_EQ(cluster.observer.look_up(name).get().size, offset + 4);
 }
 
+TEST(SoleSurvivorTest, RebuiltSizeCoversAWriteThatCommitsAfterTheSurvival) {
+  const auto scenario = [] {
+    constexpr NodeId kWriter{2};
+    ClusterOptions options = make_test_options();
+    options.node_count = 3;
+    options.shard_count = 6;
+    TestCluster cluster(options);
+    const TestFile file = cluster.add_file("data", {kObserver, kWriter});
+    const uint64_t offset = cluster.find_chunk_offset(file.id, {kObserver, kSpare});
+    const TestClient writer = cluster.get_client(kWriter);
+    const FileHandle handle = writer.open_file(file.id, kWritable).get();
+    writer.write_file(handle, offset, "1").get();
+    cluster.filter_requests<Replicate>(kObserver, FrameAction::kDrop);
+    const auto write = writer.write_file(handle, offset + 1, "2");
+    cluster.run_briefly();
+    cluster.pause_and_evict(kWriter);
+    // The rebuild waits for the commit of the second write, until its node loses the lease.
+    const auto lookup = cluster.get_client(kSpare).look_up(file.name);
+    cluster.run_briefly();
+    cluster.pause_node(kSpare);
+    cluster.run_for(5s);
+    cluster.clear_filters();
+    cluster.resume_node(kSpare);
+    cluster.run_for(3s);
+    return cluster.observer.load_file(file.name, offset).get();
+  };
+  EXPECT_EQ(scenario(), "12");
+  EXPECT_EQ(run_with_bug("primary_reads_as_survivor", scenario), "1");
+}
+
 TEST(SoleSurvivorTest, ReadThatWaitsForMemoryUntilThePeerReturnsSeesItsUnpublishedWrite) {
   ClusterOptions options{.node_count = 2};
   options.budget.client_bytes = kBlockSize;
