@@ -91,7 +91,7 @@ class [[nodiscard]] Task {
   std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> awaiter) noexcept {
     handle_.promise().executor = awaiter.promise().executor;
     CallingProcess& process = handle_.promise().process;
-    if (!process.is_application()) process = awaiter.promise().process;
+    if (process.get_session_id == nullptr) process = awaiter.promise().process;
     handle_.promise().continuation = awaiter;
     return handle_;
   }

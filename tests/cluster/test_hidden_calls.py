@@ -139,7 +139,6 @@ def test_hidden_appends_of_many_buffers_are_whole(paths):
     assert set(paths[2].read_bytes().split()) == {b"0" * 299, b"1" * 299}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="thread 0 counts as the daemon")
 def test_mapping_of_a_hidden_reader_sees_another_nodes_close(paths):
     paths[1].write_bytes(b"0")
     with map_file(paths[0], mmap.ACCESS_READ) as mapping:
