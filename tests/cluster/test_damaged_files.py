@@ -10,6 +10,7 @@ import pytest
 from support.client import read_file, write_file
 from support.posix import MIB, expect_errno, map_file
 from support.s3 import create_client
+from support.system import BIN_DIRECTORY
 
 pytest_plugins = ["application_fixtures"]
 
@@ -126,3 +127,17 @@ def test_job_succeeds_after_handling_the_error_of_a_close(store, request):
     request.applymarker(pytest.mark.xfail(
         strict=True, raises=AssertionError, reason="the error of a close counts as ignored"))
     assert result.returncode == 0
+
+
+def test_removed_file_fails_the_job_after_a_crash_of_its_writers_node(store, request):
+    script = f"""cd "${{MAYFLY_MOUNTS##*:}}"; truncate -s {SIZE} data; "$0" -c "$1" data
+                 cd "$MAYFLY_ROOT"; kill -9 $("$2" status --json | "$0" -c "$3")
+                 cksum data >&2; rm data; echo done"""
+    print_pid = "import json, sys; print(json.load(sys.stdin)['nodes'][2]['pid'])"
+    result = store.run_job(3, "--disk", "0", "--", "sh", "-ec", script, sys.executable,
+                           DAMAGE_FILE.replace("mapping.flush()", "pass"),
+                           BIN_DIRECTORY / "mayfly", print_pid, expected_code=None)
+    assert result.stdout == "done\n"
+    request.applymarker(pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="only the dead daemon knew of the failure"))
+    assert result.returncode == 125

@@ -146,3 +146,23 @@ def test_mapping_of_a_hidden_reader_sees_another_nodes_close(paths):
             with open_descriptor(paths[1], os.O_WRONLY) as writer:
                 os.write(writer, bytes([value]))
             assert mapping[0] == value
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="hidden callers share one retry")
+def test_hidden_open_of_a_path_that_is_being_replaced_succeeds(paths):
+    paths[0].write_bytes(b"data")
+    errors = []
+
+    def replace_or_read(index):
+        for _ in range(1000):
+            if index == 0:
+                paths[0].with_suffix(".new").write_bytes(b"data")
+                paths[0].with_suffix(".new").rename(paths[0])
+                continue
+            try:
+                paths[1].read_bytes()
+            except OSError as error:
+                errors.append(error)
+
+    run_in_parallel(replace_or_read, range(5))
+    assert errors == []
