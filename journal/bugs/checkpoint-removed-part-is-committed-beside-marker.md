@@ -14,7 +14,7 @@ State: fixed
   `tests/staging/declared_marker_test.cc`. The first replaces `RemovalOfAnEarlierGenerationIsCommitted`, whose calls
   were those of this bug.
 - **Cost:** If the marker is rewritten in each generation, a restart also gets the files that the program removed after
-  the last one, [beside later appends](checkpoint-removed-file-stays-beside-later-appends.md) to logs. If the archive has skipped those, the commit copies them too. Only the
-  leader that saw their removal can free their space first.
+  the last one, [beside later appends](checkpoint-removed-file-stays-beside-later-appends.md) to logs. If the archive
+  has skipped those, the commit copies them too.
 - **Failed attempts:** Keeping all such files made the archive need space for three generations. With a quota of 2.5,
   every later commit failed. An independent tester (a model) found that.

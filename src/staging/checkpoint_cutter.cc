@@ -56,6 +56,9 @@ CheckpointCutter::CheckpointCutter(DrainContext& context, const Transfer& checkp
       latest_cut_(std::make_shared<Cut>(CutState{committed.entries}, worker_context_, attempt_)) {
   latest_cut_->serial = serial_ = committed.cut_serial;
   *latest_cut_->results = {.state = ResultState::kSaved, .passes = committed.results};
+  for (const auto& [path, entry] : committed_) {
+    if (entry.is_retained) retained_files_.try_emplace(path, entry, committed.cut_serial);
+  }
 }
 
 Task<Status> CheckpointCutter::run_rounds() {

@@ -326,6 +326,7 @@ Status CheckpointDrain::compare_with_restored(const Manifest& previous, const Ch
         restored->second.mtime_ns == copy.mtime_ns) {
       restored->second.checksum = copy.checksum;
       next.entries.at(path).is_log = previous.entries.at(path).is_log;
+      next.entries.at(path).is_retained = previous.entries.at(path).is_retained;
     } else {
       changed_paths.push_back(path);
     }
@@ -417,6 +418,7 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest
       committed.results, [](const auto& item) { return item.second.warning.empty(); });
   // COMMAND may have closed the results that the last commit lacks.
   if (next.entries == committed.entries && (has_all_results || !context_.has_command_ended())) {
+    CO_RETURN_IF_ERROR(co_await writer.record_retained_files(next.entries));
     error_.clear();
     co_return {};
   }

@@ -40,6 +40,7 @@ Json format_entry(const Manifest& manifest, const std::string& path, const Snaps
   if (entry.type == EntryType::kSymlink) object["store_size"] = entry.contents.size;
   object["store_mtime_ns"] = entry.attributes.mtime_ns;
   if (entry.is_log) object["log"] = true;
+  if (entry.is_retained) object["retained"] = true;
   object["store_file"] = entry.contents.file.value;
   object["store_sync_count"] = entry.contents.sync_count;
   object["store_truncate_count"] = entry.contents.truncate_count;
@@ -54,6 +55,7 @@ Status parse_entry(const Json& object, Manifest& manifest) {
   if (entry.type == EntryType::kDirectory) return {};
   RETURN_IF_ERROR(read_copy(object, manifest.copies[path]));
   entry.is_log = object.value("log", Json()) == true;
+  entry.is_retained = object.value("retained", Json()) == true;
   entry.contents.size = manifest.copies[path].size;
   if (object.contains("store_size"))
     RETURN_IF_ERROR(read_integer(object, "store_size", entry.contents.size));

@@ -28,8 +28,9 @@ struct SnapshotEntry {
   PreservedAttributes attributes;
   // A manifest does not store these two.
   int64_t ctime_ns = 0;
-  int64_t order_ns = 0;  ///< On the steady clock of the drain's leader. See `ChangeOrder`.
-  bool is_log = false;   ///< A marker has been committed while the file was being written.
+  int64_t order_ns = 0;      ///< On the steady clock of the drain's leader. See `ChangeOrder`.
+  bool is_log = false;       ///< A marker has been committed while the file was being written.
+  bool is_retained = false;  ///< It is among the `CutState::retained_files`.
 
   /// The ctime decides only among the changes that no node could announce to this leader.
   std::pair<int64_t, int64_t> get_order() const { return {order_ns, ctime_ns}; }

@@ -102,6 +102,16 @@ Task<Status> CheckpointWriter::commit_unchanged(Manifest manifest) {
   co_return {};
 }
 
+Task<Status> CheckpointWriter::record_retained_files(const Snapshot& snapshot) {
+  Manifest next = committed_;
+  bool has_changed = false;
+  for (const auto& [path, entry] : snapshot) {
+    if (entry.is_retained) has_changed |= !std::exchange(next.entries.at(path).is_retained, true);
+  }
+  if (!has_changed) co_return {};
+  co_return co_await commit_unchanged(std::move(next));
+}
+
 std::string CheckpointWriter::get_location(const std::string& directory) const {
   const auto found = hidden_entries_.find(directory);
   return found == hidden_entries_.end() ? join_path(path_, directory) : found->second.archive_path;

@@ -22,6 +22,9 @@ class CheckpointWriter {
   /// Commits `manifest`, whose entries the archive already has.
   Task<Status> commit_unchanged(Manifest manifest);
 
+  /// Adds the `is_retained` flags of `snapshot`, which equals the last commit, to the manifest.
+  Task<Status> record_retained_files(const Snapshot& snapshot);
+
   const Manifest& get_committed() const { return committed_; }
 
   /// Copies what `snapshot` has changed to hidden names, through `held_files`, and returns the

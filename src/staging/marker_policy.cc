@@ -144,6 +144,7 @@ Status retain_files(CutState& cut, const MarkerPolicy::Round& round,
       return make_change_error(path);
     add_entry_with_ancestors(cut.entries, round.previous.entries, path);
     cut.retained_files[path] = *committed;
+    if (cut.entries.contains(path)) cut.entries.at(path).is_retained = true;
   }
   cut.superseded_counts = round.previous.superseded_counts;
   return {};
@@ -541,6 +542,7 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     SnapshotEntry& amended = cut.entries[path] = entry;
     amended.order_ns = old->order_ns;
     amended.is_log = old->is_log;
+    amended.is_retained = old->is_retained && is_unchanged;  // A restart has restored it.
     if (!is_file(entry)) continue;
     int64_t& newest_order_ns = newest_orders[get_name_pattern(path)];
     newest_order_ns = std::max(newest_order_ns, old->order_ns);
@@ -557,9 +559,8 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
         newest == newest_orders.end() && entry.contents.size == 0 && !is_marker(path);
     if (is_lock_file) continue;
     if (newest == newest_orders.end() || newest->second <= entry.order_ns ||
-        cut.superseded_counts[newest->first] == 0) {
+        cut.superseded_counts[newest->first] == 0)
       return make_change_error(path);
-    }
     --cut.superseded_counts[newest->first];
     removed_paths.push_back(path);
   }

@@ -105,6 +105,36 @@ def assert_fallback_has_results(fallback, expected):
             assert lines[path]["saved_path"] == str(job_directory / "files/out" / path)
 
 
+def write_generations(store, archive, *steps):
+    """Runs a job that fails after `steps`, and returns the names of the committed weights."""
+    script = """
+        mkdir -p "$MAYFLY_ROOT/state"; cd "$MAYFLY_ROOT/state"
+        for step in "$@"; do
+          rm -f weights$((step - 2))
+          head -c 6M /dev/urandom > weights$step; echo $step > DONE
+          timeout 60 sh -c 'until cmp -s DONE "$0/DONE"; do sleep 0.05; done' "$0"
+          rm -f weights$((step - 1))
+        done
+        exit 99"""
+    store.run_cli("run", *store.get_options(2), "--checkpoint", "/state", archive / "state",
+                  "--checkpoint-marker", "DONE", "--archive-timeout", "30s", "--", "sh", "-ec",
+                  script, archive / "state", *steps, expected_code=99)
+    return sorted(path.name for path in archive.glob("state/weights*"))
+
+
+def test_restart_frees_a_removed_generation(store, archive):
+    write_generations(store, archive, "1", "2")
+    write_generations(store, archive)
+    assert write_generations(store, archive, "3") == ["weights2", "weights3"]
+
+
+def test_restart_does_not_keep_a_removed_generation(store, archive, request):
+    write_generations(store, archive, "1", "2")
+    names = write_generations(store, archive)
+    request.applymarker(pytest.mark.xfail(strict=True, reason="a restart restores removed files"))
+    assert names == ["weights2"]
+
+
 @both_staging_modes
 def test_full_archive_costs_time(store, tmp_path, archive, staging_mode):
     report = archive / "report"

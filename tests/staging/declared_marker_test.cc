@@ -113,22 +113,37 @@ TEST(DeclaredMarkerRemovalTest, GenerationThatIsRemovedWithItsMarkerLeavesTheCom
   EXPECT_EQ(cluster.get_checkpoint_after(2s), (Contents{{"DONE2", "x"}, {"model2", "x"}}));
 }
 
-TEST_F(DeclaredMarkerTest, ArchiveWithSpaceForTwoGenerationsGetsEach) {
-  get_archive().set_faults(
-      {.before_operation = [this](const SimulatedArchive::Operation& operation) -> Status {
-        if (operation.name != "write") return {};
-        uint64_t used_bytes = 0;
-        for (const auto& [path, entry] : get_archive().get_tree("/saved"))
-          used_bytes += entry.contents.size();
-        return used_bytes > 250 * kKiB ? Error{ENOSPC} : Status();
-      }});
-  for (int step = 1; step <= 5; ++step) {
-    save_file(fmt::format("model{}", step), make_large_part('x'));
-    save_file("DONE", std::to_string(step));
-    if (step > 1)
-      run_call(remove_store_entry(get_survivor(), fmt::format("/state/model{}", step - 1)));
-    EXPECT_EQ(get_checkpoint_after(5s)["DONE"], std::to_string(step));
+class SmallArchiveTest : public DeclaredMarkerTest {
+ protected:
+  /// The archive has space for 2.5 generations.
+  void expect_each_generation_is_committed(std::optional<int> leader_crash_step) {
+    get_archive().set_faults(
+        {.before_operation = [this](const SimulatedArchive::Operation& operation) -> Status {
+          if (operation.name != "write") return {};
+          uint64_t used_bytes = 0;
+          for (const auto& [path, entry] : get_archive().get_tree("/saved"))
+            used_bytes += entry.contents.size();
+          return used_bytes > 250 * kKiB ? Error{ENOSPC} : Status();
+        }});
+    for (int step = 1; step <= 5; ++step) {
+      save_file(fmt::format("model{}", step), make_large_part('x'));
+      save_file("DONE", std::to_string(step));
+      if (step > 1)
+        run_call(remove_store_entry(get_survivor(), fmt::format("/state/model{}", step - 1)));
+      EXPECT_EQ(get_checkpoint_after(5s)["DONE"], std::to_string(step));
+      if (step != leader_crash_step) continue;
+      get_nodes().crash_node({0});
+      get_simulation().run_for(1min);
+    }
   }
+};
+
+TEST_F(SmallArchiveTest, ArchiveWithSpaceForTwoGenerationsGetsEach) {
+  expect_each_generation_is_committed(std::nullopt);
+}
+
+TEST_F(SmallArchiveTest, SuccessorOfTheLeaderFreesARemovedGeneration) {
+  expect_each_generation_is_committed(2);
 }
 
 TEST_F(DeclaredMarkerTest, EmptyDirectoryThatIsRenamedAfterTheMarkerKeepsItsOldName) {
