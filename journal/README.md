@@ -7,11 +7,22 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Checkpoint
 
+- [After a leader change, a result's older file type gets its name](bugs/checkpoint-adopted-cut-publishes-older-file-type.md)
+- [A commit makes an input give `EIO` if that is a hard link of a checkpoint file](bugs/checkpoint-commit-fails-hard-linked-input.md)
+- [A commit lacks a closed file that a dead writer has extended without `O_APPEND`](bugs/checkpoint-dead-writer-drops-extended-file.md)
+- [A restart lacks a staged-in checkpoint file that was renamed before its writer died](bugs/checkpoint-dead-writer-drops-renamed-input.md)
 - [Empty markers are ambiguous](bugs/checkpoint-empty-markers.md)
+- [After a result that keeps failing, `mayfly recover` sets later results aside and succeeds](bugs/checkpoint-failing-result-withholds-later-results.md)
+- [A restart publishes a rewritten index without a result whose precopy has failed](bugs/checkpoint-index-precedes-failing-result.md)
 - [Without a declared marker, generations can be mixed or missed](bugs/checkpoint-inferred-generations.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
+- [A resumed job cannot always tell a changed input from an earlier attempt's result](bugs/checkpoint-input-and-result-are-confused.md)
 - [A process that polls for the existence of a marker that stays open can overtake it](bugs/checkpoint-long-open-marker-is-overtaken.md)
 - [A part that stays open after the marker can count as a log](bugs/checkpoint-open-part-counts-as-log.md)
+- [A commit has a removed file beside later appends](bugs/checkpoint-removed-file-stays-beside-later-appends.md)
+- [A restart restores a removed generation, which can fill the archive](bugs/checkpoint-restart-restores-removed-generation.md)
+- [Without a marker, a commit lacks a renamed open file whose old name is reused](bugs/checkpoint-reused-name-drops-renamed-file.md)
+- [A killed writer's torn appends are committed](bugs/checkpoint-torn-append-is-committed.md)
 
 ### Client
 
@@ -23,50 +34,49 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Core
 
-- [The simulator's lock check can reject a shared lock whose conflicting holder has crashed](bugs/core-checker-misses-exit-of-lock-holder.md)
-- [With two members, one silent death during a change of the members stops the store](bugs/core-death-during-change-of-two.md)
-- [After a silent death, the last node cannot read an SQLite database that has a journal file](bugs/core-last-node-refuses-sqlite-with-journal.md)
+- [A follower reads zeros for an append whose node is away for longer than the grace period](bugs/core-follower-reads-zeros-after-grace-period.md)
+- [A follower reads zeros for a part of an evicted node's extending write](bugs/core-follower-reads-zeros-of-extending-write.md)
+- [Beside a silent peer, the last node refuses a shared lock of a whole SQLite database](bugs/core-last-node-refuses-lock-of-whole-database.md)
 - [The store stops for good when a majority of its voters dies](bugs/core-majority-of-voters-lost.md)
 - [Stalled writes and peers take memory outside `--memory`](bugs/core-memory-outside-the-limit.md)
 - [In a full store, a crash during the eviction of the other holder leaves the shard unavailable](bugs/core-merge-without-space.md)
 - [Under Yama, `F_OFD_SETLKW` can still fail with `EDEADLK`](bugs/core-ofd-lock-false-deadlock-under-yama.md)
+- [A session whose lock was revoked can open a file until its node learns of the eviction](bugs/core-open-escapes-fence.md)
 - [Unlinked files of a silently dead node keep their space](bugs/core-orphans-of-a-silent-node.md)
 - [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
-- [A restart of one of the last two members can leave the store read-only](bugs/core-restart-with-stale-node-table.md)
+- [A retired node serves nothing if the other member dies silently while a third joins](bugs/core-retired-survivor-during-join.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
 - [The last two members can disagree about a change that was in flight when they were separated](bugs/core-separated-members-disagree.md)
-- [Four of 95,000 simulator seeds fail for causes that are not established](bugs/core-simulator-seeds-undiagnosed.md)
-- [Writes that wait for an unavailable shard block their node's other writes](bugs/core-stalled-writes-hold-memory.md)
+- [Buffered writes that wait for an unavailable shard block others of their kind](bugs/core-stalled-writes-fill-front-ends.md)
 
 ### Mount
 
 - [In the direct mode, an AIO or `io_uring` read ends at the size that its node last saw](bugs/mount-asynchronous-read-ends-at-old-size.md)
 - [Before Linux 6.6, a `read` that overlaps a change of the size can return zeros](bugs/mount-cached-read-returns-padding.md)
 - [`read` and `write` can fail with `EINTR` without a signal](bugs/mount-calls-give-eintr-without-signal.md)
+- [After a crash of its node, a refused mapping that is read and removed does not fail the job](bugs/mount-crash-forgets-refused-stores.md)
 - [A daemon that dies during an invalidation can leave a reader in state D](bugs/mount-dead-daemon-leaves-reader-blocked.md)
 - [Without the preload library, `flock` on a directory does not exclude other nodes](bugs/mount-directory-flock-is-local.md)
 - [`fallocate` succeeds without reserving space](bugs/mount-fallocate-reserves-nothing.md)
+- [A job fails although it has handled a writeback's error from `close` and removed the file](bugs/mount-handled-close-error-fails-job.md)
+- [Outside the daemon's PID namespace, a path that another node replaces can give `ENOENT`](bugs/mount-hidden-open-fails-during-replace.md)
 - [A lock with `SEEK_END` uses the size that its node last saw](bugs/mount-lock-from-end-uses-old-size.md)
 - [After another node moves a directory, `..` and `getcwd` can be wrong](bugs/mount-moved-directory-keeps-parent.md)
 - [Before Linux 6.16, another node can miss stores that follow the `close`](bugs/mount-munmap-does-not-wait.md)
 - [`fstat` of an `O_PATH` descriptor, or of an old FIFO, gives `ESTALE` after the unlink](bugs/mount-path-descriptor-is-stale.md)
 - [Bytes that `O_DIRECT` or `process_vm_writev` puts into a mapping vanish if its page is dropped meanwhile](bugs/mount-pinned-pages-dropped.md)
-- [Where `/proc` hides the call, a direct write that fails before its first request truncates the file](bugs/mount-refused-write-truncates-file.md)
 - [Where `/proc` does not show the call, `RWF_APPEND` overwrites another node's appends, and `RWF_NOAPPEND` is ignored](bugs/mount-rwf-append-ignored.md)
 - [`readdir` after `seekdir` gives `EINVAL` if earlier entries have changed](bugs/mount-seekdir-fails-after-change.md)
-- [Mappings and `sendfile` miss an `fsync`, and a `close` of a file that three nodes write](bugs/mount-sendfile-and-mappings-are-stale.md)
+- [Mappings and `sendfile` miss another node's `fsync` or `truncate`](bugs/mount-sendfile-and-mappings-are-stale.md)
 - [Programs that use a mapping as shared memory across nodes, under shared `flock` locks, lose updates](bugs/mount-shared-memory-under-flock.md)
 - [In the cached mode, an update of the kernel's size discarded a concurrent extension](bugs/mount-size-update-undoes-extension.md)
 - [Where `/proc` hides the call, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`](bugs/mount-split-appends-are-torn.md)
 - [A store of the value that an outdated mapped page already holds is dropped](bugs/mount-store-equals-outdated-byte.md)
-- [In the cached mode from Linux 6.17, an extending `pwrite` is stored as zeros if its page is written back meanwhile](bugs/mount-writeback-zeroes-extending-write.md)
 
 ### Operation
 
 - [The kernel can kill the daemons if workers without the preload library exhaust the memory within 0.1 s of their start](bugs/operation-early-worker-exhausts-memory.md)
-- [The silence timeout ends a job whose workers run an execute-only program](bugs/operation-execute-only-worker-is-not-counted.md)
 - [A Slurm job stays active if its batch host dies once the teardown has begun](bugs/operation-job-outlives-batch-host-after-teardown.md)
-- [`--min-nodes` does not exclude a dead Slurm node with a user's `--exclude` or with MPI](bugs/operation-min-nodes-retry-has-gaps.md)
 - [An `srun` of COMMAND on a batch host that resumes can cancel the workers of the requeued job](bugs/operation-old-srun-cancels-requeued-step.md)
 - [A teardown can leave files, a dead mount or a process](bugs/operation-teardown-leaves-files.md)
 - [A worker without the preload library writes to the local disk of a host on which no process of Mayfly runs](bugs/operation-unguarded-host-exposes-local-disk.md)
@@ -78,10 +88,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 ### Staging
 
 - [Some hangs of one node's archive client still stop a stage-out or a commit](bugs/staging-archive-hangs-on-drain-leader.md)
-- [An archive that normalizes Unicode merges files](bugs/staging-normalization-collisions.md)
+- [A report carries a finished job that left an empty directory in its checkpoint](bugs/staging-finished-job-with-empty-directory-is-carried.md)
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
+- [A resumed job's report carries the lines of a failed job with another checkpoint](bugs/staging-report-carries-unfinished-job.md)
+- [A resumed job's report omits results that COMMAND staged out and removed](bugs/staging-report-omits-staged-out-and-removed-files.md)
 - [A node that resumes after a stage-out can change a directory's mtime or mode](bugs/staging-resumed-node-changes-directory.md)
-- [A second restart forgets a committed result that a recovery has set aside for its case](bugs/staging-second-restart-forgets-case-collision.md)
 - [Stage-out changes the mode of some existing sticky directories](bugs/staging-sticky-directory-changes-mode.md)
 
 ## Fixed bugs
@@ -93,18 +104,22 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A marker is committed with old parts whose new contents are still buffered or mapped](bugs/checkpoint-buffered-parts-keep-old-generation.md)
 - [A busy log blocked every commit under a declared marker](bugs/checkpoint-busy-log-blocks-marker.md)
 - [In an archive that ignores case, a rename that changes only case makes the next commit delete the file](bugs/checkpoint-case-rename-deletes-file.md)
+- [Without `--report`, a resumed job's checksum list had only its last attempt](bugs/checkpoint-checksum-list-omits-attempts.md)
 - [A clock that was 20 ms ahead hid the marker](bugs/checkpoint-clock-offset-hides-marker.md)
 - [A leader with a fast clock made old precopies supersede new ones](bugs/checkpoint-clock-offset-recovers-old-result.md)
 - [With clocks 130 s apart and node-local locks, `recover` took over a running job](bugs/checkpoint-clock-offset-recovers-running-job.md)
 - [After a clock step backwards, half a generation replaced the checkpoint](bugs/checkpoint-clock-step-mixes-generations.md)
 - [Results of the last commit were removed when the program deleted them later](bugs/checkpoint-committed-results-are-swept.md)
 - [A worker's crash in a resumed job committed half a file over the only checkpoint](bugs/checkpoint-crashed-worker-commits-half-generation.md)
+- [A commit lacks a closed or committed file whose appender has died](bugs/checkpoint-dead-appender-drops-file.md)
 - [The new file of a dead writer prevented the last commit](bugs/checkpoint-dead-log-writer-blocks-last-commit.md)
 - [100 nested new directories prevent the commit and every restart](bugs/checkpoint-deep-tree-blocks-restart.md)
 - [An earlier report in the checkpoint's `ARCHIVE_DIR` prevents restarts](bugs/checkpoint-earlier-report-prevents-restart.md)
+- [A generation was not committed if a scan met its empty marker before the close](bugs/checkpoint-empty-marker-is-ordered-too-early.md)
 - [Of two attempts that appended equal records to a result, one record was lost](bugs/checkpoint-equal-append-is-dropped.md)
 - [A node's death ended a half generation, or hid a whole one](bugs/checkpoint-eviction-changes-newest-file.md)
 - [A resumed job's `O_EXCL` create destroys an earlier result](bugs/checkpoint-exclusive-create-destroys-result.md)
+- [A failed final commit loses the deleted results of the commit before it](bugs/checkpoint-failed-final-commit-loses-results.md)
 - [A failed job discards a committed result that it has moved out of the stage-out path](bugs/checkpoint-failed-job-discards-moved-result.md)
 - [The daemons requeued a finished job whose batch host died during the final stage-out](bugs/checkpoint-finished-job-requeued.md)
 - [An archive that uncommitted copies had filled failed every recovery](bugs/checkpoint-full-archive-blocks-recovery.md)
@@ -115,10 +130,14 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restart published an atomically renamed directory with `_SUCCESS` alone](bugs/checkpoint-half-directory-is-published.md)
 - [A new hard link could take the precopy of another name of its file](bugs/checkpoint-hard-link-takes-precopy.md)
 - [A writable descriptor that is never written blocks all commits](bugs/checkpoint-idle-descriptor-blocks-commits.md)
+- [A restart publishes a rewritten index without the result that it names](bugs/checkpoint-index-precedes-its-result.md)
+- [Without a declared marker, a commit lacks a renamed or reopened file that is being extended](bugs/checkpoint-inferred-commit-drops-extended-file.md)
 - [The commit of a busy directory had states that never existed](bugs/checkpoint-instant-is-not-an-instant.md)
 - [A restart that was killed midway could not be repeated](bugs/checkpoint-killed-restart-is-not-repeatable.md)
 - [A part that is closed and renamed after the marker is committed under its temporary name](bugs/checkpoint-late-part-keeps-temporary-name.md)
+- [A restart sets committed results aside if their name later gets another file type](bugs/checkpoint-later-file-hides-committed-directory.md)
 - [A symlink that was replaced during each copy prevented every commit](bugs/checkpoint-latest-link-starves-commits.md)
+- [A `--log-dir` in the checkpoint's `ARCHIVE_DIR` prevents every restart](bugs/checkpoint-log-directory-blocks-restart.md)
 - [One line of a log destroys the last whole generation](bugs/checkpoint-log-line-displaces-previous-commit.md)
 - [A race took a marker for a log](bugs/checkpoint-marker-taken-for-log.md)
 - [A process that polls the marker can begin the next generation before the cut](bugs/checkpoint-marker-visible-before-cut.md)
@@ -127,32 +146,43 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The removal of an entry that follows the marker waits for the archive](bugs/checkpoint-new-entry-waits-for-results.md)
 - [On NFS, a deposed leader could remove a file of a later commit](bugs/checkpoint-nfs-removal-bypasses-fence.md)
 - [The report of an older attempt overrode the newer result list](bugs/checkpoint-older-report-overrides-result-list.md)
+- [A commit lacks a result that an open file replaces after the marker](bugs/checkpoint-open-file-replaces-unsaved-result.md)
 - [A marker that stays open delays its own writer by several seconds](bugs/checkpoint-open-marker-delays-its-writer.md)
 - [A restart gave a half-written, open result its name without a warning](bugs/checkpoint-open-result-is-published.md)
 - [`..` in `ARCHIVE_DIR` prevented a restart, or made its report fail](bugs/checkpoint-parent-components-in-paths.md)
+- [A marker is committed with half of a paused node's part that has no siblings](bugs/checkpoint-paused-writer-counts-as-dead.md)
 - [A marker is committed without the open part of a paused node](bugs/checkpoint-paused-writer-part-is-left-out.md)
 - [The previous commit takes the space that results need](bugs/checkpoint-previous-commit-displaces-results.md)
+- [`mayfly recover` before a restart publishes a directory with `_SUCCESS` alone](bugs/checkpoint-recover-publishes-half-directory.md)
 - [A resumed job's report omits what `mayfly recover --report` has published](bugs/checkpoint-recovery-report-is-not-carried.md)
 - [A restart sets committed results aside if their directory was removed and created again](bugs/checkpoint-recreated-directory-hides-results.md)
 - [Three decisions still compare wall clocks](bugs/checkpoint-remaining-clock-comparisons.md)
 - [Deleting the old parts committed the marker alone](bugs/checkpoint-removal-commits-bare-marker.md)
 - [A lock file that is removed after the marker prevents every commit](bugs/checkpoint-removed-lock-file-voids-commits.md)
 - [A half part that is unlinked after the marker is committed](bugs/checkpoint-removed-open-part-is-committed.md)
+- [A marker loses a part of an earlier generation that it still needs](bugs/checkpoint-removed-part-is-committed-beside-marker.md)
 - [A result that is removed after the marker can still miss its commit](bugs/checkpoint-removed-result-misses-commit.md)
+- [An empty directory that is renamed after the marker has neither name](bugs/checkpoint-renamed-empty-directory-is-lost.md)
 - [A marker that got its name by a rename was never the newest file](bugs/checkpoint-renamed-marker-is-not-newest.md)
 - [A `--report` in the checkpoint's `ARCHIVE_DIR` prevented every restart](bugs/checkpoint-report-in-checkpoint-directory.md)
+- [The final report omitted an attempt that had neither a commit nor a report](bugs/checkpoint-report-omits-attempt-without-commit.md)
 - [A resumed job's report omitted earlier attempts, and verified](bugs/checkpoint-report-omits-earlier-attempts.md)
 - [A report omits the results of a finished job of version 0.1.0](bugs/checkpoint-report-omits-job-of-earlier-release.md)
+- [A resumed job's report lacked files that a killed attempt had staged out itself](bugs/checkpoint-report-omits-stage-out-command.md)
 - [A requeued job took over the checkpoint of another, suspended job](bugs/checkpoint-requeued-job-ignores-other-job.md)
+- [A finished job without results got another job's report](bugs/checkpoint-rerun-reinstates-foreign-report.md)
 - [After SIGTERM, the restart did not name a synced result that the commit lacked](bugs/checkpoint-restart-hides-missing-result.md)
 - [A restored log that was appended to after the marker hid it](bugs/checkpoint-restored-log-hides-marker.md)
 - [No resumed attempt commits if each keeps its own log open](bugs/checkpoint-restored-log-is-sibling-part.md)
 - [A commit lacks a result that is deleted before its first precopy is complete](bugs/checkpoint-result-deleted-before-its-precopy.md)
 - [A resumed job that updates or touches a result destroys its earlier contents](bugs/checkpoint-resumed-update-destroys-result.md)
+- [After a restart or the leader's death, a removed generation fills the archive](bugs/checkpoint-retained-generation-fills-archive.md)
 - [A marker that was written twice no longer waited for an open part](bugs/checkpoint-rewritten-marker-skips-open-part.md)
 - [A second job was not refused while the first restored the checkpoint](bugs/checkpoint-second-job-not-refused.md)
 - [With a second marker, an open part is committed with half of the next generation](bugs/checkpoint-second-marker-admits-overwritten-part.md)
+- [`mayfly stage-out` in a resumed job destroyed an appended result](bugs/checkpoint-stage-out-command-destroys-result.md)
 - [Staged-in files below the checkpoint directory were never copied](bugs/checkpoint-staged-in-files-count-as-committed.md)
+- [A resumed job replaced a result by the unchanged input](bugs/checkpoint-staged-input-reverts-result.md)
 - [The rename that publishes a generation is not committed after a status file was rewritten](bugs/checkpoint-status-file-hides-directory-rename.md)
 - [A restart can publish a `_SUCCESS` file before the parts that preceded it](bugs/checkpoint-success-file-precedes-parts.md)
 - [A restart can publish a `_SUCCESS` file beside an earlier version of a part](bugs/checkpoint-success-file-precedes-rewritten-part.md)
@@ -163,6 +193,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A resumed job that truncated its log never committed](bugs/checkpoint-truncated-log-blocks-resumed-job.md)
 - [An open status file that is truncated in each generation blocks all commits](bugs/checkpoint-truncated-status-file-blocks-commits.md)
 - [A cut that cannot be copied cancels the running commit](bugs/checkpoint-unreadable-cut-cancels-commit.md)
+- [A file that its owner cannot read blocked every restart](bugs/checkpoint-unreadable-file-blocks-restart.md)
 - [A new marker that a failure closes unwritten commits half a generation](bugs/checkpoint-unwritten-marker-commits-half-generation.md)
 - [A new file that is open at the marker is committed half written if its writer dies after the marker](bugs/checkpoint-writer-dies-after-marker.md)
 
@@ -236,6 +267,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [`fallocate` could succeed without extending the file after a read-only period](bugs/core-allocation-trusts-survivor-size.md)
 - [One blackholed TCP connection gave `EIO` on healthy nodes](bugs/core-blackholed-connection.md)
+- [The simulator's lock check can reject a shared lock whose conflicting holder has crashed](bugs/core-checker-misses-exit-of-lock-holder.md)
 - [Open files and listings took a daemon beyond `--memory`](bugs/core-clients-exceed-memory.md)
 - [A file that a node closed during its eviction kept its space after that node's silent death](bugs/core-closed-writer-stays-a-user.md)
 - [Hundreds of concurrent directory moves gave `EIO` without a fault](bugs/core-concurrent-directory-moves.md)
@@ -243,9 +275,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A disk that kept returning wrong bytes was never retired](bugs/core-corrupting-disk-not-retired.md)
 - [A crash beside a small node ended all writes](bugs/core-crash-beside-small-node-ends-writes.md)
 - [A create that spanned its node's eviction could return a descriptor of a freed file](bugs/core-create-across-eviction-gives-eio.md)
+- [With unequal disks, a dead node's capacity still raised the admission limit](bugs/core-dead-peer-raises-limit.md)
+- [With two members, one silent death during a change of the members stops the store](bugs/core-death-during-change-of-two.md)
 - [An empty store gave `ENOSPC`, a refused `link` took effect, and a backup moved without end](bugs/core-empty-store-enospc-and-endless-migration.md)
 - [An evicted node's reads over a bad link stalled the healthy nodes for a minute](bugs/core-evicted-reader-blocks-reply-memory.md)
+- [`fallocate` on a retired node gave `ENOSPC` in a store with free space](bugs/core-fallocate-trusts-stale-sample.md)
 - [An append that got `ENOSPC` could still leave zeros before a later one](bugs/core-first-refused-append-leaves-zeros.md)
+- [One pause made a follower read zeros for an append that succeeded](bugs/core-follower-reads-zeros-of-paused-append.md)
 - [One disk filled early in a store that was 40% full, and applications got `ENOSPC`](bugs/core-full-disk-enospc.md)
 - [A daemon whose disk filled early exceeded `--memory`](bugs/core-full-disk-exceeds-memory.md)
 - [In a full store, rewriting a file in place gave `ENOSPC`](bugs/core-full-store-overwrite.md)
@@ -255,8 +291,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [With 4 daemons on 3 hosts, the crash of one host stopped the store for good](bugs/core-host-with-half-of-the-voters.md)
 - [With two members, one hung disk made the healthy node fail reads and the stage-out](bugs/core-hung-disk-of-last-two.md)
 - [A disk whose writes hung was not retired while its reads worked](bugs/core-hung-writes-with-reads.md)
+- [Three nodes that filled up during a pause could not re-protect their first crash](bugs/core-last-members-keep-no-reserve.md)
 - [On the last node, locks that nobody held any more blocked readers](bugs/core-last-node-keeps-released-locks.md)
 - [A listing on the last node hung for the whole I/O timeout](bugs/core-last-node-listing-stall.md)
+- [After a silent death, the last node cannot read an SQLite database that has a journal file](bugs/core-last-node-refuses-sqlite-with-journal.md)
 - [On the last node, a shared lock gave `EROFS`](bugs/core-last-node-shared-lock.md)
 - [A leader that could send but not receive stalled calls for up to 9 s](bugs/core-leader-that-cannot-receive.md)
 - [Locks that the last node had granted behaved wrongly after the recovery](bugs/core-local-locks-after-recovery.md)
@@ -271,12 +309,17 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A promotion replicated corrupt blocks over an intact copy on a retired node](bugs/core-promotion-spreads-corruption.md)
 - [A file with many small holes gave `EIO`, and its shard could be neither re-protected nor merged](bugs/core-punched-file-unreadable.md)
 - [Read-only opens depended on the replication between the last two members](bugs/core-reader-waits-for-replication.md)
+- [A size that was rebuilt during a sole survival omitted an acknowledged write](bugs/core-rebuilt-size-omits-pending-write.md)
+- [After a hang of all disks, the last two storage members were retired although their disks had recovered](bugs/core-recovered-disks-are-retired-in-turn.md)
 - [An unlink right after a node's rejoin could free a file that it had open](bugs/core-rejoined-user-loses-open-file.md)
 - [Renames to longer names took a daemon beyond `--memory`](bugs/core-renames-exceed-memory.md)
+- [A restart of one of the last two members can leave the store read-only](bugs/core-restart-with-stale-node-table.md)
 - [After a rolling restart, the store gave `ENOSPC` at 62% full](bugs/core-rolling-restart-halves-capacity.md)
+- [Four of 95,000 simulator seeds failed](bugs/core-simulator-seeds-undiagnosed.md)
 - [Two of 30,000 simulator seeds failed](bugs/core-simulator-seeds-unexplained.md)
 - [With small files, a pass of the scrubber took far longer than 10 minutes](bugs/core-slow-scrub-of-small-files.md)
 - [A nearly full store stayed degraded although a node had space](bugs/core-stalled-reprotection-blocks-migrations.md)
+- [Writes that wait for an unavailable shard block their node's other writes](bugs/core-stalled-writes-hold-memory.md)
 - [A throttled node stayed out for good after a short partition](bugs/core-starved-node-never-rejoins.md)
 - [A shared checkpoint with power-of-two slots got `ENOSPC` at 26% full](bugs/core-strided-checkpoint-enospc.md)
 - [Spilling small strided writes stopped daemons for seconds, and got them evicted](bugs/core-strided-writes-stall-spill.md)
@@ -284,6 +327,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A file that a sole survivor had opened was freed when its peer returned and unlinked it](bugs/core-survivor-open-file-is-freed.md)
 - [A sole survivor showed changes that were later reverted](bugs/core-survivor-shows-uncommitted-changes.md)
 - [The data of a node with a larger disk could not be re-protected](bugs/core-unequal-nodes-not-reprotected.md)
+- [The pause of an unrelated node stalled reads of a closed file for 8 s](bugs/core-unrelated-pause-stalls-read.md)
 - [A retried `CreateWholeFile` succeeded although a merge had invalidated its data](bugs/core-whole-file-acknowledged-after-loss.md)
 - [In a full store of two members, a write right after an unlink got `ENOSPC`](bugs/core-write-after-unlink-gets-enospc.md)
 - [After one of three nodes died, new writes took the space that re-protection needed](bugs/core-writes-take-reprotection-space.md)
@@ -295,6 +339,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [AIO reads into heap memory fail with `EINTR`](bugs/mount-asynchronous-read-gives-eintr.md)
 - [While the inspector's threads were busy, `RWF_APPEND` began to overwrite other nodes' appends](bugs/mount-busy-inspector-ends-write-inspection.md)
 - [A successful `chown` does not change the ctime](bugs/mount-chown-keeps-ctime.md)
+- [`chown` gives `ESTALE` while `rename` replaces its path](bugs/mount-chown-of-replaced-path-is-stale.md)
 - [A `close` moves the mtime back, or replaces one that another node has set](bugs/mount-close-reverts-mtime.md)
 - [`open` gives `EIO` with more files open for both writing and reading than the daemon may have descriptors](bugs/mount-descriptor-limit-gives-eio.md)
 - [A new `open` on the writer's node reads old bytes after `write`, `fsync` and `close`](bugs/mount-eviction-hides-own-write.md)
@@ -303,12 +348,15 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A store under a revoked lock file lands after the unlock](bugs/mount-fence-ends-before-writeback.md)
 - [The holder of a revoked lock overwrites acknowledged updates through a mapping](bugs/mount-fence-misses-writeback.md)
 - [A follower of a log reads zeros while its node calls `utime`](bugs/mount-follower-reads-zeros-during-touch.md)
+- [The close of a forked mapper, or of a killed writer after its `fsync`, leaves other nodes' mappings stale](bugs/mount-forked-mapper-updates-no-mount.md)
 - [A truncate that looked like the rollback of a write gave `EINTR` at every attempt](bugs/mount-genuine-truncate-is-refused.md)
+- [A reader outside the daemon's PID namespace is not registered](bugs/mount-hidden-reader-is-not-registered.md)
 - [The low 32 bits of inode numbers collide, so `cpio` gives linked files wrong contents](bugs/mount-inode-numbers-collide-in-cpio.md)
 - [An `io_uring` read at the end of a file returns repeated bytes](bugs/mount-io-uring-repeats-short-read.md)
 - [`link` of an existing file gives `ENOENT`](bugs/mount-link-gives-enoent.md)
 - [A store into a mapped header overwrites another node's append with zeros after a truncate](bugs/mount-lower-size-leaves-zeroed-page.md)
 - [A renamed file gives `ESTALE` after a lookup of its old name](bugs/mount-new-name-gives-estale.md)
+- [`open` gives `EAGAIN` just as a restarted daemon mounts](bugs/mount-open-gives-eagain-during-restart.md)
 - [After `ftruncate`, a node reads zeros for its own synced write](bugs/mount-own-write-reads-as-zeros.md)
 - [An acknowledged `pwrite` is replaced by the bytes that another node wrote before it](bugs/mount-patch-reverts-later-write.md)
 - [After a pause of the daemon, `RWF_APPEND` overwrote another node's appends](bugs/mount-pause-ends-write-inspection.md)
@@ -319,7 +367,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A `read` gets the error of another process's writeback, whose `close` then succeeds](bugs/mount-reader-takes-writeback-error.md)
 - [Appends that get `ENOSPC` leave zeros between acknowledged records](bugs/mount-refused-append-leaves-zeros.md)
 - [A write that failed with `ENOSPC` stays readable on its node](bugs/mount-refused-write-stays-cached.md)
+- [Where `/proc` hides the call, a direct write that fails before its first request truncates the file](bugs/mount-refused-write-truncates-file.md)
+- [After a pause, a node's writable mappings stay stale](bugs/mount-rejoined-node-keeps-stale-mapping.md)
 - [The exit of a process with many open files blocks all reads on its node](bugs/mount-release-burst-deadlock.md)
+- [A job succeeds with a result that was copied from a mapping whose writeback had failed](bugs/mount-removal-hides-failed-writeback.md)
 - [The same `rename` succeeds on several nodes](bugs/mount-rename-has-two-winners.md)
 - [`opendir` and `chmod` gave `ENOENT` for a directory that `rename` keeps replacing](bugs/mount-replaced-directory-is-absent.md)
 - [`ftruncate` or `fallocate` and a page read block each other after another node's truncate](bugs/mount-resize-waits-for-short-read.md)
@@ -330,6 +381,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After a short `writev` on `O_APPEND`, the thread's next writes were dropped](bugs/mount-short-append-drops-next-writes.md)
 - [After `O_TRUNC` raced with a write, a node reads the file as empty](bugs/mount-short-read-after-truncating-open.md)
 - [An `O_RDWR` open gets a short file after a collision in the table of replied sizes](bugs/mount-size-table-collision.md)
+- [`link` gives `ENOENT` while another node appends to the file](bugs/mount-size-update-lowers-link-count.md)
 - [SQLite in WAL mode loses most committed rows when three nodes use short connections](bugs/mount-sqlite-wal-loses-commits.md)
 - [After a pause in a store of two, a new `open` misses the other node's closed write](bugs/mount-stale-pages-after-pause.md)
 - [A mount hangs if writebacks hold all request buffers and `/tmp` can hold no more](bugs/mount-stall-without-tmpfile.md)
@@ -346,6 +398,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The writeback of an earlier store replaces the mtime that `futimens` has set](bugs/mount-writeback-replaces-mtime.md)
 - [A writeback reverts an `O_DIRECT` write to other bytes of the page](bugs/mount-writeback-reverts-direct-write.md)
 - [A writeback reverts another node's `pwrite` to other bytes of the page](bugs/mount-writeback-reverts-remote-write.md)
+- [In the cached mode from Linux 6.17, an extending `pwrite` is stored as zeros if its page is written back meanwhile](bugs/mount-writeback-zeroes-extending-write.md)
 - [A writeback turns another node's closed append or `numpy.memmap` slab into zeros](bugs/mount-writeback-zeroes-remote-append.md)
 - [`stat` on a writing node ignored an earlier mtime that another node had set](bugs/mount-writer-ignores-remote-utime.md)
 
@@ -362,6 +415,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Bring-up failed with the limit on open files that the manual called sufficient](bugs/operation-documented-descriptor-limit.md)
 - [`mayfly down` just after `SIGKILL` of all processes left the mounts and files](bugs/operation-down-after-kill-leaves-files.md)
 - [Workers on a node of the job without a daemon wrote to its local disk](bugs/operation-excluded-node-exposes-local-disk.md)
+- [The silence timeout ended a job whose workers ran an execute-only program](bugs/operation-execute-only-worker-is-not-counted.md)
 - [A failed restart removed the dead mount, so applications wrote to the local disk](bugs/operation-failed-restart-exposes-local-disk.md)
 - [`mayfly up` that could not print its result failed, but left the store running](bugs/operation-failed-up-leaves-store.md)
 - [One result above `ulimit -f` killed daemons one after another](bugs/operation-file-size-limit-kills-daemons.md)
@@ -370,11 +424,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [With `--min-nodes`, a rank that hung in the ready check got healthy ranks excluded](bugs/operation-hung-rank-excludes-healthy-ranks.md)
 - [With `--min-nodes`, rebooted nodes formed a second store while all running nodes were paused or cut off](bugs/operation-isolated-restarted-nodes-form-second-store.md)
 - [The daemons did not know of `mayfly run` during a blocking stage-in](bugs/operation-job-unknown-during-stage-in.md)
+- [A killed job with `--launcher mpi` left `/tmp/ompi.*` behind](bugs/operation-killed-open-mpi-leaves-session.md)
 - [After one of two nodes lost power, the other never cleaned up at the job's cancellation](bugs/operation-last-node-never-cleans-up.md)
 - [The task that blocked a mount path removed it under the job's next store](bugs/operation-late-block-task-unblocks-next-store.md)
 - [In a shared `--log-dir`, the daemons appended to files that another user had planted](bugs/operation-log-of-another-user.md)
 - [Bring-up failed on a login host that could not create the nodes' `--mount`](bugs/operation-login-host-cannot-create-mount.md)
 - [One job's teardown on a login host exposed the local disk to another job with the same `--mount`](bugs/operation-login-jobs-share-blocked-path.md)
+- [`--min-nodes` did not exclude a dead Slurm node with a user's `--exclude` or with MPI](bugs/operation-min-nodes-retry-has-gaps.md)
 - [A node that was paused during restarts never learned of them](bugs/operation-missed-restart.md)
 - [With `--launcher mpi` under Slurm, the daemons' step blocked the job's own `srun`](bugs/operation-mpi-step-blocks-workers.md)
 - [With the mpi launcher, one host's crash deleted the whole store](bugs/operation-mpirun-abort-ends-store.md)
@@ -389,8 +445,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A reset control connection was taken for the exit of a daemon](bugs/operation-reset-taken-for-exit.md)
 - [After a restart of the batch host's node, `srun` in a store directory failed on all other nodes](bugs/operation-restart-breaks-srun.md)
 - [With `--min-nodes`, rebooted nodes formed a second, empty store](bugs/operation-restarted-nodes-form-second-store.md)
+- [A restart of rank 0 failed if its peers were silent for its first second](bugs/operation-restarted-rank-0-searches-once.md)
 - [`$MAYFLY_ROOT` was a directory of the local disk on some hosts, and the job succeeded](bugs/operation-root-is-local-directory.md)
 - [`mayfly run` skipped the stage-out of a healthy store after node restarts, and tore it down](bugs/operation-run-forgets-restarted-nodes.md)
+- [After `mayfly down` had made COMMAND fail, `run` needed 35 s and reported a failed stage-out](bugs/operation-run-misses-teardown-that-ends-command.md)
 - [`mayfly run` and `down` exited with 0 although a paused node kept its daemon, mount and data](bugs/operation-run-succeeds-without-teardown.md)
 - [The daemons ended a job whose launching host was silent for `--silence-timeout` while its workers computed](bugs/operation-silent-host-ends-computing-job.md)
 - [Two jobs that started at once with one `--mount` wrote into one store](bugs/operation-simultaneous-jobs-share-mount.md)
@@ -402,6 +460,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [After `SIGTERM` to `mayfly run`, the teardown killed a batch script that had `MAYFLY_ROOT` in its environment](bugs/operation-teardown-kills-batch-script.md)
 - [With a controlling terminal, `SIGTERM` to `mayfly run` did not reach COMMAND's workers](bugs/operation-terminal-job-keeps-workers.md)
 - [After `SIGTERM` to one supervisor, its applications wrote to the local disk](bugs/operation-terminated-node-exposes-local-disk.md)
+- [A bring-up that failed because of the umask left its state directory](bugs/operation-umask-leaves-state-directory.md)
 - [A daemon of a newer build joined a running store of an older one, and could not serve](bugs/operation-upgraded-daemon-joins-old-store.md)
 
 ### S3
@@ -409,10 +468,12 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An aborted upload appears later, and replaces a newer PUT](bugs/s3-aborted-upload-is-published.md)
 - [A damaged file of size 0 downloads as an empty object](bugs/s3-damaged-empty-file-downloads.md)
 - [A GET just after a writer's close returns two versions](bugs/s3-download-after-close-mixes-versions.md)
+- [A GET mixed two versions of a file that once had a killed writer](bugs/s3-download-is-torn-after-killed-writer.md)
 - [With --write-behind, a GET on the writer's node lacks writes that have returned](bugs/s3-download-misses-deferred-writes.md)
 - [A GET returns two versions if the writer's node has an idle descriptor of the file](bugs/s3-download-mixes-versions-of-open-file.md)
 - [`s3-env --rank R` printed the loopback address of another host](bugs/s3-env-prints-foreign-loopback.md)
 - [A GET that races with a close changes the ETag of an unchanged file](bugs/s3-etag-changes-at-close.md)
+- [An ETag was final before a write to several chunks had ended](bugs/s3-etag-is-final-during-write.md)
 - [An empty bucket whose directory was once a marker cannot be deleted](bugs/s3-former-marker-bucket-stays.md)
 - [A PUT or DELETE of another hard link breaks a download](bugs/s3-hard-link-breaks-download.md)
 - [The death of an idle writer cut a download off](bugs/s3-idle-writer-death-cuts-download.md)
@@ -442,13 +503,17 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [One node's hung archive client cost most results](bugs/staging-archive-hangs-on-one-node.md)
 - [An interrupted stage-in deleted files that the job wrote after its exit](bugs/staging-cancelled-stage-in-deletes-file.md)
 - [An archive that ignores case merged two results](bugs/staging-case-insensitive-archive-merges-files.md)
+- [`sha256sum -c` passed after exit code 122 or 123](bugs/staging-checksum-list-hides-failures.md)
 - [An archive error that only `close` reports was ignored](bugs/staging-close-error-is-ignored.md)
 - [A local mount that the archive covers on other nodes was taken for the archive](bugs/staging-covered-mount-is-taken-for-archive.md)
 - [After a daemon's crash, write-protected archive directories stayed writable](bugs/staging-crash-leaves-directory-writable.md)
 - [`recover` brings back deleted files that a dead node had saved](bugs/staging-dead-node-keeps-deleted-files.md)
+- [A restart left out an input whose writer had died](bugs/staging-dead-writer-drops-staged-in-file.md)
 - [Files counted as durable although the entry of a directory above them was never synced](bugs/staging-directory-entries-not-synced.md)
 - [Results in a directory that has stayed empty are never precopied](bugs/staging-empty-directory-is-never-saved.md)
+- [A new, excluded input file made a restart bring back removed files](bugs/staging-excluded-input-restores-deleted-checkpoint-file.md)
 - [A directory rename that took effect but returned an error made recovery drop all results](bugs/staging-failed-rename-drops-recovery.md)
+- [One failed `msync` made teardown discard the whole file](bugs/staging-failed-writeback-discards-file.md)
 - [`--files-from` selected other paths than rsync](bugs/staging-file-list-differs-from-rsync.md)
 - [Recovery failed in an archive that its own uncommitted files filled](bugs/staging-full-archive-blocks-recovery.md)
 - [A retry with a full `$TMPDIR` forgot earlier failures](bugs/staging-full-tmpdir-forgets-failures.md)
@@ -458,11 +523,14 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A job that staged one directory in and out, with its report in there, never verified](bugs/staging-in-place-report-never-verifies.md)
 - [One node without the input's mount gave COMMAND an empty input](bugs/staging-input-mount-is-missing.md)
 - [`SIGINT` during the final stage-out named none of the discarded files](bugs/staging-interruption-names-no-file.md)
+- [A kill left the temporary files of a report and a checksum list for good](bugs/staging-kill-leaves-temporary-reports.md)
 - [A stage-in that had been killed replaced a file that was written afterwards](bugs/staging-killed-stage-in-replaces-file.md)
 - [All results went to the local disk of a launching host that lacked the archive's mount](bugs/staging-launching-host-lacks-mount.md)
 - [A login host without the archive's mount restored nothing, and the job replaced its checkpoint](bugs/staging-login-host-resets-checkpoint.md)
 - [A mount below `ARCHIVE_DIR` that one node lacked cost input and results](bugs/staging-mount-below-directory-is-missing.md)
 - [An empty directory that was moved out of the results could return in a recovery](bugs/staging-moved-directory-returns.md)
+- [Non-ASCII names failed in a full or unwritable directory](bugs/staging-name-probe-needs-write-access.md)
+- [An archive that normalizes Unicode merged files](bugs/staging-normalization-collisions.md)
 - [Recovery of an earlier release's journal dropped the warning for a killed writer's file](bugs/staging-old-journal-loses-warning.md)
 - [An archive that ignores case merged files of two stage-outs, of a checkpoint, or in a recovery](bugs/staging-other-case-collisions.md)
 - [A job's outdated precopies filled the quota, and its result was given up](bugs/staging-outdated-precopies-fill-archive.md)
@@ -471,6 +539,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A precopied symlink gets a wrong target when its directory is renamed](bugs/staging-precopied-symlink-has-wrong-target.md)
 - [One node's read-only archive mount cost its share of the results](bugs/staging-read-only-archive-on-one-node.md)
 - [Recovery deleted the committed checkpoint through a symlink](bugs/staging-recovery-deletes-through-symlink.md)
+- [A recovery kept the mode and mtime of an older file with equal contents](bugs/staging-recovery-keeps-old-mode.md)
 - [`recover --replace` put a stale precopy over the version that the final stage-out had published](bugs/staging-recovery-reverts-published-result.md)
 - [A staging command that failed early left the previous night's report](bugs/staging-refused-command-keeps-old-report.md)
 - [A directory that was renamed during a stage-out ended it without the second walk](bugs/staging-renamed-directory-is-not-walked-again.md)
@@ -478,21 +547,27 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A stage-in that was repeated after an interruption exited with 0 and lacked files](bugs/staging-repeated-stage-in-loses-files.md)
 - [`recover`, and then the `--replace` that it advised, put an older job's result over the newer one](bugs/staging-replace-restores-older-job.md)
 - [A result that was replaced during its copy lost its earlier precopy](bugs/staging-replaced-result-loses-precopy.md)
+- [A resumed job's report carried the lines of an unrelated job](bugs/staging-report-carries-unrelated-job.md)
 - [The report or the checksum list replaced a result with the same path](bugs/staging-report-replaces-result.md)
+- [The final stage-out replaced the checkpoint of its own job](bugs/staging-result-replaces-checkpoint.md)
 - [A retry removed the warning that a result's earlier contents were moved](bugs/staging-retry-drops-append-warning.md)
 - [`--retry` with a filter dropped the failed lines of what it skipped](bugs/staging-retry-drops-filtered-failures.md)
 - [`--retry` of an interrupted `--files-from` copied the whole tree](bugs/staging-retry-ignores-file-list.md)
+- [Two unpublished directories with one name blocked every restart](bugs/staging-reused-directory-name-blocks-restart.md)
+- [A second restart forgot a committed result that a recovery had set aside for its case](bugs/staging-second-restart-forgets-case-collision.md)
 - [A COMMAND that exited with 0 after `SIGTERM` gave exit code 0 and a report that did not verify](bugs/staging-signalled-job-exits-with-0.md)
 - [A slow archive took all of the job's time, and `--fallback-dir` received nothing](bugs/staging-slow-archive-skips-fallback.md)
 - [A slow `fsync` was taken for a hung archive](bugs/staging-slow-fsync-is-taken-for-hang.md)
 - [Stage-in changed the other hard links of a file that it replaced](bugs/staging-stage-in-overwrites-hard-links.md)
 - [On NFS, a stage-in could read a stale directory](bugs/staging-stage-in-reads-stale-nfs-directory.md)
+- [A stage-in brought back files that the checkpoint had removed](bugs/staging-stage-in-restores-deleted-checkpoint-file.md)
 - [A repeated stage-in truncated files that were open](bugs/staging-stage-in-truncates-open-file.md)
 - [A stage-out replaced the only copy of input that had not arrived](bugs/staging-stage-out-destroys-unarrived-input.md)
 - [The job's summary was appended to a checkpoint file with the same path](bugs/staging-summary-corrupts-checkpoint-file.md)
 - [The survivor of two nodes could not read input that had not arrived](bugs/staging-survivor-cannot-read-input.md)
 - [The survivor of two nodes could not stage out after the death of a coordinator](bugs/staging-survivor-keeps-orphaned-copies.md)
 - [The last node refused a stage-out into the input's directory](bugs/staging-survivor-refuses-stage-out-beside-input.md)
+- [An unreadable result counted as overwritten by one in another case](bugs/staging-unreadable-result-counts-as-conflict.md)
 
 ### Tests
 

@@ -11,7 +11,7 @@ also running CI; verdicts that name no run come from reading. No test was run wi
 |---|---|---|---|---|
 | `NewFileOfADeadNodeIsLeftOutAndBlocksNoLaterMarker` | 96c3df3 | The first generation may take 32 s, not 2 s | A raised limit, but an earlier commit would omit a paused node's part. Later generations keep their limits | **Weaker.** [Recorded as a cost](bugs/checkpoint-paused-writer-counts-as-dead.md) |
 | `test_increments_of_a_mapping_under_shared_flock_locks_add_up` | 17bf774 | This expected failure is replaced by a test that requires `EIO` for exactly one writer | An error replaces a silent loss | Accepted |
-| Its successor, `test_one_of_two_conflicting_increments_fails` | a9b1159 | `concurrent` is an expected failure. In `sequential`, the second store now follows the first `fsync` | Its lock was removed for a regression. No passing case has both pages dirty at once now; that form still passed in 8 of 8 runs | **Weaker.** [Open](bugs/mount-shared-memory-under-flock.md) |
+| Its successor, `test_one_of_two_conflicting_increments_fails` | a9b1159 | `concurrent` is an expected failure. In `sequential`, the second store now follows the first `fsync` | Its lock was removed for a regression. The form with both pages dirty at once passed in 8 of 8 runs, and is back as `test_second_of_two_dirty_conflicting_pages_fails` | **Weaker.** [Open](bugs/mount-shared-memory-under-flock.md) |
 | `wait_until_saved` | e3dbc7f | With a checkpoint, it also waits for the confirmation of the pass | A later kill in each such test, since a recovery now sets unconfirmed results aside. `RecoveryDoesNotPublishAnIndexBeforeItsResult` covers the earlier instants | **Weaker.** [Recorded as a cost](bugs/checkpoint-recover-publishes-half-directory.md) |
 | The simulator's `check_exclusion` | 83af163, d4721f2 | A sole survivor may ignore the lock of a node whose exit it knows | Justified: no process holds the lock. It trusts the store's `has_exited`, so it would also excuse a false report of an exit | **Weaker.** Not compared with the injected crashes |
 | `was_alone_during`, `may_see_refused_truncate` | 83af163 | Two more excuses | [Justified](bugs/core-simulator-seeds-undiagnosed.md) and narrow; their tests also require the violation | Accepted |

@@ -79,6 +79,24 @@ os.kill(os.getpid(), 9)""")
     assert store.run_job(2, *options, *make_command("cat state/table*")).stdout == "12"
 
 
+def test_restart_has_a_renamed_input_whose_writer_has_died(store, tmp_path, request):
+    write_contents(tmp_path / "input/state", {"table": b"1"})
+    options = ["--stage-in", tmp_path / "input", "/",
+               "--checkpoint", "/state", tmp_path / "saved", "--checkpoint-marker", "done"]
+    (tmp_path / "writer.py").write_text("""import os
+os.rename("state/table", "state/table2")
+os.pwrite(os.open("state/table2", os.O_RDWR), b"row", 1)
+os.kill(os.getpid(), 9)""")
+    job = store.spawn_cli("run", *store.get_options(2), *options, *make_command(
+        f"{sys.executable} {tmp_path}/writer.py || echo 1 > state/done; {WAIT_FOR_KILL}"))
+    wait_until((tmp_path / "saved/done").exists, 120)
+    kill_job(store, job)
+    names = store.run_job(2, *options, *make_command("ls state")).stdout
+    request.applymarker(pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="the old name counts as removed"))
+    assert "table" in names
+
+
 def test_directory_that_is_staged_in_and_out_keeps_its_checkpoint(store, tmp_path):
     project = tmp_path / "project"
     write_contents(project, {"input": b"input"})

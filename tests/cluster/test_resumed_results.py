@@ -91,13 +91,12 @@ def test_stage_out_command_for_one_unchanged_input_fails(run_attempt, tmp_path):
     assert (tmp_path / "results/a").read_text() == "new\n"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="results and input are compared by size and mtime")
-def test_result_with_the_size_and_mtime_of_its_input_is_kept(run_attempt, tmp_path):
+def test_result_with_the_size_and_mtime_of_its_input_is_kept(run_attempt, tmp_path, request):
     run_attempt("echo new > a; touch -r b a", 1)
     run_attempt("true", 1)
-    if b"new\n" not in read_contents(tmp_path / "results").values():
-        pytest.fail("the input has replaced the result")
+    request.applymarker(pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="equal sizes and mtimes count as a copy"))
+    assert b"new\n" in read_contents(tmp_path / "results").values()
 
 
 @pytest.mark.parametrize("suffix", ["", "/sub"])

@@ -51,6 +51,14 @@ def test_one_of_two_conflicting_increments_fails(paths, run_calls):
         assert counter_paths[2].read_bytes() == b"\1\0"
 
 
+def test_second_of_two_dirty_conflicting_pages_fails(paths):
+    with map_under_shared_locks(paths) as (descriptors, mappings):
+        for mapping, value in [(mapping, mapping[0]) for mapping in mappings]:
+            mapping[0] = value + 1
+        assert sorted(map(get_fsync_error, descriptors)) == [0, errno.EIO]
+    assert paths[2].read_bytes() == b"\1\0"
+
+
 def test_disjoint_stores_are_merged(paths):
     with map_under_shared_locks(paths) as (descriptors, mappings):
         for _ in range(20):
