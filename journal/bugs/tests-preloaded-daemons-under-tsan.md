@@ -10,3 +10,5 @@ State: fixed
 - **Fix:** The fixture starts its store without `LD_PRELOAD`. No assertion has changed.
 - **Test:** That test, in the `tsan` stage.
 - **Cost:** None.
+- **Failed attempt:** That fix covered one fixture. `test_cycle_of_hidden_ofd_lock_waits_gives_no_edeadlk` starts a store too,
+  and failed in the same way. Now `Store` removes the variable whenever pytest runs inside a job.

@@ -125,7 +125,6 @@ def pin_buffer(tmp_path_factory):
 
     with Store(tmp_path_factory.mktemp("source") / "store") as store:
         # The tests of the preload library run this module under that library.
-        store.command_prefix = ("env", "--unset=LD_PRELOAD")
         store.start(2)
         daemon_pids = [store.get_node(rank)["pid"] for rank in range(2)]
         yield pin

@@ -11,6 +11,7 @@ from pathlib import Path
 from .system import BIN_DIRECTORY, find_mounts, find_processes, signal_processes, wait_until
 
 COMMAND_TIMEOUT_SECONDS = 120
+IS_INSIDE_JOB = "MAYFLY_ROOT" in os.environ
 # The kernel functions in which a thread waits for a reply from the daemon's own mount, or for a
 # lock of such a call. It stops only when that call returns.
 OWN_MOUNT_WAIT = re.compile("fuse|request_wait_answer|folio_wait|wait_on_page|rwsem")
@@ -57,9 +58,12 @@ class Store:
     def spawn_cli(self, subcommand, *arguments, command_prefix=(), **popen_options):
         """Starts `mayfly subcommand`, with its output in pipes."""
         command = [BIN_DIRECTORY / "mayfly", subcommand, "--state-dir", self.state_directory]
+        # pytest may run under the preload library, which conflicts with a sanitizer's runtime.
+        inherited = {name: value for name, value in os.environ.items()
+                     if name != "LD_PRELOAD" or not IS_INSIDE_JOB}
         process = subprocess.Popen(
             list(map(str, (*self.command_prefix, *command_prefix, *command, *arguments))),
-            env=os.environ | self.environment,
+            env=inherited | self.environment,
             errors="backslashreplace",
             start_new_session=True,
             stdin=subprocess.DEVNULL,
