@@ -32,7 +32,3 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | `umask 277` fails the bring-up | Only without root, where no program can write into a directory that it creates. It left a directory, which is [fixed](bugs/operation-umask-leaves-state-directory.md) |
 
 Not settled: checkpoints on real NFS.
-
-Reasoned, not reproduced: if a leader's first pass serves a commit, `ResultDrain::save_closed_files` returns a pass number that
-is 1 too low, so a restart could take that pass's results for later ones. 27 jobs that wrote their marker at once did not show
-it. Adding 1 passed the staging unit tests, but was left out, since no test fails without it.

@@ -50,6 +50,16 @@ std::optional<uint64_t> read_processor_time(pid_t thread) {
   return user_ticks + system_ticks;
 }
 
+std::string read_system_call_line(pid_t thread, int max_attempt_count) {
+  std::string line;
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    line = read_thread_file(thread, "syscall");
+    if (!line.starts_with("running")) break;
+    std::this_thread::sleep_for(attempt * 20us);
+  }
+  return line;
+}
+
 }  // namespace
 
 std::string read_thread_file(pid_t thread, std::string_view name) {
@@ -79,14 +89,8 @@ size_t read_thread_memory(pid_t thread, std::span<const AddressRange> ranges,
 }
 
 std::optional<SystemCall> find_system_call(pid_t thread, int max_attempt_count) {
-  std::string line;
-  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
-    line = read_thread_file(thread, "syscall");
-    if (!line.starts_with("running")) break;
-    std::this_thread::sleep_for(attempt * 20us);
-  }
   SystemCall call;
-  std::istringstream fields(line);
+  std::istringstream fields(read_system_call_line(thread, max_attempt_count));
   fields >> call.number >> std::hex;
   for (uint64_t& argument : call.arguments) fields >> argument;
   return fields ? std::optional(call) : std::nullopt;
@@ -105,6 +109,10 @@ std::optional<SystemCall> wait_for_system_call(pid_t thread) {
     if (!start_ticks) start_ticks = ticks;
     if (*ticks > *start_ticks + kMaxTickCount) return std::nullopt;
   }
+}
+
+bool is_blocked_in_page_fault(pid_t thread) {
+  return read_system_call_line(thread, kSynchronousAttemptCount).starts_with("-1 ");
 }
 
 bool is_call_without_inode_lock(pid_t thread) {

@@ -56,6 +56,9 @@ std::optional<SystemCall> find_system_call(pid_t thread, int max_attempt_count);
 /// however long that is descheduled, until it has used more processor time than a request needs.
 std::optional<SystemCall> wait_for_system_call(pid_t thread);
 
+/// Returns whether `thread` is blocked outside any system call.
+bool is_blocked_in_page_fault(pid_t thread);
+
 /// Returns whether `thread` is blocked in a call whose requests never hold the file's inode lock.
 bool is_call_without_inode_lock(pid_t thread);
 
