@@ -116,7 +116,7 @@ Task<Result<CommittedResults>> ResultDrain::save_closed_files() {
       }
       CO_ASSIGN_OR_RETURN(const UnsavedRecord unsaved, co_await record_unsaved_files(totals));
       co_return CommittedResults{
-          std::max(first_pass, first_pass_),
+          std::max(first_pass, first_pass_ + 1),
           unsaved.file_count == 0 ? "" : unsaved.format_warning(transfer_.archive_directory)};
     }
     had_open_files = totals.open_file_count != 0;
