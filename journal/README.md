@@ -358,6 +358,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A renamed file gives `ESTALE` after a lookup of its old name](bugs/mount-new-name-gives-estale.md)
 - [`open` gives `EAGAIN` just as a restarted daemon mounts](bugs/mount-open-gives-eagain-during-restart.md)
 - [After `ftruncate`, a node reads zeros for its own synced write](bugs/mount-own-write-reads-as-zeros.md)
+- [In the cached mode, a page fault during truncates of two nodes can raise `SIGBUS`](bugs/mount-page-fault-during-resize-raises-sigbus.md)
 - [An acknowledged `pwrite` is replaced by the bytes that another node wrote before it](bugs/mount-patch-reverts-later-write.md)
 - [After a pause of the daemon, `RWF_APPEND` overwrote another node's appends](bugs/mount-pause-ends-write-inspection.md)
 - [One pause lost an open file that another node unlinked meanwhile, or a temporary file in a full store](bugs/mount-pause-loses-unlinked-file.md)
@@ -515,6 +516,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A directory rename that took effect but returned an error made recovery drop all results](bugs/staging-failed-rename-drops-recovery.md)
 - [One failed `msync` made teardown discard the whole file](bugs/staging-failed-writeback-discards-file.md)
 - [`--files-from` selected other paths than rsync](bugs/staging-file-list-differs-from-rsync.md)
+- [A commit before the leader's first pass named a pass that does not exist](bugs/staging-first-pass-is-not-committed.md)
 - [Recovery failed in an archive that its own uncommitted files filled](bugs/staging-full-archive-blocks-recovery.md)
 - [A retry with a full `$TMPDIR` forgot earlier failures](bugs/staging-full-tmpdir-forgets-failures.md)
 - [With a full `$TMPDIR`, a failed stage-out named no file](bugs/staging-full-tmpdir-hides-failures.md)

@@ -13,3 +13,4 @@ State: fixed
 - **Cost:** A concurrent `read` of that page can [return its padding](mount-cached-read-returns-padding.md). Where `/proc` hides
   the thread, [the error remains](mount-calls-give-eintr-without-signal.md).
 - **Wrong guess:** A deadlock from the changes to `close`. `multiprocessing.Pool` merely waits forever for a killed worker.
+- **Also seen:** In the eighth of those loops, the same `EINTR` shortened a `pread` by its last page. That belongs to the open bug.
