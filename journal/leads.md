@@ -26,7 +26,6 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | An ETag is final too early after a write across the first chunk boundary | [Fixed](bugs/s3-etag-is-final-during-write.md) |
 | Erased chunks stay in the archive when a job stages one directory in and out | Not in 12 jobs (`PUNCH_HOLE` and `ZERO_RANGE`; both staging modes; `--stage-out`, the command and `--checkpoint`). A stage-out skips only a version that it has copied itself, and an erasure changes the version first |
 | A report carries lines of an unrelated job | [Fixed](bugs/staging-report-carries-unrelated-job.md) for the one way that was found |
-| After a pause, a removed directory stays in a committed checkpoint | Seen once; no reproduction was tried. It held a hidden file, and `CheckpointDirectory::remove_entry` ignores `ENOTEMPTY` |
 | An unreadable `x` beside `X` gives exit code 123 | [Fixed](bugs/staging-unreadable-result-counts-as-conflict.md) |
 | The report of a job with only a checkpoint fails `verify` | Reproduced, and as documented: checkpoint files are not in the report, and an empty report fails. `mayfly recover` checks a checkpoint |
 | `umask 277` fails the bring-up | Only without root, where no program can write into a directory that it creates. It left a directory, which is [fixed](bugs/operation-umask-leaves-state-directory.md) |

@@ -223,6 +223,10 @@ Status CheckpointDirectory::remove_entry(Archive& archive, const CommitOperation
   if (!has_real_parent) return {};
   const std::string fenced_path = join_path(fenced_path_, operation.path);
   if (entry->type == EntryType::kDirectory) {
+    Status status = archive.remove_directory(fenced_path);
+    if (status.get_code() != ENOTEMPTY) return status;
+    // An evicted node may have created a copy there. Entries that are not the job's keep it.
+    RETURN_IF_ERROR(remove_hidden_entries(archive, control_directory_, fenced_path));
     return ignore_error(archive.remove_directory(fenced_path), ENOTEMPTY);
   }
   const ArchivedCopy& copy = operation.removed_copy;

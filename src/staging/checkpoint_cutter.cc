@@ -26,6 +26,23 @@ Job make_job(const StagingEnvironment& environment, const Transfer& checkpoint) 
   return job;
 }
 
+/// Returns the key of `results` in `Manifest::results`.
+std::string get_results_name(const ResultDrain& results) {
+  return get_last_component(results.get_transfer().precopy_directory);
+}
+
+/// Returns the `first_pass` of each of `drains` in `passes`, or nothing if that lacks one.
+std::vector<uint64_t> list_first_passes(const std::list<ResultDrain>& drains,
+                                        const std::map<std::string, CommittedResults>& passes) {
+  std::vector<uint64_t> first_passes;
+  for (const ResultDrain& results : drains) {
+    const auto found = passes.find(get_results_name(results));
+    if (found == passes.end() || found->second.first_pass == UINT64_MAX) return {};
+    first_passes.push_back(found->second.first_pass);
+  }
+  return first_passes;
+}
+
 Task<Status> release_files(std::shared_ptr<Cut> cut) {
   co_await cut->files.release_all();
   co_return {};
@@ -104,13 +121,10 @@ Task<> CheckpointCutter::adopt_replica() {
   const auto cut = std::make_shared<Cut>(CutState{replica.entries}, worker_context_, attempt_);
   cut->serial = replica.serial;
   cut->directory_mode = replica.directory_mode;
-  // Any pass since the last commit may have saved results that the program has removed since.
-  for (ResultDrain& results : results_) {
-    const std::string name = get_last_component(results.get_transfer().precopy_directory);
-    const uint64_t committed_pass = latest_cut_->results->passes[name].first_pass;
-    const uint64_t pass = committed_pass == UINT64_MAX ? 1 : committed_pass;
-    cut->results->passes[name].first_pass = pass;
-    results.retain_precopies(checkpoint_, pass);
+  for (auto [pass, results] = std::pair(replica.first_passes.begin(), results_.begin());
+       pass != replica.first_passes.end() && results != results_.end(); ++pass, ++results) {
+    cut->results->passes[get_results_name(*results)].first_pass = *pass;
+    results->retain_precopies(checkpoint_, *pass);
   }
   for (auto& [path, entry] : cut->entries) entry.order_ns = policy_.is_marker(path) ? 1 : 0;
   co_await add_cut(cut);
@@ -210,7 +224,8 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(DirectoryLoc
   const std::shared_ptr<Cut> ready = find_ready_cut();
   if (ready && has_declared_marker() && !std::exchange(ready->is_replicated, true) &&
       ready->entries != committed_) {
-    CutReplica replica{ready->serial, ready->directory_mode, ready->entries};
+    CutReplica replica{ready->serial, ready->directory_mode, ready->entries,
+                       list_first_passes(results_, ready->results->passes)};
     co_await replicate_cut(context_.environment, checkpoint_.store_path, std::move(replica));
   }
   co_return scan;
@@ -380,21 +395,35 @@ Task<Status> CheckpointCutter::save_results(std::shared_ptr<MarkedResults> marke
   std::vector<std::shared_ptr<MarkedResults>> covered;
   if (marked) covered.push_back(marked);
   for (const auto& cut : cuts_) covered.push_back(cut->results);
+  uint64_t covered_serial = latest_cut_->serial;
   for (ResultDrain& results : results_) {
     results.begin_commit(checkpoint_);
     Result<CommittedResults> saved = co_await results.save_closed_files();
     // The loss of a node fails single files.
     if (!saved && saved.get_code() != ECANCELED) saved = co_await results.save_closed_files();
     CO_RETURN_IF_ERROR(saved);
-    next.results[get_last_component(results.get_transfer().precopy_directory)] = *saved;
+    next.results[get_results_name(results)] = *saved;
   }
+  // The cuts that have amended a covered one meanwhile share its results.
+  for (const auto& cut : cuts_) {
+    if (std::ranges::count(covered, cut->results) != 0)
+      covered_serial = std::max(covered_serial, cut->serial);
+  }
+  std::erase_if(covered, [](const auto& item) { return item->state != ResultState::kUnsaved; });
   for (const auto& results : covered) {
-    if (results->state != ResultState::kUnsaved) continue;
-    results->state = ResultState::kSaved;
     for (const auto& [name, saved] : next.results) {
       uint64_t& pass = results->passes[name].first_pass;
       pass = std::min(pass, saved.first_pass);
     }
+  }
+  if (has_declared_marker() && !covered.empty() && !results_.empty()) {
+    ReplicateSavedResults request{{checkpoint_.store_path, covered_serial},
+                                  list_first_passes(results_, next.results)};
+    CO_RETURN_IF_ERROR(
+        co_await replicate_saved_results(context_.environment, attempt_, std::move(request)));
+  }
+  for (const auto& results : covered) {
+    if (results->state == ResultState::kUnsaved) results->state = ResultState::kSaved;
   }
   if (!marked) co_return {};
   if (marked->state == ResultState::kLost)
@@ -432,7 +461,7 @@ bool CheckpointCutter::preserve_results(const PreserveResults& request) {
 
 Task<Status> CheckpointCutter::revoke_cut(uint64_t serial) {
   RoundId round{checkpoint_.store_path, serial};
-  co_await revoke_cuts(context_.environment, std::move(round));
+  CO_RETURN_IF_ERROR(co_await revoke_cuts(context_.environment, attempt_, std::move(round)));
   --revocation_count_;
   co_return {};
 }

@@ -173,8 +173,16 @@ void CheckpointWatch::add_replica_part(ReplicateCut request) {
   if (serial <= replica_.serial || serial < partial_replica_.serial) return;
   if (serial != partial_replica_.serial) partial_replica_ = {serial, request.directory_mode};
   for (auto& [path, entry] : request.entries) partial_replica_.entries[std::move(path)] = entry;
-  if (partial_replica_.entries.size() == request.entry_count)
-    replica_ = std::exchange(partial_replica_, {});
+  if (partial_replica_.entries.size() != request.entry_count) return;
+  replica_ = std::exchange(partial_replica_, {});
+  replica_.first_passes = std::move(request.first_passes);
+  record_saved_results(saved_results_);
+}
+
+void CheckpointWatch::record_saved_results(ReplicateSavedResults request) {
+  if (replica_.serial <= request.round.serial && replica_.first_passes.empty())
+    replica_.first_passes = request.first_passes;
+  if (request.round.serial > saved_results_.round.serial) saved_results_ = std::move(request);
 }
 
 void CheckpointWatch::revoke_replicas(uint64_t serial) {
@@ -468,6 +476,12 @@ CheckpointWatches::CheckpointWatches(const StagingEnvironment& environment)
     watch.add_replica_part(std::move(request));
     co_return {};
   });
+  endpoint.handle_calls<ReplicateSavedResults>(
+      [this](CallContext&, ReplicateSavedResults request) -> Task<Status> {
+        CheckpointWatch& watch = get_watch(request.round.store_path);
+        watch.record_saved_results(std::move(request));
+        co_return {};
+      });
   endpoint.handle_calls<RevokeCuts>([this](CallContext&, RevokeCuts request) -> Task<Status> {
     get_watch(request.round.store_path).revoke_replicas(request.round.serial);
     co_return {};

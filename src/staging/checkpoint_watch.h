@@ -29,6 +29,7 @@ struct CutReplica {
   uint64_t serial = 0;
   std::optional<uint32_t> directory_mode;
   Snapshot entries;
+  std::vector<uint64_t> first_passes;  ///< See `ReplicateCut`.
   bool is_revoked = false;
 };
 
@@ -51,6 +52,7 @@ class CheckpointWatch {
   Task<Status> watch_inodes(WatchInodes request);
   void unlock_directory(const UnlockDirectory& request);
   void add_replica_part(ReplicateCut request);
+  void record_saved_results(ReplicateSavedResults request);
   void revoke_replicas(uint64_t serial);
 
   uint64_t get_last_serial() const { return round_.serial; }
@@ -165,6 +167,7 @@ class CheckpointWatch {
   std::deque<RecordedChange> recent_changes_;
   CutReplica replica_;
   CutReplica partial_replica_;
+  ReplicateSavedResults saved_results_;  ///< The latest. It may overtake a `ReplicateCut`.
 };
 
 /// What the leader does for the nodes' requests.

@@ -111,8 +111,20 @@ struct ReplicateCut {
 
   RoundId round;
   std::optional<uint32_t> directory_mode;
-  uint64_t entry_count = 0;  ///< Of all parts.
+  uint64_t entry_count = 0;            ///< Of all parts.
+  std::vector<uint64_t> first_passes;  ///< As in `ReplicateSavedResults`; empty if unsaved.
   std::vector<Entry> entries;
+};
+
+/// Tells a holder of the plan that the results of the cuts up to `round` are saved. The program may
+/// remove them only afterwards, so a successor that lacks this message can save them itself.
+struct ReplicateSavedResults {
+  static constexpr std::string_view kName = "staging.ReplicateSavedResults";
+  static constexpr Channel kChannel = Channel::kMetadata;
+  using Reply = Empty;
+
+  RoundId round;
+  std::vector<uint64_t> first_passes;  ///< `CommittedResults::first_pass` of each stage-out.
 };
 
 /// Keeps a successor from committing the cuts up to `round`.

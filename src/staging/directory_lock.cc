@@ -17,6 +17,21 @@ CallOptions make_call_options(const StagingEnvironment& environment) {
   return {.deadline = environment.executor.get_time() + kCallTimeout};
 }
 
+/// Returns once each holder of the plan has handled `request`, or has been evicted.
+template <typename Request>
+Task<Status> call_plan_holders(const StagingEnvironment& environment, const Attempt& attempt,
+                               Request request) {
+  for (const NodeId holder : get_plan_holders(environment)) {
+    while (!environment.membership.is_sole_survivor() &&
+           environment.membership.get_view().is_member(holder) &&
+           !co_await environment.endpoint.call(holder, request, make_call_options(environment))) {
+      co_await sleep_for(kRetryDelay);
+      CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
+    }
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Status> DirectoryLock::call_all_nodes(std::function<Task<Status>(NodeId)> call_node) {
@@ -102,7 +117,8 @@ Task<> replicate_cut(const StagingEnvironment& environment, std::string store_pa
   std::ignore =
       co_await run_concurrently(holders.size(), holders.size(), [&](size_t index) -> Task<Status> {
         for (auto next = cut.entries.begin(); next != cut.entries.end();) {
-          ReplicateCut request{{store_path, cut.serial}, cut.directory_mode, cut.entries.size()};
+          ReplicateCut request{
+              {store_path, cut.serial}, cut.directory_mode, cut.entries.size(), cut.first_passes};
           for (; next != cut.entries.end() && request.entries.size() < kEntriesPerCall; ++next) {
             request.entries.push_back({next->first, next->second});
           }
@@ -114,16 +130,14 @@ Task<> replicate_cut(const StagingEnvironment& environment, std::string store_pa
       });
 }
 
-Task<> revoke_cuts(const StagingEnvironment& environment, RoundId round) {
-  const RevokeCuts request{std::move(round)};
-  for (const NodeId holder : get_plan_holders(environment)) {
-    while (is_node_available(environment.membership) &&
-           !environment.membership.is_sole_survivor() &&
-           environment.membership.get_view().is_member(holder) &&
-           !co_await environment.endpoint.call(holder, request, make_call_options(environment))) {
-      co_await sleep_for(kRetryDelay);
-    }
-  }
+Task<Status> replicate_saved_results(const StagingEnvironment& environment, const Attempt& attempt,
+                                     ReplicateSavedResults request) {
+  return call_plan_holders(environment, attempt, std::move(request));
+}
+
+Task<Status> revoke_cuts(const StagingEnvironment& environment, const Attempt& attempt,
+                         RoundId round) {
+  return call_plan_holders(environment, attempt, RevokeCuts{std::move(round)});
 }
 
 }  // namespace mayfly::staging

@@ -50,7 +50,13 @@ class DirectoryLock {
 /// Sends `cut` to the holders of the plan. A holder that misses it cannot commit it as a successor.
 Task<> replicate_cut(const StagingEnvironment& environment, std::string store_path, CutReplica cut);
 
-/// Returns once each holder of the plan has revoked the cuts up to `round`, or has been evicted.
-Task<> revoke_cuts(const StagingEnvironment& environment, RoundId round);
+/// Returns once each holder of the plan has `request`, or has been evicted. Fails if `attempt`
+/// ends.
+Task<Status> replicate_saved_results(const StagingEnvironment& environment, const Attempt& attempt,
+                                     ReplicateSavedResults request);
+
+/// As above, for the revocation of the cuts up to `round`.
+Task<Status> revoke_cuts(const StagingEnvironment& environment, const Attempt& attempt,
+                         RoundId round);
 
 }  // namespace mayfly::staging

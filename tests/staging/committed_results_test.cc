@@ -444,6 +444,19 @@ TEST_F(CommittedResultsTest, RestartFreesAnArchiveThatUncommittedFilesFill) {
   EXPECT_TRUE(check_success(restart_job(archive)));
 }
 
+TEST_F(CommittedResultsTest, CommitRemovesADirectoryInWhichAnEvictedNodeHasLeftACopy) {
+  for (const std::string path : {"/state/old", "/state/foreign"}) make_directory(path);
+  commit_step("1");
+  const std::string name = staging::make_hidden_name(staging::kCheckpointControlName, 1);
+  get_archive().add_tree("/saved/old", {{name, {.contents = "uncommitted"}}});
+  get_archive().add_tree("/saved/foreign", {{"notes", {.contents = "kept"}}});
+  for (const std::string directory : {"old", "foreign"})
+    ASSERT_TRUE(run_on_survivor(get_survivor().remove_directory(find_file("/state"), directory)));
+  commit_step("2");
+  EXPECT_EQ(get_archive().get_attributes("/saved/old").get_code(), ENOENT);
+  EXPECT_TRUE(get_archive().get_attributes("/saved/foreign/notes"));
+}
+
 TEST(SlowCommitTest, ResultThatIsDeletedDuringTheCopyOfItsCheckpointStays) {
   ResultCluster cluster({20 * kKiB});
   ASSERT_TRUE(cluster.write_file("/results/slab", "slab"));
@@ -674,26 +687,35 @@ TEST(ExpectedFailureTest, RestartDoesNotPublishAnIndexBeforeItsFailingResult) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_only_index), "has_only_index");
 }
 
-TEST(ExpectedFailureTest, RestartPublishesTheFileTypeOfAnAdoptedCut) {
-  ResultCluster cluster({20 * kKiB}, "step");
-  const std::array<std::string, 4> paths = {"/results/a", "/results/b", "/results/c", "/results/d"};
-  for (const std::string& path : paths) ASSERT_TRUE(cluster.write_file(path, "old"));
-  cluster.commit_step("0");
-  for (const std::string& path : paths) {
-    ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), path)));
-    cluster.make_directory(path);
-    ASSERT_TRUE(cluster.write_file(path + "/slab", "new"));
+TEST(SlowCommitTest, RestartPublishesTheFileTypeOfAnAdoptedCut) {
+  for (const bool is_replaced_before_marker : {true, false}) {
+    ResultCluster cluster({20 * kKiB}, "step");
+    const std::array<std::string, 4> names = {"a", "b", "c", "d"};
+    for (const std::string& name : names)
+      ASSERT_TRUE(cluster.write_file("/results/" + name, "old"));
+    cluster.commit_step("0");
+    Contents expected;
+    const auto replace_results = [&] {
+      for (const std::string& name : names) {
+        const std::string path = "/results/" + name;
+        ASSERT_TRUE(cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), path)));
+        cluster.make_directory(path);
+        ASSERT_TRUE(cluster.write_file(path + "/slab", "new"));
+        expected[is_replaced_before_marker ? name + "/slab" : name] =
+            is_replaced_before_marker ? "new" : "old";
+      }
+    };
+    if (is_replaced_before_marker) replace_results();
+    ASSERT_TRUE(cluster.write_file("/state/part", std::string(200 * kKiB, 'x')));
+    ASSERT_TRUE(cluster.write_file("/state/step", "1"));
+    if (!is_replaced_before_marker) replace_results();
+    cluster.get_simulation().run_for(5s);
+    ASSERT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "0");
+    cluster.get_nodes().crash_node({0});
+    cluster.get_simulation().run_for(2min);
+    ASSERT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "1");
+    EXPECT_EQ(cluster.get_results_after_kill(), expected);
   }
-  ASSERT_TRUE(cluster.write_file("/state/part", std::string(200 * kKiB, 'x')));
-  ASSERT_TRUE(cluster.write_file("/state/step", "1"));
-  cluster.get_simulation().run_for(5s);
-  ASSERT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "0");
-  cluster.get_nodes().crash_node({0});
-  cluster.get_simulation().run_for(2min);
-  ASSERT_EQ(cluster.get_archive().get_tree("/saved")["step"].contents, "1");
-  const Contents results = cluster.get_results_after_kill();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(results, testing::Each(testing::Pair(testing::_, "new"))),
-                          "\"old\"");
 }
 
 TEST(RewrittenResultTest, SuccessFileDoesNotPrecedeARewrittenPart) {
