@@ -12,6 +12,7 @@
 #include "staging/drain_plan.h"
 #include "staging/hidden_names.h"
 #include "staging/job_report.h"
+#include "staging/linked_inputs.h"
 #include "staging/owner_stage_out.h"
 #include "staging/path_aliases.h"
 #include "staging/paths.h"
@@ -49,8 +50,9 @@ Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
                    staging::CheckpointDirectory(checkpoint->archive_directory, plan.drain_id)
                        .load_manifest(get_posix_archive()));
   const std::string earlier_path = manifest ? manifest->report_path : "";
+  const AttemptIds ids{plan.drain_id, manifest ? manifest->owner : 0};
   const bool has_failed_before_commit =
-      manifest && manifest->copies.empty() && has_carried_lines(earlier_path);
+      manifest && manifest->copies.empty() && has_own_carried_lines(earlier_path, ids.earlier);
   const auto get_control_directory = [](const Transfer& transfer) {
     return join_path(transfer.archive_directory, staging::kCheckpointControlName);
   };
@@ -60,20 +62,20 @@ Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
     const bool is_unrecorded =
         manifest && earlier_path.empty() && !has_result_list(control_directory);
     return update_carried_lines(report_path, is_unrecorded ? report_path : earlier_path,
-                                earlier_path.empty() ? 0 : manifest->owner, control_directory);
+                                is_unrecorded ? AttemptIds{plan.drain_id} : ids, control_directory);
   }
   // An attempt has failed before its first commit, and has left no report.
   if (const std::string directory = get_control_directory(*checkpoint);
       manifest && manifest->copies.empty() && has_result_list(directory)) {
     RETURN_IF_ERROR(prune_result_list(directory));
-    RETURN_IF_ERROR(reset_carried_lines(report_path));
-    return update_carried_lines(report_path, "", 0, directory);
+    RETURN_IF_ERROR(reset_carried_lines(report_path, ids));
+    return update_carried_lines(report_path, "", ids, directory);
   }
   for (const Transfer& transfer : plan.transfers) {
     if (transfer.is_checkpoint)
       RETURN_IF_ERROR(remove_result_list(get_control_directory(transfer)));
   }
-  return reset_carried_lines(report_path);
+  return reset_carried_lines(report_path, ids);
 }
 
 /// Keeps `stage_ins` from bringing back what the commits have replaced or removed.
@@ -297,11 +299,13 @@ Status JobStaging::run_stage_in(std::vector<Transfer> transfers) {
   return stage_in_monitor_->begin_stage_in();
 }
 
-bool JobStaging::can_overlap_stage_in(std::vector<Transfer> inputs,
+bool JobStaging::can_overlap_stage_in(const std::vector<Transfer>& inputs,
                                       const Status& mount_status) const {
   if (arguments_.staging_mode == StagingMode::kBlocking) return false;
-  inputs.insert(inputs.end(), plan_.transfers.begin(), plan_.transfers.end());
-  const Status support = mount_status ? check_overlap_support(std::move(inputs)) : mount_status;
+  std::vector<Transfer> transfers = inputs;
+  transfers.insert(transfers.end(), plan_.transfers.begin(), plan_.transfers.end());
+  Status support = mount_status ? check_overlap_support(std::move(transfers)) : mount_status;
+  if (support) support = check_linked_inputs(inputs);
   if (!support) {
     report_error({ENOTSUP, support.get_error().to_string() + "; COMMAND waits for the stage-in"},
                  0);

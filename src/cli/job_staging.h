@@ -67,7 +67,7 @@ class JobStaging {
   Status run_stage_in(std::vector<Transfer> transfers);
   Result<std::vector<Transfer>> prepare_restores();
   Result<std::vector<Transfer>> prepare_restores_with_retries();
-  bool can_overlap_stage_in(std::vector<Transfer> inputs, const Status& mount_status) const;
+  bool can_overlap_stage_in(const std::vector<Transfer>& inputs, const Status& mount_status) const;
   Result<std::optional<ArchiveMount>> inspect_destination(const std::string& path) const;
   std::optional<ArchiveMount> find_report_mount() const;
   std::optional<Duration> get_remaining_time() const;

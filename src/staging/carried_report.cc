@@ -20,6 +20,8 @@ namespace {
 
 /// Of the file that identifies the reports which precede the carried lines.
 constexpr const char* kCarriedIndexSuffix = "-index";
+/// Of its lines with the `AttemptIds`.
+constexpr std::string_view kOwnerPrefix = "owner ";
 
 /// Holds 128-bit hashes, because a report may have millions of long paths.
 class PathSet {
@@ -106,12 +108,17 @@ Result<std::string> compute_report_id(const std::string& path) {
   return fmt::format("{:016x}", staging::hash_name(get_last_component(path), checksum));
 }
 
+std::string format_owner(uint64_t owner_id) {
+  return fmt::format("{}{:016x}", kOwnerPrefix, owner_id);
+}
+
 /// Records that the reports which exist now precede the attempt with the carried lines `path`.
-Status record_earlier_reports(const std::string& report_path, const std::string& path) {
+Status record_earlier_reports(const std::string& report_path, const std::string& path,
+                              AttemptIds ids) {
   const std::string previous_path = std::filesystem::path(path).replace_extension(".previous");
   ASSIGN_OR_RETURN(const std::vector<std::string> reports,
                    list_reports(report_path, previous_path));
-  std::string lines;
+  std::string lines = fmt::format("{}\n{}\n", format_owner(ids.current), format_owner(ids.earlier));
   for (const std::string& report : reports) {
     // A report that cannot be read cannot be carried either.
     if (const Result<std::string> id = compute_report_id(report)) lines += *id + '\n';
@@ -167,6 +174,25 @@ Result<std::vector<std::string>> find_sources(const std::string& report_path, bo
   return sources;
 }
 
+/// As `find_sources`, for the attempt `job_id`, or 0. Another job may have used `report_path`
+/// since.
+Result<std::vector<std::string>> find_attempt_reports(const std::string& report_path,
+                                                      uint64_t job_id, bool is_reused) {
+  if (!find_carried_path(report_path)) return std::vector<std::string>();
+  if (job_id == 0 || has_own_carried_lines(report_path, job_id))
+    return find_sources(report_path, is_reused);
+  const bool has_other_job_failed = has_carried_lines(report_path);
+  ASSIGN_OR_RETURN(std::vector<std::string> sources, has_other_job_failed
+                                                         ? list_earlier_reports(report_path)
+                                                         : find_sources(report_path, is_reused));
+  std::erase_if(sources, [&](const std::string& source) {
+    const auto line = ReportReader(source).read_line();
+    if (!line || !*line) return has_other_job_failed;
+    return !(*line)->job_label.ends_with(make_label_suffix(job_id));
+  });
+  return sources;
+}
+
 Status write_carried_lines(const std::string& path, const std::vector<std::string>& sources) {
   remove_abandoned_report_files(path);
   return write_report_files({path}, [&](const LineHandler& on_line) -> Status {
@@ -208,32 +234,23 @@ std::string make_label_suffix(uint64_t job_id) {
   return fmt::format("-{:04x}", static_cast<uint16_t>(job_id >> 16));
 }
 
-Status reset_carried_lines(const std::string& report_path) {
+Status reset_carried_lines(const std::string& report_path, AttemptIds ids) {
   const std::optional<std::string> path = find_carried_path(report_path);
   if (!path) return {};
-  RETURN_IF_ERROR(record_earlier_reports(report_path, *path));
+  RETURN_IF_ERROR(record_earlier_reports(report_path, *path, ids));
   return write_carried_lines(*path, {});
 }
 
 Status update_carried_lines(const std::string& report_path, const std::string& earlier_path,
-                            uint64_t earlier_job_id, const std::string& control_directory) {
+                            AttemptIds ids, const std::string& control_directory) {
   const std::optional<std::string> path = find_carried_path(report_path);
   if (!path) return {};
-  std::vector<std::string> sources;
-  if (find_carried_path(earlier_path)) {
-    ASSIGN_OR_RETURN(sources, find_sources(earlier_path, resolve_path(earlier_path) ==
-                                                             resolve_path(report_path)));
-  }
-  // Another job may have used the report's path since.
-  if (earlier_job_id != 0 && !has_carried_lines(earlier_path)) {
-    std::erase_if(sources, [&](const std::string& source) {
-      const auto line = ReportReader(source).read_line();
-      return line && *line && !(*line)->job_label.ends_with(make_label_suffix(earlier_job_id));
-    });
-  }
+  ASSIGN_OR_RETURN(std::vector<std::string> sources,
+                   find_attempt_reports(earlier_path, ids.earlier,
+                                        resolve_path(earlier_path) == resolve_path(report_path)));
   const bool has_previous_reports = !sources.empty();
   // The reports may have moved together with the checkpoint.
-  if (sources.empty() && has_carried_lines(report_path)) {
+  if (sources.empty() && has_own_carried_lines(report_path, ids.earlier)) {
     ASSIGN_OR_RETURN(sources, find_sources(report_path, true));
   }
   // The reports of the previous attempt are at least as new as the list, whose update may fail.
@@ -242,7 +259,7 @@ Status update_carried_lines(const std::string& report_path, const std::string& e
                    get_result_list_path(control_directory));
   }
   RETURN_IF_ERROR(write_carried_lines(*path, sources));
-  return record_earlier_reports(report_path, *path);
+  return record_earlier_reports(report_path, *path, ids);
 }
 
 Result<std::vector<std::string>> list_earlier_reports(const std::string& report_path) {
@@ -255,6 +272,21 @@ bool has_carried_lines(const std::string& report_path) {
   const std::optional<std::string> path = find_carried_path(report_path);
   std::error_code error;
   return path && std::filesystem::exists(*path, error);
+}
+
+bool has_own_carried_lines(const std::string& report_path, uint64_t owner_id) {
+  if (!has_carried_lines(report_path)) return false;
+  // Earlier releases wrote no index, or one without owners.
+  bool has_owner = false;
+  bool is_own = owner_id == 0;
+  const Status status = staging::read_lines(get_posix_archive(),
+                                            *find_carried_path(report_path) + kCarriedIndexSuffix,
+                                            [&](std::string_view line) {
+                                              has_owner |= line.starts_with(kOwnerPrefix);
+                                              is_own |= line == format_owner(owner_id);
+                                              return Status();
+                                            });
+  return is_own || !has_owner || !status;
 }
 
 Status prune_result_list(const std::string& control_directory) {

@@ -26,21 +26,32 @@ Status prune_result_list(const std::string& control_directory);
 /// next job is no attempt of this one, and their result lists are removed.
 Status remove_unneeded_result_lists(const std::vector<Transfer>& transfers);
 
+/// The `StageOutPlan::drain_id` of an attempt, and that of the one before it, or 0. One of them is
+/// the owner of the checkpoint's manifest when the next attempt begins.
+struct AttemptIds {
+  uint64_t current = 0;
+  uint64_t earlier = 0;
+};
+
 /// Begins the first attempt of a job with a checkpoint, which carries nothing.
-Status reset_carried_lines(const std::string& report_path);
+Status reset_carried_lines(const std::string& report_path, AttemptIds ids);
 
 /// Begins a later attempt: adds the result list of `control_directory`, and the verified files
 /// of the reports that the previous attempt and its recovery have left at and beside
 /// `earlier_path`, its own report path. If that is unknown and thus empty, `report_path` stands for
-/// it, unless a job has succeeded there. `earlier_job_id` is that attempt's, or 0.
+/// it, unless a job has succeeded there.
 Status update_carried_lines(const std::string& report_path, const std::string& earlier_path,
-                            uint64_t earlier_job_id, const std::string& control_directory);
+                            AttemptIds ids, const std::string& control_directory);
 
 /// Returns the reports that earlier jobs and recoveries have left beside `report_path`.
 Result<std::vector<std::string>> list_earlier_reports(const std::string& report_path);
 
 /// Returns whether the last job with this report has left carried lines, as a failed attempt does.
 bool has_carried_lines(const std::string& report_path);
+
+/// As `has_carried_lines`, unless they are known to belong to another checkpoint than the one whose
+/// manifest has `owner_id`, which is 0 if it is unknown.
+bool has_own_carried_lines(const std::string& report_path, uint64_t owner_id);
 
 Status remove_carried_lines(const std::string& report_path);
 

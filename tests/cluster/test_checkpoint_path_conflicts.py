@@ -1,14 +1,10 @@
-"""Open bugs of checkpointed jobs in which two entries share a path or an inode."""
+"""Checkpointed jobs in which two entries share a path or an inode."""
 
 import os
 
 import pytest
 
 from support.precopies import kill_job, wait_until_saved
-
-
-class KnownBugError(Exception):
-    """Distinguishes the expected failure from one of the set-up."""
 
 
 def get_checkpoint_options(directory):
@@ -31,19 +27,26 @@ def test_restart_publishes_a_committed_directory_that_a_file_has_replaced(store,
     assert (tmp_path / "out/scan/slice").exists()
 
 
-@pytest.mark.xfail(raises=KnownBugError, strict=False,
-                   reason="journal/bugs/checkpoint-commit-fails-hard-linked-input.md")
-def test_commit_does_not_fail_an_input_that_is_a_hard_link(store, tmp_path):
-    """The commit races with the background import of the input."""
+@pytest.mark.parametrize("directory", ["in", "state"])
+def test_commit_does_not_fail_an_input_that_is_a_hard_link(store, tmp_path, directory):
+    """The commit would race with the background import of the link."""
     for name in ["in", "state"]:
         (tmp_path / name).mkdir()
-    (tmp_path / "in/model").write_bytes(os.urandom(30 << 20))
-    os.link(tmp_path / "in/model", tmp_path / "state/model")
+    (tmp_path / "state/model").write_bytes(os.urandom(12 << 20))
+    os.link(tmp_path / "state/model", tmp_path / directory / "link")
     job = store.run_job(2, *get_checkpoint_options(tmp_path), "--stage-in", tmp_path / "in", "/in",
                         "--archive-bandwidth", "8MB/s", "--", "sh", "-ec", f"""
         cd $MAYFLY_ROOT; rm state/model; echo 2 > state/next; echo 2 > state/DONE
         while test -e {tmp_path}/state/model; do sleep 0.05; done
-        cmp in/model {tmp_path}/in/model""", expected_code=None)
-    if "the file changed in the archive" in job.stderr:
-        raise KnownBugError(job.stderr)
-    assert job.returncode == 0, job.stderr
+        cmp {directory}/link {tmp_path}/{directory}/link""")
+    assert "is a hard link of the checkpoint file" in job.stderr
+
+
+def test_backup_of_a_checkpoint_by_hard_links_does_not_delay_the_command(store, tmp_path):
+    for name in ["in", "state"]:
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "model").write_bytes(b"1")
+    os.link(tmp_path / "state/model", tmp_path / "backup")
+    job = store.run_job(2, *get_checkpoint_options(tmp_path), "--stage-in", tmp_path / "in", "/in",
+                        "--", "true")
+    assert "waits for the stage-in" not in job.stderr

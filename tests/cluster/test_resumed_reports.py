@@ -358,3 +358,20 @@ def test_finished_job_does_not_get_the_report_of_another_job(store, run_attempt,
                   "echo > $MAYFLY_ROOT/other")
     run_attempt("", 0)
     assert list_verified_files(report) == []
+
+
+@pytest.mark.parametrize("lost_file", [None, "results.jsonl"])
+def test_report_omits_a_failed_job_with_another_checkpoint(store, run_attempt, report, tmp_path,
+                                                           lost_file):
+    run_attempt("a", 1)
+    run_attempt("b", 1)
+    if lost_file:
+        (tmp_path / "state/.mayfly-checkpoint" / lost_file).unlink()
+    store.run_job(2, *get_job_options(tmp_path / "other"), "--report", report, "--", "sh", "-ec",
+                  "cd $MAYFLY_ROOT; mkdir results state; echo | tee results/other state/a; false",
+                  expected_code=1)
+    run_attempt("c", 0)
+    assert list_verified_files(report) == ["a", "b", "c"]
+    store.run_job(2, *get_job_options(tmp_path / "other"), "--report", report, "--", "sh", "-ec",
+                  "mkdir $MAYFLY_ROOT/results")
+    assert list_verified_files(report) == ["other"]

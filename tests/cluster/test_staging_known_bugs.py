@@ -7,7 +7,6 @@ import subprocess
 import pytest
 
 from support.precopies import kill_job, read_contents, wait_until_saved, write_contents
-from support.staging import read_report
 from support.system import wait_until
 
 # The first process that is about to create a file in a directory "paused" writes its pid to
@@ -141,16 +140,3 @@ def test_restart_publishes_a_directory_that_a_symlink_has_replaced(store, tmp_pa
     kill_job(store, job)
     store.run_job(2, *options, 'mkdir "$MAYFLY_ROOT/out"')
     assert read_contents(archive).get("current/volume") == b"volume"
-
-
-def test_report_omits_a_failed_job_with_another_checkpoint(store, tmp_path, expect_failure):
-    for job, name, exit_code in [("own", "a", 1), ("other", "unrelated", 1), ("own", "b", 0)]:
-        store.run_job(2, "--stage-out", "/results", tmp_path / f"{job}_results",
-                      "--checkpoint", "/state", tmp_path / f"{job}_state",
-                      "--report", tmp_path / "report", "--", "sh", "-ec",
-                      f"""cd "$MAYFLY_ROOT"; mkdir -p results state; echo > results/{name}
-                          echo {name} > state/done; exit {exit_code}""", expected_code=exit_code)
-    paths = read_report(tmp_path / "report").keys()
-    assert {"a", "b"} <= paths
-    expect_failure("REPORT.carried does not identify its checkpoint")
-    assert "unrelated" not in paths
