@@ -13,5 +13,5 @@ State: fixed
 - **Cost:** Such a commit needs a cut.
 - **Failed attempts:** The first fix committed a renamed file that a dead writer had overwritten and extended, and still
   dropped one that was being overwritten. An independent tester (a model) found both. Such a file now keeps its committed
-  version under its old name (`RenamedFileThatIsBeingOverwrittenKeepsItsCommittedVersion`). It is [still left out](checkpoint-reused-name-drops-renamed-file.md) until
-  its next sync if another file has taken that name.
+  version under its old name (`RenamedFileThatIsBeingOverwrittenKeepsItsCommittedVersion`). If another file has
+  taken that name, it has [its new one](checkpoint-reused-name-drops-renamed-file.md).

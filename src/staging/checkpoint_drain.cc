@@ -496,10 +496,18 @@ Task<Status> CheckpointDrain::commit_final_state(Attempt& attempt, CheckpointWri
 }
 
 void CheckpointDrain::record_final_commit(const CheckpointScan& scan) {
-  if (scan.unsynced.size() <= kMaxUncommittedPathCount) {
-    uncommitted_paths_.clear();
-    for (const auto& [path, entry] : scan.unsynced) uncommitted_paths_.push_back(path);
+  std::vector<std::string> uncommitted_paths;
+  for (const auto& [path, entry] : scan.unsynced) uncommitted_paths.push_back(path);
+  // A commit with retained files lacks the later appends.
+  for (const auto& [path, committed] : cutter_->get_committed()) {
+    const auto current = scan.synced.find(path);
+    if (committed.type == EntryType::kRegular && current != scan.synced.end() &&
+        committed.contents.size < current->second.contents.size) {
+      uncommitted_paths.push_back(path);
+    }
   }
+  if (uncommitted_paths.size() <= kMaxUncommittedPathCount)
+    uncommitted_paths_ = std::move(uncommitted_paths);
   const std::set<std::string>& paths = scan.interrupted_paths;
   if (paths.empty()) return;
   const auto end = std::ranges::next(paths.begin(), kMaxWarningPathCount, paths.end());

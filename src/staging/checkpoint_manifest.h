@@ -31,6 +31,7 @@ struct SnapshotEntry {
   int64_t order_ns = 0;      ///< On the steady clock of the drain's leader. See `ChangeOrder`.
   bool is_log = false;       ///< A marker has been committed while the file was being written.
   bool is_retained = false;  ///< It is among the `CutState::retained_files`.
+  bool is_moved = false;     ///< Only the last commit has this version, under another path.
 
   /// The ctime decides only among the changes that no node could announce to this leader.
   std::pair<int64_t, int64_t> get_order() const { return {order_ns, ctime_ns}; }

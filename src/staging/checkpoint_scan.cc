@@ -195,14 +195,19 @@ Snapshot CheckpointScan::make_snapshot(const Snapshot& committed,
                                        const Snapshot& open_files) const {
   Snapshot snapshot = synced;
   snapshot.insert(open_files.begin(), open_files.end());
-  std::set<FileId> missing_files;
+  std::map<FileId, std::string> missing_files;
   for (const auto& [path, entry] : unsynced) {
     if (const auto found = committed.find(path); found != committed.end()) snapshot.insert(*found);
-    if (!snapshot.contains(path)) missing_files.insert(entry.contents.file);
+    if (!snapshot.contains(path)) missing_files.emplace(entry.contents.file, path);
   }
   for (const auto& [path, entry] : committed) {
-    if (missing_files.contains(entry.contents.file))
-      add_entry_with_ancestors(snapshot, committed, path);
+    const auto missing = missing_files.find(entry.contents.file);
+    if (missing == missing_files.end()) continue;
+    add_entry_with_ancestors(snapshot, committed, path);
+    const auto kept = snapshot.find(path);
+    if (kept != snapshot.end() && kept->second.contents.file == entry.contents.file) continue;
+    const auto [moved, is_added] = snapshot.emplace(missing->second, entry);
+    if (is_added) moved->second.is_moved = true;
   }
   return snapshot;
 }

@@ -36,7 +36,7 @@ struct CheckpointScan {
   std::set<std::string> list_unclosed_paths() const;
 
   /// Returns `synced`, `open_files`, and the versions that the other `unsynced` files have in
-  /// `committed`. A renamed one has its old path, if that is free.
+  /// `committed`. A renamed one has its old path if that is free, and otherwise `is_moved`.
   Snapshot make_snapshot(const Snapshot& committed, const Snapshot& open_files = {}) const;
 
   /// Returns the `unsynced` files that have only grown since `committed`, as far as their sizes

@@ -192,12 +192,29 @@ Task<Status> CheckpointWriter::remove_obsolete_entries(const Snapshot& snapshot)
   co_return {};
 }
 
+std::string CheckpointWriter::make_hidden_path(const std::string& path) const {
+  return join_path(get_location(get_parent_path(path)),
+                   make_hidden_name(directory_.get_control_directory(),
+                                    context_.environment.executor.get_random()));
+}
+
+Task<Status> CheckpointWriter::link_moved_file(const std::string& path,
+                                               const SnapshotEntry& entry) {
+  const auto source = std::ranges::find(committed_.entries, entry, &Snapshot::value_type::second);
+  if (source == committed_.entries.end()) co_return make_change_error();
+  const std::string archive_path = make_hidden_path(path);
+  CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
+  CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
+    // An NFS server reports EEXIST for a retransmitted request that it has executed.
+    return ignore_error(archive.make_link(join_path(path_, source->first), archive_path), EEXIST);
+  }));
+  hidden_entries_[path] = {entry, archive_path, committed_.copies.at(source->first)};
+  co_return {};
+}
+
 Task<Status> CheckpointWriter::copy_file(HeldFiles& held_files, const std::string& path,
                                          const SnapshotEntry& entry) {
-  const std::string archive_path =
-      join_path(get_location(get_parent_path(path)),
-                make_hidden_name(directory_.get_control_directory(),
-                                 context_.environment.executor.get_random()));
+  const std::string archive_path = make_hidden_path(path);
   const Result<VerifiedCopy> copy =
       co_await held_files.copy_file(attempt_, path, entry, archive_path);
   if (copy) {
@@ -248,8 +265,11 @@ Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
                                                        std::function<bool()> is_superseded) {
   const Snapshot files = select_uncopied_files(snapshot);
   const bool is_protected = held_files.has_protection_check();
-  CO_RETURN_IF_ERROR(co_await held_files.open_files(files));
-  if (clones_files_ && !is_protected) CO_RETURN_IF_ERROR(co_await held_files.clone_files(files));
+  Snapshot store_files = files;
+  std::erase_if(store_files, [](const auto& item) { return item.second.is_moved; });
+  CO_RETURN_IF_ERROR(co_await held_files.open_files(store_files));
+  if (clones_files_ && !is_protected)
+    CO_RETURN_IF_ERROR(co_await held_files.clone_files(store_files));
   CO_RETURN_IF_ERROR(co_await remove_obsolete_entries(snapshot));
   CO_RETURN_IF_ERROR(co_await check_case_collisions(snapshot));  // It needs the freed space.
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot));
@@ -257,6 +277,7 @@ Task<Result<uint64_t>> CheckpointWriter::copy_snapshot(const Snapshot& snapshot,
   auto next = files.begin();
   const auto copy_next = [&](size_t) -> Task<Status> {
     const auto& [path, entry] = *next++;
+    if (entry.is_moved) co_return co_await link_moved_file(path, entry);
     for (size_t copy_count = 1; !is_superseded(); ++copy_count) {
       const Status status = co_await copy_file(held_files, path, entry);
       if (status.get_code() != kFileNotClosed || copy_count == kMaxCopyCount) co_return status;

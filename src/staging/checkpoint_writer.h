@@ -59,6 +59,8 @@ class CheckpointWriter {
   Task<Status> create_directories(const Snapshot& snapshot);
   Task<Status> make_parents_writable(const Snapshot& files);
   std::string get_location(const std::string& directory) const;
+  std::string make_hidden_path(const std::string& path) const;
+  Task<Status> link_moved_file(const std::string& path, const SnapshotEntry& entry);
   Task<Status> copy_file(HeldFiles& held_files, const std::string& path,
                          const SnapshotEntry& entry);
   Task<Status> complete_import(const SnapshotEntry& entry);

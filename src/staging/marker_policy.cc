@@ -135,9 +135,16 @@ Error make_change_error(const std::string& path) {
   return make_error(kFileNotClosed, "no --checkpoint-marker has followed the change of {:?}", path);
 }
 
-/// Keeps the removed `paths` in `cut`, whose marker may still need them.
+/// Keeps the removed `paths` in `cut`, whose marker may still need them. Appends may have followed
+/// the removals, so the other files keep their sizes too.
 Status retain_files(CutState& cut, const MarkerPolicy::Round& round,
                     const std::vector<std::string>& paths) {
+  for (auto& [path, entry] : cut.entries) {
+    const SnapshotEntry* old = find_entry(round.previous.entries, path);
+    if (paths.empty() || old == nullptr || !is_file(entry) || !is_untruncated(*old, entry))
+      continue;
+    if (old->contents.size != entry.contents.size) entry = *old;
+  }
   for (const std::string& path : paths) {
     const SnapshotEntry* committed = find_entry(round.committed, path);
     if (committed == nullptr || *committed != round.previous.entries.at(path))

@@ -95,6 +95,31 @@ TEST(InferredCommitTest, RenamedFileThatIsBeingOverwrittenKeepsItsCommittedVersi
   }
 }
 
+TEST(InferredCommitTest, OverwrittenFileWhoseOldNameIsReusedKeepsItsCommittedVersion) {
+  for (const bool has_open_log : {false, true}) {
+    MarkerCluster cluster({.marker = ""});
+    FileSystem& file_system = cluster.get_survivor();
+    for (const char* name : {"log", "old", "model", "DONE"}) cluster.save_file(name, "1");
+    ASSERT_EQ(cluster.get_checkpoint_after(5s)["old"], "1");
+    cluster.run_call(rename_store_file(file_system, "/state/old", "/state/new"));
+    const FileHandle handle = cluster.reopen_file("new");
+    cluster.run_call(write_text_at(file_system, handle, 0, "x"));
+    // The commit of an open log is a cut.
+    if (has_open_log)
+      cluster.run_call(write_text_at(file_system, cluster.reopen_file("log"), 1, "+"));
+    cluster.get_simulation().run_for(2s);
+    Contents expected{{"log", has_open_log ? "1+" : "1"}, {"new", "1"}};
+    for (const char* generation : {"2", "3"}) {
+      for (const char* name : {"old", "model", "DONE"})
+        cluster.save_file(name, expected[name] = generation);
+      EXPECT_EQ(cluster.get_checkpoint_after(1min), expected);
+    }
+    cluster.run_call(file_system.close_file(handle));
+    cluster.save_file("DONE", "4");
+    EXPECT_EQ(cluster.get_checkpoint_after(1min)["new"], "x");
+  }
+}
+
 TEST(InferredOrderTest, SuccessorKnowsTheOrderOfTheChangesBeforeIt) {
   expect_rule_is_needed("order_dies_with_leader", [] {
     MarkerCluster cluster({.marker = ""});

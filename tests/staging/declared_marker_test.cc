@@ -24,11 +24,6 @@ class DeclaredMarkerTest : public testing::Test, public MarkerCluster {
     return {{"DONE", generation}, {"part0", generation}, {"part1", generation}};
   }
 
-  FileHandle reopen_file(const std::string& name) {
-    const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), "/state/" + name));
-    return run_on_survivor(get_survivor().open_file(file, {.is_writable = true}))->handle;
-  }
-
   void append_text(FileHandle handle, std::string_view text) {
     EXPECT_TRUE(
         run_on_survivor(get_survivor().append_file(handle, std::as_bytes(std::span(text)))));
@@ -85,8 +80,9 @@ TEST_F(DeclaredMarkerTest, RemovalOfAnEarlierFileIsCommittedWithTheNextMarker) {
   EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", "3"}, {"model2", "2"}}));
 }
 
-TEST(DeclaredMarkerEndTest, RemovalOfAnEarlierFileLeavesNothingUncommitted) {
-  for (const Duration delay : {0s, 60s}) {
+TEST(DeclaredMarkerEndTest, AppendIsNotCommittedWithoutTheRemovalBeforeIt) {
+  for (const auto& [delay, appends] :
+       {std::pair(0s, false), {0s, true}, {60s, false}, {60s, true}}) {
     MarkerCluster cluster({.limits = kSlowArchive});
     cluster.save_file("log", "1");
     for (const std::string step : {"1", "2"}) {
@@ -95,11 +91,15 @@ TEST(DeclaredMarkerEndTest, RemovalOfAnEarlierFileLeavesNothingUncommitted) {
       cluster.get_simulation().run_for(delay);
     }
     cluster.run_call(remove_store_entry(cluster.get_survivor(), "/state/model1"));
-    cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/log", "2"));
-    EXPECT_TRUE(check_success(cluster.finish_job(false)));
+    if (appends) cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/log", "2"));
+    EXPECT_EQ(cluster.get_checkpoint_after(2 * delay)["log"], delay == 0s ? "" : "1");
+    EXPECT_EQ(cluster.finish_job(false).is_ok(), !appends);
     Contents checkpoint = cluster.get_checkpoint_after(0s);
-    EXPECT_EQ(checkpoint["log"], "12");
+    EXPECT_EQ(checkpoint["log"], "1");
+    EXPECT_EQ(checkpoint["DONE"], "2");
     EXPECT_TRUE(checkpoint.contains("model1"));
+    EXPECT_EQ(get_contents(cluster.get_archive().get_tree("/saved/.mayfly-partial/job")),
+              (appends ? Contents{{"log", "12"}} : Contents()));
   }
 }
 

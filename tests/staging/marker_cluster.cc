@@ -50,6 +50,11 @@ FileHandle MarkerCluster::open_file(const std::string& path, const std::string& 
   return *run_task(open_and_write_file(get_file_system(node), "/state/" + path, contents), node);
 }
 
+FileHandle MarkerCluster::reopen_file(const std::string& path, NodeId node) {
+  const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), "/state/" + path));
+  return run_task(get_file_system(node).open_file(file, {.is_writable = true}), node)->handle;
+}
+
 void MarkerCluster::mark_killed_writer(const std::string& path, bool was_terminated) {
   const FileId file = *run_on_survivor(resolve_store_path(get_survivor(), "/state/" + path));
   EXPECT_TRUE(run_on_survivor(get_survivor().set_attributes(

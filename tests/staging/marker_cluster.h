@@ -31,6 +31,7 @@ class MarkerCluster : public DrainCluster {
                  NodeId node = SeededFault::kSurvivor);
   FileHandle open_file(const std::string& path, const std::string& contents,
                        NodeId node = SeededFault::kSurvivor);
+  FileHandle reopen_file(const std::string& path, NodeId node = SeededFault::kSurvivor);
   void mark_killed_writer(const std::string& path, bool was_terminated = false);
 
   /// Runs `task` on the survivor, and expects its success.
