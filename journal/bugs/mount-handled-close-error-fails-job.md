@@ -1,12 +1,15 @@
 # A job fails although it has handled a writeback's error from `close` and removed the file
 
-State: open
+State: fixed
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** exit code 125 with a complete, verified result. An `msync` or `fsync` before the `close` avoids it.
+- **Symptom:** exit code 125 with a complete, verified result. An `msync` or `fsync` before the `close` avoided it.
 - **Cause:** [the fix for a wrong result with exit code 0](mount-removal-hides-failed-writeback.md), which was worse.
-  The writer's node knows neither whether the program has checked `close`, nor whether any node has read the file.
-- **Fix:** none; it was not tried. The inode would have to record a read of the damaged file.
-- **Test:** `tests/cluster/test_damaged_files.py::test_job_succeeds_after_handling_the_error_of_a_close`; an expected
-  failure.
-- **Cost:** none.
+  The writer's node knew neither whether the program had checked `close`, nor whether any node had read the file.
+- **Fix:** [the inode records a read of the damaged file](mount-crash-forgets-refused-stores.md). Without one, a removal
+  or a truncate to 0 ends the failure.
+- **Test:** `tests/cluster/test_damaged_files.py::test_error_of_a_close_fails_the_job_only_after_a_read`.
+- **Cost:** any read counts, also a page fault of the writer after a background writeback has failed: Linux does not tell
+  whether the fault is for a load or a store.
+- **Failed attempts:** counting only reads of the failed ranges was rejected without a trial. Each failed writeback would
+  recall the file from all its writers.

@@ -9,8 +9,8 @@ State: fixed
   readable](mount-failed-writeback-makes-file-unreadable.md), and its mark ended with its inode.
 - **Fix:** the writer's node remembers a failed writeback until an `msync`, `fsync` or unlock has returned the
   error, and `mayfly run` fails for it. Reads still return the acknowledged bytes, and the copy is staged out.
-  The record does not survive that daemon's death.
+  [The inode now has that record](mount-crash-forgets-refused-stores.md).
 - **Test:**
   `tests/cluster/test_damaged_files.py::test_removed_file_fails_the_job_if_no_sync_has_returned_its_error`; seen
   to fail without the fix.
-- **Cost:** a job also fails if its program has handled the error of `close` alone.
+- **Cost:** a job also fails if its program has handled the error of `close` alone, and has read the file.

@@ -275,10 +275,8 @@ class DataServer {
                       .unavailable_shard_count = view.count_shards(ShardState::kWaiting) +
                                                  view.count_shards(ShardState::kLost),
                       .counters = node_->get_counters()};
-    if (request.lists_damaged_files) {
+    if (request.lists_damaged_files)
       report.damaged_files = node_->list_damaged_files(kMaxDamagedFileCount);
-      fuse_server_->append_damaged_files(report.damaged_files, kMaxDamagedFileCount);
-    }
     for (NodeId node; node.value < view.get_node_count(); ++node.value) {
       if (!view.is_member(node)) report.evicted_nodes.push_back(node);
     }

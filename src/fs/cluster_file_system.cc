@@ -109,6 +109,11 @@ class ClusterFileSystem final : public FileSystem {
           mark_killed_writer(client_, id, std::move(change), make_limits().deadline)));
       co_return file->get_attributes();
     }
+    if (change.damage_event != DamageEvent::kNone) {
+      CO_RETURN_IF_ERROR(co_await translate_errors(
+          report_damage_event(client_, id, change.damage_event, make_limits().deadline)));
+      co_return file->get_attributes();
+    }
     if (std::exchange(change.marks_damaged, false)) {
       CO_RETURN_IF_ERROR(co_await translate_errors(
           mark_damaged(client_, id, change.keeps_readable, make_limits().deadline)));
@@ -275,6 +280,12 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {
     return call_on_range<ReadResult>(handle, offset, length, &OpenFile::read, offset, length);
+  }
+
+  Task<Result<ReadResult>> read_for_comparison(FileHandle handle, uint64_t offset,
+                                               uint64_t length) override {
+    return call_on_range<ReadResult>(handle, offset, length, &OpenFile::read_for_comparison, offset,
+                                     length);
   }
 
   Task<Result<DataMap>> find_data(FileId id, ByteRange range) override {

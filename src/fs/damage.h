@@ -15,4 +15,10 @@ Status check_damage(const FileState& file);
 /// repeated beyond `deadline`, and the node remains a writer until it has succeeded.
 Task<Status> mark_damaged(Client& client, FileId id, bool keeps_readable, Deadline deadline);
 
+/// Sends `event` to the inode, after this node's earlier marks. It is repeated beyond `deadline`.
+Task<Status> report_damage_event(Client& client, FileId id, DamageEvent event, Deadline deadline);
+
+/// Returns whether a read of `file` may return only after a report of `DamageEvent::kRead`.
+bool needs_read_report(const FileState& file);
+
 }  // namespace mayfly

@@ -37,9 +37,14 @@ struct FileActivity {
   uint32_t mutation_count = 0;  ///< Writes to the file, or creates in the directory, in flight.
   uint32_t damage_report_count = 0;      ///< See `mark_damaged`.
   uint32_t unreadable_report_count = 0;  ///< Those of them without `keeps_readable`.
-  uint32_t kill_report_count = 0;        ///< See `mark_killed_writer`.
-  bool is_writer = false;                ///< The node is registered and has not been drained since.
-  bool is_polled = false;                ///< It has registered with `AddWriter::needs_polling`.
+  uint32_t damage_request_count = 0;     ///< The requests of fs/damage.cc that have been queued.
+  uint32_t finished_damage_request_count = 0;
+  bool is_reporting_read = false;  ///< The last of them is `DamageEvent::kRead`, and is pending.
+  /// The inode's generation, while `Inode::unreported_damage_nodes` is known to have this node.
+  std::optional<uint64_t> unreported_damage_generation;
+  uint32_t kill_report_count = 0;  ///< See `mark_killed_writer`.
+  bool is_writer = false;          ///< The node is registered and has not been drained since.
+  bool is_polled = false;          ///< It has registered with `AddWriter::needs_polling`.
   bool is_changing_registration = false;
   bool is_appending = false;
   uint32_t overtaken_grant_count = 0;  ///< Of the consecutive `AddWriter` replies that were void.

@@ -180,6 +180,10 @@ class FileSystem {
   virtual Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset,
                                              uint64_t length) = 0;
 
+  /// As `read_file`, for bytes that no program receives. It reports no `DamageEvent::kRead`.
+  virtual Task<Result<ReadResult>> read_for_comparison(FileHandle handle, uint64_t offset,
+                                                       uint64_t length) = 0;
+
   /// Searches `range`, which must not be empty, from its start for the chunks that have data. The
   /// cost depends on those and on the number of shards, not on the holes. The result holds only for
   /// a file that did not change during the call.

@@ -116,6 +116,10 @@ class ForwardingFileSystem : public FileSystem {
   Task<Result<ReadResult>> read_file(FileHandle handle, uint64_t offset, uint64_t length) override {
     return target_.read_file(handle, offset, length);
   }
+  Task<Result<ReadResult>> read_for_comparison(FileHandle handle, uint64_t offset,
+                                               uint64_t length) override {
+    return target_.read_for_comparison(handle, offset, length);
+  }
   Task<Result<DataMap>> find_data(FileId file, ByteRange range) override {
     return target_.find_data(file, range);
   }

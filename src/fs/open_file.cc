@@ -156,6 +156,16 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
 }
 
 Task<Result<ReadResult>> OpenFile::read(uint64_t offset, uint64_t length, RetryLimits limits) {
+  Result<ReadResult> result = co_await read_for_comparison(offset, length, limits);
+  if (result && result->length > 0 && needs_read_report(*file_)) {
+    CO_RETURN_IF_ERROR(co_await report_damage_event(client_, file_->get_id(), DamageEvent::kRead,
+                                                    limits.deadline));
+  }
+  co_return result;
+}
+
+Task<Result<ReadResult>> OpenFile::read_for_comparison(uint64_t offset, uint64_t length,
+                                                       RetryLimits limits) {
   if (length > kMaxIoSize || offset > kMaxFileSize) co_return Error{EINVAL};
   const auto attempt = [&](RequestScope scope) -> Task<Result<ReadResult>> {
     Credit credit = co_await client_.memory.acquire_for_read(length);

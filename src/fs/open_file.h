@@ -23,6 +23,8 @@ class OpenFile {
 
   // See the methods of `FileSystem`.
   Task<Result<ReadResult>> read(uint64_t offset, uint64_t length, RetryLimits limits);
+  Task<Result<ReadResult>> read_for_comparison(uint64_t offset, uint64_t length,
+                                               RetryLimits limits);
   Task<Status> write(uint64_t offset, std::span<const std::byte> bytes, const ByteMask* mask,
                      RetryLimits limits);
   Task<Result<uint64_t>> append(std::span<const std::byte> bytes, RetryLimits limits);

@@ -70,6 +70,11 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
     return call_handle(&FileSystem::read_file, handle, offset, length);
   }
 
+  Task<Result<ReadResult>> read_for_comparison(FileHandle handle, uint64_t offset,
+                                               uint64_t length) override {
+    return call_handle(&FileSystem::read_for_comparison, handle, offset, length);
+  }
+
   Task<Result<DataMap>> find_data(FileId file, ByteRange range) override {
     return call_after_writes(file, &FileSystem::find_data, file, range);
   }

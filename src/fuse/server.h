@@ -33,10 +33,6 @@ class FuseServer {
   virtual ~FuseServer() = default;
 
   virtual KernelFiles& get_kernel_files() = 0;
-
-  /// Extends `files` up to `max_count` with `PageCache::get_unreported_writeback_files`. Call it on
-  /// the executor.
-  virtual void append_damaged_files(std::vector<FileId>& files, size_t max_count) const = 0;
 };
 
 }  // namespace mayfly

@@ -114,6 +114,13 @@ struct EntryCondition {
   std::vector<std::string> directory_path;
 };
 
+/// What has followed a failed writeback. See metadata/damaged_files.h.
+enum class DamageEvent : uint8_t {
+  kNone,
+  kErrorReported,  ///< An `msync`, `fsync` or unlock on the sender's node has returned the error.
+  kRead,           ///< A program may have read the file.
+};
+
 /// The fields to change; the others keep their values.
 struct AttributeChange {
   std::optional<uint32_t> mode;
@@ -128,6 +135,7 @@ struct AttributeChange {
   bool was_writer_terminated = false;  ///< With either mark. See `WriteInterruption::kTerminated`.
   bool keeps_readable = false;         ///< With `marks_damaged`: no acknowledged byte is missing.
   bool was_writer_appending = false;   ///< With `marks_killed_writer`: its handle had O_APPEND.
+  DamageEvent damage_event = DamageEvent::kNone;  ///< It excludes the other fields.
 };
 
 struct DirectoryEntry {

@@ -34,7 +34,6 @@ void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size
   inode.append_end = inode.size_before_appends = 0;
   inode.append_sync_count = inode.sync_count;
   inode.annotation.clear();
-  if (size == 0) inode.is_damaged = inode.is_unreadable = false;
   inode.needs_trim = has_remote_chunks(inode);
   inode.is_placement_final = true;
   // The flag costs each writer a request, which pays only if another truncate would be expensive.
@@ -142,10 +141,19 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
                               .closed_size = get_closed_size(inode)};
   // A limit of 0 makes a registered node ask again before its first write.
   const uint64_t chunk_limit = inode.is_unwritten ? 0 : inode.chunk_limit;
-  return {attributes,           inode.generation,    inode.emptied_generation,
-          chunk_limit,          inode.local_range,   inode.is_placement_final,
-          inode.symlink_target, inode.annotation,    inode.birth_time_ns,
-          inode.kill_count,     inode.is_unreadable, !inode.evicted_appenders.empty()};
+  return {attributes,
+          inode.generation,
+          inode.emptied_generation,
+          chunk_limit,
+          inode.local_range,
+          inode.is_placement_final,
+          inode.symlink_target,
+          inode.annotation,
+          inode.birth_time_ns,
+          inode.kill_count,
+          inode.is_unreadable,
+          !inode.evicted_appenders.empty(),
+          !inode.unreported_damage_nodes.empty() && !inode.was_damage_read};
 }
 
 Task<Result<Inode>> recover_inode(MetadataShard& shard, FileId file) {
@@ -230,10 +238,10 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
 
   CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
   Mutation mutation;
-  const bool was_damaged = inode.is_damaged;
   const int64_t now_ns = shard.get_context().executor.get_wall_time_ns();
   const bool is_directory = inode.type == FileType::kDirectory;
-  inode.ctime_ns = is_directory ? get_next_directory_time(inode.ctime_ns, now_ns) : now_ns;
+  if (change.damage_event == DamageEvent::kNone)
+    inode.ctime_ns = is_directory ? get_next_directory_time(inode.ctime_ns, now_ns) : now_ns;
   if (is_directory && change.mtime_ns) begin_times_generation(inode);
   if (change.size) inode.mtime_ns = inode.ctime_ns;
   apply_writer_change(inode, change);
@@ -244,9 +252,8 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   inode.mode = change.mode.value_or(inode.mode) & kModeMask;
   inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);
   if (change.atime_ns) inode.atime_ns = change.atime_ns;
-  inode.is_damaged = inode.is_damaged || change.marks_damaged;
-  inode.is_unreadable |= change.marks_damaged && !change.keeps_readable;
-  update_damage_index(mutation, file, was_damaged, inode.is_damaged);
+  apply_damage_change(mutation, file, inode, change, operation.get_sender().node,
+                      /*is_emptied=*/truncates && change.size == 0);
   if (change.annotation) inode.annotation = *change.annotation;
   put_inode(mutation, file, inode);
   CO_ASSIGN_OR_RETURN(InodeState reply, operation.attempt.submit_with_reply(

@@ -65,7 +65,7 @@ std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation
   if (const auto key = make_users_key(file); load_record(shard.get_store(), key)) {
     erase_record(mutation, key);
   }
-  update_damage_index(mutation, file, inode.is_damaged, false);
+  erase_damage_record(mutation, file, inode);
   if (inode.is_importing) erase_import(shard.get_store(), mutation, file);
   add_trim(mutation, file, 0);
   if (!has_remote_chunks(inode)) return std::nullopt;

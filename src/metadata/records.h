@@ -12,7 +12,7 @@
 //   D transaction            Status       a rename's decision, beside its target entry
 //   R directory              PendingMove  beside the inode; see directory_moves.h
 //   N 0                      uint64_t     the last serial number of a file or transaction
-//   X file                   FileId       beside the inode, while that is damaged
+//   X file                   FileId       beside the inode; see damaged_files.h
 //   M ...                    imports      see import_records.h
 
 #include <variant>
@@ -126,7 +126,10 @@ struct Inode {
   // Regular files.
   bool is_damaged = false;
   bool is_unreadable = false;  ///< Implies `is_damaged`. See fs/damage.h.
-  bool needs_trim = false;     ///< A truncate has yet to erase the data beyond `size`.
+  /// The nodes with a failed writeback whose error no program is known to have received.
+  std::vector<NodeId> unreported_damage_nodes;
+  bool was_damage_read = false;  ///< Since `unreported_damage_nodes` was last empty.
+  bool needs_trim = false;       ///< A truncate has yet to erase the data beyond `size`.
   /// A truncate has emptied the file, and no node has been allowed to write since.
   bool is_unwritten = false;
   /// Counts truncates, or how often the mtime of a directory was set. Sizes and times from an older

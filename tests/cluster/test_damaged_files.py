@@ -38,6 +38,22 @@ with contextlib.suppress(OSError), open(sys.argv[1], "r+b", buffering=0) as file
     file.write(b"x" * os.path.getsize(sys.argv[1]))
 os.unlink(sys.argv[1] + ".filler")
 """
+# Stores into a mapping until `close` fails. A later page fault would be a read of the damaged file.
+HANDLE_CLOSE_ERROR = """
+import contextlib, mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+mapping = mmap.mmap(descriptor, 0)
+with contextlib.suppress(OSError), open(sys.argv[1] + ".filler", "wb", buffering=0) as filler:
+    while True:
+        filler.write(bytes(1 << 20))
+with contextlib.suppress(OSError):
+    while mapping.tell() < len(mapping):
+        mapping.write(b"x" * (1 << 20))
+        os.close(os.dup(descriptor))
+    sys.exit("close returned no error")
+mapping.close()
+os.unlink(sys.argv[1] + ".filler")
+"""
 SIZE = 48 * MIB
 
 mappings = []
@@ -115,21 +131,17 @@ def test_removed_file_fails_the_job_if_no_sync_has_returned_its_error(store):
     assert "damaged files including inode" in result.stderr
 
 
-def test_job_succeeds_after_handling_the_error_of_a_close(store, request):
-    program = DAMAGE_FILE.replace("    mapping.flush()", """\
-    os.close(descriptor)
-    sys.exit("close returned no error")""").replace(", 0)\n", """, 0)
-    descriptor = os.dup(file.fileno())\n""")
-    script = f'cd "$MAYFLY_ROOT"; truncate -s {SIZE} data; "$0" -c "$1" data; rm data; echo done'
-    result = store.run_job(3, "--disk", "0", "--", "sh", "-ec", script, sys.executable, program,
-                           expected_code=None)
+@pytest.mark.parametrize("cleanup, expected_code", [
+    ("rm data", 0), ("cksum data >&2; : > data", 125),
+], ids=["removed", "read_and_emptied"])
+def test_error_of_a_close_fails_the_job_only_after_a_read(store, cleanup, expected_code):
+    script = f'cd "$MAYFLY_ROOT"; truncate -s {SIZE} data; "$0" -c "$1" data; {cleanup}; echo done'
+    result = store.run_job(3, "--disk", "0", "--", "sh", "-ec", script, sys.executable,
+                           HANDLE_CLOSE_ERROR, expected_code=expected_code)
     assert result.stdout == "done\n"
-    request.applymarker(pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="the error of a close counts as ignored"))
-    assert result.returncode == 0
 
 
-def test_removed_file_fails_the_job_after_a_crash_of_its_writers_node(store, request):
+def test_removed_file_fails_the_job_after_a_crash_of_its_writers_node(store):
     script = f"""cd "${{MAYFLY_MOUNTS##*:}}"; truncate -s {SIZE} data; "$0" -c "$1" data
                  cd "$MAYFLY_ROOT"; kill -9 $("$2" status --json | "$0" -c "$3")
                  cksum data >&2; rm data; echo done"""
@@ -138,6 +150,4 @@ def test_removed_file_fails_the_job_after_a_crash_of_its_writers_node(store, req
                            DAMAGE_FILE.replace("mapping.flush()", "pass"),
                            BIN_DIRECTORY / "mayfly", print_pid, expected_code=None)
     assert result.stdout == "done\n"
-    request.applymarker(pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="only the dead daemon knew of the failure"))
     assert result.returncode == 125
