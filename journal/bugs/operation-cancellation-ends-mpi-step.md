@@ -7,8 +7,8 @@ State: fixed
 - **Cause:** Open MPI's daemons are the step's tasks and exit at `SIGTERM`, and Slurm then kills the step's other
   processes. The `srun` of `mpirun` kills the step at that signal too.
 - **Fix:** Open MPI's launch agent is a Mayfly process that outlives all its descendants. All ranks run in that
-  step, and the launch monitor ends its `srun` after bring-up, as with the default launcher. This is not done for
-  Open MPI 5, which could not be tried under Slurm, or if the user sets an agent.
+  step, and the launch monitor ends its `srun` after bring-up, as with the default launcher. Open MPI 5 and a
+  user's agent needed [a further fix](operation-cancellation-ends-step-of-other-mpi-agents.md).
 - **Test:**
   `tests/cluster/test_job_signals.py::test_checkpoints_are_published_after_scancel_with_the_mpi_launcher`; seen to
   fail without the fix. `test_store_of_the_mpi_launcher_removes_itself_at_the_end_of_the_job` in

@@ -110,31 +110,53 @@ CommandLine make_mpirun_command(const StepNodes& nodes) {
   return command;
 }
 
-/// Version 5 has another daemon than `orted`.
-bool is_mpirun_of_open_mpi_4() {
-  for (const std::string& directory :
-       std::vector<std::string>(absl::StrSplit(get_variable("PATH"), ':'))) {
-    const std::filesystem::path path(directory);
-    if (::access((path / "mpirun").c_str(), X_OK) != 0) continue;
-    return ::access((path / "orted").c_str(), X_OK) == 0;
+/// The environment variables of one major version of Open MPI, and its daemon.
+struct MpiRuntime {
+  const char* agent_variable;
+  const char* launcher_variable;
+  const char* head_daemon_variable;
+  const char* daemon;
+};
+
+/// Each version ignores the other's variables.
+constexpr std::array<MpiRuntime, 2> kMpiRuntimes = {{
+    {"OMPI_MCA_orte_launch_agent", "OMPI_MCA_plm", "OMPI_MCA_ras_base_launch_orted_on_hn", "orted"},
+    {"PRTE_MCA_prte_launch_agent", "PRTE_MCA_plm", "PRTE_MCA_ras_base_launch_orted_on_hn", "prted"},
+}};
+
+/// In a Slurm job, mpirun starts its daemons with srun, unless the user selects ssh. Returns the
+/// words before a launch agent that make the tasks of that step `kHoldStepTask`, or "".
+std::string make_held_step_prefix() {
+  const Result<std::filesystem::path> executable = get_executable_path();
+  // Open MPI splits the agent at spaces.
+  if (!executable || executable->string().find(' ') != std::string::npos) return "";
+  for (const MpiRuntime& runtime : kMpiRuntimes) {
+    const std::string launcher = get_variable(runtime.launcher_variable);
+    if (launcher.find("rsh") != std::string::npos || launcher.find("ssh") != std::string::npos)
+      return "";
   }
-  return false;
+  return fmt::format("{} {} {} ", executable->string(), kSlurmTaskSubcommand, kHoldStepTask);
 }
 
-/// In a Slurm job, mpirun starts its daemons with srun. These variables put all ranks into that
-/// step, and make its tasks `kHoldStepTask`.
-void export_held_step_variables() {
-  const Result<std::filesystem::path> executable = get_executable_path();
-  // Open MPI splits the agent at spaces. A user's own agent or launcher has priority.
-  if (!executable || executable->string().find(' ') != std::string::npos ||
-      !get_variable("OMPI_MCA_orte_launch_agent").empty() ||
-      get_variable("OMPI_MCA_plm").find("rsh") != std::string::npos || !is_mpirun_of_open_mpi_4()) {
-    return;
+/// These variables put all ranks into the step, and `prefix` before the launch agent.
+void export_held_step_variables(const std::string& prefix) {
+  for (const MpiRuntime& runtime : kMpiRuntimes) {
+    const std::string user_agent = get_variable(runtime.agent_variable);
+    const std::string agent = prefix + (user_agent.empty() ? runtime.daemon : user_agent);
+    ::setenv(runtime.agent_variable, agent.c_str(), 1);
+    ::setenv(runtime.head_daemon_variable, "1", 1);
   }
-  const std::string agent =
-      fmt::format("{} {} {} orted", executable->string(), kSlurmTaskSubcommand, kHoldStepTask);
-  ::setenv("OMPI_MCA_orte_launch_agent", agent.c_str(), 1);
-  ::setenv("OMPI_MCA_ras_base_launch_orted_on_hn", "1", 1);
+}
+
+/// An agent in the arguments of mpirun has priority over that in its environment.
+CommandLine add_agent_prefix(CommandLine command, const std::string& prefix) {
+  for (size_t index = 1; index + 1 < command.size(); ++index) {
+    const std::string& word = command[index];
+    if (word == "--launch-agent" || word == "-launch-agent" || word == "orte_launch_agent" ||
+        word == "prte_launch_agent")
+      command[++index].insert(0, prefix);
+  }
+  return command;
 }
 
 }  // namespace
@@ -183,21 +205,25 @@ CommandLine make_task_command(const std::string& executable, const StepNodes& st
 }
 
 Result<SpawnedProcess> start_launcher(const CommandLine& command, int output_descriptor) {
+  const bool is_mpirun_in_slurm_job =
+      command.front() == "mpirun" && !get_variable("SLURM_JOB_ID").empty();
+  const std::string agent_prefix = is_mpirun_in_slurm_job ? make_held_step_prefix() : "";
   const auto set_environment = [&](pid_t) {
     for (const char* name : kWorkerTaskVariables) ::unsetenv(name);
     // Otherwise one OOM kill ends the daemons of all nodes. srun has the option only since 24.11.
     ::setenv("SLURM_OOM_KILL_STEP", "0", 1);
-    if (command.front() != "mpirun" || get_variable("SLURM_JOB_ID").empty()) return;
+    if (!is_mpirun_in_slurm_job) return;
     // The options of `make_srun_command`, for the srun that mpirun starts.
     for (const char* name : {"SLURM_NO_KILL", "SLURM_OVERLAP", "SLURM_WHOLE"}) {
       ::setenv(name, "set", 1);
     }
-    export_held_step_variables();
+    if (!agent_prefix.empty()) export_held_step_variables(agent_prefix);
   };
   // srun has a helper process, which cancels the step if it outlives srun.
-  return SpawnedProcess::start(command, {.output_descriptor = output_descriptor,
-                                         .has_own_group = command.front() == "srun",
-                                         .before_exec = set_environment});
+  return SpawnedProcess::start(add_agent_prefix(command, agent_prefix),
+                               {.output_descriptor = output_descriptor,
+                                .has_own_group = command.front() == "srun",
+                                .before_exec = set_environment});
 }
 
 }  // namespace mayfly

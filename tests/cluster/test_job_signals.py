@@ -234,10 +234,21 @@ def test_teardown_spares_a_batch_script_that_has_the_root_variable(start_slurm):
     job.wait_for_output("continued after 143")
 
 
+# The prefix of an installation that all users can read, outside /tmp.
+OPEN_MPI_5 = os.environ.get("MAYFLY_TEST_OPEN_MPI_5")
+
+
 @needs_freezer
-def test_checkpoints_are_published_after_scancel_with_the_mpi_launcher(start_slurm):
+@pytest.mark.parametrize("environment, options", [
+    pytest.param("", "", id="default"),
+    pytest.param("OMPI_MCA_orte_launch_agent='nice orted'", "", id="agent_variable"),
+    pytest.param("", "--launcher-arg=--launch-agent --launcher-arg='nice orted'", id="agent"),
+    *([pytest.param(f"PATH={OPEN_MPI_5}/bin:$PATH", "", id="version_5")] if OPEN_MPI_5 else [])])
+def test_checkpoints_are_published_after_scancel_with_the_mpi_launcher(start_slurm, environment,
+                                                                       options):
     slurm = start_slurm(3, KillWait=30, ProctrackType="proctrack/cgroup")
-    job = submit_workers(slurm, f"exec {RUN_IN_SLURM} --launcher mpi -- srun --overlap bash worker")
+    job = submit_workers(slurm, f"""{environment} exec {RUN_IN_SLURM} --launcher mpi {options} \\
+                                      -- srun --overlap bash worker""")
     job.cancel()
     job.wait_for_end()
     assert len(list(slurm.shared_directory.glob("results/*"))) == 6
