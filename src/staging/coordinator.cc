@@ -124,10 +124,7 @@ Task<Result<Totals>> CoordinatedJob::run_phases() {
 Task<Result<Totals>> CoordinatedJob::run_pass() {
   CO_ASSIGN_OR_RETURN(const Totals totals,
                       co_await worker_.walk_root_directory(root_, selected_paths_));
-  if (totals.unlisted_directory_count == 0) {
-    worker_.get_context().precopies.sweep_all_nodes(
-        {root_.get_job(), totals.failed_paths, totals.first_failure.has_value()});
-  }
+  worker_.get_context().precopies.sweep_all_nodes(root_.get_job(), totals);
   co_return totals;
 }
 

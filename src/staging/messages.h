@@ -49,6 +49,7 @@ struct PassOptions {
   bool follows_command = false;  ///< It has begun after COMMAND's end, so it misses no file.
   bool follows_failure = false;  ///< It creates the hidden directories again if they are missing.
   uint64_t confirmed_pass = 0;  ///< A recovery publishes what the passes up to this one have saved.
+  uint64_t completed_pass = 0;  ///< The passes between this one and `number` are never confirmed.
 };
 
 struct Job {

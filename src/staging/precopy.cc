@@ -204,6 +204,8 @@ class Precopier final : public Copier {
                          update.source.interruption == WriteInterruption::kUnknown,
                          /*keeps_replaced_file=*/false,
                          update.source.interruption == WriteInterruption::kSuperseded});
+      records.back().is_first_version =
+          job_.transfer.has_committed_precopies && !table_.has_entry(update.source.id, update.name);
     }
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
       add_replaced_files(archive, batch, records);
@@ -215,13 +217,13 @@ class Precopier final : public Copier {
       const uint64_t old_id = update.old_id;
       update.entry.lease = attempt_.get_lease();
       const bool is_new_copy = update.entry.precopy.id != old_id;
-      table_.put_entry(update.source.id, batch,
-                       update.uses_open_entry ? get_open_entry_name(update.name) : update.name,
-                       std::move(update.entry), old_id);
+      if (is_new_copy) update.entry.copy_pass = job_.pass.number;
+      const uint64_t old_copy_pass = table_.put_entry(
+          update.source.id, batch, update.get_entry_name(), std::move(update.entry), old_id);
       if (!is_new_copy || old_id == 0) continue;
       // A restart publishes the successor only together with the files that preceded it.
-      if (job_.transfer.has_committed_precopies && !job_.pass.follows_command) {
-        table_.unlink_after_pass(get_path(location, old_id), job_.pass.number);
+      if (job_.transfer.has_committed_precopies) {
+        table_.unlink_after_pass(get_path(location, old_id), old_copy_pass, job_.pass.number);
       } else {
         co_await unlink_precopy(location, old_id);
       }
@@ -249,6 +251,10 @@ class Precopier final : public Copier {
     PrecopyTable::Entry entry;
     uint64_t old_id = 0;
     bool uses_open_entry = false;
+
+    std::string get_entry_name() const {
+      return uses_open_entry ? get_open_entry_name(name) : name;
+    }
   };
 
   std::string get_path(const std::string& location, uint64_t id) const {

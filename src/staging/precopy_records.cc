@@ -80,6 +80,7 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
   record.is_unconfirmed = object.contains("interruption") && !record.has_superseded_death;
   record.keeps_replaced_file = object.value("appended", Json()) == true;
   record.was_name_free = object.value("name_free", Json()) == true;
+  record.is_first_version = object.value("first_version", Json()) == true;
   if (!object.contains("replaced_size")) return {};
   FileIdentity& replaced = record.replaced_file.emplace();
   RETURN_IF_ERROR(read_integer(object, "replaced_size", replaced.size));
@@ -89,6 +90,12 @@ Status parse_record(const Json& object, PrecopyRecord& record) {
 Status parse_record(const Json& object, UnsavedRecord& record) {
   ASSIGN_OR_RETURN(record.description, get_string(object, "description"));
   return read_integer(object, "file_count", record.file_count);
+}
+
+Status parse_record(const Json& object, FailureRecord& record) {
+  ASSIGN_OR_RETURN(record.path, get_relative_path(object, "path"));
+  ASSIGN_OR_RETURN(record.error, get_string(object, "error"));
+  return read_integer(object, "pass", record.pass);
 }
 
 Status parse_record(const Json& object, PassRecord& record) {
@@ -122,6 +129,16 @@ Result<std::vector<Record>> read_records(Archive& archive, const std::string& di
     return read_lines(archive, join_path(directory, entry.name), add_record);
   }));
   return records;
+}
+
+/// Atomically makes `object` the only line of the file `name` in `directory`.
+Status replace_record(Archive& archive, const std::string& directory, std::string_view name,
+                      Json object) {
+  const std::string new_path = fmt::format("{}/new-{}", directory, name);
+  RETURN_IF_ERROR(ignore_error(archive.unlink_file(new_path), ENOENT));
+  RETURN_IF_ERROR(write_text(archive, new_path, 0, finish_line(object)));
+  RETURN_IF_ERROR(archive.rename_file(new_path, join_path(directory, name)));
+  return archive.sync_directory(directory, {});
 }
 
 }  // namespace
@@ -194,6 +211,7 @@ std::string format_record(const PrecopyRecord& record) {
   if (record.has_superseded_death) object["interruption"] = "superseded";
   if (record.keeps_replaced_file) object["appended"] = true;
   if (record.was_name_free) object["name_free"] = true;
+  if (record.is_first_version) object["first_version"] = true;
   if (record.replaced_file) {
     object["replaced_size"] = record.replaced_file->size;
     object["replaced_mtime_ns"] = record.replaced_file->mtime_ns;
@@ -239,12 +257,27 @@ Result<std::vector<ModeRecord>> read_mode_records(Archive& archive,
 
 Status write_unsaved_record(Archive& archive, const std::string& precopy_directory,
                             const UnsavedRecord& record) {
-  const std::string new_path = fmt::format("{}/new-{}", precopy_directory, kUnsavedFileName);
-  Json object{{"file_count", record.file_count}, {"description", record.description}};
-  RETURN_IF_ERROR(ignore_error(archive.unlink_file(new_path), ENOENT));
-  RETURN_IF_ERROR(write_text(archive, new_path, 0, finish_line(object)));
-  RETURN_IF_ERROR(archive.rename_file(new_path, join_path(precopy_directory, kUnsavedFileName)));
-  return archive.sync_directory(precopy_directory, {});
+  return replace_record(archive, precopy_directory, kUnsavedFileName,
+                        {{"file_count", record.file_count}, {"description", record.description}});
+}
+
+Status write_failure_record(Archive& archive, const std::string& precopy_directory,
+                            const FailureRecord& record) {
+  Json object{{"pass", record.pass}, {"error", record.error}};
+  set_relative_path(object, "path", record.path);
+  return replace_record(archive, precopy_directory, kFailureFileName, std::move(object));
+}
+
+Result<std::optional<FailureRecord>> read_failure_record(Archive& archive,
+                                                         const std::string& precopy_directory) {
+  ASSIGN_OR_RETURN(const auto records,
+                   read_records<FailureRecord>(archive, precopy_directory, kFailureFileName));
+  if (records.empty()) return std::nullopt;
+  ASSIGN_OR_RETURN(const auto passes, read_pass_records(archive, precopy_directory));
+  for (const PassRecord& pass : passes) {
+    if (pass.completed_pass > records.front().pass) return std::nullopt;
+  }
+  return records.front();
 }
 
 Result<UnsavedRecord> read_unsaved_record(Archive& archive, const std::string& precopy_directory) {

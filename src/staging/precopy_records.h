@@ -14,6 +14,7 @@ inline constexpr std::string_view kJobFileName = "job.jsonl";
 /// Is created when the final stage-out begins.
 inline constexpr std::string_view kPublishingFileName = "publishing";
 inline constexpr std::string_view kUnsavedFileName = "unsaved.jsonl";
+inline constexpr std::string_view kFailureFileName = "failure.jsonl";
 inline constexpr std::string_view kDirectoryJournalPrefix = "directories-";
 inline constexpr std::string_view kFileJournalPrefix = "files-";
 inline constexpr std::string_view kRetentionJournalPrefix = "retained-";
@@ -69,6 +70,8 @@ struct PrecopyRecord {
   bool keeps_replaced_file = false;   ///< See staging/replaced_results.h.
   bool has_superseded_death = false;  ///< See `WriteInterruption::kSuperseded`.
   bool was_name_free = false;
+  bool is_first_version =
+      false;  ///< With a checkpoint: it replaces no precopy of this file and name.
   uint64_t writer_id = 0;
 };
 
@@ -85,6 +88,13 @@ struct UnsavedRecord {
 struct PassRecord {
   uint64_t first_pass = 0;
   uint64_t completed_pass = 0;  ///< It has saved every closed file that it found. 0 for none.
+};
+
+/// A result that several passes in a row have failed to save, so that none of them is completed.
+struct FailureRecord {
+  uint64_t pass = 0;
+  std::string path;  ///< Relative to the stage-out's directory.
+  std::string error;
 };
 
 /// Says that `writer_ids` have saved all entries again that an evicted node had saved. Nobody
@@ -133,6 +143,11 @@ Result<std::vector<ModeRecord>> read_mode_records(Archive& archive,
 Status write_unsaved_record(Archive& archive, const std::string& precopy_directory,
                             const UnsavedRecord& record);
 Result<UnsavedRecord> read_unsaved_record(Archive& archive, const std::string& precopy_directory);
+Status write_failure_record(Archive& archive, const std::string& precopy_directory,
+                            const FailureRecord& record);
+/// Returns nothing if there is no record, or a later pass is completed.
+Result<std::optional<FailureRecord>> read_failure_record(Archive& archive,
+                                                         const std::string& precopy_directory);
 Result<JobRecord> read_job_record(Archive& archive, const std::string& precopy_directory);
 Result<std::vector<DirectoryRecord>> read_directory_records(Archive& archive,
                                                             const std::string& precopy_directory);

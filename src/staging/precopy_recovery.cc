@@ -160,7 +160,7 @@ class PrecopyRecovery {
       return remove_hidden_entries(archive_, directory_, location.current_path);
     }));
     for (const auto& [path, location] : locations_ | std::views::reverse) {
-      if (!location.provisional_mode || !location.status) continue;
+      if (!location.provisional_mode || !location.status || location.current_path.empty()) continue;
       ASSIGN_OR_RETURN(const auto attributes, archive_.get_attributes(location.final_path));
       RETURN_IF_ERROR(
           finish_directory(archive_, location.final_path,
@@ -510,6 +510,11 @@ class PrecopyRecovery {
     if (!options_.needs_whole_directories || completed == candidates.begin() ||
         completed == candidates.end())
       return {};
+    // That one is of another file, which was deleted. Its precopy stays while a commit needs it.
+    const auto is_first_version = [](const Candidate& item) {
+      return item.record->is_first_version;
+    };
+    if (std::any_of(candidates.begin(), completed, is_first_version)) return {};
     const Result<std::string> precopy_path = find_precopy(*completed);
     if (precopy_path.get_code() != EBADMSG) RETURN_IF_ERROR(precopy_path);
     if (!precopy_path || precopy_path->empty())

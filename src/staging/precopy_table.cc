@@ -10,7 +10,7 @@ namespace {
 
 /// More names than this of one file are simply copied again.
 constexpr size_t kMaxCandidateCount = 4;
-constexpr uint64_t kEntryBytes = 144;
+constexpr uint64_t kEntryBytes = 152;
 constexpr uint64_t kSha256Bytes = 144;
 /// The entries that running batches may add.
 constexpr uint64_t kReservedEntryCount = 32;
@@ -53,6 +53,18 @@ uint64_t hash_attributes(const ArchiveAttributes& attributes) {
   return hash_name(encode(stable).bytes);
 }
 
+/// Returns the `hash_name` of each entry of `directory`, which may have been removed.
+Task<Result<std::set<uint64_t>>> list_name_hashes(FileSystem& file_system, FileId directory) {
+  std::set<uint64_t> hashes;
+  for (DirectoryCursor cursor{directory};;) {
+    const Result<std::vector<DirectoryEntry>> page = co_await file_system.read_directory(cursor);
+    if (page ? page->empty() : page.get_code() == ENOENT || page.get_code() == ESTALE)
+      co_return hashes;
+    CO_RETURN_IF_ERROR(page);
+    for (const DirectoryEntry& entry : *page) hashes.insert(hash_name(entry.name));
+  }
+}
+
 std::string make_relative_location(const Attempt& attempt, const std::string& location) {
   return strip_directory(location, get_parent_path(attempt.get_job().transfer.precopy_directory));
 }
@@ -84,7 +96,7 @@ Result<std::optional<VerifiedCopy>> Precopy::load_copy(Archive& archive,
 
 const std::string* PrecopyTable::intern_location(const BatchWork& batch) {
   const std::string& location = batch.precopy_location;
-  const LocationEntry entry{hash_name(batch.directory_path), sweep_count_};
+  const LocationEntry entry{hash_name(batch.directory_path), sweep_count_, batch.store_directory};
   max_location_length_ = std::max(max_location_length_, location.size());
   return &locations_.insert_or_assign(location, entry).first->first;
 }
@@ -104,6 +116,10 @@ auto PrecopyTable::mark_found(FileId file, const BatchWork& batch, std::string_v
     return &entry;
   }
   return nullptr;
+}
+
+bool PrecopyTable::has_entry(FileId file, std::string_view name) const {
+  return entries_.contains({file, hash_name(name)});
 }
 
 auto PrecopyTable::find_renamed(FileId file, const std::string& location) const
@@ -146,12 +162,14 @@ Status PrecopyTable::reserve_entries() {
           (kEntryBytes + max_location_length_));
 }
 
-void PrecopyTable::put_entry(FileId file, const BatchWork& batch, std::string_view name,
-                             Entry entry, uint64_t replaced_id) {
+uint64_t PrecopyTable::put_entry(FileId file, const BatchWork& batch, std::string_view name,
+                                 Entry entry, uint64_t replaced_id) {
+  uint64_t replaced_copy_pass = 0;
   for (auto found = entries_.lower_bound({file, 0});
        found != entries_.end() && found->first.first == file; ++found) {
     if (found->second.precopy.id != replaced_id) continue;
     entry.saving_pass = found->second.saving_pass;
+    replaced_copy_pass = found->second.copy_pass;
     entries_.erase(found);
     break;
   }
@@ -159,6 +177,7 @@ void PrecopyTable::put_entry(FileId file, const BatchWork& batch, std::string_vi
   entry.sweep_count = sweep_count_;
   entry.location = intern_location(batch);
   entries_.emplace(std::pair(file, hash_name(name)), std::move(entry));
+  return replaced_copy_pass;
 }
 
 Task<Status> PrecopyTable::add_records(const Attempt& attempt, std::vector<PrecopyRecord> records) {
@@ -290,49 +309,94 @@ Task<> PrecopyTable::record_retained_precopies(const Attempt& attempt) {
   for (RetainedPrecopy& precopy : retained_) precopy.is_recorded = false;
 }
 
-Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
-  if (request.job.pass.number <= last_swept_pass_) co_return;
-  last_swept_pass_ = request.job.pass.number;
+void PrecopyTable::retire_obsolete_entries(const SweepPrecopies& request) {
   const std::string& control_directory = request.job.transfer.precopy_directory;
-  std::vector<std::string> file_paths;
   absl::erase_if(entries_, [&](const auto& item) {
     const Entry& entry = item.second;
     if (entry.sweep_count == sweep_count_) return false;
+    LocationEntry& location = locations_.at(*entry.location);
     if (!is_obsolete(item, request)) {
-      locations_.at(*entry.location).sweep_count = sweep_count_;
+      location.sweep_count = sweep_count_;
       return false;
     }
     retained_.push_back(
-        {{entry.precopy.id, entry.saving_pass},
-         join_path(*entry.location, make_hidden_name(control_directory, entry.precopy.id)),
-         request.job.pass.number});
+        {.record = {entry.precopy.id, entry.saving_pass},
+         .path = join_path(*entry.location, make_hidden_name(control_directory, entry.precopy.id)),
+         .copy_pass = entry.copy_pass,
+         .replacing_pass = request.job.pass.number,
+         .store_directory = location.store_directory,
+         .name_hash = item.first.second});
     return true;
   });
-  // A pass that fails may need the space.
-  const bool awaits_confirmation = request.job.transfer.has_committed_precopies &&
-                                   !request.job.pass.follows_command && !request.has_error;
+}
+
+/// Returns whether `precopy` belongs to the last confirmed pass, or to one that may still become
+/// so.
+bool PrecopyTable::is_needed_by_recovery(const RetainedPrecopy& precopy,
+                                         const SweepPrecopies& request) {
+  const PassOptions& pass = request.job.pass;
+  // The final stage-out needs the space, and publishes the files in any order.
+  if (!request.job.transfer.has_committed_precopies ||
+      (pass.follows_command && request.lacks_space))
+    return false;
+  if (precopy.replacing_pass > pass.number) return true;
+  return precopy.replacing_pass > pass.confirmed_pass && precopy.copy_pass <= pass.completed_pass;
+}
+
+/// Returns the paths of the retained precopies of deleted files whose names no file has now.
+Task<std::set<std::string>> PrecopyTable::list_precopies_of_free_names() {
+  std::map<FileId, std::vector<RetainedPrecopy>> directories;
+  for (const RetainedPrecopy& precopy : retained_) {
+    if (precopy.record.id != 0 && !is_needed_by_commit(precopy.record.saving_pass))
+      directories[precopy.store_directory].push_back(precopy);
+  }
+  std::set<std::string> paths;
+  for (const auto& [directory, precopies] : directories) {
+    const auto name_hashes = co_await list_name_hashes(environment_.file_system, directory);
+    for (const RetainedPrecopy& precopy : precopies) {
+      if (name_hashes && !name_hashes->contains(precopy.name_hash)) paths.insert(precopy.path);
+    }
+  }
+  co_return paths;
+}
+
+Task<> PrecopyTable::unlink_retained_precopies(const Attempt& attempt,
+                                               const SweepPrecopies& request) {
+  std::set<std::string> deleted_paths;
+  if (request.lacks_space && request.job.transfer.has_committed_precopies)
+    deleted_paths = co_await list_precopies_of_free_names();
+  std::vector<std::string> paths;
   std::erase_if(retained_, [&](const RetainedPrecopy& precopy) {
-    if (awaits_confirmation && precopy.replacing_pass > request.job.pass.confirmed_pass)
+    if (is_needed_by_commit(precopy.record.saving_pass) ||
+        (is_needed_by_recovery(precopy, request) && !deleted_paths.contains(precopy.path))) {
       return false;
-    if (is_needed_by_commit(precopy.record.saving_pass)) return false;
-    file_paths.push_back(precopy.path);
+    }
+    paths.push_back(precopy.path);
     return true;
   });
-  sweep_directories(request.job.pass);
-  std::erase_if(cloned_files_,
-                [this](FileId file) { return environment_.peek_inode(file).is_deleted; });
-  std::erase_if(locations_, [this](const auto& item) {
-    return sweep_count_ - item.second.sweep_count > kMaxMissedPassCount;
-  });
-  ++sweep_count_;
   std::ignore = reserve_entries();
-  // What a failure leaves is removed by the final stage-out.
-  const Attempt attempt(environment_, request.job, Lineage(1));
   co_await record_retained_precopies(attempt);
-  for (const std::string& path : file_paths) {
+  // What a failure leaves is removed by the final stage-out.
+  for (const std::string& path : paths) {
     std::ignore =
         co_await attempt.call_archive([&](Archive& archive) { return archive.unlink_file(path); });
   }
+}
+
+Task<> PrecopyTable::sweep_entries(SweepPrecopies request) {
+  if (request.job.pass.number < last_swept_pass_) co_return;
+  if (std::exchange(last_swept_pass_, request.job.pass.number) != request.job.pass.number) {
+    retire_obsolete_entries(request);
+    sweep_directories(request.job.pass);
+    std::erase_if(cloned_files_,
+                  [this](FileId file) { return environment_.peek_inode(file).is_deleted; });
+    std::erase_if(locations_, [this](const auto& item) {
+      return sweep_count_ - item.second.sweep_count > kMaxMissedPassCount;
+    });
+    ++sweep_count_;
+  }
+  const Attempt attempt(environment_, request.job, Lineage(1));
+  co_await unlink_retained_precopies(attempt, request);
   if (std::exchange(is_removing_locations_, true)) co_return;
   co_await remove_unused_locations(attempt, request);
   is_removing_locations_ = false;
@@ -355,7 +419,11 @@ PrecopyTable& PrecopyTables::get_table(const Job& job) {
   return table;
 }
 
-void PrecopyTables::sweep_all_nodes(const SweepPrecopies& request) {
+void PrecopyTables::sweep_all_nodes(const Job& job, const Totals& totals) {
+  if (totals.unlisted_directory_count != 0) return;
+  const std::optional<FileRecord>& failure = totals.first_failure;
+  const SweepPrecopies request{job, totals.failed_paths, failure.has_value(),
+                               failure && is_space_fault({failure->error_code, *failure->error})};
   for (const NodeId node : get_participants(environment_))
     environment_.endpoint.send(node, request);
 }

@@ -37,14 +37,16 @@ struct Precopy {
   std::shared_ptr<const std::string> sha256;
 };
 
-/// Makes the nodes remove the precopies that the finished pass did not find.
+/// Makes the nodes remove the precopies that the finished pass did not find. It may be repeated
+/// with a higher `confirmed_pass`.
 struct SweepPrecopies {
   static constexpr std::string_view kName = "staging.SweepPrecopies";
   static constexpr Channel kChannel = Channel::kMetadata;
 
   Job job;
   FailedPaths failed_paths;
-  bool has_error = false;  ///< Not all of `failed_paths` are files that are open or changing.
+  bool has_error = false;    ///< Not all of `failed_paths` are files that are open or changing.
+  bool lacks_space = false;  ///< The archive is full.
 
   bool has_copied_all_files() const { return failed_paths.keys.empty(); }
 };
@@ -62,6 +64,7 @@ class PrecopyTable {
     uint32_t sweep_count = 0;  ///< The table's, when a pass last found the file.
     const std::string* location = nullptr;
     uint64_t saving_pass = 0;  ///< The last one with `must_copy_all_files` that found the file.
+    uint64_t copy_pass = 0;    ///< The one that has written `precopy`.
     LeaseId lease;  ///< Of its record. A `TakeoverRecord` may supersede that of an earlier lease.
   };
 
@@ -75,6 +78,8 @@ class PrecopyTable {
   /// Returns the entry for `name` of `file` in `batch`, and notes that the pass has found it.
   /// It is valid until the caller suspends.
   Entry* mark_found(FileId file, const BatchWork& batch, std::string_view name);
+
+  bool has_entry(FileId file, std::string_view name) const;
 
   /// Returns an entry of `file` in `location` that this pass has not found under its old name,
   /// and that no commit needs under that name.
@@ -90,13 +95,15 @@ class PrecopyTable {
   /// Fails with ENOMEM unless the table can take more entries.
   Status reserve_entries();
 
-  /// Replaces the entry of `file` that has the precopy `replaced_id`, if there is one.
-  void put_entry(FileId file, const BatchWork& batch, std::string_view name, Entry entry,
-                 uint64_t replaced_id);
+  /// Replaces the entry of `file` that has the precopy `replaced_id`, if there is one. Returns its
+  /// `copy_pass`, or else 0.
+  uint64_t put_entry(FileId file, const BatchWork& batch, std::string_view name, Entry entry,
+                     uint64_t replaced_id);
 
-  /// Makes a sweep unlink the precopy `path` once `pass`, which has replaced it, is confirmed.
-  void unlink_after_pass(std::string path, uint64_t pass) {
-    retained_.push_back({.path = std::move(path), .replacing_pass = pass});
+  /// Makes a sweep unlink the precopy `path` of `copy_pass` once `pass`, which has replaced it, is
+  /// confirmed.
+  void unlink_after_pass(std::string path, uint64_t copy_pass, uint64_t pass) {
+    retained_.push_back({.path = std::move(path), .copy_pass = copy_pass, .replacing_pass = pass});
   }
 
   /// Makes `records`, whose locations are absolute, durable.
@@ -144,6 +151,7 @@ class PrecopyTable {
   struct LocationEntry {
     uint64_t directory_hash = 0;  ///< Of `BatchWork::directory_path`.
     uint32_t sweep_count = 0;
+    FileId store_directory;
   };
   struct UnusedLocation {
     uint32_t sweep_count = 0;
@@ -155,7 +163,10 @@ class PrecopyTable {
   struct RetainedPrecopy {
     RetentionRecord record;  ///< Its `id` is 0 if the file still exists.
     std::string path;
+    uint64_t copy_pass = 0;
     uint64_t replacing_pass = 0;  ///< It may have saved another version of the file.
+    FileId store_directory;       ///< With `name_hash`, the entry that a file which is gone had.
+    uint64_t name_hash = 0;
     bool is_recorded = false;
   };
   using EntryMap = absl::btree_multimap<std::pair<FileId, uint64_t>, Entry>;
@@ -164,6 +175,10 @@ class PrecopyTable {
     return saving_pass != 0 && saving_pass >= pass_.first_committed_pass;
   }
   bool is_obsolete(const EntryMap::value_type& item, const SweepPrecopies& request) const;
+  static bool is_needed_by_recovery(const RetainedPrecopy& precopy, const SweepPrecopies& request);
+  void retire_obsolete_entries(const SweepPrecopies& request);
+  Task<std::set<std::string>> list_precopies_of_free_names();
+  Task<> unlink_retained_precopies(const Attempt& attempt, const SweepPrecopies& request);
   Task<> record_retained_precopies(const Attempt& attempt);
   void sweep_directories(const PassOptions& pass);
   Task<> remove_unused_locations(const Attempt& attempt, const SweepPrecopies& request);
@@ -196,8 +211,9 @@ class PrecopyTables {
 
   PrecopyTable& get_table(const Job& job);
 
-  /// Sends `request` to all nodes, unreliably.
-  void sweep_all_nodes(const SweepPrecopies& request);
+  /// Sends the sweep for the pass `job` with `totals` to all nodes, unreliably. Does nothing unless
+  /// the pass has listed all directories.
+  void sweep_all_nodes(const Job& job, const Totals& totals);
 
  private:
   const StagingEnvironment& environment_;

@@ -160,7 +160,7 @@ class Recovery {
     for (const ControlLink& link : links_) {
       RETURN_IF_ERROR(ignore_error(archive_.unlink_file(link.path), ENOENT));
     }
-    return {};
+    return unsaved_status_;
   }
 
  private:
@@ -240,10 +240,31 @@ class Recovery {
                      read_control_links(archive_, stage_out.directory));
     RecoveryOptions options = options_;
     options.needs_whole_directories |= !checkpoint_links.empty();
-    return recover_precopies(
-        archive_, stage_out.directory, options, resolved_directory, claimed_paths_,
-        published_paths_,
-        [&](const std::vector<FileRecord>& records) { return write_report(stage_out, records); });
+    ASSIGN_OR_RETURN(const auto failure, check_failure_record(stage_out));
+    return recover_precopies(archive_, stage_out.directory, options, resolved_directory,
+                             claimed_paths_, published_paths_,
+                             [&](std::vector<FileRecord> records) {
+                               if (failure) records.insert(records.begin(), *failure);
+                               return write_report(stage_out, records);
+                             });
+  }
+
+  /// Returns the record of a result that the job kept failing to save, which fails this recovery.
+  /// A restart needs neither that result nor the later ones.
+  Result<std::optional<FileRecord>> check_failure_record(const AbandonedStageOut& stage_out) {
+    ASSIGN_OR_RETURN(const auto publishing,
+                     find_entry(archive_, join_path(stage_out.directory, kPublishingFileName)));
+    if (publishing || options_.precedes_restart) return std::nullopt;
+    ASSIGN_OR_RETURN(const auto failure, read_failure_record(archive_, stage_out.directory));
+    if (!failure) return std::nullopt;
+    const std::string directory = stage_out.get_archive_directory();
+    unsaved_status_ = make_error(EIO,
+                                 "the job could not save {:?}, so its later results are not "
+                                 "published; those named above are in {:?}",
+                                 join_path(directory, failure->path),
+                                 join_path(directory, kPartialDirectoryName));
+    return make_failed_record(failure->path, EntryType::kRegular,
+                              {EIO, "its last precopy failed: " + failure->error});
   }
 
   std::string choose_report_path(const AbandonedStageOut& stage_out) const {
@@ -335,6 +356,7 @@ class Recovery {
   PublishedPaths published_paths_;
   std::vector<ControlLink> links_;  ///< Of the checkpoint.
   Status checkpoint_status_;        ///< The results of a damaged checkpoint are still published.
+  Status unsaved_status_;           ///< See `check_failure_record`.
   std::map<std::string, ReportWriter> reports_;  ///< By path.
 };
 

@@ -87,7 +87,8 @@ Task<Status> ResultDrain::run_passes() {
     if (context_.get_phase() != DrainPhase::kRunning) continue;
     Result<Totals> totals = co_await run_pass(false);
     delay = totals ? get_pass_delay(*totals) : delay;
-    if (totals && totals->first_failure) totals = make_pass_error(transfer_, *totals);
+    const std::optional<FileRecord> failure = totals ? totals->first_failure : std::nullopt;
+    if (failure) totals = make_pass_error(transfer_, *totals);
     if (totals || totals.get_code() == ECANCELED || totals.get_code() == EAGAIN) {
       failure_count = 0;
       continue;
@@ -98,6 +99,7 @@ Task<Status> ResultDrain::run_passes() {
     context_.add_message(transfer_.precopy_directory, kWarningInterval,
                          fmt::format("background stage-out to {:?}: {}; retrying",
                                      transfer_.archive_directory, totals.get_error().to_string()));
+    if (failure) co_await record_failure(*failure);
   }
 }
 
@@ -162,11 +164,12 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   has_precopy_directory_ = true;
   pass_start_time_ = context_.environment.executor.get_time();
   pass_progress_ = {};
-  OpenJob request{.transfer = transfer_,
-                  .mode = JobMode::kPrecopy,
-                  .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
-                           has_unconfirmed_entries_, context_.has_command_ended(),
-                           has_last_pass_failed_, confirmed_pass_}};
+  OpenJob request{
+      .transfer = transfer_,
+      .mode = JobMode::kPrecopy,
+      .pass = {++last_pass_, must_copy_all_files, get_first_committed_pass(),
+               has_unconfirmed_entries_, context_.has_command_ended(), has_last_pass_failed_,
+               confirmed_pass_, std::max(completed_pass_, first_pass_)}};
   request.transfer.accepts_unconfirmed_closes = false;
   const std::set<uint64_t> writer_ids = list_writer_ids(context_.environment);
   Result<Totals> totals =
@@ -182,7 +185,12 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   }
   if (!totals || totals->first_failure || totals->unlisted_directory_count != 0) {
     completed_tree_digest_ = 0;
+  } else if (has_checkpoints() && request.pass.follows_command) {
+    completed_pass_ = last_pass_;
+    unconfirmed_pass_ = 0;
+    CO_RETURN_IF_ERROR(co_await confirm_last_pass(request, *totals));
   } else if (has_checkpoints()) {
+    completed_pass_ = last_pass_;
     if (unconfirmed_pass_ != 0) CO_RETURN_IF_ERROR(co_await confirm_pass(unconfirmed_pass_));
     has_unconfirmed_entries_ =
         std::exchange(completed_tree_digest_, totals->tree_digest) != totals->tree_digest;
@@ -193,6 +201,31 @@ Task<Result<Totals>> ResultDrain::run_pass(bool must_copy_all_files) {
   if (totals && !must_copy_all_files && writer_ids == list_writer_ids(context_.environment))
     co_await track_takeover(writer_ids, *totals);
   co_return totals;
+}
+
+/// Confirms the pass `request`, which follows COMMAND and thus needs no successor, and repeats its
+/// sweep, which frees the outdated precopies.
+Task<Status> ResultDrain::confirm_last_pass(const OpenJob& request, const Totals& totals) {
+  Status status = co_await confirm_pass(request.pass.number);
+  // A full archive needs their space in any case.
+  if (!status && !is_space_fault(status.get_error())) co_return status;
+  const StagingEnvironment& environment = context_.environment;
+  Job job{{environment.executor.get_random()},   request.transfer, environment.endpoint.get_self(),
+          environment.membership.get_lease_id(), request.mode,     request.pass};
+  job.pass.confirmed_pass = request.pass.number;
+  context_.worker.get_context().precopies.sweep_all_nodes(job, totals);
+  co_return status;
+}
+
+/// Tells a recovery that it withholds later results because of `failure`, not because of the kill.
+Task<> ResultDrain::record_failure(FileRecord failure) {
+  const Credit lock = co_await pass_mutex_.acquire(1);
+  if (!has_checkpoints() || !has_last_pass_failed_) co_return;
+  const FailureRecord record{last_pass_, failure.path, *failure.error};
+  // The next failing pass repeats it after an error.
+  std::ignore = co_await call_archive([&](Archive& archive) {
+    return write_failure_record(archive, transfer_.precopy_directory, record);
+  });
 }
 
 /// Writes a `TakeoverRecord` once enough passes with the same members have followed an eviction.

@@ -51,6 +51,8 @@ class ResultDrain {
   Status create_pass_journal(Archive& archive);
   Status append_pass_record(Archive& archive, uint64_t completed_pass);
   Task<Status> confirm_pass(uint64_t pass);
+  Task<Status> confirm_last_pass(const OpenJob& request, const Totals& totals);
+  Task<> record_failure(FileRecord failure);
   Task<> track_takeover(std::set<uint64_t> writer_ids, const Totals& totals);
   uint64_t get_first_committed_pass();
   Task<Result<UnsavedRecord>> record_unsaved_files(const Totals& totals);
@@ -74,6 +76,7 @@ class ResultDrain {
   uint64_t completed_tree_digest_ = 0;  ///< That of the last completed pass.
   uint64_t unconfirmed_pass_ = 0;  ///< A completed one with changes that the journal lacks, or 0.
   uint64_t confirmed_pass_ = 0;    ///< See `PassOptions`.
+  uint64_t completed_pass_ = 0;    ///< The last one without a failure.
   bool has_unconfirmed_entries_ = false;  ///< That pass has found other entries than the previous.
   std::map<std::string, uint64_t> first_committed_passes_;  ///< By the checkpoint's store path.
   TakeoverRecord takeover_;  ///< Its `last_pass` is 0 until it has been written.

@@ -236,6 +236,17 @@ TEST_F(CommittedResultsTest, DirectoryWhoseModeHasChangedIsPublished) {
   EXPECT_EQ(get_results_after_kill(), (Contents{{"volume/a", "1"}}));
 }
 
+TEST_F(CommittedResultsTest, RemovedReadOnlyDirectoriesDoNotBlockTheRestart) {
+  for (const std::string name : {"removed", "replaced"}) {
+    ASSERT_TRUE(run_on_survivor(get_survivor().make_directory(find_file("/results"), name, 0555)));
+    get_simulation().run_for(5s);
+    ASSERT_TRUE(run_on_survivor(get_survivor().remove_directory(find_file("/results"), name)));
+  }
+  ASSERT_TRUE(write_file("/results/replaced", "file"));
+  commit_step("1");
+  EXPECT_EQ(get_results_after_kill(), (Contents{{"replaced", "file"}}));
+}
+
 TEST_F(CommittedResultsTest, NewHardLinkDoesNotTakeThePrecopyOfAnotherName) {
   Contents expected;
   for (int index = 0; index < 1000; ++index) {
@@ -665,26 +676,124 @@ void write_failing_result(ResultCluster& cluster, const std::string& path) {
   ASSERT_TRUE(cluster.write_file(path, std::string(kSize, 'x')));
 }
 
-TEST(ExpectedFailureTest, SuccessfulRecoveryPublishesTheResultsAfterAFailingOne) {
+/// Makes the archive refuse the precopy of the new result `path` for lack of space.
+void write_oversized_result(ResultCluster& cluster, const std::string& path) {
+  constexpr uint64_t kSize = 12'345;
+  SimulatedArchive& archive = cluster.get_archive();
+  archive.set_faults({.before_operation = [&archive](const Operation& operation) {
+    const std::string directory = get_parent_path(operation.path);
+    const bool is_full =
+        operation.name == "fsync" && directory == "/output" &&
+        archive.get_tree(directory)[std::string(get_last_component(operation.path))]
+                .contents.size() == kSize;
+    return is_full ? Error{ENOSPC} : Status();
+  }});
+  ASSERT_TRUE(cluster.write_file(path, std::string(kSize, 'x')));
+}
+
+int64_t count_precopies(ResultCluster& cluster) {
+  return std::ranges::count_if(cluster.get_archive().get_tree("/output"), [](const auto& item) {
+    return item.second.type == EntryType::kRegular && item.first.ends_with(".precopy");
+  });
+}
+
+TEST(FailingResultTest, RecoveryFailsWhileItWithholdsTheLaterResults) {
   ResultCluster cluster({}, "step");
   cluster.commit_step("1");
   write_failing_result(cluster, "/results/part");
   ASSERT_TRUE(cluster.write_file("/results/later", "later"));
   cluster.get_simulation().run_for(2min);
-  const Contents unpublished =
-      get_contents(cluster.recover_copy("/saved").get_tree("/output/.mayfly-partial"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(unpublished, testing::IsEmpty()), "unpublished/later");
+  SimulatedArchive archive = cluster.get_archive().make_copy();
+  const RecoveryOptions options = cluster.make_copy_recovery_options();
+  EXPECT_EQ(recover_archive_directory(archive, "/output", options).get_code(), EIO);
+  EXPECT_THAT(cluster.get_files().read_log(), HasSubstr("failed: \"/output/part\""));
+  EXPECT_THAT(cluster.get_files().read_log(), HasSubstr("\"/output/later\" is kept as"));
+  EXPECT_EQ(cluster.get_results_after_kill(), Contents());
+
+  cluster.get_archive().set_faults({});
+  cluster.get_simulation().run_for(1min);
+  SimulatedArchive later_archive = cluster.get_archive().make_copy();
+  EXPECT_TRUE(check_success(recover_archive_directory(later_archive, "/output", options)));
+  EXPECT_EQ(get_contents(later_archive.get_tree("/output")).size(), 2U);
 }
 
-TEST(ExpectedFailureTest, RestartDoesNotPublishAnIndexBeforeItsFailingResult) {
+/// Writes `contents` to /results/`name`, and renames that to /results/index.
+void write_index(ResultCluster& cluster, const std::string& name, const std::string& contents) {
+  ASSERT_TRUE(cluster.write_file("/results/" + name, contents));
+  ASSERT_TRUE(cluster.run_on_survivor(
+      rename_store_file(cluster.get_survivor(), "/results/" + name, "/results/index")));
+}
+
+TEST(FailingResultTest, RestartDoesNotPublishAnIndexBeforeIt) {
+  for (const auto write_result : {write_failing_result, write_oversized_result}) {
+    for (const auto& [name, is_committed] :
+         {std::pair("index", true), {"index", false}, {"temporary", false}}) {
+      SCOPED_TRACE(fmt::format("{} {}", name, is_committed));
+      ResultCluster cluster({}, "step");
+      if (!is_committed) cluster.commit_step("1");
+      write_index(cluster, name, "none");
+      if (is_committed) cluster.commit_step("1");
+      cluster.get_simulation().run_for(5s);
+      write_result(cluster, "/results/part");
+      for (int version = 0; version < 6; ++version) {
+        write_index(cluster, name, fmt::format("part {}", version));
+        cluster.get_simulation().run_for(90s);
+      }
+      EXPECT_EQ(cluster.get_results_after_kill(), (Contents{{"index", "none"}}));
+      EXPECT_EQ(count_precopies(cluster), 2);
+    }
+  }
+}
+
+TEST(FailingResultTest, FullArchiveFreesADeletedResultThatNoCommitNeeds) {
   ResultCluster cluster({}, "step");
-  ASSERT_TRUE(cluster.write_file("/results/index", "none"));
   cluster.commit_step("1");
-  write_failing_result(cluster, "/results/part");
-  ASSERT_TRUE(cluster.write_file("/results/index", "part"));
-  cluster.get_simulation().run_for(2min);
-  const bool has_only_index = cluster.get_results_after_kill() == Contents{{"index", "part"}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_only_index), "has_only_index");
+  ASSERT_TRUE(cluster.write_file("/results/scratch", "1"));
+  cluster.get_simulation().run_for(5s);
+  write_oversized_result(cluster, "/results/part");
+  ASSERT_TRUE(
+      cluster.run_on_survivor(remove_store_entry(cluster.get_survivor(), "/results/scratch")));
+  cluster.get_simulation().run_for(1min);
+  EXPECT_EQ(count_precopies(cluster), 0);
+}
+
+TEST(SlowCommitTest, RestartDoesNotPublishARecreatedSuccessFileBeforeItsPart) {
+  ResultCluster cluster({20 * kKiB}, "step");
+  cluster.make_directory("/results/meta");
+  cluster.commit_step("1");
+  ASSERT_TRUE(cluster.write_file("/results/meta/_SUCCESS", ""));
+  cluster.get_simulation().run_for(5s);
+  ASSERT_TRUE(cluster.run_on_survivor(
+      remove_store_entry(cluster.get_survivor(), "/results/meta/_SUCCESS")));
+  cluster.get_simulation().run_for(5s);
+  ASSERT_TRUE(cluster.write_file("/results/part", std::string(100 * kKiB, 'x')));
+  ASSERT_TRUE(cluster.write_file("/results/meta/_SUCCESS", ""));
+  Contents results;
+  for (int step = 0; step < 40; ++step) {
+    cluster.get_simulation().run_for(500ms);
+    results = cluster.get_results_after_kill();
+    ASSERT_EQ(results.contains("part"), results.contains("meta/_SUCCESS")) << step;
+  }
+  EXPECT_EQ(results.size(), 2U);
+}
+
+TEST(FailedJobTest, KillDuringTheLastPassDoesNotPublishAnIndexBeforeItsResult) {
+  ResultCluster cluster({20 * kKiB}, "step");
+  cluster.make_directory("/results/meta");
+  ASSERT_TRUE(cluster.write_file("/results/meta/index", "none"));
+  cluster.commit_step("1");
+  ASSERT_TRUE(cluster.write_file("/results/part", std::string(100 * kKiB, 'x')));
+  ASSERT_TRUE(cluster.write_file("/results/meta/index", "part"));
+  std::set<std::pair<std::string, bool>> states;
+  cluster.get_archive().set_faults({.before_operation = [&](const Operation&) {
+    Contents results = cluster.get_results_after_kill();
+    states.emplace(results["meta/index"], results.contains("part"));
+    return Status();
+  }});
+  EXPECT_TRUE(check_success(cluster.finish_job(false)));
+  cluster.get_archive().set_faults({});
+  EXPECT_THAT(states,
+              testing::ElementsAre(testing::Pair("none", false), testing::Pair("part", true)));
 }
 
 TEST(SlowCommitTest, RestartPublishesTheFileTypeOfAnAdoptedCut) {
