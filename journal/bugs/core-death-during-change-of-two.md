@@ -12,6 +12,6 @@ State: fixed
 - **Test:** `SoleSurvivorTest.SurvivorOfTwoServesReadsAfterADeathDuringAJoin` and the two tests after it, in
   `tests/membership`. Not tried on real daemons, where the window is one round trip.
 - **Cost:** A join whose first round fails can take 2.25 s longer. A [retired
-  survivor](core-retired-survivor-during-join.md) still serves nothing.
+  survivor](core-retired-survivor-during-join.md) needed a second fix.
 - **Failed attempts:** Rejected by reasoning: a permanent promise, or a rule that the new node first hears from the
   proposer. With either, the proposer's death stops the other two.

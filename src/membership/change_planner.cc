@@ -142,6 +142,7 @@ void ChangePlanner::plan_retirements(ViewChange& change, const RenewalRequests& 
   std::optional<NodeId> node = term_->disks.select_node_to_retire();
   if (!node) node = term_->processors.select_node_to_retire();
   if (node) change.retired.push_back(*node);
+  change.resumes_withdrawal = view.is_withdrawal_deferred();
 }
 
 std::vector<NodeId> ChangePlanner::select_evictions(size_t max_count) const {

@@ -9,8 +9,8 @@ constexpr Duration kResendInterval = 50ms;
 constexpr Duration kRoundTimeout = 1s;
 constexpr Duration kMaxVoteAge = 3 * kHeartbeatInterval;
 
-/// Returns whether `node` still holds each of its copies after `change`. A join withdraws those of
-/// a retired node, and the new holders need no quorum to change them.
+/// Returns whether `node` still holds each of its copies after `change`. New holders need no
+/// quorum to change a shard.
 bool keeps_all_copies(const View& view, const ViewChange& change, NodeId node) {
   View next_view = view;
   return std::ranges::all_of(next_view.apply_change(change), [&](ShardId shard) {

@@ -65,6 +65,7 @@ Status View::validate_change(const ViewChange& change) const {
 std::vector<ShardId> View::apply_change(const ViewChange& change) {
   MAYFLY_CHECK(validate_change(change).is_ok());
   ++epoch_.value;
+  const uint32_t old_member_count = member_count_;
   Transition transition;
   for (const ShardReport& report : change.synced) {
     if (can_apply_synced(report)) set_state(report.shard, ShardState::kProtected, transition);
@@ -90,7 +91,10 @@ std::vector<ShardId> View::apply_change(const ViewChange& change) {
     set_state(replacement.report.shard, ShardState::kSyncing, transition);
     assign_backup(replacement.report.shard, replacement.node);
   }
-  withdraw_retired_copies(transition);
+  is_withdrawal_deferred_ = old_member_count == kMinMemberCount &&
+                            member_count_ > kMinMemberCount && has_withdrawable_copies() &&
+                            !is_bug_planted("third_member_withdraws_copies");
+  if (!is_withdrawal_deferred_) withdraw_retired_copies(transition);
   assign_backups(transition.needing_backup);
   for (const ShardId shard : transition.changed) check_invariants(shard);
   return {transition.changed.begin(), transition.changed.end()};
@@ -140,6 +144,7 @@ bool View::can_apply_step(MigrationStep step) const {
   const bool is_handover = step.action == MigrationAction::kHandOver;
   if (step.action != MigrationAction::kBegin && !is_handover) return target == step.target;
   const NodeId node = step.target.node;
+  if (is_withdrawal_deferred_) return false;
   if (target || step.shard.value >= get_shard_count() || !is_storage_member(node)) return false;
   const auto& [primary, backup, primary_since, state] = get_assignment(step.shard);
   if (state != ShardState::kProtected || node == primary.node || node == backup.node) return false;
@@ -220,13 +225,16 @@ void View::update_retired_nodes(const ViewChange& change) {
   }
 }
 
-void View::withdraw_retired_copies(Transition& transition) {
+bool View::has_withdrawable_copies() const {
   const auto has_retired_copies = [](const NodeRecord& node) {
     return node.is_retired && node.copy_count > 0;
   };
-  if (storage_member_count_ < kMinMemberCount || std::ranges::none_of(nodes_, has_retired_copies)) {
-    return;
-  }
+  return storage_member_count_ >= kMinMemberCount &&
+         std::ranges::any_of(nodes_, has_retired_copies);
+}
+
+void View::withdraw_retired_copies(Transition& transition) {
+  if (!has_withdrawable_copies()) return;
   for (ShardId shard; shard.value < get_shard_count(); ++shard.value) {
     const ShardAssignment& assignment = get_assignment(shard);
     if (!assignment.is_served()) continue;
@@ -251,7 +259,7 @@ void View::check_invariants(ShardId shard) const {
   if (!assignment.is_served()) return;
   MAYFLY_CHECK(assignment.primary.node != assignment.backup.node);
   MAYFLY_CHECK(is_member(assignment.primary.node) && is_member(assignment.backup.node));
-  if (storage_member_count_ < kMinMemberCount) return;
+  if (storage_member_count_ < kMinMemberCount || is_withdrawal_deferred_) return;
   MAYFLY_CHECK(!is_retired(assignment.backup.node));
   MAYFLY_CHECK(!is_protected || !is_retired(assignment.primary.node));
 }

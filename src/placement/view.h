@@ -96,13 +96,14 @@ struct ViewChange {
   std::vector<ShardReport> merged;  ///< The first fallback copy is complete and becomes primary.
   std::vector<BackupReplacement> replaced;
   std::vector<MigrationStep> migration_steps;
-  std::vector<NodeId> retired;     ///< Their disks are unusable, so they give up their copies.
-  std::vector<NodeId> reinstated;  ///< Retired nodes that may hold copies again.
-  std::vector<NodeId> exited;      ///< Those of `evicted` whose daemon is known to have exited.
+  std::vector<NodeId> retired;      ///< Their disks are unusable, so they give up their copies.
+  std::vector<NodeId> reinstated;   ///< Retired nodes that may hold copies again.
+  std::vector<NodeId> exited;       ///< Those of `evicted` whose daemon is known to have exited.
+  bool resumes_withdrawal = false;  ///< Makes a change of nothing else; see `View`.
 
   bool changes_members() const { return !evicted.empty() || !joined.empty(); }
   bool changes_storage_members() const {
-    return changes_members() || !retired.empty() || !reinstated.empty();
+    return changes_members() || !retired.empty() || !reinstated.empty() || resumes_withdrawal;
   }
   bool is_empty() const {
     return !changes_storage_members() && synced.empty() && merged.empty() && replaced.empty() &&
@@ -118,7 +119,9 @@ struct ViewChange {
 ///
 /// A *retired* member keeps its lease, and the others are the *storage members*. While there are
 /// two of those, a retired node's copy is withdrawn as soon as its shard has another in-sync copy.
-/// It then remains a fallback copy, like that of an evicted node.
+/// It then remains a fallback copy, like that of an evicted node. The change that adds a third
+/// member defers this to the next one: a member of the two may not learn whether it was decided,
+/// and can serve reads only from copies that stay current in either case.
 class View {
  public:
   /// Builds the view of epoch 1. Nodes with equal `host_indexes[rank]` share a host.
@@ -181,6 +184,9 @@ class View {
     return is_storage_member(node) && storage_member_count_ > kMinMemberCount;
   }
 
+  /// Returns whether retired nodes keep their copies until the next change.
+  bool is_withdrawal_deferred() const { return is_withdrawal_deferred_; }
+
   /// Returns whether migrations may begin. They would take space and time from re-protection.
   bool is_open_to_migrations() const {
     return count_shards(ShardState::kSyncing) + count_shards(ShardState::kWaiting) == 0;
@@ -235,6 +241,7 @@ class View {
   /// Makes one copy of a protected shard its fallback copy, and the other its primary.
   void withdraw_copy(ShardId shard, bool is_primary_withdrawn);
   void update_retired_nodes(const ViewChange& change);
+  bool has_withdrawable_copies() const;
   void withdraw_retired_copies(Transition& transition);
   void check_invariants(ShardId shard) const;
   void join_nodes(std::span<const JoinedNode> joined, Transition& transition);
@@ -250,6 +257,7 @@ class View {
   uint32_t member_count_ = 0;
   uint32_t storage_member_count_ = 0;
   uint64_t eviction_count_ = 0;
+  bool is_withdrawal_deferred_ = false;
   std::vector<NodeRecord> nodes_;
   std::vector<ShardAssignment> assignments_;
   absl::btree_map<ShardId, UnprotectedShard> unprotected_;

@@ -283,17 +283,30 @@ TEST(SoleSurvivorTest, JoiningNodeVotesOnlyAfterItsAbstention) {
   }
 }
 
-TEST(ExpectedFailureTest, RetiredSurvivorServesReadsAfterADeathDuringAJoin) {
+TEST(SoleSurvivorTest, RetiredSurvivorServesReadsAfterADeathDuringAJoin) {
+  for (const std::string_view bug : {"", "third_member_withdraws_copies"}) {
+    MembershipCluster cluster({.node_count = 3, .planted_bug = bug, .completes_backfills = true});
+    cluster.get_membership({1}).report_disk_health({DiskState::kFailed});
+    cluster.run_for(5s);
+    crash_lowest_ranks(cluster, 1);
+    cluster.run_for(5s);
+    isolate_follower_during_join(cluster);
+    cluster.crash_node({2});
+    cluster.run_for(60s);
+    EXPECT_EQ(cluster.get_membership({1}).is_sole_survivor(), bug.empty());
+  }
+}
+
+TEST(SoleSurvivorTest, RetiredNodeGivesUpItsCopiesAfterAThirdMemberHasJoined) {
   MembershipCluster cluster({.node_count = 3, .completes_backfills = true});
   cluster.get_membership({1}).report_disk_health({DiskState::kFailed});
   cluster.run_for(5s);
   crash_lowest_ranks(cluster, 1);
   cluster.run_for(5s);
-  isolate_follower_during_join(cluster);
-  ASSERT_EQ(cluster.get_view({2}).count_copies({1}), 0);
-  cluster.crash_node({2});
-  cluster.run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_membership({1}).is_sole_survivor()), "survivor");
+  ASSERT_GT(cluster.get_view({2}).count_copies({1}), 0);
+  cluster.start_node({0});
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_view({2}).count_copies({1}), 0);
 }
 
 TEST(LastVoterTest, RestartedNodeReplacesItsExitedPredecessor) {
