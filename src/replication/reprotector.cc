@@ -162,9 +162,11 @@ Task<> Reprotector::merge_overlays(ShardId shard, std::shared_ptr<Replica> repli
   const TimePoint merge_time = context_.executor.get_time() + kRetiredMergeDelay;
   ledger_.record_merge_progress();
   replica->clear_deferred_ranges();
-  for (size_t index = 1; index < copies.size() && !is_bug_planted("merge_skips_overlays");
-       ++index) {
-    if (!co_await merge_overlay(shard, copies[index], *replica, stop)) co_return;
+  std::vector<Overlay> overlays;
+  for (size_t index = 1; index < copies.size(); ++index) overlays.push_back({copies[index]});
+  for (std::span remaining(overlays); !remaining.empty() && !is_bug_planted("merge_skips_overlays");
+       remaining = remaining.subspan(1)) {
+    if (!co_await merge_overlay(shard, remaining, *replica, stop)) co_return;
   }
   while (view.is_retired(context_.get_self()) && !stop.stop_requested() &&
          !view.is_destroyed(view.get_assignment(shard).primary)) {
@@ -176,18 +178,46 @@ Task<> Reprotector::merge_overlays(ShardId shard, std::shared_ptr<Replica> repli
   context_.membership.report_merged(report);
 }
 
-Task<bool> Reprotector::merge_overlay(ShardId shard, CopyId source, Replica& replica,
+Task<bool> Reprotector::merge_overlay(ShardId shard, std::span<Overlay> overlays, Replica& replica,
                                       std::stop_token stop) {
   Backoff backoff(context_, 1s);
+  Overlay& current = overlays.front();
   for (std::optional cursor = ExportCursor{}; cursor && !stop.stop_requested();) {
-    if (NextCursor next = co_await merge_page(shard, source, replica, *cursor, stop)) {
+    NextCursor next = co_await merge_page(shard, current.source, replica, *cursor, stop);
+    if (next) {
       cursor = *std::move(next);
       backoff.reset();
-    } else {
-      co_await backoff.wait();
+      continue;
     }
+    if (next.get_code() == ENOSPC && !is_bug_planted("merge_keeps_superseded_data")) {
+      // The pages before `cursor` are merged, and must stay.
+      if (current.prune_cursor && current.prune_cursor->is_before(*cursor)) {
+        current.prune_cursor = cursor;
+      }
+      for (Overlay& overlay : overlays) co_await prune_by_overlay(shard, overlay, replica, stop);
+    }
+    co_await backoff.wait();
   }
   co_return !stop.stop_requested();
+}
+
+Task<> Reprotector::prune_by_overlay(ShardId shard, Overlay& overlay, Replica& replica,
+                                     std::stop_token stop) {
+  while (overlay.prune_cursor && !stop.stop_requested()) {
+    const Credit credit = co_await window_.acquire(kMaxPageBytes);
+    auto reply = co_await fetch_page(shard, overlay.source, *overlay.prune_cursor);
+    if (!reply || stop.stop_requested()) co_return;
+    for (const DataUpdate& update : reply->page.data) replica.get_store().erase_range(update.range);
+    overlay.prune_cursor = std::move(reply->cursor);
+    if (reply->page.is_empty()) overlay.prune_cursor.reset();
+  }
+}
+
+Task<Result<ExportChanges::Reply>> Reprotector::fetch_page(ShardId shard, CopyId source,
+                                                           ExportCursor cursor) {
+  if (!context_.get_view().is_member(source.node)) co_return Error{kNotServing};
+  const ExportChanges request{{shard, source.created, context_.get_epoch()}, std::move(cursor)};
+  co_return co_await context_.endpoint.call(source.node, request);
 }
 
 Task<Status> Reprotector::backfill_target(ShardStore& store, RangeReader reread_range, NodeId node,
@@ -249,10 +279,8 @@ Task<> Reprotector::replace_backup(PrimaryShard& shard, ShardReport report, bool
 Task<Reprotector::NextCursor> Reprotector::merge_page(ShardId shard, CopyId source,
                                                       Replica& replica, ExportCursor cursor,
                                                       std::stop_token stop) {
-  if (!context_.get_view().is_member(source.node)) co_return Error{kNotServing};
   const Credit credit = co_await window_.acquire(kMaxPageBytes);
-  const ExportChanges request{{shard, source.created, context_.get_epoch()}, std::move(cursor)};
-  CO_ASSIGN_OR_RETURN(auto reply, co_await context_.endpoint.call(source.node, request));
+  CO_ASSIGN_OR_RETURN(auto reply, co_await fetch_page(shard, source, std::move(cursor)));
   if (stop.stop_requested()) co_return std::nullopt;
   if (!reply.skipped_ranges.empty() && !is_bug_planted("merge_trusts_skipped_ranges")) {
     Mutation invalidation = replica.make_invalidation(reply.skipped_ranges);

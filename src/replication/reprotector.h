@@ -44,8 +44,18 @@ class Reprotector {
   /// The position after a transferred page, or nothing after the last.
   using NextCursor = Result<std::optional<ExportCursor>>;
 
-  /// Merges all pages of `source`, repeating failed ones. Returns false if stopped.
-  Task<bool> merge_overlay(ShardId shard, CopyId source, Replica& replica, std::stop_token stop);
+  struct Overlay {
+    CopyId source;
+    std::optional<ExportCursor> prune_cursor = ExportCursor{};  ///< Empty after the last page.
+  };
+
+  /// Merges all pages of the first of `overlays`, repeating failed ones. Returns false if stopped.
+  Task<bool> merge_overlay(ShardId shard, std::span<Overlay> overlays, Replica& replica,
+                           std::stop_token stop);
+  /// Erases the file data of `replica` that `overlay` supersedes from its `prune_cursor` on, such
+  /// as deleted files. Returns after the last page or at the first error.
+  Task<> prune_by_overlay(ShardId shard, Overlay& overlay, Replica& replica, std::stop_token stop);
+  Task<Result<ExportChanges::Reply>> fetch_page(ShardId shard, CopyId source, ExportCursor cursor);
   /// Proposes the most preferred member that has space for the whole shard, if there is one. See
   /// `CheckRepairSpace` for `is_optional`.
   Task<> replace_backup(PrimaryShard& shard, ShardReport report, bool is_optional);

@@ -264,6 +264,39 @@ TEST(ReprotectionTest, ShardWaitsForItsLastInSyncCopy) {
   EXPECT_TRUE(cluster.compare_copies());
 }
 
+TEST(ReprotectionRuleTest, MergeUsesTheSpaceOfDataThatLaterPagesErase) {
+  const auto is_readable = [] {
+    ClusterOptions options = make_test_options();
+    options.chunk_size = 4 * kMiB;
+    options.budget.store_bytes = 32 * kMiB;
+    TestCluster cluster(options);
+    const std::string contents = make_contents(kMiB);
+    const auto write_contents = [&](const TestFile& file) {
+      for (uint64_t index = 0; index < 2; ++index) {
+        cluster.client.store_file(file.name, contents, index * kMiB).get();
+      }
+    };
+    // An overlay is merged in the order of the file ids.
+    const TestFile new_file = cluster.add_file("");
+    const TestFile old_file = cluster.add_file("");
+    write_contents(old_file);
+    cluster.filter_requests<Backfill>(kBackup, kDrop);
+    cluster.pause_and_evict(kPrimary);
+    cluster.client.unlink_file(old_file.name).get();
+    write_contents(new_file);
+    Store& store = cluster.get_node(kPrimary).get_store();
+    const StoreUsage usage = store.get_usage();
+    store.charge_metadata(static_cast<int64_t>(usage.capacity.total_bytes / 1000 * 995 -
+                                               usage.used.total_bytes - kMiB / 2));
+    cluster.crash_and_evict(kBackup);
+    cluster.resume_node(kPrimary);
+    const auto first = cluster.observer.load_file(new_file.name);
+    return first.get_code() == 0 && first.get() == contents + contents;
+  };
+  EXPECT_TRUE(is_readable());
+  EXPECT_FALSE(run_with_bug("merge_keeps_superseded_data", is_readable));
+}
+
 TEST(ExpectedFailureTest, FullNodeTakesOverAfterACrashDuringItsEviction) {
   SyncingCluster cluster;
   cluster.client.store_file(cluster.file.name, make_contents(cluster.get_layout().chunk_size))
