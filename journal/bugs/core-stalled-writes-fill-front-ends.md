@@ -3,9 +3,9 @@
 State: open
 
 - **Found by:** reading the code.
-- **Symptom:** With `--write-behind`, a write to an intact file waits behind them. By the code, so do S3 uploads,
-  and the mount's large writes behind stalled writebacks.
+- **Symptom:** By the code, S3 uploads to intact shards wait behind stalled ones, and the mount's large writes behind
+  stalled writebacks. [Write-behind](core-stalled-write-behind-blocks-other-files.md) is fixed.
 - **Cause:** Their bytes exist only in a pool of the daemon.
 - **Fix:** None built. They would have to move to disk.
-- **Test:** `WriteBehindTest.ExpectedFailureWritesToAnUnavailableShardDelayNoOtherWrite` in `tests/fs`.
+- **Test:** None.
 - **Cost:** None.

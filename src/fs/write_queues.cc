@@ -41,13 +41,21 @@ Task<Status> WriteQueues::add_write(FileHandle handle, uint64_t offset,
   if (bytes.size() > kMaxIoSize) co_return Error{EINVAL};
   if (offset > kMaxFileSize - bytes.size()) co_return Error{EFBIG};
   const bool is_small = 2 * bytes.size() <= kMaxMergedBytes;
+  const std::shared_ptr<Queue> queue = find_writable_queue(handle);
+  if (!queue) co_return Error{EBADF};
   // A vector that grows by merging can be half empty.
-  Credit credit = co_await memory_.acquire((is_small ? 2 : 1) * bytes.size() + kBytesPerWrite);
+  const uint64_t memory_bytes = (is_small ? 2 : 1) * bytes.size() + kBytesPerWrite;
+  std::optional<Credit> credit;
+  while (!(credit = memory_.try_acquire(std::min(memory_bytes, memory_.get_capacity())))) {
+    CO_RETURN_IF_ERROR(queue->status);
+    // The writes of other files may keep the memory until their timeout.
+    if (queue->writes.empty()) co_return co_await file_system_.write_file(handle, offset, bytes);
+    co_await queue->write_ended.wait();
+  }
   std::vector<std::byte> copy;
   if (!is_small) co_await RunUnlocked([&] { copy.assign(bytes.begin(), bytes.end()); }, true);
 
-  const std::shared_ptr<Queue> queue = find_writable_queue(handle);
-  if (!queue) co_return Error{EBADF};
+  if (!handles_.contains(handle)) co_return Error{EBADF};
   CO_RETURN_IF_ERROR(queue->status);
   std::deque<Write>& writes = queue->writes;
   const bool extends_last = is_small && writes.size() > queue->started_count &&
@@ -56,7 +64,7 @@ Task<Status> WriteQueues::add_write(FileHandle handle, uint64_t offset,
   if (!extends_last) writes.push_back({handle, offset, std::move(copy)});
   Write& write = writes.back();
   if (is_small) write.bytes.insert(write.bytes.end(), bytes.begin(), bytes.end());
-  write.credits.push_back(std::move(credit));
+  write.credits.push_back(*std::move(credit));
   start_writes(queue);
   co_return {};
 }

@@ -28,7 +28,8 @@ class WriteQueues {
   /// Returns the empty id for a handle that was not added.
   FileId get_file(FileHandle handle) const;
 
-  /// Copies `bytes` once memory is free. Fails with the error of an earlier write.
+  /// Copies `bytes`. If no memory is free and the file has no pending write that would free some,
+  /// it stores them instead. Fails with the error of an earlier write.
   Task<Status> add_write(FileHandle handle, uint64_t offset, std::span<const std::byte> bytes);
 
   /// Returns whether `file` has a writable handle.

@@ -2,8 +2,6 @@
 
 #include <random>
 
-#include <gtest/gtest-spi.h>
-
 #include "file_system_fixture.h"
 #include "metadata/messages.h"
 
@@ -46,14 +44,16 @@ TEST_F(WriteBehindTest, WriteReturnsEarlyAndOtherOperationsWait) {
 }
 
 // See journal/bugs/core-stalled-writes-fill-front-ends.md.
-TEST_F(WriteBehindTest, ExpectedFailureWritesToAnUnavailableShardDelayNoOtherWrite) {
+TEST_F(WriteBehindTest, WritesToAnUnavailableShardDelayNoOtherWrite) {
   const FileHandle intact = writer.create_file(cluster.make_name(kOtherShard)).get();
   cluster.pause_node(kPrimary);
   cluster.pause_and_evict(kBackup);
   const auto stalled_write = writer.write_file(handle, 0, make_contents(kMiB));
   const auto write = writer.write_file(intact, 0, "data");
   cluster.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(write.is_ready()), "is_ready");
+  ASSERT_TRUE(write.is_ready());
+  EXPECT_EQ(write.get_code(), 0);
+  EXPECT_EQ(writer.read_file(intact).get(), "data");
 }
 
 TEST_F(WriteBehindTest, TruncateRemovesEarlierWrites) {
