@@ -1,5 +1,6 @@
 #include "fuse/path_resolver.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <tuple>
 
@@ -13,6 +14,11 @@ Task<Result<Attributes>> PathResolver::look_up(Caller caller, FileId directory, 
     if (attributes) retained_attributes_.record_attributes(*attributes);
     if (!attributes) forget_last_lookup(caller);
     if (!attributes || !should_pin) co_return attributes;
+    if (caller.thread == 0) {
+      // Most of these lookups need no pin, so no other error may fail them.
+      if ((co_await pin_for_hidden_callers(*attributes)).get_code() == ESTALE) continue;
+      co_return attributes;
+    }
     Result<PinnedInode> pinned = co_await pin_inode(*attributes);
     if (pinned.get_code() == ESTALE) continue;
     CO_RETURN_IF_ERROR(pinned);
@@ -59,7 +65,7 @@ Task<bool> PathResolver::is_rename_target(Caller caller, FileId directory, std::
 }
 
 Task<Result<Attributes>> PathResolver::get_attributes(Caller caller, FileId file) {
-  if (find_pinned_inode(caller, file) != nullptr)
+  if (caller.thread != 0 && find_pinned_inode(caller, file) != nullptr)
     retries_.at(caller.thread).has_pending_getattr = true;
   Result<Attributes> attributes =
       co_await use_pin_if_freed(caller, file, file_system_.get_attributes(file));
@@ -89,12 +95,44 @@ Task<Status> PathResolver::check_access(Caller caller, FileId file, int access) 
 }
 
 int PathResolver::begin_retry(Caller caller) {
+  if (caller.thread == 0) {
+    hidden_retry_deadline_ = executor_.get_time() + kRetryTimeout;
+    return ESTALE;
+  }
   const bool was_retrying = is_retrying(caller);
   record_retry(caller, {});
   return was_retrying ? ENOENT : ESTALE;
 }
 
+Task<Status> PathResolver::pin_for_hidden_callers(Attributes attributes) {
+  const FileId file = attributes.id;
+  if (!hidden_pins_.contains(file)) {
+    CO_ASSIGN_OR_RETURN(PinnedInode pinned, co_await pin_inode(attributes));
+    remove_hidden_pin(file);  // A concurrent lookup may have added one.
+    if (hidden_pins_.size() == kMaxHiddenPinCount) {
+      const auto get_expiry_time = [](const auto& row) { return row.second.expiry_time; };
+      remove_hidden_pin(std::ranges::min_element(hidden_pins_, {}, get_expiry_time)->first);
+    }
+    hidden_pins_[file].pinned = std::move(pinned);
+  } else {
+    executor_.cancel_timer(hidden_pins_.at(file).timer);
+  }
+  HiddenPin& pin = hidden_pins_.at(file);
+  pin.pinned.attributes = attributes;
+  pin.expiry_time = executor_.get_time() + kRetryTimeout;
+  pin.timer = executor_.start_timer(pin.expiry_time, [this, file] { remove_hidden_pin(file); });
+  co_return {};
+}
+
+void PathResolver::remove_hidden_pin(FileId file) {
+  const auto pin = hidden_pins_.extract(file);
+  if (!pin) return;
+  executor_.cancel_timer(pin.mapped().timer);
+  if (const auto handle = pin.mapped().pinned.handle) executor_.spawn(close_handle(*handle));
+}
+
 bool PathResolver::is_retrying(Caller caller) const {
+  if (caller.thread == 0) return executor_.get_time() < hidden_retry_deadline_;
   const auto retry = retries_.find(caller.thread);
   return retry != retries_.end() && !retry->second.may_have_ended;
 }
@@ -138,6 +176,10 @@ void PathResolver::record_retry(Caller caller, PinnedInode pinned) {
 }
 
 const PathResolver::PinnedInode* PathResolver::find_pinned_inode(Caller caller, FileId file) const {
+  if (caller.thread == 0) {
+    const auto pin = hidden_pins_.find(file);
+    return pin == hidden_pins_.end() ? nullptr : &pin->second.pinned;
+  }
   const auto retry = retries_.find(caller.thread);
   const bool is_pinned = retry != retries_.end() && retry->second.pinned.attributes.id == file;
   return is_pinned ? &retry->second.pinned : nullptr;

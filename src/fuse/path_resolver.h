@@ -18,10 +18,16 @@ namespace mayfly {
 /// between, ESTALE makes the kernel repeat the system call, but only once. So after a thread has
 /// got ESTALE, each of its lookups pins its result until the repeated call ends. Other lookups pay
 /// nothing. Methods run on the executor.
+///
+/// All threads outside the daemon's PID namespace have the id 0. After one of them has got ESTALE,
+/// the lookups of all of them pin their results, and no request ends those pins.
 class PathResolver {
  public:
   /// Ends a retry whose last request never arrives, as after an open with O_PATH.
   static constexpr Duration kRetryTimeout = 10s;
+
+  /// Bounds the pins of the threads with the id 0. The least recently used one ends first.
+  static constexpr size_t kMaxHiddenPinCount = 1024;
 
   /// Returns the old path, if `thread` is known to be in a `rename`.
   using RenameQuery = std::function<Task<std::optional<std::string>>(pid_t thread)>;
@@ -46,7 +52,7 @@ class PathResolver {
 
   /// Records that a request of `caller` failed with ESTALE, and returns the errno to send. That is
   /// ENOENT during a retry: the inode is then not reached by a name, like a removed working
-  /// directory.
+  /// directory. The thread 0 always gets ESTALE.
   int begin_retry(Caller caller);
 
   /// Records that a request has completed a system call of `caller`.
@@ -89,6 +95,14 @@ class PathResolver {
     bool may_have_ended = false;  ///< A further lookup or ESTALE belongs to another call.
   };
 
+  struct HiddenPin {
+    PinnedInode pinned;
+    TimerId timer;
+    TimePoint expiry_time;
+  };
+
+  Task<Status> pin_for_hidden_callers(Attributes attributes);
+  void remove_hidden_pin(FileId file);
   bool is_retrying(Caller caller) const;
   Task<bool> is_rename_target(Caller caller, FileId directory, std::string name);
   Task<Result<PinnedInode>> pin_inode(Attributes attributes);
@@ -100,6 +114,8 @@ class PathResolver {
   FileSystem& file_system_;
   RenameQuery find_rename_source_;
   absl::flat_hash_map<pid_t, Retry> retries_;
+  absl::flat_hash_map<FileId, HiddenPin> hidden_pins_;
+  TimePoint hidden_retry_deadline_;
   absl::flat_hash_map<pid_t, Lookup> last_lookups_;
   RetainedAttributes retained_attributes_;
 };

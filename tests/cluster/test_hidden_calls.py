@@ -148,7 +148,6 @@ def test_mapping_of_a_hidden_reader_sees_another_nodes_close(paths):
             assert mapping[0] == value
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="hidden callers share one retry")
 def test_hidden_open_of_a_path_that_is_being_replaced_succeeds(paths):
     paths[0].write_bytes(b"data")
     errors = []

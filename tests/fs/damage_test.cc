@@ -6,11 +6,11 @@ namespace {
 
 constexpr OpenOptions kTruncating{.is_writable = true, .truncates = true};
 
-const AttributeChange kFailedWriteback{.marks_damaged = true, .keeps_readable = true};
-const AttributeChange kReportedError{.damage_event = DamageEvent::kErrorReported};
-
 class DamageTest : public FileSystemTest {
  protected:
+  const AttributeChange failed_writeback{.marks_damaged = true, .keeps_readable = true};
+  const AttributeChange reported_error{.damage_event = DamageEvent::kErrorReported};
+
   /// Removes the file, and returns whether `node` lists it as damaged afterwards.
   bool is_listed_after_removal(NodeId node = kPrimary) {
     observer.unlink_file(file.name).get();
@@ -45,12 +45,12 @@ TEST_F(DamageTest, OnlyATruncatingOpenSucceeds) {
 }
 
 TEST_F(DamageTest, FailedWritebackLeavesTheFileReadableUnlessAWriteIsLostToo) {
-  client.set_attributes(file.id, kFailedWriteback).get();
+  client.set_attributes(file.id, failed_writeback).get();
   EXPECT_TRUE(observer.look_up(file.name).get().is_damaged);
   const FileHandle reader = observer.open_file(file.id).get();
   EXPECT_EQ(observer.read_file(reader).get(), "data");
   observer.set_attributes(file.id, {.marks_damaged = true}).get();
-  client.set_attributes(file.id, kFailedWriteback).get();
+  client.set_attributes(file.id, failed_writeback).get();
   EXPECT_EQ(observer.read_file(reader).get_code(), EIO);
 }
 
@@ -78,7 +78,7 @@ TEST_F(DamageTest, MarkOutlastsTheTimeoutAndTheClose) {
 
 TEST_F(DamageTest, RemovalForgetsAFailedWritebackThatWasNotRead) {
   const FileHandle handle = client.open_file(file.id, kWritable).get();
-  client.set_attributes(file.id, kFailedWriteback).get();
+  client.set_attributes(file.id, failed_writeback).get();
   EXPECT_EQ(client.call(&FileSystem::read_for_comparison, handle, 0, 4).get_code(), 0);
   client.close_file(handle).get();
   EXPECT_FALSE(is_listed_after_removal());
@@ -87,7 +87,7 @@ TEST_F(DamageTest, RemovalForgetsAFailedWritebackThatWasNotRead) {
 TEST_F(DamageTest, ReadOfAFailedWritebackOutlastsTheFileAndACrash) {
   const FileHandle reader = observer.open_file(file.id).get();
   for (int count = 0; count < 3; ++count) observer.read_file(reader).get();
-  client.set_attributes(file.id, kFailedWriteback).get();
+  client.set_attributes(file.id, failed_writeback).get();
   observer.read_file(reader).get();
   observer.close_file(reader).get();
   empty_file();
@@ -96,7 +96,7 @@ TEST_F(DamageTest, ReadOfAFailedWritebackOutlastsTheFileAndACrash) {
 }
 
 TEST_F(DamageTest, ReadAfterATruncateIsNoReadOfTheFailedWriteback) {
-  client.set_attributes(file.id, kFailedWriteback).get();
+  client.set_attributes(file.id, failed_writeback).get();
   observer.open_file(file.id, kTruncating).get();
   observer.store_file(file.name, "new").get();
   EXPECT_EQ(observer.load_file(file.name).get(), "new");
@@ -104,23 +104,23 @@ TEST_F(DamageTest, ReadAfterATruncateIsNoReadOfTheFailedWriteback) {
 }
 
 TEST_F(DamageTest, ReportedErrorExcusesAnEarlierRead) {
-  client.set_attributes(file.id, kFailedWriteback).get();
+  client.set_attributes(file.id, failed_writeback).get();
   observer.load_file(file.name).get();
-  client.set_attributes(file.id, kReportedError).get();
+  client.set_attributes(file.id, reported_error).get();
   EXPECT_FALSE(is_listed_after_removal());
 }
 
 TEST_F(DamageTest, ReportedErrorExcusesNoOtherNode) {
-  client.set_attributes(file.id, kFailedWriteback).get();
-  observer.set_attributes(file.id, kFailedWriteback).get();
-  client.set_attributes(file.id, kReportedError).get();
+  client.set_attributes(file.id, failed_writeback).get();
+  observer.set_attributes(file.id, failed_writeback).get();
+  client.set_attributes(file.id, reported_error).get();
   client.load_file(file.name).get();
   EXPECT_TRUE(is_listed_after_removal());
 }
 
 TEST_F(DamageTest, ReportedErrorExcusesNoLaterWriteback) {
   const FileHandle handle = client.open_file(file.id, kWritable).get();
-  for (const AttributeChange& change : {kFailedWriteback, kReportedError, kFailedWriteback}) {
+  for (const AttributeChange& change : {failed_writeback, reported_error, failed_writeback}) {
     client.set_attributes(file.id, change).get();
     EXPECT_EQ(client.call(&FileSystem::read_for_comparison, handle, 0, 4).get_code(), 0);
   }
@@ -131,7 +131,7 @@ TEST_F(DamageTest, ReportedErrorExcusesNoLaterWriteback) {
 
 TEST_F(DamageTest, LateMarkCountsAsRead) {
   cluster.filter_requests<SetAttributes>(kClient, FrameAction::kDrop);
-  EXPECT_EQ(client.set_attributes(file.id, kFailedWriteback).get_code(), EIO);
+  EXPECT_EQ(client.set_attributes(file.id, failed_writeback).get_code(), EIO);
   observer.load_file(file.name).get();
   cluster.clear_filters();
   cluster.run_for(1min);

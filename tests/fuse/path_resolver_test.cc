@@ -10,8 +10,8 @@ constexpr Caller kCaller = {.thread = 42};
 class PathResolverTest : public SimulatedStoreTest {
  protected:
   /// Looks up "name" and then removes it, as a concurrent rename would.
-  FileId look_up_and_unlink() {
-    const FileId id = local.run_task(resolver.look_up(kCaller, kRootDirectory, "name"))->id;
+  FileId look_up_and_unlink(Caller caller = kCaller) {
+    const FileId id = local.run_task(resolver.look_up(caller, kRootDirectory, "name"))->id;
     EXPECT_TRUE(remote.run_task(remote_files.unlink_file(kRootDirectory, "name")));
     return id;
   }
@@ -45,6 +45,19 @@ TEST_F(PathResolverTest, AbandonedRetryExpires) {
   const FileId id = look_up_and_unlink();
   simulation.run_for(PathResolver::kRetryTimeout);
   EXPECT_TRUE(is_freed(id));
+}
+
+TEST_F(PathResolverTest, HiddenCallersDoNotEndEachOthersRetries) {
+  constexpr Caller kHiddenCaller = {.thread = 0};
+  create_file("name");
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(resolver.begin_retry(kHiddenCaller), ESTALE);
+  const FileId id = look_up_and_unlink(kHiddenCaller);
+  local.get_executor().post([&] { resolver.finish_request(kHiddenCaller); });
+  EXPECT_FALSE(is_freed(id));
+  simulation.run_for(PathResolver::kRetryTimeout);
+  EXPECT_TRUE(is_freed(id));
+  create_file("name");
+  EXPECT_TRUE(is_freed(look_up_and_unlink(kHiddenCaller)));
 }
 
 TEST_F(PathResolverTest, RetryRemembersAFreedSymlink) {
