@@ -13,6 +13,7 @@
 #include <fmt/format.h>
 
 #include "base/executor.h"
+#include "fuse/system_call.h"
 
 namespace mayfly {
 namespace {
@@ -107,22 +108,28 @@ ThreadState read_thread_state(pid_t thread) {
   return read_state(thread, open_thread_file(thread, "statm"));
 }
 
-MapperProbe::MapperProbe(pid_t process)
+MapperProbe::MapperProbe(pid_t process, bool is_forked)
     : process_(process),
-      process_descriptor_(static_cast<int>(::syscall(SYS_pidfd_open, process, 0))) {}
+      process_descriptor_(static_cast<int>(::syscall(SYS_pidfd_open, process, 0))),
+      is_forked_(is_forked) {}
 
 // Reading statm takes a reference to the process's memory. If that became the last one, this thread
 // would unmap the files and wait for their writeback. The link exe needs no such reference.
 ThreadState MapperProbe::read_mapper_state() const {
+  if (has_executed_) return ThreadState::kUnknown;
   char first_byte = 0;
   if (::readlink(fmt::format("/proc/{}/exe", process_).c_str(), &first_byte, 1) >= 0)
     return ThreadState::kRunning;
   const ThreadState state = errno == ENOENT ? read_thread_state(process_) : ThreadState::kUnknown;
+  const bool has_executed =
+      is_forked_ && is_killed(state) && has_executed_program(process_).value_or(false);
   ProcessInformation information{.mask = kExitInformationMask};
   const bool is_reaped =
       ::ioctl(process_descriptor_.get(), kGetProcessInformation, &information) == 0 &&
       (information.mask & kExitInformationMask) != 0;
-  return is_reaped ? classify_exit(information.exit_code) : state;
+  if (is_reaped) return classify_exit(information.exit_code);  // The id may have been reused.
+  if (has_executed) record_execve();
+  return has_executed ? ThreadState::kUnknown : state;
 }
 
 Task<std::shared_ptr<const ProcessProbe::Thread>> ProcessProbe::load_thread(pid_t thread) {

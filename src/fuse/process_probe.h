@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <memory>
 
 #include <absl/container/flat_hash_map.h>
@@ -29,14 +30,25 @@ ThreadState read_thread_state(pid_t thread);
 /// Reads the state of a process that has mappings of the mount. Use it outside the executor.
 class MapperProbe {
  public:
-  explicit MapperProbe(pid_t process);
+  /// With `is_forked`, `process` has not called `execve` since its `fork`.
+  MapperProbe(pid_t process, bool is_forked);
 
-  /// Before Linux 6.15, the state of a process that has been reaped is unknown.
+  /// Before Linux 6.15, the state of a process that has been reaped is unknown. So is the state
+  /// after a detected `execve`, which has ended the mappings.
   ThreadState read_mapper_state() const;
+
+  pid_t get_process_id() const { return process_; }
+  bool is_forked() const { return is_forked_; }
+
+  /// For a forked process. /proc shows its `execve` only until it is reaped. Thread-safe.
+  void record_execve() const { has_executed_ = true; }
+  bool has_executed() const { return has_executed_; }
 
  private:
   const pid_t process_;
   const FileDescriptor process_descriptor_;
+  const bool is_forked_;
+  mutable std::atomic<bool> has_executed_ = false;
 };
 
 /// Answers questions about the callers of FUSE requests from /proc. For a thread that it has seen

@@ -37,13 +37,19 @@ bool is_one_of(long number, std::initializer_list<long> numbers) {
   return std::ranges::count(numbers, number) > 0;
 }
 
-/// Returns the user and system time of `thread` in clock ticks.
-std::optional<uint64_t> read_processor_time(pid_t thread) {
-  constexpr int kSkippedFieldCount = 11;  // Between the name and the times.
+/// Returns the fields of the stat file of `thread`, without the first `skipped_count` after the
+/// name.
+std::istringstream read_stat_fields(pid_t thread, int skipped_count) {
   const std::string line = read_thread_file(thread, fmt::format("task/{}/stat", thread));
   std::istringstream fields(line.substr(line.rfind(')') + 1));
   std::string skipped;
-  for (int index = 0; index < kSkippedFieldCount; ++index) fields >> skipped;
+  for (int index = 0; index < skipped_count; ++index) fields >> skipped;
+  return fields;
+}
+
+/// Returns the user and system time of `thread` in clock ticks.
+std::optional<uint64_t> read_processor_time(pid_t thread) {
+  std::istringstream fields = read_stat_fields(thread, /*skipped_count=*/11);
   uint64_t user_ticks = 0;
   uint64_t system_ticks = 0;
   if (!(fields >> user_ticks >> system_ticks)) return std::nullopt;
@@ -109,6 +115,13 @@ std::optional<SystemCall> wait_for_system_call(pid_t thread) {
     if (!start_ticks) start_ticks = ticks;
     if (*ticks > *start_ticks + kMaxTickCount) return std::nullopt;
   }
+}
+
+std::optional<bool> has_executed_program(pid_t process) {
+  constexpr uint64_t kForkedFlag = 0x40;  // PF_FORKNOEXEC
+  uint64_t flags = 0;
+  if (!(read_stat_fields(process, /*skipped_count=*/6) >> flags)) return std::nullopt;
+  return (flags & kForkedFlag) == 0;
 }
 
 bool is_blocked_in_page_fault(pid_t thread) {

@@ -56,6 +56,9 @@ std::optional<SystemCall> find_system_call(pid_t thread, int max_attempt_count);
 /// however long that is descheduled, until it has used more processor time than a request needs.
 std::optional<SystemCall> wait_for_system_call(pid_t thread);
 
+/// Returns whether `process` has called `execve` since its `fork`. It waits for an `execve`.
+std::optional<bool> has_executed_program(pid_t process);
+
 /// Returns whether `thread` is blocked outside any system call.
 bool is_blocked_in_page_fault(pid_t thread);
 

@@ -1,6 +1,7 @@
 #include "fuse/writer_processes.h"
 
 #include "base/executor.h"
+#include "fuse/system_call.h"
 
 namespace mayfly {
 
@@ -146,13 +147,38 @@ auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Fl
 
 Task<> WriterProcesses::add_mapper(FileHandle handle, pid_t process) {
   std::shared_ptr<const MapperProbe> mapper = mapper_probes_[process].lock();
-  if (!mapper) co_await RunUnlocked([&] { mapper = std::make_shared<MapperProbe>(process); });
+  bool is_forked = false;
+  if (inspector_ != nullptr && (!mapper || mapper->is_forked())) {
+    const std::optional<bool> has_executed =
+        co_await inspector_->try_query([process] { return has_executed_program(process); });
+    is_forked = has_executed == false;
+    // A mapping of the new program needs a probe that the earlier `execve` does not end.
+    if (mapper && (!is_forked || mapper->has_executed())) mapper.reset();
+  }
+  if (!mapper) {
+    co_await RunUnlocked([&] { mapper = std::make_shared<MapperProbe>(process, is_forked); });
+    if (is_forked) (co_await CurrentExecutor()).spawn(watch_forked_mapper(mapper));
+  }
   mapper_probes_[process] = mapper;
   find_handle(handle)->mappers[process] = std::move(mapper);
 }
 
+/// A subprocess closes its descriptors just before `execve`, which causes no request.
+Task<> WriterProcesses::watch_forked_mapper(std::weak_ptr<const MapperProbe> mapper) {
+  constexpr Duration kMaxDelay = 10s;
+  for (Duration delay = 1ms; delay < kMaxDelay; delay *= 2) {
+    co_await sleep_for(delay);
+    const std::shared_ptr<const MapperProbe> probe = mapper.lock();
+    if (!probe || probe->has_executed()) co_return;
+    const pid_t process = probe->get_process_id();
+    if (co_await inspector_->try_query([process] { return has_executed_program(process); }) == true)
+      probe->record_execve();
+  }
+}
+
 Task<ThreadState> WriterProcesses::take_killed_mapper(FileId file) {
-  absl::flat_hash_map<pid_t, std::shared_ptr<const MapperProbe>> mappers;
+  // A process can have one probe from before its `execve`, and one from after it.
+  absl::btree_set<std::pair<pid_t, std::shared_ptr<const MapperProbe>>> mappers;
   for (const Handle* const handle : get_handles(file))
     mappers.insert(handle->mappers.begin(), handle->mappers.end());
   ThreadState worst_state = ThreadState::kUnknown;

@@ -93,6 +93,7 @@ class WriterProcesses {
   /// `thread` is 0 if `process` is exiting.
   Task<FileHolder> find_holder(const Handle& handle, pid_t process, pid_t thread);
   Task<> add_mapper(FileHandle handle, pid_t process);
+  Task<> watch_forked_mapper(std::weak_ptr<const MapperProbe> mapper);
   Handle* find_handle(FileHandle handle);
   void add_writer(FileHandle handle, pid_t process);
 

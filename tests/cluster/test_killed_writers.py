@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from support.posix import KERNEL_VERSION
 from support.precopies import kill_job, wait_until_saved
 from support.staging import read_failures, read_report
 from support.store import wait_for_exit
@@ -100,6 +101,19 @@ def kill_subprocess_beside_mapping(closes_descriptor=False, **options):
     os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
     mapping.write(b"x")
     mapping.flush()
+
+def reap_subprocess_beside_mapping(script, prepare_child):
+    mapping = mmap.mmap(descriptor := write(os.O_RDWR), 4)
+    os.close(descriptor)
+    subprocess.run(["sh", "-c", script + "kill -$KILL_SIGNAL $$"], preexec_fn=prepare_child)
+    mapping.write(b"x")
+    mapping.flush()
+
+def store_after_execve():
+    mapping = mmap.mmap(descriptor := write(os.O_RDWR), 4)
+    os.close(descriptor)
+    subprocess.run([sys.executable, __file__, path, "mapping_with_threads"], preexec_fn=os.getpid)
+    mapping.close()
 
 def kill_child_beside_synced_mapping():
     mapping = mmap.mmap(write(os.O_RDWR), 4)
@@ -207,6 +221,10 @@ SEPARATE = {
     "second_mapping_of_child": lambda: store_in_mapping_of_child(is_mapped_by_parent=True),
     "vfork": lambda: kill_subprocess_beside_mapping(closes_descriptor=True),
     "fork": lambda: kill_subprocess_beside_mapping(closes_descriptor=True, preexec_fn=os.getpid),
+    "reaped_fork": lambda: reap_subprocess_beside_mapping("sleep 2; ", os.getpid),
+    "late_execve": lambda: reap_subprocess_beside_mapping(
+        "", lambda: (os.close(os.open(path, os.O_RDWR)), time.sleep(0.7))),
+    "mapping_after_execve": store_after_execve,
 }
 # Such a process is not known to have written, so only its crash marks the file.
 is_crash = os.environ["KILL_SIGNAL"] == "9"
@@ -221,7 +239,7 @@ if sys.argv[1] == "all":
             print(f"{directory}/{name}")
     sys.exit(int(sys.argv[2]))
 path = os.path.abspath(sys.argv[1])
-(PARTIAL | COMPLETE | SEPARATE)[os.path.basename(path)]()
+(PARTIAL | COMPLETE | SEPARATE)[os.path.basename(sys.argv[-1])]()
 """
 
 # The writer is killed in its second generation. Its parent outlasts the pause that the drain needs.
@@ -518,10 +536,16 @@ def test_killed_child_of_a_mapper_is_detected(store, tmp_path, name, number):
     assert is_case_partial(store, tmp_path, name, number)
 
 
-@pytest.mark.parametrize("name", ["vfork", pytest.param("fork", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the mount does not see the child's execve"))])
+@pytest.mark.parametrize("name", ["vfork", "fork", "reaped_fork", pytest.param(
+    "late_execve", marks=pytest.mark.xfail(
+        strict=False, raises=AssertionError, reason="/proc shows no execve of a reaped child"))])
 def test_killed_subprocess_of_a_mapper_marks_nothing(store, tmp_path, name):
     assert not is_case_partial(store, tmp_path, name, signal.SIGKILL)
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="a pidfd lacks the exit status")
+def test_killed_subprocess_with_its_own_mapping_is_detected(store, tmp_path):
+    assert is_case_partial(store, tmp_path, "mapping_after_execve", signal.SIGKILL)
 
 
 @requires_root
