@@ -9,7 +9,7 @@ State: open
 - **Fix:** partial. A `close` of changes has the primary call every node that has the file open, and waits until
   each has revalidated its kernel's size and pages. A node that defers its flushes used to skip that. It now does so
   only if it has found no readable descriptor on any mount during its deferral, which the first such descriptor
-  ends. Open: an `fsync` or a `truncate` by path sends no such request, and a `munmap` after the `close` does not
+  ends. Open: an `fsync` or a `truncate` by path sends [one only for an extension](mount-extension-drops-mapped-stores.md), and a `munmap` after the `close` does not
   wait for it.
 - **Test:** `tests/cluster/test_close_visibility.py`;
   `tests/cluster/test_fuse_limits.py::test_mapping_sees_another_nodes_fsync` is an expected failure.

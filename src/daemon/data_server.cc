@@ -64,10 +64,11 @@ class DataServer {
     charging_file_system_ =
         create_charging_file_system(get_application_file_system(), node_->get_client_memory());
     FileSystem& file_system = *charging_file_system_;
-    ASSIGN_OR_RETURN(fuse_server_,
-                     FuseServer::create(*executor_, file_system, node_->get_file_cache(),
-                                        node_->get_client_memory(), std::move(fuse_device),
-                                        mount.get_directory(), get_budget()));
+    ASSIGN_OR_RETURN(
+        fuse_server_,
+        FuseServer::create(*executor_, file_system, node_->get_file_cache(), *membership_,
+                           node_->get_client_memory(), std::move(fuse_device),
+                           mount.get_directory(), get_budget()));
     const ipc::Context context{file_system,
                                node_->get_file_cache(),
                                *membership_,

@@ -121,7 +121,10 @@ class ClusterFileSystem final : public FileSystem {
         co_return file->get_attributes();
       }
     }
-    co_return co_await run_mutation(change_attributes, std::ref(*file), change);
+    const Result<Attributes> changed =
+        co_await run_mutation(change_attributes, std::ref(*file), change);
+    if (change.size) ++file->get_activity().change_count;
+    co_return changed;
   }
 
   Task<Result<Attributes>> make_directory(FileId directory, std::string name,

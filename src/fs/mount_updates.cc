@@ -45,9 +45,12 @@ Task<Status> request_mount_updates(Client& client, FileState& file, MountAction 
   FileActivity& activity = file.get_activity();
   const uint64_t change_count = activity.change_count;
   const bool revalidates = action == MountAction::kRevalidate;
-  if (revalidates && activity.propagated_change_count >= change_count) co_return {};
+  // Without a writable handle, the counts may have been reset since the change.
+  const bool follows_changes =
+      revalidates || (action == MountAction::kRaiseSize && activity.writable_handle_count > 0);
+  if (follows_changes && activity.propagated_change_count >= change_count) co_return {};
   // A round for each process of a file that all nodes write would overload its primary.
-  if (revalidates && activity.may_defer_flushes && activity.writable_handle_count > 1) {
+  if (follows_changes && activity.may_defer_flushes && activity.writable_handle_count > 1) {
     CO_ASSIGN_OR_RETURN(const bool is_needed, co_await may_have_readers(client, file, timeout));
     if (!is_needed) co_return {};
   }

@@ -16,6 +16,10 @@ class KernelFiles {
 
   /// Returns whether `handle` belongs to a descriptor of `file`.
   virtual bool has_handle(FileId file, FileHandle handle) const = 0;
+
+  /// Makes mappings and `sendfile` show what a read through `handle` has returned up to `end`. It
+  /// reads too, so release the read's credit first.
+  virtual Task<> revalidate_after_read(FileHandle handle, uint64_t end) = 0;
 };
 
 }  // namespace mayfly

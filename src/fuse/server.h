@@ -13,6 +13,7 @@ namespace mayfly {
 
 class ClientMemory;
 class FileCache;
+class Membership;
 
 /// Serves a `Mount` from a `FileSystem`. The executor's I/O threads read each request, run it as a
 /// task and write its reply.
@@ -23,12 +24,10 @@ class FuseServer {
  public:
   /// Starts serving `device`, which is mounted at `directory`, within the `front_end_bytes` and
   /// `mapped_page_bytes` of `budget`. Call it outside the executor.
-  static Result<std::unique_ptr<FuseServer>> create(ThreadedExecutor& executor,
-                                                    FileSystem& file_system, FileCache& file_cache,
-                                                    ClientMemory& client_memory,
-                                                    FileDescriptor device,
-                                                    const std::filesystem::path& directory,
-                                                    const MemoryBudget& budget);
+  static Result<std::unique_ptr<FuseServer>> create(
+      ThreadedExecutor& executor, FileSystem& file_system, FileCache& file_cache,
+      Membership& membership, ClientMemory& client_memory, FileDescriptor device,
+      const std::filesystem::path& directory, const MemoryBudget& budget);
 
   virtual ~FuseServer() = default;
 

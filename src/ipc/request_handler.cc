@@ -14,12 +14,15 @@ Task<Reply> handle_request(const Context& context, Request request, std::span<st
   Result<ReadResult> data =
       co_await context.file_system.read_file(handle, request.offset, request.length);
   if (!data) co_return Reply{data.get_error().to_errno()};
-  context.cache.export_file(request.file);
   co_await RunUnlocked(
       [&] {
         copy_blocks(std::exchange(data->blocks, {}), request.offset, buffer.first(data->length));
       },
       data->length >= kMinBulkBytes);
+  data->credit = {};
+  co_await context.kernel_files.revalidate_after_read(
+      handle, data->length > 0 ? request.offset + data->length : 0);
+  context.cache.export_file(request.file);
   co_return Reply{.length = data->length};
 }
 

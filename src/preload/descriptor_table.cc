@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "preload/interpose.h"
+#include "preload/shared_mappings.h"
 
 namespace mayfly::preload {
 namespace {
@@ -98,6 +99,9 @@ void prepare_inheritance() {
 
 int64_t read_segments(int descriptor, std::span<const iovec> segments,
                       std::optional<int64_t> offset) {
+  for (const iovec& segment : segments) {
+    if (may_overlap_shared_mapping(segment.iov_base, segment.iov_len)) return kUseMount;
+  }
   Entry& entry = entries[descriptor];
   if (offset) {
     const std::shared_lock lock(entry.file_mutex);

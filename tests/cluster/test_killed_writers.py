@@ -223,7 +223,7 @@ SEPARATE = {
     "fork": lambda: kill_subprocess_beside_mapping(closes_descriptor=True, preexec_fn=os.getpid),
     "reaped_fork": lambda: reap_subprocess_beside_mapping("sleep 2; ", os.getpid),
     "late_execve": lambda: reap_subprocess_beside_mapping(
-        "", lambda: (os.close(os.open(path, os.O_RDWR)), time.sleep(0.7))),
+        "", lambda: (os.closerange(3, 64), time.sleep(0.7))),
     "mapping_after_execve": store_after_execve,
 }
 # Such a process is not known to have written, so only its crash marks the file.

@@ -1,6 +1,7 @@
 """Cached and mapped pages after a refused write, a pause or a crash."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -14,6 +15,8 @@ from support.client import Client, write_file
 from support.posix import (CACHE_MODES, CACHED_MODE, MIB, expect_errno, map_file, open_descriptor,
                            transfer_asynchronously)
 from support.system import wait_until
+
+pytest_plugins = ["fault_fixtures"]
 
 
 def test_refused_write_leaves_no_cached_bytes(start_store):
@@ -132,6 +135,56 @@ def test_mapping_sees_a_close_during_its_nodes_eviction(start_store, mode):
         write_file(store.mounts[0] / "file", b"new", "r+b")
         store.resume_node(1)
         wait_until(lambda: reader.call(read_mapping) == b"new", 60)
+
+
+def count_resident_pages():
+    address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mappings[0])))
+    residency = ctypes.c_ubyte()
+    assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(residency)) == 0
+    return residency.value & 1
+
+
+def test_mapping_of_an_isolated_node_waits_for_the_rejoin(start_cluster):
+    cluster = start_cluster(node_count=3)
+    path = cluster.nodes[0].mount / "file"
+    path.write_bytes(b"old")
+    with Client(cluster.nodes[2].mount) as reader:
+        assert reader.call(read_mapping) == b"old"
+        cluster.disconnected_ranks.add(2)
+        cluster.network.isolate_nodes([2])
+        try:
+            write_file(path, b"new", "r+b")
+            wait_until(lambda: reader.call(count_resident_pages) == 0)
+            reader.start_call(read_mapping)
+        finally:
+            cluster.network.heal_partitions()
+        assert reader.finish_call() == b"new"
+
+
+def test_mapping_sees_a_close_during_a_pause_of_one_of_two_nodes(start_store):
+    store = start_store(2)
+    (store.mounts[0] / "file").write_bytes(b"old")
+    with Client(store.mounts[1]) as reader:
+        assert reader.call(read_mapping) == b"old"
+        with open_descriptor(store.mounts[0] / "file", os.O_WRONLY) as writer:
+            os.write(writer, b"new")
+            os.fsync(writer)
+            store.pause_node(1)
+        store.resume_node(1)
+        wait_until(lambda: reader.call(read_mapping) == b"new", 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a paused daemon drops no page")
+def test_mapping_of_a_paused_node_shows_no_old_bytes(start_store):
+    store = start_store(3)
+    (store.mounts[0] / "file").write_bytes(b"old")
+    with Client(store.mounts[1]) as reader:
+        reader.call(read_mapping)
+        store.pause_node(1)
+        write_file(store.mounts[0] / "file", b"new", "r+b")
+        page_count = reader.call(count_resident_pages)
+        store.resume_node(1)
+    assert page_count == 0
 
 
 def test_open_file_outlasts_an_unlink_during_a_pause(start_store):

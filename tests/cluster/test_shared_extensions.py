@@ -1,7 +1,6 @@
 """Several nodes extend one file, while the daemon updates the size in its kernel."""
 
 import ctypes
-import mmap
 import multiprocessing
 import os
 import random
@@ -10,20 +9,12 @@ import time
 import pytest
 
 from support.client import write_file
-from support.posix import KERNEL_VERSION, MIB, open_descriptor
+from support.posix import KERNEL_VERSION, MIB, map_beyond_end, open_descriptor
 
 pytest_plugins = ["posix_fixtures"]
 
 MAX_SIZE = 8 * MIB
 RACE_SECONDS = 5
-
-
-def map_beyond_end(descriptor):
-    """Returns an address. `mmap.mmap` refuses a length beyond the file's size."""
-    libc = ctypes.CDLL(None)
-    libc.mmap.restype = ctypes.c_void_p
-    return libc.mmap(None, ctypes.c_size_t(MAX_SIZE), mmap.PROT_READ | mmap.PROT_WRITE,
-                     mmap.MAP_SHARED, descriptor, None)
 
 
 @pytest.mark.parametrize("shared_mounts", [
@@ -34,7 +25,7 @@ def map_beyond_end(descriptor):
 ], indirect=True)
 def test_stores_into_a_range_that_a_write_has_added_survive(paths):
     def fill_ranges(descriptor):
-        address = map_beyond_end(descriptor)
+        address = map_beyond_end(descriptor, MAX_SIZE)
         while time.monotonic() < deadline and end.value < MAX_SIZE // 2:
             length = random.randint(2, 2000)
             with end.get_lock():

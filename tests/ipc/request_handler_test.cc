@@ -12,6 +12,7 @@ class OpenKernelFiles final : public KernelFiles {
  public:
   bool may_be_mapped(FileId) const override { return false; }
   bool has_handle(FileId, FileHandle) const override { return true; }
+  Task<> revalidate_after_read(FileHandle, uint64_t) override { co_return; }
 };
 
 /// A client of `kClient` has a shared lock on `file`.

@@ -45,6 +45,13 @@ def map_file(path, access=mmap.ACCESS_WRITE):
         return mmap.mmap(descriptor, 0, access=access)
 
 
+def map_beyond_end(descriptor, length, protection=mmap.PROT_READ | mmap.PROT_WRITE):
+    """Returns an address. `mmap.mmap` refuses a length beyond the file's size."""
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    return libc.mmap(None, ctypes.c_size_t(length), protection, mmap.MAP_SHARED, descriptor, None)
+
+
 def make_unreadable(buffer):
     address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(buffer)))
     assert ctypes.CDLL(None).mprotect(address, ctypes.c_size_t(len(buffer)), 0) == 0

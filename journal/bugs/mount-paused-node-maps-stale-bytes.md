@@ -1,0 +1,13 @@
+# Mappings miss another node's `close` while their daemon is paused
+
+State: open
+
+- **Found by:** an independent tester (a model), as a part of [another bug](mount-isolated-node-maps-stale-bytes.md).
+- **Symptom:** every run, until the daemon has its lease again. On a cut-off node the same holds for the pages that follow
+  a dirty one, and in a store of two members for all files that are mapped through `O_RDWR`.
+- **Cause:** the kernel serves cached pages without a request, and only a running daemon can drop them. The drop of a dirty
+  page waits for its writeback, which a read-only store would refuse.
+- **Fix:** none.
+- **Test:** `test_mapping_of_a_paused_node_shows_no_old_bytes` in `tests/cluster/test_page_cache_faults.py`, an expected
+  failure.
+- **Cost:** none.
