@@ -60,8 +60,12 @@ Rebalancer::Rebalancer(const NodeContext& context, SpaceLedger& ledger, const Re
   context.endpoint.handle_calls<OfferBackup>(
       [this](CallContext&, OfferBackup offer) -> Task<Status> { co_return accept_offer(offer); });
   context.membership.add_observer([this](const ViewChange& change, std::span<const ShardId>) {
+    const bool was_reprotecting = is_reprotecting_;
     is_reprotecting_ = (is_reprotecting_ || change.changes_storage_members()) &&
                        !context_.get_view().is_open_to_migrations();
+    // Until the next round, an overwrite that has waited for re-protection would get ENOSPC.
+    if (is_running_ && was_reprotecting && !is_reprotecting_)
+      ledger_.set_space_pending(context_.get_view().get_storage_member_count() > kMinMemberCount);
     const TimePoint now = context_.executor.get_time();
     if (change.changes_storage_members() || (!change.synced.empty() && now < stall_time_)) {
       stall_time_ = now + kReprotectionStallTimeout;
@@ -70,6 +74,7 @@ Rebalancer::Rebalancer(const NodeContext& context, SpaceLedger& ledger, const Re
 }
 
 Task<> Rebalancer::run_rounds() {
+  is_running_ = true;
   const View& view = context_.get_view();
   const NodeId self = context_.get_self();
   const auto has_surplus = [&] { return is_short_of_space() || get_copy_surplus(self) > 0; };

@@ -57,6 +57,7 @@ class Rebalancer {
   const ReplicaSet& replicas_;
   Space accepted_space_;  ///< Of the offers whose migrations may not have ended yet.
   TimePoint acceptance_time_;
+  bool is_running_ = false;
   /// From a change of the storage members until all shards are protected. At other times, shards
   /// are syncing only because of handovers.
   bool is_reprotecting_ = false;
