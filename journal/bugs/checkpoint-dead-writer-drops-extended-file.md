@@ -1,13 +1,18 @@
 # A commit lacks a closed file that a dead writer has extended without `O_APPEND`
 
-State: open
+State: fixed
 
 - **Found by:** a review of the code (a model).
 - **Symptom:** A file was closed with data after the last cut. A process wrote at its end without `O_APPEND`, and was
   killed. The next marker is committed without the file.
 - **Cause:** The inode records `closed_size` only for appends, so `find_new_files` takes the file for new.
-- **Fix:** None has been tried. The size at the last close [does not prove](checkpoint-dead-appender-drops-file.md) that
-  a shared file was complete.
-- **Test:** `CommitHasAClosedFileThatAKilledWriterHasExtended` in `tests/staging/expected_failures_test.cc`, expected to
-  fail.
-- **Cost:** None.
+- **Fix:** A killed writer's [range at the end of the file](checkpoint-torn-append-is-committed.md) does not depend on
+  `O_APPEND`. For all other writes, the inode records whether the file had only synced data before them. Such a file is
+  never left out: the generation of the death is skipped, and later ones have the file as it is. A committed log with an
+  overwritten header, which was deleted from the archive in the same way, is committed at once.
+- **Test:** `DeadWriterTest` and `ClosedFileThatADeadNodeHasExtendedIsNeverLeftOut` in
+  `tests/staging/declared_marker_test.cc`; `ClosedFileOfAKilledWriterIsCommittedWithoutItsAppends` in
+  `tests/staging/checkpoint_order_test.cc`.
+- **Cost:** Three more bytes in each inode, and the skipped generation.
+- **Failed attempts:** Refusing all commits while such a file stands was rejected without a trial: a job that restarts
+  its ranks and leaves the torn generation behind would never get another.

@@ -10,6 +10,4 @@ State: fixed
 - **Fix:** The manifest names the omitted files, and a restart stages in the input with those paths.
 - **Test:** `test_stage_in_has_the_files_that_a_commit_omits_for_their_dead_writer` in
   `tests/cluster/test_checkpoint_restarts.py`.
-- **Cost:** The manifest has the new record `omitted`. Beside such an input, removed directories return empty. An
-  input that was renamed before that write counts as removed. A cut that a new leader has adopted lacks the list, so
-  all input is staged in after its commit.
+- **Cost:** The manifest has the new record `omitted`. Beside such an input, removed directories return empty.

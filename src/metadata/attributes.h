@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_range.h"
 #include "base/ids.h"
 #include "base/units.h"
 
@@ -43,6 +44,8 @@ enum class WriteInterruption : uint8_t {
   /// replaced one of the other marks. The file counts as closed, but may not have been repaired.
   kSuperseded,
 };
+
+inline constexpr uint64_t kUnknownClosedSize = UINT64_MAX;
 
 struct Attributes {
   FileId id;
@@ -86,8 +89,10 @@ struct Attributes {
   /// version, and is never set again.
   bool is_importing = false;
   /// If all unclosed writes are appends, the size before them, and otherwise 0. It is current only
-  /// in the result of `collect_attributes`. With `has_dead_writer()`, it is the size at a close or
-  /// sync that appends have followed, and other writes are unknown.
+  /// in the result of `collect_attributes`. With `has_dead_writer()`, it is the size before the
+  /// `AttributeChange::unsynced_tail` with which the file ends. Without one, it is `size` if
+  /// appends have followed a close or sync, `kUnknownClosedSize` if other writes have, and
+  /// otherwise 0.
   uint64_t closed_size = 0;
 
   bool has_dead_writer() const {
@@ -135,6 +140,8 @@ struct AttributeChange {
   bool was_writer_terminated = false;  ///< With either mark. See `WriteInterruption::kTerminated`.
   bool keeps_readable = false;         ///< With `marks_damaged`: no acknowledged byte is missing.
   bool was_writer_appending = false;   ///< With `marks_killed_writer`: its handle had O_APPEND.
+  /// With `marks_killed_writer`: the range that all its unsynced writes have appended, or empty.
+  ByteRange unsynced_tail;
   DamageEvent damage_event = DamageEvent::kNone;  ///< It excludes the other fields.
 };
 

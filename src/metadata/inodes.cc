@@ -107,11 +107,6 @@ Task<Result<InodeGrant>> read_inode_as_survivor(MetadataShard& shard, FileId fil
   co_return InodeGrant{make_inode_state(file, inode)};
 }
 
-uint64_t get_closed_size(const Inode& inode) {
-  if (has_dead_writer(inode)) return inode.size_before_appends;
-  return inode.writers.empty() ? 0 : inode.closed_size;
-}
-
 }  // namespace
 
 InodeState make_inode_state(FileId file, const Inode& inode) {

@@ -16,6 +16,13 @@ bool has_announced_writes(const WriterSync& sync) {
   return sync.announced_serial > sync.synced_serial;
 }
 
+/// Returns whether the file has data, and a close or sync has followed all its writes.
+bool has_only_synced_data(const Inode& inode) {
+  return inode.size > 0 && inode.sync_count > 0 && !inode.has_killed_writer &&
+         inode.lost_writers.empty() &&
+         std::ranges::none_of(inode.writer_syncs, has_announced_writes);
+}
+
 /// Returns whether the eviction of `node` was recorded.
 bool erase_eviction(Inode& inode, NodeId node) {
   const bool was_lost = std::erase(inode.lost_writers, node) > 0;
@@ -79,7 +86,11 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
     if (report.announced_serial == 0) erase_eviction(inode, writer.node);
   }
   sync.synced_serial = std::max(sync.synced_serial, report.synced_serial);
-  sync.announced_serial = std::max(sync.announced_serial, report.announced_serial);
+  if (report.announced_serial > sync.announced_serial) {
+    put_writer_sync(inode, sync);
+    inode.had_synced_data |= has_only_synced_data(inode);
+    sync.announced_serial = report.announced_serial;
+  }
   put_writer_sync(inode, sync);
   return true;
 }
@@ -143,7 +154,15 @@ bool has_unclosed_writes(const Inode& inode) {
          inode.has_killed_writer || !inode.lost_writers.empty() || has_death_after_sync(inode);
 }
 
+uint64_t get_closed_size(const Inode& inode) {
+  if (!has_dead_writer(inode)) return inode.writers.empty() ? 0 : inode.closed_size;
+  if (inode.torn_tail.begin > 0 && inode.torn_tail.end == inode.size) return inode.torn_tail.begin;
+  if (inode.size_before_appends > 0) return inode.size;
+  return inode.had_synced_data ? kUnknownClosedSize : 0;
+}
+
 void clear_dead_writers(Inode& inode) {
+  inode.torn_tail = {};
   inode.lost_writers.clear();
   inode.unconfirmed_writers.clear();
   inode.unclosed_writers.clear();
@@ -152,16 +171,24 @@ void clear_dead_writers(Inode& inode) {
 }
 
 void apply_writer_change(Inode& inode, const AttributeChange& change) {
-  if (change.size == 0) clear_dead_writers(inode);
+  if (change.size) inode.torn_tail = {};
+  if (change.size == 0) {
+    clear_dead_writers(inode);
+    inode.had_synced_data = false;
+  }
   if (change.cleared_kill_count == inode.kill_count && has_dead_writer(inode)) {
     clear_dead_writers(inode);
     inode.has_superseded_death = !is_bug_planted("later_write_hides_dead_writer");
     count_sync(inode);
   }
-  // The writer's appends were still in its buffer.
-  if (change.was_writer_appending && inode.sync_count > 0 && !has_dead_writer(inode) &&
-      std::ranges::none_of(inode.writer_syncs, has_announced_writes)) {
-    inode.size_before_appends = inode.size;
+  // The writer's data was still in its buffer.
+  if (change.marks_killed_writer && has_only_synced_data(inode)) {
+    inode.had_synced_data = true;
+    if (change.was_writer_appending) inode.size_before_appends = inode.size;
+  }
+  if (const ByteRange tail = change.unsynced_tail; tail.begin < tail.end) {
+    const bool is_continued = inode.torn_tail.end == tail.begin;
+    inode.torn_tail = {is_continued ? inode.torn_tail.begin : tail.begin, tail.end};
   }
   inode.has_killed_synced_writer |= change.marks_killed_synced_writer;
   inode.has_killed_writer |=

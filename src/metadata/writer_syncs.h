@@ -29,6 +29,9 @@ WriteInterruption get_interruption(const Inode& inode);
 bool has_dead_writer(const Inode& inode);
 bool has_unclosed_writes(const Inode& inode);
 
+/// See `Attributes::closed_size`.
+uint64_t get_closed_size(const Inode& inode);
+
 void clear_dead_writers(Inode& inode);
 
 /// Applies the effect of `change` on the records of dead writers.

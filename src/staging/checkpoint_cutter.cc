@@ -121,6 +121,7 @@ Task<> CheckpointCutter::adopt_replica() {
   const auto cut = std::make_shared<Cut>(CutState{replica.entries}, worker_context_, attempt_);
   cut->serial = replica.serial;
   cut->directory_mode = replica.directory_mode;
+  cut->unclosed_paths = replica.unclosed_paths;
   for (auto [pass, results] = std::pair(replica.first_passes.begin(), results_.begin());
        pass != replica.first_passes.end() && results != results_.end(); ++pass, ++results) {
     cut->results->passes[get_results_name(*results)].first_pass = *pass;
@@ -225,7 +226,7 @@ Task<Result<CheckpointScan>> CheckpointCutter::cut_locked_directory(DirectoryLoc
   if (ready && has_declared_marker() && !std::exchange(ready->is_replicated, true) &&
       ready->entries != committed_) {
     CutReplica replica{ready->serial, ready->directory_mode, ready->entries,
-                       list_first_passes(results_, ready->results->passes)};
+                       list_first_passes(results_, ready->results->passes), ready->unclosed_paths};
     co_await replicate_cut(context_.environment, checkpoint_.store_path, std::move(replica));
   }
   co_return scan;
@@ -315,6 +316,11 @@ std::vector<std::string> CheckpointCutter::list_removable_paths(uint64_t committ
 }
 
 Task<> CheckpointCutter::add_cut(std::shared_ptr<Cut> cut) {
+  // A marker may need a retained file that a restart has restored.
+  std::erase_if(retained_files_, [&](const auto& item) {
+    const auto found = cut->entries.find(item.first);
+    return found != cut->entries.end() && !found->second.is_retained;
+  });
   Snapshot files = cut->entries;
   std::erase_if(files, [this](const auto& item) {
     const auto committed = committed_.find(item.first);

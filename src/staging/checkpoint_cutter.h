@@ -34,8 +34,8 @@ struct Cut : CutState {
   HeldFiles files;
   uint64_t serial = 0;  ///< Of its round.
   std::optional<uint32_t> directory_mode;
-  /// The files that were open or had a dead writer, which `entries` may lack. Absent in a replica.
-  std::optional<std::set<std::string>> unclosed_paths;
+  /// The files that were open or had a dead writer, which `entries` may lack.
+  std::set<std::string> unclosed_paths;
   std::set<FileId> cloning_files;
   std::shared_ptr<MarkedResults> results = std::make_shared<MarkedResults>();
   bool is_in_use = false;  ///< It is being committed, so a later cut does not release it.

@@ -377,7 +377,7 @@ Task<Status> CheckpointDrain::commit_cut(CheckpointWriter& writer, std::shared_p
   };
   Manifest next{
       .directory_mode = cut->directory_mode, .cut_serial = cut->serial, .entries = cut->entries};
-  if (cut->unclosed_paths) next.record_input(checkpoint_.input_digest, *cut->unclosed_paths);
+  next.record_input(checkpoint_.input_digest, cut->unclosed_paths, writer.get_committed());
   if (policy_) {
     next.marker_pattern = policy_->get_marker_pattern();
     next.is_marker_confirmed = policy_->is_marker_confirmed();
@@ -397,7 +397,8 @@ Task<Status> CheckpointDrain::commit_scanned_state(Attempt& attempt, CheckpointW
                 .marker_pattern = policy_->get_marker_pattern(),
                 .is_marker_confirmed = policy_->is_marker_confirmed(),
                 .entries = make_snapshot(writer)};
-  next.record_input(checkpoint_.input_digest, policy_->get_scan().list_unclosed_paths());
+  next.record_input(checkpoint_.input_digest, policy_->get_scan().list_unclosed_paths(),
+                    writer.get_committed());
   const auto is_superseded = [&, checked_state = state_count_]() mutable {
     return has_new_final_state(checked_state) && make_snapshot(writer) != next.entries;
   };

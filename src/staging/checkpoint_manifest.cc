@@ -112,11 +112,14 @@ CommittedResults Manifest::find_results(const std::string& precopy_directory) co
   return found == results.end() ? CommittedResults() : found->second;
 }
 
-void Manifest::record_input(uint64_t digest, const std::set<std::string>& unclosed_paths) {
+void Manifest::record_input(uint64_t digest, const std::set<std::string>& unclosed_paths,
+                            const Manifest& previous) {
   input_digest = digest;
   if (digest == 0) return;
   for (const std::string& path : unclosed_paths) {
-    if (!entries.contains(path)) omitted_paths.insert(path);
+    const bool may_be_input =
+        previous.input_digest != digest || previous.omitted_paths.contains(path);
+    if (may_be_input && !entries.contains(path)) omitted_paths.insert(path);
   }
 }
 

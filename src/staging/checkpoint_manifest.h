@@ -72,8 +72,10 @@ struct CommittedResults {
 struct Manifest {
   CommittedResults find_results(const std::string& precopy_directory) const;
 
-  /// Sets `input_digest`, and `omitted_paths` to the `unclosed_paths` that `entries` lacks.
-  void record_input(uint64_t digest, const std::set<std::string>& unclosed_paths);
+  /// Sets `input_digest`, and `omitted_paths` to the `unclosed_paths` that `entries` lacks,
+  /// unless the commit `previous` has accounted for the input with such a path.
+  void record_input(uint64_t digest, const std::set<std::string>& unclosed_paths,
+                    const Manifest& previous);
 
   uint64_t owner = 0;  ///< The `StageOutPlan::drain_id` of the job whose store `entries` refer to.
   uint64_t generation = 0;

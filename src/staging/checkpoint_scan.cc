@@ -113,6 +113,14 @@ class Scanner {
     co_return Error{ESTALE};
   }
 
+  void record_closed_size(const std::string& path, const Attributes& attributes) {
+    const uint64_t size = attributes.closed_size;
+    if (size != 0 && size != kUnknownClosedSize) scan_.appended_paths.insert(path);
+    if (size == 0 || !is_abandoned(attributes)) return;
+    if (size == kUnknownClosedSize) scan_.reopened_paths.insert(path);
+    if (size < attributes.size) scan_.closed_sizes[path] = size;
+  }
+
   Task<Status> add_entry(const std::string& parent_path, FileId directory,
                          const DirectoryEntry& listed) {
     std::string path = join_path(parent_path, listed.name);
@@ -143,7 +151,7 @@ class Scanner {
         attributes->interruption != WriteInterruption::kKilled) {
       scan_.resumed_paths.insert(path);
     }
-    if (!is_synced(*attributes) && attributes->closed_size != 0) scan_.appended_paths.insert(path);
+    if (!is_synced(*attributes)) record_closed_size(path, *attributes);
     if (is_synced(*attributes) && attributes->interruption == WriteInterruption::kUnknown) {
       scan_.unconfirmed_paths.insert(path);
     }
@@ -222,6 +230,11 @@ Snapshot CheckpointScan::select_extended_files(const Snapshot& committed) const 
         files.insert(item);
     } else if (appended_paths.contains(path)) {
       files.insert(item);
+    } else if (reopened_paths.contains(path)) {
+      const auto is_same_file = [&](const Snapshot::value_type& old) {
+        return old.second.contents.file == item.second.contents.file;
+      };
+      if (std::ranges::none_of(committed, is_same_file)) files.insert(item);
     } else if (!abandoned_paths.contains(path)) {
       uncommitted_paths.emplace(entry.contents.file, &item);
     }
@@ -232,7 +245,23 @@ Snapshot CheckpointScan::select_extended_files(const Snapshot& committed) const 
         files.insert(*next->second);
     }
   }
+  remove_torn_appends(files, {});
   return files;
+}
+
+void CheckpointScan::remove_torn_appends(Snapshot& entries, const Snapshot& earlier) const {
+  if (closed_sizes.empty()) return;
+  std::map<FileId, ContentVersion> logs;
+  for (const auto& [path, entry] : earlier) {
+    if (entry.is_log) logs[entry.contents.file] = entry.contents;
+  }
+  for (const auto& [path, size] : closed_sizes) {
+    const auto found = entries.find(path);
+    if (found == entries.end()) continue;
+    ContentVersion& contents = found->second.contents;
+    const ContentVersion& log = logs[contents.file];
+    if (log.truncate_count != contents.truncate_count || log.size <= size) contents.size = size;
+  }
 }
 
 bool may_replace_committed_bytes(const Snapshot& committed, const std::string& path,

@@ -173,7 +173,11 @@ void CheckpointWatch::add_replica_part(ReplicateCut request) {
   if (serial <= replica_.serial || serial < partial_replica_.serial) return;
   if (serial != partial_replica_.serial) partial_replica_ = {serial, request.directory_mode};
   for (auto& [path, entry] : request.entries) partial_replica_.entries[std::move(path)] = entry;
-  if (partial_replica_.entries.size() != request.entry_count) return;
+  partial_replica_.unclosed_paths.insert(request.unclosed_paths.begin(),
+                                         request.unclosed_paths.end());
+  if (partial_replica_.entries.size() + partial_replica_.unclosed_paths.size() !=
+      request.entry_count)
+    return;
   replica_ = std::exchange(partial_replica_, {});
   replica_.first_passes = std::move(request.first_passes);
   record_saved_results(saved_results_);

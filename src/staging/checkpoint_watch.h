@@ -30,6 +30,7 @@ struct CutReplica {
   std::optional<uint32_t> directory_mode;
   Snapshot entries;
   std::vector<uint64_t> first_passes;  ///< See `ReplicateCut`.
+  std::set<std::string> unclosed_paths;
   bool is_revoked = false;
 };
 

@@ -111,9 +111,10 @@ struct ReplicateCut {
 
   RoundId round;
   std::optional<uint32_t> directory_mode;
-  uint64_t entry_count = 0;            ///< Of all parts.
+  uint64_t entry_count = 0;            ///< Of all parts, with their `unclosed_paths`.
   std::vector<uint64_t> first_passes;  ///< As in `ReplicateSavedResults`; empty if unsaved.
   std::vector<Entry> entries;
+  std::vector<std::string> unclosed_paths;  ///< See `Cut`.
 };
 
 /// Tells a holder of the plan that the results of the cuts up to `round` are saved. The program may

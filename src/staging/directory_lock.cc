@@ -116,11 +116,19 @@ Task<> replicate_cut(const StagingEnvironment& environment, std::string store_pa
   const std::vector<NodeId> holders = get_plan_holders(environment);
   std::ignore =
       co_await run_concurrently(holders.size(), holders.size(), [&](size_t index) -> Task<Status> {
-        for (auto next = cut.entries.begin(); next != cut.entries.end();) {
-          ReplicateCut request{
-              {store_path, cut.serial}, cut.directory_mode, cut.entries.size(), cut.first_passes};
+        auto next_path = cut.unclosed_paths.begin();
+        for (auto next = cut.entries.begin();
+             next != cut.entries.end() || next_path != cut.unclosed_paths.end();) {
+          ReplicateCut request{{store_path, cut.serial},
+                               cut.directory_mode,
+                               cut.entries.size() + cut.unclosed_paths.size(),
+                               cut.first_passes};
           for (; next != cut.entries.end() && request.entries.size() < kEntriesPerCall; ++next) {
             request.entries.push_back({next->first, next->second});
+          }
+          while (next_path != cut.unclosed_paths.end() &&
+                 request.entries.size() + request.unclosed_paths.size() < kEntriesPerCall) {
+            request.unclosed_paths.push_back(*next_path++);
           }
           if (!co_await environment.endpoint.call(holders[index], request,
                                                   make_call_options(environment)))

@@ -94,6 +94,14 @@ std::set<FileId> find_new_files(const MarkerPolicy::Round& round) {
     if (previous.has_protection || old.is_log || old.contents.size < found->second->contents.size)
       files.erase(found);
   }
+  // A log may also have overwrites, such as those of its header.
+  for (const auto& [path, old] : round.committed) {
+    const auto found = files.find(old.contents.file);
+    if (found != files.end() && old.is_log && old.contents.size != 0 &&
+        is_untruncated(old, *found->second)) {
+      files.erase(found);
+    }
+  }
   const auto ids = std::views::keys(files);
   return {ids.begin(), ids.end()};
 }
@@ -108,7 +116,10 @@ const std::string* find_committed_part(const Snapshot& committed, const std::set
 }
 
 /// Moves the new ones of `files` from the entries of `cut` to its `omitted_parts`.
-void omit_new_parts(CutState& cut, const std::set<FileId>& files, const Snapshot& committed) {
+/// A cut that would lose closed contents in that way becomes void.
+void omit_new_parts(CutState& cut, const std::set<FileId>& files,
+                    const MarkerPolicy::Round& round) {
+  const Snapshot& committed = round.committed;
   std::set<FileId> omitted_files;
   for (const auto& [path, entry] : cut.entries) {
     const FileId file = entry.contents.file;
@@ -118,7 +129,10 @@ void omit_new_parts(CutState& cut, const std::set<FileId>& files, const Snapshot
     cut.omitted_parts[path] = entry;
   }
   // `amend_cut` needs the open parts of a void cut.
-  cut.is_void = find_committed_part(committed, omitted_files) != nullptr;
+  cut.is_void = find_committed_part(committed, omitted_files) != nullptr ||
+                std::ranges::any_of(round.scan.reopened_paths, [&](const std::string& path) {
+                  return omitted_files.contains(round.scan.unsynced.at(path).contents.file);
+                });
   if (cut.is_void) return;
   for (const auto& [path, entry] : cut.omitted_parts) cut.entries.erase(path);
 }
@@ -389,6 +403,22 @@ bool MarkerPolicy::may_open_parts_be_logs(const CutState& cut, const Snapshot& c
          });
 }
 
+/// A dead writer may have destroyed closed contents of which no commit has a version. Such a file
+/// cannot be left out, and must not prevent all commits. So its own generation is skipped, and
+/// later ones have it as it is.
+void MarkerPolicy::track_damaged_files(const Round& round) {
+  const auto earlier_times = std::exchange(damaged_file_times_, {});
+  for (const std::string& path : round.scan.reopened_paths) {
+    const FileId file = round.scan.unsynced.at(path).contents.file;
+    TimePoint time = round.time;
+    if (const auto open = open_files_.find(file); open != open_files_.end())
+      time = open->second.first_time;
+    if (const auto earlier = earlier_times.find(file); earlier != earlier_times.end())
+      time = earlier->second;
+    damaged_file_times_[file] = time;
+  }
+}
+
 /// The node of a new part may return and close it, so the part's own generation waits for that, as
 /// for any open file. Later generations leave it out.
 void MarkerPolicy::add_evicted_parts(CutState& cut, const Round& round,
@@ -428,6 +458,7 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
   }
   const auto new_handles = track_idle_handles(round);
   const std::set<FileId> new_files = find_new_files(round);
+  track_damaged_files(round);
   std::set<FileId> omitted_files;
   std::map<FileId, OpenFile> open_files;
   for (auto& [path, entry] : round.scan.get_all_entries()) {
@@ -438,7 +469,12 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
       if (replaces_committed_bytes(round, path, entry)) return make_dead_writer_error(path);
       if (is_omitted(round, new_files, path)) {
         omitted_files.insert(file);
-        continue;
+        const auto damaged = damaged_file_times_.find(file);
+        if (damaged == damaged_file_times_.end() || is_marker(path)) continue;
+        if (round.time - damaged->second < kMinGenerationTime) {
+          if (round.scan.evicted_paths.contains(path)) continue;  // See `add_evicted_parts`.
+          return make_dead_writer_error(path);
+        }
       }
     } else if (is_open(round.scan, path)) {
       if (is_marker(path) && !round.committed.contains(path)) continue;
@@ -480,6 +516,7 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
         new_files.contains(file) || (entry.contents.size == 0 && !round.committed.contains(path));
     if (is_new && cut.open_parts.contains(file)) cut.new_files.insert(file);
   }
+  round.scan.remove_torn_appends(cut.entries, round.previous.entries);
   assign_generations(cut, round);
   return cut;
 }
@@ -494,14 +531,14 @@ Result<CutState> MarkerPolicy::cut_after_success(const Round& round) const {
                             !evicted_files_.contains(entry.contents.file);
     if (!is_log && (is_awaited || replaces_committed_bytes(round, path, entry)))
       return make_unsynced_error(path);
-    if (is_log || !is_omitted(round, new_files, path)) {
+    const bool has_no_version = !is_log && is_omitted(round, new_files, path);
+    if (has_no_version) omitted_files.insert(entry.contents.file);
+    if (!has_no_version || (round.scan.reopened_paths.contains(path) && !is_marker(path)))
       cut.entries[path] = entry;
-    } else {
-      omitted_files.insert(entry.contents.file);
-    }
   }
   if (const std::string* path = find_committed_part(round.committed, omitted_files))
     return make_unsynced_error(*path);
+  round.scan.remove_torn_appends(cut.entries, round.previous.entries);
   assign_generations(cut, round);
   return cut;
 }
@@ -554,6 +591,7 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     int64_t& newest_order_ns = newest_orders[get_name_pattern(path)];
     newest_order_ns = std::max(newest_order_ns, old->order_ns);
   }
+  round.scan.remove_torn_appends(cut.entries, previous.entries);
   std::vector<std::string> removed_paths;
   for (const auto& [path, entry] : previous.entries) {
     if (new_directories.contains(entry.contents.file))
@@ -610,7 +648,8 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
     if (round.scan.abandoned_paths.contains(path) && !may_be_closed) {
       cut.is_void = cut.is_void || cut.open_part_deadline == TimePoint::max() ||
                     replaces_committed_bytes(round, path, entry);
-      abandoned_parts.insert(file);
+      // Only the death shows that writes without O_APPEND have extended closed contents.
+      if (!round.scan.appended_paths.contains(path)) abandoned_parts.insert(file);
     } else if (round.scan.unsynced.contains(path) || round.scan.unwritten_paths.contains(path) ||
                unwritten_parts.contains(file)) {
       open_parts.insert(file);
@@ -635,7 +674,7 @@ void MarkerPolicy::resolve_open_files(CutState& cut, const Round& round) const {
     cut.is_void = cut.is_void || has_overwritten_closed_file ||
                   (!has_sibling_markers && round.committed.contains(path));
   }
-  if (!cut.is_void) omit_new_parts(cut, abandoned_parts, round.committed);
+  if (!cut.is_void) omit_new_parts(cut, abandoned_parts, round);
   if (cut.is_void) return;
   for (auto& [path, entry] : cut.entries) {
     const auto closed = closed_parts.find(entry.contents.file);

@@ -87,6 +87,7 @@ class MarkerPolicy {
   OpenFile track_open_file(const Round& round, const std::string& path, const SnapshotEntry& entry,
                            const std::string& marker_pattern, bool has_closed_sibling) const;
   std::map<FileId, std::set<uint64_t>> track_idle_handles(const Round& round);
+  void track_damaged_files(const Round& round);
   void add_evicted_parts(CutState& cut, const Round& round, const std::string& marker_pattern);
   void assign_generations(CutState& cut, const Round& round) const;
   bool may_open_parts_be_logs(const CutState& cut, const Snapshot& committed) const;
@@ -95,6 +96,8 @@ class MarkerPolicy {
   std::map<FileId, OpenFile> open_files_;
   std::map<FileId, OpenFile> evicted_files_;  ///< The new ones that the latest marker has found.
   std::map<uint64_t, TimePoint> idle_handle_times_;  ///< Of the first marker that found each.
+  /// By file among the `reopened_paths`: the time of the first marker that found it unsynced.
+  std::map<FileId, TimePoint> damaged_file_times_;
   /// By marker that is open and empty: `hash_parts` of the first round that found it so.
   std::map<FileId, uint64_t> unwritten_markers_;
   std::set<FileId> overtaken_markers_;  ///< Their next completion ends no generation.

@@ -1,6 +1,7 @@
 #include "staging/watching_file_system.h"
 
 #include "fs/forwarding_file_system.h"
+#include "staging/tail_tracker.h"
 
 namespace mayfly::staging {
 namespace {
@@ -33,6 +34,10 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Result<Attributes>> set_attributes(FileId file, AttributeChange change) override {
+    // The mark does not name its handle, so the tail may belong to another writer.
+    if (change.marks_killed_writer && count_writers(file) == 1)
+      change.unsynced_tail = tails_.get_tail(file);
+    if (change.size) tails_.record_other_change(file, change.size);
     if (change.mtime_ns) co_await announce_change({file});
     const bool is_touch = change.mtime_ns && !change.size;
     if (is_touch) co_await start_marker({file});
@@ -163,28 +168,36 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   Task<Status> write_file(FileHandle handle, uint64_t offset,
                           std::span<const std::byte> bytes) override {
+    if (const std::optional<FileId> file = find_watched_file(handle); file && !bytes.empty())
+      tails_.record_write(*file, handle, {offset, offset + bytes.size()}, false);
     return run_write(handle, offset, bytes.size(), !bytes.empty(),
                      [=, this] { return get_target().write_file(handle, offset, bytes); });
   }
 
   Task<Status> write_masked_bytes(FileHandle handle, uint64_t offset,
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
+    if (const auto file = find_watched_file(handle)) tails_.record_other_change(*file);
     return run_write(handle, offset, bytes.size(), true, [=, this, &mask] {
       return get_target().write_masked_bytes(handle, offset, bytes, mask);
     });
   }
 
   Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
-    return run_write(handle, kNoOffset, 0, true,
-                     [=, this] { return get_target().append_file(handle, bytes); });
+    const std::optional<FileId> file = find_watched_file(handle);
+    return run_write(handle, kNoOffset, 0, true, [=, this] {
+      return file ? append_and_track(*file, handle, bytes)
+                  : get_target().append_file(handle, bytes);
+    });
   }
 
   Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
+    if (const auto file = find_watched_file(handle)) tails_.record_other_change(*file);
     return run_write(handle, allocation.erases_data ? allocation.offset : kNoOffset, 0, true,
                      [=, this] { return get_target().allocate_range(handle, allocation); });
   }
 
   Task<Result<Attributes>> truncate_file(FileHandle handle, AttributeChange change) override {
+    if (const auto file = find_watched_file(handle)) tails_.record_other_change(*file, change.size);
     return run_write(handle, 0, 0, change.size != 0,
                      [=, this] { return get_target().truncate_file(handle, change); });
   }
@@ -198,8 +211,10 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Status> sync_file(FileHandle handle) override {
-    if (const auto found = handles_.find(handle); found != handles_.end())
+    if (const auto found = handles_.find(handle); found != handles_.end()) {
       adopt_writes(found->second);
+      tails_.record_sync(found->second.file);
+    }
     return run_sync(&FileSystem::sync_file, handle, false);
   }
 
@@ -245,6 +260,26 @@ class WatchingFileSystem final : public ForwardingFileSystem {
                                is_emptied ? HandleState::kEmptied : HandleState::kSynced,
                                options.is_writable || is_emptied, opened.attributes.size};
     if (options.is_writable && !is_emptied) set_handle_state(opened.handle, Kind::kIdleHandle);
+    if (options.is_writable && has_watches())
+      tails_.record_open(opened.attributes.id, opened.handle, opened.attributes.size);
+  }
+
+  std::optional<FileId> find_watched_file(FileHandle handle) const {
+    const auto found = has_watches() ? handles_.find(handle) : handles_.end();
+    return found == handles_.end() ? std::nullopt : std::optional(found->second.file);
+  }
+
+  ptrdiff_t count_writers(FileId file) const {
+    return std::ranges::count_if(handles_, [&](const auto& item) {
+      return item.second.file == file && item.second.is_writer;
+    });
+  }
+
+  Task<Result<uint64_t>> append_and_track(FileId file, FileHandle handle,
+                                          std::span<const std::byte> bytes) {
+    CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await get_target().append_file(handle, bytes));
+    tails_.record_write(file, handle, {offset, offset + bytes.size()}, true);
+    co_return offset;
   }
 
   void set_handle_state(FileHandle handle, std::optional<Kind> kind) {
@@ -431,7 +466,11 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     const auto [file, state, is_writer, end_offset, reported_kind, created_entry_key] =
         found->second;
     found->second.state = state == kEmptied || state == kSyncedEmpty ? kSyncedEmpty : kSynced;
-    if (releases_handle) handles_.erase(found);
+    if (is_writer) tails_.record_sync(file);
+    if (releases_handle) {
+      handles_.erase(found);
+      tails_.record_release(file, handle);
+    }
     if (created_entry_key && (state == kWritten || state == kEmptied))
       record_new_entry(get_marked_serials(), *created_entry_key);
     if (state == kEmptied) co_await announce_change({file});
@@ -455,6 +494,7 @@ class WatchingFileSystem final : public ForwardingFileSystem {
 
   CheckpointWatches& watches_;
   absl::flat_hash_map<FileHandle, TrackedHandle> handles_;
+  TailTracker tails_;
 };
 
 }  // namespace

@@ -276,7 +276,7 @@ os.wait()
 Path("state/DONE").write_text("1")
 sys.exit(99)""", "--checkpoint-marker", "DONE")
     assert {path.name: path.read_text() for path in tmp_path.glob("state/[!.]*")} == {
-        "DONE": "1", "buffered": "closed", "flushed": "closed++"}
+        "DONE": "1", "buffered": "closed", "flushed": "closed"}
 
 
 @pytest.mark.parametrize("path, expected_code", [("saved", 2), ("saved/logs", 2), ("saved2", 0)])
@@ -284,3 +284,25 @@ def test_log_directory_within_the_checkpoint_is_refused(store, tmp_path, path, e
     store.run_job(2, "--checkpoint", "/state", tmp_path / "saved", "--log-dir", tmp_path / path,
                   "--", "true", expected_code=expected_code)
     assert (tmp_path / path).exists() == (expected_code == 0)
+
+
+@pytest.mark.parametrize("options", [[], ["--no-preload"]], ids=["preload", "mount"])
+def test_commit_lacks_only_the_unsynced_extension_of_a_killed_writer(run_job, tmp_path, options):
+    run_job("""
+sizes = {"small": 10, "large": 3 << 20}
+for name in sizes:
+    Path("state", name).write_text("closed")
+if os.fork() == 0:
+    for name, size in sizes.items():
+        descriptor = os.open("state/" + name, os.O_WRONLY)
+        os.lseek(descriptor, 0, os.SEEK_END)
+        os.write(descriptor, b" synced")
+        os.fsync(descriptor)
+        for _ in range(3):
+            os.write(descriptor, b"+" * size)
+    os.kill(os.getpid(), 9)
+os.wait()
+Path("state/DONE").write_text("1")
+sys.exit(99)""", "--checkpoint-marker", "DONE", *options)
+    assert {path.name: path.read_text()[:20] for path in tmp_path.glob("state/[!.]*")} == {
+        "DONE": "1", "small": "closed synced", "large": "closed synced"}

@@ -65,7 +65,7 @@ def test_stage_in_has_the_files_that_a_commit_omits_for_their_dead_writer(store,
                "--checkpoint", "/state", tmp_path / "saved", "--checkpoint-marker", "done"]
     (tmp_path / "writer.py").write_text("""import os
 for path in "state/table", "state/table[2]":
-    os.pwrite(os.open(path, os.O_RDWR), b"row", 1)
+    os.write(os.open(path, os.O_RDWR | os.O_TRUNC), b"row")
 os.kill(os.getpid(), 9)""")
     job = store.spawn_cli("run", *store.get_options(2), *options, *make_command(
         f"""rm state/table2; {sys.executable} {tmp_path}/writer.py || echo 1 > state/done
@@ -79,7 +79,20 @@ os.kill(os.getpid(), 9)""")
     assert store.run_job(2, *options, *make_command("cat state/table*")).stdout == "12"
 
 
-def test_restart_has_a_renamed_input_whose_writer_has_died(store, tmp_path, request):
+def test_open_file_brings_back_only_input_that_no_commit_has_removed(store, tmp_path):
+    write_contents(tmp_path / "input/state", {"queue": b"old", "table": b"input"})
+    options = ["--stage-in", tmp_path / "input", "/",
+               "--checkpoint", "/state", tmp_path / "saved", "--checkpoint-marker", "done"]
+    store.run_job(2, *options, *make_command(f"""
+        commit() {{
+          sh -c 'exec > "$0"; echo new; kill -9 $$' state/$1 || echo $1 > state/done
+          timeout 60 sh -c 'until cmp -s state/done {tmp_path}/saved/done; do sleep 0.05; done'
+        }}
+        rm state/queue; commit table; commit queue; exit 99"""), expected_code=123)
+    assert store.run_job(2, *options, *make_command("cat state/*")).stdout == "queue\ninput"
+
+
+def test_restart_has_a_renamed_input_whose_writer_has_died(store, tmp_path):
     write_contents(tmp_path / "input/state", {"table": b"1"})
     options = ["--stage-in", tmp_path / "input", "/",
                "--checkpoint", "/state", tmp_path / "saved", "--checkpoint-marker", "done"]
@@ -91,10 +104,8 @@ os.kill(os.getpid(), 9)""")
         f"{sys.executable} {tmp_path}/writer.py || echo 1 > state/done; {WAIT_FOR_KILL}"))
     wait_until((tmp_path / "saved/done").exists, 120)
     kill_job(store, job)
-    names = store.run_job(2, *options, *make_command("ls state")).stdout
-    request.applymarker(pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="the old name counts as removed"))
-    assert "table" in names
+    listing = store.run_job(2, *options, *make_command("ls state; cat state/table2")).stdout
+    assert listing == "done\ntable2\n1"
 
 
 def test_directory_that_is_staged_in_and_out_keeps_its_checkpoint(store, tmp_path):

@@ -120,6 +120,24 @@ TEST(InferredCommitTest, OverwrittenFileWhoseOldNameIsReusedKeepsItsCommittedVer
   }
 }
 
+TEST(InferredCommitTest, ClosedFileOfAKilledWriterIsCommittedWithoutItsAppends) {
+  for (const uint64_t offset : {0, 6}) {
+    MarkerCluster cluster({.marker = ""});
+    for (const char* name : {"model", "DONE"}) cluster.save_file(name, "1");
+    cluster.get_simulation().run_for(5s);
+    cluster.save_file("history", "closed");
+    const FileHandle handle = cluster.reopen_file("history");
+    cluster.run_call(write_text_at(cluster.get_survivor(), handle, offset, "+"));
+    cluster.mark_killed_writer("history");
+    cluster.run_call(cluster.get_survivor().close_file(handle));
+    cluster.get_simulation().run_for(2s);
+    for (const char* name : {"model", "DONE"}) cluster.save_file(name, "2");
+    EXPECT_EQ(
+        cluster.get_checkpoint_after(1min),
+        (Contents{{"DONE", "2"}, {"history", offset == 0 ? "+losed" : "closed"}, {"model", "2"}}));
+  }
+}
+
 TEST(InferredOrderTest, SuccessorKnowsTheOrderOfTheChangesBeforeIt) {
   expect_rule_is_needed("order_dies_with_leader", [] {
     MarkerCluster cluster({.marker = ""});

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "staging/checkpoint_manifest.h"
 #include "staging/marker_cluster.h"
 
 namespace mayfly {
@@ -116,7 +117,7 @@ TEST(DeclaredMarkerRemovalTest, GenerationThatIsRemovedWithItsMarkerLeavesTheCom
 class SmallArchiveTest : public DeclaredMarkerTest {
  protected:
   /// The archive has space for 2.5 generations.
-  void expect_each_generation_is_committed(std::optional<int> leader_crash_step) {
+  SmallArchiveTest() {
     get_archive().set_faults(
         {.before_operation = [this](const SimulatedArchive::Operation& operation) -> Status {
           if (operation.name != "write") return {};
@@ -125,6 +126,9 @@ class SmallArchiveTest : public DeclaredMarkerTest {
             used_bytes += entry.contents.size();
           return used_bytes > 250 * kKiB ? Error{ENOSPC} : Status();
         }});
+  }
+
+  void expect_each_generation_is_committed(std::optional<int> leader_crash_step) {
     for (int step = 1; step <= 5; ++step) {
       save_file(fmt::format("model{}", step), make_large_part('x'));
       save_file("DONE", std::to_string(step));
@@ -144,6 +148,25 @@ TEST_F(SmallArchiveTest, ArchiveWithSpaceForTwoGenerationsGetsEach) {
 
 TEST_F(SmallArchiveTest, SuccessorOfTheLeaderFreesARemovedGeneration) {
   expect_each_generation_is_committed(2);
+}
+
+TEST_F(SmallArchiveTest, RemovedFileThatALaterMarkerHasAgainIsNotFreed) {
+  for (const std::string step : {"1", "2"}) {
+    save_file("model" + step, step);
+    save_file("DONE", step);
+  }
+  for (const auto& [from, to] :
+       {std::pair("/state/model1", "/moved"), {"/moved", "/state/model1"}}) {
+    get_simulation().run_for(2s);
+    run_call(rename_store_file(get_survivor(), from, to));
+  }
+  save_file("DONE", "3");
+  const Contents expected{{"DONE", "3"}, {"model1", "1"}, {"model2", "2"}};
+  ASSERT_EQ(get_checkpoint_after(2s), expected);
+  for (const char* name : {"a", "b", "c", "d"}) save_file(name, make_large_part('x'));
+  run_call(remove_store_entry(get_survivor(), "/state/model1"));
+  save_file("DONE", "4");
+  EXPECT_EQ(get_checkpoint_after(10s), expected);
 }
 
 TEST_F(DeclaredMarkerTest, EmptyDirectoryThatIsRenamedAfterTheMarkerKeepsItsOldName) {
@@ -480,13 +503,16 @@ class DeadWriterTest : public DeclaredMarkerTest, public testing::WithParamInter
     if (GetParam()) save_generation("2");
     return get_checkpoint_after(2s);
   }
+
+  /// A cut has all that a live writer has written.
+  static std::string get_extended_contents() { return GetParam() ? "closed" : "closed+"; }
 };
 
 TEST_P(DeadWriterTest, ExtendedFileInARenamedDirectoryIsCommitted) {
   commit_and_rename_directory();
   const FileHandle handle = reopen_file("new/history");
   run_call(write_text_at(get_survivor(), handle, 6, "+"));
-  EXPECT_EQ(kill_writer_at_marker("new/history", handle)["new/history"], "closed+");
+  EXPECT_EQ(kill_writer_at_marker("new/history", handle)["new/history"], get_extended_contents());
 }
 
 TEST_P(DeadWriterTest, OverwrittenFileInARenamedDirectoryPreventsCommits) {
@@ -503,7 +529,49 @@ TEST_P(DeadWriterTest, UncommittedFileThatWasClosedBeforeItsAppendsIsCommitted) 
   save_file("history", "closed");
   const FileHandle handle = reopen_file("history");
   append_text(handle, "+");
-  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], "closed+");
+  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], get_extended_contents());
+}
+
+TEST_P(DeadWriterTest, UncommittedFileThatWasExtendedWithoutAppendsIsCommitted) {
+  save_file("history", "closed");
+  const FileHandle handle = reopen_file("history");
+  run_call(write_text_at(get_survivor(), handle, 6, "+"));
+  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], get_extended_contents());
+  if (!GetParam()) return;
+  save_generation("3");
+  get_nodes().crash_node({0});
+  get_simulation().run_for(10s);
+  Contents expected = save_generation("4");
+  expected["history"] = "closed";
+  EXPECT_EQ(get_checkpoint_after(10s), expected);
+}
+
+TEST_P(DeadWriterTest, OverwriteOfUncommittedContentsSkipsOnlyItsGeneration) {
+  const Contents first = save_generation("1");
+  get_simulation().run_for(2s);
+  save_file("table", "closed");
+  const FileHandle handle = reopen_file("table");
+  run_call(write_text_at(get_survivor(), handle, 5, "++"));
+  EXPECT_EQ(kill_writer_at_marker("table", handle), first);
+  Contents expected = save_generation("3");
+  expected["table"] = "close++";
+  EXPECT_EQ(get_checkpoint_after(2s), expected);
+}
+
+TEST_P(DeadWriterTest, CommittedLogKeepsItsLinesAndOverwrites) {
+  for (const std::string name : {"log", "trajectory"}) {
+    save_file(name, "#");
+    const FileHandle handle = reopen_file(name);
+    run_call(write_text_at(get_survivor(), handle, 1, "1"));
+    save_generation(name);
+    ASSERT_EQ(get_checkpoint_after(35s)[name], "#1");
+    run_call(write_text_at(get_survivor(), handle, name == "log" ? 2 : 1, "2"));
+    kill_writer_at_marker(name, handle);
+    save_generation("3");
+    Contents checkpoint = get_checkpoint_after(2s);
+    EXPECT_EQ(checkpoint["DONE"], "3");
+    EXPECT_EQ(checkpoint[name], name == "log" ? "#12" : "#2");
+  }
 }
 
 TEST_P(DeadWriterTest, FileThatWasClosedOnlyWhileEmptyIsLeftOut) {
@@ -515,6 +583,74 @@ TEST_P(DeadWriterTest, FileThatWasClosedOnlyWhileEmptyIsLeftOut) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Order, DeadWriterTest, testing::Bool());
+
+TEST_F(DeclaredMarkerTest, TornAppendAfterTheLastMarkerIsNotCommitted) {
+  save_file("part", "closed");
+  save_file("DONE", "1");
+  const FileHandle handle = reopen_file("part");
+  append_text(handle, "synced");
+  run_call(get_survivor().sync_file(handle));
+  append_text(handle, "torn");
+  mark_killed_writer("part");
+  close_file(handle);
+  EXPECT_FALSE(finish_job(false));
+  EXPECT_EQ(get_checkpoint_after(0s), (Contents{{"DONE", "1"}, {"part", "closedsynced"}}));
+  EXPECT_EQ(get_contents(get_archive().get_tree("/saved/.mayfly-partial/job")),
+            (Contents{{"part", "closedsyncedtorn"}}));
+}
+
+TEST(DeclaredMarkerFaultTest, DeathOfAnAppenderTakesNoLineOfAnotherWriter) {
+  for (const NodeId node : {SeededFault::kSurvivor, NodeId{2}}) {
+    for (const std::string expected : {"#ao", "#aoa", "#aao"}) {
+      MarkerCluster cluster;
+      const auto append_line = [&](NodeId writer, FileHandle handle, char line) {
+        const auto bytes = std::as_bytes(std::span(&line, 1));
+        EXPECT_TRUE(
+            cluster.run_task(cluster.get_file_system(writer).append_file(handle, bytes), writer));
+      };
+      cluster.save_file("log", "#");
+      const FileHandle other = cluster.reopen_file("log", node);
+      const FileHandle killed = cluster.reopen_file("log");
+      for (const char line : expected.substr(1)) {
+        if (line == 'a') {
+          append_line(SeededFault::kSurvivor, killed, line);
+        } else {
+          append_line(node, other, line);
+          EXPECT_TRUE(cluster.run_task(cluster.get_file_system(node).close_file(other), node));
+        }
+      }
+      cluster.mark_killed_writer("log");
+      cluster.run_call(cluster.get_survivor().close_file(killed));
+      cluster.save_file("DONE", "1");
+      EXPECT_THAT(cluster.get_checkpoint_after(2s)["log"],
+                  testing::StartsWith(expected.substr(0, expected.find('o') + 1)));
+    }
+  }
+}
+
+TEST(ExpectedFailureTest, CommitOmitsTheAppendsOfADeadNode) {
+  MarkerCluster cluster;
+  cluster.save_file("part", "closed");
+  const FileHandle handle = cluster.reopen_file("part", {3});
+  const auto bytes = std::as_bytes(std::span("torn", 4));
+  ASSERT_TRUE(cluster.run_task(cluster.get_file_system({3}).append_file(handle, bytes), {3}));
+  cluster.get_nodes().crash_node({3});
+  for (const char* name : {"model", "DONE"}) cluster.save_file(name, "1");
+  const bool has_torn_append = cluster.get_checkpoint_after(1min)["part"] == "closedtorn";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_torn_append), "has_torn_append");
+}
+
+TEST_F(DeclaredMarkerTest, ClosedFileThatADeadNodeHasExtendedIsNeverLeftOut) {
+  save_file("history", "closed");
+  const FileHandle handle = reopen_file("history", {3});
+  ASSERT_TRUE(run_task(write_text_at(get_file_system({3}), handle, 6, "+"), {3}));
+  get_nodes().crash_node({3});
+  save_generation("1");
+  EXPECT_EQ(get_checkpoint_after(1min), Contents());
+  Contents expected = save_generation("2");
+  expected["history"] = "closed+";
+  EXPECT_EQ(get_checkpoint_after(2s), expected);
+}
 
 TEST_F(DeclaredMarkerTest, OpenFileThatIsTruncatedInEachGenerationBecomesALog) {
   save_file("status", "starting");
@@ -715,6 +851,23 @@ TEST(DeclaredMarkerRuleTest, SuccessorCommitsTheCutOfADeadLeader) {
     return testing::AssertionResult(cluster.get_checkpoint_after(1min) ==
                                     Contents{{"DONE", "1"}, {"part1", make_large_part('1')}});
   });
+}
+
+TEST(DeclaredMarkerFaultTest, CutOfADeadLeaderAccountsForTheInput) {
+  MarkerCluster cluster({.limits = kSlowArchive, .input_digest = 7});
+  const FileHandle handle = cluster.open_file("table", "torn");
+  cluster.mark_killed_writer("table");
+  cluster.run_call(cluster.get_survivor().close_file(handle));
+  cluster.save_file("part1", make_large_part('1'));
+  cluster.save_file("DONE", "1");
+  cluster.save_file("part2", "2");
+  cluster.get_nodes().crash_node({0});
+  ASSERT_EQ(cluster.get_checkpoint_after(1min)["DONE"], "1");
+  const Result<staging::Manifest> manifest =
+      staging::read_manifest(cluster.get_archive(), "/saved/.mayfly-checkpoint/manifest.jsonl");
+  ASSERT_TRUE(manifest);
+  EXPECT_EQ(manifest->input_digest, 7U);
+  EXPECT_THAT(manifest->omitted_paths, testing::ElementsAre("table"));
 }
 
 TEST(DeclaredMarkerRuleTest, MarkerWaitsForThePartsThatPrecedeIt) {

@@ -27,6 +27,7 @@ MarkerCluster::MarkerCluster(const Options& options)
                       .store_path = "/state",
                       .is_checkpoint = true};
   MAYFLY_CHECK(checkpoint.marker.add_rule(false, options.marker).is_ok());
+  checkpoint.input_digest = options.input_digest;
   Tree tree;
   for (const auto& [path, contents] : options.restored)
     tree[path] = {.attributes = {0644, 1}, .contents = contents};

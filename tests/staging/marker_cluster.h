@@ -14,6 +14,7 @@ class MarkerCluster : public DrainCluster {
     uint64_t seed = 1;
     ArchiveLimits limits;
     Contents restored;
+    uint64_t input_digest = 0;
   };
 
   explicit MarkerCluster(const Options& options);
