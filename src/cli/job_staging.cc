@@ -78,26 +78,6 @@ Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
   return reset_carried_lines(report_path, ids);
 }
 
-/// Keeps `stage_ins` from bringing back what the commits have replaced or removed.
-Status exclude_checkpoint_files(std::vector<Transfer>& stage_ins, const StageOutPlan& plan,
-                                const std::vector<Transfer>& restores) {
-  for (Transfer& stage_in : stage_ins) {
-    exclude_checkpoint_sources(stage_in, plan.transfers);
-    for (const Transfer& checkpoint : plan.transfers) {
-      if (checkpoint.input_digest == 0 ||
-          std::ranges::count(restores, checkpoint.store_path, &Transfer::store_path) == 0)
-        continue;
-      ASSIGN_OR_RETURN(const std::optional<staging::Manifest> manifest,
-                       staging::CheckpointDirectory(checkpoint.archive_directory, plan.drain_id)
-                           .load_manifest(get_posix_archive()));
-      // Otherwise the commit may lack an input because its job never had that.
-      if (manifest && manifest->input_digest == checkpoint.input_digest)
-        exclude_restored_files(stage_in, checkpoint, manifest->omitted_paths);
-    }
-  }
-  return {};
-}
-
 std::string get_scheduler_job_id() {
   const char* job_id = std::getenv("SLURM_JOB_ID");
   return job_id == nullptr ? "" : job_id;
@@ -208,15 +188,31 @@ Status JobStaging::stage_in() {
     }
   }
   RETURN_IF_ERROR(prepare_carried_lines(plan_, !restores.empty()));
-  for (Transfer& transfer : plan_.transfers) {
-    if (transfer.is_checkpoint) transfer.input_digest = compute_input_digest(transfer, transfers);
-  }
-  RETURN_IF_ERROR(exclude_checkpoint_files(transfers, plan_, restores));
+  RETURN_IF_ERROR(exclude_checkpoint_files(transfers, restores));
   transfers.insert(transfers.end(), restores.begin(), restores.end());
   if (transfers.empty()) return {};
   Status status = run_stage_in(std::move(transfers));
   summary_.end_phase("stage-in");
   return status;
+}
+
+/// Keeps `stage_ins` from bringing back what the commits have replaced or removed.
+Status JobStaging::exclude_checkpoint_files(std::vector<Transfer>& stage_ins,
+                                            const std::vector<Transfer>& restores) {
+  for (Transfer& checkpoint : plan_.transfers) {
+    if (!checkpoint.is_checkpoint) continue;
+    CheckpointInputs& inputs = checkpoint_inputs_.emplace_back(checkpoint, stage_ins);
+    checkpoint.input_digest = inputs.get_digest();
+    if (checkpoint.input_digest == 0 ||
+        std::ranges::count(restores, checkpoint.store_path, &Transfer::store_path) == 0)
+      continue;
+    ASSIGN_OR_RETURN(const std::optional<staging::Manifest> manifest,
+                     staging::CheckpointDirectory(checkpoint.archive_directory, plan_.drain_id)
+                         .load_manifest(get_posix_archive()));
+    RETURN_IF_ERROR(inputs.exclude_restored_files(stage_ins, manifest));
+  }
+  for (Transfer& stage_in : stage_ins) exclude_checkpoint_sources(stage_in, plan_.transfers);
+  return {};
 }
 
 Result<std::vector<Transfer>> JobStaging::prepare_restores() {
@@ -325,6 +321,14 @@ Status JobStaging::prepare_stage_out() {
   RETURN_IF_ERROR(drain_.start_drain(has_checkpoints));
   for (staging::CheckpointClaim& claim : claims_) claim.keep_lock_file();
   claims_.clear();
+  for (const CheckpointInputs& inputs : std::exchange(checkpoint_inputs_, {})) {
+    // A full archive must not prevent the job.
+    if (const Status status = inputs.save_listing(); !status) {
+      report_error(make_error(status.get_code(), "cannot list the input in the checkpoint: {}",
+                              status.get_error().to_string()),
+                   0);
+    }
+  }
   drain_monitor_.emplace(drain_);
   return {};
 }

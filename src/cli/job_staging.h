@@ -9,6 +9,7 @@
 #include "cli/store_status.h"
 #include "daemon/store_access.h"
 #include "staging/checkpoint_claim.h"
+#include "staging/checkpoint_inputs.h"
 #include "staging/plan_heartbeat.h"
 
 namespace mayfly {
@@ -65,6 +66,8 @@ class JobStaging {
  private:
   StagingClientOptions make_client_options() const;
   Status run_stage_in(std::vector<Transfer> transfers);
+  Status exclude_checkpoint_files(std::vector<Transfer>& stage_ins,
+                                  const std::vector<Transfer>& restores);
   Result<std::vector<Transfer>> prepare_restores();
   Result<std::vector<Transfer>> prepare_restores_with_retries();
   bool can_overlap_stage_in(const std::vector<Transfer>& inputs, const Status& mount_status) const;
@@ -78,6 +81,7 @@ class JobStaging {
   JobSummary& summary_;
   StageOutPlan plan_;
   std::list<staging::CheckpointClaim> claims_;
+  std::vector<CheckpointInputs> checkpoint_inputs_;
   std::optional<StageInMonitor> stage_in_monitor_;
   std::unique_ptr<PlanHeartbeat> heartbeat_;
   DrainClient drain_;

@@ -87,6 +87,13 @@ Status write_text(Archive& archive, const std::string& path, uint64_t offset,
   return file->close_file();
 }
 
+Status replace_text(Archive& archive, const std::string& path, std::string_view text) {
+  const std::string temporary_path = path + ".new";
+  RETURN_IF_ERROR(ignore_error(archive.unlink_file(temporary_path), ENOENT));
+  RETURN_IF_ERROR(write_text(archive, temporary_path, 0, text));
+  return archive.rename_file(temporary_path, path);
+}
+
 Result<uint64_t> read_checksum(Archive& archive, const std::string& path,
                                const ArchiveAttributes& attributes) {
   if (attributes.type == EntryType::kSymlink) {

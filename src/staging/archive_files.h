@@ -38,6 +38,9 @@ Status read_lines(Archive& archive, const std::string& path,
 Status write_text(Archive& archive, const std::string& path, uint64_t offset,
                   std::string_view text);
 
+/// Replaces the file `path`, which has one writer, atomically. It does not sync the directory.
+Status replace_text(Archive& archive, const std::string& path, std::string_view text);
+
 /// Returns the CRC-64/XZ of the regular file or the symlink `path`, which has `attributes`.
 Result<uint64_t> read_checksum(Archive& archive, const std::string& path,
                                const ArchiveAttributes& attributes);

@@ -123,11 +123,7 @@ Status record_earlier_reports(const std::string& report_path, const std::string&
     // A report that cannot be read cannot be carried either.
     if (const Result<std::string> id = compute_report_id(report)) lines += *id + '\n';
   }
-  Archive& archive = get_posix_archive();
-  const std::string temporary_path = path + kCarriedIndexSuffix + ".new";
-  RETURN_IF_ERROR(staging::ignore_error(archive.unlink_file(temporary_path), ENOENT));
-  RETURN_IF_ERROR(staging::write_text(archive, temporary_path, 0, lines));
-  return archive.rename_file(temporary_path, path + kCarriedIndexSuffix);
+  return staging::replace_text(get_posix_archive(), path + kCarriedIndexSuffix, lines);
 }
 
 /// Version 0.1.0 wrote no index. Returns the `reports` that are no older than `carried_path`.
@@ -218,6 +214,12 @@ Status update_result_list(const std::string& control_directory, const LineSource
         lines([&](const ReportLine& line) { pass_new_verified_line(line, known_paths, on_line); }));
     return list ? read_new_verified_lines(path, known_paths, on_line) : Status();
   });
+}
+
+Status read_result_list(const std::string& control_directory, const LineHandler& on_line) {
+  if (!has_result_list(control_directory)) return {};
+  PathSet known_paths;
+  return read_new_verified_lines(get_result_list_path(control_directory), known_paths, on_line);
 }
 
 bool has_result_list(const std::string& control_directory) {

@@ -13,6 +13,9 @@ namespace mayfly {
 /// gone.
 Status update_result_list(const std::string& control_directory, const LineSource& lines);
 
+/// Passes on the lines of the result list, if there is one.
+Status read_result_list(const std::string& control_directory, const LineHandler& on_line);
+
 bool has_result_list(const std::string& control_directory);
 Status remove_result_list(const std::string& control_directory);
 

@@ -22,13 +22,4 @@ Transfer make_restore_transfer(const Transfer& checkpoint);
 /// those would copy its outdated files back.
 void exclude_checkpoint_sources(Transfer& stage_in, const std::vector<Transfer>& stage_outs);
 
-/// Returns a hash of the paths that `stage_ins` have for the directory of `checkpoint`, and of
-/// their rules; or 0 if there are none, or they cannot be listed. It blocks.
-uint64_t compute_input_digest(const Transfer& checkpoint, const std::vector<Transfer>& stage_ins);
-
-/// Makes `stage_in` leave out what `restore` is responsible for, which the job may have deleted.
-/// It still copies the `omitted_paths` of the commit. It blocks.
-void exclude_restored_files(Transfer& stage_in, const Transfer& restore,
-                            const std::set<std::string>& omitted_paths);
-
 }  // namespace mayfly

@@ -1,0 +1,210 @@
+#include "staging/checkpoint_inputs.h"
+
+#include <absl/strings/escaping.h>
+
+#include "staging/archive_files.h"
+#include "staging/carried_report.h"
+#include "staging/hidden_names.h"
+#include "staging/path_aliases.h"
+#include "staging/paths.h"
+#include "staging/posix_archive.h"
+#include "staging/temporary_name.h"
+
+namespace mayfly {
+namespace {
+
+using std::filesystem::file_type;
+
+constexpr std::string_view kListingPrefix = "input-paths-";
+/// Every call of the stage-in carries the added paths.
+constexpr size_t kMaxAddedPathBytes = 32 * kKiB;
+
+std::string make_listing_name(uint64_t digest) {
+  return fmt::format("{}{:016x}", kListingPrefix, digest);
+}
+
+file_type get_file_type(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::symlink_status(path, error).type();
+}
+
+}  // namespace
+
+CheckpointInputs::CheckpointInputs(Transfer checkpoint, const std::vector<Transfer>& stage_ins)
+    : checkpoint_(std::move(checkpoint)) {
+  for (size_t index = 0; index < stage_ins.size(); ++index) {
+    const Transfer& stage_in = stage_ins[index];
+    if (!is_path_within(checkpoint_.store_path.substr(1), stage_in.store_path.substr(1))) continue;
+    Input input{index, strip_directory(checkpoint_.store_path, stage_in.store_path)};
+    input.directory = resolve_path(join_path(stage_in.archive_directory, input.prefix));
+    if (!list_entries(stage_in, input)) {
+      inputs_.clear();
+      digest_ = 0;
+      return;
+    }
+    inputs_.push_back(std::move(input));
+  }
+}
+
+bool CheckpointInputs::list_entries(const Transfer& stage_in, Input& input) {
+  const uint64_t seed =
+      staging::hash_name(stage_in.filter.compute_digest() + checkpoint_.filter.compute_digest());
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(input.directory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    const std::string path = strip_directory(entry->path().native(), input.directory);
+    std::error_code type_error;
+    const bool is_directory = !entry->is_symlink(type_error) && entry->is_directory(type_error);
+    const bool is_staged_in =
+        !staging::is_hidden_name(get_last_component(path)) &&
+        !stage_in.filter.is_excluded(join_path(input.prefix, path), is_directory);
+    if (!is_staged_in || checkpoint_.filter.is_excluded(path, is_directory)) {
+      input.has_unselected_entries |= is_staged_in;
+      entry.disable_recursion_pending();
+      continue;
+    }
+    digest_ += staging::hash_name(path, seed);
+    input.entries.emplace(path, is_directory);
+  }
+  return !error || error.value() == ENOENT;
+}
+
+std::string CheckpointInputs::get_control_directory() const {
+  return join_path(checkpoint_.archive_directory, staging::kCheckpointControlName);
+}
+
+/// Returns the entries whose paths the restore needs for a directory if they are none, and the
+/// reverse. It could not replace them.
+std::vector<std::string> CheckpointInputs::list_replaced_entries(
+    const Input& input, const std::optional<staging::Manifest>& manifest) const {
+  std::vector<std::string> paths;
+  for (const auto& [path, is_directory] : input.entries) {
+    if (manifest) {
+      const auto entry = manifest->entries.find(path);
+      if (entry == manifest->entries.end() ||
+          (entry->second.type == EntryType::kDirectory) == is_directory)
+        continue;
+    }
+    const file_type type = get_file_type(join_path(checkpoint_.archive_directory, path));
+    if (is_directory ? type == file_type::regular || type == file_type::symlink
+                     : type == file_type::directory)
+      paths.push_back(path);
+  }
+  return paths;
+}
+
+/// Returns absolute paths.
+Result<std::set<std::string>> CheckpointInputs::read_listing(uint64_t digest) const {
+  std::set<std::string> paths;
+  RETURN_IF_ERROR(staging::read_lines(get_posix_archive(),
+                                      join_path(get_control_directory(), make_listing_name(digest)),
+                                      [&](std::string_view line) -> Status {
+                                        std::string path;
+                                        if (!absl::CUnescape(std::string(line), &path))
+                                          return Error{EINVAL, "invalid escape sequence"};
+                                        paths.insert(std::move(path));
+                                        return {};
+                                      }));
+  return paths;
+}
+
+/// A stage-out to the input's directory leaves files there that no commit may have had.
+Status CheckpointInputs::add_published_paths(std::set<std::string>& paths) {
+  std::map<std::string, std::string> resolved_directories;
+  return read_result_list(get_control_directory(), [&](const ReportLine& line) {
+    const auto [directory, is_new] = resolved_directories.try_emplace(line.archive_directory);
+    if (is_new) directory->second = resolve_path(line.archive_directory);
+    const std::string path = join_path(directory->second, line.record.path);
+    for (Input& input : inputs_) {
+      if (!is_path_within(path.substr(1), input.directory.substr(1))) continue;
+      input.is_overwritten = true;
+      if (paths.contains(path)) continue;
+      // The user may have replaced the file.
+      const Result<ArchiveAttributes> file = get_posix_archive().get_attributes(path);
+      if (file && file->size == line.record.size) paths.insert(path);
+    }
+  });
+}
+
+/// Returns paths that cover the entries of `input` which `known_paths` lacks, and no others; or
+/// nothing if they are too many.
+std::optional<std::vector<std::string>> CheckpointInputs::list_added_paths(
+    const Input& input, const std::set<std::string>& known_paths) {
+  std::set<std::string> known_directories = {""};  // They have a known entry.
+  std::vector<std::string> added_entries;
+  for (const auto& [path, is_directory] : input.entries) {
+    if (known_paths.contains(join_path(input.directory, path))) {
+      std::string directory = is_directory ? path : get_parent_path(path);
+      while (known_directories.insert(directory).second) directory = get_parent_path(directory);
+    } else if (!is_directory || !input.is_overwritten) {  // No report lists a directory.
+      added_entries.push_back(path);
+    }
+  }
+  std::set<std::string> paths;
+  size_t byte_count = 0;
+  for (std::string& path : added_entries) {
+    if (known_directories.contains(path)) continue;
+    while (!known_directories.contains(get_parent_path(path))) path = get_parent_path(path);
+    if (paths.insert(path).second) byte_count += path.size();
+  }
+  if (byte_count > kMaxAddedPathBytes) return std::nullopt;
+  return std::vector(paths.begin(), paths.end());
+}
+
+Status CheckpointInputs::exclude_restored_files(std::vector<Transfer>& stage_ins,
+                                                const std::optional<staging::Manifest>& manifest) {
+  for (const Input& input : inputs_) {
+    for (const std::string& path : list_replaced_entries(input, manifest))
+      stage_ins[input.stage_in_index].filter.excluded_paths.push_back(
+          join_path(input.prefix, path));
+  }
+  if (digest_ == 0 || !manifest || manifest->input_digest == 0) return {};
+  // The recovery has found all committed files or none. Without them the job starts afresh.
+  if (!manifest->copies.empty() &&
+      get_file_type(join_path(checkpoint_.archive_directory, manifest->copies.begin()->first)) ==
+          file_type::not_found)
+    return {};
+  restored_digest_ = manifest->input_digest;
+  std::set<std::string> known_paths;
+  if (restored_digest_ != digest_) {
+    Result<std::set<std::string>> listing = read_listing(restored_digest_);
+    // The commit may lack an input because its job never had that.
+    if (listing.get_code() == ENOENT) return {};
+    ASSIGN_OR_RETURN(known_paths, std::move(listing));
+    RETURN_IF_ERROR(add_published_paths(known_paths));
+  }
+  for (const Input& input : inputs_) {
+    auto paths = restored_digest_ == digest_ ? std::vector<std::string>()
+                                             : list_added_paths(input, known_paths);
+    if (!paths) continue;
+    for (const std::string& path : manifest->omitted_paths) {
+      const auto entry = input.entries.find(path);
+      if (entry != input.entries.end() && !entry->second) paths->push_back(path);
+    }
+    stage_ins[input.stage_in_index].filter.excluded_subtrees.push_back(
+        {input.prefix, checkpoint_.filter.rules, *std::move(paths), input.has_unselected_entries});
+  }
+  return {};
+}
+
+Status CheckpointInputs::save_listing() const {
+  if (digest_ == 0) return {};
+  Archive& archive = get_posix_archive();
+  const std::string directory = get_control_directory();
+  RETURN_IF_ERROR(staging::visit_entries(archive, directory, [&](const ListedEntry& entry) {
+    if (!entry.name.starts_with(kListingPrefix) ||
+        entry.name == make_listing_name(restored_digest_))
+      return Status();
+    return archive.unlink_file(join_path(directory, entry.name));
+  }));
+  std::string lines;
+  for (const Input& input : inputs_) {
+    for (const auto& [path, is_directory] : input.entries)
+      lines += absl::CEscape(join_path(input.directory, path)) + '\n';
+  }
+  RETURN_IF_ERROR(
+      staging::replace_text(archive, join_path(directory, make_listing_name(digest_)), lines));
+  return archive.sync_directory(directory, {});
+}
+
+}  // namespace mayfly

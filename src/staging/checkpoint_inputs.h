@@ -1,0 +1,56 @@
+#pragma once
+
+// A stage-in of an enclosing directory puts files into a checkpoint's directory. Once a commit
+// accounts for such a path, the restore decides whether it exists: the job may have removed it.
+// The manifest identifies those paths by a digest, and a listing in the control directory has them.
+
+#include <map>
+
+#include "staging/checkpoint_manifest.h"
+#include "staging/transfer.h"
+
+namespace mayfly {
+
+/// What the stage-ins of a job have below the directory of one checkpoint. The methods block.
+class CheckpointInputs {
+ public:
+  /// Lists that part of `stage_ins`.
+  CheckpointInputs(Transfer checkpoint, const std::vector<Transfer>& stage_ins);
+
+  /// Returns a hash of the paths and the rules; or 0 if there are none, or they cannot be listed.
+  uint64_t get_digest() const { return digest_; }
+
+  /// Makes `stage_ins`, which are those of the constructor, leave out what the restore of
+  /// `manifest` is responsible for. They still copy what the user has added since its commit.
+  Status exclude_restored_files(std::vector<Transfer>& stage_ins,
+                                const std::optional<staging::Manifest>& manifest);
+
+  /// Saves the listing, and removes those that no manifest can refer to.
+  Status save_listing() const;
+
+ private:
+  struct Input {
+    size_t stage_in_index = 0;
+    std::string prefix;     ///< The checkpoint's directory, relative to that of the stage-in.
+    std::string directory;  ///< Its source, without symlinks.
+    std::map<std::string, bool> entries;  ///< By relative path: whether it is a directory.
+    bool has_unselected_entries = false;  ///< The checkpoint's rules exclude some.
+    bool is_overwritten = false;          ///< The job has staged out into `directory`.
+  };
+
+  bool list_entries(const Transfer& stage_in, Input& input);
+  std::vector<std::string> list_replaced_entries(
+      const Input& input, const std::optional<staging::Manifest>& manifest) const;
+  Result<std::set<std::string>> read_listing(uint64_t digest) const;
+  Status add_published_paths(std::set<std::string>& paths);
+  static std::optional<std::vector<std::string>> list_added_paths(
+      const Input& input, const std::set<std::string>& known_paths);
+  std::string get_control_directory() const;
+
+  Transfer checkpoint_;
+  std::vector<Input> inputs_;
+  uint64_t digest_ = 0;
+  uint64_t restored_digest_ = 0;  ///< The manifest keeps it until the next commit.
+};
+
+}  // namespace mayfly

@@ -1,0 +1,68 @@
+"""A stage-in of a directory that encloses a checkpoint's does not change what a commit has."""
+
+import pytest
+
+from support.precopies import write_contents
+
+
+@pytest.fixture
+def run_attempt(store, tmp_path):
+    """Returns a function that runs `script` in the checkpoint, and returns its words of output."""
+    def run_job(script, *options, exit_code=0):
+        return store.run_job(
+            2, "--stage-in", tmp_path / "input", "/work",
+            "--checkpoint", "/work/state", tmp_path / "saved", "--checkpoint-marker", "DONE",
+            *options, "--", "sh", "-ec", f"cd $MAYFLY_ROOT/work/state; {script}",
+            expected_code=exit_code).stdout.split()
+    return run_job
+
+
+LIST_ENTRIES = "find * | LC_ALL=C sort"
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_restart_has_the_commit_and_only_the_added_input(run_attempt, tmp_path, is_in_place):
+    state = tmp_path / "input/state"
+    write_contents(state, {"queue/1": b"1", "queue/2": b"2", "old/1": b"1"})
+    options = ["--stage-out", "/work", tmp_path / ("input" if is_in_place else "results")]
+    run_attempt(f"""rm -r old; mv queue/1 finished; echo 1 > DONE
+                    until test -e {tmp_path}/saved/DONE; do sleep 0.05; done
+                    mkdir -p next/empty; echo uncommitted > next/part; exit 1""",
+                *options, exit_code=123)
+    commit = ["DONE", "finished", "queue", "queue/2"]
+    assert run_attempt(f"{LIST_ENTRIES}; exit 1", *options, exit_code=1) == commit
+    write_contents(state, {"queue/3": b"3", "zone/a/1": b"1"})
+    for _ in range(2):
+        assert run_attempt(LIST_ENTRIES, *options) == [*commit, "queue/3", "zone", "zone/a",
+                                                       "zone/a/1"]
+
+
+def test_input_from_another_directory_is_staged_in_completely(run_attempt, tmp_path):
+    write_contents(tmp_path, {"first/state/1": b"1", "second/state/1": b"2", "second/state/2": b""})
+    (tmp_path / "input").symlink_to("first")
+    run_attempt("rm 1; echo 1 > DONE")
+    (tmp_path / "input").unlink()
+    (tmp_path / "input").symlink_to("second")
+    assert run_attempt(LIST_ENTRIES) == ["1", "2", "DONE"]
+
+
+@pytest.mark.parametrize("change", ["", "input/state/current/a.tmp", "manifest"])
+def test_commit_replaces_input_of_another_type(run_attempt, tmp_path, change):
+    write_contents(tmp_path / "input/state", {"current/part": b"0", "file": b"0", "old/part": b"0"})
+    run_attempt("""rm -r current file old; mkdir file; echo 1 > file/part; ln -s file current
+                   echo 1 > DONE""", "--exclude", "*.tmp")
+    if change == "manifest":
+        (tmp_path / "saved/.mayfly-checkpoint/manifest.jsonl").unlink()
+    elif change:
+        write_contents(tmp_path, {change: b""})
+    words = run_attempt("cat current/part; ls", "--exclude", "*.tmp")
+    assert words[:4] == ["1", "DONE", "current", "file"]
+    assert change or "old" not in words
+
+
+def test_job_whose_committed_files_are_gone_gets_all_input(run_attempt, tmp_path):
+    write_contents(tmp_path / "input/state", {"queue/1": b"1"})
+    run_attempt("echo 1 > DONE")
+    for path in "DONE", "queue/1":
+        (tmp_path / "saved" / path).unlink()
+    assert run_attempt(LIST_ENTRIES) == ["queue", "queue/1"]
