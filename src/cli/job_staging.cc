@@ -11,6 +11,7 @@
 #include "staging/checkpoint_commit.h"
 #include "staging/drain_plan.h"
 #include "staging/hidden_names.h"
+#include "staging/input_history.h"
 #include "staging/job_report.h"
 #include "staging/linked_inputs.h"
 #include "staging/owner_stage_out.h"
@@ -42,6 +43,29 @@ std::vector<Transfer> resolve_archive_aliases(std::vector<Transfer> transfers) {
   return transfers;
 }
 
+std::string get_control_directory(const Transfer& checkpoint) {
+  return join_path(checkpoint.archive_directory, staging::kCheckpointControlName);
+}
+
+/// `plan` must have one.
+const Transfer& get_first_checkpoint(const StageOutPlan& plan) {
+  return *std::ranges::find_if(plan.transfers, &Transfer::is_checkpoint);
+}
+
+/// Returns those of `stage_ins` whose files a stage-out of `plan` may copy to the archive again.
+std::vector<StagedInput> select_copied_inputs(const std::vector<Transfer>& stage_ins,
+                                              const StageOutPlan& plan) {
+  std::vector<StagedInput> inputs;
+  for (const Transfer& input : stage_ins) {
+    const auto copies_input = [&](const Transfer& transfer) {
+      return !transfer.is_checkpoint && are_paths_nested(input.store_path, transfer.store_path);
+    };
+    if (std::ranges::any_of(plan.transfers, copies_input))
+      inputs.push_back({input.archive_directory, input.store_path});
+  }
+  return inputs;
+}
+
 Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
   const std::string& report_path = plan.report_paths.report;
   const auto checkpoint = std::ranges::find_if(plan.transfers, &Transfer::is_checkpoint);
@@ -53,9 +77,6 @@ Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
   const AttemptIds ids{plan.drain_id, manifest ? manifest->owner : 0};
   const bool has_failed_before_commit =
       manifest && manifest->copies.empty() && has_own_carried_lines(earlier_path, ids.earlier);
-  const auto get_control_directory = [](const Transfer& transfer) {
-    return join_path(transfer.archive_directory, staging::kCheckpointControlName);
-  };
   if (is_resumed || has_failed_before_commit) {
     const std::string control_directory = get_control_directory(*checkpoint);
     // Version 0.1.0 recorded neither the report's path nor its lines.
@@ -178,15 +199,8 @@ Status JobStaging::stage_in() {
   std::vector<Transfer> transfers = select_transfers(arguments_.transfers, Direction::kStageIn);
   RETURN_IF_ERROR(normalize_transfers(transfers));
   ASSIGN_OR_RETURN(const std::vector<Transfer> restores, prepare_restores_with_retries());
-  for (Transfer& transfer : plan_.transfers) {
-    if (restores.empty() || transfer.is_checkpoint) continue;
-    transfer.replaced_directory =
-        staging::get_replaced_directory(transfer.archive_directory, plan_.policy.job_label);
-    for (const Transfer& input : transfers) {
-      if (are_paths_nested(input.store_path, transfer.store_path))
-        transfer.inputs.push_back({input.archive_directory, input.store_path});
-    }
-  }
+  copied_inputs_ = select_copied_inputs(transfers, plan_);
+  if (!restores.empty()) RETURN_IF_ERROR(protect_earlier_results());
   RETURN_IF_ERROR(prepare_carried_lines(plan_, !restores.empty()));
   RETURN_IF_ERROR(exclude_checkpoint_files(transfers, restores));
   transfers.insert(transfers.end(), restores.begin(), restores.end());
@@ -212,6 +226,22 @@ Status JobStaging::exclude_checkpoint_files(std::vector<Transfer>& stage_ins,
     RETURN_IF_ERROR(inputs.exclude_restored_files(stage_ins, manifest));
   }
   for (Transfer& stage_in : stage_ins) exclude_checkpoint_sources(stage_in, plan_.transfers);
+  return {};
+}
+
+Status JobStaging::protect_earlier_results() {
+  ASSIGN_OR_RETURN(
+      copied_inputs_,
+      staging::add_earlier_inputs(
+          get_posix_archive(), get_control_directory(get_first_checkpoint(plan_)), copied_inputs_));
+  for (Transfer& transfer : plan_.transfers) {
+    if (transfer.is_checkpoint) continue;
+    transfer.replaced_directory =
+        staging::get_replaced_directory(transfer.archive_directory, plan_.policy.job_label);
+    for (const StagedInput& input : copied_inputs_) {
+      if (are_paths_nested(input.store_path, transfer.store_path)) transfer.inputs.push_back(input);
+    }
+  }
   return {};
 }
 
@@ -321,6 +351,11 @@ Status JobStaging::prepare_stage_out() {
   RETURN_IF_ERROR(drain_.start_drain(has_checkpoints));
   for (staging::CheckpointClaim& claim : claims_) claim.keep_lock_file();
   claims_.clear();
+  if (has_checkpoints) {
+    // Without the history, a later attempt with other input refuses to replace these copies.
+    std::ignore = staging::write_input_history(
+        get_posix_archive(), get_control_directory(get_first_checkpoint(plan_)), copied_inputs_);
+  }
   for (const CheckpointInputs& inputs : std::exchange(checkpoint_inputs_, {})) {
     // A full archive must not prevent the job.
     if (const Status status = inputs.save_listing(); !status) {

@@ -68,6 +68,7 @@ class JobStaging {
   Status run_stage_in(std::vector<Transfer> transfers);
   Status exclude_checkpoint_files(std::vector<Transfer>& stage_ins,
                                   const std::vector<Transfer>& restores);
+  Status protect_earlier_results();
   Result<std::vector<Transfer>> prepare_restores();
   Result<std::vector<Transfer>> prepare_restores_with_retries();
   bool can_overlap_stage_in(const std::vector<Transfer>& inputs, const Status& mount_status) const;
@@ -80,6 +81,7 @@ class JobStaging {
   const TerminationSignals& signals_;
   JobSummary& summary_;
   StageOutPlan plan_;
+  std::vector<StagedInput> copied_inputs_;  ///< See staging/input_history.h.
   std::list<staging::CheckpointClaim> claims_;
   std::vector<CheckpointInputs> checkpoint_inputs_;
   std::optional<StageInMonitor> stage_in_monitor_;

@@ -10,7 +10,7 @@
 #include "staging/equivalent_names.h"
 #include "staging/held_files.h"
 #include "staging/hidden_names.h"
-#include "staging/replaced_results.h"
+#include "staging/input_comparison.h"
 #include "staging/store_directory.h"
 #include "staging/temporary_name.h"
 
@@ -207,9 +207,9 @@ class Precopier final : public Copier {
       records.back().is_first_version =
           job_.transfer.has_committed_precopies && !table_.has_entry(update.source.id, update.name);
     }
+    co_await mark_kept_results(batch, records);
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
       add_replaced_files(archive, batch, records);
-      mark_kept_results(archive, batch, records);
       return archive.sync_directory(location, {});
     }));
     CO_RETURN_IF_ERROR(co_await table_.add_records(attempt_, std::move(records)));
@@ -262,21 +262,21 @@ class Precopier final : public Copier {
   }
 
   /// The final stage-out reports such a file.
-  Task<bool> is_outdated_input(const Attributes& source, const std::string& path) {
-    if (job_.transfer.inputs.empty()) co_return false;
-    const Result<bool> must_keep = co_await attempt_.call_archive(
-        [&](Archive& archive) { return must_keep_result(archive, job_.transfer, path, source); });
+  Task<bool> is_outdated_input(const Attributes& source, std::string path,
+                               std::optional<uint64_t> checksum = std::nullopt) {
+    const Result<bool> must_keep =
+        co_await must_keep_result(context_, attempt_, std::move(path), source, checksum);
     co_return must_keep.get_code() == EEXIST;
   }
 
   /// `records` are those of `updates_`.
-  void mark_kept_results(Archive& archive, const BatchWork& batch,
-                         std::vector<PrecopyRecord>& records) const {
+  Task<> mark_kept_results(const BatchWork& batch, std::vector<PrecopyRecord>& records) {
     for (size_t index = 0; index < records.size(); ++index) {
       const Update& update = updates_[index];
       const std::string path =
           attempt_.get_archive_path(join_path(batch.directory_path, update.name));
-      const Result<bool> must_keep = must_keep_result(archive, job_.transfer, path, update.source);
+      const Result<bool> must_keep =
+          co_await must_keep_result(context_, attempt_, path, update.source, update.copy.checksum);
       records[index].keeps_replaced_file = !must_keep || *must_keep;
     }
   }
@@ -395,6 +395,11 @@ class Precopier final : public Copier {
       }
     }
     CO_RETURN_IF_ERROR(copy);
+    const std::string path = attempt_.get_archive_path(join_path(batch.directory_path, name));
+    if (co_await is_outdated_input(source, path, copy->checksum)) {
+      co_await unlink_precopy(location, id);
+      co_return FileRecord{.method = CopyMethod::kSkipped};
+    }
     const uint32_t copy_count = old ? old->copy_count : 0;
     const PrecopyTable::Entry entry{{id, *copy, batch.directory_path},
                                     environment_.executor.get_time() + get_copy_delay(copy_count),

@@ -2,9 +2,9 @@
 
 // Results are not restored. So if a resumed job appends to or updates a result of an earlier
 // attempt, it begins a new file, which would take the name of the earlier contents. So would a
-// file that the earlier attempt has changed and that is staged in again.
+// file that the earlier attempt has changed and that is staged in again (see
+// staging/input_comparison.h).
 
-#include "metadata/attributes.h"
 #include "staging/archive.h"
 #include "staging/transfer.h"
 
@@ -19,11 +19,6 @@ std::string get_replaced_directory(std::string_view archive_directory, std::stri
 /// Gives the stage-out `transfer` of a command the protection of `plan`, if that belongs to a
 /// resumed job and their archive directories overlap.
 void inherit_result_protection(Transfer& transfer, const StageOutPlan& plan);
-
-/// Returns whether the archive's file `path` must be kept if `transfer` replaces it with `source`.
-/// Fails with EEXIST if `source` is unchanged input, which must not replace it. It blocks.
-Result<bool> must_keep_result(Archive& archive, const Transfer& transfer, const std::string& path,
-                              const Attributes& source);
 
 /// Moves the file `path` of `archive_directory` to `replaced_directory`, unless it is missing or
 /// empty, or has been moved before. Returns the warning for its successor, which starts with

@@ -3,6 +3,7 @@
 #include "base/planted_bug.h"
 #include "staging/archive_writer.h"
 #include "staging/hidden_names.h"
+#include "staging/input_comparison.h"
 #include "staging/replaced_results.h"
 #include "staging/stage_out_directory.h"
 #include "staging/temporary_name.h"
@@ -119,11 +120,12 @@ class StageOutCopier final : public Copier {
                     source, temporary_path,
                     get_parent_path(strip_directory(path, job_.transfer.archive_directory))));
     }
+    CO_ASSIGN_OR_RETURN(const bool must_keep, co_await must_keep_result(context_, attempt_, path,
+                                                                        source, copy->checksum));
     CO_RETURN_IF_ERROR(co_await writer_.check_unchanged(source));
     CO_RETURN_IF_ERROR(co_await writer_.confirm_no_successor());
     const Transfer& transfer = job_.transfer;
     const Status status = co_await attempt_.call_archive([&](Archive& archive) -> Status {
-      ASSIGN_OR_RETURN(const bool must_keep, must_keep_result(archive, transfer, path, source));
       if (must_keep) {
         ASSIGN_OR_RETURN(copy->warning,
                          keep_replaced_result(archive, transfer.archive_directory, path,

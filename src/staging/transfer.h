@@ -17,6 +17,7 @@ enum class Direction : uint8_t { kStageIn, kStageOut };
 struct StagedInput {
   std::string archive_directory;
   std::string store_path;
+  bool is_of_earlier_attempt = false;  ///< The job itself does not have this input.
 };
 
 /// A request to copy the contents of one directory into another, which is created if necessary.

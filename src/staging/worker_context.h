@@ -3,6 +3,7 @@
 #include "base/data_map.h"
 #include "staging/archive_files.h"
 #include "staging/checkpoint_watch.h"
+#include "staging/checksum_cache.h"
 #include "staging/job_lock.h"
 #include "staging/precopy_table.h"
 #include "staging/range_reader.h"
@@ -64,6 +65,7 @@ struct WorkerContext {
   Publisher publisher;
   Scheduler scheduler;
   PublishedCopies published_copies;
+  ChecksumCache checksums{get_copy_table_capacity(environment.memory_bytes)};
   PrecopyTables precopies;
   JobLocks locks;
   CheckpointWatches watches{environment};

@@ -91,12 +91,46 @@ def test_stage_out_command_for_one_unchanged_input_fails(run_attempt, tmp_path):
     assert (tmp_path / "results/a").read_text() == "new\n"
 
 
-def test_result_with_the_size_and_mtime_of_its_input_is_kept(run_attempt, tmp_path, request):
+@pytest.mark.parametrize("has_killed_attempt", [False, True])
+def test_result_with_the_size_and_mtime_of_its_input_is_kept(run_attempt, tmp_path,
+                                                             has_killed_attempt):
     run_attempt("echo new > a; touch -r b a", 1)
+    if has_killed_attempt:
+        run_attempt("true", None)
+    run_attempt("true", 123)
+    assert (tmp_path / "results/a").read_text() == "new\n"
+    assert read_report(tmp_path / "report")["b"]["status"] == "ok"
+    assert read_replaced_results(tmp_path) == {}
+
+
+@pytest.mark.parametrize("text, replaced", [("one", {}), ("two", {"a": "one\n"})])
+def test_edit_that_restores_size_and_mtime_is_no_unchanged_input(run_attempt, tmp_path, text,
+                                                                 replaced):
+    run_attempt("echo one > a; touch -r b a", 1)
+    run_attempt(f"echo {text} > a; touch -r b a", 0)
+    assert (tmp_path / "results/a").read_text() == f"{text}\n"
+    assert read_replaced_results(tmp_path) == replaced
+
+
+def test_copies_of_another_input_directory_are_no_results(run_attempt, tmp_path):
+    (tmp_path / "input").rename(tmp_path / "older")
+    write_contents(tmp_path / "newer", {"a": b"newer input\n", "b": b"newer input\n"})
+    os.utime(tmp_path / "newer/a", (2**32, 2**32))
+    (tmp_path / "input").symlink_to("newer")
+    run_attempt("echo result > b", 1)
+    (tmp_path / "input").unlink()
+    (tmp_path / "input").symlink_to("older")
+    run_attempt("true", 123)
+    assert [(tmp_path / "results" / name).read_text() for name in "ab"] == ["raw\n", "result\n"]
+    assert read_replaced_results(tmp_path) == {}
+
+
+def test_large_equal_copy_of_the_input_with_a_later_mtime_is_no_result(run_attempt, tmp_path):
+    os.truncate(tmp_path / "input/a", 300 << 20)
     run_attempt("true", 1)
-    request.applymarker(pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="equal sizes and mtimes count as a copy"))
-    assert b"new\n" in read_contents(tmp_path / "results").values()
+    os.utime(tmp_path / "results/a", (2**32, 2**32))
+    run_attempt("true", 0)
+    assert not (tmp_path / "results/.mayfly-partial").exists()
 
 
 @pytest.mark.parametrize("suffix", ["", "/sub"])
