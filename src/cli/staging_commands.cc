@@ -11,6 +11,7 @@
 #include "staging/overlapped_stage_in.h"
 #include "staging/path_aliases.h"
 #include "staging/paths.h"
+#include "staging/publication_journal.h"
 #include "staging/replaced_results.h"
 
 namespace mayfly {
@@ -166,9 +167,10 @@ Status run_staging_command(const Arguments& arguments) {
     ASSIGN_OR_RETURN(const MountSurvey survey, survey_store_nodes(store, directory, options));
     transfer.mount = survey.mount;
     if (transfer.direction == Direction::kStageIn || options.is_dry_run) return {};
-    if (survey.mount && survey.mount->existing_directory != directory) return {};  // It is new.
     OverlappedStageIn stage_in(connector, {}, options);
     ASSIGN_OR_RETURN(const StageOutPlan plan, stage_in.query_plan());
+    staging::add_publication_scopes(transfer, plan);
+    if (survey.mount && survey.mount->existing_directory != directory) return {};  // It is new.
     staging::inherit_result_protection(transfer, plan);
     ASSIGN_OR_RETURN(const bool is_replaceable,
                      stage_in.wait_until_replaceable(directory, plan.import_directories));

@@ -9,6 +9,7 @@
 #include "staging/archive_files.h"
 #include "staging/checkpoint_commit.h"
 #include "staging/path_aliases.h"
+#include "staging/path_set.h"
 #include "staging/paths.h"
 #include "staging/posix_archive.h"
 #include "staging/precopy_recovery.h"
@@ -22,24 +23,6 @@ namespace {
 constexpr const char* kCarriedIndexSuffix = "-index";
 /// Of its lines with the `AttemptIds`.
 constexpr std::string_view kOwnerPrefix = "owner ";
-
-/// Holds 128-bit hashes, because a report may have millions of long paths.
-class PathSet {
- public:
-  /// Returns whether the path of `line` is new.
-  bool add_path(const ReportLine& line) {
-    return hashes_.insert(hash_path(join_path(line.archive_directory, line.record.path))).second;
-  }
-
-  bool contains_path(const std::string& path) const { return hashes_.contains(hash_path(path)); }
-
- private:
-  static std::pair<uint64_t, uint64_t> hash_path(const std::string& path) {
-    return {staging::hash_name(path, 1), staging::hash_name(path, 2)};
-  }
-
-  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> hashes_;
-};
 
 std::optional<std::string> find_carried_path(const std::string& report_path) {
   const auto file = report_path.empty() ? std::nullopt : find_replaceable_path(report_path);

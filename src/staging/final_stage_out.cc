@@ -18,6 +18,7 @@
 #include "staging/path_aliases.h"
 #include "staging/paths.h"
 #include "staging/posix_archive.h"
+#include "staging/publication_journal.h"
 
 namespace mayfly::staging {
 namespace {
@@ -89,11 +90,15 @@ class FinalStageOut {
     co_await driver_.run_callback([this] { show_warnings_and_failures(); });
     if (is_bug_planted("journals_removed_before_report")) co_await remove_precopies(states_[0]);
     const Status report_status = co_await write_reports();
-    co_await update_result_lists();
+    const bool has_result_lists = co_await update_result_lists();
     const StageOutOutcome outcome{describe_outcome(report_status ? conflict_status : report_status),
                                   sum_counts()};
+    const bool has_succeeded = outcome.status && plan_.unfinished_cause.empty();
+    const bool has_report = report_status && !plan_.report_paths.report.empty();
+    // The journals are then the only list of the published files for the next attempt.
+    if (!has_succeeded && !has_report && !has_result_lists) co_return outcome;
     for (TransferState& state : states_) co_await remove_precopies(state);
-    if (outcome.status && plan_.unfinished_cause.empty()) co_await remove_result_lists();
+    if (has_succeeded) co_await remove_result_lists();
     co_return outcome;
   }
 
@@ -457,6 +462,30 @@ class FinalStageOut {
     };
   }
 
+  std::vector<PublicationSource> list_publication_sources() const {
+    std::vector<PublicationSource> sources;
+    for (const Transfer& transfer : plan_.transfers) {
+      if (transfer.has_committed_precopies && !transfer.is_checkpoint && !wait_.is_archive_hung())
+        sources.push_back({transfer.precopy_directory, transfer.archive_directory});
+    }
+    return sources;
+  }
+
+  /// As `get_report_lines`, with the files that only COMMAND has staged out. It reads the archive.
+  LineSource get_result_lines() const {
+    return [lines = get_report_lines(),
+            sources = list_publication_sources()](const LineHandler& on_line) -> Status {
+      RETURN_IF_ERROR(lines(on_line));
+      // The job's own lines are kept in any case.
+      if (const Status status = read_published_lines(get_posix_archive(), sources, lines, on_line);
+          !status) {
+        on_line({sources.front().archive_directory,
+                 make_unlisted_record("", status.get_error().to_string())});
+      }
+      return {};
+    };
+  }
+
   void show_warnings_and_failures() const {
     const RecordCounts counts = sum_counts();
     if (counts.failure_count == 0 && counts.warning_count == 0) return;
@@ -490,7 +519,7 @@ class FinalStageOut {
     const Status status = co_await call_file_system(
         path,
         [paths, mount, has_succeeded, control_directory, label = plan_.policy.job_label,
-         lines = get_report_lines()](std::atomic<uint64_t>& step_count) -> Status {
+         lines = get_result_lines()](std::atomic<uint64_t>& step_count) -> Status {
           if (mount) RETURN_IF_ERROR(MountChecker().check_mount(*mount));
           RETURN_IF_ERROR(write_report_unless_poorer(paths, label, [&](const LineHandler& on_line) {
             return read_with_carried_lines(paths.report, control_directory, lines,
@@ -506,14 +535,17 @@ class FinalStageOut {
                          status.get_error().to_string());
   }
 
-  Task<> update_result_lists() {
+  /// Returns false if an update has failed.
+  Task<bool> update_result_lists() {
+    bool is_complete = true;
     for (const Transfer& checkpoint : plan_.transfers) {
-      if (!checkpoint.is_checkpoint || sum_counts().verified_count == 0 || wait_.is_archive_hung())
-        continue;
+      if (!checkpoint.is_checkpoint || wait_.is_archive_hung()) continue;
       wait_.begin_operation(checkpoint.precopy_directory, has_fallback());
       const Status status = co_await call_file_system(
           checkpoint.precopy_directory,
-          [checkpoint, lines = get_report_lines()](std::atomic<uint64_t>& step_count) -> Status {
+          [checkpoint, lines = get_result_lines(), has_results = sum_counts().verified_count != 0,
+           sources = list_publication_sources()](std::atomic<uint64_t>& step_count) -> Status {
+            if (!has_results && !has_publication_journals(get_posix_archive(), sources)) return {};
             if (checkpoint.mount) RETURN_IF_ERROR(MountChecker().check_mount(*checkpoint.mount));
             return update_result_list(checkpoint.precopy_directory,
                                       [&](const LineHandler& on_line) {
@@ -524,7 +556,9 @@ class FinalStageOut {
                                       });
           });
       if (!status) driver_.show_message("stage-out: " + status.get_error().to_string());
+      is_complete = is_complete && status;
     }
+    co_return is_complete;
   }
 
   Task<> remove_result_lists() {

@@ -5,13 +5,13 @@
 namespace mayfly::staging {
 
 Task<Status> PrecopyJournal::append_lines(const Attempt& attempt, Executor& executor,
-                                          std::string lines) {
+                                          std::string lines, std::string directory) {
   const std::shared_ptr<Group> group = waiting_group_;
   group->lines += lines;
   const Credit lock = co_await mutex_.acquire(1);
   if (group->status) co_return *group->status;
   waiting_group_ = std::make_shared<Group>();
-  const std::string& directory = attempt.get_job().transfer.precopy_directory;
+  if (directory.empty()) directory = attempt.get_job().transfer.precopy_directory;
   if (size_ == 0) {
     path_ = fmt::format("{}/{}{:016x}.jsonl", directory, name_prefix_, executor.get_random());
   }

@@ -10,8 +10,10 @@ class PrecopyJournal {
  public:
   explicit PrecopyJournal(std::string_view name_prefix) : name_prefix_(name_prefix) {}
 
-  /// Returns once `lines` are durable. Concurrent calls share one write.
-  Task<Status> append_lines(const Attempt& attempt, Executor& executor, std::string lines);
+  /// Returns once `lines` are durable. Concurrent calls share one write. `directory` is the same in
+  /// all calls, and by default the precopy directory of the transfer of `attempt`.
+  Task<Status> append_lines(const Attempt& attempt, Executor& executor, std::string lines,
+                            std::string directory = "");
 
  private:
   struct Group {

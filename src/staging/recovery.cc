@@ -12,6 +12,7 @@
 #include "staging/precopy_records.h"
 #include "staging/precopy_recovery.h"
 #include "staging/progress.h"
+#include "staging/publication_journal.h"
 #include "staging/report_reader.h"
 
 namespace mayfly {
@@ -314,7 +315,24 @@ class Recovery {
     return {};
   }
 
-  Status write_report(const AbandonedStageOut& stage_out, const std::vector<FileRecord>& records) {
+  /// Returns `records`, and those of the files that the job's commands have published.
+  Result<std::vector<FileRecord>> add_publications(const AbandonedStageOut& stage_out,
+                                                   const std::vector<FileRecord>& records) const {
+    const std::string archive_directory = stage_out.get_archive_directory();
+    const auto read_records = [&](const LineHandler& on_line) {
+      for (const FileRecord& record : records) on_line({archive_directory, record});
+      return Status();
+    };
+    std::vector<FileRecord> all_records = records;
+    RETURN_IF_ERROR(
+        read_published_lines(archive_, {{stage_out.directory, archive_directory}}, read_records,
+                             [&](const ReportLine& line) { all_records.push_back(line.record); }));
+    return all_records;
+  }
+
+  Status write_report(const AbandonedStageOut& stage_out,
+                      const std::vector<FileRecord>& recovered_records) {
+    ASSIGN_OR_RETURN(const auto records, add_publications(stage_out, recovered_records));
     const std::string archive_directory = stage_out.get_archive_directory();
     if (records.empty() && options_.report_path.empty()) {
       print_line(fmt::format("the job had saved no file that can be published in {:?}",

@@ -17,6 +17,14 @@ bool is_intact(Archive& archive, const std::string& path, const VerifiedCopy& co
   return *attributes == copy.attributes && attributes->inode == copy.attributes.inode;
 }
 
+void add_interruption_warning(const Attributes& source, FileRecord& record) {
+  if (source.interruption == WriteInterruption::kSuperseded) {
+    record.warning = kSupersededDeathWarning;
+  } else if (source.interruption != WriteInterruption::kNone) {
+    record.warning = "the file may be incomplete: its writer was killed before closing it";
+  }
+}
+
 class StageOutCopier final : public Copier {
  public:
   StageOutCopier(WorkerContext& context, Attempt& attempt, FileSystem& file_system)
@@ -34,12 +42,7 @@ class StageOutCopier final : public Copier {
     CO_ASSIGN_OR_RETURN(const Attributes source,
                         co_await writer_.get_stable_attributes({entry.inode}));
     CO_ASSIGN_OR_RETURN(FileRecord record, co_await publish_file(batch, entry, source));
-    if (record.error) co_return record;
-    if (source.interruption == WriteInterruption::kSuperseded) {
-      record.warning = kSupersededDeathWarning;
-    } else if (source.interruption != WriteInterruption::kNone) {
-      record.warning = "the file may be incomplete: its writer was killed before closing it";
-    }
+    if (!record.error) add_interruption_warning(source, record);
     co_return record;
   }
 
@@ -48,8 +51,12 @@ class StageOutCopier final : public Copier {
     const std::string path = attempt_.get_archive_path(batch.directory_path);
     CO_RETURN_IF_ERROR(co_await attempt_.call_archive(
         [&](Archive& archive) { return archive.sync_directory(path, {}); }));
-    for (auto& [file, file_path, copy] : std::exchange(renamed_copies_, {})) {
-      context_.published_copies.add_copy(file, file_path, std::move(copy));
+    if (!job_.transfer.publication_scopes.empty()) {
+      CO_RETURN_IF_ERROR(co_await context_.publication_journals.record_publications(
+          attempt_, list_publications()));
+    }
+    for (auto& [source, file_path, copy] : std::exchange(renamed_copies_, {})) {
+      context_.published_copies.add_copy(source.id, file_path, std::move(copy));
     }
     co_return {};
   }
@@ -60,7 +67,7 @@ class StageOutCopier final : public Copier {
 
  private:
   struct RenamedCopy {
-    FileId file;
+    Attributes source;
     std::string path;
     VerifiedCopy copy;
   };
@@ -69,6 +76,18 @@ class StageOutCopier final : public Copier {
     std::string path;
     VerifiedCopy copy;
   };
+
+  std::vector<Publication> list_publications() const {
+    std::vector<Publication> publications;
+    for (const auto& [source, path, copy] : renamed_copies_) {
+      FileRecord record = copy.make_record(CopyMethod::kCopied);
+      record.path = path;
+      add_interruption_warning(source, record);
+      publications.push_back(
+          {std::move(record), copy.attributes.preserved.mtime_ns, copy.attributes.ctime_ns});
+    }
+    return publications;
+  }
 
   Task<Result<FileRecord>> publish_file(const BatchWork& batch, const ListedEntry& entry,
                                         const Attributes& source) {
@@ -136,7 +155,7 @@ class StageOutCopier final : public Copier {
     });
     if (status.get_code() == ENOENT) co_return Error{kConflict, "the temporary file was removed"};
     CO_RETURN_IF_ERROR(status);
-    renamed_copies_.push_back({source.id, path, *copy});
+    renamed_copies_.push_back({source, path, *copy});
     co_return copy->make_record(method);
   }
 

@@ -20,6 +20,14 @@ struct StagedInput {
   bool is_of_earlier_attempt = false;  ///< The job itself does not have this input.
 };
 
+/// Makes a stage-out record the files that it publishes in `directory`, which is or lies within the
+/// archive directory of a job's stage-out. See staging/publication_journal.h.
+struct PublicationScope {
+  std::string directory;          ///< Spelled like the archive directory of the recording transfer.
+  std::string relative_path;      ///< Of `directory`, within the job's archive directory.
+  std::string precopy_directory;  ///< Of the job's stage-out.
+};
+
 /// A request to copy the contents of one directory into another, which is created if necessary.
 struct Transfer {
   Direction direction = Direction::kStageIn;
@@ -55,6 +63,7 @@ struct Transfer {
   bool has_committed_precopies = false;
   uint64_t input_digest = 0;             ///< Of a checkpoint. See `compute_input_digest`.
   bool is_last_commit_outdated = false;  ///< A checkpoint's final state has not been committed.
+  std::vector<PublicationScope> publication_scopes;
 
   bool is_valid() const { return direction <= Direction::kStageOut; }
 };

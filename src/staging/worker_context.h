@@ -6,6 +6,7 @@
 #include "staging/checksum_cache.h"
 #include "staging/job_lock.h"
 #include "staging/precopy_table.h"
+#include "staging/publication_journal.h"
 #include "staging/range_reader.h"
 #include "staging/scheduler.h"
 
@@ -67,6 +68,7 @@ struct WorkerContext {
   PublishedCopies published_copies;
   ChecksumCache checksums{get_copy_table_capacity(environment.memory_bytes)};
   PrecopyTables precopies;
+  PublicationJournals publication_journals{environment.executor};
   JobLocks locks;
   CheckpointWatches watches{environment};
   const size_t concurrency;

@@ -9,7 +9,8 @@ import pytest
 from support.precopies import kill_job, wait_until_saved, write_contents
 from support.staging import read_report
 from support.store import wait_for_exit
-from support.system import wait_until
+from support.system import BIN_DIRECTORY, wait_until
+from test_archive_faults import archive  # noqa: F401 (a fixture)
 
 
 def get_job_options(directory):
@@ -307,25 +308,36 @@ def test_finished_job_with_an_empty_subdirectory_is_not_carried(store, run_attem
     assert list_verified_files(report) == ["b"]
 
 
+def make_stage_out_script(directory, store_path, archive_path):
+    """Saves two versions of ten results. A pass can find some in the store, but hardly all."""
+    return f"""cd $MAYFLY_ROOT; mkdir -p results/sub state
+               for name in $(seq 0 9) $(seq 0 9); do
+                 echo $name $(date +%N) > results/sub/$name
+                 {BIN_DIRECTORY}/mayfly stage-out {store_path} {directory / archive_path} 2>&1
+                 rm results/sub/$name
+               done > /dev/null; rm {directory}/results/sub/9; echo 1 > state/done"""
+
+
+@pytest.mark.parametrize("is_killed, store_path, archive_path", [
+    (True, "/results", "results"), (False, "/results/sub", "results/sub"), (False, "/", ".")])
 def test_report_has_a_result_that_was_staged_out_and_removed(store, run_attempt, report, tmp_path,
-                                                             request):
+                                                             is_killed, store_path, archive_path):
+    store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec", """cd $MAYFLY_ROOT
+                  mkdir -p results/sub state; echo | tee results/sub/0 state/done; exit 1""",
+                  expected_code=1)
+    script = make_stage_out_script(tmp_path, f"--exclude /state {store_path}", archive_path)
+    ending = "while kill -0 $PPID; do sleep 0.2; done" if is_killed else "exit 1"
     job = store.spawn_cli("run", *store.get_options(2), *get_job_options(tmp_path),
-                          "--checkpoint-marker", "done", "--", "sh", "-c",
-                          "echo; while kill -0 $PPID; do sleep 0.2; done")
-    job.stdout.readline()
-    root = store.get_mounts()[0]
-    write_contents(root, {"results/a": b"1"})
-    store.run_cli("stage-out", "/results", tmp_path / "results")
-    (root / "results/a").unlink()
-    write_contents(root, {"state/done": b"1"})
-    wait_until((tmp_path / "state/done").exists, 120)
-    kill_job(store, job)
+                          "--checkpoint-marker", "done", "--", "sh", "-ec", f"{script}; {ending}")
+    if is_killed:
+        wait_until(lambda: (tmp_path / "state/done").read_text() == "1\n", 120)
+        kill_job(store, job)
+    else:
+        wait_for_exit(job, 1)
     run_attempt("b", 0)
-    assert (tmp_path / "results/a").read_bytes() == b"1"
-    # A pass can find the file before its removal.
-    request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError,
-                                          reason="only a pass records a published result"))
-    assert list_verified_files(report) == ["a", "b"]
+    # A pass may have saved the last file, which the restart then publishes again.
+    assert {*list_verified_files(report), "sub/9"} == {"b", *(f"sub/{name}" for name in range(10))}
+    store.run_cli("verify", report)
 
 
 def test_report_of_an_unrelated_job_is_not_carried(store, run_attempt, report, tmp_path):
@@ -375,3 +387,16 @@ def test_report_omits_a_failed_job_with_another_checkpoint(store, run_attempt, r
     store.run_job(2, *get_job_options(tmp_path / "other"), "--report", report, "--", "sh", "-ec",
                   "mkdir $MAYFLY_ROOT/results")
     assert list_verified_files(report) == ["other"]
+
+
+def test_report_has_an_attempt_that_ended_in_a_full_archive(store, archive):  # noqa: F811
+    options = [*get_job_options(archive), "--checkpoint-marker", "done",
+               "--archive-timeout", "1s", "--", "sh", "-c"]
+    store.run_job(2, *options, f"""cd $MAYFLY_ROOT; mkdir results state
+                  echo | tee $(seq -f results/%g 100); echo > state/done
+                  until test -e {archive}/state/done; do sleep 0.05; done
+                  cat /dev/zero > {archive}/filler; exit 1""", expected_code=123)
+    (archive / "filler").unlink()
+    store.run_job(2, *options, "mkdir $MAYFLY_ROOT/results")
+    assert sorted(map(int, read_report(archive / "report"))) == list(range(1, 101))
+    assert not list(archive.rglob("*.precopy"))
