@@ -16,8 +16,14 @@ namespace {
 using std::filesystem::file_type;
 
 constexpr std::string_view kListingPrefix = "input-paths-";
-/// Every call of the stage-in carries the added paths.
-constexpr size_t kMaxAddedPathBytes = 32 * kKiB;
+/// Every call of the stage-in carries its filter.
+constexpr size_t kMaxFilterPathBytes = 32 * kKiB;
+
+bool fits_into_filter(const std::vector<std::string>& paths) {
+  size_t byte_count = 0;
+  for (const std::string& path : paths) byte_count += path.size();
+  return byte_count <= kMaxFilterPathBytes;
+}
 
 std::string make_listing_name(uint64_t digest) {
   return fmt::format("{}{:016x}", kListingPrefix, digest);
@@ -126,9 +132,8 @@ Status CheckpointInputs::add_published_paths(std::set<std::string>& paths) {
   });
 }
 
-/// Returns paths that cover the entries of `input` which `known_paths` lacks, and no others; or
-/// nothing if they are too many.
-std::optional<std::vector<std::string>> CheckpointInputs::list_added_paths(
+/// Returns paths that cover the entries of `input` which `known_paths` lacks, and no others.
+std::vector<std::string> CheckpointInputs::list_added_paths(
     const Input& input, const std::set<std::string>& known_paths) {
   std::set<std::string> known_directories = {""};  // They have a known entry.
   std::vector<std::string> added_entries;
@@ -141,14 +146,36 @@ std::optional<std::vector<std::string>> CheckpointInputs::list_added_paths(
     }
   }
   std::set<std::string> paths;
-  size_t byte_count = 0;
   for (std::string& path : added_entries) {
     if (known_directories.contains(path)) continue;
     while (!known_directories.contains(get_parent_path(path))) path = get_parent_path(path);
-    if (paths.insert(path).second) byte_count += path.size();
+    paths.insert(path);
   }
-  if (byte_count > kMaxAddedPathBytes) return std::nullopt;
-  return std::vector(paths.begin(), paths.end());
+  return {paths.begin(), paths.end()};
+}
+
+/// Excludes those of `known_paths` that the commit lacks. The restore replaces the others.
+Status CheckpointInputs::exclude_removed_paths(PathFilter& filter, const Input& input,
+                                               const std::set<std::string>& known_paths,
+                                               const staging::Manifest& manifest) const {
+  std::set<std::string> needed_paths = {""};
+  for (const auto& [path, is_directory] : input.entries) {
+    if (!manifest.entries.contains(path) && !manifest.omitted_paths.contains(path) &&
+        known_paths.contains(join_path(input.directory, path)) &&
+        !(is_directory && input.has_unselected_entries))
+      continue;
+    for (std::string needed = path; needed_paths.insert(needed).second;)
+      needed = get_parent_path(needed);
+  }
+  for (const auto& [path, is_directory] : input.entries) {
+    if (!needed_paths.contains(path) && needed_paths.contains(get_parent_path(path)))
+      filter.excluded_paths.push_back(join_path(input.prefix, path));
+  }
+  if (fits_into_filter(filter.excluded_paths)) return {};
+  return make_error(E2BIG,
+                    "the paths that were added to {:?} and those that the checkpoint {:?} has "
+                    "removed each exceed {} bytes; move the added ones into the checkpoint",
+                    input.directory, checkpoint_.archive_directory, kMaxFilterPathBytes);
 }
 
 Status CheckpointInputs::exclude_restored_files(std::vector<Transfer>& stage_ins,
@@ -176,13 +203,17 @@ Status CheckpointInputs::exclude_restored_files(std::vector<Transfer>& stage_ins
   for (const Input& input : inputs_) {
     auto paths = restored_digest_ == digest_ ? std::vector<std::string>()
                                              : list_added_paths(input, known_paths);
-    if (!paths) continue;
+    PathFilter& filter = stage_ins[input.stage_in_index].filter;
+    if (!fits_into_filter(paths)) {
+      RETURN_IF_ERROR(exclude_removed_paths(filter, input, known_paths, *manifest));
+      continue;
+    }
     for (const std::string& path : manifest->omitted_paths) {
       const auto entry = input.entries.find(path);
-      if (entry != input.entries.end() && !entry->second) paths->push_back(path);
+      if (entry != input.entries.end() && !entry->second) paths.push_back(path);
     }
-    stage_ins[input.stage_in_index].filter.excluded_subtrees.push_back(
-        {input.prefix, checkpoint_.filter.rules, *std::move(paths), input.has_unselected_entries});
+    filter.excluded_subtrees.push_back(
+        {input.prefix, checkpoint_.filter.rules, std::move(paths), input.has_unselected_entries});
   }
   return {};
 }

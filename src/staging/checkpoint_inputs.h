@@ -43,8 +43,11 @@ class CheckpointInputs {
       const Input& input, const std::optional<staging::Manifest>& manifest) const;
   Result<std::set<std::string>> read_listing(uint64_t digest) const;
   Status add_published_paths(std::set<std::string>& paths);
-  static std::optional<std::vector<std::string>> list_added_paths(
-      const Input& input, const std::set<std::string>& known_paths);
+  static std::vector<std::string> list_added_paths(const Input& input,
+                                                   const std::set<std::string>& known_paths);
+  Status exclude_removed_paths(PathFilter& filter, const Input& input,
+                               const std::set<std::string>& known_paths,
+                               const staging::Manifest& manifest) const;
   std::string get_control_directory() const;
 
   Transfer checkpoint_;

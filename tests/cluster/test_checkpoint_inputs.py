@@ -66,3 +66,15 @@ def test_job_whose_committed_files_are_gone_gets_all_input(run_attempt, tmp_path
     for path in "DONE", "queue/1":
         (tmp_path / "saved" / path).unlink()
     assert run_attempt(LIST_ENTRIES) == ["queue", "queue/1"]
+
+
+@pytest.mark.parametrize("removed_count, exit_code", [(1, 0), (150, 122)])
+def test_many_added_inputs_restore_no_removed_file(run_attempt, tmp_path, removed_count, exit_code):
+    state = tmp_path / "input/state"
+    write_contents(state, {f"old{index:0240}": b"" for index in range(removed_count)})
+    write_contents(state, {"changed": b"input", "directory/old": b""})
+    run_attempt("rm -r old* directory; echo committed > changed; echo 1 > DONE")
+    added = {f"new{index:0240}": b"" for index in range(150)}
+    write_contents(state, added)
+    expected = [] if exit_code else ["committed", "DONE", "changed", *added]
+    assert run_attempt(f"cat changed; {LIST_ENTRIES}", exit_code=exit_code) == expected

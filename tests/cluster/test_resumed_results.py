@@ -167,3 +167,19 @@ def test_checksum_list_without_a_report_has_all_attempts(run_attempt, tmp_path, 
     run_attempt("echo > second", 0, outputs)
     names = [os.path.basename(line) for line in (tmp_path / "list").read_text().splitlines()]
     assert sorted(names) == ["a", "b", "first", "second"]
+
+
+def test_passes_do_not_read_a_result_again(run_attempt, tmp_path):
+    """Each commit needs a pass. The daemons read the input, and then it and the result once."""
+    size = 16 << 20
+    (tmp_path / "input/a").write_bytes(os.urandom(size))
+    run_attempt("echo new | dd of=a conv=notrunc; touch -d 2100-01-01 a", 1)
+    run_attempt(f"""cat a > /dev/null
+        for index in $(seq 10 15); do
+          echo $index > ../state/done
+          until grep -q $index {tmp_path}/state/done; do sleep 0.05; done
+        done
+        for pid in $({EXECUTABLE} status --json | jq .nodes[].pid); do
+          awk '/rchar/ {{ print $2 }}' /proc/$pid/io
+        done > {tmp_path}/byte_counts; rm a""", 0)
+    assert 2 * size < sum(map(int, (tmp_path / "byte_counts").read_text().split())) < 6 * size
