@@ -1,6 +1,6 @@
 # A resumed job cannot always tell a changed input from an earlier attempt's result
 
-State: open
+State: fixed
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** A directory is staged in, and out to another place. If an attempt edits a file and restores its size and
@@ -9,11 +9,14 @@ State: open
   removed.
 - **Cause:** `must_keep_result` has only sizes and timestamps. Nothing records whether a published file was unchanged
   input.
-- **Fix:** None. This is the remainder of [a fix](checkpoint-staged-input-reverts-result.md). Comparing contents would
-  read all such input twice more; recording the origin needs a mark in the inode, the journal and the result list.
-  Neither was built.
-- **Test:** `test_result_with_the_size_and_mtime_of_its_input_is_kept` in `tests/cluster/test_resumed_results.py`, an
-  expected failure.
-- **Cost:** None.
-- **Also:** after a `chmod` of the input, it takes the name, and the result is kept elsewhere with a warning (seen once). An
-  equal copy of over 256 MiB with a later mtime gives exit code 123 (reasoned).
+- **Fix:** `must_keep_result` compares checksums whenever the sizes are equal, piece by piece and at any size. The
+  control directory names the input directories of earlier attempts, whose copies are no results. If such a directory
+  is gone, or is not among the last eight, a copy cannot be told from a result, and the file fails with 123 as a
+  result would. After a `chmod` of the input, the result is kept elsewhere with a warning, as after any change by the
+  user.
+- **Test:** `test_result_with_the_size_and_mtime_of_its_input_is_kept` and the three tests after it in
+  `tests/cluster/test_resumed_results.py`; seen to fail without the fix.
+- **Cost:** A resumed job reads the archive's earlier copy of each such input once more, and again in the final
+  stage-out if the node's cache of checksums has overflowed. Not measured.
+- **Rejected:** A mark of the origin in the inode, the journal and the result list: earlier archives lack it. Failing
+  whenever the store's file has the input's size and mtime: a job that repeats its edit would never succeed.

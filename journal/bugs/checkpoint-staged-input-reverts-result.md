@@ -22,6 +22,6 @@ State: fixed
   whatever the mtimes would refuse a corrected configuration file.
 - **Failed attempt:** The first fix compared the two mtimes. Another independent tester replaced an input by a file with
   an older mtime, and every later run exited with 123; now the input's ctime counts. That fix also missed symlinks, and
-  a command that names one file. [Two cases remain](checkpoint-input-and-result-are-confused.md).
+  a command that names one file. [Two cases remained](checkpoint-input-and-result-are-confused.md).
 - **Second failed attempt:** A third tester's destination was a `cp -r` of the input, and the job exited with 123 although
   the bytes were equal. Files of one size and different mtimes are now compared by checksum, up to 256 MiB each.

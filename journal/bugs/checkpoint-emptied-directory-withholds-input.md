@@ -1,0 +1,12 @@
+# A job whose committed files had been deleted got none of its input there
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** The user deleted all files of the checkpoint, but not a subdirectory. The next job lacked what an
+  enclosing `--stage-in` had there.
+- **Cause:** The restart compared only the digest of the manifest.
+- **Fix:** It leaves input out only if the commit's files exist.
+- **Test:** `tests/cluster/test_checkpoint_inputs.py::test_job_whose_committed_files_are_gone_gets_all_input`; seen to
+  fail without the fix.
+- **Cost:** One `stat`.
