@@ -10,7 +10,8 @@ State: fixed
 - **Fix:** A refused append that a later one already follows is stored from the re-protection reserve, and succeeds.
   A node has one append to a file in flight. A failed cancellation is repeated, or gives `EIO`. Zeros remain only if
   the reserve is used up too.
-- **Test:** `FullStoreTest.AppendThatALaterOneFollowsIsNotRefused` and `ConcurrentAppendsOfOneNodeLeaveNoZeros` in
-  `tests/fs`.
+  Now [all appends take turns](core-follower-reads-zeros-after-grace-period.md), which ends that case too.
+- **Test:** `FullStoreTest.RefusedAppendLeavesNoZerosBeforeAConcurrentOne` and
+  `ConcurrentAppendsOfOneNodeLeaveNoZeros` in `tests/fs`.
 - **Cost:** `WriteData` and the reply to `CancelAppend` have a new field. The appends that are in flight at a file's
   first refusal can take reserve space.

@@ -8,8 +8,7 @@ State: fixed
 - **Cause:** The wait for writes in flight ended at the eviction. After its rejoin, the node filled its reserved
   range.
 - **Fix:** A read that finds a hole in an appended file with an evicted writer waits during the grace period, and
-  for the writes of a node that has rejoined. The tester's case then showed no zeros in 5 runs. [Longer pauses
-  remain](core-follower-reads-zeros-after-grace-period.md).
-- **Test:** `FollowingTest.ReadWaitsForAPausedAppenderDuringItsGracePeriod` in `tests/fs`.
-- **Cost:** After a silent death, such a read waits 8 s longer. The file bypasses the block cache until that node
-  writes it again, or it is emptied.
+  for the writes of a node that has rejoined. The tester's case then showed no zeros in 5 runs. [The fix for longer
+  pauses](core-follower-reads-zeros-after-grace-period.md) has replaced this one.
+- **Test:** `AppendTest.PausedAppendGetsANewRange` in `tests/fs`.
+- **Cost:** See that fix.

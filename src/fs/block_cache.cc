@@ -30,8 +30,7 @@ bool BlockCache::is_cacheable(const Client& client, const FileState& file) {
   // Readahead would take a chunk that is not yet imported for a hole.
   const Attributes& attributes = file.inode.attributes;
   if (attributes.is_importing && !is_bug_planted("importing_file_cached")) return false;
-  return !attributes.has_writer && !file.inode.may_have_interrupted_append &&
-         client.cache.has_hold(file, Hold::kDelegated);
+  return !attributes.has_writer && client.cache.has_hold(file, Hold::kDelegated);
 }
 
 Task<Result<BlockList>> BlockCache::read_range(Client& client, FileState& file, uint64_t begin,

@@ -47,6 +47,9 @@ struct FileActivity {
   bool is_polled = false;          ///< It has registered with `AddWriter::needs_polling`.
   bool is_changing_registration = false;
   bool is_appending = false;
+  uint64_t append_serial = 0;          ///< Of the `ReserveAppend` of the attempt in flight, or 0.
+  uint32_t timed_out_write_count = 0;  ///< Of those that may still take effect.
+  absl::InlinedVector<uint64_t, 2> ordered_write_ends;  ///< See `OrderedWrite`.
   uint32_t overtaken_grant_count = 0;  ///< Of the consecutive `AddWriter` replies that were void.
   bool may_defer_flushes = false;      ///< See `PublishWrites::Reply`.
   bool was_created_here = false;       ///< This node has received the reply to the file's create.

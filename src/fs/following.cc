@@ -34,7 +34,6 @@ bool may_have_unfilled_range(const Client& client, const FileState& file, uint64
     return false;
   }
   return (file.activity && file.activity->syncs.has_pending_write(client.modification_count)) ||
-         file.inode.may_have_interrupted_append ||
          (file.inode.attributes.has_writer && !client.cache.has_hold(file, Hold::kDelegated));
 }
 
@@ -45,7 +44,7 @@ Task<Status> wait_for_writes(Client& client, FileState& file, RequestScope scope
   const auto send_request = [&]() -> Task<Status> {
     co_return co_await client.shards.call(file.get_shard(), AwaitWrites{file.get_id()}, scope);
   };
-  if (!client.cache.has_hold(file, Hold::kDelegated) || file.inode.may_have_interrupted_append) {
+  if (!client.cache.has_hold(file, Hold::kDelegated)) {
     CO_RETURN_IF_ERROR(co_await client.coalescer.share_request(
         RequestCoalescer::make_key<AwaitWrites>(file.get_id()), scope.deadline, send_request));
   }
@@ -61,6 +60,13 @@ Task<Result<ReportProgress::Reply>> serve_report_progress(Client& client, Report
   const FileRef file = client.cache.get_file(request.file);
   if (request.awaits_writes) CO_RETURN_IF_ERROR(co_await wait_for_local_writes(client, *file, {}));
   FileActivity& activity = file->get_activity();
+  while (request.awaited_append_serial &&
+         (activity.append_serial == request.awaited_append_serial ||
+          activity.timed_out_write_count > 0)) {
+    co_await activity.changed.wait();
+    // The primary must take the end of that attempt for an eviction, after which it may resume.
+    if (request.lease != client.node.membership.get_lease_id()) co_return Error{kNotServing};
+  }
   // The primary discards the reply to a request with `awaits_writes`.
   if (activity.unpublished && !request.awaits_writes)
     activity.polled_serial = activity.unpublished->serial;

@@ -129,6 +129,14 @@ Status check_fence(const Client& client, CallingProcess process) {
   return {};
 }
 
+Status check_lease(const Client& client, CallingProcess process) {
+  const Membership& membership = client.node.membership;
+  if (!process.is_application() || membership.has_lease() || membership.is_sole_survivor()) {
+    return {};
+  }
+  return Error{kLeaseEnded};
+}
+
 Status check_writeback_fence(const Client& client, const FileState& file) {
   if (client.files_with_stale_locks.empty()) return {};
   for (const LockHolder& holder : file.activity->lock_holders) {

@@ -34,6 +34,10 @@ Status check_holder(const Client& client, const FileState& file,
 /// call only while the node has unconfirmed or revoked locks.
 Status check_fence(const Client& client, CallingProcess process);
 
+/// Returns kLeaseEnded if this node has no lease, so that it may not know yet that a lock of the
+/// session of `process` was revoked. An operation that sends no mutation must end with this check.
+Status check_lease(const Client& client, CallingProcess process);
+
 /// As `check_holder`, for all locks of `file` and of the sessions that have opened it for writing.
 /// A writeback does not tell which process has made its stores.
 Status check_writeback_fence(const Client& client, const FileState& file);

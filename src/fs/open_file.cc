@@ -145,10 +145,16 @@ Task<Result<Attributes>> OpenFile::open(OpenOptions options, RetryLimits limits)
     if (is_registered_reader_) {
       CO_RETURN_IF_ERROR(co_await client_.users.register_user(*file_, scope.deadline));
     }
-    is_opening_ = false;
     const auto get_attributes =
         options.ignores_size ? get_opening_attributes : get_current_attributes;
-    co_return co_await get_attributes(client_, *file_, scope);
+    CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                        co_await get_attributes(client_, *file_, scope));
+    // A node that is registered already has sent no mutation, which an ended lease id would fail.
+    const CallingProcess process = co_await CurrentProcess();
+    CO_RETURN_IF_ERROR(check_lease(client_, process));
+    CO_RETURN_IF_ERROR(check_fence(client_, process));
+    is_opening_ = false;
+    co_return attributes;
   };
   Result<Attributes> attributes = co_await retry_unless_fenced(client_, limits, attempt);
   if (attributes && attributes->has_dead_writer()) kill_count_ = file_->inode.kill_count;
@@ -170,12 +176,8 @@ Task<Result<ReadResult>> OpenFile::read_for_comparison(uint64_t offset, uint64_t
   const auto attempt = [&](RequestScope scope) -> Task<Result<ReadResult>> {
     Credit credit = co_await client_.memory.acquire_for_read(length);
     Result<ReadResult> result = co_await read_data(client_, *file_, offset, length, scope);
-    // Without a lease, a lock of the session may have been revoked during the read.
-    const Membership& membership = client_.node.membership;
     const CallingProcess process = co_await CurrentProcess();
-    if (process.is_application() && !membership.has_lease() && !membership.is_sole_survivor()) {
-      co_return Error{kLeaseEnded};
-    }
+    CO_RETURN_IF_ERROR(check_lease(client_, process));
     CO_RETURN_IF_ERROR(check_access(process));
     if (result) result->credit = std::move(credit);
     co_return result;
@@ -188,9 +190,13 @@ Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
   if (bytes.empty()) co_return {};
   const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
+  // Stage-in and S3 overlap the writes of files that nobody follows.
+  std::optional<OrderedWrite> ordering;
+  if (opener_.get_session_id != nullptr) ordering.emplace(*file_, offset + bytes.size());
   const auto attempt = [&](RequestScope scope) -> Task<Status> {
     if (mask != nullptr) CO_RETURN_IF_ERROR(check_writeback_fence(client_, *file_));
-    co_return co_await write_data(client_, *file_, offset, bytes, mask, scope);
+    co_return co_await write_data(client_, *file_, offset, bytes, mask, ordering.has_value(),
+                                  scope);
   };
   co_return co_await run_write(retry_with_locks(limits, attempt), /*stores_data=*/true);
 }
@@ -202,7 +208,9 @@ Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryL
   const auto attempt = [&](RequestScope scope) {
     return append_data(client_, *file_, bytes, reservation, scope);
   };
-  co_return co_await run_write(retry_with_locks(limits, attempt), /*stores_data=*/true);
+  co_return co_await run_write(
+      run_append(*file_, limits.deadline, retry_with_locks(limits, attempt)),
+      /*stores_data=*/true);
 }
 
 Task<Status> OpenFile::allocate(Allocation allocation, RetryLimits limits) {

@@ -3,9 +3,9 @@
 #include "base/planted_bug.h"
 #include "base/task_group.h"
 #include "base/verify.h"
+#include "fs/chunk_reads.h"
 #include "fs/local_placement.h"
 #include "fs/write_payload.h"
-#include "metadata/growth_messages.h"
 
 namespace mayfly {
 namespace {
@@ -199,8 +199,12 @@ void record_last_step(Client& client, FileState& file, WriteProgress progress) {
 /// Keeps a file in use, so that it is not freed before a timed-out write arrives at `shard`.
 /// Nothing would erase that write's data.
 Task<> hold_until_cancelled(Client& client, FileRef file, ShardId shard) {
+  FileActivity& activity = file->get_activity();
+  ++activity.timed_out_write_count;
   std::ignore =
       co_await track_write(client, *file, client.shards.wait_for_cancellations(shard, {}));
+  --activity.timed_out_write_count;
+  activity.changed.notify_all();
 }
 
 /// Without `bytes`, `piece` becomes a hole.
@@ -239,14 +243,15 @@ Task<Status> write_chunk(Client& client, FileState& file, WriteProgress progress
 
 /// The caller has registered the node, and holds a `MutationGuard`.
 Task<Status> write_chunks(Client& client, FileState& file, uint64_t generation, uint64_t offset,
-                          std::span<const std::byte> bytes, const ByteMask* mask,
+                          std::span<const std::byte> bytes, const ByteMask* mask, bool is_ordered,
                           RequestScope scope) {
   const WriteProgress progress{.generation = generation,
                                .mtime_ns = client.node.executor.get_wall_time_ns()};
   const std::vector<ChunkPiece> pieces =
       ChunkMap{client.node.layout, file.get_id(), file.inode.local_range}.split_range(
           offset, offset + bytes.size());
-  const Status status = co_await run_concurrently(pieces.size(), pieces.size(), [&](size_t index) {
+  const size_t concurrency = is_ordered ? 1 : pieces.size();
+  const Status status = co_await run_concurrently(pieces.size(), concurrency, [&](size_t index) {
     const ChunkPiece& piece = pieces[index];
     return write_chunk(client, file, progress, piece,
                        bytes.subspan(piece.begin - offset, piece.end - piece.begin), mask, scope);
@@ -299,60 +304,43 @@ Task<Status> erase_chunks(Client& client, FileState& file, FileRange range, Writ
   co_return {};
 }
 
-/// Stores `bytes` in `range`, which was assigned to an append. If they are refused, it returns the
-/// rest of the range or, if a later append follows it and it would remain as zeros, fills it from
-/// the reserve. The caller holds a `MutationGuard`.
+/// The contents of the range of an append that an eviction has interrupted.
+enum class RangeContents : uint8_t {
+  kEmpty,
+  kResumable,
+  /// Another change has extended the file over a missing part, which readers may have seen as
+  /// zeros.
+  kExposedHole,
+};
+
+/// The caller has registered the node again, which has ended the writes of its earlier lease id.
+Task<Result<RangeContents>> inspect_interrupted_range(Client& client, FileState& file,
+                                                      FileRange range, RequestScope scope) {
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await get_measured_attributes(client, file, scope));
+  CO_ASSIGN_OR_RETURN(const BlockList blocks,
+                      co_await read_chunks(client, file, range, std::nullopt, scope));
+  const uint64_t stored_end = range.begin + count_visible_bytes(blocks);
+  if (stored_end == range.begin) co_return RangeContents::kEmpty;
+  co_return stored_end < std::min(range.end, attributes.size) ? RangeContents::kExposedHole
+                                                              : RangeContents::kResumable;
+}
+
+/// Stores `bytes` at `offset`, which was assigned to an append. An earlier attempt may have stored
+/// them if `is_resumed`, so they may then use the reserve. The caller holds a `MutationGuard`.
 Task<Status> fill_appended_range(Client& client, FileState& file, uint64_t generation,
-                                 FileRange range, std::span<const std::byte> bytes,
+                                 uint64_t offset, std::span<const std::byte> bytes, bool is_resumed,
                                  RequestScope scope) {
   const WriteProgress progress{.generation = generation,
                                .mtime_ns = client.node.executor.get_wall_time_ns()};
-  const ChunkMap map{client.node.layout, range.file, file.inode.local_range};
-  // One piece at a time, so that no stored piece follows a refused one.
-  for (const ChunkPiece& piece : map.split_range(range.begin, range.end)) {
-    const auto write_piece = [&](bool may_use_reserve) {
-      return write_chunk(client, file, progress, piece,
-                         bytes.subspan(piece.begin - range.begin, piece.end - piece.begin), nullptr,
-                         scope, may_use_reserve);
-    };
-    Status status = co_await write_piece(false);
-    if (status.get_code() == ENOSPC) {
-      const CancelAppend request{{range.file, piece.begin, range.end}, generation};
-      CO_ASSIGN_OR_RETURN(const bool is_cancelled,
-                          co_await client.shards.call(file.get_shard(), request, scope));
-      if (!is_cancelled && !is_bug_planted("overtaken_append_refused") &&
-          !is_bug_planted("appends_overlap_in_full_store")) {
-        status = co_await write_piece(true);
-      }
-    }
-    CO_RETURN_IF_ERROR(status);
+  const ChunkMap map{client.node.layout, file.get_id(), file.inode.local_range};
+  // One piece at a time, so that no stored piece follows a missing one.
+  for (const ChunkPiece& piece : map.split_range(offset, offset + bytes.size())) {
+    CO_RETURN_IF_ERROR(co_await write_chunk(
+        client, file, progress, piece, bytes.subspan(piece.begin - offset, piece.end - piece.begin),
+        nullptr, scope, /*may_use_reserve=*/is_resumed));
   }
   co_return {};
-}
-
-Task<Result<uint64_t>> send_append(Client& client, FileState& file,
-                                   std::span<const std::byte> bytes,
-                                   std::optional<AppendReservation>& reservation,
-                                   RequestScope scope) {
-  file.get_activity().written_end = kMaxFileSize;  // The offset is not known yet.
-  // The range is empty, since `ReserveAppend` records the real one, but allows writes to chunk 0.
-  CO_RETURN_IF_ERROR(co_await register_writer(client, file, {file.get_id(), 1, 1}, scope));
-  const MutationGuard guard(file);
-  const uint64_t generation = file.inode.generation;
-  if (!reservation || reservation->generation != generation) {
-    // Starting again would repeat whatever the truncate has left of the earlier attempt.
-    if (reservation && file.inode.emptied_generation <= reservation->generation) {
-      co_return make_error(EIO, "file {} was truncated while an eviction interrupted an append",
-                           file.get_id());
-    }
-    const ReserveAppend request{file.get_id(), bytes.size(), file.get_attributes().size};
-    CO_ASSIGN_OR_RETURN(const uint64_t offset,
-                        co_await client.shards.call(file.get_shard(), request, scope));
-    reservation = {offset, generation};
-  }
-  const FileRange range{file.get_id(), reservation->offset, reservation->offset + bytes.size()};
-  CO_RETURN_IF_ERROR(co_await fill_appended_range(client, file, generation, range, bytes, scope));
-  co_return range.begin;
 }
 
 }  // namespace
@@ -394,24 +382,90 @@ Task<Status> restore_writer(Client& client, FileState& file, RequestScope scope)
 }
 
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
-                        std::span<const std::byte> bytes, const ByteMask* mask,
+                        std::span<const std::byte> bytes, const ByteMask* mask, bool is_ordered,
                         RequestScope scope) {
   if (bytes.empty()) co_return {};
   if (offset > kMaxFileSize - bytes.size()) co_return Error{EFBIG};
   const FileRange range{file.get_id(), offset, offset + bytes.size()};
   CO_RETURN_IF_ERROR(co_await prepare_write(client, file, range, scope));
+  FileActivity& activity = *file.activity;
+  const auto needs_ordering = [&] {
+    return is_ordered && range.end > file.get_attributes().size &&
+           !is_bug_planted("extending_writes_unordered");
+  };
+  while (needs_ordering() && std::ranges::count(activity.ordered_write_ends, offset) > 0) {
+    if (scope.deadline.has_passed()) co_return Error{ETIMEDOUT};
+    co_await activity.changed.wait(scope.deadline.get_earliest_time());
+    CO_RETURN_IF_ERROR(co_await prepare_write(client, file, range, scope));
+  }
   const MutationGuard guard(file);
-  co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, mask, scope);
+  co_return co_await write_chunks(client, file, file.inode.generation, offset, bytes, mask,
+                                  needs_ordering(), scope);
+}
+
+OrderedWrite::OrderedWrite(FileState& file, uint64_t end)
+    : activity_(file.get_activity()), end_(end) {
+  activity_.ordered_write_ends.push_back(end);
+}
+
+OrderedWrite::~OrderedWrite() {
+  activity_.ordered_write_ends.erase(std::ranges::find(activity_.ordered_write_ends, end_));
+  activity_.changed.notify_all();
+}
+
+Task<Result<uint64_t>> run_append(FileState& file, Deadline deadline,
+                                  Task<Result<uint64_t>> append) {
+  FileActivity& activity = file.get_activity();
+  return run_exclusively(activity, activity.is_appending, deadline, std::move(append));
 }
 
 Task<Result<uint64_t>> append_data(Client& client, FileState& file,
                                    std::span<const std::byte> bytes,
                                    std::optional<AppendReservation>& reservation,
                                    RequestScope scope) {
-  // The primary orders only the appends of different nodes when space is short.
   FileActivity& activity = file.get_activity();
-  return run_exclusively(activity, activity.is_appending, scope.deadline,
-                         send_append(client, file, bytes, reservation, scope));
+  activity.written_end = kMaxFileSize;  // The offset is not known yet.
+  // The range is empty, since `ReserveAppend` records the real one, but allows writes to chunk 0.
+  const FileRange registered_range{file.get_id(), 1, 1};
+  CO_RETURN_IF_ERROR(co_await register_writer(client, file, registered_range, scope));
+  RangeContents contents = RangeContents::kResumable;
+  if (reservation && reservation->generation == file.inode.generation &&
+      !is_bug_planted("append_fills_exposed_hole")) {
+    const uint64_t offset = reservation->range.offset;
+    CO_ASSIGN_OR_RETURN(contents,
+                        co_await inspect_interrupted_range(
+                            client, file, {file.get_id(), offset, offset + bytes.size()}, scope));
+    CO_RETURN_IF_ERROR(co_await register_writer(client, file, registered_range, scope));
+  }
+  const MutationGuard guard(file);
+  const uint64_t generation = file.inode.generation;
+  ReserveAppend request{file.get_id(), bytes.size(), file.get_attributes().size};
+  if (reservation && reservation->generation == generation) {
+    if (contents == RangeContents::kEmpty) reservation.reset();
+    if (reservation) request.interrupted = reservation->range;
+  } else if (reservation && file.inode.emptied_generation <= reservation->generation) {
+    // Starting again would repeat whatever the truncate has left of the earlier attempt.
+    co_return make_error(EIO, "file {} was truncated while an eviction interrupted an append",
+                         file.get_id());
+  }
+  activity.append_serial = client.shards.get_next_serial();
+  const auto reserve_and_fill = [&]() -> Task<Result<uint64_t>> {
+    CO_ASSIGN_OR_RETURN(const AppendRange range,
+                        co_await client.shards.call(file.get_shard(), request, scope));
+    reservation = {range, generation};
+    const bool is_resumed = request.interrupted && request.interrupted->id == range.id;
+    if (is_resumed && contents == RangeContents::kExposedHole) {
+      co_return make_error(EIO, "file {} was extended over a part of an interrupted append",
+                           file.get_id());
+    }
+    CO_RETURN_IF_ERROR(co_await fill_appended_range(client, file, generation, range.offset, bytes,
+                                                    is_resumed, scope));
+    co_return range.offset;
+  };
+  const Result<uint64_t> offset = co_await reserve_and_fill();
+  activity.append_serial = 0;
+  activity.changed.notify_all();
+  co_return offset;
 }
 
 Task<Status> extend_file(Client& client, FileState& file, uint64_t end, RequestScope scope) {

@@ -3,12 +3,13 @@
 // Writing file data, and this node's registration as a file's writer.
 
 #include "fs/client.h"
+#include "metadata/growth_messages.h"
 
 namespace mayfly {
 
 /// The range that the inode's primary has assigned to an append. It is kept across attempts.
 struct AppendReservation {
-  uint64_t offset = 0;
+  AppendRange range;
   uint64_t generation = 0;
 };
 
@@ -42,10 +43,31 @@ Task<Status> register_writer(Client& client, FileState& file, FileRange range, R
 /// eviction, another node may have cleared the mark that stood for that handle.
 Task<Status> restore_writer(Client& client, FileState& file, RequestScope scope);
 
-/// A null `mask` selects all of `bytes`.
+/// A null `mask` selects all of `bytes`. If they extend the file and `is_ordered`, they are stored
+/// after the `OrderedWrite` that ends at `offset`, and in ascending order, so a fault leaves no
+/// hole.
 Task<Status> write_data(Client& client, FileState& file, uint64_t offset,
-                        std::span<const std::byte> bytes, const ByteMask* mask, RequestScope scope);
+                        std::span<const std::byte> bytes, const ByteMask* mask, bool is_ordered,
+                        RequestScope scope);
 
+/// Makes an extending write that begins at `end` wait until this object is destroyed.
+class OrderedWrite {
+ public:
+  OrderedWrite(FileState& file, uint64_t end);
+  OrderedWrite(const OrderedWrite&) = delete;
+  OrderedWrite& operator=(const OrderedWrite&) = delete;
+  ~OrderedWrite();
+
+ private:
+  FileActivity& activity_;
+  const uint64_t end_;
+};
+
+/// Awaits `append`, which makes all attempts of one append, once this node has no other in flight.
+Task<Result<uint64_t>> run_append(FileState& file, Deadline deadline,
+                                  Task<Result<uint64_t>> append);
+
+/// Makes one attempt within `run_append`.
 Task<Result<uint64_t>> append_data(Client& client, FileState& file,
                                    std::span<const std::byte> bytes,
                                    std::optional<AppendReservation>& reservation,

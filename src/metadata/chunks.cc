@@ -114,8 +114,8 @@ Task<std::optional<BlockList>> read_small_file(MetadataShard& shard, const Inode
   const Attributes& file = inode.attributes;
   const FileRange range{file.id, 0, file.size};
   // The data of a pending mutation is not applied yet, although its inode is.
-  const bool is_settled = !file.has_writer && !inode.may_have_interrupted_append &&
-                          !file.is_importing && !shard.get_primary().has_pending_mutations();
+  const bool is_settled =
+      !file.has_writer && !file.is_importing && !shard.get_primary().has_pending_mutations();
   if (file.type != FileType::kRegular || file.size == 0 || file.size > kBlockSize ||
       inode.local_range || !is_settled || !shard.get_store().is_resident(range)) {
     co_return std::nullopt;

@@ -4,7 +4,6 @@
 
 #include "base/planted_bug.h"
 #include "metadata/inodes.h"
-#include "metadata/orphans.h"
 #include "metadata/writer_syncs.h"
 #include "metadata/writers.h"
 
@@ -25,13 +24,13 @@ bool apply_polled_progress(Inode& inode, LeasedNode writer, const WriteProgress&
   return true;
 }
 
-Task<Status> poll_progress(MetadataShard& shard, FileId file, bool is_for_append = false) {
-  CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
-  const std::vector<LeasedNode> writers =
-      is_for_append ? std::vector{inode.last_appender} : inode.writers;
+/// Sends `request` to `writers`, and stores the progress in their replies.
+Task<Status> poll_progress(MetadataShard& shard, ReportProgress request,
+                           std::vector<LeasedNode> writers) {
+  const FileId file = request.file;
   CO_ASSIGN_OR_RETURN(const auto replies,
-                      co_await shard.get_holders().call_writers(ReportProgress{file}, writers));
-  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
+                      co_await shard.get_holders().call_writers(request, writers));
+  CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
   bool has_changed = false;
   for (size_t index = 0; index < writers.size(); ++index) {
     if (replies[index] && std::ranges::count(inode.writers, writers[index]) > 0) {
@@ -44,34 +43,16 @@ Task<Status> poll_progress(MetadataShard& shard, FileId file, bool is_for_append
   co_return shard.get_primary().submit_mutation(std::move(mutation));
 }
 
-Task<Status> wait_for_writers(MetadataShard& shard, FileId file) {
+Task<Status> poll_all_writers(MetadataShard& shard, FileId file) {
   CO_ASSIGN_OR_RETURN(Inode inode, shard.load_inode(file));
-  const View& view = shard.get_context().get_view();
-  const auto list_possible_appenders = [&] {
-    std::vector<LeasedNode> nodes;
-    if (inode.append_end == 0 || is_bug_planted("paused_append_reads_as_hole")) return nodes;
-    for (const NodeId node : shard.get_evictions().list_nodes_in_grace_period(view.get_epoch())) {
-      if (std::ranges::count(inode.evicted_appenders, node) > 0 ||
-          std::ranges::count(inode.writers, node, &LeasedNode::node) > 0) {
-        nodes.push_back({node, view.get_lease_id(node)});
-      }
-    }
-    return nodes;
-  };
-  const std::vector<LeasedNode> appenders = list_possible_appenders();
-  std::vector<LeasedNode> writers = inode.writers;
-  for (const LeasedNode appender : appenders) {
-    if (!view.is_member(appender.node)) {
-      co_return make_error(kConflict, "evicted node {} may resume an append to file {}",
-                           appender.node, file);
-    }
-    // A node that has rejoined may not have registered yet.
-    if (std::ranges::count(writers, appender) == 0) writers.push_back(appender);
-  }
+  co_return co_await poll_progress(shard, {file}, std::move(inode.writers));
+}
+
+Task<Status> wait_for_writers(MetadataShard& shard, FileId file) {
+  CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(file));
   const ReportProgress request{.file = file, .awaits_writes = true};
-  CO_RETURN_IF_ERROR(co_await shard.get_holders().call_writers(request, writers));
-  CO_ASSIGN_OR_RETURN(inode, shard.load_inode(file));
-  co_return appenders == list_possible_appenders() ? Status() : Error{kConflict};
+  CO_RETURN_IF_ERROR(co_await shard.get_holders().call_writers(request, inode.writers));
+  co_return {};
 }
 
 }  // namespace
@@ -103,36 +84,12 @@ Task<Status> collect_progress(MetadataOperation operation, FileId file) {
   }
   co_return co_await shard.get_coalescer().share_request(
       RequestCoalescer::make_key<ReportProgress>(file), {},
-      [&] { return poll_progress(shard, file); });
+      [&] { return poll_all_writers(shard, file); });
 }
 
-bool has_pending_append(MetadataOperation operation, const Inode& inode,
-                        const ReserveAppend& request) {
-  // A refusal takes at most 10 s. An append that has timed out is never reported.
-  constexpr Duration kMaxAppendAge = 15s;
-  const MetadataShard& shard = operation.shard;
-  const Duration age(shard.get_context().executor.get_wall_time_ns() - inode.last_append_time_ns);
-  return inode.append_end > std::max(inode.size, request.minimum_offset) &&
-         inode.last_appender != operation.get_sender() && std::chrono::abs(age) < kMaxAppendAge &&
-         std::ranges::count(inode.writers, inode.last_appender) > 0 &&
-         !is_evicted(shard, inode.last_appender) &&
-         (inode.has_refused_append || is_space_short(shard)) &&
-         !is_bug_planted("appends_overlap_in_full_store");
-}
-
-Task<Status> wait_for_pending_append(MetadataOperation operation, const ReserveAppend& request) {
-  constexpr Duration kTimeout = 500ms;
-  MetadataShard& shard = operation.shard;
-  const TimePoint start_time = shard.get_context().executor.get_time();
-  for (bool has_polled = false;; has_polled = true) {
-    CO_ASSIGN_OR_RETURN(const Inode inode, shard.load_inode(request.file));
-    const Duration elapsed = shard.get_context().executor.get_time() - start_time;
-    if (!has_pending_append(operation, inode, request) || elapsed > kTimeout) co_return {};
-    if (has_polled) co_await sleep_for(std::clamp<Duration>(elapsed / 8, 50us, 2ms));
-    CO_RETURN_IF_ERROR(co_await shard.get_coalescer().share_request(
-        RequestCoalescer::make_key<ReserveAppend>(request.file), {},
-        [&] { return poll_progress(shard, request.file, /*is_for_append=*/true); }));
-  }
+Task<Status> wait_for_append(MetadataShard& shard, FileId file, AppendId attempt) {
+  return poll_progress(shard, {.file = file, .awaited_append_serial = attempt.serial},
+                       {attempt.sender});
 }
 
 }  // namespace mayfly

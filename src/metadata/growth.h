@@ -16,12 +16,8 @@ Task<Status> serve_request(MetadataOperation operation, const AwaitWrites& reque
 /// The writes of an evicted node are left to `recover_inode`.
 Task<Status> collect_progress(MetadataOperation operation, FileId file);
 
-/// Returns whether `request` must wait for the append of another node that may yet get ENOSPC.
-/// Only the last range can be cancelled, and any other would remain as zeros.
-bool has_pending_append(MetadataOperation operation, const Inode& inode,
-                        const ReserveAppend& request);
-
-/// Returns once `has_pending_append` is false, or after a short timeout.
-Task<Status> wait_for_pending_append(MetadataOperation operation, const ReserveAppend& request);
+/// Waits until `attempt` can write no more or its node is evicted, and extends the size of `file`
+/// over the writes that the node reports.
+Task<Status> wait_for_append(MetadataShard& shard, FileId file, AppendId attempt);
 
 }  // namespace mayfly

@@ -244,24 +244,6 @@ struct LinkFile {
   }
 };
 
-struct ReserveAppend {
-  MAYFLY_SHARD_REQUEST("metadata.reserve_append", kMetadata, kMutate);
-  using Reply = uint64_t;
-
-  FileId file;
-  uint64_t length = 0;
-  uint64_t minimum_offset = 0;  ///< The end of the sender's unpublished writes.
-};
-
-/// Releases the range of a refused append. Returns false if a later one has been assigned.
-struct CancelAppend {
-  MAYFLY_SHARD_REQUEST("metadata.cancel_append", kMetadata, kMutate);
-  using Reply = bool;
-
-  FileRange range;
-  uint64_t generation = 0;
-};
-
 /// Writes within one chunk.
 struct WriteData {
   MAYFLY_SHARD_REQUEST("metadata.write_data", kData, kMutate);

@@ -1,6 +1,7 @@
 #include "metadata/metadata_service.h"
 
 #include "base/planted_bug.h"
+#include "metadata/appends.h"
 #include "metadata/chunks.h"
 #include "metadata/data_search.h"
 #include "metadata/directories.h"
@@ -51,7 +52,7 @@ MetadataService::MetadataService(const NodeContext& context, ReplicaSet& replica
   handle_requests<GetInode, SetAttributes, PublishEntryChanges>(server);
   handle_requests<SetLock, TestLock, ConfirmLocks>(server);
   handle_requests<CreateLink, AddLink, DropLink, HasLink>(server);
-  handle_requests<AddWriter, PublishWrites, ReserveAppend, CancelAppend>(server);
+  handle_requests<AddWriter, PublishWrites, ReserveAppend>(server);
   handle_requests<AddUser, RemoveUser>(server);
   handle_requests<ExtendFile, AwaitWrites, UpdateMounts>(server);
   handle_requests<WriteData, ReadData, GetDataEnd, FindDataChunks, TrimData>(server);

@@ -65,18 +65,6 @@ uint64_t MetadataShard::allocate_id(Mutation& mutation) const {
   return make_file_id(shard, serial + skipped_count).value;
 }
 
-Task<> MetadataShard::begin_update(UpdateKind kind) {
-  constexpr size_t kMaxInFlight = 4;
-  UpdateQueue& queue = updates_[kind];
-  if (++queue.count > kMaxInFlight) co_await queue.turn.wait();
-}
-
-void MetadataShard::end_update(UpdateKind kind) {
-  UpdateQueue& queue = updates_.at(kind);
-  queue.turn.notify_one();
-  if (--queue.count == 0) updates_.erase(kind);
-}
-
 std::optional<FileLatch> MetadataShard::try_latch_file(FileId file) {
   if (!latched_files_.insert(file).second) return std::nullopt;
   return FileLatch(this, file);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
+#include "metadata/appends.h"
 #include "metadata/chunks.h"
 #include "metadata/damaged_files.h"
 #include "metadata/intents.h"
@@ -12,9 +13,6 @@
 
 namespace mayfly {
 namespace {
-
-/// Space is short if less than this part of the application limit is unused.
-constexpr double kShortSpaceFraction = 0.2;
 
 /// Beyond this many orphans, a shard polls its old ones once in `kShardPollInterval`.
 constexpr size_t kFewOrphansCount = 8;
@@ -62,6 +60,7 @@ std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation
                                   const Inode& inode) {
   erase_record(mutation, make_inode_key(file));
   erase_locks(shard, mutation, file);
+  erase_append_state(shard, mutation, file);
   if (const auto key = make_users_key(file); load_record(shard.get_store(), key)) {
     erase_record(mutation, key);
   }
@@ -73,11 +72,6 @@ std::optional<Intent> erase_inode(const MetadataShard& shard, Mutation& mutation
 }
 
 }  // namespace
-
-bool is_space_short(const MetadataShard& shard) {
-  const SpaceLedger& ledger = shard.get_primary().get_ledger();
-  return !fits_in(ledger.get_application_limit() * kShortSpaceFraction, ledger.get_unused_space());
-}
 
 std::optional<TransactionId> free_or_orphan_inode(MetadataShard& shard, Mutation& mutation,
                                                   FileId file, Inode& inode) {

@@ -9,9 +9,6 @@
 
 namespace mayfly {
 
-/// Returns whether the node of `shard` is nearly full.
-bool is_space_short(const MetadataShard& shard);
-
 /// Makes `mutation` free `inode`, which has lost its last link, or store it as an orphan. The
 /// caller holds the latch, has recalled `file`, and starts the returned intent after the
 /// submission.

@@ -4,7 +4,6 @@
 
 #include "base/planted_bug.h"
 #include "metadata/chunks.h"
-#include "metadata/growth.h"
 #include "metadata/inodes.h"
 #include "metadata/mount_updates.h"
 #include "metadata/users.h"
@@ -18,28 +17,6 @@ constexpr size_t kMinWritersForDeferral = 3;
 
 bool contains_node(std::span<const LeasedNode> nodes, LeasedNode node) {
   return std::ranges::count(nodes, node) > 0;
-}
-
-/// Allows writes to `chunk_count` chunks, and returns whether that has changed `inode`.
-/// Growth by a factor keeps the number of requests logarithmic in the file's size.
-bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
-  const bool is_first_write = chunk_count > 0 && std::exchange(inode.is_unwritten, false);
-  if (chunk_count <= inode.chunk_limit) return is_first_write;
-  inode.chunk_limit = 2 * chunk_count;
-  return true;
-}
-
-bool has_evicted_writer(const MetadataShard& shard, const Inode& inode) {
-  return std::ranges::any_of(inode.writers, std::bind_front(is_evicted, std::cref(shard)));
-}
-
-/// Returns whether a node other than `appender` may have written beyond the size and `append_end`.
-bool may_have_unpublished_writes(const Inode& inode, LeasedNode appender) {
-  const auto needs_polling = [&](const WriterSync& sync) {
-    return sync.needs_polling && sync.writer != appender;
-  };
-  return std::ranges::any_of(inode.writer_syncs, needs_polling) &&
-         !is_bug_planted("append_ignores_unpublished_writes");
 }
 
 /// See `apply_write_progress`.
@@ -172,6 +149,17 @@ bool is_evicted(const MetadataShard& shard, LeasedNode writer) {
   return !shard.get_context().is_lease_current(writer.node, writer.lease);
 }
 
+bool has_evicted_writer(const MetadataShard& shard, const Inode& inode) {
+  return std::ranges::any_of(inode.writers, std::bind_front(is_evicted, std::cref(shard)));
+}
+
+bool raise_chunk_limit(Inode& inode, uint64_t chunk_count) {
+  const bool is_first_write = chunk_count > 0 && std::exchange(inode.is_unwritten, false);
+  if (chunk_count <= inode.chunk_limit) return is_first_write;
+  inode.chunk_limit = 2 * chunk_count;
+  return true;
+}
+
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWriter& request) {
   MetadataShard& shard = operation.shard;
   const FileId file = request.file;
@@ -225,47 +213,6 @@ Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
   co_return operation.attempt.submit_with_reply(
       std::move(mutation), PublishWrites::Reply{make_inode_state(request.file, inode), may_defer,
                                                 is_open_elsewhere(operation, request.file, inode)});
-}
-
-Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request) {
-  CO_RETURN_IF_ERROR(co_await wait_for_pending_append(operation, request));
-  CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.file));
-  if (may_have_unpublished_writes(inode, operation.get_sender())) {
-    CO_RETURN_IF_ERROR(co_await collect_progress(operation, request.file));
-    CO_ASSIGN_OR_RETURN(inode, operation.shard.load_inode(request.file));
-  }
-  if (!inode.deferring_writers.empty() || has_evicted_writer(operation.shard, inode)) {
-    // The size lacks acknowledged writes. The latch's owner may be draining this very append.
-    const std::optional<FileLatch> latch = operation.shard.try_latch_file(request.file);
-    if (!latch) co_return Error{kConflict};
-    CO_ASSIGN_OR_RETURN(inode, co_await collect_flushes(operation.shard, request.file));
-  }
-  if (inode.is_unwritten) co_return Error{kConflict};  // Only `AddWriter` recalls the shared holds.
-  if (has_pending_append(operation, inode, request)) co_return Error{kConflict};
-  const uint64_t offset = std::max({inode.size, inode.append_end, request.minimum_offset});
-  if (offset > kMaxFileSize || request.length > kMaxFileSize - offset) co_return Error{EFBIG};
-  inode.append_end = offset + request.length;
-  if (std::exchange(inode.append_sync_count, inode.sync_count) != inode.sync_count)
-    inode.size_before_appends = offset;
-  inode.last_appender = operation.get_sender();
-  inode.last_append_time_ns = operation.shard.get_context().executor.get_wall_time_ns();
-  inode.may_continue_file |= offset == 0 && inode.generation == 0;
-  const uint64_t chunk_size = operation.shard.get_context().layout.chunk_size;
-  raise_chunk_limit(inode, divide_rounding_up(inode.append_end, chunk_size));
-  Mutation mutation;
-  put_inode(mutation, request.file, inode);
-  co_return operation.attempt.submit_with_reply(std::move(mutation), offset);
-}
-
-Task<Result<bool>> serve_request(MetadataOperation operation, const CancelAppend& request) {
-  CO_ASSIGN_OR_RETURN(Inode inode, operation.shard.load_inode(request.range.file));
-  if (inode.generation != request.generation) co_return true;
-  const bool is_last = inode.append_end == request.range.end;
-  if (is_last) inode.append_end = request.range.begin;
-  inode.has_refused_append = true;
-  Mutation mutation;
-  put_inode(mutation, request.range.file, inode);
-  co_return operation.attempt.submit_with_reply(std::move(mutation), is_last);
 }
 
 bool apply_write_progress(MetadataOperation operation, Inode& inode,

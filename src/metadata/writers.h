@@ -10,10 +10,13 @@ namespace mayfly {
 Task<Result<InodeGrant>> serve_request(MetadataOperation operation, const AddWriter& request);
 Task<Result<PublishWrites::Reply>> serve_request(MetadataOperation operation,
                                                  const PublishWrites& request);
-Task<Result<uint64_t>> serve_request(MetadataOperation operation, const ReserveAppend& request);
-Task<Result<bool>> serve_request(MetadataOperation operation, const CancelAppend& request);
 
 bool is_evicted(const MetadataShard& shard, LeasedNode writer);
+bool has_evicted_writer(const MetadataShard& shard, const Inode& inode);
+
+/// Allows writes to `chunk_count` chunks, and returns whether that has changed `inode`.
+/// Growth by a factor keeps the number of requests logarithmic in the file's size.
+bool raise_chunk_limit(Inode& inode, uint64_t chunk_count);
 
 /// Returns false, and changes nothing, if the sender is no writer or `progress` predates a
 /// truncate.

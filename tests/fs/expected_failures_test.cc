@@ -24,21 +24,6 @@ TEST(ExpectedFailureTest, TwoSeparatedMembersAgreeOnAnUnacknowledgedName) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(own_code, peer_code), "peer_code");
 }
 
-TEST(ExpectedFailureTest, OpenIsFencedBeforeItsNodeLearnsOfTheEviction) {
-  TestCluster cluster;
-  const TestFile file = cluster.add_file();
-  const TestClient holder = cluster.client.with_process(10);
-  const FileLock lock{{LockKind::kFlock, 1}, {LockType::kExclusive}};
-  holder.set_lock(holder.open_file(file.id, kWritable).get(), lock).get();
-  cluster.evict_without_notice(kClient);
-  cluster.run_for(10s);
-  cluster.observer.set_lock(cluster.observer.open_file(file.id).get(), lock).get();
-  const auto open = holder.open_file(file.id, kWritable);
-  cluster.run_for(1s);
-  const bool has_opened = open.is_ready() && open.get_code() == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_opened), "has_opened");
-}
-
 TEST(ExpectedFailureTest, UnlinkedFileOfASilentlyDeadNodeReturnsItsSpace) {
   TestCluster cluster;
   const TestFile file = cluster.add_file(make_contents(kBlockSize));

@@ -1,7 +1,5 @@
 // A reader follows a file that other nodes are still writing.
 
-#include <gtest/gtest-spi.h>
-
 #include "file_system_fixture.h"
 #include "metadata/growth_messages.h"
 
@@ -72,7 +70,7 @@ TEST(FollowingTest, StatOfANodeThatOnlyWritesPollsNobody) {
   EXPECT_EQ(count_requests<ReportProgress>(followed.cluster.take_requests()), 0);
 }
 
-TEST(FollowingTest, ReadWaitsForAnOvertakenAppend) {
+TEST(FollowingTest, ReadWaitsForAnAppendThatAWriteHasOvertaken) {
   const auto scenario = [](NodeId reader_node) {
     FollowedFile followed;
     TestCluster& cluster = followed.cluster;
@@ -83,7 +81,7 @@ TEST(FollowingTest, ReadWaitsForAnOvertakenAppend) {
     cluster.filter_requests<WriteData>(kClient, FrameAction::kHold);
     const auto append = cluster.client.append_file(followed.writer, "11");
     cluster.run_briefly();
-    peer.append_file(peer_handle, "22").get();
+    peer.write_file(peer_handle, 6, "22").get();
     const auto read = reader.read_file(handle);
     cluster.run_briefly();
     cluster.release_frames();
@@ -109,53 +107,6 @@ TEST(FollowingTest, ReadOnTheOnlyWritersNodeWaitsForTheFirstPartOfAWrite) {
   EXPECT_EQ(read.get(), "data1122");
 }
 
-TEST(FollowingTest, EvictedAppenderLeavesAHole) {
-  FollowedFile followed;
-  TestCluster& cluster = followed.cluster;
-  const TestClient peer = cluster.get_client(kSpare);
-  cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
-  const auto append = cluster.client.append_file(followed.writer, "11");
-  cluster.run_briefly();
-  peer.append_file(peer.open_file(followed.file.id, kWritable).get(), "22").get();
-  const auto read = cluster.observer.read_file(followed.reader);
-  cluster.run_briefly();
-  EXPECT_FALSE(read.is_ready());
-  cluster.crash_and_evict(kClient);
-  EXPECT_EQ(read.get(), "data\0\0"s + "22");
-}
-
-/// Returns what a read yields that begins after the eviction of an appender, which resumes later.
-std::string read_beside_paused_append(Duration pause_duration, bool has_other_writer) {
-  FollowedFile followed;
-  TestCluster& cluster = followed.cluster;
-  const TestClient peer = cluster.get_client(kSpare);
-  cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
-  const auto append = cluster.client.append_file(followed.writer, "11");
-  cluster.run_briefly();
-  cluster.pause_and_evict(kClient);
-  const FileHandle handle = peer.open_file(followed.file.id, kWritable).get();
-  peer.append_file(handle, "22").get();
-  if (!has_other_writer) peer.close_file(handle).get();
-  const auto read = cluster.observer.read_file(followed.reader);
-  cluster.run_for(pause_duration);
-  cluster.rejoin_node(kClient);
-  EXPECT_EQ(append.get(), 4);
-  return read.get();
-}
-
-TEST(FollowingTest, ReadWaitsForAPausedAppenderDuringItsGracePeriod) {
-  for (const bool has_other_writer : {false, true}) {
-    const auto scenario = [&] { return read_beside_paused_append(3s, has_other_writer); };
-    EXPECT_EQ(scenario(), "data1122");
-    EXPECT_EQ(run_with_bug("paused_append_reads_as_hole", scenario), "data\0\0"s + "22");
-  }
-}
-
-TEST(ExpectedFailureTest, ReadShowsNoZerosForAnAppendThatResumesAfterTheGracePeriod) {
-  const std::string contents = read_beside_paused_append(20s, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, "data1122"), "contents");
-}
-
 TEST(FollowingTest, ReadDoesNotWaitForAPausedNodeThatIsNoWriter) {
   FollowedFile followed;
   TestCluster& cluster = followed.cluster;
@@ -170,21 +121,39 @@ TEST(FollowingTest, ReadDoesNotWaitForAPausedNodeThatIsNoWriter) {
   EXPECT_EQ(read.get(), "data\0\0"s + "11");
 }
 
-TEST(ExpectedFailureTest, ReadShowsNoZerosForTheExtendingWriteOfAnEvictedNode) {
+/// Returns what a read at `offset` yields while the writer is paused, and after it has resumed.
+/// `start_writes` runs while the requests to `kOtherShard` are delayed.
+template <typename StartWrites>
+std::pair<std::string, std::string> read_beside_paused_write(StartWrites start_writes) {
   FollowedFile followed;
   TestCluster& cluster = followed.cluster;
-  cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
-  const auto first_part = cluster.client.write_file(followed.writer, 4, "11");
+  const uint64_t offset = followed.remote_offset + cluster.get_layout().chunk_size - 2;
+  const TestClient writer = cluster.client.with_process(10);
+  const FileHandle handle = writer.open_file(followed.file.id, kWritable).get();
+  writer.write_file(handle, offset - 1, "0").get();
+  cluster.drop_requests_to<WriteData>(kOtherShard.primary);
+  const std::vector<Future<Empty>> writes = start_writes(writer, handle, offset);
   cluster.run_briefly();
-  cluster.clear_filters();
-  cluster.client.write_file(followed.writer, 6, "22").get();
   cluster.pause_and_evict(kClient);
-  const auto read = cluster.observer.read_file(followed.reader);
-  cluster.run_for(1s);
+  cluster.run_for(20s);
+  const std::string paused_contents = cluster.observer.read_file(followed.reader, offset).get();
   cluster.rejoin_node(kClient);
-  ASSERT_EQ(first_part.get_code(), 0);
-  const std::string contents = read.get();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, "data1122"), "contents");
+  for (const Future<Empty>& write : writes) write.get();
+  return {paused_contents, cluster.observer.read_file(followed.reader, offset).get()};
+}
+
+TEST(FollowingTest, ReadShowsNoZerosForTheExtendingWritesOfAnEvictedNode) {
+  for (const bool is_split : {false, true}) {
+    const auto scenario = [&] {
+      return read_beside_paused_write([&](TestClient writer, FileHandle handle, uint64_t offset) {
+        if (!is_split) return std::vector{writer.write_file(handle, offset, "1122")};
+        return std::vector{writer.write_file(handle, offset, "11"),
+                           writer.write_file(handle, offset + 2, "22")};
+      });
+    };
+    EXPECT_EQ(scenario(), std::pair(""s, "1122"s));
+    EXPECT_EQ(run_with_bug("extending_writes_unordered", scenario).first, "\0\0"s + "22");
+  }
 }
 
 TEST(FollowingTest, HolesWithinOneSizeCostOneWait) {

@@ -311,7 +311,7 @@ TEST(FullStoreTest, RefusedAppendsLeaveNoZerosBetweenThoseOfAnotherNode) {
     return std::ranges::count(cluster.observer.read_file(accepted, kFileSize, kMiB).get(), '\0');
   };
   EXPECT_EQ(count_zeros(), 0);
-  EXPECT_GT(run_with_bug("appends_overlap_in_full_store", count_zeros), 0);
+  EXPECT_GT(run_with_bug("appends_overlap", count_zeros), 0);
 }
 
 TEST(FullStoreTest, ConcurrentAppendsOfOneNodeLeaveNoZeros) {
@@ -330,10 +330,10 @@ TEST(FullStoreTest, ConcurrentAppendsOfOneNodeLeaveNoZeros) {
   EXPECT_EQ(cluster.client.read_file(handle, kFileSize).get(), "record");
 }
 
-TEST(FullStoreTest, AppendThatALaterOneFollowsIsNotRefused) {
-  const auto read_appended_data = [] {
+TEST(FullStoreTest, RefusedAppendLeavesNoZerosBeforeAConcurrentOne) {
+  const auto has_only_accepted_record = [] {
     TestCluster cluster(FullCluster::make_options());
-    // Only the holders of `kOtherShard` fill, so the inode's primary assigns ranges concurrently.
+    // Only the holders of `kOtherShard` fill, so the inode's primary is not short of space.
     const TestFile file = cluster.add_file("");
     const uint64_t offset = cluster.find_chunk_offset(file.id, kOtherShard);
     cluster.client.set_attributes(file.id, {.size = offset}).get();
@@ -348,13 +348,12 @@ TEST(FullStoreTest, AppendThatALaterOneFollowsIsNotRefused) {
     const auto second_append = cluster.observer.append_file(second, "record");
     cluster.run_briefly();
     cluster.release_frames();
-    EXPECT_EQ(second_append.get(), offset + block.size());
-    const int code = first_append.get_code();
-    return std::pair(code, cluster.observer.read_file(second, offset).get());
+    EXPECT_EQ(first_append.get_code(), ENOSPC);
+    const std::string expected = second_append.get_code() == 0 ? "record" : "";
+    return cluster.observer.read_file(second, offset).get() == expected;
   };
-  EXPECT_TRUE(read_appended_data() == std::pair(0, std::string(kBlockSize, 'x') + "record"));
-  EXPECT_TRUE(run_with_bug("overtaken_append_refused", read_appended_data) ==
-              std::pair(ENOSPC, std::string(kBlockSize, '\0') + "record"));
+  EXPECT_TRUE(has_only_accepted_record());
+  EXPECT_FALSE(run_with_bug("appends_overlap", has_only_accepted_record));
 }
 
 }  // namespace

@@ -231,5 +231,24 @@ TEST(OwnUnlockTest, FencesNothingIfOnlyItsReplyWasLostBeforeAnEviction) {
   EXPECT_EQ(run_with_bug("own_unlock_fences", read_after_rejoin), EIO);
 }
 
+TEST(LockFenceTest, OpenIsFencedBeforeItsNodeLearnsOfTheEviction) {
+  TestCluster cluster;
+  const TestFile file = cluster.add_file();
+  const TestClient holder = cluster.client.with_process(10);
+  const FileLock lock{{LockKind::kFlock, 1}, {LockType::kExclusive}};
+  holder.set_lock(holder.open_file(file.id, kWritable).get(), lock).get();
+  cluster.evict_without_notice(kClient);
+  cluster.run_for(10s);
+  cluster.observer.set_lock(cluster.observer.open_file(file.id).get(), lock).get();
+  const auto writable_open = holder.open_file(file.id, kWritable);
+  const auto read_only_open = holder.open_file(file.id);
+  const auto other_session_open = cluster.client.with_process(20).open_file(file.id, kWritable);
+  cluster.run_for(1s);
+  cluster.rejoin_node(kClient);
+  EXPECT_EQ(writable_open.get_code(), EIO);
+  EXPECT_EQ(read_only_open.get_code(), EIO);
+  EXPECT_EQ(other_session_open.get_code(), 0);
+}
+
 }  // namespace
 }  // namespace mayfly

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fixture/test_cluster.h"
+#include "metadata/growth_messages.h"
 #include "metadata/messages.h"
 #include "replication/messages.h"
 
@@ -159,10 +160,13 @@ TEST(RetryRuleTest, AppendHappensOnce) {
     TestCluster cluster;
     const FileHandle handle = cluster.client.create_file(cluster.make_name()).get();
     const auto append = cluster.client.append_file(handle, "data");
-    return fail_over_before_reply<ReserveAppend>(cluster, append).get();
+    const int code = fail_over_before_reply<ReserveAppend>(cluster, append).get_code();
+    EXPECT_EQ(cluster.client.read_file(handle).get(), code == 0 ? "data" : "");
+    return code;
   };
   EXPECT_EQ(scenario(), 0);
-  EXPECT_EQ(run_with_bug("retry_executes_again", scenario), 4);
+  // The second execution waits for the append that has received the range of the first.
+  EXPECT_EQ(run_with_bug("retry_executes_again", scenario), EIO);
 }
 
 /// Delivers the first attempt of a create after its retry has failed with EEXIST and the name has

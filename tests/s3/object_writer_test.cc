@@ -1,8 +1,10 @@
 #include "s3/object_writer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "fixture/test_cluster.h"
+#include "metadata/messages.h"
 #include "s3/key_tree.h"
 
 namespace mayfly::s3 {
@@ -30,6 +32,36 @@ TEST(ObjectWriterTest, ReplacesNoFileThatIsNewerThanTheCheckOfItsPath) {
   const EntryName entry = cluster.make_name();
   EXPECT_EQ(client.start_task(put_during_move(context, entry)).get_code(), kServiceUnavailable);
   EXPECT_EQ(client.load_file(entry).get(), "newer");
+  cluster.run_briefly();
+}
+
+/// Puts an object that needs all buffer memory. Calls `on_create` before it writes.
+Task<Status> put_large_object(Context& context, EntryName entry, std::function<void()> on_create) {
+  CO_ASSIGN_OR_RETURN(auto writer, co_await ObjectWriter::create_object(context, entry));
+  on_create();
+  const uint64_t length = context.buffer_memory.get_capacity();
+  WriteBuffer buffer =
+      WriteBuffer::allocate(co_await context.buffer_memory.acquire(length), length);
+  std::ranges::fill(buffer.get_bytes(), 'x');
+  CO_RETURN_IF_ERROR(co_await writer.append_buffer(std::move(buffer)));
+  co_return co_await writer.publish_object({}, {}, {});
+}
+
+TEST(ExpectedFailureTest, UploadToAnUnavailableShardDelaysNoOtherUpload) {
+  TestCluster cluster;
+  SimulatedNode& node = cluster.get_node(kClient);
+  Context context{node.get_executor(), node.get_file_system(), node.get_stack().get_client_memory(),
+                  kMiB};
+  const auto stalled = cluster.client.start_task(put_large_object(
+      context, cluster.make_name(), [&] { cluster.drop_requests_to<WriteData>(kPrimary); }));
+  cluster.run_briefly();
+  const auto put =
+      cluster.client.start_task(put_large_object(context, cluster.make_name(kOtherShard), [] {}));
+  cluster.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(put.is_ready()), "is_ready");
+  cluster.clear_filters();
+  EXPECT_EQ(stalled.get_code(), 0);
+  EXPECT_EQ(put.get_code(), 0);
   cluster.run_briefly();
 }
 

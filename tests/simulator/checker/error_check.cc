@@ -55,10 +55,14 @@ bool was_handle_unprotected(const History& history, const Operation& operation) 
 
 /// Such an append cannot start again, because a part of its first attempt may remain.
 bool is_append_cut_after_eviction(const History& history, const Operation& append) {
-  if (append.kind != kAppend || !history.was_evicted_during(append, append)) return false;
-  return std::ranges::any_of(history.operations, [&](const Operation& truncate) {
-    return truncate.kind == kTruncate && truncate.file == append.file && truncate.offset > 0 &&
-           truncate.start.tick < append.end.tick && !is_ordered_before(truncate, append);
+  const std::optional<Epoch> eviction = history.find_eviction(append, append);
+  if (append.kind != kAppend || !eviction) return false;
+  return std::ranges::any_of(history.operations, [&](const Operation& other) {
+    const bool is_cut = (other.kind == kTruncate && other.offset > 0) || other.kind == kWrite ||
+                        (other.kind == kAppend && other.node != append.node &&
+                         other.end.time >= history.get_earliest_grace_end(*eviction));
+    return is_cut && other.file == append.file && other.start.tick < append.end.tick &&
+           !is_ordered_before(other, append);
   });
 }
 

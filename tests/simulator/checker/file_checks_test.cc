@@ -129,7 +129,7 @@ TEST_F(FileChecksTest, UnflushedWriteIsVisibleToARemoteReader) {
   EXPECT_EQ(find_violation_with(read), "");
 }
 
-TEST_F(FileChecksTest, AppendInFlightIsNoHoleUnlessItsNodeIsEvicted) {
+TEST_F(FileChecksTest, AppendInFlightIsNoHoleEvenIfItsNodeIsEvicted) {
   for (const bool is_evicted : {false, true}) {
     const uint64_t offset = is_evicted ? 4 : 0;
     Operation& first = start_operation(make_append(offset, "ab"));
@@ -140,8 +140,7 @@ TEST_F(FileChecksTest, AppendInFlightIsNoHoleUnlessItsNodeIsEvicted) {
     Operation& started = start_operation(read);
     end_operation(started);
     end_operation(first);
-    EXPECT_THAT(find_violation(),
-                is_evicted ? testing::Matcher<std::string>("") : StartsWith("hole"));
+    EXPECT_THAT(find_violation(), StartsWith("hole"));
     started.data = "abcd";
   }
 }
@@ -207,12 +206,14 @@ TEST_F(FileChecksTest, AppendsNeitherOverlapNorLeaveHoles) {
   EXPECT_THAT(find_violation(), StartsWith("size"));
 }
 
-TEST_F(FileChecksTest, FailedAppendLeavesAHoleOrItsBytesOnce) {
+TEST_F(FileChecksTest, FailedAppendLeavesNoHoleAndItsBytesAtMostOnce) {
   history.allow_data_loss();
   add_operation(make_append(0, "0123456789", EIO));
   add_operation(make_append(0, "abcdefghij", EIO));
   add_operation(make_append(20, "end"));
-  EXPECT_EQ(find_violation_with(make_read(std::string(10, '\0') + "0123456789end")), "");
+  EXPECT_EQ(find_violation_with(make_read("abcdefghij0123456789end")), "");
+  EXPECT_THAT(find_violation_with(make_read(std::string(10, '\0') + "0123456789end")),
+              StartsWith("hole"));
   EXPECT_THAT(find_violation_with(make_read("01234567890123456789end")), StartsWith("contents"));
   EXPECT_THAT(find_violation_with(make_read("0123456789jihgfedcbaend")), StartsWith("contents"));
 }
