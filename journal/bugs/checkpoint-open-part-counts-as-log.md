@@ -8,6 +8,6 @@ State: open
   beside sibling markers, is committed with what the next generation overwrites before its close.
 - **Cause:** Nothing in the store tells such a part from a log, and a log must not prevent commits. A close may
   also rewrite a header, as HDF5 does.
-- **Fix:** None.
+- **Fix:** None. `OnlyTheFirstMarkerWaitsForALog` makes the calls of the test below, and requires the commit.
 - **Test:** `tests/staging/declared_marker_test.cc`, `NewPartThatStaysOpenAfterTheMarkerIsNoLog`, expected to fail.
 - **Cost:** None.

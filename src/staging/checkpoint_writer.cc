@@ -202,6 +202,8 @@ Task<Status> CheckpointWriter::link_moved_file(const std::string& path,
                                                const SnapshotEntry& entry) {
   const auto source = std::ranges::find(committed_.entries, entry, &Snapshot::value_type::second);
   if (source == committed_.entries.end()) co_return make_change_error();
+  // The link changes the ctime, which an import takes for a change of its source.
+  CO_RETURN_IF_ERROR(co_await complete_import(entry));
   const std::string archive_path = make_hidden_path(path);
   CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
   CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {

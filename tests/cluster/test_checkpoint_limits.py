@@ -306,3 +306,25 @@ Path("state/DONE").write_text("1")
 sys.exit(99)""", "--checkpoint-marker", "DONE", *options)
     assert {path.name: path.read_text()[:20] for path in tmp_path.glob("state/[!.]*")} == {
         "DONE": "1", "small": "closed synced", "large": "closed synced"}
+
+
+def test_commit_under_a_new_name_does_not_fail_the_restore_of_an_open_file(spawn_job, run_job):
+    run_job("""
+Path("state/volume").write_bytes(b"v" * (48 << 20))
+for generation in "12":
+    for name in ["model", "DONE"]:
+        Path("state", name).write_text(generation)
+    wait_for_commit("DONE", generation)""")
+    job = spawn_job("""
+os.rename("state/volume", "state/work")
+descriptor = os.open("state/work", os.O_RDWR)
+os.pwrite(descriptor, b"x", 0)
+time.sleep(0.5)
+for generation in "345":
+    for name in ["volume", "model", "DONE"]:
+        Path("state", name).write_text(generation)
+    time.sleep(0.5)
+print(os.pread(descriptor, 1, (48 << 20) - 1).decode())
+os.unlink("state/work")""", "--archive-bandwidth", "12M")
+    output, errors = job.communicate(timeout=120)
+    assert (output, job.returncode) == ("v\n", 0), errors
