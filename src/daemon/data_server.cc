@@ -171,6 +171,7 @@ class DataServer {
         .throttle = *archive_throttle_,
         .fallback_runner = fallback_threads_,
         .check_mount = std::bind_front(&MountChecker::check_mount, &mount_checker_),
+        .invalidate_mount = std::bind_front(&MountChecker::invalidate_mount, &mount_checker_),
         .layout = layout,
         .memory_bytes = get_budget().staging_bytes,
         .on_plan_finished = [this] { send_to_supervisor(TearDownNode{}); },

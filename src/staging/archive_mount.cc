@@ -188,6 +188,11 @@ auto MountChecker::find_directory(const ArchiveMount& expected) -> std::optional
   return found->second;
 }
 
+void MountChecker::invalidate_mount(const ArchiveMount& expected) {
+  const std::lock_guard lock(mutex_);
+  directories_.erase(expected.existing_directory);
+}
+
 Status MountChecker::check_mount(const ArchiveMount& expected) {
   if (const std::optional<CheckedDirectory> checked = find_directory(expected)) {
     const auto numbers = identify_mounts(checked->path, expected.inner_mount_points);

@@ -48,6 +48,9 @@ class MountChecker {
   /// and inode numbers of the last success, it costs one `statx` that the kernel's cache answers.
   Status check_mount(const ArchiveMount& expected);
 
+  /// Makes the checks of `expected` ask its file system again, until one succeeds.
+  void invalidate_mount(const ArchiveMount& expected);
+
  private:
   struct CheckedDirectory {
     ArchiveMount expected;

@@ -71,12 +71,25 @@ Task<> ArchiveThrottle::run_callback(ArchiveOperation operation, Callback functi
   }
   std::optional<PermitId> permit;
   if (!options_.limits.is_unlimited()) permit = co_await acquire_permit(operation, promotion);
-  ++started_count_;
+  const auto running = running_permits_.emplace(++started_count_, permit).first;
   co_await runner_.run_callback(std::move(function));
   ++finished_count_;
-  if (permit) release_permit(*permit);
+  if (running->second) release_permit(*running->second);
+  running_permits_.erase(running);
   thread_queue_.release_slot();
   if (has_background_slot) background_queue_.release_slot();
+}
+
+Task<> ArchiveThrottle::run_probe(Callback function) {
+  co_await runner_.run_callback(std::move(function));
+  ++finished_count_;
+}
+
+void ArchiveThrottle::release_running_permits() {
+  for (auto& [serial, permit] : running_permits_) {
+    if (permit) release_permit(*permit);
+    permit.reset();
+  }
 }
 
 void ArchiveThrottle::update_background_limit() {

@@ -64,9 +64,19 @@ class ArchiveThrottle {
     std::exchange(drain_promotion_, {}).request_stop();
   }
 
-  /// Count the operations that have been admitted, and those that have returned.
-  uint64_t get_started_count() const { return started_count_; }
+  /// Runs `function` outside all queues and limits, which hung operations may exhaust.
+  Task<> run_probe(Callback function);
+
+  /// Counts the operations and probes that have returned.
   uint64_t get_finished_count() const { return finished_count_; }
+
+  /// Returns a number that identifies the oldest running operation, or 0 if none runs.
+  uint64_t get_oldest_serial() const {
+    return running_permits_.empty() ? 0 : running_permits_.begin()->first;
+  }
+
+  /// Stops counting the running operations towards the store-wide limits, because they hang.
+  void release_running_permits();
 
  private:
   using PermitId = Id<struct PermitTag, uint64_t>;
@@ -94,7 +104,8 @@ class ArchiveThrottle {
   AdmissionQueue background_queue_;
   AdmissionQueue thread_queue_;
   AdmissionQueue grantor_queue_;
-  std::map<PermitId, Permit> permits_;  ///< At most one for each thread.
+  std::map<PermitId, Permit> permits_;                           ///< At most one for each thread.
+  std::map<uint64_t, std::optional<PermitId>> running_permits_;  ///< By the operation's serial.
   uint64_t request_count_ = 0;
   uint64_t started_count_ = 0;
   uint64_t finished_count_ = 0;

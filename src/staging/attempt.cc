@@ -37,6 +37,9 @@ Error Attempt::classify_error(const Error& error) const {
     if (error.code != ENOSPC && error.code != EDQUOT) has_found_archive_broken_ = true;
     return {kArchiveFault, error.to_string()};
   }
+  // An NFS server that has withdrawn its export refuses everything, while the mount stays cached.
+  if (error.code == EACCES && job_.transfer.mount)
+    environment_.invalidate_mount(*job_.transfer.mount);
   const Status status = check_mount();
   return status ? error : Error{kArchiveFault, status.get_error().to_string()};
 }

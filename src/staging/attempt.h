@@ -86,6 +86,10 @@ class Attempt : public ListHook {
   void mark_restartable() { is_restartable_ = true; }
   bool is_restartable() const { return is_restartable_; }
 
+  /// For work that writes a clone in the store, and does not use the archive.
+  void mark_cloning() { is_cloning_ = true; }
+  bool is_cloning() const { return is_cloning_; }
+
   bool has_lease_ended() const { return environment_.membership.get_lease_id() != lease_; }
 
   /// Fails with ECANCELED, from then on, if the attempt is revoked, if this node knows that it or
@@ -115,6 +119,7 @@ class Attempt : public ListHook {
   size_t name_change_count_ = 0;
   bool is_abandoned_ = false;
   bool is_restartable_ = false;
+  bool is_cloning_ = false;
   mutable std::atomic<bool> has_found_archive_broken_ = false;
 };
 

@@ -244,6 +244,8 @@ Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_job(const OpenJob& req
   auto job = std::make_shared<CoordinatedJob>(environment_, worker_, request, std::move(body));
   if (!jobs_.emplace(request.root_attempt, job).second) return Error{EEXIST};
   environment_.executor.spawn(run_and_remove_job(request.root_attempt));
+  if (request.transfer.direction == Direction::kStageOut && !request.transfer.is_fallback)
+    worker_.get_scheduler().get_hang_detector().start_watching();
   return job;
 }
 
@@ -254,7 +256,6 @@ Result<std::shared_ptr<CoordinatedJob>> Coordinator::open_restartable_job(const 
   if (hang_detector.is_hung()) return Error{EAGAIN, "the archive does not respond on the node"};
   ASSIGN_OR_RETURN(std::shared_ptr<CoordinatedJob> job, open_job(request));
   job->root_.mark_restartable();
-  hang_detector.start_watching();
   return job;
 }
 

@@ -285,12 +285,24 @@ void Drain::update_leader() {
   }
   leader_ = std::make_shared<Leader>(*this);
   handover_.poll_mounts(*plan_);
-  environment_.executor.spawn(run_leader(leader_, handover_.begin_role()));
+  role_ = handover_.begin_role();
+  environment_.executor.spawn(run_leader(leader_));
 }
 
-Task<> Drain::run_leader(std::shared_ptr<Leader> leader, std::shared_ptr<void> role) {
+Task<> Drain::run_leader(std::shared_ptr<Leader> leader) {
   co_await leader->run_drain();
-  role.reset();
+  role_.reset();
+}
+
+/// Its calls may never return, so its successor fences them like those of an evicted leader.
+void Drain::abandon_hung_leader() {
+  HangDetector& hang_detector = worker_.get_scheduler().get_hang_detector();
+  if (!role_ || !handover_.is_resigning() || !hang_detector.is_hung() ||
+      leader_->get_context().is_active()) {
+    return;
+  }
+  hang_detector.abandon_drain();
+  role_.reset();
 }
 
 Task<> Drain::monitor_role() {
@@ -300,6 +312,7 @@ Task<> Drain::monitor_role() {
     }
     update_leader();
     if (leader_ && !leader_->has_ended() && plan_) handover_.poll_mounts(*plan_);
+    abandon_hung_leader();
     co_await sleep_for(kRoleInterval);
   }
 }

@@ -34,20 +34,23 @@ class Drain {
   void set_phase(DrainPhase phase);
   void update_leader();
   Task<> monitor_role();
-  Task<> run_leader(std::shared_ptr<Leader> leader, std::shared_ptr<void> role);
+  Task<> run_leader(std::shared_ptr<Leader> leader);
+  void abandon_hung_leader();
   Task<Result<DrainState>> serve_request(AdvanceDrain request);
 
   const StagingEnvironment& environment_;
   Worker& worker_;
   Coordinator& coordinator_;
   const std::optional<StageOutPlan>& plan_;
-  MountHandover handover_{environment_, worker_.get_locks()};
+  MountHandover handover_{environment_, worker_.get_locks(),
+                          worker_.get_scheduler().get_hang_detector()};
   DrainPhase phase_ = DrainPhase::kIdle;
   std::optional<int64_t> signal_time_ns_;
   /// An upper bound of this node's steady clock minus the owner's, as of `heartbeat_time_`.
   std::optional<Duration> owner_clock_offset_;
   TimePoint heartbeat_time_;
   std::shared_ptr<Leader> leader_;
+  std::shared_ptr<void> role_;  ///< See `MountHandover::begin_role`.
 };
 
 }  // namespace mayfly::staging

@@ -35,8 +35,9 @@ struct StagingEnvironment {
   ArchiveThrottle& throttle;  ///< For the calls of `archive`.
   /// Calls `archive` for fallback transfers. A hung archive may occupy all threads of `throttle`.
   BlockingRunner& fallback_runner;
-  /// As `MountChecker::check_mount`.
+  /// As the methods of `MountChecker`.
   std::function<Status(const ArchiveMount&)> check_mount;
+  std::function<void(const ArchiveMount&)> invalidate_mount = [](const ArchiveMount&) {};
   Layout layout;
   uint64_t memory_bytes = 0;  ///< `MemoryBudget::staging_bytes`.
   /// Is called on the executor of every reachable node, at most once, after the daemons have run

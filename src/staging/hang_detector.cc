@@ -1,8 +1,13 @@
 #include "staging/hang_detector.h"
 
+#include <sys/stat.h>
+
 #include <map>
 
 #include <spdlog/spdlog.h>
+
+#include "staging/archive_files.h"
+#include "staging/temporary_name.h"
 
 namespace mayfly::staging {
 namespace {
@@ -11,15 +16,17 @@ constexpr Duration kTickInterval = 1s;
 // Ticks, unlike the clock, stand still while the job is suspended.
 constexpr size_t kMaxStalledTickCount = 15;
 constexpr size_t kOwnProbeTick = 10;
+/// For a probe that hangs while other calls return, as from the client's cache.
+constexpr size_t kMaxProbeTickCount = 30;
 constexpr Duration kProbeTimeout = 2s;
 
-/// Succeeds if the archive that has `path` responds to the receiver.
+/// Succeeds if the archive of `job` responds to the receiver.
 struct ProbeArchive {
   static constexpr std::string_view kName = "staging.ProbeArchive";
   static constexpr Channel kChannel = Channel::kMetadata;
   using Reply = Empty;
 
-  std::string path;
+  Job job;
 };
 
 /// A stage-in may wait for a lease or a tape, as it would on any other node.
@@ -28,84 +35,148 @@ bool writes_to_archive(const Attempt& attempt) {
   return transfer.direction == Direction::kStageOut && !transfer.is_fallback;
 }
 
-Task<> stat_path(const StagingEnvironment& environment, std::string path, bool* is_probing) {
-  std::ignore = co_await environment.throttle.run_function(
-      {ArchivePriority::kForeground}, [&] { return environment.archive.get_attributes(path); });
-  *is_probing = false;
+/// Creates and removes a directory and an empty file in the nearest existing ancestor of `path`.
+void create_probe_entries(Archive& archive, const std::string& path, const std::string& name) {
+  std::string directory = path;
+  Status status = archive.make_directory(join_path(directory, name), S_IRWXU);
+  while (status.get_code() == ENOENT && directory.size() > 1) {
+    directory = get_parent_path(directory);
+    status = archive.make_directory(join_path(directory, name), S_IRWXU);
+  }
+  if (!status) return;
+  directory = join_path(directory, name);
+  std::ignore = archive.create_file(join_path(directory, "probe"), S_IRUSR).is_ok();
+  std::ignore = remove_tree(archive, directory, EntryType::kDirectory);
 }
 
 }  // namespace
 
 HangDetector::HangDetector(const StagingEnvironment& environment, IntrusiveList<Attempt>& attempts)
     : environment_(environment), attempts_(attempts) {
-  environment.endpoint.handle_calls<ProbeArchive>([this](CallContext&, ProbeArchive request) {
-    return probe_archive(std::move(request.path));
-  });
+  environment.endpoint.handle_calls<ProbeArchive>(
+      [this](CallContext&, ProbeArchive request) { return probe_archive(std::move(request.job)); });
 }
 
 void HangDetector::start_watching() {
   if (!std::exchange(is_watching_, true)) environment_.executor.spawn(watch_attempts());
 }
 
+/// Returns once the archive has answered calls that transfer no data, with success or not.
+Task<> HangDetector::run_probe(Job job) {
+  const Transfer& transfer = job.transfer;
+  const std::string name = TemporaryName{job.id, {environment_.executor.get_random()}}.to_string();
+  co_await environment_.throttle.run_probe([&] {
+    has_probe_started_ = true;
+    std::ignore = environment_.archive.get_attributes(transfer.archive_directory);
+    if (job.mode == JobMode::kDryRun || job.mode == JobMode::kMeasure ||
+        (transfer.mount && !environment_.check_mount(*transfer.mount))) {
+      return;
+    }
+    create_probe_entries(environment_.archive, get_probe_directory(job), name);
+  });
+  has_probe_started_ = is_probing_ = false;
+  probe_tick_count_ = 0;
+}
+
+/// Returns whether it has started one.
+bool HangDetector::start_own_probe() {
+  for (const Attempt& attempt : attempts_) {
+    if (!writes_to_archive(attempt) || attempt.is_cloning() || std::exchange(is_probing_, true))
+      continue;
+    environment_.executor.spawn(run_probe(attempt.get_job()));
+    return true;
+  }
+  return false;
+}
+
 Task<> HangDetector::watch_attempts() {
+  ArchiveThrottle& throttle = environment_.throttle;
   uint64_t last_call_count = 0;
+  uint64_t oldest_serial = 0;
+  size_t oldest_tick_count = 0;
   do {
     co_await sleep_for(kTickInterval);
-    const uint64_t call_count = environment_.throttle.get_finished_count();
-    const bool has_running_call = environment_.throttle.get_started_count() != call_count;
-    const bool is_stalled =
-        std::exchange(last_call_count, call_count) == call_count && has_running_call;
+    const uint64_t call_count = throttle.get_finished_count();
+    const uint64_t serial = throttle.get_oldest_serial();
+    const bool is_stalled = std::exchange(last_call_count, call_count) == call_count && serial != 0;
     stalled_tick_count_ = is_stalled ? stalled_tick_count_ + 1 : 0;
-    is_hung_ &= is_stalled;
-    // If the archive only takes long for a call such as fsync, this one returns and ends the stall.
-    if (stalled_tick_count_ >= kOwnProbeTick && !is_probing_) {
-      for (const Attempt& attempt : attempts_) {
-        if (!writes_to_archive(attempt) || is_probing_) continue;
-        is_probing_ = true;
-        stalled_tick_count_ = kOwnProbeTick;
-        environment_.executor.spawn(
-            stat_path(environment_, attempt.get_job().transfer.archive_directory, &is_probing_));
-      }
+    const bool has_old_call = std::exchange(oldest_serial, serial) == serial && serial != 0;
+    oldest_tick_count = has_old_call ? oldest_tick_count + 1 : 0;
+    if (has_probe_started_) ++probe_tick_count_;
+    // If the archive only takes long for a call such as fsync, the probe returns and ends the
+    // stall.
+    if (oldest_tick_count >= kOwnProbeTick && start_own_probe()) {
+      oldest_tick_count = 0;
+      stalled_tick_count_ = std::min(stalled_tick_count_, kOwnProbeTick);
     }
-    if (stalled_tick_count_ >= kMaxStalledTickCount) co_await abandon_attempts();
-  } while (!attempts_.empty() || stalled_tick_count_ != 0);
+    const bool has_hung_probe = probe_tick_count_ >= kMaxProbeTickCount;
+    is_hung_ &= is_stalled || has_hung_probe;
+    if (has_hung_probe || (is_probing_ && stalled_tick_count_ >= kMaxStalledTickCount))
+      co_await abandon_attempts();
+    if (is_hung_) throttle.release_running_permits();
+  } while (!attempts_.empty() || stalled_tick_count_ != 0 || is_hung_);
   is_watching_ = false;
 }
 
 NodeId HangDetector::select_probed_node(const Job& job) const {
   if (job.coordinator != environment_.endpoint.get_self()) return job.coordinator;
   const std::vector<NodeId> nodes = get_participants(environment_);
-  return nodes[stalled_tick_count_ % nodes.size()];
+  return nodes[std::max(stalled_tick_count_, probe_tick_count_) % nodes.size()];
+}
+
+bool HangDetector::may_abandon(const Attempt& attempt) const {
+  // Only an eviction fences a clone's writes to the store.
+  return attempt.get_job().coordinator != environment_.endpoint.get_self()
+             ? !attempt.is_cloning()
+             : std::ranges::any_of(attempts_, [&](const Attempt& other) {
+                 return other.is_restartable() && other.get_job().id == attempt.get_job().id;
+               });
 }
 
 Task<> HangDetector::abandon_attempts() {
   std::map<JobId, Job> jobs;
   for (const Attempt& attempt : attempts_) {
     const Job& job = attempt.get_job();
-    // The work of a checkpoint also changes the store, which only an eviction fences.
-    if (writes_to_archive(attempt) && !attempt.is_abandoned() && job.mode != JobMode::kCheckpoint &&
-        job.mode != JobMode::kMeasure &&
-        (job.coordinator != environment_.endpoint.get_self() || attempt.is_restartable())) {
+    if (writes_to_archive(attempt) && !attempt.is_abandoned() && job.mode != JobMode::kMeasure &&
+        !attempt.is_cloning() && (!is_hung_ || may_abandon(attempt))) {
       jobs.try_emplace(job.id, job);
     }
   }
   for (const auto& [id, job] : jobs) {
-    const ProbeArchive probe{job.transfer.archive_directory};
+    const ProbeArchive probe{job};
     const CallOptions options{.deadline = environment_.executor.get_time() + kProbeTimeout};
     if (!co_await environment_.endpoint.call(select_probed_node(job), probe, options)) continue;
     if (!std::exchange(is_hung_, true)) {
-      spdlog::warn("{:?} does not respond on this node; other nodes copy its files", probe.path);
+      spdlog::warn("{:?} does not respond on this node; other nodes copy its files",
+                   job.transfer.archive_directory);
     }
     for (Attempt& attempt : attempts_) {
-      if (attempt.get_job().id == id) attempt.mark_abandoned();
+      if (attempt.get_job().id == id && may_abandon(attempt)) attempt.mark_abandoned();
     }
   }
 }
 
-Task<Status> HangDetector::probe_archive(std::string path) {
+void HangDetector::abandon_drain() {
+  for (Attempt& attempt : attempts_) {
+    const Job& job = attempt.get_job();
+    if (job.coordinator == environment_.endpoint.get_self() &&
+        (job.is_pass() || job.mode == JobMode::kCheckpoint)) {
+      attempt.mark_abandoned();
+    }
+  }
+}
+
+Task<Status> HangDetector::probe_archive(Job job) {
   if (stalled_tick_count_ != 0 || std::exchange(is_probing_, true)) co_return Error{EBUSY};
-  co_await stat_path(environment_, std::move(path), &is_probing_);
+  co_await run_probe(std::move(job));
   co_return {};
+}
+
+const std::string& get_probe_directory(const Job& job) {
+  const Transfer& transfer = job.transfer;
+  return job.mode == JobMode::kCopy || transfer.precopy_directory.empty()
+             ? transfer.archive_directory
+             : transfer.precopy_directory;
 }
 
 }  // namespace mayfly::staging

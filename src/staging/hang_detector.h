@@ -14,22 +14,33 @@ class HangDetector {
   /// Watches the attempts for as long as there are any.
   void start_watching();
 
-  /// Returns true from an abandonment until a call of the archive returns.
+  /// Returns true from a verdict until the archive responds again.
   bool is_hung() const { return is_hung_; }
 
+  /// Abandons the passes and commits that this node coordinates, which no client restarts.
+  void abandon_drain();
+
  private:
+  Task<> run_probe(Job job);
+  bool start_own_probe();
   Task<> watch_attempts();
   /// Returns the coordinator, or each node in turn if that is this one.
   NodeId select_probed_node(const Job& job) const;
+  bool may_abandon(const Attempt& attempt) const;
   Task<> abandon_attempts();
-  Task<Status> probe_archive(std::string path);
+  Task<Status> probe_archive(Job job);
 
   const StagingEnvironment& environment_;
   IntrusiveList<Attempt>& attempts_;
   size_t stalled_tick_count_ = 0;
+  size_t probe_tick_count_ = 0;
+  std::atomic<bool> has_probe_started_ = false;  ///< It no longer waits for a thread.
   bool is_watching_ = false;
   bool is_probing_ = false;
   bool is_hung_ = false;
 };
+
+/// Returns where a node tests whether it can write to the archive of `job`.
+const std::string& get_probe_directory(const Job& job);
 
 }  // namespace mayfly::staging

@@ -34,8 +34,9 @@ std::vector<NodeId> get_plan_holders(const StagingEnvironment& environment) {
   return holders;
 }
 
-MountHandover::MountHandover(const StagingEnvironment& environment, JobLocks& locks)
-    : environment_(environment), locks_(locks) {
+MountHandover::MountHandover(const StagingEnvironment& environment, JobLocks& locks,
+                             const HangDetector& hang_detector)
+    : environment_(environment), locks_(locks), hang_detector_(hang_detector) {
   environment.endpoint.handle_calls<CheckArchiveMounts>(
       [this](CallContext&, CheckArchiveMounts request) {
         return check_mounts(std::move(request.mounts));
@@ -54,22 +55,23 @@ bool MountHandover::has_resigned(NodeId node) const {
 }
 
 void MountHandover::poll_mounts(const StageOutPlan& plan) {
-  if (is_polling_ || environment_.executor.get_time() < next_poll_time_ ||
-      is_bug_planted("unmounted_holder_keeps_its_role")) {
-    return;
-  }
+  if (is_handing_over_ || is_bug_planted("unmounted_holder_keeps_its_role")) return;
   std::vector<ArchiveMount> mounts;
   for (const Transfer& transfer : plan.transfers) {
     if (transfer.mount) mounts.push_back(*transfer.mount);
   }
-  if (mounts.empty()) return;
-  is_polling_ = true;
-  environment_.executor.spawn(resign_if_unmounted(std::move(mounts)));
+  Executor& executor = environment_.executor;
+  if (hang_detector_.is_hung()) {
+    executor.spawn(resign_for_successor(std::move(mounts), "the archive does not respond"));
+  } else if (!is_polling_ && executor.get_time() >= next_poll_time_ && !mounts.empty()) {
+    is_polling_ = true;
+    executor.spawn(resign_if_unmounted(std::move(mounts)));
+  }
 }
 
 /// Fails with EBUSY while an earlier check has not returned, as on a hung archive.
 Task<Status> MountHandover::check_mounts(std::vector<ArchiveMount> mounts) {
-  if (std::exchange(is_checking_, true)) co_return Error{EBUSY};
+  if (hang_detector_.is_hung() || std::exchange(is_checking_, true)) co_return Error{EBUSY};
   const Credit thread = co_await locks_.acquire_thread();
   const Status status = co_await environment_.runner.run_function([&]() -> Status {
     for (const ArchiveMount& mount : mounts) RETURN_IF_ERROR(environment_.check_mount(mount));
@@ -90,10 +92,18 @@ Task<bool> MountHandover::find_successor(const std::vector<ArchiveMount>& mounts
 }
 
 Task<> MountHandover::resign_if_unmounted(std::vector<ArchiveMount> mounts) {
-  const LeaseId lease = environment_.membership.get_lease_id();
   const Status status = co_await check_mounts(mounts);
-  if (status.get_code() == ENOMEDIUM && co_await find_successor(mounts)) {
-    spdlog::warn("{}; another node takes over the stage-out", status.get_error().to_string());
+  if (status.get_code() == ENOMEDIUM)
+    co_await resign_for_successor(std::move(mounts), status.get_error().to_string());
+  next_poll_time_ = environment_.executor.get_time() + kPollInterval;
+  is_polling_ = false;
+}
+
+Task<> MountHandover::resign_for_successor(std::vector<ArchiveMount> mounts, std::string cause) {
+  if (std::exchange(is_handing_over_, true)) co_return;
+  const LeaseId lease = environment_.membership.get_lease_id();
+  if (co_await find_successor(mounts)) {
+    spdlog::warn("{}; another node takes over the stage-out", cause);
     is_resigning_ = true;
     while (role_token_.use_count() > 1) co_await sleep_for(kRolePollInterval);
     resigned_leases_[environment_.endpoint.get_self()] = lease;
@@ -106,8 +116,7 @@ Task<> MountHandover::resign_if_unmounted(std::vector<ArchiveMount> mounts) {
       co_await sleep_for(kPollInterval);
     }
   }
-  next_poll_time_ = environment_.executor.get_time() + kPollInterval;
-  is_polling_ = false;
+  is_handing_over_ = false;
 }
 
 }  // namespace mayfly::staging

@@ -26,9 +26,7 @@ struct ProbeWrite {
 Task<Status> probe_write(const StagingEnvironment& environment, Job job) {
   const Attempt probe(environment, job, Lineage(1, {environment.executor.get_random()}));
   const std::string name = TemporaryName{job.id, probe.get_id()}.to_string();
-  const std::string path = join_path(
-      job.mode == JobMode::kCopy ? job.transfer.archive_directory : job.transfer.precopy_directory,
-      name);
+  const std::string path = join_path(get_probe_directory(job), name);
   const Status status = co_await probe.call_archive([&](Archive& archive) {
     Status status = write_text(archive, path, 0, name);
     std::ignore = archive.unlink_file(path);
@@ -49,7 +47,12 @@ bool has_copied_nothing(const WorkResult& result) {
 struct Scheduler::ServedWork {
   ServedWork(const StagingEnvironment& environment, RunWork request)
       : attempt(environment, std::move(request.job), std::move(request.lineage)),
-        work(std::move(request.work)) {}
+        work(std::move(request.work)) {
+    const auto* const file = std::get_if<SnapshotWork>(&work);
+    const auto* const chunks = std::get_if<ChunkWork>(&work);
+    if ((file != nullptr && file->archive_path.empty()) || (chunks != nullptr && chunks->clone))
+      attempt.mark_cloning();
+  }
 
   Attempt attempt;
   Work work;

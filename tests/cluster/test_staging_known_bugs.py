@@ -45,6 +45,23 @@ int mkdir(const char *path, int mode) {
   return syscall(SYS_mkdirat, -100, path, mode);
 }
 """
+# While $PID_FILE exists, the calls that an NFS server answers fail below a directory "export".
+REFUSING_LIBRARY_SOURCE = r"""
+#include <errno.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int is_refused(const char *path) {
+  return strstr(path, "/export") && access(getenv("PID_FILE"), F_OK) == 0 && (errno = EACCES);
+}
+int open(const char *path, int flags, int mode) {
+  return is_refused(path) ? -1 : syscall(SYS_openat, -100, path, flags, mode);
+}
+int mkdir(const char *path, int mode) {
+  return is_refused(path) ? -1 : syscall(SYS_mkdirat, -100, path, mode);
+}
+"""
 
 
 def build_environment(tmp_path, source):
@@ -68,14 +85,34 @@ def test_other_nodes_stage_out_if_the_archive_hangs_on_the_coordinator(store, tm
     assert (tmp_path / "hung/results/a").read_text() == "1\n"
 
 
-def test_other_nodes_stage_out_if_only_writes_hang_on_one(store, tmp_path, expect_failure):
+def test_other_nodes_stage_out_if_only_writes_hang_on_one(store, tmp_path):
     store.environment = build_environment(tmp_path, HANGING_LIBRARY_SOURCE)
     result = store.run_job(3, "--staging", "blocking", "--archive-timeout", "20s",
                            "--stage-out", "/", tmp_path / "hung/results",
                            "--", "sh", "-c", 'echo 1 > "$MAYFLY_ROOT/a"', expected_code=None)
-    assert result.returncode in (0, 123)
-    expect_failure("a node that still answers `stat` is awaited like a slow one")
     assert result.returncode == 0
+    assert os.listdir(tmp_path / "hung/results") == ["a"]
+
+
+def test_stage_out_waits_for_a_withdrawn_export(store, tmp_path):
+    archive = tmp_path / "export"
+    archive.mkdir()
+    store.environment = build_environment(tmp_path, REFUSING_LIBRARY_SOURCE)
+    with open(tmp_path / "log", "w") as log:
+        job = store.spawn_cli(
+            "run", *store.get_options(2), "--stage-out", "/", archive, "--", "sh", "-c",
+            'echo; until [ -e "$PID_FILE" ]; do sleep 0.05; done; echo 2 > "$MAYFLY_ROOT/late"',
+            stderr=log)
+    job.stdout.readline()
+    early = {f"early{index}": b"%d" % index for index in range(20)}
+    write_contents(store.get_mounts()[0], early)
+    wait_until_saved(archive, early)
+    (tmp_path / "pid").touch()
+    wait_until(lambda: job.poll() is not None or "keeping the" in (tmp_path / "log").read_text(),
+               60)
+    (tmp_path / "pid").unlink()
+    assert job.wait(60) == 0
+    assert read_contents(archive) == early | {"late": b"2\n"}
 
 
 def test_recovery_omits_files_deleted_after_the_death_of_their_node(store, tmp_path):

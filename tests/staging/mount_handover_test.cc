@@ -1,6 +1,7 @@
 // The drain's leader lacks the archive's mount, which other holders of the plan have.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/planted_bug.h"
 #include "staging/drain_cluster.h"
@@ -22,7 +23,7 @@ const Transfer results_transfer{.direction = Direction::kStageOut,
 
 class UnmountedCluster : public DrainCluster {
  public:
-  UnmountedCluster() {
+  explicit UnmountedCluster(ArchiveLimits limits = {}) : DrainCluster(4, 1, limits) {
     set_mount_check([this](NodeId node) {
       return node.value < unmounted_count_ ? Error{ENOMEDIUM} : Status();
     });
@@ -78,6 +79,50 @@ TEST(MountHandoverTest, DrainResumesWhenAnyHolderGetsTheMountBack) {
   cluster.set_unmounted_count(2);
   EXPECT_TRUE(cluster.save_generation("first"));
   EXPECT_TRUE(check_success(cluster.finish_job()));
+}
+
+TEST(MountHandoverTest, DrainContinuesIfTheArchiveHangsOnOneNode) {
+  for (const uint32_t hung_node : {0, 1, 3}) {
+    for (const int call_limit : {0, 7, 20, 45}) {
+      SCOPED_TRACE(fmt::format("node {} after {} calls", hung_node, call_limit));
+      UnmountedCluster cluster({.concurrency = call_limit == 20 ? 1U : 0U});
+      ASSERT_TRUE(check_success(cluster.start_job({results_transfer, checkpoint_transfer})));
+      int call_count = 0;
+      cluster.get_archive().set_faults({.before_operation = [&](const auto& operation) {
+        // A client may answer `stat` from its cache.
+        if (cluster.get_calling_node() == NodeId{hung_node} && operation.name != "stat" &&
+            ++call_count > call_limit) {
+          cluster.hang_current_call();
+        }
+        return Status();
+      }});
+      Contents expected;
+      for (int index = 0; index < 12; ++index) {
+        const std::string name = fmt::format("part{}", index);
+        for (const char* directory : {"/results/", "/state/"})
+          ASSERT_TRUE(cluster.write_file(directory + name, expected[name] = name));
+      }
+      cluster.get_simulation().run_for(2min);
+      SimulatedArchive archive = cluster.get_archive().make_copy();
+      EXPECT_EQ(get_contents(archive.get_tree("/saved")), expected);
+      EXPECT_EQ(get_contents(cluster.recover_copy("/output").get_tree("/output")), expected);
+      EXPECT_TRUE(check_success(cluster.finish_job()));
+    }
+  }
+}
+
+TEST(ExpectedFailureTest, DrainContinuesIfOnlyFsyncHangsOnOneNode) {
+  UnmountedCluster cluster;
+  ASSERT_TRUE(check_success(cluster.start_job({results_transfer, checkpoint_transfer})));
+  cluster.get_archive().set_faults({.before_operation = [&](const auto& operation) {
+    if (cluster.get_calling_node() == NodeId{0} && operation.name == "fsync")
+      cluster.hang_current_call();
+    return Status();
+  }});
+  ASSERT_TRUE(cluster.write_file("/state/rank0", "1"));
+  cluster.get_simulation().run_for(2min);
+  const bool is_committed = cluster.get_archive().get_tree("/saved").contains("rank0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
 }
 
 }  // namespace
