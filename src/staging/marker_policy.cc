@@ -137,6 +137,16 @@ void omit_new_parts(CutState& cut, const std::set<FileId>& files,
   for (const auto& [path, entry] : cut.omitted_parts) cut.entries.erase(path);
 }
 
+/// Sets `cut.new_files`.
+void record_new_parts(CutState& cut, const std::set<FileId>& new_files, const Snapshot& committed) {
+  for (const auto& [path, entry] : cut.entries) {
+    const FileId file = entry.contents.file;
+    const bool is_new =
+        new_files.contains(file) || (entry.contents.size == 0 && !committed.contains(path));
+    if (is_new && cut.open_parts.contains(file)) cut.new_files.insert(file);
+  }
+}
+
 void resolve_empty_markers(CutState& cut, const MarkerPolicy::Round& round) {
   for (const CutTrigger& trigger : round.triggers) {
     if (cut.is_void || !cut.empty_markers.contains(trigger.file)) continue;
@@ -168,6 +178,16 @@ Status retain_files(CutState& cut, const MarkerPolicy::Round& round,
     if (cut.entries.contains(path)) cut.entries.at(path).is_retained = true;
   }
   cut.superseded_counts = round.previous.superseded_counts;
+  return {};
+}
+
+Status check_no_open_files(const CutState& cut) {
+  for (const auto& [path, entry] : cut.entries) {
+    const FileId file = entry.contents.file;
+    if (!cut.open_parts.contains(file) && !cut.empty_markers.contains(file)) continue;
+    return make_error(kFileNotClosed,
+                      "{:?} was open at the last marker, and has not been completed", path);
+  }
   return {};
 }
 
@@ -510,12 +530,7 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
     cut.open_part_deadline = round.time + kOpenPartTimeout;
   cut.open_parts.insert(cut.idle_files.begin(), cut.idle_files.end());
   add_evicted_parts(cut, round, marker_pattern);
-  for (const auto& [path, entry] : cut.entries) {
-    const FileId file = entry.contents.file;
-    const bool is_new =
-        new_files.contains(file) || (entry.contents.size == 0 && !round.committed.contains(path));
-    if (is_new && cut.open_parts.contains(file)) cut.new_files.insert(file);
-  }
+  record_new_parts(cut, new_files, round.committed);
   round.scan.remove_torn_appends(cut.entries, round.previous.entries);
   assign_generations(cut, round);
   return cut;
@@ -545,12 +560,7 @@ Result<CutState> MarkerPolicy::cut_after_success(const Round& round) const {
 
 Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
   const CutState& previous = round.previous;
-  for (const auto& [path, entry] : previous.entries) {
-    const FileId file = entry.contents.file;
-    if (!previous.open_parts.contains(file) && !previous.empty_markers.contains(file)) continue;
-    return make_error(kFileNotClosed,
-                      "{:?} was open at the last marker, and has not been completed", path);
-  }
+  RETURN_IF_ERROR(check_no_open_files(previous));
   CutState cut{.late_parts = previous.late_parts, .superseded_counts = previous.superseded_counts};
   std::map<FileId, const SnapshotEntry*> late_parts;
   for (const auto& [path, entry] : previous.entries) {
