@@ -135,9 +135,22 @@ bool is_call_without_inode_lock(pid_t thread) {
                                           SYS_open, SYS_openat, SYS_flock, SYS_fcntl});
 }
 
-std::optional<TransferCall> decode_transfer_call(pid_t thread, const SystemCall& call) {
+std::optional<std::vector<AddressRange>> decode_buffers(pid_t thread, const SystemCall& call) {
   const AddressRange memory = {call.arguments[1], call.arguments[2]};
-  TransferCall transfer = {call.arguments[3], {memory}, static_cast<int>(call.arguments[0])};
+  if (is_one_of(call.number, {SYS_read, SYS_pread64, SYS_write, SYS_pwrite64}))
+    return std::vector{memory};
+  std::vector<AddressRange> buffers(std::min<size_t>(memory.length, IOV_MAX));
+  const std::span bytes = std::as_writable_bytes(std::span(buffers));
+  const AddressRange vector = {memory.begin, bytes.size()};
+  if (read_thread_memory(thread, {&vector, 1}, bytes) != bytes.size()) return std::nullopt;
+  return buffers;
+}
+
+std::optional<TransferCall> decode_transfer_call(pid_t thread, const SystemCall& call) {
+  std::optional<std::vector<AddressRange>> buffers = decode_buffers(thread, call);
+  if (!buffers) return std::nullopt;
+  TransferCall transfer = {call.arguments[3], *std::move(buffers),
+                           static_cast<int>(call.arguments[0])};
   if (is_one_of(call.number, {SYS_read, SYS_readv, SYS_write, SYS_writev}) ||
       transfer.offset == UINT64_MAX) {
     // The kernel advances the descriptor's offset only when the call returns.
@@ -145,11 +158,6 @@ std::optional<TransferCall> decode_transfer_call(pid_t thread, const SystemCall&
         read_thread_file(thread, fmt::format("fdinfo/{}", transfer.descriptor)));
     if (std::string label; !(information >> label >> transfer.offset)) return std::nullopt;
   }
-  if (is_one_of(call.number, {SYS_read, SYS_pread64, SYS_write, SYS_pwrite64})) return transfer;
-  transfer.buffers.resize(std::min<size_t>(memory.length, IOV_MAX));
-  const std::span bytes = std::as_writable_bytes(std::span(transfer.buffers));
-  const AddressRange vector = {memory.begin, bytes.size()};
-  if (read_thread_memory(thread, {&vector, 1}, bytes) != bytes.size()) return std::nullopt;
   return transfer;
 }
 

@@ -65,6 +65,9 @@ bool is_blocked_in_page_fault(pid_t thread);
 /// Returns whether `thread` is blocked in a call whose requests never hold the file's inode lock.
 bool is_call_without_inode_lock(pid_t thread);
 
+/// Returns the buffers of `call`, which is of the `read` or `write` family.
+std::optional<std::vector<AddressRange>> decode_buffers(pid_t thread, const SystemCall& call);
+
 /// Decodes `call`, which is of the `read` or `write` family.
 std::optional<TransferCall> decode_transfer_call(pid_t thread, const SystemCall& call);
 

@@ -23,6 +23,12 @@ Task<Result<Value>> run_inspection(CallerInspector& inspector, Query query) {
   co_return Error{EINTR};
 }
 
+uint64_t get_total_length(std::span<const AddressRange> buffers) {
+  uint64_t length = 0;
+  for (const AddressRange& buffer : buffers) length += buffer.length;
+  return length;
+}
+
 }  // namespace
 
 /// Leaves `Call::buffers` empty if the request needs none of them.
@@ -39,12 +45,17 @@ auto WriteCalls::find_call(const Request& request) -> std::optional<Call> {
   if (number == SYS_pwritev2)
     call.flags = static_cast<int>(system_call->arguments[5]) & (RWF_APPEND | kNoAppendFlag);
   const bool may_be_split = request.is_append && (is_vectored || !request.file.is_direct);
-  if (call.flags == 0 && !may_be_split && !request.may_be_zeroed) return call;
+  if (call.flags == 0 && !may_be_split && !request.may_be_zeroed) {
+    if (const auto buffers = decode_buffers(thread, *system_call))
+      call.length = get_total_length(*buffers);
+    return call;
+  }
 
   std::optional<TransferCall> transfer = decode_transfer_call(thread, *system_call);
   if (!transfer || !is_descriptor_of(thread, transfer->descriptor, request.file.id))
     return std::nullopt;
   static_cast<TransferCall&>(call) = *std::move(transfer);
+  call.length = get_total_length(call.buffers);
   rlimit limit = {};
   call.has_size_limit = ::syscall(SYS_prlimit64, thread, RLIMIT_FSIZE, nullptr, &limit) != 0 ||
                         limit.rlim_cur < request.offset + kMaxIoSize;
@@ -60,9 +71,10 @@ Task<Result<WriteCalls::Plan>> WriteCalls::plan_write(Request request) {
       return find_system_call(thread, kSynchronousAttemptCount);
     };
     const std::optional<SystemCall> current_call = co_await inspector_->try_query(query);
-    if (current_call && current_call != state.remainder.system_call) state.remainder = {};
+    if (current_call && current_call != state.remainder.call.system_call) state.remainder = {};
   }
   if (const Remainder& remainder = state.remainder; remainder.starts_with(request)) {
+    plan.call = remainder.call;
     plan.is_append = remainder.is_append;
     plan.is_verified = remainder.is_joined;
     if (remainder.is_joined) plan.stored_offset = remainder.stored_offset;
@@ -74,13 +86,13 @@ Task<Result<WriteCalls::Plan>> WriteCalls::plan_write(Request request) {
   const auto query = [request] { return find_call(request); };
   CO_ASSIGN_OR_RETURN(const std::optional<Call> call, co_await run_inspection(*inspector_, query));
   state.has_failed |= !call;
+  if (!state.has_failed) plan.call = {call->system_call, call->length};
   if (!call || call->buffers.empty()) co_return plan;
 
   const bool is_append = call->flags == 0 ? request.is_append : call->flags == RWF_APPEND;
   if (is_append ? !starts_call : request.offset < call->offset) co_return plan;
   const uint64_t index = is_append ? 0 : request.offset - call->offset;
-  uint64_t call_length = 0;
-  for (const AddressRange& buffer : call->buffers) call_length += buffer.length;
+  const uint64_t call_length = call->length;
   const bool is_joined = is_append && request.bytes.size() < call_length &&
                          call_length <= kMaxIoSize && !call->has_size_limit;
   const uint64_t length = is_joined ? call_length : request.bytes.size();
@@ -90,9 +102,11 @@ Task<Result<WriteCalls::Plan>> WriteCalls::plan_write(Request request) {
                         co_await load_bytes(request, *call, index, length));
     if (bytes.empty()) {
       state.has_failed |= starts_call;
+      plan.call.reset();
       co_return plan;
     }
-    plan = {.is_append = is_append, .is_verified = true};
+    plan.is_append = is_append;
+    plan.is_verified = true;
     if (is_joined) {
       plan.call_bytes = std::move(bytes);
       plan.credit = std::move(credit);
@@ -104,7 +118,7 @@ Task<Result<WriteCalls::Plan>> WriteCalls::plan_write(Request request) {
                        .length = call_length - index,
                        .is_append = is_append,
                        .is_joined = is_joined,
-                       .system_call = call->system_call};
+                       .call = {call->system_call, call_length}};
   }
   co_return plan;
 }

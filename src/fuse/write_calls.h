@@ -4,7 +4,7 @@
 
 #include "fuse/caller_inspector.h"
 #include "fuse/mapped_pages.h"
-#include "fuse/system_call.h"
+#include "fuse/write_attempt.h"
 
 namespace mayfly {
 
@@ -30,6 +30,7 @@ class WriteCalls {
     std::vector<std::byte> call_bytes;      ///< If not empty, append these instead.
     std::optional<uint64_t> stored_offset;  ///< Set if an earlier request has stored the bytes.
     Credit credit;
+    std::optional<WriteCall> call;
   };
 
   /// Without `inspector`, each request stands for itself.
@@ -44,6 +45,7 @@ class WriteCalls {
  private:
   struct Call : TransferCall {
     SystemCall system_call;
+    uint64_t length = 0;
     int flags = 0;
     bool has_size_limit = false;  ///< RLIMIT_FSIZE can end the call early.
   };
@@ -56,7 +58,7 @@ class WriteCalls {
     bool is_append = false;
     bool is_joined = false;  ///< The call's first request stores all of its bytes.
     uint64_t stored_offset = 0;
-    SystemCall system_call;
+    WriteCall call;
 
     bool starts_with(const Request& request) const {
       return length > 0 && thread == request.thread && offset == request.offset &&

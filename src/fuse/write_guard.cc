@@ -20,13 +20,46 @@ Task<Result<size_t>> WriteGuard::write_file(fuse_file_info info, pid_t thread, u
                                             FuseChannel::Payload payload) {
   const FileHandle handle = {info.fh};
   const uint64_t end = offset + payload.bytes.size();
-  Task<Result<size_t>> write = files_.write_file(info, thread, offset, std::move(payload));
+  WriteAttempt attempt = {thread, offset, payload.bytes.size()};
+  Task<Result<size_t>> write = files_.write_file(info, attempt, std::move(payload));
   if (info.writepage) co_return co_await write;
+  HiddenWriteErrors& errors = hidden_errors_[handle];
+  attempt.refusal = errors.take_append_error(thread);
   if ((info.flags & O_APPEND) != 0) write = append_in_order(handle, std::move(write));
   const Result<size_t> size = co_await write;
   if (!size && (files_.uses_direct_reads() || (info.flags & O_DIRECT) != 0))
     failed_write_ends_[handle] = std::max(failed_write_ends_[handle], end);
+  if (size) {
+    errors.record_success(attempt, *size);
+    co_return size;
+  }
+  bool may_be_hidden = errors.may_continue_call(attempt);
+  // `fuse_direct_IO` returns the error of any request.
+  if (may_be_hidden && !attempt.call && (info.flags & O_DIRECT) != 0)
+    may_be_hidden = !co_await is_in_asynchronous_call(thread);
+  errors.record_failure(attempt, size.get_error(), may_be_hidden);
   co_return size;
+}
+
+Task<bool> WriteGuard::is_in_asynchronous_call(pid_t thread) {
+  const auto query = [thread] { return wait_for_system_call(thread); };
+  const std::optional<SystemCall> call = co_await inspector_.try_query(query);
+  co_return call && (call->number == SYS_io_submit || call->number == SYS_io_getevents ||
+                     call->number == SYS_io_pgetevents || call->number == SYS_io_uring_enter);
+}
+
+Task<Status> WriteGuard::flush_file(fuse_file_info info, pid_t thread) {
+  const Status flushed = co_await files_.flush_file(info, thread);
+  if (const auto errors = hidden_errors_.find({info.fh}); errors != hidden_errors_.end())
+    CO_RETURN_IF_ERROR(errors->second.take_close_error(thread));
+  co_return flushed;
+}
+
+Task<Status> WriteGuard::sync_file(fuse_file_info info) {
+  const Status synced = co_await files_.sync_file(info);
+  if (const auto errors = hidden_errors_.find({info.fh}); errors != hidden_errors_.end())
+    CO_RETURN_IF_ERROR(errors->second.take_sync_error());
+  co_return synced;
 }
 
 Task<Result<size_t>> WriteGuard::append_in_order(FileHandle handle, Task<Result<size_t>> append) {

@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "fuse/file_operations.h"
+#include "fuse/hidden_write_errors.h"
 #include "fuse/namespace_operations.h"
 
 namespace mayfly {
@@ -13,6 +14,8 @@ namespace mayfly {
 /// - It sends all requests of a call at once, so those of an append must be stored in their order.
 /// - After a failed write beyond its size it truncates the file to that size, which may lack the
 ///   writes of other nodes. That request equals the one of an `ftruncate`.
+///
+/// It also reports the `HiddenWriteErrors` of synchronous calls.
 class WriteGuard {
  public:
   WriteGuard(FileSystem& file_system, FileOperations& files, NamespaceOperations& names,
@@ -33,7 +36,11 @@ class WriteGuard {
   Task<Result<Attributes>> set_attributes(Caller caller, FileId file, struct stat values,
                                           int fields, std::optional<FileHandle> handle);
 
+  Task<Status> flush_file(fuse_file_info info, pid_t thread);
+  Task<Status> sync_file(fuse_file_info info);
+
   Task<Status> release_file(fuse_file_info info) {
+    hidden_errors_.erase({info.fh});
     failed_write_ends_.erase({info.fh});
     return files_.release_file(info);
   }
@@ -47,6 +54,7 @@ class WriteGuard {
   };
 
   Task<Result<size_t>> append_in_order(FileHandle handle, Task<Result<size_t>> append);
+  Task<bool> is_in_asynchronous_call(pid_t thread);
   Task<Result<bool>> may_be_rollback(pid_t thread, FileId file, FileHandle handle, uint64_t size);
 
   FileSystem& file_system_;
@@ -56,6 +64,7 @@ class WriteGuard {
   KernelDescriptors& descriptors_;
   CallerInspector& inspector_;
   absl::node_hash_map<FileHandle, AppendQueue> append_queues_;
+  absl::node_hash_map<FileHandle, HiddenWriteErrors> hidden_errors_;
   absl::flat_hash_map<FileHandle, uint64_t> failed_write_ends_;  ///< Since the last truncate.
 };
 
