@@ -9,6 +9,7 @@ State: open
   finish their writebacks. Open until those arrive, for an S3 `GET`, a descriptor that was already open, and an
   `open` with `O_WRONLY` or `O_TRUNC`. The last holds the inode lock that a writeback needs.
 - **Test:** `tests/cluster/test_page_cache.py::test_stores_after_the_close_are_visible_after_munmap`, in the
-  guests. The open cases have none.
+  guests. `test_open_descriptor_has_the_stores_visible_after_munmap` is an expected failure there, and was seen to
+  fail on Linux 6.1. Later kernels wait in `munmap`, so they cannot show it.
 - **Cost:** a round of calls to the writers for each such `open`, and a writeback of their dirty pages; not
   measured.

@@ -11,6 +11,7 @@ State: open
   only if it has found no readable descriptor on any mount during its deferral, which the first such descriptor
   ends. Open: an `fsync` or a `truncate` by path sends [one only for an extension](mount-extension-drops-mapped-stores.md), and a `munmap` after the `close` does not
   wait for it.
+  Where `/proc` hides its buffer, a direct `read` does not revalidate a file that is mapped through `O_RDWR`.
 - **Test:** `tests/cluster/test_close_visibility.py`;
   `tests/cluster/test_fuse_limits.py::test_mapping_sees_another_nodes_fsync` is an expected failure.
 - **Cost:** none if no other node has the file open, except in a store of two nodes, which lists no readers.

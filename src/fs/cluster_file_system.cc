@@ -173,6 +173,20 @@ class ClusterFileSystem final : public FileSystem {
                             RemoveEntry{{directory, std::move(name)}, true});
   }
 
+  Task<Status> remove_directory_if(FileId directory, std::string name, FileId expected) override {
+    return run_in_directory(directory, kChange, remove_entry,
+                            RemoveEntry{.name = {directory, std::move(name)},
+                                        .is_directory = true,
+                                        .condition = {.file = expected}});
+  }
+
+  Task<Status> replace_entry(FileId directory, std::string name, FileId new_directory,
+                             std::string new_name, FileId expected) override {
+    return run_rename({.source = {directory, std::move(name)},
+                       .target = {new_directory, std::move(new_name)},
+                       .condition = {.file = expected}});
+  }
+
   Task<Status> unlink_file_if(FileId directory, std::string name,
                               EntryCondition condition) override {
     return run_in_directory(

@@ -127,6 +127,9 @@ class FileSystem {
   virtual Task<Status> unlink_file_if(FileId directory, std::string name,
                                       EntryCondition condition) = 0;
 
+  /// As `remove_directory`, but fails with ECANCELED if the name refers to another than `expected`.
+  virtual Task<Status> remove_directory_if(FileId directory, std::string name, FileId expected) = 0;
+
   /// As `remove_directory`, but also fails with ENOTEMPTY if the directory has an annotation.
   virtual Task<Status> remove_unannotated_directory(FileId directory, std::string name) = 0;
 
@@ -137,6 +140,10 @@ class FileSystem {
   /// Fails with EEXIST if the new name exists and `may_replace` is false.
   virtual Task<Status> rename_entry(FileId directory, std::string name, FileId new_directory,
                                     std::string new_name, bool may_replace) = 0;
+
+  /// As `rename_entry`, but fails with ECANCELED unless the new name refers to `expected`.
+  virtual Task<Status> replace_entry(FileId directory, std::string name, FileId new_directory,
+                                     std::string new_name, FileId expected) = 0;
 
   /// As `rename_entry`, but fails with EISDIR if the old name is a directory.
   virtual Task<Status> rename_file(FileId directory, std::string name, FileId new_directory,

@@ -63,6 +63,14 @@ class ForwardingFileSystem : public FileSystem {
   Task<Status> remove_directory(FileId directory, std::string name) override {
     return target_.remove_directory(directory, std::move(name));
   }
+  Task<Status> remove_directory_if(FileId directory, std::string name, FileId expected) override {
+    return target_.remove_directory_if(directory, std::move(name), expected);
+  }
+  Task<Status> replace_entry(FileId directory, std::string name, FileId new_directory,
+                             std::string new_name, FileId expected) override {
+    return target_.replace_entry(directory, std::move(name), new_directory, std::move(new_name),
+                                 expected);
+  }
   Task<Status> unlink_file_if(FileId directory, std::string name,
                               EntryCondition condition) override {
     return target_.unlink_file_if(directory, std::move(name), condition);

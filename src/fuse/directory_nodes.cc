@@ -47,7 +47,8 @@ uint64_t DirectoryNodes::add_reference(KernelEntry entry, const Attributes& file
   }
   const uint64_t node = select_node(entry, file.id);
   if (nodes_.size() >= max_node_count_ && !nodes_.contains(node)) {
-    absl::erase_if(nodes_, [](const auto& row) { return !is_alias(row.first); });
+    absl::erase_if(nodes_,
+                   [](const auto& row) { return !is_alias(row.first) && !row.second.is_dead; });
     absl::erase_if(nodes_by_entry_, [](const auto& row) { return !is_alias(row.second); });
   }
   const auto [row, is_new] = nodes_.try_emplace(node, Node{file.id});
@@ -69,10 +70,26 @@ void DirectoryNodes::remove_references(uint64_t node, uint64_t count) {
   if (is_alias(node)) --alias_count_;
 }
 
+std::optional<FileId> DirectoryNodes::find_directory(KernelEntry entry) const {
+  const std::lock_guard lock(mutex_);
+  const auto named = nodes_by_entry_.find(entry);
+  if (named == nodes_by_entry_.end()) return std::nullopt;
+  return nodes_.at(named->second).file;
+}
+
+void DirectoryNodes::remove_entry(KernelEntry entry) {
+  const std::lock_guard lock(mutex_);
+  mark_dead(entry);
+}
+
+void DirectoryNodes::mark_dead(KernelEntry entry) {
+  if (const auto named = nodes_by_entry_.extract(entry)) nodes_.at(named.mapped()).is_dead = true;
+}
+
 void DirectoryNodes::move_entry(KernelEntry source, KernelEntry target) {
   const std::lock_guard lock(mutex_);
   const auto moved = nodes_by_entry_.extract(source);
-  nodes_by_entry_.erase(target);
+  mark_dead(target);
   if (moved) link_node(moved.mapped(), target);
 }
 
@@ -82,6 +99,7 @@ uint64_t DirectoryNodes::select_node(KernelEntry entry, FileId directory) {
     return named->second;
   }
   const auto known = nodes_.find(directory.value);
+  if (known != nodes_.end() && known->second.is_dead) return kFirstAlias + alias_serial_++;
   const bool has_moved =
       known != nodes_.end() && known->second.entry.parent_node != entry.parent_node;
   return has_moved && alias_count_ < max_node_count_ / 2 ? kFirstAlias + alias_serial_++

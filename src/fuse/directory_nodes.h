@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <string_view>
 
 #include <absl/container/flat_hash_map.h>
@@ -31,6 +32,7 @@ struct KernelEntry {
 /// lookup that finds the node under another parent must move that entry. That fails with ESTALE
 /// during any rename between directories, and with ELOOP if the kernel's tree is outdated. So a
 /// directory that has moved without the kernel gets an *alias*: a new node id for the same file.
+/// So does one that the kernel takes for removed, because it has had the name that a call removed.
 class DirectoryNodes {
  public:
   /// When `memory_bytes` are used, the table forgets where the kernel has its directories.
@@ -45,7 +47,11 @@ class DirectoryNodes {
   uint64_t add_reference(KernelEntry entry, const Attributes& file);
   void remove_references(uint64_t node, uint64_t count);
 
-  /// Records a rename that the kernel has made itself.
+  /// Returns the directory that the kernel has as `entry`, if the table knows one.
+  std::optional<FileId> find_directory(KernelEntry entry) const;
+
+  /// These record an `rmdir` or a rename that the kernel has made itself.
+  void remove_entry(KernelEntry entry);
   void move_entry(KernelEntry source, KernelEntry target);
 
  private:
@@ -53,9 +59,11 @@ class DirectoryNodes {
     FileId file;
     KernelEntry entry;
     uint64_t reference_count = 0;
+    bool is_dead = false;  ///< The kernel's inode has S_DEAD.
   };
 
   uint64_t select_node(KernelEntry entry, FileId directory);
+  void mark_dead(KernelEntry entry);
   void link_node(uint64_t node, KernelEntry entry);
   void unlink_node(uint64_t node);
 

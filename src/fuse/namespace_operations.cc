@@ -23,6 +23,11 @@ Result<T> translate_removed_directory(Result<T> result) {
   return result;
 }
 
+/// ESTALE makes the kernel repeat the call once.
+Status translate_changed_target(Status status) {
+  return status.get_code() == ECANCELED ? Error{ESTALE} : status;
+}
+
 }  // namespace
 
 Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId directory,
@@ -141,17 +146,25 @@ Task<Status> NamespaceOperations::unlink_file(Caller caller, FileId directory, s
 }
 
 Task<Status> NamespaceOperations::remove_directory(Caller caller, FileId directory,
-                                                   std::string name) {
+                                                   std::string name, std::optional<FileId> target) {
   CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, directory, W_OK | X_OK));
+  if (target && !resolver_.is_retrying(caller)) {
+    co_return translate_changed_target(
+        co_await file_system_.remove_directory_if(directory, std::move(name), *target));
+  }
   co_return co_await file_system_.remove_directory(directory, std::move(name));
 }
 
 Task<Status> NamespaceOperations::rename_entry(Caller caller, FileId directory, std::string name,
                                                FileId new_directory, std::string new_name,
-                                               unsigned flags) {
+                                               unsigned flags, std::optional<FileId> target) {
   if ((flags & ~RENAME_NOREPLACE) != 0) co_return Error{EINVAL};
   for (const FileId parent : {directory, new_directory}) {
     CO_RETURN_IF_ERROR(co_await resolver_.check_access(caller, parent, W_OK | X_OK));
+  }
+  if (target && flags == 0 && !resolver_.is_retrying(caller)) {
+    co_return translate_changed_target(co_await file_system_.replace_entry(
+        directory, std::move(name), new_directory, std::move(new_name), *target));
   }
   co_return co_await file_system_.rename_entry(directory, std::move(name), new_directory,
                                                std::move(new_name), /*may_replace=*/flags == 0);

@@ -43,9 +43,13 @@ class NamespaceOperations {
   Task<Result<EntryReply>> make_link(Caller caller, FileId directory, std::string name,
                                      FileId file);
   Task<Status> unlink_file(Caller caller, FileId directory, std::string name);
-  Task<Status> remove_directory(Caller caller, FileId directory, std::string name);
+
+  // `target` is the directory that the kernel has found under the removed or replaced name. After
+  // the reply it lists that as empty, so the call is repeated if the name refers to another now.
+  Task<Status> remove_directory(Caller caller, FileId directory, std::string name,
+                                std::optional<FileId> target);
   Task<Status> rename_entry(Caller caller, FileId directory, std::string name, FileId new_directory,
-                            std::string new_name, unsigned flags);
+                            std::string new_name, unsigned flags, std::optional<FileId> target);
 
   /// `parent` is the `d_ino` of ".." in the listing.
   Task<Result<OpenReply>> open_directory(Caller caller, FileId directory, FileId parent);

@@ -55,6 +55,9 @@ class PathResolver {
   /// directory. The thread 0 always gets ESTALE.
   int begin_retry(Caller caller);
 
+  /// Returns whether the call of `caller` may be the repetition of one that has got ESTALE.
+  bool is_retrying(Caller caller) const;
+
   /// Records that a request has completed a system call of `caller`.
   void end_retry(Caller caller);
 
@@ -103,7 +106,6 @@ class PathResolver {
 
   Task<Status> pin_for_hidden_callers(Attributes attributes);
   void remove_hidden_pin(FileId file);
-  bool is_retrying(Caller caller) const;
   Task<bool> is_rename_target(Caller caller, FileId directory, std::string name);
   Task<Result<PinnedInode>> pin_inode(Attributes attributes);
   Task<> close_handle(FileHandle handle);

@@ -97,6 +97,21 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     co_return status;
   }
 
+  Task<Status> replace_entry(FileId directory, std::string name, FileId new_directory,
+                             std::string new_name, FileId expected) override {
+    const Status status = co_await set_entry({new_directory, new_name}, {directory, name}, [&] {
+      return get_target().replace_entry(directory, name, new_directory, new_name, expected);
+    });
+    record_removal({directory, name});
+    co_return status;
+  }
+
+  Task<Status> remove_directory_if(FileId directory, std::string name, FileId expected) override {
+    co_return co_await remove_entry({directory, name}, [&] {
+      return get_target().remove_directory_if(directory, name, expected);
+    });
+  }
+
   Task<Status> rename_file_if(FileId directory, std::string name, FileId new_directory,
                               std::string new_name, EntryCondition condition) override {
     co_return co_await set_entry({new_directory, new_name}, {directory, name}, [&] {

@@ -100,6 +100,14 @@ def test_parent_follows_another_nodes_move(directories):
         assert os.stat("..", dir_fd=child).st_ino == (directories[1] / "new").stat().st_ino
 
 
+@expect_failure("Linux checks a rename for a loop in its own cache")
+def test_rename_into_a_directory_that_another_node_has_moved_out(directories):
+    (directories[0] / "old/child").mkdir(parents=True)
+    with open_descriptor(directories[0] / "old/child", os.O_RDONLY) as child:
+        (directories[1] / "old/child").rename(directories[1] / "child")
+        assert has_succeeded(lambda: os.rename(directories[0] / "old", "old", dst_dir_fd=child))
+
+
 @expect_failure("fallocate reserves no space")
 def test_write_into_an_allocated_range_succeeds_in_a_full_store(start_store):
     mount = start_store(2, "--disk", "0").mounts[0]

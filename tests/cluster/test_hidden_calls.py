@@ -10,8 +10,8 @@ import pytest
 
 from support.client import Client
 from support.posix import (CACHE_MODES, KERNEL_VERSION, MIB, RWF_NOAPPEND, make_unreadable,
-                           map_file, open_descriptor, run_in_parallel, transfer_asynchronously,
-                           transfer_with_io_uring)
+                           map_beyond_end, map_file, open_descriptor, run_in_parallel,
+                           transfer_asynchronously, transfer_with_io_uring)
 from support.store import Store, wait_for_exit
 from support.system import BIN_DIRECTORY, PRELOAD_PREFIX
 
@@ -137,6 +137,55 @@ def test_hidden_appends_of_many_buffers_are_whole(paths):
 
     run_in_parallel(append_records, [0, 1])
     assert set(paths[2].read_bytes().split()) == {b"0" * 299, b"1" * 299}
+
+
+def test_hidden_read_updates_a_mapping_while_another_file_is_mapped(paths):
+    for path in (paths[0], paths[0].with_name("other")):
+        path.write_bytes(b"0")
+    with map_file(path) as other, map_file(paths[0], mmap.ACCESS_READ) as mapping:
+        assert other[:] == mapping[:] == b"0"
+        with open(paths[0], "rb", 0) as reader, open(paths[1], "r+b", 0) as writer:
+            for value in (b"1", b"2", b"3"):
+                os.pwrite(writer.fileno(), value, 0)
+                assert os.pread(reader.fileno(), 1, 0) == mapping[:] == value
+
+
+def load_last_page(descriptor, offset):
+    """The kernel's access gives EFAULT where a process would get SIGBUS."""
+    address = map_beyond_end(descriptor, offset + mmap.PAGESIZE, mmap.PROT_READ)
+    with open(os.memfd_create("copy"), "wb") as output:
+        length = call_libc("write", output.fileno(), ctypes.c_void_p(address + offset), 1)
+    call_libc("munmap", ctypes.c_void_p(address), ctypes.c_size_t(offset + mmap.PAGESIZE))
+    return length == 1
+
+
+def send_last_pages(descriptor, offset):
+    position, length = ctypes.c_long(offset - mmap.PAGESIZE), mmap.PAGESIZE + 1
+    with open(os.memfd_create("copy"), "wb") as output:
+        return call_libc("sendfile", output.fileno(), descriptor, ctypes.byref(position),
+                         ctypes.c_size_t(length)) == length
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the kernel's size cannot be lowered while a truncate waits for the page")
+@pytest.mark.parametrize("shared_mounts", ["page_cache"], indirect=True)
+@pytest.mark.parametrize("read_last_page", [load_last_page, send_last_pages])
+def test_last_page_is_readable_while_two_nodes_truncate(paths, read_last_page):
+    size = 64 * MIB  # The kernel drops this many cached bytes before it locks the last page.
+
+    def truncate_remotely_and_read():
+        while os.pread(remote, 1, size + MIB - 1):
+            pass
+        os.ftruncate(remote, size + 1000)
+        return read_last_page(local, size)
+
+    with open(paths[0], "w+b") as local_file, open(paths[1], "r+b") as remote_file:
+        local, remote = local_file.fileno(), remote_file.fileno()
+        for _ in range(8):
+            os.ftruncate(local, size + MIB)
+            os.pread(local, size - 8 * MIB, 0)
+            steps = [truncate_remotely_and_read, lambda: os.ftruncate(local, size + 3000)]
+            assert run_in_parallel(lambda step: step(), steps)[0]
 
 
 def test_mapping_of_a_hidden_reader_sees_another_nodes_close(paths):

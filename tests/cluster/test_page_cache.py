@@ -12,7 +12,7 @@ import subprocess
 import pytest
 
 from support.client import Client, write_file
-from support.posix import (KEEP_SIZE, MIB, PUNCH_HOLE, allocate_range,
+from support.posix import (KEEP_SIZE, KERNEL_VERSION, MIB, PUNCH_HOLE, allocate_range,
                            expect_errno, map_file, open_descriptor, send_contents,
                            transfer_asynchronously, transfer_with_io_uring)
 from support.system import PRELOAD_PREFIX
@@ -127,15 +127,30 @@ def test_append_descriptor_reads_unsynced_stores(paths):
             assert os.pread(reader, 3, 0) == b"new"
 
 
-def test_stores_after_the_close_are_visible_after_munmap(paths):
+def store_after_close(path):
     libc, length = ctypes.CDLL(None), ctypes.c_size_t(3)
     libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
-    paths[0].write_bytes(b"old")
-    with open_descriptor(paths[0], os.O_RDWR) as descriptor:  # `mmap.mmap` would keep a duplicate.
+    with open_descriptor(path, os.O_RDWR) as descriptor:  # `mmap.mmap` would keep a duplicate.
         address = libc.mmap(None, length, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, None)
     ctypes.memmove(address, b"new", length)
     libc.munmap(address, length)
+
+
+def test_stores_after_the_close_are_visible_after_munmap(paths):
+    paths[0].write_bytes(b"old")
+    store_after_close(paths[0])
     assert paths[1].read_bytes() == b"new"
+
+
+@pytest.mark.xfail(KERNEL_VERSION < (6, 16), strict=False, raises=AssertionError,
+                   reason="munmap only queues the writeback")
+def test_open_descriptor_has_the_stores_visible_after_munmap(paths):
+    paths[0].touch()
+    with open_descriptor(paths[1], os.O_RDONLY) as reader:
+        for _ in range(10):
+            paths[0].write_bytes(b"old")
+            store_after_close(paths[0])
+            assert os.pread(reader, 3, 0) == b"new"
 
 
 @pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY], ids=["read_write", "write"])

@@ -302,6 +302,33 @@ def test_one_of_concurrent_equal_renames_succeeds(directories, separator, create
     assert sorted(sum(run_in_parallel(claim_tasks, directories), [])) == list(range(200))
 
 
+@pytest.mark.parametrize("remove_target", [
+    lambda parent: os.rename(parent / "new", parent / "out"),
+    lambda parent: os.rmdir(parent / "out"),
+], ids=["rename", "rmdir"])
+def test_directory_is_listed_after_its_move_beside_a_removal(directories, remove_target):
+    def move_remotely():
+        os.rename(remote / "out", remote / "old")
+        with contextlib.suppress(FileExistsError):
+            os.mkdir(remote / "out")
+
+    def remove_locally():
+        while True:
+            try:
+                return remove_target(local)
+            except OSError as error:
+                if error.errno not in (errno.ENOTEMPTY, errno.ENOENT):
+                    raise
+
+    for round_count in count_rounds():
+        local, remote = (directory / str(round_count) for directory in directories[:2])
+        for name in ("new", "out/child"):
+            (local / name).mkdir(parents=True)
+        with open_descriptor(local / "out", os.O_RDONLY) as holder:
+            run_in_parallel(lambda step: step(), [remove_locally, move_remotely])
+            assert os.listdir(local / "old") == os.listdir(holder) == ["child"]
+
+
 @pytest.mark.parametrize("use_name", [os.stat, lambda name: os.rename(name, "last")],
                          ids=["stat", "rename"])
 def test_new_name_is_usable_after_a_lookup_of_the_old_one(directories, monkeypatch, use_name):

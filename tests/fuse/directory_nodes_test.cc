@@ -28,6 +28,18 @@ TEST(DirectoryNodesTest, AliasLastsUntilItsLastReference) {
   EXPECT_NE(nodes.get_file_id(alias), kDirectory.id);
 }
 
+TEST(DirectoryNodesTest, DirectoryThatTheKernelHasRemovedOrReplacedGetsAnAlias) {
+  for (const bool is_rename : {false, true}) {
+    DirectoryNodes nodes(kMiB);
+    nodes.add_reference({1, "a"}, kDirectory);
+    EXPECT_EQ(nodes.find_directory({1, "a"}), kDirectory.id);
+    is_rename ? nodes.move_entry({1, "new"}, {1, "a"}) : nodes.remove_entry({1, "a"});
+    const uint64_t alias = nodes.add_reference({1, "b"}, kDirectory);
+    EXPECT_NE(alias, 100);
+    EXPECT_EQ(nodes.add_reference({1, "b"}, kDirectory), alias);
+  }
+}
+
 TEST(DirectoryNodesTest, FullTableForgetsParentsButKeepsAliases) {
   DirectoryNodes nodes(kKiB);
   nodes.add_reference({1, "a"}, kDirectory);

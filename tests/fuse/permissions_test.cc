@@ -62,9 +62,9 @@ TEST_F(PermissionsTest, DirectoryModeGuardsItsEntries) {
   EXPECT_EQ(get_code(names.make_node(kUser, kRoot, "new", S_IFREG)), EACCES);
   EXPECT_EQ(get_code(names.make_directory(kUser, kRoot, "new", 0700)), EACCES);
   EXPECT_EQ(get_code(names.make_symlink(kUser, kRoot, "new", "file")), EACCES);
-  EXPECT_EQ(get_code(names.rename_entry(kUser, kRoot, "file", kRoot, "new", 0)), EACCES);
+  EXPECT_EQ(get_code(names.rename_entry(kUser, kRoot, "file", kRoot, "new", 0, {})), EACCES);
   EXPECT_EQ(get_code(names.unlink_file(kUser, kRoot, "file")), EACCES);
-  EXPECT_EQ(get_code(names.remove_directory(kUser, kRoot, "file")), EACCES);
+  EXPECT_EQ(get_code(names.remove_directory(kUser, kRoot, "file", {})), EACCES);
   EXPECT_EQ(get_code(names.open_directory(kUser, kRoot, kRoot)), EACCES);
   EXPECT_EQ(get_code(names.look_up(kUser, kRoot, "file")), 0);
   set_mode(kRoot, 0600);

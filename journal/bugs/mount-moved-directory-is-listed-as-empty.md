@@ -1,0 +1,15 @@
+# A directory was listed as empty after another node had moved it during a local `rename` or `rmdir`
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** 3 of 3 runs. One node renamed `out` to `old` while another replaced or removed `out`. On that node `old` was
+  empty for every process, as long as one had a file below it open.
+- **Cause:** the daemon applied the request to the name, but the kernel set `S_DEAD` on the inode that it had looked up. The
+  lookup of `old` then returned that inode.
+- **Fix:** the request is conditional on that directory, and otherwise gives `ESTALE`, so that the kernel repeats the call.
+  It does so only once, so the repetition is unconditional. A directory that it may have marked gets a new node id at its next
+  lookup. [An old descriptor can still see the mark](mount-moved-directory-keeps-parent.md) after two such races in one call.
+- **Test:** `tests/cluster/test_page_cache_races.py::test_directory_is_listed_after_its_move_beside_a_removal`, and
+  `DirectoryNodesTest.DirectoryThatTheKernelHasRemovedOrReplacedGetsAnAlias`.
+- **Cost:** none.
