@@ -88,7 +88,7 @@ class PrecopyDirectory final : public StoreDirectory {
                         co_await get_attempt().call_archive(
                             [&](Archive& archive) { return find_entry(archive, path); }));
     co_return entry && entry->type == EntryType::kDirectory &&
-        (entry->preserved.mode & S_IWUSR) != 0;
+        (entry->preserved.mode & S_IRWXU) == S_IRWXU;
   }
 
   Task<Status> create_hidden_directory(const std::string& parent) {

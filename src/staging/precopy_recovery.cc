@@ -381,11 +381,12 @@ class PrecopyRecovery {
       return {};
     }
     location.current_path = hidden_path;
-    if (existing && location.status && !is_root && (existing->preserved.mode & S_IWUSR) == 0) {
+    if (existing && location.status && !is_root &&
+        (existing->preserved.mode & S_IRWXU) != S_IRWXU) {
       const uint32_t mode = existing->preserved.mode;
       // A full archive must not prevent the publication, which needs no space.
       std::ignore = write_mode_record(archive_, directory_, {journal_path, mode});
-      if (archive_.set_mode(location.final_path, mode | S_IWUSR)) location.original_mode = mode;
+      if (archive_.set_mode(location.final_path, mode | S_IRWXU)) location.original_mode = mode;
     }
     if (existing || !location.status) return {};
     location.status = is_root ? create_ancestors(archive_, location.final_path) : Status();

@@ -198,8 +198,10 @@ bool PrecopyTable::mark_directory_found(FileId directory, std::string_view locat
   const auto found = directories_.find(directory);
   if (found == directories_.end()) return false;
   found->second.sweep_count = sweep_count_;
-  return found->second.location.ends_with(location_suffix) && found->second.name == name &&
-         found->second.lease == environment_.membership.get_lease_id();
+  if (!found->second.location.ends_with(location_suffix) || found->second.name != name)
+    return false;
+  if (pass_.must_copy_all_files) found->second.saving_pass = pass_.number;
+  return found->second.lease == environment_.membership.get_lease_id();
 }
 
 Task<> PrecopyTable::keep_location(std::string location) {
@@ -218,9 +220,13 @@ Task<Status> PrecopyTable::add_directory(const Attempt& attempt, FileId director
                                                               format_record(record)));
   entry.sweep_count = sweep_count_;
   const auto old = directories_.find(directory);
+  if (old != directories_.end() && old->second.location == entry.location)
+    entry.saving_pass = old->second.saving_pass;
+  if (pass_.must_copy_all_files) entry.saving_pass = pass_.number;
   if (old != directories_.end() && !old->second.name.empty() &&
       old->second.location != entry.location) {
-    unused_locations_[old->second.location] = {sweep_count_};
+    unused_locations_[old->second.location] = {.sweep_count = sweep_count_,
+                                               .saving_pass = old->second.saving_pass};
   }
   if (reserve_entries()) directories_[directory] = std::move(entry);
   co_return {};
@@ -255,7 +261,8 @@ void PrecopyTable::sweep_directories(const PassOptions& pass) {
     if (!entry.name.empty()) {
       unused_locations_[entry.location] = {
           entry.sweep_count, inode.is_deleted,
-          inode.is_deleted ? std::nullopt : std::optional(directory), last_swept_pass_};
+          inode.is_deleted ? std::nullopt : std::optional(directory), last_swept_pass_,
+          inode.is_deleted ? 0 : entry.saving_pass};
     }
     return true;
   });
@@ -282,6 +289,8 @@ Task<> PrecopyTable::remove_unused_locations(const Attempt& attempt,
         if (!is_used || *is_used) continue;
       }
     }
+    // A directory that a commit includes keeps its name, even if it is empty.
+    if (is_needed_by_commit(item.second.saving_pass)) continue;
     // By now, what remains is that of a node that has died.
     const bool removes_entries = item.second.is_deleted && request.has_copied_all_files() &&
                                  item.second.pass <= pass_.first_committed_pass &&

@@ -147,6 +147,7 @@ class PrecopyTable {
     uint32_t sweep_count = 0;
     LeaseId lease;  ///< As in `Entry`.
     std::optional<bool> folds_names;
+    uint64_t saving_pass = 0;  ///< As in `Entry`.
   };
   struct LocationEntry {
     uint64_t directory_hash = 0;  ///< Of `BatchWork::directory_path`.
@@ -158,7 +159,8 @@ class PrecopyTable {
     bool is_deleted = false;  ///< Its directory is, so it cannot be used again.
     /// Set unless that directory is known to be deleted: another node may walk it now.
     std::optional<FileId> directory;
-    uint64_t pass = 0;  ///< One that did not find the directory.
+    uint64_t pass = 0;         ///< One that did not find the directory.
+    uint64_t saving_pass = 0;  ///< That of a directory which has moved, and otherwise 0.
   };
   struct RetainedPrecopy {
     RetentionRecord record;  ///< Its `id` is 0 if the file still exists.

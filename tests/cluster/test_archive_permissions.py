@@ -222,6 +222,25 @@ def test_restart_replaces_an_unreadable_result(user_store):
 
 
 @requires_root
+def test_unreadable_result_directory_does_not_block_commits(user_store):
+    directory = user_store.directory.parent
+    arguments = ["--checkpoint", "/state", directory / "state", "--checkpoint-marker", "DONE",
+                 "--stage-out", "/out", directory / "out", "--", "sh", "-ec"]
+    user_store.run_job(2, *arguments, "mkdir -p $MAYFLY_ROOT/out/drop", cwd=directory)
+    (directory / "out/drop").chmod(0o300)
+    job = user_store.spawn_cli("run", *user_store.get_options(2), *arguments, """
+        cd $MAYFLY_ROOT; mkdir -p out/drop state; echo 1 > out/drop/result; echo > state/DONE; cd /
+        while kill -0 $PPID; do sleep 0.2; done""", cwd=directory)
+    try:
+        wait_until((directory / "state/DONE").exists, 30)
+    finally:
+        kill_job(user_store, job)
+    user_store.run_job(2, *arguments, "mkdir $MAYFLY_ROOT/out", cwd=directory)
+    assert (directory / "out/drop/result").read_text() == "1\n"
+    assert stat.S_IMODE((directory / "out/drop").stat().st_mode) == 0o300
+
+
+@requires_root
 def test_umask_without_write_permission_fails_the_bring_up_cleanly(user_store):
     user_store.command_prefix = [*user_store.command_prefix,
                                  "sh", "-c", 'umask 277; exec "$@"', "sh"]

@@ -225,6 +225,22 @@ TEST_F(CommittedResultsTest, RenamedDirectoryKeepsItsCommittedFilesUntilTheNextC
             (Contents{{"old/a", "1"}, {"old/b", "1"}, {"volume/a", "2"}}));
 }
 
+TEST_F(CommittedResultsTest, MovedEmptyDirectoryKeepsItsNameUntilTheNextCommit) {
+  for (const std::string name : {"renamed", "moved"}) make_directory("/results/" + name);
+  commit_step("1");
+  ASSERT_TRUE(
+      run_on_survivor(rename_store_file(get_survivor(), "/results/renamed", "/results/new")));
+  ASSERT_TRUE(run_on_survivor(rename_store_file(get_survivor(), "/results/moved", "/moved")));
+  get_simulation().run_for(20s);
+  for (const bool is_committed : {true, false}) {
+    SimulatedArchive archive = get_archive().make_copy();
+    ASSERT_TRUE(check_success(restart_job(archive)));
+    for (const char* path : {"/output/renamed", "/output/moved"})
+      EXPECT_EQ(archive.get_attributes(path).is_ok(), is_committed) << path;
+    commit_step("2");
+  }
+}
+
 TEST_F(CommittedResultsTest, DirectoryWhoseModeHasChangedIsPublished) {
   make_directory("/results/volume");
   ASSERT_TRUE(write_file("/results/volume/a", "1"));
