@@ -12,6 +12,7 @@
 #include "staging/drain_plan.h"
 #include "staging/hidden_names.h"
 #include "staging/input_history.h"
+#include "staging/job_client.h"
 #include "staging/job_report.h"
 #include "staging/linked_inputs.h"
 #include "staging/owner_stage_out.h"
@@ -66,31 +67,47 @@ std::vector<StagedInput> select_copied_inputs(const std::vector<Transfer>& stage
   return inputs;
 }
 
-Status prepare_carried_lines(const StageOutPlan& plan, bool is_resumed) {
+Result<std::optional<staging::Manifest>> load_manifest(const Transfer& checkpoint,
+                                                       const StageOutPlan& plan) {
+  return staging::CheckpointDirectory(checkpoint.archive_directory, plan.drain_id)
+      .load_manifest(get_posix_archive());
+}
+
+/// Returns whether one of `restores` has more than the directories that a job has emptied.
+Result<bool> has_progress(const std::vector<Transfer>& restores, const StageOutPlan& plan) {
+  for (const Transfer& restore : restores) {
+    ASSIGN_OR_RETURN(const auto manifest, load_manifest(restore, plan));
+    if (!manifest || !manifest->is_emptied) return true;
+  }
+  return false;
+}
+
+Status prepare_carried_lines(const StageOutPlan& plan, const std::vector<Transfer>& restores) {
   const std::string& report_path = plan.report_paths.report;
   const auto checkpoint = std::ranges::find_if(plan.transfers, &Transfer::is_checkpoint);
   if (checkpoint == plan.transfers.end()) return remove_carried_lines(report_path);
-  ASSIGN_OR_RETURN(const std::optional<staging::Manifest> manifest,
-                   staging::CheckpointDirectory(checkpoint->archive_directory, plan.drain_id)
-                       .load_manifest(get_posix_archive()));
-  const std::string earlier_path = manifest ? manifest->report_path : "";
+  ASSIGN_OR_RETURN(const bool is_resumed, has_progress(restores, plan));
+  ASSIGN_OR_RETURN(const auto manifest, load_manifest(*checkpoint, plan));
   const AttemptIds ids{plan.drain_id, manifest ? manifest->owner : 0};
+  const std::string control_directory = get_control_directory(*checkpoint);
+  // Version 0.1.0 recorded neither the report's path nor its lines.
+  const bool is_unrecorded =
+      manifest && manifest->report_path.empty() && !has_result_list(control_directory) &&
+      (!has_carried_lines(report_path) || has_own_carried_lines(report_path, ids.earlier));
+  const std::string earlier_path = is_unrecorded ? report_path
+                                   : manifest    ? manifest->report_path
+                                                 : "";
   const bool has_failed_before_commit =
       manifest && manifest->copies.empty() && has_own_carried_lines(earlier_path, ids.earlier);
   if (is_resumed || has_failed_before_commit) {
-    const std::string control_directory = get_control_directory(*checkpoint);
-    // Version 0.1.0 recorded neither the report's path nor its lines.
-    const bool is_unrecorded =
-        manifest && earlier_path.empty() && !has_result_list(control_directory);
-    return update_carried_lines(report_path, is_unrecorded ? report_path : earlier_path,
+    return update_carried_lines(report_path, earlier_path,
                                 is_unrecorded ? AttemptIds{plan.drain_id} : ids, control_directory);
   }
   // An attempt has failed before its first commit, and has left no report.
-  if (const std::string directory = get_control_directory(*checkpoint);
-      manifest && manifest->copies.empty() && has_result_list(directory)) {
-    RETURN_IF_ERROR(prune_result_list(directory));
+  if (manifest && manifest->copies.empty() && has_result_list(control_directory)) {
+    RETURN_IF_ERROR(prune_result_list(control_directory));
     RETURN_IF_ERROR(reset_carried_lines(report_path, ids));
-    return update_carried_lines(report_path, "", ids, directory);
+    return update_carried_lines(report_path, "", ids, control_directory);
   }
   for (const Transfer& transfer : plan.transfers) {
     if (transfer.is_checkpoint)
@@ -201,7 +218,7 @@ Status JobStaging::stage_in() {
   ASSIGN_OR_RETURN(const std::vector<Transfer> restores, prepare_restores_with_retries());
   copied_inputs_ = select_copied_inputs(transfers, plan_);
   if (!restores.empty()) RETURN_IF_ERROR(protect_earlier_results());
-  RETURN_IF_ERROR(prepare_carried_lines(plan_, !restores.empty()));
+  RETURN_IF_ERROR(prepare_carried_lines(plan_, restores));
   RETURN_IF_ERROR(exclude_checkpoint_files(transfers, restores));
   transfers.insert(transfers.end(), restores.begin(), restores.end());
   if (transfers.empty()) return {};
@@ -210,19 +227,42 @@ Status JobStaging::stage_in() {
   return status;
 }
 
+/// A `CheckpointInputs::RemoteLister`. The stage-in itself reports the paths that fail.
+Result<std::vector<std::string>> JobStaging::list_input_files(Transfer stage_in,
+                                                              const std::string& directory) const {
+  const StagingClientOptions options = make_client_options();
+  ASSIGN_OR_RETURN(const MountSurvey survey,
+                   survey_store_nodes(store_, stage_in.archive_directory, options));
+  stage_in.mount = survey.mount;
+  std::vector<std::string> paths;
+  const auto add_path = [&](const ReportEvent& event) {
+    const auto* record = std::get_if<FileRecord>(&event);
+    if (record != nullptr && !record->error && record->path != directory)
+      paths.push_back(strip_directory(record->path, directory));
+  };
+  RETURN_IF_ERROR(staging::run_job(
+      make_daemon_connector(store_),
+      {.transfer = stage_in, .mode = staging::JobMode::kDryRun, .selected_paths = {directory}},
+      options, {.on_event = add_path}));
+  return paths;
+}
+
 /// Keeps `stage_ins` from bringing back what the commits have replaced or removed.
 Status JobStaging::exclude_checkpoint_files(std::vector<Transfer>& stage_ins,
                                             const std::vector<Transfer>& restores) {
+  CheckpointInputs::RemoteLister list_remotely;
+  if (store_.get_local_nodes().empty())
+    list_remotely = std::bind_front(&JobStaging::list_input_files, this);
   for (Transfer& checkpoint : plan_.transfers) {
     if (!checkpoint.is_checkpoint) continue;
-    CheckpointInputs& inputs = checkpoint_inputs_.emplace_back(checkpoint, stage_ins);
+    ASSIGN_OR_RETURN(CheckpointInputs listed_inputs,
+                     CheckpointInputs::list_inputs(checkpoint, stage_ins, list_remotely));
+    CheckpointInputs& inputs = checkpoint_inputs_.emplace_back(std::move(listed_inputs));
     checkpoint.input_digest = inputs.get_digest();
     if (checkpoint.input_digest == 0 ||
         std::ranges::count(restores, checkpoint.store_path, &Transfer::store_path) == 0)
       continue;
-    ASSIGN_OR_RETURN(const std::optional<staging::Manifest> manifest,
-                     staging::CheckpointDirectory(checkpoint.archive_directory, plan_.drain_id)
-                         .load_manifest(get_posix_archive()));
+    ASSIGN_OR_RETURN(const auto manifest, load_manifest(checkpoint, plan_));
     RETURN_IF_ERROR(inputs.exclude_restored_files(stage_ins, manifest));
   }
   for (Transfer& stage_in : stage_ins) exclude_checkpoint_sources(stage_in, plan_.transfers);

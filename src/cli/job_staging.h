@@ -66,6 +66,8 @@ class JobStaging {
  private:
   StagingClientOptions make_client_options() const;
   Status run_stage_in(std::vector<Transfer> transfers);
+  Result<std::vector<std::string>> list_input_files(Transfer stage_in,
+                                                    const std::string& directory) const;
   Status exclude_checkpoint_files(std::vector<Transfer>& stage_ins,
                                   const std::vector<Transfer>& restores);
   Status protect_earlier_results();

@@ -1,6 +1,7 @@
 #include "daemon/node_resources.h"
 
 #include <linux/magic.h>
+#include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/statfs.h>
@@ -43,13 +44,32 @@ uint64_t read_cgroup_memory_limit() {
   return limit_bytes;
 }
 
+/// Returns the address space that a daemon maps beyond --memory, and hardly touches: a stack for
+/// each thread, and the reservation of each malloc arena.
+uint64_t estimate_unused_address_space(const NodeResources& node) {
+  constexpr uint64_t kMaxPoolThreadCount = 128;  // For staging, the disk, the mount and control.
+  constexpr uint64_t kArenaSize = 64 * kMiB;
+  pthread_attr_t attributes;
+  size_t stack_size = 0;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_getstacksize(&attributes, &stack_size);
+  ::pthread_attr_destroy(&attributes);
+  return (kMaxPoolThreadCount + node.thread_count + node.bulk_thread_count) * stack_size +
+         (node.thread_count + 1) * kArenaSize;
+}
+
 /// A failed allocation aborts the daemon, and all daemons reach the limit at about the same time.
-Status check_memory_limits(uint64_t memory_bytes) {
+Status check_memory_limits(const NodeResources& node) {
+  const uint64_t unused_bytes = estimate_unused_address_space(node);
   for (const auto& [resource, option] : {std::pair(RLIMIT_AS, 'v'), std::pair(RLIMIT_DATA, 'd')}) {
     rlimit limit{};
-    if (::getrlimit(resource, &limit) != 0 || limit.rlim_cur >= memory_bytes) continue;
-    return make_error(ENOMEM, "ulimit -{} allows {} MiB, but --memory is {} MiB", option,
-                      limit.rlim_cur / kMiB, memory_bytes / kMiB);
+    if (::getrlimit(resource, &limit) != 0 || limit.rlim_cur >= node.memory_bytes + unused_bytes)
+      continue;
+    return make_error(ENOMEM,
+                      "ulimit -{} allows {} MiB, but --memory is {} MiB, and thread stacks (ulimit "
+                      "-s) and arenas need {} MiB more",
+                      option, limit.rlim_cur / kMiB, node.memory_bytes / kMiB,
+                      divide_rounding_up(unused_bytes, kMiB));
   }
   return {};
 }
@@ -79,7 +99,6 @@ Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t lo
   NodeResources node;
   node.memory_bytes = settings.memory.to_bytes(host.memory_bytes / local_node_count);
   ASSIGN_OR_RETURN(node.budget, divide_memory(node.memory_bytes, settings.node_count));
-  RETURN_IF_ERROR(check_memory_limits(node.memory_bytes));
 
   // A disk tier on tmpfs would take memory beyond --memory, so only an explicit --disk enables it.
   const Size disk = settings.disk.value_or(host.is_disk_in_memory ? Size() : kDefaultDiskSize);
@@ -95,6 +114,7 @@ Result<NodeResources> divide_host_capacity(const HostCapacity& host, uint32_t lo
     node.bulk_thread_count = std::min(kCoresPerThread * node.thread_count, kMaxBulkThreadCount);
     node.poll_duration = kPollDuration;
   }
+  RETURN_IF_ERROR(check_memory_limits(node));
   node.connection_count = std::clamp(kSufficientConnectionCount / settings.node_count, 1U,
                                      std::min(node.thread_count, kMaxConnectionCount));
   return node;

@@ -292,7 +292,7 @@ Status remove_unneeded_result_lists(const std::vector<Transfer>& transfers) {
   for (const Transfer& checkpoint : checkpoints) {
     const staging::CheckpointDirectory directory(checkpoint.archive_directory, 0);
     ASSIGN_OR_RETURN(const auto manifest, directory.load_manifest(get_posix_archive()));
-    if (!manifest || !manifest->entries.empty()) return {};
+    if (!manifest || (!manifest->entries.empty() && !manifest->is_emptied)) return {};
   }
   for (const Transfer& checkpoint : checkpoints) {
     RETURN_IF_ERROR(remove_result_list(checkpoint.precopy_directory));

@@ -25,7 +25,7 @@ std::string make_label_suffix(uint64_t job_id);
 /// Removes the lines of the files that no longer exist from the result list.
 Status prune_result_list(const std::string& control_directory);
 
-/// Ends a successful job. If none of the checkpoints among `transfers` has anything to restore, the
+/// Ends a successful job. If none of the checkpoints among `transfers` has progress to restore, the
 /// next job is no attempt of this one, and their result lists are removed.
 Status remove_unneeded_result_lists(const std::vector<Transfer>& transfers);
 

@@ -282,6 +282,7 @@ Task<Status> CheckpointDrain::begin_manifest(const Attempt& attempt, CheckpointW
       next.input_digest = previous->input_digest;
       next.omitted_paths = previous->omitted_paths;
     }
+    next.is_emptied = previous && previous->is_emptied && next.copies.empty();
     if (previous) CO_RETURN_IF_ERROR(compare_with_restored(*previous, scan, next));
   }
   co_return co_await writer.commit_unchanged(std::move(next));
@@ -427,6 +428,11 @@ Task<Status> CheckpointDrain::commit_snapshot(CheckpointWriter& writer, Manifest
   next.owner = committed.owner;
   next.precopy_directories = committed.precopy_directories;
   next.report_path = committed.report_path;
+  const auto is_directory = [](const auto& item) {
+    return item.second.type == EntryType::kDirectory;
+  };
+  next.is_emptied = (committed.is_emptied || !committed.copies.empty()) &&
+                    std::ranges::all_of(next.entries, is_directory);
   // The results do not wait for the copy: the program may delete them after its next generation.
   TaskGroup result_tasks(context_.environment.executor);
   result_tasks.spawn(cutter_->save_results(std::move(results), next));

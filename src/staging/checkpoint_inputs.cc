@@ -36,43 +36,61 @@ file_type get_file_type(const std::string& path) {
 
 }  // namespace
 
-CheckpointInputs::CheckpointInputs(Transfer checkpoint, const std::vector<Transfer>& stage_ins)
-    : checkpoint_(std::move(checkpoint)) {
+Result<CheckpointInputs> CheckpointInputs::list_inputs(Transfer checkpoint,
+                                                       const std::vector<Transfer>& stage_ins,
+                                                       const RemoteLister& list_remotely) {
+  CheckpointInputs inputs(checkpoint);
   for (size_t index = 0; index < stage_ins.size(); ++index) {
     const Transfer& stage_in = stage_ins[index];
-    if (!is_path_within(checkpoint_.store_path.substr(1), stage_in.store_path.substr(1))) continue;
-    Input input{index, strip_directory(checkpoint_.store_path, stage_in.store_path)};
+    if (!is_path_within(checkpoint.store_path.substr(1), stage_in.store_path.substr(1))) continue;
+    Input input{index, strip_directory(checkpoint.store_path, stage_in.store_path)};
     input.directory = resolve_path(join_path(stage_in.archive_directory, input.prefix));
-    if (!list_entries(stage_in, input)) {
-      inputs_.clear();
-      digest_ = 0;
-      return;
+    input.seed =
+        staging::hash_name(stage_in.filter.compute_digest() + checkpoint.filter.compute_digest());
+    if (!inputs.list_entries(stage_in, input)) return CheckpointInputs(std::move(checkpoint));
+    if (input.entries.empty() && list_remotely) {
+      ASSIGN_OR_RETURN(const std::vector<std::string> paths, list_remotely(stage_in, input.prefix));
+      for (const std::string& path : paths) inputs.add_remote_file(stage_in, input, path);
     }
-    inputs_.push_back(std::move(input));
+    inputs.inputs_.push_back(std::move(input));
   }
+  return inputs;
+}
+
+/// Returns whether both `stage_in` and the checkpoint select `path`.
+bool CheckpointInputs::add_entry(const Transfer& stage_in, Input& input, const std::string& path,
+                                 bool is_directory) {
+  if (staging::is_hidden_name(get_last_component(path)) ||
+      stage_in.filter.is_excluded(join_path(input.prefix, path), is_directory))
+    return false;
+  if (checkpoint_.filter.is_excluded(path, is_directory)) {
+    input.has_unselected_entries = true;
+    return false;
+  }
+  if (input.entries.emplace(path, is_directory).second)
+    digest_ += staging::hash_name(path, input.seed);
+  return true;
 }
 
 bool CheckpointInputs::list_entries(const Transfer& stage_in, Input& input) {
-  const uint64_t seed =
-      staging::hash_name(stage_in.filter.compute_digest() + checkpoint_.filter.compute_digest());
   std::error_code error;
   for (std::filesystem::recursive_directory_iterator entry(input.directory, error), end;
        !error && entry != end; entry.increment(error)) {
     const std::string path = strip_directory(entry->path().native(), input.directory);
     std::error_code type_error;
     const bool is_directory = !entry->is_symlink(type_error) && entry->is_directory(type_error);
-    const bool is_staged_in =
-        !staging::is_hidden_name(get_last_component(path)) &&
-        !stage_in.filter.is_excluded(join_path(input.prefix, path), is_directory);
-    if (!is_staged_in || checkpoint_.filter.is_excluded(path, is_directory)) {
-      input.has_unselected_entries |= is_staged_in;
-      entry.disable_recursion_pending();
-      continue;
-    }
-    digest_ += staging::hash_name(path, seed);
-    input.entries.emplace(path, is_directory);
+    if (!add_entry(stage_in, input, path, is_directory)) entry.disable_recursion_pending();
   }
   return !error || error.value() == ENOENT;
+}
+
+void CheckpointInputs::add_remote_file(const Transfer& stage_in, Input& input,
+                                       const std::string& path) {
+  std::string entry;
+  for (const std::string& name : split_path(path)) {
+    entry = join_path(entry, name);
+    if (!add_entry(stage_in, input, entry, entry != path)) return;
+  }
 }
 
 std::string CheckpointInputs::get_control_directory() const {
@@ -127,7 +145,7 @@ Status CheckpointInputs::add_published_paths(std::set<std::string>& paths) {
       if (paths.contains(path)) continue;
       // The user may have replaced the file.
       const Result<ArchiveAttributes> file = get_posix_archive().get_attributes(path);
-      if (file && file->size == line.record.size) paths.insert(path);
+      if (!file || file->size == line.record.size) paths.insert(path);
     }
   });
 }

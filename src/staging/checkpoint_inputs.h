@@ -4,6 +4,7 @@
 // accounts for such a path, the restore decides whether it exists: the job may have removed it.
 // The manifest identifies those paths by a digest, and a listing in the control directory has them.
 
+#include <functional>
 #include <map>
 
 #include "staging/checkpoint_manifest.h"
@@ -14,13 +15,20 @@ namespace mayfly {
 /// What the stage-ins of a job have below the directory of one checkpoint. The methods block.
 class CheckpointInputs {
  public:
-  /// Lists that part of `stage_ins`.
-  CheckpointInputs(Transfer checkpoint, const std::vector<Transfer>& stage_ins);
+  /// Returns the files and symlinks that a stage-in selects below its relative `directory`.
+  using RemoteLister = std::function<Result<std::vector<std::string>>(
+      const Transfer& stage_in, const std::string& directory)>;
+
+  /// Lists that part of `stage_ins`. `list_remotely`, if set, lists what this host does not find,
+  /// because it may lack the mount.
+  static Result<CheckpointInputs> list_inputs(Transfer checkpoint,
+                                              const std::vector<Transfer>& stage_ins,
+                                              const RemoteLister& list_remotely);
 
   /// Returns a hash of the paths and the rules; or 0 if there are none, or they cannot be listed.
   uint64_t get_digest() const { return digest_; }
 
-  /// Makes `stage_ins`, which are those of the constructor, leave out what the restore of
+  /// Makes `stage_ins`, which are those of `list_inputs`, leave out what the restore of
   /// `manifest` is responsible for. They still copy what the user has added since its commit.
   Status exclude_restored_files(std::vector<Transfer>& stage_ins,
                                 const std::optional<staging::Manifest>& manifest);
@@ -33,12 +41,18 @@ class CheckpointInputs {
     size_t stage_in_index = 0;
     std::string prefix;     ///< The checkpoint's directory, relative to that of the stage-in.
     std::string directory;  ///< Its source, without symlinks.
+    uint64_t seed = 0;      ///< Of the hashes of its paths. It depends on the rules.
     std::map<std::string, bool> entries;  ///< By relative path: whether it is a directory.
     bool has_unselected_entries = false;  ///< The checkpoint's rules exclude some.
     bool is_overwritten = false;          ///< The job has staged out into `directory`.
   };
 
+  explicit CheckpointInputs(Transfer checkpoint) : checkpoint_(std::move(checkpoint)) {}
+
+  bool add_entry(const Transfer& stage_in, Input& input, const std::string& path,
+                 bool is_directory);
   bool list_entries(const Transfer& stage_in, Input& input);
+  void add_remote_file(const Transfer& stage_in, Input& input, const std::string& path);
   std::vector<std::string> list_replaced_entries(
       const Input& input, const std::optional<staging::Manifest>& manifest) const;
   Result<std::set<std::string>> read_listing(uint64_t digest) const;

@@ -94,6 +94,7 @@ Status parse_summary(const Json& object, Manifest& manifest) {
   if (object.contains("marker")) {
     ASSIGN_OR_RETURN(manifest.marker_pattern, get_path(object, "marker"));
   }
+  manifest.is_emptied = object.value("emptied", Json()) == true;
   manifest.is_marker_confirmed = object.value("marker_confirmed", Json()) != false;
   if (object.contains("store_cut"))
     RETURN_IF_ERROR(read_integer(object, "store_cut", manifest.cut_serial));
@@ -154,6 +155,7 @@ std::string format_manifest(const Manifest& manifest) {
   if (!manifest.marker_pattern.empty()) summary["marker_confirmed"] = manifest.is_marker_confirmed;
   if (manifest.cut_serial != 0) summary["store_cut"] = manifest.cut_serial;
   if (manifest.input_digest != 0) summary["input_digest"] = manifest.input_digest;
+  if (manifest.is_emptied) summary["emptied"] = true;
   add_line(text, summary);
   return text;
 }

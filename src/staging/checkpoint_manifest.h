@@ -90,6 +90,8 @@ struct Manifest {
   uint64_t input_digest = 0;  ///< That of the job which has committed `entries`, or 0.
   /// With an `input_digest`: the files that the store had, and that `entries` lacks.
   std::set<std::string> omitted_paths;
+  /// A job has removed all committed files, so the directories that remain are no progress.
+  bool is_emptied = false;
   Snapshot entries;
   std::map<std::string, ArchivedCopy> copies;  ///< For each entry but the directories.
   std::vector<CommitOperation> operations;     ///< In the order of their stages.

@@ -1,5 +1,7 @@
 """A stage-in of a directory that encloses a checkpoint's does not change what a commit has."""
 
+import subprocess
+
 import pytest
 
 from support.precopies import write_contents
@@ -78,3 +80,36 @@ def test_many_added_inputs_restore_no_removed_file(run_attempt, tmp_path, remove
     write_contents(state, added)
     expected = [] if exit_code else ["committed", "DONE", "changed", *added]
     assert run_attempt(f"cat changed; {LIST_ENTRIES}", exit_code=exit_code) == expected
+
+
+def test_removed_input_stays_away_if_the_launching_host_lacks_its_mount(start_slurm):
+    slurm = start_slurm(2)
+    shared = slurm.shared_directory
+    write_contents(shared, {"export/state/queue/1": b"1", "export/state/queue/2": b"2"})
+    (shared / "input").mkdir()
+    for host in slurm.hosts.values():
+        subprocess.run([*host.get_command_prefix(shared), "mount", "--bind", "export", "input"],
+                       check=True)
+
+    def run_script(store_path, script):
+        return slurm.run_as_user(
+            "salloc", "--quiet", "--nodes=2", "mayfly", "run", "--interface", "eth0", "--memory",
+            "128M", "--disk", "0", "--stage-in", "input", "/", "--checkpoint", store_path,
+            f"saved-{store_path[1:]}", "--", "srun", "--ntasks=1", "--nodes=1", "sh", "-ec",
+            f"cd $MAYFLY_ROOT; {script}").stdout.split()
+
+    run_script("/state", "rm state/queue/1")
+    write_contents(shared, {"export/state/queue/3": b"3"})
+    assert run_script("/state", "ls state/queue") == ["2", "3"]
+    assert run_script("/other", "mkdir other; ls state/queue") == ["1", "2", "3"]
+
+
+def test_removed_input_stays_away_after_the_manifest_is_deleted(run_attempt, tmp_path, request):
+    """The manual's revert to the previous commit deletes it."""
+    write_contents(tmp_path / "input/state", {"task": b"1"})
+    run_attempt("rm task; echo 1 > DONE")
+    (tmp_path / "saved/.mayfly-checkpoint/manifest.jsonl").unlink()
+    entries = run_attempt(LIST_ENTRIES)
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="only the manifest identifies the input"))
+    assert entries == ["DONE"]

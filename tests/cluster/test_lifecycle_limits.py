@@ -69,6 +69,18 @@ def test_address_space_limit_below_the_memory_is_refused(store):
     assert "ulimit -v allows 3072 MiB, but --memory is 4096 MiB" in result.stderr
 
 
+@pytest.mark.parametrize("resource", ["as", "data"])
+def test_lowest_accepted_address_space_limit_kills_no_daemon(store, tmp_path, resource):
+    options = ["--memory=256M", "--disk=256M"]
+    result = store.run_cli("up", *store.get_options(2), *options, expected_code=1,
+                           command_prefix=["prlimit", f"--{resource}={500 << 20}"])
+    limit = (256 + int(re.search(r"need (\d+) MiB more", result.stderr)[1])) << 20
+    script = "for name in $(seq 30); do head -c 8M /dev/urandom > $MAYFLY_ROOT/$name & done; wait"
+    store.run_job(2, *options, "--stage-out", "/", tmp_path / "out", "--", "sh", "-c", script,
+                  command_prefix=["prlimit", f"--{resource}={limit}"])
+    assert [path.stat().st_size for path in (tmp_path / "out").iterdir()] == [8 << 20] * 30
+
+
 @needs_root
 def test_failover_does_not_wait_for_a_hung_log(store, log_disk):
     store.start(4, "--log-dir", log_disk.directory)

@@ -214,9 +214,16 @@ for name, flags in [("plain", 0), ("exclusive", os.O_EXCL), ("both", os.O_EXCL |
     assert sorted(path.name for path in kept) == ["both", "exclusive", "plain"]
 
 
-def test_report_has_a_finished_job_that_has_recorded_no_report_path(run_attempt, report, tmp_path):
+@pytest.mark.parametrize("has_commit", [True, False])
+def test_report_has_a_finished_job_that_has_recorded_no_report_path(store, run_attempt, report,
+                                                                    tmp_path, has_commit):
     """Version 0.1.0 left such a control directory."""
-    run_attempt("a", 0)
+    if has_commit:
+        run_attempt("a", 0)
+    else:
+        store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
+                      "cd $MAYFLY_ROOT; mkdir results; echo > results/a; exit 1", expected_code=1)
+        (tmp_path / "report.carried-index").unlink()
     (tmp_path / "state/.mayfly-checkpoint/results.jsonl").unlink(missing_ok=True)
     manifest = tmp_path / "state/.mayfly-checkpoint/manifest.jsonl"
     records = [json.loads(line) for line in manifest.read_text().splitlines()]
@@ -298,14 +305,26 @@ def test_older_report_does_not_replace_a_deleted_one(store, run_attempt, report,
     store.run_cli("verify", report)
 
 
-def test_finished_job_with_an_empty_subdirectory_is_not_carried(store, run_attempt, report,
-                                                                tmp_path, request):
+def test_finished_job_with_an_empty_subdirectory_is_not_carried(store, report, tmp_path):
+    def run_script(script, exit_code=0):
+        store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
+                      f"cd $MAYFLY_ROOT; mkdir -p results state/rank0; {script}",
+                      expected_code=exit_code)
+        return list_verified_files(report)
+
+    run_script("echo | tee results/a state/rank0/part; exit 1", 1)
+    assert run_script("echo > results/b; rm state/rank0/part") == ["a", "b"]
+    assert run_script("echo > results/c") == ["c"]
+    assert run_script("echo > results/d; exit 1", 1) == ["d"]
+    assert run_script("echo > results/e") == ["d", "e"]
+
+
+def test_job_that_records_its_progress_with_directories_is_carried(store, run_attempt, report,
+                                                                   tmp_path):
     store.run_job(2, *get_job_options(tmp_path), "--", "sh", "-ec",
-                  "cd $MAYFLY_ROOT; mkdir -p results state/rank0; echo > results/a")
+                  "cd $MAYFLY_ROOT; mkdir -p results state/step1; echo > results/a")
     run_attempt("b", 0)
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
-                                          reason="a job that restores a directory is resumed"))
-    assert list_verified_files(report) == ["b"]
+    assert list_verified_files(report) == ["a", "b"]
 
 
 def make_stage_out_script(directory, store_path, archive_path):
