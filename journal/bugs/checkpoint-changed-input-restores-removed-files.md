@@ -13,5 +13,4 @@ State: fixed
 - **Test:** `test_restart_has_the_commit_and_only_the_added_input` in `tests/cluster/test_checkpoint_inputs.py`; seen
   to fail without the fix. `test_many_added_inputs_restore_no_removed_file`.
 - **Cost:** One more file in the control directory; without it, as after an earlier release, all input is staged in.
-  An empty directory that the user adds to an input which the job stages out in place is left out. Added paths of over
-  2 KiB make COMMAND wait for the stage-in.
+  An empty directory that the user adds to an input which the job stages out in place is left out.
