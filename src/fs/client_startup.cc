@@ -1,6 +1,9 @@
 #include "fs/client_startup.h"
 
+#include <map>
+
 #include "base/planted_bug.h"
+#include "base/task_group.h"
 #include "fs/directory_changes.h"
 #include "fs/following.h"
 #include "fs/lock_fence.h"
@@ -28,12 +31,27 @@ Task<> restore_hold_and_mount(Client& client, FileRef file, LeaseId lease) {
   std::ignore = co_await serve_mount_update(client, {id, lease, MountAction::kRevalidate});
 }
 
+/// Each shard has a limit of its own, so that one that is unavailable delays no other.
+Task<> restore_shard_holds(Client& client, std::vector<FileRef> files, LeaseId lease) {
+  constexpr size_t kConcurrency = 4;
+  std::ignore =
+      co_await run_concurrently(files.size(), kConcurrency, [&](size_t index) -> Task<Status> {
+        co_await restore_hold_and_mount(client, std::move(files[index]), lease);
+        co_return {};
+      });
+}
+
 void restore_holds(Client& client) {
   if (is_bug_planted("holds_not_restored")) return;
   const LeaseId lease = client.node.membership.get_lease_id();
+  std::map<ShardId, std::vector<FileRef>> files_by_shard;
   for (FileRef& file : client.cache.get_files_in_use()) {
     client.users.restore_registration(*file);
-    client.node.executor.spawn(restore_hold_and_mount(client, std::move(file), lease));
+    const ShardId shard = file->get_shard();
+    files_by_shard[shard].push_back(std::move(file));
+  }
+  for (auto& [shard, files] : files_by_shard) {
+    client.node.executor.spawn(restore_shard_holds(client, std::move(files), lease));
   }
 }
 

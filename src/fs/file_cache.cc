@@ -39,7 +39,7 @@ PendingGrant::PendingGrant(FileCache& cache, ShardId shard, LeaseId lease, bool 
       start_time_(cache.context_.executor.get_time()),
       creates_file_(creates_file),
       is_void_(lease != cache.lease_) {
-  cache.pending_grants_.push_back(*this);
+  cache.pending_grants_[FileCache::get_grant_index(shard)].push_back(*this);
 }
 
 bool PendingGrant::is_valid_for(FileId file) const {
@@ -123,9 +123,10 @@ void FileCache::install_inode(const PendingGrant& pending, FileState& file, Inod
 }
 
 bool FileCache::has_pending_create(ShardId shard) const {
-  return std::ranges::any_of(pending_grants_, [&](const PendingGrant& pending) {
-    return pending.creates_file_ && pending.shard_ == shard;
-  });
+  return std::ranges::any_of(pending_grants_[get_grant_index(shard)],
+                             [&](const PendingGrant& pending) {
+                               return pending.creates_file_ && pending.shard_ == shard;
+                             });
 }
 
 FileId FileCache::release_file(FileState* file, ShardId shard) {
@@ -230,13 +231,12 @@ void FileCache::drop_name(FileState& file) {
 void FileCache::end_hold(FileState& file) {
   file.hold = Hold::kNone;
   ++file.hold_serial;
-  file.filled_size = 0;
   file.entry_shards = {};
   if (file.activity) file.activity->suspend_writing();
 }
 
 void FileCache::take_back(FileId id, ShardId shard, bool ends_hold, uint64_t last_granted_serial) {
-  for (PendingGrant& pending : pending_grants_) {
+  for (PendingGrant& pending : pending_grants_[get_grant_index(shard)]) {
     const bool may_be_granted =
         pending.serial_ <= last_granted_serial || is_bug_planted("recall_voids_queued_request");
     if (pending.shard_ == shard && may_be_granted) pending.record_recall(id);
@@ -261,7 +261,9 @@ void FileCache::apply_view_change(std::span<const ShardId> changed) {
   };
   if (!has_lease_changed && std::ranges::none_of(changed, has_moved)) return;
   if (is_bug_planted("moved_delegations_kept")) return;
-  for (PendingGrant& pending : pending_grants_) pending.is_void_ |= has_moved(pending.shard_);
+  for (IntrusiveList<PendingGrant>& grants : pending_grants_) {
+    for (PendingGrant& pending : grants) pending.is_void_ |= has_moved(pending.shard_);
+  }
   std::vector<bool> is_affected(groups_.size(), has_lease_changed);
   is_affected.back() = true;
   for (const ShardId shard : changed) {
@@ -289,10 +291,11 @@ Status FileCache::check_membership() const {
 /// yet.
 bool FileCache::has_interrupted_create(ShardId shard) const {
   if (is_bug_planted("interrupted_create_forgotten")) return false;
-  return std::ranges::any_of(pending_grants_, [&](const PendingGrant& pending) {
-    return pending.creates_file_ && pending.shard_ == shard &&
-           (pending.lease_ != lease_ || !context_.membership.has_lease());
-  });
+  return std::ranges::any_of(
+      pending_grants_[get_grant_index(shard)], [&](const PendingGrant& pending) {
+        return pending.creates_file_ && pending.shard_ == shard &&
+               (pending.lease_ != lease_ || !context_.membership.has_lease());
+      });
 }
 
 Task<Result<Recall::Reply>> FileCache::serve_recall(Recall recall) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 
 #include <absl/container/flat_hash_map.h>
@@ -121,6 +122,9 @@ class FileCache {
       boost::intrusive::member_hook<FileState, FileState::GroupHook, &FileState::group_hook>,
       boost::intrusive::constant_time_size<false>>;
 
+  static constexpr size_t kGrantListCount = 512;
+
+  static size_t get_grant_index(ShardId shard) { return shard.value % kGrantListCount; }
   size_t get_group_index(ShardId shard) const { return shard.value % (groups_.size() - 1); }
   FileRef add_reference(FileState& file);
   void remove_reference(FileState& file);
@@ -144,7 +148,8 @@ class FileCache {
   /// All files by the first primary of their inode's shard, so that a failover visits few of them.
   /// The last group has the files whose entry belongs to another group than their inode.
   std::vector<FileGroup> groups_;
-  IntrusiveList<PendingGrant> pending_grants_;
+  /// By `get_grant_index`. A rejoin can bring a request and a recall for each open file.
+  std::array<IntrusiveList<PendingGrant>, kGrantListCount> pending_grants_;
   EntryLeases entry_leases_;
   CacheObserver* observer_ = nullptr;
   MountHandler mount_handler_;

@@ -12,7 +12,9 @@ void FileState::update_inode(InodeState state) {
   if (state.attributes.version == inode.attributes.version) {
     state.attributes.size = std::max(state.attributes.size, inode.attributes.size);
   }
-  if (state.attributes.version >= inode.attributes.version) inode = std::move(state);
+  if (state.attributes.version < inode.attributes.version) return;
+  if (state.generation != inode.generation) filled_size = 0;
+  inode = std::move(state);
 }
 
 Attributes FileState::get_attributes() const {

@@ -39,8 +39,8 @@ bool may_have_unfilled_range(const Client& client, const FileState& file, uint64
 
 Task<Status> wait_for_writes(Client& client, FileState& file, RequestScope scope) {
   const uint64_t size = file.get_attributes().size;
-  const uint64_t hold_serial = file.hold_serial;
-  const bool is_held = client.cache.has_hold(file, Hold::kHeld);
+  const uint64_t generation = file.inode.generation;
+  const bool was_sole_survivor = client.node.membership.is_sole_survivor();
   const auto send_request = [&]() -> Task<Status> {
     co_return co_await client.shards.call(file.get_shard(), AwaitWrites{file.get_id()}, scope);
   };
@@ -49,7 +49,9 @@ Task<Status> wait_for_writes(Client& client, FileState& file, RequestScope scope
         RequestCoalescer::make_key<AwaitWrites>(file.get_id()), scope.deadline, send_request));
   }
   CO_RETURN_IF_ERROR(co_await wait_for_local_writes(client, file, scope.deadline));
-  if (is_held && hold_serial == file.hold_serial && !client.node.membership.is_sole_survivor()) {
+  // This outlasts the hold, which the polls of an unlinked file can end during every wait.
+  if (generation == file.inode.generation && !was_sole_survivor &&
+      !client.node.membership.is_sole_survivor()) {
     file.filled_size = std::max(file.filled_size, size);
   }
   co_return {};

@@ -1,5 +1,7 @@
 // A reader follows a file that other nodes are still writing.
 
+#include <gtest/gtest-spi.h>
+
 #include "file_system_fixture.h"
 #include "metadata/growth_messages.h"
 
@@ -154,6 +156,46 @@ TEST(FollowingTest, ReadShowsNoZerosForTheExtendingWritesOfAnEvictedNode) {
     EXPECT_EQ(scenario(), std::pair(""s, "1122"s));
     EXPECT_EQ(run_with_bug("extending_writes_unordered", scenario).first, "\0\0"s + "22");
   }
+}
+
+TEST(FollowingTest, WaitForAHoleIsRepeatedAfterATruncateButNotAfterAPoll) {
+  FollowedFile followed;
+  TestCluster& cluster = followed.cluster;
+  const auto count_waits = [&] {
+    cluster.client.write_file(followed.writer, followed.remote_offset, "x").get();
+    cluster.take_requests();
+    EXPECT_EQ(cluster.observer.read_file(followed.reader, 10, 1).get(), "\0"s);
+    return count_requests<AwaitWrites>(cluster.take_requests());
+  };
+  EXPECT_EQ(count_waits(), 1);
+  cluster.get_client(kSpare).call(&FileSystem::collect_attributes, followed.file.id).get();
+  EXPECT_EQ(count_waits(), 0);
+  cluster.get_client(kSpare).set_attributes(followed.file.id, {.size = 0}).get();
+  EXPECT_EQ(count_waits(), 1);
+}
+
+TEST(ExpectedFailureTest, ReadOfAHoleOutlastsConsecutiveSlowWrites) {
+  FollowedFile followed;
+  TestCluster& cluster = followed.cluster;
+  const Duration timeout = cluster.get_options().io_timeout;
+  const TestClient peer = cluster.get_client(kSpare);
+  const FileHandle peer_handle = peer.open_file(followed.file.id, kWritable).get();
+  cluster.client.write_file(followed.writer, 20, "x").get();
+  cluster.filter_requests<WriteData>(kClient, FrameAction::kDrop);
+  cluster.filter_requests<WriteData>(kSpare, FrameAction::kDrop);
+  const auto first_write = cluster.client.write_file(followed.writer, 0, "1");
+  cluster.run_briefly();
+  std::ignore = cluster.get_client(kBackup).load_file(followed.file.name);
+  cluster.run_briefly();
+  const auto read = cluster.observer.read_file(followed.reader);
+  cluster.run_for(timeout / 2);
+  const auto second_write = peer.write_file(peer_handle, 1, "2");
+  cluster.filter_requests<WriteData>(kClient, FrameAction::kDeliver);
+  first_write.get();
+  const int code = read.get_code();
+  cluster.clear_filters();
+  second_write.get();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, 0), fmt::format("Which is: {}", EIO));
 }
 
 TEST(FollowingTest, HolesWithinOneSizeCostOneWait) {

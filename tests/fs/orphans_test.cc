@@ -261,5 +261,28 @@ TEST(OrphansTest, OpenFileOutlastsAnUnlinkBeforeItsRejoinedUserHasAHold) {
   EXPECT_EQ(run_with_bug("rejoined_user_is_no_holder", read_after_unlink), EIO);
 }
 
+TEST(OrphansTest, RejoinRestoresAFewHoldsOfEachShardAtATime) {
+  constexpr size_t kFileCount = 40;
+  TestCluster cluster;
+  std::vector<FileHandle> handles;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const TestFile file = cluster.add_file();
+    handles.push_back(cluster.client.open_file(file.id, kWritable).get());
+    cluster.client.unlink_file(file.name).get();
+  }
+  cluster.client.open_file(cluster.add_file("data", kOtherShard).id).get();
+  cluster.pause_and_evict(kClient);
+  cluster.filter_requests<GetInode>(kClient, FrameAction::kHold);
+  cluster.resume_node(kClient);
+  cluster.get_simulation().run_until(
+      [&] { return cluster.get_network().get_held_frame_count() > 0; }, 30s);
+  cluster.run_briefly();
+  EXPECT_GT(cluster.get_network().get_held_frame_count(), 4);  // The other shard does not wait.
+  EXPECT_LT(cluster.get_network().get_held_frame_count(), kFileCount / 4);
+  cluster.release_frames();
+  cluster.run_for(10s);
+  for (const FileHandle handle : handles) EXPECT_EQ(cluster.client.read_file(handle).get(), "data");
+}
+
 }  // namespace
 }  // namespace mayfly
