@@ -12,11 +12,11 @@ Status check_allocation(const Allocation& allocation) {
 }
 
 FileSystemUsage estimate_usage(const Client& client) {
-  const auto [limit_bytes, unused_bytes] = client.ledger.get_last_sample();
+  const GetApplicationSpace::Reply sample = client.ledger.get_last_sample();
   // Retired nodes take the copies for which there is no storage member.
   const uint64_t node_count =
       std::max(client.node.get_view().get_storage_member_count(), kMinMemberCount);
-  return {limit_bytes * node_count / 2, unused_bytes * node_count / 2};
+  return {sample.limit_bytes * node_count / 2, sample.unused_bytes * node_count / 2};
 }
 
 Task<Status> check_space(Client& client, FileState& file, const Allocation& allocation,

@@ -185,6 +185,8 @@ struct GetApplicationSpace {
   struct Reply {
     uint64_t limit_bytes = 0;
     uint64_t unused_bytes = 0;
+    bool is_representative =
+        false;  ///< False if the node is retired, or its disk has filled early.
   };
 };
 

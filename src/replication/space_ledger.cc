@@ -23,6 +23,7 @@ constexpr Duration kRecallInterval = 1s;
 /// A stalled merge may need backfill to end, since that frees the fallback copies of other shards.
 constexpr Duration kMergeStallTimeout = 10s;
 constexpr Duration kSampleTimeout = 500ms;
+constexpr size_t kMaxSampleCount = 8;
 constexpr uint64_t kMaxOverwriteExcessBytes = 2 * kMiB;
 
 /// The margin, in standard deviations, for shards that are larger than the mean.
@@ -312,22 +313,29 @@ Space SpaceLedger::get_unused_space() const {
 Task<Result<GetApplicationSpace::Reply>> SpaceLedger::sample_application_space() {
   const View& view = context_.get_view();
   const NodeId self = context_.get_self();
-  const bool is_representative =
-      (view.get_storage_member_count() <= kMinMemberCount && view.is_storage_member(self)) ||
-      (!view.is_retired(self) && !context_.store.get_usage().is_disk_capacity_reduced);
-  if (is_representative) co_return last_sample_ = measure_application_space();
-  const ShardAssignment& assignment = view.get_assignment(
-      {static_cast<uint32_t>(context_.executor.get_random() % view.get_shard_count())});
-  const NodeId node =
-      (assignment.primary.node == self ? assignment.backup : assignment.primary).node;
-  const CallOptions options{context_.executor.get_time() + kSampleTimeout};
-  CO_ASSIGN_OR_RETURN(last_sample_,
-                      co_await context_.endpoint.call(node, GetApplicationSpace{}, options));
+  if (const auto own = measure_application_space(); own.is_representative) {
+    co_return last_sample_ = own;
+  }
+  std::vector<NodeId> nodes = view.get_members();
+  std::erase_if(nodes, [&](NodeId node) { return node == self || view.count_copies(node) == 0; });
+  const uint64_t first_index = context_.executor.get_random();
+  for (size_t count = 0; count < std::min(nodes.size(), kMaxSampleCount); ++count) {
+    const NodeId node = nodes[(first_index % nodes.size() + count) % nodes.size()];
+    const CallOptions options{context_.executor.get_time() + kSampleTimeout};
+    CO_ASSIGN_OR_RETURN(last_sample_,
+                        co_await context_.endpoint.call(node, GetApplicationSpace{}, options));
+    if (last_sample_.is_representative || is_bug_planted("full_disk_is_sampled")) break;
+  }
   co_return last_sample_;
 }
 
 GetApplicationSpace::Reply SpaceLedger::measure_application_space() const {
-  return {get_application_limit().total_bytes, get_unused_space().total_bytes};
+  const View& view = context_.get_view();
+  const NodeId self = context_.get_self();
+  const bool is_representative =
+      (view.get_storage_member_count() <= kMinMemberCount && view.is_storage_member(self)) ||
+      (!view.is_retired(self) && !context_.store.get_usage().is_disk_capacity_reduced);
+  return {get_application_limit().total_bytes, get_unused_space().total_bytes, is_representative};
 }
 
 Space SpaceLedger::get_free_space() const { return get_unused_space() - promised_; }

@@ -67,7 +67,8 @@ class SpaceLedger {
   Space get_unused_space() const;
 
   /// Returns the limit and the unused space of this node or, if it is retired or its disk has
-  /// failed or filled, of another node with copies. Fails if that does not answer.
+  /// failed or filled, of another node with copies, preferably a healthy one. Fails if that does
+  /// not answer.
   Task<Result<GetApplicationSpace::Reply>> sample_application_space();
   GetApplicationSpace::Reply get_last_sample() const { return last_sample_; }
 

@@ -126,6 +126,29 @@ TEST(DiskFaultRuleTest, NodeWithAFullDiskAllocatesFromTheSpaceOfTheWholeStore) {
             0);
 }
 
+TEST(DiskFaultRuleTest, RetiredNodeDoesNotAllocateFromTheSpaceOfAFullDisk) {
+  const auto count_refusals = [] {
+    SpilledStore store;
+    store.set_faults(kFaultyNode, {.available_bytes = 0});
+    EXPECT_EQ(store.add_files(20), 0);
+    const TestClient& client = store.cluster.client;
+    const FileHandle handle = client.create_file({kRootDirectory, "allocated"}).get();
+    store.cluster.get_node(kClient).get_membership().report_disk_health({DiskState::kFailed});
+    store.cluster.get_simulation().run_until([&] { return store.get_view().is_retired(kClient); },
+                                             5s);
+    store.cluster.run_briefly();
+    const Allocation allocation{.length = 25 * kMiB, .keeps_size = true};
+    int refusal_count = 0;
+    for (int count = 0; count < 40; ++count) {
+      refusal_count +=
+          client.call(&FileSystem::allocate_range, handle, allocation).get_code() != 0 ? 1 : 0;
+    }
+    return refusal_count;
+  };
+  EXPECT_EQ(count_refusals(), 0);
+  EXPECT_GT(run_with_bug("full_disk_is_sampled", count_refusals), 0);
+}
+
 TEST(DiskFaultRuleTest, NodeWithAFullDiskTakesNoBackupsAfterACrash) {
   const auto count_new_copies = [] {
     SpilledStore store;
