@@ -39,7 +39,6 @@ void begin_truncate(Mutation& mutation, FileId file, Inode& inode, uint64_t size
   // The flag costs each writer a request, which pays only if another truncate would be expensive.
   inode.is_unwritten = size == 0 && (inode.needs_trim || inode.writers.size() > 1);
   ++inode.generation;
-  if (size == 0) inode.evicted_appenders.clear();
   if (size == 0) inode.emptied_generation = inode.generation;
   add_trim(mutation, file, size);
 }
@@ -147,7 +146,6 @@ InodeState make_inode_state(FileId file, const Inode& inode) {
           inode.birth_time_ns,
           inode.kill_count,
           inode.is_unreadable,
-          !inode.evicted_appenders.empty(),
           !inode.unreported_damage_nodes.empty() && !inode.was_damage_read};
 }
 

@@ -34,8 +34,7 @@ struct InodeState {
   int64_t birth_time_ns = 0;
   uint32_t kill_count = 0;
   bool is_unreadable = false;
-  bool may_have_interrupted_append = false;  ///< A node that is no longer a writer may resume it.
-  bool needs_read_report = false;            ///< A read must be reported with `DamageEvent::kRead`.
+  bool needs_read_report = false;  ///< A read must be reported with `DamageEvent::kRead`.
 };
 
 enum class Hold : uint8_t {

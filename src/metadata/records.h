@@ -2,6 +2,7 @@
 
 // The metadata records of a shard. A key is a type letter, a big-endian id and a suffix:
 //
+//   A file                   appends      beside the inode; see appends.cc
 //   E directory name         Entry        in the shard that the name hashes to
 //   I file                   Inode        in the shard that the id names
 //   K file link              Empty        a link that was added, beside the inode
@@ -144,11 +145,6 @@ struct Inode {
   /// Since it was last emptied, the file had data and no unsynced writes before a write or a death.
   bool had_synced_data = false;
   uint32_t append_sync_count = 0;  ///< The `sync_count` at the last append or truncate.
-  /// Were evicted with unsynced writes after an append, and have not registered again.
-  std::vector<NodeId> evicted_appenders;
-  LeasedNode last_appender;
-  int64_t last_append_time_ns = 0;
-  bool has_refused_append = false;
   bool may_continue_file = false;  ///< See `Attributes`.
   std::optional<LocalRange> local_range;
   /// Until this is set, only the creator has written, and it may extend `local_range`.

@@ -97,7 +97,6 @@ bool apply_sync_report(Inode& inode, LeasedNode writer, const SyncReport& report
 
 void begin_registration(Inode& inode, NodeId node, const SyncReport& report) {
   constexpr NodeId kRestartedNode{UINT32_MAX};
-  std::erase(inode.evicted_appenders, node);
   if (report.open_serial != 0) return;
   for (auto* nodes : {&inode.lost_writers, &inode.unconfirmed_writers, &inode.unclosed_writers}) {
     if (std::erase(*nodes, node) > 0 && std::ranges::count(*nodes, kRestartedNode) == 0) {
@@ -216,7 +215,6 @@ void remove_writer(Inode& inode, LeasedNode writer, WriterExit exit) {
     // The node may have overwritten data.
     if (inode.sync_count > 0 || !inode.lost_writers.empty()) count_sync(inode);
     record_eviction(inode, inode.lost_writers, writer.node);
-    if (inode.append_end > 0) inode.evicted_appenders.push_back(writer.node);
   } else if (sync.open_state == OpenState::kOpen && !is_bug_planted("open_state_not_reported")) {
     record_eviction(inode, inode.unclosed_writers, writer.node);
   } else if (sync.open_state != OpenState::kClosed) {
