@@ -322,8 +322,10 @@ class ClusterFileSystem final : public FileSystem {
                                 &mask);
   }
 
-  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
-    Result<uint64_t> result = co_await call_handle<uint64_t>(handle, &OpenFile::append, bytes);
+  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
+                                     std::optional<ByteRange>* stored_prefix) override {
+    Result<uint64_t> result =
+        co_await call_handle<uint64_t>(handle, &OpenFile::append, bytes, stored_prefix);
     if (result) count_written_bytes(bytes.size());
     co_return result;
   }

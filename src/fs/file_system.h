@@ -206,8 +206,10 @@ class FileSystem {
                                           const ByteMask& mask) = 0;
 
   /// Writes `bytes` at the end of the file, apart from all other appends. Returns their offset.
-  virtual Task<Result<uint64_t>> append_file(FileHandle handle,
-                                             std::span<const std::byte> bytes) = 0;
+  /// After ENOSPC, `*stored_prefix` is the range of the leading `bytes` that the file keeps, which
+  /// may be empty. It has no value if that is unknown, as after an eviction.
+  virtual Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
+                                             std::optional<ByteRange>* stored_prefix = nullptr) = 0;
 
   /// Implements `fallocate`. It reserves no space, but fails with ENOSPC if `get_usage` shows too
   /// little for the part of the range beyond the size. It never shrinks the file.

@@ -139,8 +139,9 @@ class ForwardingFileSystem : public FileSystem {
                                   std::span<const std::byte> bytes, const ByteMask& mask) override {
     return target_.write_masked_bytes(handle, offset, bytes, mask);
   }
-  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
-    return target_.append_file(handle, bytes);
+  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
+                                     std::optional<ByteRange>* stored_prefix) override {
+    return target_.append_file(handle, bytes, stored_prefix);
   }
   Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
     return target_.allocate_range(handle, allocation);

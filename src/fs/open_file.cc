@@ -201,16 +201,22 @@ Task<Status> OpenFile::write(uint64_t offset, std::span<const std::byte> bytes,
   co_return co_await run_write(retry_with_locks(limits, attempt), /*stores_data=*/true);
 }
 
-Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes, RetryLimits limits) {
+Task<Result<uint64_t>> OpenFile::append(std::span<const std::byte> bytes,
+                                        std::optional<ByteRange>* stored_prefix,
+                                        RetryLimits limits) {
   if (!is_writable_ || bytes.size() > kMaxIoSize) co_return Error{is_writable_ ? EINVAL : EBADF};
   const auto credit = co_await client_.memory.acquire_for_write(bytes.size());
   std::optional<AppendReservation> reservation;
   const auto attempt = [&](RequestScope scope) {
     return append_data(client_, *file_, bytes, reservation, scope);
   };
-  co_return co_await run_write(
-      run_append(*file_, limits.deadline, retry_with_locks(limits, attempt)),
-      /*stores_data=*/true);
+  const Result<uint64_t> offset =
+      co_await run_write(run_append(*file_, limits.deadline, retry_with_locks(limits, attempt)),
+                         /*stores_data=*/true);
+  if (offset.get_code() == ENOSPC && stored_prefix != nullptr) {
+    *stored_prefix = reservation ? reservation->stored_prefix : ByteRange();
+  }
+  co_return offset;
 }
 
 Task<Status> OpenFile::allocate(Allocation allocation, RetryLimits limits) {

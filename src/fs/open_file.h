@@ -27,7 +27,8 @@ class OpenFile {
                                                RetryLimits limits);
   Task<Status> write(uint64_t offset, std::span<const std::byte> bytes, const ByteMask* mask,
                      RetryLimits limits);
-  Task<Result<uint64_t>> append(std::span<const std::byte> bytes, RetryLimits limits);
+  Task<Result<uint64_t>> append(std::span<const std::byte> bytes,
+                                std::optional<ByteRange>* stored_prefix, RetryLimits limits);
   Task<Status> allocate(Allocation allocation, RetryLimits limits);
   Task<Result<Attributes>> truncate(AttributeChange change, RetryLimits limits);
   Task<Status> link(LinkFile request, RetryLimits limits);

@@ -90,8 +90,9 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
     return call_handle(&FileSystem::write_masked_bytes, handle, offset, bytes, std::cref(mask));
   }
 
-  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
-    return change_unless_failed(&FileSystem::append_file, handle, bytes);
+  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
+                                     std::optional<ByteRange>* stored_prefix) override {
+    return change_unless_failed(&FileSystem::append_file, handle, bytes, stored_prefix);
   }
 
   Task<Status> allocate_range(FileHandle handle, Allocation allocation) override {
@@ -141,12 +142,12 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
   }
 
   /// As `call_handle`, but fails as a write does once a deferred write has failed.
-  template <typename Method, typename Argument>
-  std::invoke_result_t<Method, FileSystem&, FileHandle, Argument> change_unless_failed(
-      Method method, FileHandle handle, Argument argument) {
+  template <typename Method, typename... Arguments>
+  std::invoke_result_t<Method, FileSystem&, FileHandle, Arguments...> change_unless_failed(
+      Method method, FileHandle handle, Arguments... arguments) {
     co_await queues_.wait_for_writes(queues_.get_file(handle));
     CO_RETURN_IF_ERROR(queues_.get_status(handle));
-    co_return co_await std::invoke(method, get_target(), handle, argument);
+    co_return co_await std::invoke(method, get_target(), handle, arguments...);
   }
 
   Task<Status> flush_queue(Task<Status> (FileSystem::*method)(FileHandle), FileHandle handle) {

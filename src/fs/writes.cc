@@ -326,19 +326,23 @@ Task<Result<RangeContents>> inspect_interrupted_range(Client& client, FileState&
                                                               : RangeContents::kResumable;
 }
 
-/// Stores `bytes` at `offset`, which was assigned to an append. An earlier attempt may have stored
-/// them if `is_resumed`, so they may then use the reserve. The caller holds a `MutationGuard`.
-Task<Status> fill_appended_range(Client& client, FileState& file, uint64_t generation,
-                                 uint64_t offset, std::span<const std::byte> bytes, bool is_resumed,
+/// Stores `bytes` in the range of `reservation`. An earlier attempt may have stored them if
+/// `is_resumed`, so they may then use the reserve. The caller holds a `MutationGuard`.
+Task<Status> fill_appended_range(Client& client, FileState& file, AppendReservation& reservation,
+                                 std::span<const std::byte> bytes, bool is_resumed,
                                  RequestScope scope) {
-  const WriteProgress progress{.generation = generation,
+  const uint64_t offset = reservation.range.offset;
+  const WriteProgress progress{.generation = reservation.generation,
                                .mtime_ns = client.node.executor.get_wall_time_ns()};
   const ChunkMap map{client.node.layout, file.get_id(), file.inode.local_range};
   // One piece at a time, so that no stored piece follows a missing one.
   for (const ChunkPiece& piece : map.split_range(offset, offset + bytes.size())) {
-    CO_RETURN_IF_ERROR(co_await write_chunk(
+    const Status status = co_await write_chunk(
         client, file, progress, piece, bytes.subspan(piece.begin - offset, piece.end - piece.begin),
-        nullptr, scope, /*may_use_reserve=*/is_resumed));
+        nullptr, scope, /*may_use_reserve=*/is_resumed);
+    if (status.get_code() == ENOSPC && !is_resumed)
+      reservation.stored_prefix = {offset, piece.begin};
+    CO_RETURN_IF_ERROR(status);
   }
   co_return {};
 }
@@ -458,8 +462,8 @@ Task<Result<uint64_t>> append_data(Client& client, FileState& file,
       co_return make_error(EIO, "file {} was extended over a part of an interrupted append",
                            file.get_id());
     }
-    CO_RETURN_IF_ERROR(co_await fill_appended_range(client, file, generation, range.offset, bytes,
-                                                    is_resumed, scope));
+    CO_RETURN_IF_ERROR(
+        co_await fill_appended_range(client, file, *reservation, bytes, is_resumed, scope));
     co_return range.offset;
   };
   const Result<uint64_t> offset = co_await reserve_and_fill();

@@ -11,6 +11,7 @@ namespace mayfly {
 struct AppendReservation {
   AppendRange range;
   uint64_t generation = 0;
+  std::optional<ByteRange> stored_prefix;  ///< See `FileSystem::append_file`.
 };
 
 /// Records a create, or the begin or end of a write or truncate, as unsynced.

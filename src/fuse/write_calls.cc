@@ -77,7 +77,7 @@ Task<Result<WriteCalls::Plan>> WriteCalls::plan_write(Request request) {
     plan.call = remainder.call;
     plan.is_append = remainder.is_append;
     plan.is_verified = remainder.is_joined;
-    if (remainder.is_joined) plan.stored_offset = remainder.stored_offset;
+    if (remainder.is_joined) plan.stored = remainder.stored;
     co_return plan;
   }
   const bool starts_call = !state.has_failed;
@@ -123,15 +123,15 @@ Task<Result<WriteCalls::Plan>> WriteCalls::plan_write(Request request) {
   co_return plan;
 }
 
-void WriteCalls::finish_write(const Request& request, std::optional<uint64_t> stored_offset) {
+void WriteCalls::finish_write(const Request& request, std::optional<StoredRange> stored) {
   Remainder& remainder = handles_.at(request.file.handle).remainder;
-  if (!stored_offset || !remainder.starts_with(request)) {
+  if (!stored || stored->length < request.bytes.size() || !remainder.starts_with(request)) {
     remainder = {};
     return;
   }
   remainder.offset += request.bytes.size();
   remainder.length -= request.bytes.size();
-  remainder.stored_offset = *stored_offset + request.bytes.size();
+  remainder.stored = {stored->offset + request.bytes.size(), stored->length - request.bytes.size()};
 }
 
 /// Returns `length` bytes of `call` from `index` on, and copies their start into `request`. Returns

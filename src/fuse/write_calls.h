@@ -24,11 +24,18 @@ class WriteCalls {
     bool may_be_zeroed = false;
   };
 
+  /// Begins with the first byte of a request. It is longer for a joined call, and shorter if the
+  /// store has refused the rest.
+  struct StoredRange {
+    uint64_t offset = 0;
+    uint64_t length = 0;
+  };
+
   struct Plan {
     bool is_append = false;
     bool is_verified = false;  ///< The store gets the caller's bytes, even if they were zeroed.
-    std::vector<std::byte> call_bytes;      ///< If not empty, append these instead.
-    std::optional<uint64_t> stored_offset;  ///< Set if an earlier request has stored the bytes.
+    std::vector<std::byte> call_bytes;  ///< If not empty, append these instead.
+    std::optional<StoredRange> stored;  ///< Set if an earlier request has stored the bytes.
     Credit credit;
     std::optional<WriteCall> call;
   };
@@ -38,7 +45,7 @@ class WriteCalls {
 
   /// Restores zeroed bytes of `request`. Call `finish_write` once they are stored or refused.
   Task<Result<Plan>> plan_write(Request request);
-  void finish_write(const Request& request, std::optional<uint64_t> stored_offset);
+  void finish_write(const Request& request, std::optional<StoredRange> stored);
 
   void remove_handle(FileHandle handle) { handles_.erase(handle); }
 
@@ -57,7 +64,7 @@ class WriteCalls {
     uint64_t length = 0;
     bool is_append = false;
     bool is_joined = false;  ///< The call's first request stores all of its bytes.
-    uint64_t stored_offset = 0;
+    StoredRange stored;
     WriteCall call;
 
     bool starts_with(const Request& request) const {

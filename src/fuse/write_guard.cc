@@ -25,9 +25,11 @@ Task<Result<size_t>> WriteGuard::write_file(fuse_file_info info, pid_t thread, u
   if (info.writepage) co_return co_await write;
   HiddenWriteErrors& errors = hidden_errors_[handle];
   attempt.refusal = errors.take_append_error(thread);
-  if ((info.flags & O_APPEND) != 0) write = append_in_order(handle, std::move(write));
+  if ((info.flags & O_APPEND) != 0)
+    write = append_in_order(handle, attempt.length, std::move(write));
   const Result<size_t> size = co_await write;
-  if (!size && (files_.uses_direct_reads() || (info.flags & O_DIRECT) != 0))
+  if ((!size || *size < attempt.length) &&
+      (files_.uses_direct_reads() || (info.flags & O_DIRECT) != 0))
     failed_write_ends_[handle] = std::max(failed_write_ends_[handle], end);
   if (size) {
     errors.record_success(attempt, *size);
@@ -62,7 +64,8 @@ Task<Status> WriteGuard::sync_file(fuse_file_info info) {
   co_return synced;
 }
 
-Task<Result<size_t>> WriteGuard::append_in_order(FileHandle handle, Task<Result<size_t>> append) {
+Task<Result<size_t>> WriteGuard::append_in_order(FileHandle handle, size_t length,
+                                                 Task<Result<size_t>> append) {
   AppendQueue& queue = append_queues_[handle];
   ++queue.request_count;
   Credit lock = co_await queue.mutex.acquire(1);
@@ -71,6 +74,7 @@ Task<Result<size_t>> WriteGuard::append_in_order(FileHandle handle, Task<Result<
   if (queue.status) {
     size = co_await append;
     if (!size) queue.status = size.get_error();
+    if (size && *size < length) queue.status = Error{ENOSPC};
   } else {
     size = queue.status.get_error();
   }

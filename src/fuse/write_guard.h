@@ -53,7 +53,8 @@ class WriteGuard {
     Status status;
   };
 
-  Task<Result<size_t>> append_in_order(FileHandle handle, Task<Result<size_t>> append);
+  Task<Result<size_t>> append_in_order(FileHandle handle, size_t length,
+                                       Task<Result<size_t>> append);
   Task<bool> is_in_asynchronous_call(pid_t thread);
   Task<Result<bool>> may_be_rollback(pid_t thread, FileId file, FileHandle handle, uint64_t size);
 

@@ -197,11 +197,12 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     });
   }
 
-  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes) override {
+  Task<Result<uint64_t>> append_file(FileHandle handle, std::span<const std::byte> bytes,
+                                     std::optional<ByteRange>* stored_prefix) override {
     const std::optional<FileId> file = find_watched_file(handle);
     return run_write(handle, kNoOffset, 0, true, [=, this] {
-      return file ? append_and_track(*file, handle, bytes)
-                  : get_target().append_file(handle, bytes);
+      return file ? append_and_track(*file, handle, bytes, stored_prefix)
+                  : get_target().append_file(handle, bytes, stored_prefix);
     });
   }
 
@@ -291,9 +292,14 @@ class WatchingFileSystem final : public ForwardingFileSystem {
   }
 
   Task<Result<uint64_t>> append_and_track(FileId file, FileHandle handle,
-                                          std::span<const std::byte> bytes) {
-    CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await get_target().append_file(handle, bytes));
-    tails_.record_write(file, handle, {offset, offset + bytes.size()}, true);
+                                          std::span<const std::byte> bytes,
+                                          std::optional<ByteRange>* stored_prefix) {
+    const Result<uint64_t> offset = co_await get_target().append_file(handle, bytes, stored_prefix);
+    if (offset) {
+      tails_.record_write(file, handle, {*offset, *offset + bytes.size()}, true);
+    } else if (stored_prefix != nullptr && *stored_prefix && (*stored_prefix)->get_length() > 0) {
+      tails_.record_write(file, handle, **stored_prefix, true);
+    }
     co_return offset;
   }
 

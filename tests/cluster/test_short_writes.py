@@ -1,6 +1,9 @@
 """Calls in which a later WRITE request fails, so that the kernel returns a count and no error."""
 
 import errno
+import fcntl
+import itertools
+import mmap
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -58,6 +61,39 @@ def test_write_beyond_its_count_is_repeated_or_reported(start_store, mode):
         assert os.pwrite(writer, data[count:], offset + count) == len(data) - count
     is_intact = (remote / "repeated").read_bytes() == b"o" * offset + data
     assert is_intact
+
+
+@pytest.mark.parametrize("mode", CACHE_MODES)
+def test_count_of_a_refused_append_is_exact(start_store, mode):
+    """The appends cross a chunk boundary inside their first request, after it, or in the second."""
+    local, remote = start_store(3, "--disk", "0", environment=CACHE_MODES[mode]).mounts[:2]
+    memory = mmap.mmap(-1, 2 * MIB)
+    memory[:] = os.urandom(len(memory))
+    pages = [memoryview(memory)[offset:][:1000] for offset in range(0, 2 * MIB, mmap.PAGESIZE)]
+    calls = [([memory], 100), ([memory], MIB + 100), (pages, 100), (pages, 256000), (pages, 256100)]
+    cases = list(itertools.product([os.O_WRONLY, os.O_RDWR], calls)) * 80
+    for index, (_, (_, prefix_length)) in enumerate(cases):
+        with open_descriptor(local / str(index), os.O_WRONLY | os.O_CREAT) as writer:
+            os.ftruncate(writer, CHUNK_SIZE - prefix_length)
+    refused_count = 0
+    for index, (access_mode, (buffers, prefix_length)) in enumerate(cases):
+        path, data, offset = local / str(index), b"".join(buffers), CHUNK_SIZE - prefix_length
+        with open_descriptor(path, access_mode) as writer:
+            fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND)
+            try:
+                count = os.writev(writer, buffers)
+            except OSError as error:
+                assert error.errno == errno.ENOSPC
+                count = 0
+        if count == len(data):
+            continue
+        for mount in (local, remote):
+            with open_descriptor(mount / path.name, os.O_RDONLY) as reader:
+                is_exact = os.pread(reader, len(data), offset) == data[:count]
+            assert is_exact, (count, prefix_length)
+        if (refused_count := refused_count + 1) == 30:
+            break
+    assert refused_count == 30
 
 
 @pytest.mark.parametrize("mode", CACHE_MODES)

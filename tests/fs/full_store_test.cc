@@ -123,6 +123,27 @@ TEST(FullStoreTest, RefusedAppendLeavesNoHole) {
   EXPECT_EQ(cluster.client.append_file(handle, record).get(), size);
 }
 
+TEST(FullStoreTest, RefusedAppendReturnsItsStoredPrefix) {
+  FullCluster cluster;
+  for (size_t index = 1; index < 4; ++index) {
+    cluster.client.unlink_file(FullCluster::get_name(index)).get();
+  }
+  cluster.run_for(5s);
+  const FileHandle handle = cluster.client.create_file(FullCluster::get_name(0)).get();
+  const std::string record = make_contents(kMiB);
+  std::optional<ByteRange> prefix;
+  const auto append = cluster.client.call(&FileSystem::append_file, handle,
+                                          std::as_bytes(std::span(record)), &prefix);
+  ASSERT_EQ(append.get_code(), ENOSPC);
+  ASSERT_TRUE(prefix);
+  EXPECT_EQ(prefix->begin, kFileSize);
+  EXPECT_GT(prefix->get_length(), 0);
+  EXPECT_TRUE(cluster.client.read_file(handle, kFileSize, kMiB).get() ==
+              record.substr(0, prefix->get_length()));
+  cluster.unlink_files(4);
+  EXPECT_EQ(cluster.client.append_file(handle, "rest").get(), prefix->end);
+}
+
 TEST(FullStoreTest, OverwritesOfWholeBlocksSucceedAfterReprotection) {
   FullCluster cluster;
   const FileHandle handle = cluster.client.create_file(FullCluster::get_name(0)).get();
