@@ -118,10 +118,9 @@ std::vector<std::string> CheckpointInputs::list_replaced_entries(
 }
 
 /// Returns absolute paths.
-Result<std::set<std::string>> CheckpointInputs::read_listing(uint64_t digest) const {
+Result<std::set<std::string>> CheckpointInputs::read_listing(const std::string& name) const {
   std::set<std::string> paths;
-  RETURN_IF_ERROR(staging::read_lines(get_posix_archive(),
-                                      join_path(get_control_directory(), make_listing_name(digest)),
+  RETURN_IF_ERROR(staging::read_lines(get_posix_archive(), join_path(get_control_directory(), name),
                                       [&](std::string_view line) -> Status {
                                         std::string path;
                                         if (!absl::CUnescape(std::string(line), &path))
@@ -132,22 +131,57 @@ Result<std::set<std::string>> CheckpointInputs::read_listing(uint64_t digest) co
   return paths;
 }
 
-/// A stage-out to the input's directory leaves files there that no commit may have had.
+/// Lists the entries that `known_paths` lacks.
+Status CheckpointInputs::write_listing(const std::string& name,
+                                       const std::set<std::string>& known_paths) const {
+  std::string lines;
+  for (const Input& input : inputs_) {
+    for (const auto& [relative_path, is_directory] : input.entries) {
+      const std::string path = join_path(input.directory, relative_path);
+      if (!known_paths.contains(path)) lines += absl::CEscape(path) + '\n';
+    }
+  }
+  if (lines.empty()) return {};
+  Archive& archive = get_posix_archive();
+  RETURN_IF_ERROR(staging::replace_text(archive, join_path(get_control_directory(), name), lines));
+  return archive.sync_directory(get_control_directory(), {});
+}
+
+/// Returns the digest that the absolute `paths` have under the present rules.
+uint64_t CheckpointInputs::compute_digest(const std::set<std::string>& paths) const {
+  uint64_t digest = 0;
+  for (const Input& input : inputs_) {
+    for (const std::string& path : paths) {
+      if (is_path_within(path.substr(1), input.directory.substr(1)))
+        digest += staging::hash_name(strip_directory(path, input.directory), input.seed);
+    }
+  }
+  return digest;
+}
+
+/// A stage-out to the input's directory leaves files there that no commit may have had. It also
+/// publishes those that the user has added, so each attempt lists them before it can do that.
 Status CheckpointInputs::add_published_paths(std::set<std::string>& paths) {
+  const std::string added_name = make_listing_name(restored_digest_) + "-added";
+  Result<std::set<std::string>> added_paths = read_listing(added_name);
+  if (added_paths.get_code() == ENOENT) added_paths = std::set<std::string>();
+  RETURN_IF_ERROR(added_paths);
   std::map<std::string, std::string> resolved_directories;
-  return read_result_list(get_control_directory(), [&](const ReportLine& line) {
+  const auto add_path = [&](const ReportLine& line) {
     const auto [directory, is_new] = resolved_directories.try_emplace(line.archive_directory);
     if (is_new) directory->second = resolve_path(line.archive_directory);
     const std::string path = join_path(directory->second, line.record.path);
     for (Input& input : inputs_) {
       if (!is_path_within(path.substr(1), input.directory.substr(1))) continue;
       input.is_overwritten = true;
-      if (paths.contains(path)) continue;
+      if (paths.contains(path) || added_paths->contains(path)) continue;
       // The user may have replaced the file.
       const Result<ArchiveAttributes> file = get_posix_archive().get_attributes(path);
       if (!file || file->size == line.record.size) paths.insert(path);
     }
-  });
+  };
+  RETURN_IF_ERROR(read_result_list(get_control_directory(), add_path));
+  return write_listing(added_name, paths);
 }
 
 /// Returns paths that cover the entries of `input` which `known_paths` lacks, and no others.
@@ -212,11 +246,13 @@ Status CheckpointInputs::exclude_restored_files(std::vector<Transfer>& stage_ins
   restored_digest_ = manifest->input_digest;
   std::set<std::string> known_paths;
   if (restored_digest_ != digest_) {
-    Result<std::set<std::string>> listing = read_listing(restored_digest_);
+    Result<std::set<std::string>> listing = read_listing(make_listing_name(restored_digest_));
     // The commit may lack an input because its job never had that.
     if (listing.get_code() == ENOENT) return {};
     ASSIGN_OR_RETURN(known_paths, std::move(listing));
-    RETURN_IF_ERROR(add_published_paths(known_paths));
+    // Under other rules, the listing lacks some input that the job has staged out unchanged.
+    if (compute_digest(known_paths) == restored_digest_)
+      RETURN_IF_ERROR(add_published_paths(known_paths));
   }
   for (const Input& input : inputs_) {
     auto paths = restored_digest_ == digest_ ? std::vector<std::string>()
@@ -242,18 +278,11 @@ Status CheckpointInputs::save_listing() const {
   const std::string directory = get_control_directory();
   RETURN_IF_ERROR(staging::visit_entries(archive, directory, [&](const ListedEntry& entry) {
     if (!entry.name.starts_with(kListingPrefix) ||
-        entry.name == make_listing_name(restored_digest_))
+        entry.name.starts_with(make_listing_name(restored_digest_)))
       return Status();
     return archive.unlink_file(join_path(directory, entry.name));
   }));
-  std::string lines;
-  for (const Input& input : inputs_) {
-    for (const auto& [path, is_directory] : input.entries)
-      lines += absl::CEscape(join_path(input.directory, path)) + '\n';
-  }
-  RETURN_IF_ERROR(
-      staging::replace_text(archive, join_path(directory, make_listing_name(digest_)), lines));
-  return archive.sync_directory(directory, {});
+  return write_listing(make_listing_name(digest_), {});
 }
 
 }  // namespace mayfly

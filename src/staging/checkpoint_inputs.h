@@ -55,7 +55,9 @@ class CheckpointInputs {
   void add_remote_file(const Transfer& stage_in, Input& input, const std::string& path);
   std::vector<std::string> list_replaced_entries(
       const Input& input, const std::optional<staging::Manifest>& manifest) const;
-  Result<std::set<std::string>> read_listing(uint64_t digest) const;
+  Result<std::set<std::string>> read_listing(const std::string& name) const;
+  Status write_listing(const std::string& name, const std::set<std::string>& known_paths) const;
+  uint64_t compute_digest(const std::set<std::string>& paths) const;
   Status add_published_paths(std::set<std::string>& paths);
   static std::vector<std::string> list_added_paths(const Input& input,
                                                    const std::set<std::string>& known_paths);

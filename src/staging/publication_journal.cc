@@ -102,7 +102,10 @@ void add_publication_scopes(Transfer& transfer, const StageOutPlan& plan) {
     } else if (const auto inner_path = find_relative_path(planned.archive_directory, directory)) {
       transfer.publication_scopes.push_back(
           {join_path(directory, *inner_path), "", planned.precopy_directory});
+    } else {
+      continue;
     }
+    transfer.computes_sha256 |= planned.computes_sha256;
   }
 }
 

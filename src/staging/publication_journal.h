@@ -17,7 +17,8 @@ struct Publication {
   int64_t ctime_ns = 0;
 };
 
-/// Sets the `publication_scopes` of a command's stage-out `transfer`. It blocks.
+/// Sets the `publication_scopes` of a command's stage-out `transfer`, and makes it compute the
+/// digests that the job's checksum list needs. It blocks.
 void add_publication_scopes(Transfer& transfer, const StageOutPlan& plan);
 
 /// The journals of this node.

@@ -113,3 +113,33 @@ def test_removed_input_stays_away_after_the_manifest_is_deleted(run_attempt, tmp
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
                                           reason="only the manifest identifies the input"))
     assert entries == ["DONE"]
+
+
+def test_added_input_survives_in_place_attempts_without_a_commit(run_attempt, tmp_path):
+    write_contents(tmp_path / "input/state", {"removed": b"1"})
+    options = ["--stage-out", "/work", tmp_path / "input"]
+    run_attempt("rm removed; echo 1 > DONE", *options)
+    expected = ["DONE"]
+    for name in "abc":
+        write_contents(tmp_path / "input/state", {name: b"1"})
+        expected.append(name)
+        assert run_attempt(f"{LIST_ENTRIES}; exit 1", *options, exit_code=None) == expected
+
+
+def test_in_place_job_gets_the_input_that_its_rules_no_longer_exclude(run_attempt, tmp_path):
+    write_contents(tmp_path / "input/state", {"mesh": b"1", "removed": b"1"})
+    options = ["--stage-out", "/work", tmp_path / "input"]
+    run_attempt("rm removed; echo 1 > DONE", "--exclude", "mesh", *options)
+    assert run_attempt(LIST_ENTRIES, *options) == ["DONE", "mesh"]
+
+
+def test_in_place_job_resumes_after_replacing_a_file_by_a_directory(run_attempt, tmp_path, request):
+    write_contents(tmp_path / "input/state", {"data": b"packed"})
+    options = ["--stage-out", "/work", tmp_path / "input"]
+    run_attempt(f"""rm data; mkdir data; echo unpacked > data/part; echo 1 > DONE
+                    until test -e {tmp_path}/saved/DONE; do sleep 0.05; done; exit 1""",
+                *options, exit_code=123)
+    output = run_attempt("cat data/part", *options, exit_code=None)
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="the restart cannot publish over the file"))
+    assert output == ["unpacked"]

@@ -183,3 +183,10 @@ def test_passes_do_not_read_a_result_again(run_attempt, tmp_path):
           awk '/rchar/ {{ print $2 }}' /proc/$pid/io
         done > {tmp_path}/byte_counts; rm a""", 0)
     assert 2 * size < sum(map(int, (tmp_path / "byte_counts").read_text().split())) < 6 * size
+
+
+def test_checksum_list_has_the_files_of_a_stage_out_command(run_attempt, tmp_path):
+    outputs = ["--checksum", "sha256", "--checksum-file", tmp_path / "list"]
+    run_attempt(f"{make_stage_out_loop(tmp_path)}; rm *", 0, outputs)
+    names = [os.path.basename(line) for line in (tmp_path / "list").read_text().splitlines()]
+    assert sorted(names) == [*"0123456789ab"]
