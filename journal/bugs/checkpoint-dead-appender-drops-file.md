@@ -12,8 +12,8 @@ State: fixed
   name.
 - **Test:** `DeadWriterTest` in `tests/staging/declared_marker_test.cc`;
   `tests/cluster/test_checkpoint_limits.py::test_closed_files_are_committed_after_the_death_of_an_appender`.
-- **Cost:** Two more fields in an inode, and one in `AttributeChange`. Later fixes cover the
-  [dead writer's appends](checkpoint-torn-append-is-committed.md) and [writes without
+- **Cost:** Two more fields in an inode, and one in `AttributeChange`. Such a file is committed with the dead writer's
+  appends, [as a log is](checkpoint-torn-append-is-committed.md). A later fix covers [writes without
   `O_APPEND`](checkpoint-dead-writer-drops-extended-file.md).
 - **Failed attempts:** `sync_count != 0` was rejected without a trial: a shell closes a duplicate of each new file's
   descriptor, and `MPI_File_open` creates and closes the file before the ranks write it. So was the size at the last

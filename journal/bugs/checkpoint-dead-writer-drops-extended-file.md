@@ -6,12 +6,13 @@ State: fixed
 - **Symptom:** A file was closed with data after the last cut. A process wrote at its end without `O_APPEND`, and was
   killed. The next marker is committed without the file.
 - **Cause:** The inode records `closed_size` only for appends, so `find_new_files` takes the file for new.
-- **Fix:** A killed writer's [range at the end of the file](checkpoint-torn-append-is-committed.md) does not depend on
-  `O_APPEND`. For all other writes, the inode records whether the file had only synced data before them. Such a file is
+- **Fix:** Each node tracks whether a file's only writable handle has written contiguously at its end (`TailTracker`).
+  The mark of a killed writer stores that range in the inode, and the file then counts as appended to.
+  For all other writes, the inode records whether the file had only synced data before them. Such a file is
   never left out: the generation of the death is skipped, and later ones have the file as it is. A committed log with an
   overwritten header, which was deleted from the archive in the same way, is committed at once.
 - **Test:** `DeadWriterTest` and `ClosedFileThatADeadNodeHasExtendedIsNeverLeftOut` in
-  `tests/staging/declared_marker_test.cc`; `ClosedFileOfAKilledWriterIsCommittedWithoutItsAppends` in
+  `tests/staging/declared_marker_test.cc`; `ClosedFileOfAKilledWriterIsNotLeftOut` in
   `tests/staging/checkpoint_order_test.cc`.
 - **Cost:** Three more bytes in each inode, and the skipped generation.
 - **Failed attempts:** Refusing all commits while such a file stands was rejected without a trial: a job that restarts

@@ -1,20 +1,16 @@
-# A killed writer's torn appends are committed
+# A marker commits a dead writer's torn appends
 
-State: fixed
+State: open
 
 - **Found by:** a review of the code (a model).
-- **Symptom:** A part was closed with data, and a process that appended to it was killed. The next marker commits the
-  part under its final name, with those appends.
+- **Symptom:** A part was closed with data, and a process that appended to it died. The next marker commits the part
+  under its final name, with those appends. The directory had that state, but the file may end in half a record.
 - **Cause:** Since [the fix for dropped files](checkpoint-dead-appender-drops-file.md), `MarkerPolicy` takes such a part
   for a log.
-- **Fix:** Each node tracks the range that a file's only writable handle has written at its end since the last close or
-  sync (`TailTracker`). The mark of a killed writer stores it in the inode. While the file ends with that range, cuts end
-  it before the range, also those that amend a marker's. A log that a marker has found open with some of those bytes
-  keeps all of them.
-- **Test:** `DeadWriterTest`, `TornAppendAfterTheLastMarkerIsNotCommitted` and
-  `DeathOfAnAppenderTakesNoLineOfAnotherWriter` in `tests/staging/declared_marker_test.cc`;
-  `tests/cluster/test_checkpoint_limits.py::test_commit_lacks_only_the_unsynced_extension_of_a_killed_writer`.
-- **Cost:** A log whose writer is killed before any marker has found it open loses its unsynced lines in the commit. The
-  partial directory has them. [Other dead writers' bytes](checkpoint-dead-node-appends-are-committed.md) stay.
-- **Failed attempts:** Ending the file at the inode's `size_before_appends` was rejected without a trial: it would drop
-  the lines that another writer has appended and closed since.
+- **Fix:** None is possible. A worker that is killed after its last record makes the same calls, and its program needs
+  those bytes beside the marker. Refusing the marker would end all commits. [Appends after the last
+  marker](checkpoint-torn-append-follows-marker.md) are no longer committed.
+- **Test:** `CommitOmitsTheAppendsOfAKilledWriter` in `tests/staging/declared_marker_test.cc`, expected to fail.
+- **Cost:** None.
+- **Failed attempts:** Cuts ended the file before the range that its only handle had written since the last close or
+  sync. That [lost records on which the marker relied](checkpoint-shortened-file-loses-records.md), and was reverted.

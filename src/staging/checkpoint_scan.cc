@@ -116,9 +116,7 @@ class Scanner {
   void record_closed_size(const std::string& path, const Attributes& attributes) {
     const uint64_t size = attributes.closed_size;
     if (size != 0 && size != kUnknownClosedSize) scan_.appended_paths.insert(path);
-    if (size == 0 || !is_abandoned(attributes)) return;
-    if (size == kUnknownClosedSize) scan_.reopened_paths.insert(path);
-    if (size < attributes.size) scan_.closed_sizes[path] = size;
+    if (size == kUnknownClosedSize && is_abandoned(attributes)) scan_.reopened_paths.insert(path);
   }
 
   Task<Status> add_entry(const std::string& parent_path, FileId directory,
@@ -245,23 +243,7 @@ Snapshot CheckpointScan::select_extended_files(const Snapshot& committed) const 
         files.insert(*next->second);
     }
   }
-  remove_torn_appends(files, {});
   return files;
-}
-
-void CheckpointScan::remove_torn_appends(Snapshot& entries, const Snapshot& earlier) const {
-  if (closed_sizes.empty()) return;
-  std::map<FileId, ContentVersion> logs;
-  for (const auto& [path, entry] : earlier) {
-    if (entry.is_log) logs[entry.contents.file] = entry.contents;
-  }
-  for (const auto& [path, size] : closed_sizes) {
-    const auto found = entries.find(path);
-    if (found == entries.end()) continue;
-    ContentVersion& contents = found->second.contents;
-    const ContentVersion& log = logs[contents.file];
-    if (log.truncate_count != contents.truncate_count || log.size <= size) contents.size = size;
-  }
 }
 
 bool may_replace_committed_bytes(const Snapshot& committed, const std::string& path,

@@ -13,15 +13,12 @@ namespace mayfly::staging {
 struct CheckpointScan {
   Snapshot synced;    ///< Directories, symlinks, and the files that are closed or synced.
   Snapshot unsynced;  ///< The other files.
-  std::optional<uint32_t> directory_mode;  ///< Absent if the directory does not exist.
-  std::set<std::string> abandoned_paths;   ///< The unsynced files whose writer has died.
-  std::set<std::string> evicted_paths;     ///< Those of them whose node may return and close them.
-  std::set<std::string> resumed_paths;     ///< Those of these that a live node is writing.
-  std::set<std::string> appended_paths;    ///< The unsynced files with appends to closed contents.
-  std::set<std::string> reopened_paths;    ///< The other abandoned files that had closed contents.
-  /// The abandoned files that end with their dead writer's unsynced appends, and their sizes
-  /// before.
-  std::map<std::string, uint64_t> closed_sizes;
+  std::optional<uint32_t> directory_mode;   ///< Absent if the directory does not exist.
+  std::set<std::string> abandoned_paths;    ///< The unsynced files whose writer has died.
+  std::set<std::string> evicted_paths;      ///< Those of them whose node may return and close them.
+  std::set<std::string> resumed_paths;      ///< Those of these that a live node is writing.
+  std::set<std::string> appended_paths;     ///< The unsynced files with appends to closed contents.
+  std::set<std::string> reopened_paths;     ///< The other abandoned files that had closed contents.
   std::set<std::string> unconfirmed_paths;  ///< The synced ones with `WriteInterruption::kUnknown`.
   std::set<std::string> interrupted_paths;  ///< The synced ones with any `WriteInterruption`.
   std::set<std::string> unwritten_paths;    ///< The synced ones whose writer has not written yet.
@@ -47,10 +44,6 @@ struct CheckpointScan {
   /// show. Under a path that it lacks, those are renamed files, the `appended_paths`, and the
   /// `reopened_paths` of which it has no version.
   Snapshot select_extended_files(const Snapshot& committed) const;
-
-  /// Shortens the files of `entries` to their `closed_sizes`, except for a log of which `earlier`
-  /// has later bytes: its writer was alive at a marker, so nothing marks its last lines as torn.
-  void remove_torn_appends(Snapshot& entries, const Snapshot& earlier) const;
 
   /// Scans or cuts, the policy, two manifests and the writer each have a copy of an entry.
   uint64_t estimate_memory_bytes() const { return (synced.size() + unsynced.size()) * 2 * kKiB; }

@@ -159,16 +159,34 @@ Error make_change_error(const std::string& path) {
   return make_error(kFileNotClosed, "no --checkpoint-marker has followed the change of {:?}", path);
 }
 
-/// Keeps the removed `paths` in `cut`, whose marker may still need them. Appends may have followed
-/// the removals, so the other files keep their sizes too.
+/// Gives the files of `cut` the sizes that they have in `previous`. Doing that for only some of
+/// them would yield a state that never existed.
+void revert_appends(CutState& cut, const CutState& previous) {
+  for (auto& [path, entry] : cut.entries) {
+    const SnapshotEntry* old = find_entry(previous.entries, path);
+    if (old != nullptr && is_file(entry) && is_untruncated(*old, entry) &&
+        old->contents.size != entry.contents.size) {
+      entry = *old;
+    }
+  }
+}
+
+/// Returns a file that is no log and has a dead writer's appends since the previous cut, or null.
+const std::string* find_torn_append(const MarkerPolicy::Round& round) {
+  for (const std::string& path : round.scan.abandoned_paths) {
+    const SnapshotEntry* old = find_entry(round.previous.entries, path);
+    if (old != nullptr && !old->is_log &&
+        old->contents.size < round.scan.unsynced.at(path).contents.size) {
+      return &path;
+    }
+  }
+  return nullptr;
+}
+
+/// Keeps the removed `paths` in `cut`, whose marker may still need them.
 Status retain_files(CutState& cut, const MarkerPolicy::Round& round,
                     const std::vector<std::string>& paths) {
-  for (auto& [path, entry] : cut.entries) {
-    const SnapshotEntry* old = find_entry(round.previous.entries, path);
-    if (paths.empty() || old == nullptr || !is_file(entry) || !is_untruncated(*old, entry))
-      continue;
-    if (old->contents.size != entry.contents.size) entry = *old;
-  }
+  if (!paths.empty()) revert_appends(cut, round.previous);  // They may have followed the removals.
   for (const std::string& path : paths) {
     const SnapshotEntry* committed = find_entry(round.committed, path);
     if (committed == nullptr || *committed != round.previous.entries.at(path))
@@ -531,7 +549,6 @@ Result<std::optional<CutState>> MarkerPolicy::cut_at_marker(const Round& round) 
   cut.open_parts.insert(cut.idle_files.begin(), cut.idle_files.end());
   add_evicted_parts(cut, round, marker_pattern);
   record_new_parts(cut, new_files, round.committed);
-  round.scan.remove_torn_appends(cut.entries, round.previous.entries);
   assign_generations(cut, round);
   return cut;
 }
@@ -553,7 +570,6 @@ Result<CutState> MarkerPolicy::cut_after_success(const Round& round) const {
   }
   if (const std::string* path = find_committed_part(round.committed, omitted_files))
     return make_unsynced_error(*path);
-  round.scan.remove_torn_appends(cut.entries, round.previous.entries);
   assign_generations(cut, round);
   return cut;
 }
@@ -601,7 +617,6 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     int64_t& newest_order_ns = newest_orders[get_name_pattern(path)];
     newest_order_ns = std::max(newest_order_ns, old->order_ns);
   }
-  round.scan.remove_torn_appends(cut.entries, previous.entries);
   std::vector<std::string> removed_paths;
   for (const auto& [path, entry] : previous.entries) {
     if (new_directories.contains(entry.contents.file))
@@ -622,6 +637,10 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
   cut.has_removed_marker =
       previous.has_removed_marker ||
       std::ranges::any_of(removed_paths, std::bind_front(&MarkerPolicy::is_marker, this));
+  if (const std::string* path = find_torn_append(round)) {
+    if (cut.has_removed_marker && !removed_paths.empty()) return make_dead_writer_error(*path);
+    revert_appends(cut, previous);
+  }
   if (!cut.has_removed_marker) RETURN_IF_ERROR(retain_files(cut, round, removed_paths));
   return cut;
 }

@@ -9,7 +9,7 @@ namespace mayfly::staging {
 
 /// Tracks the *tail* of each file that this node has open for writing: the bytes that its latest
 /// handle has written since the last close or sync, if those writes are contiguous from the former
-/// end of the file. If the file still ends with the tail, removing it undoes exactly those writes.
+/// end of the file. If the file still ends with the tail, those writes have replaced no byte.
 class TailTracker {
  public:
   void record_open(FileId file, FileHandle handle, uint64_t size) {

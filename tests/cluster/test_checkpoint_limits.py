@@ -276,7 +276,7 @@ os.wait()
 Path("state/DONE").write_text("1")
 sys.exit(99)""", "--checkpoint-marker", "DONE")
     assert {path.name: path.read_text() for path in tmp_path.glob("state/[!.]*")} == {
-        "DONE": "1", "buffered": "closed", "flushed": "closed"}
+        "DONE": "1", "buffered": "closed", "flushed": "closed++"}
 
 
 @pytest.mark.parametrize("path, expected_code", [("saved", 2), ("saved/logs", 2), ("saved2", 0)])
@@ -287,25 +287,28 @@ def test_log_directory_within_the_checkpoint_is_refused(store, tmp_path, path, e
 
 
 @pytest.mark.parametrize("options", [[], ["--no-preload"]], ids=["preload", "mount"])
-def test_commit_lacks_only_the_unsynced_extension_of_a_killed_writer(run_job, tmp_path, options):
+def test_marker_has_all_that_a_dead_writer_has_added_before_it(run_job, tmp_path, options):
     run_job("""
-sizes = {"small": 10, "large": 3 << 20}
-for name in sizes:
+def open_at_end(name):
     Path("state", name).write_text("closed")
-if os.fork() == 0:
-    for name, size in sizes.items():
-        descriptor = os.open("state/" + name, os.O_WRONLY)
-        os.lseek(descriptor, 0, os.SEEK_END)
-        os.write(descriptor, b" synced")
-        os.fsync(descriptor)
-        for _ in range(3):
-            os.write(descriptor, b"+" * size)
-    os.kill(os.getpid(), 9)
-os.wait()
+    descriptor = os.open("state/" + name, os.O_WRONLY)
+    os.lseek(descriptor, 0, os.SEEK_END)
+    return descriptor
+shared = open_at_end("shared")
+os.write(shared, b" parent")
+for signal in 9, 15:
+    if os.fork() == 0:
+        for descriptor in shared, open_at_end(f"own{signal}"):
+            os.write(descriptor, b" child")
+        os.kill(os.getpid(), signal)
+    os.wait()
+os.fsync(shared)
+os.close(shared)
 Path("state/DONE").write_text("1")
 sys.exit(99)""", "--checkpoint-marker", "DONE", *options)
-    assert {path.name: path.read_text()[:20] for path in tmp_path.glob("state/[!.]*")} == {
-        "DONE": "1", "small": "closed synced", "large": "closed synced"}
+    assert {path.name: path.read_text() for path in tmp_path.glob("state/[!.]*")} == {
+        "DONE": "1", "own9": "closed child", "own15": "closed child",
+        "shared": "closed parent child child"}
 
 
 def test_commit_under_a_new_name_does_not_fail_the_restore_of_an_open_file(spawn_job, run_job):

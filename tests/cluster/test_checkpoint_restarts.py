@@ -105,7 +105,7 @@ os.kill(os.getpid(), 9)""")
     wait_until((tmp_path / "saved/done").exists, 120)
     kill_job(store, job)
     listing = store.run_job(2, *options, *make_command("ls state; cat state/table2")).stdout
-    assert listing == "done\ntable2\n1"
+    assert listing == "done\ntable2\n1row"
 
 
 def test_directory_that_is_staged_in_and_out_keeps_its_checkpoint(store, tmp_path):

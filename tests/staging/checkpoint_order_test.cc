@@ -120,7 +120,7 @@ TEST(InferredCommitTest, OverwrittenFileWhoseOldNameIsReusedKeepsItsCommittedVer
   }
 }
 
-TEST(InferredCommitTest, ClosedFileOfAKilledWriterIsCommittedWithoutItsAppends) {
+TEST(InferredCommitTest, ClosedFileOfAKilledWriterIsNotLeftOut) {
   for (const uint64_t offset : {0, 6}) {
     MarkerCluster cluster({.marker = ""});
     for (const char* name : {"model", "DONE"}) cluster.save_file(name, "1");
@@ -134,7 +134,7 @@ TEST(InferredCommitTest, ClosedFileOfAKilledWriterIsCommittedWithoutItsAppends) 
     for (const char* name : {"model", "DONE"}) cluster.save_file(name, "2");
     EXPECT_EQ(
         cluster.get_checkpoint_after(1min),
-        (Contents{{"DONE", "2"}, {"history", offset == 0 ? "+losed" : "closed"}, {"model", "2"}}));
+        (Contents{{"DONE", "2"}, {"history", offset == 0 ? "+losed" : "closed+"}, {"model", "2"}}));
   }
 }
 

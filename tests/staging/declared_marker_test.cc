@@ -503,16 +503,13 @@ class DeadWriterTest : public DeclaredMarkerTest, public testing::WithParamInter
     if (GetParam()) save_generation("2");
     return get_checkpoint_after(2s);
   }
-
-  /// A cut has all that a live writer has written.
-  static std::string get_extended_contents() { return GetParam() ? "closed" : "closed+"; }
 };
 
 TEST_P(DeadWriterTest, ExtendedFileInARenamedDirectoryIsCommitted) {
   commit_and_rename_directory();
   const FileHandle handle = reopen_file("new/history");
   run_call(write_text_at(get_survivor(), handle, 6, "+"));
-  EXPECT_EQ(kill_writer_at_marker("new/history", handle)["new/history"], get_extended_contents());
+  EXPECT_EQ(kill_writer_at_marker("new/history", handle)["new/history"], "closed+");
 }
 
 TEST_P(DeadWriterTest, OverwrittenFileInARenamedDirectoryPreventsCommits) {
@@ -529,20 +526,19 @@ TEST_P(DeadWriterTest, UncommittedFileThatWasClosedBeforeItsAppendsIsCommitted) 
   save_file("history", "closed");
   const FileHandle handle = reopen_file("history");
   append_text(handle, "+");
-  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], get_extended_contents());
+  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], "closed+");
 }
 
 TEST_P(DeadWriterTest, UncommittedFileThatWasExtendedWithoutAppendsIsCommitted) {
   save_file("history", "closed");
   const FileHandle handle = reopen_file("history");
   run_call(write_text_at(get_survivor(), handle, 6, "+"));
-  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], get_extended_contents());
-  if (!GetParam()) return;
+  EXPECT_EQ(kill_writer_at_marker("history", handle)["history"], "closed+");
   save_generation("3");
   get_nodes().crash_node({0});
   get_simulation().run_for(10s);
   Contents expected = save_generation("4");
-  expected["history"] = "closed";
+  expected["history"] = "closed+";
   EXPECT_EQ(get_checkpoint_after(10s), expected);
 }
 
@@ -584,57 +580,37 @@ TEST_P(DeadWriterTest, FileThatWasClosedOnlyWhileEmptyIsLeftOut) {
 
 INSTANTIATE_TEST_SUITE_P(Order, DeadWriterTest, testing::Bool());
 
-TEST_F(DeclaredMarkerTest, TornAppendAfterTheLastMarkerIsNotCommitted) {
-  save_file("part", "closed");
-  save_file("DONE", "1");
-  const FileHandle handle = reopen_file("part");
-  append_text(handle, "synced");
-  run_call(get_survivor().sync_file(handle));
-  append_text(handle, "torn");
-  mark_killed_writer("part");
-  close_file(handle);
-  EXPECT_FALSE(finish_job(false));
-  EXPECT_EQ(get_checkpoint_after(0s), (Contents{{"DONE", "1"}, {"part", "closedsynced"}}));
-  EXPECT_EQ(get_contents(get_archive().get_tree("/saved/.mayfly-partial/job")),
-            (Contents{{"part", "closedsyncedtorn"}}));
-}
-
-TEST(DeclaredMarkerFaultTest, DeathOfAnAppenderTakesNoLineOfAnotherWriter) {
-  for (const NodeId node : {SeededFault::kSurvivor, NodeId{2}}) {
-    for (const std::string expected : {"#ao", "#aoa", "#aao"}) {
-      MarkerCluster cluster;
-      const auto append_line = [&](NodeId writer, FileHandle handle, char line) {
-        const auto bytes = std::as_bytes(std::span(&line, 1));
-        EXPECT_TRUE(
-            cluster.run_task(cluster.get_file_system(writer).append_file(handle, bytes), writer));
-      };
-      cluster.save_file("log", "#");
-      const FileHandle other = cluster.reopen_file("log", node);
-      const FileHandle killed = cluster.reopen_file("log");
-      for (const char line : expected.substr(1)) {
-        if (line == 'a') {
-          append_line(SeededFault::kSurvivor, killed, line);
-        } else {
-          append_line(node, other, line);
-          EXPECT_TRUE(cluster.run_task(cluster.get_file_system(node).close_file(other), node));
-        }
-      }
-      cluster.mark_killed_writer("log");
-      cluster.run_call(cluster.get_survivor().close_file(killed));
-      cluster.save_file("DONE", "1");
-      EXPECT_THAT(cluster.get_checkpoint_after(2s)["log"],
-                  testing::StartsWith(expected.substr(0, expected.find('o') + 1)));
+TEST(DeclaredMarkerEndTest, TornAppendAfterTheLastMarkerIsNotCommitted) {
+  for (const NodeId node : {SeededFault::kSurvivor, NodeId{3}}) {
+    MarkerCluster cluster;
+    for (const char* name : {"part", "index", "DONE"}) cluster.save_file(name, "1");
+    const FileHandle handle = cluster.reopen_file("part", node);
+    const auto bytes = std::as_bytes(std::span("torn", 4));
+    ASSERT_TRUE(cluster.run_task(cluster.get_file_system(node).append_file(handle, bytes), node));
+    cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/index", "2"));
+    if (node == SeededFault::kSurvivor) {
+      cluster.mark_killed_writer("part");
+      cluster.run_call(cluster.get_survivor().close_file(handle));
+    } else {
+      cluster.get_nodes().crash_node(node);
+      cluster.get_simulation().run_for(10s);
     }
+    EXPECT_FALSE(cluster.finish_job(false));
+    EXPECT_EQ(cluster.get_checkpoint_after(0s),
+              (Contents{{"DONE", "1"}, {"index", "1"}, {"part", "1"}}));
+    EXPECT_EQ(get_contents(cluster.get_archive().get_tree("/saved/.mayfly-partial/job")),
+              (Contents{{"index", "12"}, {"part", "1torn"}}));
   }
 }
 
-TEST(ExpectedFailureTest, CommitOmitsTheAppendsOfADeadNode) {
+TEST(ExpectedFailureTest, CommitOmitsTheAppendsOfAKilledWriter) {
   MarkerCluster cluster;
   cluster.save_file("part", "closed");
-  const FileHandle handle = cluster.reopen_file("part", {3});
+  const FileHandle handle = cluster.reopen_file("part");
   const auto bytes = std::as_bytes(std::span("torn", 4));
-  ASSERT_TRUE(cluster.run_task(cluster.get_file_system({3}).append_file(handle, bytes), {3}));
-  cluster.get_nodes().crash_node({3});
+  ASSERT_TRUE(cluster.run_on_survivor(cluster.get_survivor().append_file(handle, bytes)));
+  cluster.mark_killed_writer("part");
+  cluster.run_call(cluster.get_survivor().close_file(handle));
   for (const char* name : {"model", "DONE"}) cluster.save_file(name, "1");
   const bool has_torn_append = cluster.get_checkpoint_after(1min)["part"] == "closedtorn";
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_torn_append), "has_torn_append");
