@@ -7,7 +7,8 @@ State: open
   every run. It is a regression of [the page cache correction](../page-cache-correction.md).
 - **Cause:** `fuse_direct_IO` uses the kernel's size without a request.
 - **Fix:** partial. The preload library revalidates the file in `io_submit`, and [a `close` updates the
-  size](mount-sendfile-and-mappings-are-stale.md). Open for writes before that.
+  size](mount-sendfile-and-mappings-are-stale.md). So does [an `fsync`](mount-extension-drops-mapped-stores.md). Open for
+  writes before those.
 - **Test:** `tests/cluster/test_page_cache.py::test_asynchronous_read_sees_another_nodes_append`;
   `tests/cluster/test_fuse_limits.py::test_asynchronous_read_sees_an_unclosed_append` is an expected failure.
 - **Cost:** none.

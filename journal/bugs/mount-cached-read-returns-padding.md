@@ -15,6 +15,8 @@ State: open
 - **Cost:** none.
 - **Failed attempts:** following the reading threads through `/proc`. A busy process that had once read the
   file delayed each append by 0.55 to 2.6 s.
+  Dropping the page at the new size before a lower size is loaded was designed but not built: 45,000 reads of the
+  test's workload in 180 s returned no zero on Linux 7.3, so nothing could show its effect.
 - **Evidence:** Linux 6.1: `filemap_read` (`mm/filemap.c`) copies an unlocked page after its last request, so no
   reply can fail it; `truncate_inode_partial_folio` zeroes that page; `fuse_file_mmap` gives `ENODEV` for a
   shared mapping of a direct descriptor.

@@ -12,4 +12,6 @@ State: fixed
   [A `write` alone stays open](mount-unsynced-extension-drops-mapped-stores.md).
 - **Test:** `test_stores_into_another_nodes_extension_are_written` in `tests/cluster/test_mapping_updates.py`.
 - **Cost:** up to two requests for a truncate. If another node has the file open, a round of calls as for a `close`, which
-  waits for the eviction of a silent node. Pages are compared only if the size has grown.
+  waits for the eviction of a silent node. Pages are compared only if the size has grown. Five workers on three nodes that
+  extended and mapped one file, with an `fsync` after every fourth write, wrote 0.5 to 0.6 MB in 5 s instead of 2.1 to 2.4
+  (cached mode, hidden calls, four runs each on a loaded machine).

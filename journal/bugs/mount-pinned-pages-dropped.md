@@ -20,5 +20,7 @@ State: open
 - **Failed attempts:** the old design, patching pages and replying to a truncate with the old size prevented
   most cases, and corrupted plain writes; see [the page cache correction](../page-cache-correction.md). While
   a truncate is pending, `FUSE_I_SIZE_UNSTABLE` keeps the size from being lowered in the same way. An error
-  needs knowledge of the pin.
+  needs knowledge of the pin. Reasoned and rejected: `POSIX_FADV_DONTNEED` keeps every mapped page, pinned or not;
+  `/proc/vmstat` counts pins only for the whole machine, so registered RDMA memory would fail every writeback; and keeping
+  the records of dropped pages longer only moves the bound.
 - **Evidence:** Linux 6.12, `mm/truncate.c`: `invalidate_complete_folio2` checks no reference count.

@@ -11,7 +11,7 @@ import subprocess
 
 import pytest
 
-from support.client import Client, write_file
+from support.client import Client, read_file, write_file
 from support.posix import (KEEP_SIZE, KERNEL_VERSION, MIB, PUNCH_HOLE, allocate_range,
                            expect_errno, map_file, open_descriptor, send_contents,
                            transfer_asynchronously, transfer_with_io_uring)
@@ -102,6 +102,14 @@ def test_asynchronous_read_sees_another_nodes_append(request, paths):
         assert read_asynchronously(descriptor) == b"data"
 
 
+def test_asynchronous_read_sees_another_nodes_synced_append(paths):
+    with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT) as descriptor:
+        with open_descriptor(paths[1], os.O_WRONLY | os.O_APPEND) as appender:
+            os.write(appender, b"data")
+            os.fsync(appender)
+            assert read_asynchronously(descriptor) == b"data"
+
+
 def test_preloaded_asynchronous_read_sees_another_nodes_append(directories, paths, write_unclosed):
     with Client(directories[0], PRELOAD_PREFIX) as client:
         descriptor = client.call(os.open, "file", os.O_RDWR | os.O_CREAT)
@@ -127,12 +135,12 @@ def test_append_descriptor_reads_unsynced_stores(paths):
             assert os.pread(reader, 3, 0) == b"new"
 
 
-def store_after_close(path):
-    libc, length = ctypes.CDLL(None), ctypes.c_size_t(3)
+def store_after_close(path, data=b"new"):
+    libc, length = ctypes.CDLL(None), ctypes.c_size_t(len(data))
     libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
     with open_descriptor(path, os.O_RDWR) as descriptor:  # `mmap.mmap` would keep a duplicate.
         address = libc.mmap(None, length, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, None)
-    ctypes.memmove(address, b"new", length)
+    ctypes.memmove(address, data, length)
     libc.munmap(address, length)
 
 
@@ -140,6 +148,17 @@ def test_stores_after_the_close_are_visible_after_munmap(paths):
     paths[0].write_bytes(b"old")
     store_after_close(paths[0])
     assert paths[1].read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("flags", [0, os.O_TRUNC], ids=["overwrite", "truncate"])
+def test_write_replaces_the_stores_that_are_visible_after_munmap(paths, flags):
+    size = 2 * MIB
+    for _ in range(3):
+        paths[0].write_bytes(bytes(size))
+        store_after_close(paths[0], b"m" * size)
+        with open_descriptor(paths[1], os.O_WRONLY | flags) as writer:
+            os.pwrite(writer, b"written!", size - 8)
+        assert read_file(paths[2], size - 8) == b"written!"
 
 
 @pytest.mark.xfail(KERNEL_VERSION < (6, 16), strict=False, raises=AssertionError,
