@@ -6,6 +6,9 @@ State: fixed
 - **Symptom:** A committed file was renamed and partly overwritten, and a new file got its old name. Until the renamed
   file is synced, commits have no version of it.
 - **Cause:** `CheckpointScan::make_snapshot` can keep a committed version only under its old path.
-- **Fix:** If that path is taken, the commit gives the archive's copy the new name, through a hard link.
+- **Fix:** If that path is taken, the commit gives the archive's copy the new name, through a hard link. In an
+  archive without those, the leader copies the file within the archive.
 - **Test:** `OverwrittenFileWhoseOldNameIsReusedKeepsItsCommittedVersion` in `tests/staging/checkpoint_order_test.cc`.
-- **Cost:** In an archive without hard links, commits fail with a warning until the file is synced.
+- **Cost:** That copy.
+- **Failed attempts:** The first fix had no copy, so such an archive got no commit until the file was synced. An
+  independent tester (a model) found that.

@@ -6,6 +6,7 @@ State: fixed
 - **Symptom:** A program terminated an idle worker that had flushed its records, and wrote its marker. The commit lacked
   the records. So it did a parent's synced records, if a child that had inherited the descriptor was killed (every run).
   No release had this bug.
+  The same happened to a range that a rank on another node had rewritten and closed.
 - **Cause:** An attempt to fix [torn appends](checkpoint-torn-append-is-committed.md) ended such files at their last
   close.
 - **Fix:** A cut shortens no single file.

@@ -6,6 +6,7 @@
 
 #include "base/task_group.h"
 #include "staging/archive_directories.h"
+#include "staging/archive_duplicate.h"
 #include "staging/case_collisions.h"
 #include "staging/checkpoint_names.h"
 #include "staging/copier.h"
@@ -206,10 +207,17 @@ Task<Status> CheckpointWriter::link_moved_file(const std::string& path,
   CO_RETURN_IF_ERROR(co_await complete_import(entry));
   const std::string archive_path = make_hidden_path(path);
   CO_RETURN_IF_ERROR(co_await attempt_.confirm_lease());
-  CO_RETURN_IF_ERROR(co_await attempt_.call_archive([&](Archive& archive) {
+  const std::string source_path = join_path(path_, source->first);
+  const auto link_or_plan_copy = [&](Archive& archive) -> Result<std::vector<ArchiveStep>> {
     // An NFS server reports EEXIST for a retransmitted request that it has executed.
-    return ignore_error(archive.make_link(join_path(path_, source->first), archive_path), EEXIST);
-  }));
+    if (ignore_error(archive.make_link(source_path, archive_path), EEXIST))
+      return std::vector<ArchiveStep>();
+    ASSIGN_OR_RETURN(const ArchiveAttributes attributes, archive.get_attributes(source_path));
+    return plan_duplicate(source_path, attributes, archive_path);
+  };
+  CO_ASSIGN_OR_RETURN(const auto steps, co_await attempt_.call_archive(link_or_plan_copy));
+  for (const ArchiveStep& step : steps)
+    CO_RETURN_IF_ERROR(co_await context_.run_archive_step(attempt_, step));
   hidden_entries_[path] = {entry, archive_path, committed_.copies.at(source->first)};
   co_return {};
 }

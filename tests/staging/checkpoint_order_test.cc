@@ -2,6 +2,8 @@
 
 #include <sstream>
 
+#include <gtest/gtest-spi.h>
+
 #include "staging/marker_cluster.h"
 
 namespace mayfly {
@@ -96,8 +98,13 @@ TEST(InferredCommitTest, RenamedFileThatIsBeingOverwrittenKeepsItsCommittedVersi
 }
 
 TEST(InferredCommitTest, OverwrittenFileWhoseOldNameIsReusedKeepsItsCommittedVersion) {
-  for (const bool has_open_log : {false, true}) {
+  for (const auto& [has_open_log, has_links] :
+       {std::pair(false, true), {true, true}, {false, false}}) {
     MarkerCluster cluster({.marker = ""});
+    cluster.get_archive().set_faults(
+        {.before_operation = [has_links](const SimulatedArchive::Operation& operation) {
+          return has_links || operation.name != "link" ? Status() : Error{EPERM};
+        }});
     FileSystem& file_system = cluster.get_survivor();
     for (const char* name : {"log", "old", "model", "DONE"}) cluster.save_file(name, "1");
     ASSERT_EQ(cluster.get_checkpoint_after(5s)["old"], "1");
@@ -136,6 +143,31 @@ TEST(InferredCommitTest, ClosedFileOfAKilledWriterIsNotLeftOut) {
         cluster.get_checkpoint_after(1min),
         (Contents{{"DONE", "2"}, {"history", offset == 0 ? "+losed" : "closed+"}, {"model", "2"}}));
   }
+}
+
+TEST(ExpectedFailureTest, InferredCommitHasAClosedFileThatIsBeingExtended) {
+  MarkerCluster cluster({.marker = ""});
+  cluster.save_file("history", "closed");
+  cluster.run_call(write_text_at(cluster.get_survivor(), cluster.reopen_file("history"), 6, "+"));
+  cluster.get_simulation().run_for(2s);
+  for (const char* name : {"model", "DONE"}) cluster.save_file(name, "1");
+  const bool is_missing =
+      cluster.get_checkpoint_after(1min) == Contents{{"DONE", "1"}, {"model", "1"}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_missing), "is_missing");
+}
+
+TEST(ExpectedFailureTest, OpenFileThatHasReplacedACommittedOneBlocksNoInferredCommit) {
+  MarkerCluster cluster({.marker = ""});
+  for (const char* name : {"log", "model", "DONE"}) cluster.save_file(name, "1");
+  ASSERT_EQ(cluster.get_checkpoint_after(5s)["DONE"], "1");
+  cluster.open_file("log.new", "started");
+  cluster.run_call(rename_store_file(cluster.get_survivor(), "/state/log.new", "/state/log"));
+  for (const char* generation : {"2", "3"}) {
+    for (const char* name : {"model", "DONE"}) cluster.save_file(name, generation);
+    cluster.get_simulation().run_for(40s);
+  }
+  const bool is_blocked = cluster.get_checkpoint_after(0s)["DONE"] == "1";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_blocked), "is_blocked");
 }
 
 TEST(InferredOrderTest, SuccessorKnowsTheOrderOfTheChangesBeforeIt) {

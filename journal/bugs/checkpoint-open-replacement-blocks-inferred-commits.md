@@ -1,0 +1,14 @@
+# Without a marker, an open file that has replaced a committed one prevents commits
+
+State: open
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** A new log was renamed over a committed one, and stayed open without a sync. No later generation was
+  committed. `mayfly run` warns after 60 s.
+- **Cause:** `CheckpointPolicy::find_unsynced_obstacle` passes over an unsynced file only if its inode has the committed
+  contents.
+- **Fix:** None has been tried. The old version beside a new generation is a state that never existed, and the current
+  bytes may be half of a part.
+- **Test:** `OpenFileThatHasReplacedACommittedOneBlocksNoInferredCommit` in `tests/staging/checkpoint_order_test.cc`,
+  expected to fail.
+- **Cost:** None.
