@@ -52,6 +52,11 @@ void Leader::request_round() {
 
 Task<Result<RenewalRequest::Reply>> Leader::serve_renewal(NodeId sender, RenewalRequest request) {
   if (sender.value >= context_.view.get_node_count()) co_return Error{EINVAL};
+  if (request.incarnation < context_.view.get_incarnation(sender) &&
+      !is_bug_planted("replaced_daemon_renews")) {
+    // It must not displace its successor's request. The epoch makes it learn of its replacement.
+    co_return RenewalRequest::Reply{context_.log.get_epoch()};
+  }
   context_.processes.record_start(sender);
   context_.log.request_changes(request.epoch, sender);
   if (request.exited_predecessor)

@@ -134,6 +134,16 @@ Task<> ViewLog::fetch_changes(NodeId source) {
   fetch_sources_.erase(source);
 }
 
+/// Peers know a connection only by its rank, so this daemon's would displace its successor's.
+void ViewLog::disconnect_replaced_daemon() {
+  spdlog::error("another daemon has replaced this one as rank {}; calls on this node will fail",
+                endpoint_.get_self());
+  endpoint_.stop_sending();
+  for (NodeId peer; peer.value < view_.get_node_count(); ++peer.value) {
+    endpoint_.disconnect_peer(peer);
+  }
+}
+
 void ViewLog::update_connections(const ViewChange& change) {
   const TimePoint now = executor_.get_time();
   for (const NodeId node : change.evicted) {
@@ -144,6 +154,7 @@ void ViewLog::update_connections(const ViewChange& change) {
     const bool has_restarted = incarnation != view_.get_incarnation(node);
     addresses_[node.value] = address;
     if (node == endpoint_.get_self()) {
+      if (incarnation > incarnation_) disconnect_replaced_daemon();
       // The peers' resets may have been lost, and a pause hides how long this node was away.
       if (has_restarted || incarnation != incarnation_) continue;
       for (const NodeId member : view_.get_members()) endpoint_.disconnect_peer(member);

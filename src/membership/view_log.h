@@ -56,6 +56,7 @@ class ViewLog {
  private:
   std::vector<ViewChange> read_page(NodeId reader, Epoch known_epoch) const;
   Task<> fetch_changes(NodeId source);
+  void disconnect_replaced_daemon();
   void update_connections(const ViewChange& change);
 
   Executor& executor_;

@@ -122,6 +122,7 @@ std::vector<NodeId> Endpoint::get_unreachable_peers() const {
 
 void Endpoint::send_frame(NodeId peer, Channel channel, uint32_t flow, Frame frame) {
   if (peer == self_) return deliver_locally(std::move(frame));
+  if (is_sending_stopped_) return;
   traffic_.sent_bytes += count_bytes(frame.body);
   transport_.send_frame(peer, channel, flow, std::move(frame));
   silent_ticks_.try_emplace(peer, 0);
@@ -130,6 +131,7 @@ void Endpoint::send_frame(NodeId peer, Channel channel, uint32_t flow, Frame fra
 
 void Endpoint::send_reply(Origin origin, Frame frame) {
   if (origin.node == self_) return deliver_locally(std::move(frame));
+  if (is_sending_stopped_) return;
   traffic_.sent_bytes += count_bytes(frame.body);
   transport_.send_reply(origin, std::move(frame));
 }

@@ -117,6 +117,9 @@ class Endpoint {
   /// Closes the connections of `peer` and fails the calls to it with kOutcomeUnknown.
   void disconnect_peer(NodeId peer);
 
+  /// Drops every later frame to another node, as if this one were partitioned for good.
+  void stop_sending() { is_sending_stopped_ = true; }
+
   /// Fails the calls with `CallOptions::is_abortable` with kOutcomeUnknown.
   void abort_calls();
 
@@ -174,6 +177,7 @@ class Endpoint {
   const Duration tick_interval_;
   uint64_t next_call_id_;
   bool is_monitoring_ = false;
+  bool is_sending_stopped_ = false;
   std::map<uint32_t, EncodedHandler> handlers_;
   IntrusiveList<PendingCall> calls_in_order_;
   absl::flat_hash_map<uint64_t, PendingCall*> calls_by_id_;

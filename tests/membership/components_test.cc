@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "membership/lease_table.h"
+#include "membership/messages.h"
 #include "membership/paxos_acceptor.h"
 #include "membership/view_log.h"
 #include "support/simulated_network.h"
@@ -25,8 +26,11 @@ struct StandaloneLog {
   Executor& executor;
   Transport& transport;
   NodeId node;
+  Incarnation incarnation;
   Endpoint endpoint{executor, transport, node};
-  ViewLog log{executor, endpoint, {.host_indexes = {0, 1, 2}, .shard_count = 3}};
+  ViewLog log{executor,
+              endpoint,
+              {.host_indexes = {0, 1, 2}, .shard_count = 3, .incarnation = incarnation}};
 };
 
 TEST(AcceptorTest, ConfirmationSupersedesOnlyTheChangeOfALowerBallot) {
@@ -80,6 +84,19 @@ TEST(ViewLogTest, SetsTheAddressOfARestartedNodeAndIgnoresAnInvalidChange) {
   node.log.append_change({2}, {.joined = {{{2}, {1}, "127.0.0.1:7000"}}});
 }
 
+TEST(ViewLogTest, DaemonSendsNothingOnceItKnowsOfItsSuccessor) {
+  Simulation simulation;
+  SimulatedExecutor executor(simulation);
+  testing::NiceMock<MockTransport> transport;
+  StandaloneLog node{executor, transport, {2}, {1}};
+  EXPECT_CALL(transport, send_frame).Times(1);
+  for (const uint32_t incarnation : {1, 2}) {
+    node.log.append_change({incarnation + 1}, {.joined = {{{2}, {incarnation}}}});
+    node.endpoint.send({0}, LeaderUpdate{});
+  }
+  executor.stop();
+}
+
 TEST(ViewLogTest, FetchesAHistoryThatExceedsOneFrame) {
   Simulation simulation;
   SimulatedNetwork network(simulation);
@@ -104,9 +121,9 @@ TEST(ViewLogTest, FetchesALongHistoryWithEarlierAddressesOfItsSource) {
   SimulatedExecutor executor(simulation);
   const auto source_transport = network.create_transport({0}, executor);
   const auto reader_transport = network.create_transport({1}, executor);
-  StandaloneLog source{executor, *source_transport, {0}};
-  StandaloneLog reader{executor, *reader_transport, {1}};
   constexpr uint32_t kLastEpoch = 200;
+  StandaloneLog source{executor, *source_transport, {0}, {kLastEpoch}};
+  StandaloneLog reader{executor, *reader_transport, {1}};
   for (uint32_t epoch = 2; epoch <= kLastEpoch; ++epoch) {
     source.log.append_change({epoch}, {.joined = {{{0}, {epoch}, std::string(kKiB, 'a')}}});
   }

@@ -309,6 +309,26 @@ TEST(SoleSurvivorTest, RetiredNodeGivesUpItsCopiesAfterAThirdMemberHasJoined) {
   EXPECT_EQ(cluster.get_view({2}).count_copies({1}), 0);
 }
 
+TEST(ReplacedDaemonTest, RenewalsDoNotDisplaceThoseOfTheSuccessor) {
+  for (const std::string_view bug : {"", "replaced_daemon_renews"}) {
+    MembershipCluster cluster({.node_count = 3, .planted_bug = bug});
+    cluster.start_node({2});
+    ASSERT_TRUE(cluster.wait_for_all_leases(20s));
+    const uint64_t eviction_count = cluster.get_view({0}).get_eviction_count();
+    const auto renew_as_predecessor = [&]() -> Task<> {
+      const RenewalRequest request{.epoch = {1}, .lease_id = {1}};
+      std::ignore = co_await cluster.get_endpoint({2}).call({0}, request);
+    };
+    for (int count = 0; count < 2000; ++count) {
+      cluster.get_executor({2}).post(
+          [&] { cluster.get_executor({2}).spawn(renew_as_predecessor()); });
+      cluster.run_for(2ms);
+    }
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.get_view({0}).get_eviction_count() == eviction_count, bug.empty());
+  }
+}
+
 TEST(LastVoterTest, RestartedNodeReplacesItsExitedPredecessor) {
   for (const NodeId node : {NodeId{0}, NodeId{1}}) {
     MembershipCluster cluster({.node_count = 2});
