@@ -38,6 +38,7 @@ Task<> monitor_lease(Executor& executor, Membership& membership, PageCache& page
       }
       co_await membership.get_change_condition().wait(deadline);
     }
+    page_cache.resume_writebacks();
     // After an eviction, the restoration of each hold revalidates its file.
     if (membership.get_lease_id() == lease) executor.spawn(page_cache.revalidate_readable_files());
   }

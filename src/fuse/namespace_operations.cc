@@ -79,17 +79,14 @@ Task<Result<Attributes>> NamespaceOperations::set_attributes(Caller caller, File
   if (change.mtime_ns && !change.size && !is_set(FUSE_SET_ATTR_MTIME_NOW)) {
     std::ignore = co_await page_cache_.write_back_locked_file(file);
   }
-  bool may_extend = change.size > 0U;
-  if (may_extend) {
-    const Result<Attributes> previous = co_await file_system_.get_attributes(file);
-    may_extend = !previous || previous->size < change.size;
-  }
   CO_ASSIGN_OR_RETURN(
       const Attributes attributes,
       co_await (handle ? file_system_.truncate_file(*handle, change)
                        : resolver_.use_pin_if_freed(caller, file,
                                                     file_system_.set_attributes(file, change))));
-  if (may_extend) CO_RETURN_IF_ERROR(co_await page_cache_.propagate_resize(file, *change.size));
+  // After unsynced writes, even a lower size can exceed that in another node's kernel.
+  if (change.size > 0U)
+    CO_RETURN_IF_ERROR(co_await page_cache_.propagate_resize(file, *change.size));
   resolver_.get_retained_attributes().record_attributes(attributes);
   co_return attributes;
 }

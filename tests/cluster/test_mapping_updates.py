@@ -39,13 +39,19 @@ def write_and_sync(descriptor):
     os.fsync(descriptor)
 
 
+def write_and_shorten(descriptor):
+    os.pwrite(descriptor, b"\0", 2 * EXTENDED_SIZE)
+    os.ftruncate(descriptor, EXTENDED_SIZE)
+
+
 @pytest.mark.parametrize("flags, extend_file", [
     (None, lambda path: os.truncate(path, EXTENDED_SIZE)),
     (os.O_WRONLY, lambda descriptor: os.ftruncate(descriptor, EXTENDED_SIZE)),
     (os.O_RDWR, lambda descriptor: os.posix_fallocate(descriptor, 0, EXTENDED_SIZE)),
     (os.O_RDWR, write_and_sync),
+    (os.O_WRONLY, write_and_shorten),
     (os.O_WRONLY | os.O_DSYNC, lambda descriptor: os.pwrite(descriptor, b"\0", EXTENDED_SIZE - 1)),
-], ids=["truncate", "ftruncate", "fallocate", "fsync", "synchronous"])
+], ids=["truncate", "ftruncate", "fallocate", "fsync", "shortened", "synchronous"])
 def test_stores_into_another_nodes_extension_are_written(directories, paths, flags, extend_file):
     paths[0].write_bytes(b"header")
     with Client(directories[1]) as mapper, contextlib.ExitStack() as stack:

@@ -161,6 +161,26 @@ def test_mapping_of_an_isolated_node_waits_for_the_rejoin(start_cluster):
         assert reader.finish_call() == b"new"
 
 
+def store_first_byte():
+    mappings[0][0] = ord("X")
+
+
+def test_dirty_page_outlasts_a_partition_beyond_the_io_timeout(start_cluster):
+    cluster = start_cluster(node_count=3, daemon_options=("--io-timeout", "5s"))
+    path = cluster.nodes[0].mount / "file"
+    path.write_bytes(b"old")
+    with Client(cluster.nodes[2].mount) as writer:
+        writer.call(read_mapping)
+        cluster.disconnected_ranks.add(2)
+        writer.call(store_first_byte)
+        cluster.network.isolate_nodes([2])
+        time.sleep(9)
+        cluster.network.heal_partitions()
+        cluster.wait_until_protected()
+        writer.call(sync_mapping)
+    assert path.read_bytes() == b"Xld"
+
+
 def test_mapping_sees_a_close_during_a_pause_of_one_of_two_nodes(start_store):
     store = start_store(2)
     (store.mounts[0] / "file").write_bytes(b"old")
