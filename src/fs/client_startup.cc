@@ -59,6 +59,7 @@ Task<Status> serve_restore_holds(Client& client, NodeId sender, RestoreHolds req
   CO_RETURN_IF_ERROR(co_await client.node.catch_up(sender, request.epoch, {}));
   const LeaseId lease = client.node.membership.get_lease_id();
   for (FileRef& file : client.cache.get_files_in_use()) {
+    client.users.restore_registration(*file);  // The end of a short survival can go unnoticed.
     const Status status = co_await restore_hold(client, std::move(file), lease);
     if (status.get_code() != ESTALE && status.get_code() != ENODATA) CO_RETURN_IF_ERROR(status);
   }

@@ -1,5 +1,7 @@
 // An append that is delayed or interrupted leaves no hole before the append of another node.
 
+#include <gtest/gtest-spi.h>
+
 #include "file_system_fixture.h"
 #include "metadata/eviction_log.h"
 #include "metadata/growth_messages.h"
@@ -189,6 +191,17 @@ TEST(AppendTest, LastNodeReadsNoZerosForTheAppendOfItsPausedPeer) {
   EXPECT_EQ(cluster.observer.read_file(handle).get(), "data");
   cluster.rejoin_node(kSpare);
   EXPECT_EQ(first.get(), 4);
+}
+
+TEST(ExpectedFailureTest, AppendAcrossChunksStaysWholeAfterALongPause) {
+  SharedLog log(2);
+  const auto first = log.start_partial_append();
+  log.cluster.pause_and_evict(kClient);
+  log.cluster.clear_filters();
+  log.append_on_observer().get();
+  log.cluster.rejoin_node(kClient);
+  const int code = first.get_code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, 0), fmt::format("Which is: {}", EIO));
 }
 
 }  // namespace

@@ -284,5 +284,29 @@ TEST(OrphansTest, RejoinRestoresAFewHoldsOfEachShardAtATime) {
   for (const FileHandle handle : handles) EXPECT_EQ(cluster.client.read_file(handle).get(), "data");
 }
 
+TEST(OrphansTest, SurvivorsOpenIsRecordedAtTheLatestWhenAThirdMemberJoins) {
+  TestCluster cluster({.node_count = 3});
+  const TestFile file = cluster.add_file("data", {kObserver, kSpare});
+  cluster.crash_and_evict(kPrimary);
+  cluster.restore_protection();
+  cluster.pause_node(kSpare);
+  cluster.run_for(3s);
+  const TestClient reader = cluster.observer.with_process(10);
+  const FileHandle handle = reader.open_file(file.id).get();
+  // A survival can be too short for the task that watches for its end.
+  run_with_bug("holds_not_restored", [&] {
+    cluster.rejoin_node(kSpare);
+    cluster.run_for(3s);
+  });
+  cluster.restart_node(kPrimary);
+  cluster.restore_protection();
+  cluster.run_for(3s);
+  cluster.pause_and_evict(kObserver);
+  cluster.get_client(kSpare).unlink_file(file.name).get();
+  cluster.run_for(3s);
+  cluster.rejoin_node(kObserver);
+  EXPECT_EQ(reader.read_file(handle).get_code(), 0);
+}
+
 }  // namespace
 }  // namespace mayfly
