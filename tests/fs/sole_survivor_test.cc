@@ -350,6 +350,20 @@ TEST(SoleSurvivorTest, SeparatedPrimaryShowsNoChangeThatItsBackupLacks) {
   EXPECT_FALSE(run_with_bug("survivor_shows_pending_records", do_members_agree));
 }
 
+TEST(SoleSurvivorTest, ReadThatPredatesTheSurvivalShowsNoZerosForTruncatedData) {
+  TestCluster cluster({.node_count = 2});
+  const TestFile file = cluster.add_file("data", {kObserver, kSpare});
+  cluster.observer.open_file(file.id, kWritable).get();
+  const TestClient reader = cluster.get_client(kSpare);
+  const FileHandle handle = reader.open_file(file.id).get();
+  cluster.filter_requests<ReadData>(kSpare, FrameAction::kDrop);
+  const auto read = reader.read_file(handle);
+  cluster.run_briefly();
+  cluster.observer.set_attributes(file.id, {.size = 2}).get();
+  cluster.pause_node(kObserver);
+  EXPECT_EQ(read.get(), "da");
+}
+
 TEST(SoleSurvivorTest, NodeThatVotesForItsPeersLeaseIsNoSurvivor) {
   const auto is_survivor_beside_writer = [] {
     TestCluster cluster({.node_count = 2});
