@@ -351,6 +351,10 @@ class ClusterFileSystem final : public FileSystem {
     return call_handle<Empty>(handle, &OpenFile::flush, CloseState::kUnconfirmed);
   }
 
+  Task<Status> flush_writer_descriptor(FileHandle handle) override {
+    return call_handle<Empty>(handle, &OpenFile::flush, CloseState::kInherited);
+  }
+
   Task<Status> flush_last_descriptor(FileHandle handle) override {
     return call_handle<Empty>(handle, &OpenFile::flush, CloseState::kConfirmed);
   }

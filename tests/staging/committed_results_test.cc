@@ -427,6 +427,19 @@ TEST(ExpectedFailureTest, RecoveryOmitsAFileThatWasJustDeleted) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restored), "is_restored");
 }
 
+TEST(ExpectedFailureTest, RestartPublishesAResultThatADeadNodeHadReopened) {
+  ResultCluster cluster({20 * kKiB});
+  ASSERT_TRUE(cluster.write_file("/results/slab", std::string(100 * kKiB, 'x')));
+  const NodeId node{3};
+  const FileId file = cluster.find_file("/results/slab");
+  ASSERT_TRUE(
+      cluster.run_task(cluster.get_file_system(node).open_file(file, {.is_writable = true}), node));
+  cluster.get_nodes().crash_node(node);
+  cluster.commit_step("1");
+  const bool is_published = cluster.get_results_after_kill().contains("slab");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_published), "is_published");
+}
+
 TEST_F(CommittedResultsTest, ResultsInDirectoriesThatHaveStayedEmptyAreSaved) {
   Contents expected;
   for (int index = 0; index < 60; ++index) {
