@@ -217,8 +217,11 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
     co_return make_inode_state(file, inode);
   }
   const bool truncates = change.size && !is_redundant_truncate(change, inode);
+  // A drained writer registers again, so its eviction keeps the mtime unless it has written since.
+  const bool resets_delayed_mtimes =
+      change.mtime_ns && std::ranges::any_of(inode.writer_syncs, &WriterSync::may_delay_mtime);
   // A drain ends the holds, under which open handles read without asking for the inode.
-  if ((truncates && !is_bug_planted("truncate_skips_drain")) ||
+  if ((truncates && !is_bug_planted("truncate_skips_drain")) || resets_delayed_mtimes ||
       (change.marks_damaged && !is_bug_planted("damage_keeps_holds"))) {
     CO_RETURN_IF_ERROR(co_await shard.get_holders().drain_file(file, inode.writers));
   } else {
@@ -244,6 +247,9 @@ Task<Result<InodeState>> serve_request(MetadataOperation operation, const SetAtt
   }
   inode.mode = change.mode.value_or(inode.mode) & kModeMask;
   inode.mtime_ns = change.mtime_ns.value_or(inode.mtime_ns);
+  if (resets_delayed_mtimes) {
+    for (WriterSync& sync : inode.writer_syncs) sync.may_delay_mtime = false;
+  }
   if (change.atime_ns) inode.atime_ns = change.atime_ns;
   apply_damage_change(mutation, file, inode, change, operation.get_sender().node,
                       /*is_emptied=*/truncates && change.size == 0);

@@ -109,7 +109,8 @@ struct WriterSync {
   uint64_t progress_serial = 0;
   uint64_t open_serial = 0;
   OpenState open_state = OpenState::kUnknown;
-  bool needs_polling = false;  ///< See `AddWriter`.
+  bool needs_polling = false;    ///< See `AddWriter`.
+  bool may_delay_mtime = false;  ///< It has requested polling since the mtime was last set.
 };
 
 struct Inode {

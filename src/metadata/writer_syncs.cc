@@ -115,9 +115,15 @@ bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial) {
 
 bool require_polling(Inode& inode, LeasedNode writer) {
   WriterSync sync = get_writer_sync(inode, writer);
-  if (std::exchange(sync.needs_polling, true)) return false;
+  if (sync.may_delay_mtime) return false;
+  sync.needs_polling = sync.may_delay_mtime = true;
   put_writer_sync(inode, sync);
   return true;
+}
+
+bool may_have_later_mtime(const Inode& inode, LeasedNode writer) {
+  const WriterSync sync = get_writer_sync(inode, writer);
+  return sync.may_delay_mtime && has_announced_writes(sync);
 }
 
 bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& report) {

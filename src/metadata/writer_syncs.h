@@ -22,8 +22,11 @@ bool apply_former_writer_report(Inode& inode, NodeId node, const SyncReport& rep
 /// cannot tell, because the clocks of nodes differ.
 bool record_progress(Inode& inode, LeasedNode writer, uint64_t serial);
 
-/// Sets `WriterSync::needs_polling`, and returns whether `inode` has changed.
+/// Sets `WriterSync::needs_polling` and `may_delay_mtime`, and returns whether `inode` has changed.
 bool require_polling(Inode& inode, LeasedNode writer);
+
+/// Returns whether `writer` may have unsynced writes that are later than the inode's mtime.
+bool may_have_later_mtime(const Inode& inode, LeasedNode writer);
 
 WriteInterruption get_interruption(const Inode& inode);
 bool has_dead_writer(const Inode& inode);

@@ -101,7 +101,7 @@ Task<Status> rebuild_size(MetadataShard& shard, FileId file, Inode& inode,
     if (is_deferring || !contains_node(published, writer)) {
       inode.ctime_ns = shard.get_context().executor.get_wall_time_ns();
     }
-    if (is_deferring) inode.mtime_ns = inode.ctime_ns;
+    if (is_deferring || may_have_later_mtime(inode, writer)) inode.mtime_ns = inode.ctime_ns;
     remove_writer(inode, writer,
                   is_evicted(shard, writer) ? WriterExit::kEvicted : WriterExit::kClosed);
   }

@@ -72,5 +72,49 @@ TEST(DelayedProgressTest, CloseKeepsAnMtimeThatAnotherNodeHasSet) {
   EXPECT_EQ(cluster.observer.look_up(file.name).get().mtime_ns, 1000);
 }
 
+/// The client overwrites data beyond chunk 0 of a file whose mtime is `kOldMtimeNs`.
+struct CrashedOverwriteTest : testing::Test {
+  static constexpr int64_t kOldMtimeNs = 1000;
+
+  CrashedOverwriteTest() {
+    cluster.observer.set_attributes(file.id, {.size = 2 * offset, .mtime_ns = kOldMtimeNs}).get();
+    handle = cluster.client.open_file(file.id, kWritable).get();
+  }
+
+  void overwrite_data() const { cluster.client.write_file(handle, offset, "data").get(); }
+
+  int64_t crash_and_get_mtime() {
+    cluster.crash_and_evict(kClient);
+    return cluster.observer.look_up(file.name).get().mtime_ns;
+  }
+
+  TestCluster cluster;
+  const TestFile file = cluster.add_file("data");
+  const uint64_t offset = cluster.find_chunk_offset(file.id, kOtherShard);
+  FileHandle handle;
+};
+
+TEST_F(CrashedOverwriteTest, CrashSetsTheMtime) {
+  overwrite_data();
+  EXPECT_GT(crash_and_get_mtime(), kOldMtimeNs);
+}
+
+TEST_F(CrashedOverwriteTest, CrashOfAnIdleWriterKeepsTheMtime) {
+  EXPECT_EQ(crash_and_get_mtime(), kOldMtimeNs);
+}
+
+TEST_F(CrashedOverwriteTest, CrashKeepsAnMtimeThatFollowsTheLastWrite) {
+  overwrite_data();
+  cluster.client.set_attributes(file.id, {.mtime_ns = 2000}).get();
+  EXPECT_EQ(crash_and_get_mtime(), 2000);
+}
+
+TEST_F(CrashedOverwriteTest, CrashReplacesAnMtimeThatAWriteFollows) {
+  overwrite_data();
+  cluster.observer.set_attributes(file.id, {.mtime_ns = 2000}).get();
+  overwrite_data();
+  EXPECT_GT(crash_and_get_mtime(), 2000);
+}
+
 }  // namespace
 }  // namespace mayfly
