@@ -11,3 +11,5 @@ State: open
 - **Test:** `tests/cluster/test_checkpoint_inputs.py::test_removed_input_stays_away_after_the_manifest_is_deleted`, an
   expected failure.
 - **Cost:** None.
+- **Also:** after a commit of a build without [the listing](checkpoint-changed-input-restores-removed-files.md), any
+  change of the input's paths does the same. The digest alone cannot tell a removed input from an added one.
