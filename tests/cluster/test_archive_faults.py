@@ -131,7 +131,8 @@ def test_restart_frees_a_removed_generation(store, archive):
 def test_restart_does_not_keep_a_removed_generation(store, archive, request):
     write_generations(store, archive, "1", "2")
     names = write_generations(store, archive)
-    request.applymarker(pytest.mark.xfail(strict=True, reason="a restart restores removed files"))
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="a restart restores removed files"))
     assert names == ["weights2"]
 
 

@@ -124,7 +124,6 @@ def pin_buffer(tmp_path_factory):
                 raise RuntimeError(f"preadv returned {length.result()}, not {len(data)}")
 
     with Store(tmp_path_factory.mktemp("source") / "store") as store:
-        # The tests of the preload library run this module under that library.
         store.start(2)
         daemon_pids = [store.get_node(rank)["pid"] for rank in range(2)]
         yield pin

@@ -218,6 +218,26 @@ TEST_F(FileChecksTest, FailedAppendLeavesNoHoleAndItsBytesAtMostOnce) {
   EXPECT_THAT(find_violation_with(make_read("0123456789jihgfedcbaend")), StartsWith("contents"));
 }
 
+TEST_F(FileChecksTest, EvictedAppendFailsOnlyIfAnotherFollowsAfterTheGracePeriod) {
+  Operation open = make_success(kCreate, kA);
+  open.node = {1};
+  Operation other_append = make_append(2, "cd");
+  other_append.opener = add_operation(open);
+  const auto is_error_justified = [&](bool is_evicted, Duration delay, bool has_other_append) {
+    Operation& append = start_operation(make_append(0, "ab", EIO));
+    if (is_evicted) evict_writer();
+    time += delay;
+    if (has_other_append) add_operation(other_append);
+    end_operation(append);
+    return is_io_error_justified(history, append);
+  };
+  history.io_timeout = 10 * kGracePeriod;
+  EXPECT_TRUE(is_error_justified(true, kGracePeriod, true));
+  EXPECT_FALSE(is_error_justified(false, kGracePeriod, true));
+  EXPECT_FALSE(is_error_justified(true, kGracePeriod / 2, true));
+  EXPECT_FALSE(is_error_justified(true, kGracePeriod, false));
+}
+
 /// Node 0 holds an exclusive lock, and node 1 has the file open.
 class LockCheckTest : public FileChecksTest {
  protected:
