@@ -32,7 +32,7 @@ def test_commit_does_not_fail_an_input_that_is_a_hard_link(store, tmp_path, dire
     """The commit would race with the background import of the link."""
     for name in ["in", "state"]:
         (tmp_path / name).mkdir()
-    (tmp_path / "state/model").write_bytes(os.urandom(12 << 20))
+    (tmp_path / "state/model").write_bytes(os.urandom(30 << 20))
     os.link(tmp_path / "state/model", tmp_path / directory / "link")
     job = store.run_job(2, *get_checkpoint_options(tmp_path), "--stage-in", tmp_path / "in", "/in",
                         "--archive-bandwidth", "8MB/s", "--", "sh", "-ec", f"""
