@@ -35,7 +35,7 @@ when the peer returns, so `EROFS` would be wrong.
 | Errors | *New:* also for an imported file, if the grace period ended before the import | Documented. Wider: the import counts as ended only once all shards have two complete copies |
 | Errors | *New:* also for a file opened during or after its unlink, if its primary was replaced or evicted since | Documented. Wider: a migration counts too |
 | Errors | The same for a handle that a sole survivor opened | Sound, since it gets no hold. It was undocumented, and now is in failures.md |
-| Errors | `EIO` for an append across an eviction and a truncate | Sound: the alternative is a duplicate |
+| Errors | `EIO` for an append across an eviction and a truncate, a write, or another node's append after the grace period | Documented. Wider: the append need not cross a chunk boundary |
 | Namespace | Any of several applicable errors; `ENOENT` or `ESTALE` below a removed directory | As POSIX |
 | Namespace | A listing is no snapshot; a lookup reads the link count separately | As POSIX |
 | Namespace | A sole survivor's lookup during an unacknowledged mutation is ignored | Documented. Wider: the result is not limited to the two possible ones |
@@ -45,7 +45,6 @@ when the peer returns, so `EROFS` would be wrong.
 | Contents | A failed append lies anywhere, but once, unless a truncate overlapped it | Documented |
 | Contents | An `O_TRUNC` that did not return the file may have emptied it | Sound: not if the file is seen later |
 | Sizes | A node with only writable handles misses unflushed writes; `ignores_size` gives a lower bound | Documented |
-| Holes | Left by a failed write or an evicted node | Documented |
 | Syncs | A lost writer, or unclosed writes, after an eviction before the sync or a possible truncate | Sound. The checks find only false alarms; directed tests cover a missing mark |
 | Directory times | Another node's change must show within 1 s only without faults, and otherwise at the end. An eviction counts as a change | Documented. A sole survivor is not checked |
 | Locks | A request that gave `EIO` may hold its lock until its node is dead or its grace period ends, even after `close` | Wider, for `EAGAIN` only. The final state must have no lock |
