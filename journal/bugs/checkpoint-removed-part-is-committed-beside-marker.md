@@ -9,12 +9,12 @@ State: fixed
   removal.
 - **Fix:** Such a file stays in the commit until the next marker or COMMAND's success, unless the program removes an
   older marker too. If the next marker's cut lacks the file and finds the archive full, the removal is committed first.
-- **Test:** `RemovalOfAnEarlierFileIsCommittedWithTheNextMarker`, `AppendIsNotCommittedWithoutTheRemovalBeforeIt`,
+- **Test:** `RemovalOfAnEarlierFileIsCommittedWithTheNextMarker`, `RemovalOfAnEarlierFileLeavesNothingUncommitted`,
   `GenerationThatIsRemovedWithItsMarkerLeavesTheCommit` and `ArchiveWithSpaceForTwoGenerationsGetsEach` in
   `tests/staging/declared_marker_test.cc`. The first replaces `RemovalOfAnEarlierGenerationIsCommitted`, whose calls
   were those of this bug.
 - **Cost:** If the marker is rewritten in each generation, a restart also gets the files that the program removed after
-  the last one, and [no later appends](checkpoint-removed-file-stays-beside-later-appends.md) to logs. If the archive
-  has skipped those files, the commit copies them too.
+  the last one, [beside later appends](checkpoint-removed-file-stays-beside-later-appends.md) to logs. If the archive
+  has skipped those, the commit copies them too.
 - **Failed attempts:** Keeping all such files made the archive need space for three generations. With a quota of 2.5,
   every later commit failed. An independent tester (a model) found that.

@@ -186,7 +186,6 @@ const std::string* find_torn_append(const MarkerPolicy::Round& round) {
 /// Keeps the removed `paths` in `cut`, whose marker may still need them.
 Status retain_files(CutState& cut, const MarkerPolicy::Round& round,
                     const std::vector<std::string>& paths) {
-  if (!paths.empty()) revert_appends(cut, round.previous);  // They may have followed the removals.
   for (const std::string& path : paths) {
     const SnapshotEntry* committed = find_entry(round.committed, path);
     if (committed == nullptr || *committed != round.previous.entries.at(path))
@@ -618,6 +617,7 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     newest_order_ns = std::max(newest_order_ns, old->order_ns);
   }
   std::vector<std::string> removed_paths;
+  bool has_changed_names = cut.late_parts != previous.late_parts;
   for (const auto& [path, entry] : previous.entries) {
     if (new_directories.contains(entry.contents.file))
       add_entry_with_ancestors(cut.entries, previous.entries, path);
@@ -627,6 +627,7 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
     const auto newest = newest_orders.find(get_name_pattern(path));
     const bool is_lock_file =
         newest == newest_orders.end() && entry.contents.size == 0 && !is_marker(path);
+    has_changed_names = has_changed_names || is_lock_file;
     if (is_lock_file) continue;
     if (newest == newest_orders.end() || newest->second <= entry.order_ns ||
         cut.superseded_counts[newest->first] == 0)
@@ -638,7 +639,9 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
       previous.has_removed_marker ||
       std::ranges::any_of(removed_paths, std::bind_front(&MarkerPolicy::is_marker, this));
   if (const std::string* path = find_torn_append(round)) {
-    if (cut.has_removed_marker && !removed_paths.empty()) return make_dead_writer_error(*path);
+    // A removal or rename that the cut would have may have followed the reverted appends.
+    if (has_changed_names || (cut.has_removed_marker && !removed_paths.empty()))
+      return make_dead_writer_error(*path);
     revert_appends(cut, previous);
   }
   if (!cut.has_removed_marker) RETURN_IF_ERROR(retain_files(cut, round, removed_paths));

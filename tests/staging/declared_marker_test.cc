@@ -81,9 +81,8 @@ TEST_F(DeclaredMarkerTest, RemovalOfAnEarlierFileIsCommittedWithTheNextMarker) {
   EXPECT_EQ(get_checkpoint_after(5s), (Contents{{"DONE", "3"}, {"model2", "2"}}));
 }
 
-TEST(DeclaredMarkerEndTest, AppendIsNotCommittedWithoutTheRemovalBeforeIt) {
-  for (const auto& [delay, appends] :
-       {std::pair(0s, false), {0s, true}, {60s, false}, {60s, true}}) {
+TEST(DeclaredMarkerEndTest, RemovalOfAnEarlierFileLeavesNothingUncommitted) {
+  for (const Duration delay : {0s, 60s}) {
     MarkerCluster cluster({.limits = kSlowArchive});
     cluster.save_file("log", "1");
     for (const std::string step : {"1", "2"}) {
@@ -92,16 +91,28 @@ TEST(DeclaredMarkerEndTest, AppendIsNotCommittedWithoutTheRemovalBeforeIt) {
       cluster.get_simulation().run_for(delay);
     }
     cluster.run_call(remove_store_entry(cluster.get_survivor(), "/state/model1"));
-    if (appends) cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/log", "2"));
-    EXPECT_EQ(cluster.get_checkpoint_after(2 * delay)["log"], delay == 0s ? "" : "1");
-    EXPECT_EQ(cluster.finish_job(false).is_ok(), !appends);
+    cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/log", "2"));
+    EXPECT_TRUE(check_success(cluster.finish_job(false)));
     Contents checkpoint = cluster.get_checkpoint_after(0s);
-    EXPECT_EQ(checkpoint["log"], "1");
-    EXPECT_EQ(checkpoint["DONE"], "2");
+    EXPECT_EQ(checkpoint["log"], "12");
     EXPECT_TRUE(checkpoint.contains("model1"));
-    EXPECT_EQ(get_contents(cluster.get_archive().get_tree("/saved/.mayfly-partial/job")),
-              (appends ? Contents{{"log", "12"}} : Contents()));
   }
+}
+
+TEST(ExpectedFailureTest, AppendIsNotCommittedWithoutTheRemovalBeforeIt) {
+  MarkerCluster cluster;
+  cluster.save_file("log", "1");
+  for (const std::string step : {"1", "2"}) {
+    cluster.save_file("model" + step, step);
+    cluster.save_file("DONE", step);
+    cluster.get_simulation().run_for(5s);
+  }
+  cluster.run_call(remove_store_entry(cluster.get_survivor(), "/state/model1"));
+  cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/log", "2"));
+  Contents checkpoint = cluster.get_checkpoint_after(1min);
+  ASSERT_EQ(checkpoint["DONE"], "2");
+  const bool is_mixed = checkpoint["log"] == "12" && checkpoint.contains("model1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_mixed), "is_mixed");
 }
 
 TEST(DeclaredMarkerRemovalTest, GenerationThatIsRemovedWithItsMarkerLeavesTheCommit) {
@@ -601,6 +612,22 @@ TEST(DeclaredMarkerEndTest, TornAppendAfterTheLastMarkerIsNotCommitted) {
     EXPECT_EQ(get_contents(cluster.get_archive().get_tree("/saved/.mayfly-partial/job")),
               (Contents{{"index", "12"}, {"part", "1torn"}}));
   }
+}
+
+TEST(DeclaredMarkerEndTest, FlagRemovalIsNotCommittedWithoutTheAppendBeforeIt) {
+  MarkerCluster cluster;
+  cluster.save_file("pending", "");
+  for (const char* name : {"part", "index", "DONE"}) cluster.save_file(name, "1");
+  const FileHandle handle = cluster.reopen_file("part");
+  const auto bytes = std::as_bytes(std::span("torn", 4));
+  ASSERT_TRUE(cluster.run_on_survivor(cluster.get_survivor().append_file(handle, bytes)));
+  cluster.mark_killed_writer("part");
+  cluster.run_call(cluster.get_survivor().close_file(handle));
+  cluster.run_call(append_to_store_file(cluster.get_survivor(), "/state/index", "2"));
+  cluster.run_call(remove_store_entry(cluster.get_survivor(), "/state/pending"));
+  EXPECT_FALSE(cluster.finish_job(false));
+  EXPECT_EQ(cluster.get_checkpoint_after(0s),
+            (Contents{{"DONE", "1"}, {"index", "1"}, {"part", "1"}, {"pending", ""}}));
 }
 
 TEST(ExpectedFailureTest, CommitOmitsTheAppendsOfAKilledWriter) {
