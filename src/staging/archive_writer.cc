@@ -206,7 +206,10 @@ auto ArchiveWriter::write_chunks(const ChunkWork& work, LazyArchiveFile& file,
                      sync_and_verify(file, work, written_bytes, memory.buffer, checksum));
     return WrittenChunks{checksum, verified};
   };
-  co_return co_await file.run_and_close(verify_chunks, written_bytes);
+  Result<WrittenChunks> written = co_await file.run_and_close(verify_chunks, written_bytes);
+  // Under a bandwidth limit, a long series of read-backs would otherwise look like a hung archive.
+  if (written) context_.publisher.add_progress(attempt_, {.hashed_bytes = written_bytes});
+  co_return written;
 }
 
 Task<Result<FileChecksum>> ArchiveWriter::copy_ranges(const ChunkWork& work,
@@ -227,8 +230,8 @@ Task<Result<FileChecksum>> ArchiveWriter::copy_ranges(const ChunkWork& work,
       CO_RETURN_IF_ERROR(attempt_.check_active());
       const auto piece = bytes.first(std::min(bytes.size(), chunk.end - offset));
       CO_RETURN_IF_ERROR(co_await copy_piece(source.handle, file, offset, piece, checksum));
+      context_.publisher.add_progress(attempt_, {.copied_bytes = piece.size()});
     }
-    context_.publisher.add_progress(attempt_, {.copied_bytes = chunk.get_length()});
   }
   co_return checksum;
 }

@@ -31,8 +31,8 @@ Task<Result<Totals>> DrainContext::run_job(OpenJob request, JobBody body,
   Result<JobUpdate> update = co_await job->poll_update();
   for (uint64_t last_sum = 0; update && !update->totals; update = co_await job->poll_update()) {
     const Progress& progress = update->progress;
-    const uint64_t sum =
-        progress.found_file_count + progress.finished_file_count + progress.copied_bytes;
+    const uint64_t sum = progress.found_file_count + progress.finished_file_count +
+                         progress.copied_bytes + progress.hashed_bytes;
     if (std::exchange(last_sum, sum) != sum) ++progress_count;
     if (!is_active() || !on_progress(progress)) job->request_cancellation();
   }

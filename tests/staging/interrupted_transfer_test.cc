@@ -135,5 +135,24 @@ TEST(SlowArchiveTest, CopyThatWillEndInTimeMayTakeMoreThanHalfOfIt) {
   EXPECT_TRUE(check_success(stage_out_to_slow_archive(11min).status));
 }
 
+TEST(SlowArchiveTest, ReadingALargeFileBackIsNotTakenForAHang) {
+  const uint64_t chunk_size = ClusterOptions().chunk_size;
+  StagingCluster cluster(4, 1, {.bytes_per_second = chunk_size});
+  FileSystem& file_system = cluster.get_file_system();
+  const std::string chunk(chunk_size, 'x');
+  const FileHandle handle = *cluster.run_task(open_and_write_file(file_system, "/volume", ""));
+  for (uint64_t offset = 0; offset < 32 * chunk_size; offset += chunk_size)
+    ASSERT_TRUE(
+        cluster.run_task(file_system.write_file(handle, offset, std::as_bytes(std::span(chunk)))));
+  ASSERT_TRUE(cluster.run_task(file_system.close_file(handle)));
+  const StageOutPlan plan{.transfers = {{Direction::kStageOut, "/output", "/"}},
+                          .policy = {.archive_timeout_ns = Duration(10s).count()}};
+  DrainClient drain(cluster.make_connector(), cluster.make_client_options());
+  EXPECT_TRUE(check_success(run_stage_out_as_owner(cluster.make_connector(), drain, plan,
+                                                   cluster.make_client_options(),
+                                                   [] { return std::nullopt; })
+                                .status));
+}
+
 }  // namespace
 }  // namespace mayfly
