@@ -258,6 +258,7 @@ Status JobStaging::exclude_checkpoint_files(std::vector<Transfer>& stage_ins,
     ASSIGN_OR_RETURN(CheckpointInputs listed_inputs,
                      CheckpointInputs::list_inputs(checkpoint, stage_ins, list_remotely));
     CheckpointInputs& inputs = checkpoint_inputs_.emplace_back(std::move(listed_inputs));
+    inputs.track_empty_input(plan_.transfers);
     checkpoint.input_digest = inputs.get_digest();
     if (checkpoint.input_digest == 0 ||
         std::ranges::count(restores, checkpoint.store_path, &Transfer::store_path) == 0)

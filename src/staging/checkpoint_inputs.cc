@@ -57,6 +57,24 @@ Result<CheckpointInputs> CheckpointInputs::list_inputs(Transfer checkpoint,
   return inputs;
 }
 
+/// Returns the digest of `track_empty_input` under the present rules. It has no listing.
+uint64_t CheckpointInputs::compute_empty_digest() const {
+  uint64_t digest = 0;
+  for (const Input& input : inputs_) digest += input.seed;
+  return digest;
+}
+
+void CheckpointInputs::track_empty_input(const std::vector<Transfer>& stage_outs) {
+  if (digest_ != 0) return;
+  for (const Transfer& stage_out : stage_outs) {
+    for (const Input& input : inputs_) {
+      if (!stage_out.is_checkpoint &&
+          find_relative_path(input.directory, stage_out.archive_directory))
+        digest_ = compute_empty_digest();
+    }
+  }
+}
+
 /// Returns whether both `stage_in` and the checkpoint select `path`.
 bool CheckpointInputs::add_entry(const Transfer& stage_in, Input& input, const std::string& path,
                                  bool is_directory) {
@@ -237,7 +255,7 @@ Status CheckpointInputs::exclude_restored_files(std::vector<Transfer>& stage_ins
       stage_ins[input.stage_in_index].filter.excluded_paths.push_back(
           join_path(input.prefix, path));
   }
-  if (digest_ == 0 || !manifest || manifest->input_digest == 0) return {};
+  if (digest_ == 0 || !manifest || manifest->input_digest == 0 || manifest->is_emptied) return {};
   // The recovery has found all committed files or none. Without them the job starts afresh.
   if (!manifest->copies.empty() &&
       get_file_type(join_path(checkpoint_.archive_directory, manifest->copies.begin()->first)) ==
@@ -245,7 +263,9 @@ Status CheckpointInputs::exclude_restored_files(std::vector<Transfer>& stage_ins
     return {};
   restored_digest_ = manifest->input_digest;
   std::set<std::string> known_paths;
-  if (restored_digest_ != digest_) {
+  if (restored_digest_ == compute_empty_digest()) {
+    RETURN_IF_ERROR(add_published_paths(known_paths));
+  } else if (restored_digest_ != digest_) {
     Result<std::set<std::string>> listing = read_listing(make_listing_name(restored_digest_));
     // The commit may lack an input because its job never had that.
     if (listing.get_code() == ENOENT) return {};

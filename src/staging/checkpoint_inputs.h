@@ -25,6 +25,10 @@ class CheckpointInputs {
                                               const std::vector<Transfer>& stage_ins,
                                               const RemoteLister& list_remotely);
 
+  /// Gives an input without entries a digest if one of `stage_outs` writes into its directory, so
+  /// that a restart does not take those files for input.
+  void track_empty_input(const std::vector<Transfer>& stage_outs);
+
   /// Returns a hash of the paths and the rules; or 0 if there are none, or they cannot be listed.
   uint64_t get_digest() const { return digest_; }
 
@@ -57,6 +61,7 @@ class CheckpointInputs {
       const Input& input, const std::optional<staging::Manifest>& manifest) const;
   Result<std::set<std::string>> read_listing(const std::string& name) const;
   Status write_listing(const std::string& name, const std::set<std::string>& known_paths) const;
+  uint64_t compute_empty_digest() const;
   uint64_t compute_digest(const std::set<std::string>& paths) const;
   Status add_published_paths(std::set<std::string>& paths);
   static std::vector<std::string> list_added_paths(const Input& input,

@@ -143,3 +143,22 @@ def test_in_place_job_resumes_after_replacing_a_file_by_a_directory(run_attempt,
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
                                           reason="the restart cannot publish over the file"))
     assert output == ["unpacked"]
+
+
+def test_in_place_job_with_initially_empty_input_resumes_from_its_commit(run_attempt, tmp_path):
+    (tmp_path / "input/state").mkdir(parents=True)
+    options = ["--stage-out", "/work", tmp_path / "input"]
+    run_attempt(f"""echo 1 > step1; echo 1 > DONE
+                    until test -e {tmp_path}/saved/DONE; do sleep 0.05; done
+                    echo 2 > step2; exit 1""", *options, exit_code=123)
+    write_contents(tmp_path / "input/state", {"added": b"1"})
+    for script, exit_code in [("exit 1", None), ("true", 0), ("true", 0)]:
+        assert run_attempt(f"{LIST_ENTRIES}; {script}", *options,
+                           exit_code=exit_code) == ["DONE", "added", "step1"]
+
+
+def test_job_after_one_that_has_emptied_the_checkpoint_gets_all_input(run_attempt, tmp_path):
+    write_contents(tmp_path / "input/state", {"queue/1": b"1"})
+    run_attempt("echo 1 > DONE")
+    run_attempt("rm DONE queue/1")
+    assert run_attempt(LIST_ENTRIES) == ["queue", "queue/1"]

@@ -1,0 +1,14 @@
+# The job after one that had emptied its checkpoint lacked input with the same names
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** A job consumed its queue, removed all files but not the directory, and succeeded. The next job's queue
+  was empty.
+- **Cause:** [The mark of an emptied checkpoint](staging-finished-job-with-empty-directory-is-carried.md) applied only
+  to reports.
+- **Fix:** Such a commit leaves no input out, like one without directories.
+- **Test:**
+  `tests/cluster/test_checkpoint_inputs.py::test_job_after_one_that_has_emptied_the_checkpoint_gets_all_input`; seen
+  to fail without the fix.
+- **Cost:** A finished job that is started again repeats its tasks.

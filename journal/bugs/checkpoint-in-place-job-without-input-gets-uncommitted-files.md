@@ -1,0 +1,13 @@
+# An in-place job without initial files in its checkpoint resumed with uncommitted ones
+
+State: fixed
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** The second attempt had half of the next generation beside the committed marker.
+- **Cause:** An input without entries had the digest 0, which stands for unknown, so [the result
+  list](checkpoint-changed-input-restores-removed-files.md) was not used.
+- **Fix:** If a stage-out writes into that directory, the empty input has a digest of its rules.
+- **Test:**
+  `tests/cluster/test_checkpoint_inputs.py::test_in_place_job_with_initially_empty_input_resumes_from_its_commit`;
+  seen to fail without the fix.
+- **Cost:** None.
