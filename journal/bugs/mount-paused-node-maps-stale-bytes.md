@@ -4,7 +4,8 @@ State: open
 
 - **Found by:** an independent tester (a model), as a part of [another bug](mount-isolated-node-maps-stale-bytes.md).
 - **Symptom:** every run, until the daemon has its lease again. On a cut-off node the same holds for the pages that follow
-  a dirty one, and in a store of two members for all files that are mapped through `O_RDWR`.
+  a dirty one, and in a store of two members for all files that are mapped through `O_RDWR`. Other such files stay
+  stale for up to 250 ms after the lease's expiry, since a drop at each late renewal would endanger pinned pages.
 - **Cause:** the kernel serves cached pages without a request, and only a running daemon can drop them. The drop of a dirty
   page waits for its writeback, which a read-only store would refuse.
 - **Fix:** none.

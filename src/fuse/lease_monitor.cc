@@ -5,10 +5,10 @@
 namespace mayfly {
 namespace {
 
-constexpr Duration kPollInterval = 50ms;
+constexpr Duration kPollInterval = 10ms;
 
-/// A late renewal, as after a suspension of the job, must not drop the pages. An eviction takes
-/// longer than this.
+/// A late renewal, as after a suspension of the job, must not drop the pages of writable mappings,
+/// which transfers may have pinned. An eviction can come earlier than this.
 constexpr Duration kRenewalTimeout = 250ms;
 
 /// Returns once the lease may have expired, even if it has been renewed since.
@@ -27,6 +27,7 @@ Task<> monitor_lease(Executor& executor, Membership& membership, PageCache& page
   while (true) {
     const LeaseId lease = membership.get_lease_id();
     co_await wait_for_expiry(executor, membership);
+    if (!membership.has_lease()) page_cache.drop_all_pages(/*keeps_writable_mappings=*/true);
     TimePoint deadline = executor.get_time() + kRenewalTimeout;
     while (!membership.has_lease()) {
       if (executor.get_time() >= deadline) {
