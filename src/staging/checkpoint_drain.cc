@@ -505,7 +505,7 @@ Task<Status> CheckpointDrain::commit_final_state(Attempt& attempt, CheckpointWri
 void CheckpointDrain::record_final_commit(const CheckpointScan& scan) {
   std::vector<std::string> uncommitted_paths;
   for (const auto& [path, entry] : scan.unsynced) uncommitted_paths.push_back(path);
-  // After a removal or a torn append, the commit lacks all appends since the cut before it.
+  // After a torn append, the commit lacks all appends since the cut before it.
   for (const auto& [path, committed] : cutter_->get_committed()) {
     const auto current = scan.synced.find(path);
     if (committed.type == EntryType::kRegular && current != scan.synced.end() &&

@@ -212,6 +212,17 @@ Error make_dead_writer_error(const std::string& path) {
   return make_error(kFileNotClosed, "the writer of {:?} died before closing or syncing it", path);
 }
 
+/// Reverts all appends of `cut` if a dead writer has made one. Fails if `has_changed_names`,
+/// because those removals or renames may have followed the appends.
+Status revert_torn_appends(CutState& cut, const MarkerPolicy::Round& round,
+                           bool has_changed_names) {
+  const std::string* path = find_torn_append(round);
+  if (path == nullptr) return {};
+  if (has_changed_names) return make_dead_writer_error(*path);
+  revert_appends(cut, round.previous);
+  return {};
+}
+
 Error make_unsynced_error(const std::string& path) {
   return make_error(kFileNotClosed, "{:?} has writes that are neither closed nor synced", path);
 }
@@ -638,12 +649,8 @@ Result<CutState> MarkerPolicy::amend_cut(const Round& round) const {
   cut.has_removed_marker =
       previous.has_removed_marker ||
       std::ranges::any_of(removed_paths, std::bind_front(&MarkerPolicy::is_marker, this));
-  if (const std::string* path = find_torn_append(round)) {
-    // A removal or rename that the cut would have may have followed the reverted appends.
-    if (has_changed_names || (cut.has_removed_marker && !removed_paths.empty()))
-      return make_dead_writer_error(*path);
-    revert_appends(cut, previous);
-  }
+  has_changed_names = has_changed_names || (cut.has_removed_marker && !removed_paths.empty());
+  RETURN_IF_ERROR(revert_torn_appends(cut, round, has_changed_names));
   if (!cut.has_removed_marker) RETURN_IF_ERROR(retain_files(cut, round, removed_paths));
   return cut;
 }
