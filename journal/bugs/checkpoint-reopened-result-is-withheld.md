@@ -4,7 +4,7 @@ State: open
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** The resumed job lacks it, and verifies with a warning that names the copy in `.mayfly-partial`. The same
-  holds after a crashed process, and for an idle child whose parent exited without `close` or is hidden in `/proc`.
+  holds after a crashed process.
 - **Cause:** The store cannot tell such a descriptor from one whose data was still in a buffer or a mapping.
 - **Fix:** None has been tried.
 - **Test:** `RestartPublishesAResultThatADeadNodeHadReopened` in `tests/staging/committed_results_test.cc`, expected to

@@ -11,7 +11,6 @@ enum class CloseState : uint8_t {
   kReleased,     ///< Or read-only.
   kOpen,         ///< No descriptor has been closed since the open or the last modification.
   kUnconfirmed,  ///< One has, but the handle may have other descriptors or mappings.
-  kInherited,    ///< A `kUnconfirmed` close. See `FileSystem::flush_writer_descriptor`.
   kConfirmed,    ///< See `FileSystem::flush_last_descriptor`.
 };
 
@@ -48,11 +47,7 @@ class CloseTracker {
 
   void record_close(HandleState& state, CloseState next, uint64_t serial) {
     set_state(state, {next, state.is_modified && next != CloseState::kReleased});
-    const auto first = std::ranges::find(first_appends_, &state, &Append::handle);
-    if (state.is_modified && first != first_appends_.end()) {
-      if (next == CloseState::kInherited) *first = {&state, kAllContentsClosed, last_generation_};
-      if (first->offset != kAllContentsClosed) first->offset = 0;
-    } else if (state.is_modified) {
+    if (state.is_modified) {
       record_append(state, 0, 0, false);
     } else {
       std::erase_if(first_appends_, [&](const Append& append) { return append.handle == &state; });
@@ -71,13 +66,9 @@ class CloseTracker {
 
   /// Records a completed append. Any other modification counts as one at offset 0, from its start.
   /// So does a first append that `may_follow_another` which is still in flight, and a close without
-  /// a release, after which the end of the closed contents is unknown, unless it is `kInherited`.
+  /// a release, after which the end of the closed contents is unknown.
   void record_append(const HandleState& handle, uint64_t offset, uint64_t generation,
                      bool may_follow_another) {
-    last_generation_ = std::max(last_generation_, generation);
-    std::erase_if(first_appends_, [&](const Append& append) {
-      return append.handle == &handle && append.offset == kAllContentsClosed;
-    });
     const auto first = std::ranges::find(first_appends_, &handle, &Append::handle);
     if (first == first_appends_.end()) {
       first_appends_.push_back({&handle, may_follow_another ? 0 : offset, generation});
@@ -102,9 +93,6 @@ class CloseTracker {
     if (first_appends_.empty()) return;
     report.closed_size = std::ranges::min(first_appends_, {}, &Append::offset).offset;
     report.generation = std::ranges::min(first_appends_, {}, &Append::generation).generation;
-    // An append may be in flight.
-    if (report.closed_size == kAllContentsClosed && report.has_unsynced_writes)
-      report.closed_size = 0;
   }
 
   /// The primary has applied `report`.
@@ -151,7 +139,6 @@ class CloseTracker {
   int modified_handle_count_ = 0;
   int unclosed_handle_count_ = 0;
   int unconfirmed_handle_count_ = 0;  ///< With the open ones that are unmodified.
-  uint64_t last_generation_ = 0;      ///< Of the inode, at the latest modification.
   uint64_t close_serial_ = 0;
   uint64_t open_serial_ = 0;
   uint64_t awaited_serial_ = 0;  ///< Of the last change that a close or fsync must report.

@@ -351,10 +351,6 @@ class ClusterFileSystem final : public FileSystem {
     return call_handle<Empty>(handle, &OpenFile::flush, CloseState::kUnconfirmed);
   }
 
-  Task<Status> flush_writer_descriptor(FileHandle handle) override {
-    return call_handle<Empty>(handle, &OpenFile::flush, CloseState::kInherited);
-  }
-
   Task<Status> flush_last_descriptor(FileHandle handle) override {
     return call_handle<Empty>(handle, &OpenFile::flush, CloseState::kConfirmed);
   }

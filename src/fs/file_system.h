@@ -226,11 +226,6 @@ class FileSystem {
   /// closed even if this node is evicted just before `close_file`.
   virtual Task<Status> flush_last_descriptor(FileHandle handle) = 0;
 
-  /// As `flush_file`, if only processes that have inherited `handle` and never written through it
-  /// still have it. The contents then count as a closed version, as if those had opened the file
-  /// again.
-  virtual Task<Status> flush_writer_descriptor(FileHandle handle) = 0;
-
   /// As `flush_file`, for an fsync. It covers all of this node's handles, which remain unclosed.
   virtual Task<Status> sync_file(FileHandle handle) { return flush_file(handle); }
 

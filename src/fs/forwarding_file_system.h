@@ -151,10 +151,6 @@ class ForwardingFileSystem : public FileSystem {
   }
 
   Task<Status> flush_file(FileHandle handle) override { return target_.flush_file(handle); }
-  Task<Status> flush_writer_descriptor(FileHandle handle) override {
-    return target_.flush_writer_descriptor(handle);
-  }
-
   Task<Status> flush_last_descriptor(FileHandle handle) override {
     return target_.flush_last_descriptor(handle);
   }

@@ -107,10 +107,6 @@ class WriteBehindFileSystem final : public ForwardingFileSystem {
     return flush_queue(&FileSystem::flush_file, handle);
   }
 
-  Task<Status> flush_writer_descriptor(FileHandle handle) override {
-    return flush_queue(&FileSystem::flush_writer_descriptor, handle);
-  }
-
   Task<Status> flush_last_descriptor(FileHandle handle) override {
     return flush_queue(&FileSystem::flush_last_descriptor, handle);
   }

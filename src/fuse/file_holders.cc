@@ -93,24 +93,18 @@ FileHolder find_descriptor(const HolderSearch& search, pid_t thread, size_t& bud
     if (read_status(0) && status.stx_ino == get_inode_number(search.file) &&
         makedev(status.stx_dev_major, status.stx_dev_minor) == search.device &&
         read_status(AT_SYMLINK_NOFOLLOW) && (status.stx_mode & S_IWUSR) != 0) {
-      const bool is_writer =
-          thread == search.caller || std::ranges::count(search.processes, thread) != 0;
-      return is_writer || descriptor <= STDERR_FILENO ? FileHolder::kOther : FileHolder::kInheritor;
+      return FileHolder::kOther;
     }
   }
   return FileHolder::kNone;
 }
 
-bool allows_closed_contents(FileHolder holder) {
-  return holder == FileHolder::kNone || holder == FileHolder::kInheritor;
-}
-
 FileHolder search_process(const HolderSearch& search, pid_t thread, size_t& budget) {
   const FileHolder holder = find_descriptor(search, thread, budget);
-  if (!allows_closed_contents(holder) || !search.is_mappable) return holder;
+  if (holder != FileHolder::kNone || !search.is_mappable) return holder;
   const std::string maps = read_thread_file(thread, "maps");
   if (maps.empty()) return has_ended(thread) ? FileHolder::kNone : FileHolder::kUnknown;
-  if (!has_writable_mapping(maps, search.device, search.file)) return holder;
+  if (!has_writable_mapping(maps, search.device, search.file)) return FileHolder::kNone;
   return thread == search.caller && !shares_memory_with_parent(thread) ? FileHolder::kCallerMapping
                                                                        : FileHolder::kOther;
 }
@@ -138,7 +132,6 @@ FileHolder search_new_processes(const HolderSearch& search, pid_t last_process_i
   std::vector<pid_t> parents = search.processes;
   std::vector<pid_t> groups(parents.size());
   std::ranges::transform(parents, groups.begin(), ::getpgid);
-  FileHolder result = FileHolder::kNone;
   for (const pid_t process : *candidates) {
     const pid_t group = ::getpgid(process);
     if (group < 0 || std::ranges::count(parents, process) > 0) continue;
@@ -147,11 +140,9 @@ FileHolder search_new_processes(const HolderSearch& search, pid_t last_process_i
       continue;
     parents.push_back(process);
     const FileHolder holder = search_process(search, process, budget);
-    if (!allows_closed_contents(holder))
-      return result == FileHolder::kInheritor ? FileHolder::kOther : holder;
-    if (holder == FileHolder::kInheritor) result = holder;
+    if (holder != FileHolder::kNone) return holder;
   }
-  return result;
+  return FileHolder::kNone;
 }
 
 }  // namespace

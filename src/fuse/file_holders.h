@@ -28,9 +28,6 @@ enum class FileHolder : uint8_t {
   kUnknown,  ///< /proc hides a process, or has too many entries to search.
   kNone,
   kCallerMapping,
-  /// Only processes other than `HolderSearch::processes` have it, neither mapped nor as a standard
-  /// stream.
-  kInheritor,
   kOther,
 };
 

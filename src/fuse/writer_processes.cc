@@ -142,11 +142,6 @@ auto WriterProcesses::classify_flush(FileHandle handle, pid_t thread) -> Task<Fl
       !(found.is_unwritten && is_killed(found.holder_state))) {
     flush.cause = FlushCause::kLastClose;
   }
-  // An opener that exits may have left its work to the child, as a daemon does.
-  if (flush.cause == FlushCause::kClose && holder == FileHolder::kInheritor && is_running &&
-      process == found.opener) {
-    flush.cause = FlushCause::kWriterClose;
-  }
   co_return flush;
 }
 

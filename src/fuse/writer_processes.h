@@ -21,9 +21,8 @@ namespace mayfly {
 class WriterProcesses {
  public:
   enum class FlushCause : uint8_t {
-    kClose,        ///< Or `execve`, or an exit that no signal caused.
-    kLastClose,    ///< A `kClose` that leaves no descriptor or mapping of the handle.
-    kWriterClose,  ///< The opener's `close`, which leaves only a `FileHolder::kInheritor`.
+    kClose,      ///< Or `execve`, or an exit that no signal caused.
+    kLastClose,  ///< A `kClose` that leaves no descriptor or mapping of the handle.
     kKilledWriter,
     kKilledSyncedWriter,  ///< An fsync has followed all its modifications.
     kNonWriter,  ///< It has only inherited the descriptor, and a writer has yet to close it.

@@ -7,10 +7,6 @@ namespace mayfly {
 /// The `announced_serial` of a create, which any sync covers.
 inline constexpr uint64_t kCreationSerial = 1;
 
-/// A `closed_size`, also of `Attributes`, that exceeds every size: all writers have closed the
-/// file, and only processes that have inherited their handles keep those unreleased.
-inline constexpr uint64_t kAllContentsClosed = INT64_MAX;
-
 /// Whether a node's writable handles of a file are open.
 enum class OpenState : uint8_t {
   kUnknown,  ///< An unmodified one is, or a descriptor that may have a duplicate has been closed.

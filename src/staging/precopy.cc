@@ -314,10 +314,10 @@ class Precopier final : public Copier {
     if (source->closed_size == 0 || source->has_dead_writer())
       co_return co_await copy_contents(batch, entry, *source, false);
     Attributes closed = *source;
-    closed.size = std::min(source->closed_size, source->size);
+    closed.size = source->closed_size;
     closed.has_unclosed_writes = false;
     CO_ASSIGN_OR_RETURN(FileRecord record, co_await copy_contents(batch, entry, closed, true));
-    if (!source->has_unsynced_writes && closed.size != source->size) {
+    if (!source->has_unsynced_writes) {
       const Result<FileRecord> synced = co_await copy_contents(batch, entry, *source, false);
       CO_RETURN_IF_ERROR(ignore_error(synced ? Status() : synced.get_error(), kFileNotClosed));
     }
@@ -331,7 +331,7 @@ class Precopier final : public Copier {
     if (current.get_code() != ESTALE) CO_RETURN_IF_ERROR(current);
     if (current && !current->has_dead_writer() &&
         expected == ContentVersion{current->id, current->sync_count, current->truncate_count,
-                                   std::min(current->closed_size, current->size)}) {
+                                   current->closed_size}) {
       co_return {};
     }
     co_return Error{kFileNotClosed, "the file changed during the copy"};

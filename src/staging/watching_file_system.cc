@@ -222,10 +222,6 @@ class WatchingFileSystem final : public ForwardingFileSystem {
     return run_sync(&FileSystem::flush_file, handle, false);
   }
 
-  Task<Status> flush_writer_descriptor(FileHandle handle) override {
-    return run_sync(&FileSystem::flush_writer_descriptor, handle, false);
-  }
-
   Task<Status> flush_last_descriptor(FileHandle handle) override {
     return run_sync(&FileSystem::flush_last_descriptor, handle, false);
   }
