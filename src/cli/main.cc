@@ -1,3 +1,5 @@
+#include <pthread.h>
+
 #include <csignal>
 
 #include <spdlog/sinks/stdout_sinks.h>
@@ -98,11 +100,25 @@ int run_subcommand(const Arguments& arguments) {
   return status ? kExitSuccess : report_error(status.get_error(), kExitFailure);
 }
 
+/// glibc gives each thread a stack of `ulimit -s`, and all count towards `ulimit -v` and `-d`.
+/// Child processes keep the limit.
+void limit_thread_stack_size() {
+  constexpr size_t kMaxStackSize = size_t{8} << 20;
+  pthread_attr_t attributes;
+  if (::pthread_getattr_default_np(&attributes) != 0) return;
+  size_t stack_size = 0;
+  ::pthread_attr_getstacksize(&attributes, &stack_size);
+  if (stack_size > kMaxStackSize && ::pthread_attr_setstacksize(&attributes, kMaxStackSize) == 0)
+    ::pthread_setattr_default_np(&attributes);
+  ::pthread_attr_destroy(&attributes);
+}
+
 }  // namespace
 }  // namespace mayfly
 
 int main(int argc, char** argv) {
   using namespace mayfly;
+  limit_thread_stack_size();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("mayfly"));
   std::signal(SIGCHLD, SIG_DFL);  // If it is inherited as ignored, exit statuses are discarded.
   if (argc > 0 && std::filesystem::path(argv[0]).filename() == "srun") {

@@ -45,8 +45,9 @@ uint64_t read_cgroup_memory_limit() {
 }
 
 /// Returns the address space that a daemon maps beyond --memory, and hardly touches: a stack for
-/// each thread, and the reservation of each malloc arena.
-uint64_t estimate_unused_address_space(const NodeResources& node) {
+/// each thread, and the reservation of each malloc arena. RLIMIT_DATA as `resource` does not count
+/// those reservations, which are PROT_NONE.
+uint64_t estimate_unused_address_space(const NodeResources& node, int resource) {
   constexpr uint64_t kMaxPoolThreadCount = 128;  // For staging, the disk, the mount and control.
   constexpr uint64_t kArenaSize = 64 * kMiB;
   pthread_attr_t attributes;
@@ -55,13 +56,13 @@ uint64_t estimate_unused_address_space(const NodeResources& node) {
   ::pthread_attr_getstacksize(&attributes, &stack_size);
   ::pthread_attr_destroy(&attributes);
   return (kMaxPoolThreadCount + node.thread_count + node.bulk_thread_count) * stack_size +
-         (node.thread_count + 1) * kArenaSize;
+         (resource == RLIMIT_DATA ? 0 : (node.thread_count + 1) * kArenaSize);
 }
 
 /// A failed allocation aborts the daemon, and all daemons reach the limit at about the same time.
 Status check_memory_limits(const NodeResources& node) {
-  const uint64_t unused_bytes = estimate_unused_address_space(node);
   for (const auto& [resource, option] : {std::pair(RLIMIT_AS, 'v'), std::pair(RLIMIT_DATA, 'd')}) {
+    const uint64_t unused_bytes = estimate_unused_address_space(node, resource);
     rlimit limit{};
     if (::getrlimit(resource, &limit) != 0 || limit.rlim_cur >= node.memory_bytes + unused_bytes)
       continue;

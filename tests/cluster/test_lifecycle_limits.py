@@ -81,6 +81,12 @@ def test_lowest_accepted_address_space_limit_kills_no_daemon(store, tmp_path, re
     assert [path.stat().st_size for path in (tmp_path / "out").iterdir()] == [8 << 20] * 30
 
 
+def test_high_stack_limit_needs_no_address_space_and_reaches_the_command(store):
+    result = store.run_job(2, "--memory=256M", "--", "sh", "-c", "ulimit -s",
+                           command_prefix=["prlimit", f"--stack={1 << 30}:", f"--as={8 << 30}"])
+    assert result.stdout.split() == [str(1 << 20)]
+
+
 @needs_root
 def test_failover_does_not_wait_for_a_hung_log(store, log_disk):
     store.start(4, "--log-dir", log_disk.directory)
