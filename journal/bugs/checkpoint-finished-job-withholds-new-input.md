@@ -7,7 +7,9 @@ State: fixed
   was empty.
 - **Cause:** [The mark of an emptied checkpoint](staging-finished-job-with-empty-directory-is-carried.md) applied only
   to reports.
-- **Fix:** Such a commit leaves no input out, like one without directories.
+- **Fix:** Such a commit leaves no input out, like one without directories. That also gave an in-place job the marker
+  that a failed attempt had staged out, so in-place jobs are excepted: see [what
+  remains](checkpoint-input-after-a-finished-job-is-wrong.md).
 - **Test:**
   `tests/cluster/test_checkpoint_inputs.py::test_job_after_one_that_has_emptied_the_checkpoint_gets_all_input`; seen
   to fail without the fix.

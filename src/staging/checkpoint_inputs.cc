@@ -65,14 +65,14 @@ uint64_t CheckpointInputs::compute_empty_digest() const {
 }
 
 void CheckpointInputs::track_empty_input(const std::vector<Transfer>& stage_outs) {
-  if (digest_ != 0) return;
   for (const Transfer& stage_out : stage_outs) {
     for (const Input& input : inputs_) {
       if (!stage_out.is_checkpoint &&
           find_relative_path(input.directory, stage_out.archive_directory))
-        digest_ = compute_empty_digest();
+        is_in_place_ = true;
     }
   }
+  if (is_in_place_ && digest_ == 0) digest_ = compute_empty_digest();
 }
 
 /// Returns whether both `stage_in` and the checkpoint select `path`.
@@ -255,7 +255,9 @@ Status CheckpointInputs::exclude_restored_files(std::vector<Transfer>& stage_ins
       stage_ins[input.stage_in_index].filter.excluded_paths.push_back(
           join_path(input.prefix, path));
   }
-  if (digest_ == 0 || !manifest || manifest->input_digest == 0 || manifest->is_emptied) return {};
+  if (digest_ == 0 || !manifest || manifest->input_digest == 0) return {};
+  // An in-place input may have the generation that a failed attempt has staged out.
+  if (manifest->is_emptied && !is_in_place_) return {};
   // The recovery has found all committed files or none. Without them the job starts afresh.
   if (!manifest->copies.empty() &&
       get_file_type(join_path(checkpoint_.archive_directory, manifest->copies.begin()->first)) ==

@@ -75,6 +75,7 @@ class CheckpointInputs {
   std::vector<Input> inputs_;
   uint64_t digest_ = 0;
   uint64_t restored_digest_ = 0;  ///< The manifest keeps it until the next commit.
+  bool is_in_place_ = false;      ///< `track_empty_input` has found a stage-out into an input.
 };
 
 }  // namespace mayfly

@@ -162,3 +162,33 @@ def test_job_after_one_that_has_emptied_the_checkpoint_gets_all_input(run_attemp
     run_attempt("echo 1 > DONE")
     run_attempt("rm DONE queue/1")
     assert run_attempt(LIST_ENTRIES) == ["queue", "queue/1"]
+
+
+@pytest.mark.parametrize("has_subdirectory", [True, False])
+def test_job_after_a_finished_in_place_job_gets_no_stale_marker(run_attempt, tmp_path, request,
+                                                                has_subdirectory):
+    write_contents(tmp_path / "input/state", {"queue/1": b"1"})
+    options = ["--stage-out", "/work", tmp_path / "input"]
+    run_attempt(f"""echo 1 > DONE; until test -e {tmp_path}/saved/DONE; do sleep 0.05; done
+                    exit 1""", *options, exit_code=1)
+    run_attempt("rm DONE queue/1" if has_subdirectory else "rm -r DONE queue", *options)
+    entries = run_attempt("ls", *options)
+    if not has_subdirectory:
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                              reason="a job without a restore gets all input"))
+    assert "DONE" not in entries
+
+
+@pytest.mark.parametrize("is_in_place", [True, False])
+def test_job_after_a_finished_one_gets_a_replaced_input(run_attempt, tmp_path, request,
+                                                        is_in_place):
+    write_contents(tmp_path / "input/state", {"queue/1": b"1"})
+    options = ["--stage-out", "/work", tmp_path / "input"] if is_in_place else []
+    if is_in_place:
+        run_attempt("echo 1 > DONE", *options)
+    run_attempt("rm -f DONE queue/1", *options)
+    write_contents(tmp_path / "input/state", {"queue/1": b"new"})
+    entries = run_attempt("ls queue", *options)
+    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError,
+                                          reason="only its path identifies an input file"))
+    assert entries == ["1"]
