@@ -10,7 +10,8 @@ State: open
 - **Cause:** the kernel answers both from its dentries, without a request.
 - **Fix:** none.
 - **Test:** `tests/cluster/test_fuse_limits.py::test_parent_follows_another_nodes_move` and
-  `test_rename_into_a_directory_that_another_node_has_moved_out`; expected failures. The empty listing has none, since it
-  needs two races within one call.
+  `test_rename_into_a_directory_that_another_node_has_moved_out`; expected failures. The empty listing has none and was
+  never observed: another node must move the directory between the kernel's lookup and its request in both attempts of one
+  system call, and a test cannot stop the call at those points.
 - **Cost:** none.
 - **Evidence:** Linux 6.12, `fs/namei.c`: `follow_dotdot` uses `dget_parent`.

@@ -9,6 +9,8 @@ State: open
 - **Cause:** the kernel serves cached pages without a request, and only a running daemon can drop them. The drop of a dirty
   page waits for its writeback, which a read-only store would refuse.
 - **Fix:** none.
-- **Test:** `test_mapping_of_a_paused_node_shows_no_old_bytes` in `tests/cluster/test_page_cache_faults.py`, an expected
-  failure.
+- **Test:** `test_mapping_of_a_paused_node_shows_no_old_bytes` and `test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes` in
+  `tests/cluster/test_page_cache_faults.py`, expected failures. The second passes without the dirty page. The 250 ms have no
+  test, since a loaded machine can miss so short a window. Nor has the store of two members, where `monitor_lease` keeps those
+  pages deliberately, for the same writeback.
 - **Cost:** none.

@@ -1,9 +1,14 @@
-"""The return of a node after a link fault so long that TCP has almost stopped retransmitting."""
+"""The return of a node after a link fault that outlasts TCP's retries or a failed replacement."""
 
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
+
+from support.expected_failures import require_success
+from support.system import wait_until
+from tools.fault_cluster.node import Node
 from tools.fault_cluster.recording import Recording
 
 pytest_plugins = ["fault_fixtures"]
@@ -49,3 +54,26 @@ def test_node_works_again_soon_after_a_long_pause_without_a_network(start_cluste
         assert not wait(writes, MAX_RETURN_SECONDS).not_done
     assert [write.result() for write in writes] == [4] * 32
     recording.check_promises()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="rank 0 keeps the address of the daemon that never joined")
+def test_two_members_are_writable_after_a_partition_with_a_refused_replacement(start_cluster):
+    with require_success():
+        cluster = start_cluster(node_count=2)
+        cluster.disconnected_ranks.add(1)
+        cluster.network.isolate_nodes([1])
+        node_table_path = cluster.nodes[0].state_directory / "store.nodes"
+        original_node_table = node_table_path.read_bytes()
+        # The cluster keeps its network until the cleanup process of each "node*" has finished.
+        replacement = Node(cluster.directory / "node1-replacement", cluster.get_daemon_command(
+            rank=1, prefix=cluster.network.namespaces[0].get_command_prefix()))
+        replacement.start_supervisor()
+        try:
+            wait_until(lambda: node_table_path.read_bytes() != original_node_table)
+            wait_until(lambda: cluster.get_status(0)["state"] == "read_only")
+            time.sleep(3)  # The supervisor forwards new addresses to its daemon once a second.
+        finally:
+            replacement.tear_down()
+        cluster.network.heal_partitions()
+    wait_until(lambda: cluster.get_status(0)["state"] == "ready", 8)

@@ -12,6 +12,7 @@ import time
 import pytest
 
 from support.client import Client, write_file
+from support.expected_failures import require_success
 from support.posix import (CACHE_MODES, CACHED_MODE, MIB, expect_errno, map_file, open_descriptor,
                            transfer_asynchronously)
 from support.system import wait_until
@@ -137,8 +138,8 @@ def test_mapping_sees_a_close_during_its_nodes_eviction(start_store, mode):
         wait_until(lambda: reader.call(read_mapping) == b"new", 60)
 
 
-def count_resident_pages():
-    address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mappings[0])))
+def count_resident_pages(offset=0):
+    address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mappings[0], offset)))
     residency = ctypes.c_ubyte()
     assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(residency)) == 0
     return residency.value & 1
@@ -179,6 +180,29 @@ def test_dirty_page_outlasts_a_partition_beyond_the_io_timeout(start_cluster):
         cluster.wait_until_protected()
         writer.call(sync_mapping)
     assert path.read_bytes() == b"Xld"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the invalidation waits for the writeback of the dirty page")
+def test_dirty_mapping_of_an_isolated_node_shows_no_old_bytes(start_cluster):
+    with require_success():
+        cluster = start_cluster(node_count=3)
+    path = cluster.nodes[0].mount / "file"
+    path.write_bytes(b"o" * 2 * mmap.PAGESIZE)
+    with Client(cluster.nodes[2].mount) as writer, require_success():
+        writer.call(read_mapping)
+        assert writer.call(count_resident_pages, mmap.PAGESIZE) == 1
+        cluster.disconnected_ranks.add(2)
+        writer.call(store_first_byte)
+        cluster.network.isolate_nodes([2])
+        try:
+            with open_descriptor(path, os.O_WRONLY) as descriptor:
+                os.pwrite(descriptor, b"new", mmap.PAGESIZE)
+            time.sleep(1)  # Exceeds the 250 ms for which a clean writable mapping stays cached.
+            page_count = writer.call(count_resident_pages, mmap.PAGESIZE)
+        finally:
+            cluster.network.heal_partitions()
+    assert page_count == 0
 
 
 def test_mapping_sees_a_close_during_a_pause_of_one_of_two_nodes(start_store):

@@ -63,6 +63,12 @@ class Cluster:
         return sorted((rank for rank, node in enumerate(self.nodes) if node.has_daemon()),
                       key=lambda rank: rank in self.disconnected_ranks | self.crashed_ranks)
 
+    def get_daemon_command(self, rank: int, prefix: Sequence[str]) -> list[str]:
+        return [*prefix, EXECUTABLE, "daemon", f"--rendezvous={get_address(0)}:{RENDEZVOUS_PORT}",
+                f"--secret-file={self._secret_path}", f"--interface={INTERFACE}", f"--rank={rank}",
+                f"--nodes={self.options.node_count}", f"--memory={self.options.memory_bytes}",
+                f"--disk={self.options.disk_bytes}", *self.options.daemon_options]
+
     def run_command(self, rank: int, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         return subprocess.run(
             [*self.network.namespaces[rank].get_command_prefix(), EXECUTABLE, *arguments,
@@ -147,12 +153,8 @@ class Cluster:
             self.io_cgroups[rank] = IoCgroup(disk.directory)
             cleanup.callback(self.io_cgroups[rank].close)
             prefix += self.io_cgroups[rank].get_command_prefix()
-        node = Node(self.directory / f"node{rank}", [
-            *prefix, EXECUTABLE, "daemon", f"--rendezvous={get_address(0)}:{RENDEZVOUS_PORT}",
-            f"--secret-file={self._secret_path}", f"--interface={INTERFACE}", f"--rank={rank}",
-            f"--nodes={self.options.node_count}", f"--memory={self.options.memory_bytes}",
-            f"--disk={self.options.disk_bytes}", *self.options.daemon_options],
-            disk.directory if disk else None)
+        node = Node(self.directory / f"node{rank}", self.get_daemon_command(rank, prefix),
+                    disk.directory if disk else None)
         node.start_supervisor()
         cleanup.callback(node.tear_down)
         if disk:
