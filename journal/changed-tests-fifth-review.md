@@ -1,7 +1,8 @@
 # Fifth review of changed tests
 
-A model that wrote none of the changes read the changes to `tests/` from 99be55d to eea5ed1, also those that a
-later commit replaced; `tools/` had none. Every verdict is model-labelled. Runs used release builds on a machine that
+A model that wrote none of the changes read the changes to `tests/` from 99be55d to f72d759, also those that a
+later commit replaced; in `tools/`, one function was extracted. Every verdict is model-labelled.
+Runs used release builds on a machine that
 was also running CI; verdicts that name no run come from reading. No test was run without its fix.
 [The fourth review](changed-tests-fourth-review.md) covers earlier changes.
 
@@ -42,7 +43,7 @@ was also running CI; verdicts that name no run come from reading. No test was ru
 
 | Check | Finding |
 |---|---|
-| They pass under load | At e543341, 110 new or changed cluster cases had no failure in four runs, nor 107 of them in one at be01c25, at a load of 70 to 105 on 32 cores. Eleven that depend on timing had none in 20 more runs. The cases of `scancel`, those after f3f1680, and the unit tests were only read |
+| They pass under load | At e543341, 110 new or changed cluster cases had no failure in four runs, nor 107 of them in one at be01c25, at a load of 70 to 105 on 32 cores. Eleven that depend on timing had none in 20 more runs. The cases of `scancel` and the unit tests were only read; those after f3f1680 ran once or twice |
 | They depend on no timing | `test_append_after_a_hidden_timeout_fails_once` needs calls to succeed within an `--io-timeout` of 2 s, and `test_report_has_an_attempt_that_ended_in_a_full_archive` within an `--archive-timeout` of 1 s. Both are among those eleven |
 | They can fail | All can. The case `version_5` of the `scancel` test exists only with `MAYFLY_TEST_OPEN_MPI_5`, which CI does not set |
 | Expected failures are narrow | That of `test_restart_does_not_keep_a_removed_generation` accepted any exception; narrowed |
