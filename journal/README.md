@@ -7,22 +7,20 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Checkpoint
 
-- [After a leader change, a result's older file type gets its name](bugs/checkpoint-adopted-cut-publishes-older-file-type.md)
-- [A commit makes an input give `EIO` if that is a hard link of a checkpoint file](bugs/checkpoint-commit-fails-hard-linked-input.md)
-- [A commit lacks a closed file that a dead writer has extended without `O_APPEND`](bugs/checkpoint-dead-writer-drops-extended-file.md)
-- [A restart lacks a staged-in checkpoint file that was renamed before its writer died](bugs/checkpoint-dead-writer-drops-renamed-input.md)
+- [Removed input returns after a checkpoint's manifest has been deleted](bugs/checkpoint-deleted-manifest-restores-removed-input.md)
 - [Empty markers are ambiguous](bugs/checkpoint-empty-markers.md)
-- [After a result that keeps failing, `mayfly recover` sets later results aside and succeeds](bugs/checkpoint-failing-result-withholds-later-results.md)
-- [A restart publishes a rewritten index without a result whose precopy has failed](bugs/checkpoint-index-precedes-failing-result.md)
+- [An in-place job that has replaced an input file by a directory cannot restart](bugs/checkpoint-in-place-type-change-blocks-restart.md)
+- [Without a marker, a commit lacks a closed file that is open again](bugs/checkpoint-inferred-commit-omits-reopened-file.md)
 - [Without a declared marker, generations can be mixed or missed](bugs/checkpoint-inferred-generations.md)
 - [A closed result whose descriptor an idle child has inherited is not published by a restart](bugs/checkpoint-inherited-result-is-withheld.md)
-- [A resumed job cannot always tell a changed input from an earlier attempt's result](bugs/checkpoint-input-and-result-are-confused.md)
+- [The job after one that has emptied its checkpoint can get stale files, or lack new input](bugs/checkpoint-input-after-a-finished-job-is-wrong.md)
 - [A process that polls for the existence of a marker that stays open can overtake it](bugs/checkpoint-long-open-marker-is-overtaken.md)
 - [A part that stays open after the marker can count as a log](bugs/checkpoint-open-part-counts-as-log.md)
+- [Without a marker, an open file that has replaced a committed one prevents commits](bugs/checkpoint-open-replacement-blocks-inferred-commits.md)
 - [A commit has a removed file beside later appends](bugs/checkpoint-removed-file-stays-beside-later-appends.md)
+- [A closed result that a dead node had reopened before its first precopy is not published by a restart](bugs/checkpoint-reopened-result-is-withheld.md)
 - [A restart restores a removed generation, which can fill the archive](bugs/checkpoint-restart-restores-removed-generation.md)
-- [Without a marker, a commit lacks a renamed open file whose old name is reused](bugs/checkpoint-reused-name-drops-renamed-file.md)
-- [A killed writer's torn appends are committed](bugs/checkpoint-torn-append-is-committed.md)
+- [A marker commits a dead writer's torn appends](bugs/checkpoint-torn-append-is-committed.md)
 
 ### Client
 
@@ -30,40 +28,39 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A killed process that fed a pipe, or ran outside the daemon's PID namespace, leaves a file that counts as closed](bugs/client-invisible-writer-deaths.md)
 - [Before Linux 6.15, the death of a writer with only a mapping is misjudged](bugs/client-killed-mapper-on-old-kernels.md)
 - [A killed preloaded process does not end while its daemon is paused](bugs/client-killed-process-waits-for-daemon.md)
-- [A killed child of `fork` and `exec` can make its parent's complete mapped file partial](bugs/client-killed-subprocess-of-mapper.md)
+- [A subprocess that is killed and reaped at once can make its parent's complete mapped file partial](bugs/client-reaped-subprocess-of-mapper.md)
 
 ### Core
 
-- [A follower reads zeros for an append whose node is away for longer than the grace period](bugs/core-follower-reads-zeros-after-grace-period.md)
-- [A follower reads zeros for a part of an evicted node's extending write](bugs/core-follower-reads-zeros-of-extending-write.md)
+- [An append across a chunk boundary stalls other appenders at its node's eviction, and can be torn](bugs/core-interrupted-append-across-chunks-is-torn.md)
 - [Beside a silent peer, the last node refuses a shared lock of a whole SQLite database](bugs/core-last-node-refuses-lock-of-whole-database.md)
 - [The store stops for good when a majority of its voters dies](bugs/core-majority-of-voters-lost.md)
 - [Stalled writes and peers take memory outside `--memory`](bugs/core-memory-outside-the-limit.md)
 - [In a full store, a crash during the eviction of the other holder leaves the shard unavailable](bugs/core-merge-without-space.md)
 - [Under Yama, `F_OFD_SETLKW` can still fail with `EDEADLK`](bugs/core-ofd-lock-false-deadlock-under-yama.md)
-- [A session whose lock was revoked can open a file until its node learns of the eviction](bugs/core-open-escapes-fence.md)
 - [Unlinked files of a silently dead node keep their space](bugs/core-orphans-of-a-silent-node.md)
+- [A read of a hole can time out behind consecutive slow writes](bugs/core-read-waits-for-consecutive-writes.md)
+- [A store of two members stays read-only after a partition during which another host tried to take the cut-off rank](bugs/core-refused-replacement-keeps-store-read-only.md)
 - [After two crashes, a renamed file can have its old name again](bugs/core-rename-reverted-after-two-crashes.md)
-- [A retired node serves nothing if the other member dies silently while a third joins](bugs/core-retired-survivor-during-join.md)
 - [A healthy node whose link or processors are saturated can be evicted](bugs/core-saturated-link-evicts.md)
 - [The last two members can disagree about a change that was in flight when they were separated](bugs/core-separated-members-disagree.md)
+- [In a full store an append of at most 1020 KiB can be split around another node's append, without an error](bugs/core-short-append-tears-record.md)
 - [Buffered writes that wait for an unavailable shard block others of their kind](bugs/core-stalled-writes-fill-front-ends.md)
+- [A rename that has given `EIO` can take effect later, and replace a newer file](bugs/core-timed-out-rename-replaces-later-file.md)
 
 ### Mount
 
 - [In the direct mode, an AIO or `io_uring` read ends at the size that its node last saw](bugs/mount-asynchronous-read-ends-at-old-size.md)
 - [Before Linux 6.6, a `read` that overlaps a change of the size can return zeros](bugs/mount-cached-read-returns-padding.md)
 - [`read` and `write` can fail with `EINTR` without a signal](bugs/mount-calls-give-eintr-without-signal.md)
-- [After a crash of its node, a refused mapping that is read and removed does not fail the job](bugs/mount-crash-forgets-refused-stores.md)
 - [A daemon that dies during an invalidation can leave a reader in state D](bugs/mount-dead-daemon-leaves-reader-blocked.md)
 - [Without the preload library, `flock` on a directory does not exclude other nodes](bugs/mount-directory-flock-is-local.md)
 - [`fallocate` succeeds without reserving space](bugs/mount-fallocate-reserves-nothing.md)
-- [A job fails although it has handled a writeback's error from `close` and removed the file](bugs/mount-handled-close-error-fails-job.md)
-- [Outside the daemon's PID namespace, a path that another node replaces can give `ENOENT`](bugs/mount-hidden-open-fails-during-replace.md)
 - [A lock with `SEEK_END` uses the size that its node last saw](bugs/mount-lock-from-end-uses-old-size.md)
 - [After another node moves a directory, `..` and `getcwd` can be wrong](bugs/mount-moved-directory-keeps-parent.md)
 - [Before Linux 6.16, another node can miss stores that follow the `close`](bugs/mount-munmap-does-not-wait.md)
 - [`fstat` of an `O_PATH` descriptor, or of an old FIFO, gives `ESTALE` after the unlink](bugs/mount-path-descriptor-is-stale.md)
+- [Mappings miss another node's `close` while their daemon is paused](bugs/mount-paused-node-maps-stale-bytes.md)
 - [Bytes that `O_DIRECT` or `process_vm_writev` puts into a mapping vanish if its page is dropped meanwhile](bugs/mount-pinned-pages-dropped.md)
 - [Where `/proc` does not show the call, `RWF_APPEND` overwrites another node's appends, and `RWF_NOAPPEND` is ignored](bugs/mount-rwf-append-ignored.md)
 - [`readdir` after `seekdir` gives `EINVAL` if earlier entries have changed](bugs/mount-seekdir-fails-after-change.md)
@@ -72,6 +69,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [In the cached mode, an update of the kernel's size discarded a concurrent extension](bugs/mount-size-update-undoes-extension.md)
 - [Where `/proc` hides the call, a `writev` of over 256 buffers is not one append; before Linux 6.6, nor is a write after `F_SETFL`](bugs/mount-split-appends-are-torn.md)
 - [A store of the value that an outdated mapped page already holds is dropped](bugs/mount-store-equals-outdated-byte.md)
+- [`msync` drops stores into a range that another node has added with a `write` and not synced](bugs/mount-unsynced-extension-drops-mapped-stores.md)
 
 ### Operation
 
@@ -87,11 +85,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Staging
 
-- [Some hangs of one node's archive client still stop a stage-out or a commit](bugs/staging-archive-hangs-on-drain-leader.md)
-- [A report carries a finished job that left an empty directory in its checkpoint](bugs/staging-finished-job-with-empty-directory-is-carried.md)
+- [A node on which only data writes or `fsync` hang stops a stage-out or a commit](bugs/staging-hung-fsync-is-awaited.md)
 - [`recover` brings back files that the job had just deleted or renamed](bugs/staging-recovery-restores-deleted-files.md)
-- [A resumed job's report carries the lines of a failed job with another checkpoint](bugs/staging-report-carries-unfinished-job.md)
-- [A resumed job's report omits results that COMMAND staged out and removed](bugs/staging-report-omits-staged-out-and-removed-files.md)
 - [A node that resumes after a stage-out can change a directory's mtime or mode](bugs/staging-resumed-node-changes-directory.md)
 - [Stage-out changes the mode of some existing sticky directories](bugs/staging-sticky-directory-changes-mode.md)
 
@@ -99,29 +94,39 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 ### Checkpoint
 
+- [After a leader change, a result's older file type gets its name](bugs/checkpoint-adopted-cut-publishes-older-file-type.md)
+- [After the leader's death, a restart brought back all removed input](bugs/checkpoint-adopted-cut-restores-removed-input.md)
 - [Two alternating markers beside an open log were never committed](bugs/checkpoint-alternating-markers-never-commit.md)
 - [A resumed job's report omits an attempt that had no `--report`, or whose report was deleted](bugs/checkpoint-attempt-without-report.md)
 - [A marker is committed with old parts whose new contents are still buffered or mapped](bugs/checkpoint-buffered-parts-keep-old-generation.md)
 - [A busy log blocked every commit under a declared marker](bugs/checkpoint-busy-log-blocks-marker.md)
 - [In an archive that ignores case, a rename that changes only case makes the next commit delete the file](bugs/checkpoint-case-rename-deletes-file.md)
+- [Any new path in the input brought back all files that the checkpoint had removed](bugs/checkpoint-changed-input-restores-removed-files.md)
 - [Without `--report`, a resumed job's checksum list had only its last attempt](bugs/checkpoint-checksum-list-omits-attempts.md)
 - [A clock that was 20 ms ahead hid the marker](bugs/checkpoint-clock-offset-hides-marker.md)
 - [A leader with a fast clock made old precopies supersede new ones](bugs/checkpoint-clock-offset-recovers-old-result.md)
 - [With clocks 130 s apart and node-local locks, `recover` took over a running job](bugs/checkpoint-clock-offset-recovers-running-job.md)
 - [After a clock step backwards, half a generation replaced the checkpoint](bugs/checkpoint-clock-step-mixes-generations.md)
+- [A commit makes an input give `EIO` if that is a hard link of a checkpoint file](bugs/checkpoint-commit-fails-hard-linked-input.md)
 - [Results of the last commit were removed when the program deleted them later](bugs/checkpoint-committed-results-are-swept.md)
 - [A worker's crash in a resumed job committed half a file over the only checkpoint](bugs/checkpoint-crashed-worker-commits-half-generation.md)
 - [A commit lacks a closed or committed file whose appender has died](bugs/checkpoint-dead-appender-drops-file.md)
 - [The new file of a dead writer prevented the last commit](bugs/checkpoint-dead-log-writer-blocks-last-commit.md)
+- [A commit lacks a closed file that a dead writer has extended without `O_APPEND`](bugs/checkpoint-dead-writer-drops-extended-file.md)
+- [A restart lacks a staged-in checkpoint file that was renamed before its writer died](bugs/checkpoint-dead-writer-drops-renamed-input.md)
 - [100 nested new directories prevent the commit and every restart](bugs/checkpoint-deep-tree-blocks-restart.md)
 - [An earlier report in the checkpoint's `ARCHIVE_DIR` prevents restarts](bugs/checkpoint-earlier-report-prevents-restart.md)
+- [A job whose committed files had been deleted got none of its input there](bugs/checkpoint-emptied-directory-withholds-input.md)
 - [A generation was not committed if a scan met its empty marker before the close](bugs/checkpoint-empty-marker-is-ordered-too-early.md)
 - [Of two attempts that appended equal records to a result, one record was lost](bugs/checkpoint-equal-append-is-dropped.md)
 - [A node's death ended a half generation, or hid a whole one](bugs/checkpoint-eviction-changes-newest-file.md)
 - [A resumed job's `O_EXCL` create destroys an earlier result](bugs/checkpoint-exclusive-create-destroys-result.md)
 - [A failed final commit loses the deleted results of the commit before it](bugs/checkpoint-failed-final-commit-loses-results.md)
 - [A failed job discards a committed result that it has moved out of the stage-out path](bugs/checkpoint-failed-job-discards-moved-result.md)
+- [After a result that keeps failing, `mayfly recover` sets later results aside and succeeds](bugs/checkpoint-failing-result-withholds-later-results.md)
 - [The daemons requeued a finished job whose batch host died during the final stage-out](bugs/checkpoint-finished-job-requeued.md)
+- [The job after one that had emptied its checkpoint lacked input with the same names](bugs/checkpoint-finished-job-withholds-new-input.md)
+- [The removal of a flag file was committed without the append before it](bugs/checkpoint-flag-removal-without-append.md)
 - [An archive that uncommitted copies had filled failed every recovery](bugs/checkpoint-full-archive-blocks-recovery.md)
 - [In a full store, a commit replaced the only copy of a restored file](bugs/checkpoint-full-store-loses-restored-file.md)
 - [A part that was overwritten and grew counted as a log](bugs/checkpoint-growing-part-counts-as-log.md)
@@ -130,8 +135,13 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A restart published an atomically renamed directory with `_SUCCESS` alone](bugs/checkpoint-half-directory-is-published.md)
 - [A new hard link could take the precopy of another name of its file](bugs/checkpoint-hard-link-takes-precopy.md)
 - [A writable descriptor that is never written blocks all commits](bugs/checkpoint-idle-descriptor-blocks-commits.md)
+- [An in-place job never got an added input after an attempt without a commit](bugs/checkpoint-in-place-job-loses-added-input.md)
+- [An in-place job without initial files in its checkpoint resumed with uncommitted ones](bugs/checkpoint-in-place-job-without-input-gets-uncommitted-files.md)
+- [A restart publishes a rewritten index without a result whose precopy has failed](bugs/checkpoint-index-precedes-failing-result.md)
 - [A restart publishes a rewritten index without the result that it names](bugs/checkpoint-index-precedes-its-result.md)
 - [Without a declared marker, a commit lacks a renamed or reopened file that is being extended](bugs/checkpoint-inferred-commit-drops-extended-file.md)
+- [A resumed job cannot always tell a changed input from an earlier attempt's result](bugs/checkpoint-input-and-result-are-confused.md)
+- [No restart was possible if the commit had a file where the input had a directory](bugs/checkpoint-input-directory-blocks-restart.md)
 - [The commit of a busy directory had states that never existed](bugs/checkpoint-instant-is-not-an-instant.md)
 - [A restart that was killed midway could not be repeated](bugs/checkpoint-killed-restart-is-not-repeatable.md)
 - [A part that is closed and renamed after the marker is committed under its temporary name](bugs/checkpoint-late-part-keeps-temporary-name.md)
@@ -139,13 +149,17 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A symlink that was replaced during each copy prevented every commit](bugs/checkpoint-latest-link-starves-commits.md)
 - [A `--log-dir` in the checkpoint's `ARCHIVE_DIR` prevents every restart](bugs/checkpoint-log-directory-blocks-restart.md)
 - [One line of a log destroys the last whole generation](bugs/checkpoint-log-line-displaces-previous-commit.md)
+- [Removed input returned if the launching host lacked the input's mount](bugs/checkpoint-login-host-restores-removed-input.md)
 - [A race took a marker for a log](bugs/checkpoint-marker-taken-for-log.md)
 - [A process that polls the marker can begin the next generation before the cut](bugs/checkpoint-marker-visible-before-cut.md)
 - [A failover could make the drain forget an inferred marker](bugs/checkpoint-missed-marker-is-forgotten.md)
 - [Renaming a backup directory commits a half-written generation](bugs/checkpoint-moved-backup-completes-generation.md)
+- [A restart lacks an empty result directory that was renamed after the commit](bugs/checkpoint-moved-empty-result-directory-is-lost.md)
+- [The commit of a renamed open file made its restore fail](bugs/checkpoint-moved-file-link-fails-import.md)
 - [The removal of an entry that follows the marker waits for the archive](bugs/checkpoint-new-entry-waits-for-results.md)
 - [On NFS, a deposed leader could remove a file of a later commit](bugs/checkpoint-nfs-removal-bypasses-fence.md)
 - [The report of an older attempt overrode the newer result list](bugs/checkpoint-older-report-overrides-result-list.md)
+- [A restart brought back a removed input whose name a new open file had](bugs/checkpoint-omitted-path-restores-removed-input.md)
 - [A commit lacks a result that an open file replaces after the marker](bugs/checkpoint-open-file-replaces-unsaved-result.md)
 - [A marker that stays open delays its own writer by several seconds](bugs/checkpoint-open-marker-delays-its-writer.md)
 - [A restart gave a half-written, open result its name without a warning](bugs/checkpoint-open-result-is-published.md)
@@ -156,8 +170,10 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`mayfly recover` before a restart publishes a directory with `_SUCCESS` alone](bugs/checkpoint-recover-publishes-half-directory.md)
 - [A resumed job's report omits what `mayfly recover --report` has published](bugs/checkpoint-recovery-report-is-not-carried.md)
 - [A restart sets committed results aside if their directory was removed and created again](bugs/checkpoint-recreated-directory-hides-results.md)
+- [A restart publishes a `_SUCCESS` file that was deleted and created again before its parts](bugs/checkpoint-recreated-success-file-precedes-parts.md)
 - [Three decisions still compare wall clocks](bugs/checkpoint-remaining-clock-comparisons.md)
 - [Deleting the old parts committed the marker alone](bugs/checkpoint-removal-commits-bare-marker.md)
+- [After a pause, a removed directory stays in a committed checkpoint](bugs/checkpoint-removed-directory-stays.md)
 - [A lock file that is removed after the marker prevents every commit](bugs/checkpoint-removed-lock-file-voids-commits.md)
 - [A half part that is unlinked after the marker is committed](bugs/checkpoint-removed-open-part-is-committed.md)
 - [A marker loses a part of an earlier generation that it still needs](bugs/checkpoint-removed-part-is-committed-beside-marker.md)
@@ -167,6 +183,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A `--report` in the checkpoint's `ARCHIVE_DIR` prevented every restart](bugs/checkpoint-report-in-checkpoint-directory.md)
 - [The final report omitted an attempt that had neither a commit nor a report](bugs/checkpoint-report-omits-attempt-without-commit.md)
 - [A resumed job's report omitted earlier attempts, and verified](bugs/checkpoint-report-omits-earlier-attempts.md)
+- [A report omitted an attempt of version 0.1.0 that had failed before its first commit](bugs/checkpoint-report-omits-failed-job-of-earlier-release.md)
 - [A report omits the results of a finished job of version 0.1.0](bugs/checkpoint-report-omits-job-of-earlier-release.md)
 - [A resumed job's report lacked files that a killed attempt had staged out itself](bugs/checkpoint-report-omits-stage-out-command.md)
 - [A requeued job took over the checkpoint of another, suspended job](bugs/checkpoint-requeued-job-ignores-other-job.md)
@@ -177,12 +194,16 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A commit lacks a result that is deleted before its first precopy is complete](bugs/checkpoint-result-deleted-before-its-precopy.md)
 - [A resumed job that updates or touches a result destroys its earlier contents](bugs/checkpoint-resumed-update-destroys-result.md)
 - [After a restart or the leader's death, a removed generation fills the archive](bugs/checkpoint-retained-generation-fills-archive.md)
+- [Without a marker, a commit lacks a renamed open file whose old name is reused](bugs/checkpoint-reused-name-drops-renamed-file.md)
 - [A marker that was written twice no longer waited for an open part](bugs/checkpoint-rewritten-marker-skips-open-part.md)
+- [A program that rotated its checkpoints and logged got exit code 123](bugs/checkpoint-rotation-replaces-exit-code.md)
 - [A second job was not refused while the first restored the checkpoint](bugs/checkpoint-second-job-not-refused.md)
 - [With a second marker, an open part is committed with half of the next generation](bugs/checkpoint-second-marker-admits-overwritten-part.md)
+- [A marker was committed without the records of a dead or shared descriptor](bugs/checkpoint-shortened-file-loses-records.md)
 - [`mayfly stage-out` in a resumed job destroyed an appended result](bugs/checkpoint-stage-out-command-destroys-result.md)
 - [Staged-in files below the checkpoint directory were never copied](bugs/checkpoint-staged-in-files-count-as-committed.md)
 - [A resumed job replaced a result by the unchanged input](bugs/checkpoint-staged-input-reverts-result.md)
+- [A full archive deleted a restored file that the committed marker needed](bugs/checkpoint-stale-retained-file-is-freed.md)
 - [The rename that publishes a generation is not committed after a status file was rewritten](bugs/checkpoint-status-file-hides-directory-rename.md)
 - [A restart can publish a `_SUCCESS` file before the parts that preceded it](bugs/checkpoint-success-file-precedes-parts.md)
 - [A restart can publish a `_SUCCESS` file beside an earlier version of a part](bugs/checkpoint-success-file-precedes-rewritten-part.md)
@@ -190,10 +211,12 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A log that was synced before each checkpoint blocked all commits](bugs/checkpoint-synced-log-blocks-commits.md)
 - [A log with one unsynced record lost its synced records beside each declared marker](bugs/checkpoint-synced-log-keeps-old-version.md)
 - [Half a file of a terminated writer replaced the checkpoint if COMMAND exited with 0](bugs/checkpoint-terminated-writer-replaces-checkpoint.md)
+- [A dead writer's appends after the last marker were committed](bugs/checkpoint-torn-append-follows-marker.md)
 - [A resumed job that truncated its log never committed](bugs/checkpoint-truncated-log-blocks-resumed-job.md)
 - [An open status file that is truncated in each generation blocks all commits](bugs/checkpoint-truncated-status-file-blocks-commits.md)
 - [A cut that cannot be copied cancels the running commit](bugs/checkpoint-unreadable-cut-cancels-commit.md)
 - [A file that its owner cannot read blocked every restart](bugs/checkpoint-unreadable-file-blocks-restart.md)
+- [A directory with mode 0300 among the archive's results blocks all commits](bugs/checkpoint-unreadable-result-directory-blocks-commits.md)
 - [A new marker that a failure closes unwritten commits half a generation](bugs/checkpoint-unwritten-marker-commits-half-generation.md)
 - [A new file that is open at the marker is committed half written if its writer dies after the marker](bugs/checkpoint-writer-dies-after-marker.md)
 
@@ -222,6 +245,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The kernel reported wrong names after a process's own `rename`, `unlink` or `rmdir`](bugs/client-kernel-names-stale.md)
 - [A killed child that had mapped an inherited descriptor left a half file that counted as closed](bugs/client-killed-child-mapper.md)
 - [The death of a writer with only a mapping went unseen if it had just started threads](bugs/client-killed-mapper-is-reaped-early.md)
+- [A killed child of `fork` and `exec` can make its parent's complete mapped file partial](bugs/client-killed-subprocess-of-mapper.md)
 - [A killed writer's half file had no warning if it had synced and then forked](bugs/client-killed-writer-unmarked-after-fork.md)
 - [A file that the last node had closed itself counted as unconfirmed](bugs/client-last-node-close-unconfirmed.md)
 - [On the last node, an `O_RDWR` descriptor could not be mapped or inherited](bugs/client-last-node-placeholder.md)
@@ -238,6 +262,8 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [One rank's close hid that another rank of a dead node had the file open](bugs/client-other-rank-hides-node-death.md)
 - [A placeholder could not be replaced at the node's limit of open files](bugs/client-placeholder-at-open-limit.md)
 - [A dead daemon's descriptor was reopened on the next mount at its path](bugs/client-placeholder-revived.md)
+- [Under the preload library, a `read` into an outdated mapped page could be dropped](bugs/client-preloaded-read-into-mapping-is-not-stored.md)
+- [Under the preload library, a `read` did not revalidate mappings](bugs/client-preloaded-read-leaves-mapping-stale.md)
 - [A `read` at the end of a file moved a shared offset](bugs/client-read-moves-shared-offset.md)
 - [Preloaded programs changed files through a read-only bind mount](bugs/client-read-only-bind-mount-ignored.md)
 - [A request of a killed, reaped process destroyed a file that its retry had closed](bugs/client-reaped-request-applied-late.md)
@@ -274,13 +300,17 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A shard with a corrupt block kept one copy after a silent death](bugs/core-corrupt-block-delays-reprotection.md)
 - [A disk that kept returning wrong bytes was never retired](bugs/core-corrupting-disk-not-retired.md)
 - [A crash beside a small node ended all writes](bugs/core-crash-beside-small-node-ends-writes.md)
+- [An overwrite survived its writer's crash, but the file kept its old mtime](bugs/core-crash-loses-mtime.md)
 - [A create that spanned its node's eviction could return a descriptor of a freed file](bugs/core-create-across-eviction-gives-eio.md)
 - [With unequal disks, a dead node's capacity still raised the admission limit](bugs/core-dead-peer-raises-limit.md)
 - [With two members, one silent death during a change of the members stops the store](bugs/core-death-during-change-of-two.md)
 - [An empty store gave `ENOSPC`, a refused `link` took effect, and a backup moved without end](bugs/core-empty-store-enospc-and-endless-migration.md)
 - [An evicted node's reads over a bad link stalled the healthy nodes for a minute](bugs/core-evicted-reader-blocks-reply-memory.md)
+- [`fallocate` on a retired node gives `ENOSPC` if it samples a node whose disk has filled](bugs/core-fallocate-samples-full-disk.md)
 - [`fallocate` on a retired node gave `ENOSPC` in a store with free space](bugs/core-fallocate-trusts-stale-sample.md)
 - [An append that got `ENOSPC` could still leave zeros before a later one](bugs/core-first-refused-append-leaves-zeros.md)
+- [A follower reads zeros for an append whose node is away for longer than the grace period](bugs/core-follower-reads-zeros-after-grace-period.md)
+- [A follower reads zeros for a part of an evicted node's extending write](bugs/core-follower-reads-zeros-of-extending-write.md)
 - [One pause made a follower read zeros for an append that succeeded](bugs/core-follower-reads-zeros-of-paused-append.md)
 - [One disk filled early in a store that was 40% full, and applications got `ENOSPC`](bugs/core-full-disk-enospc.md)
 - [A daemon whose disk filled early exceeded `--memory`](bugs/core-full-disk-exceeds-memory.md)
@@ -302,7 +332,11 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Once the membership history exceeded 64 KiB, a restarted daemon never joined](bugs/core-long-history-blocks-restart.md)
 - [One crash and two pauses left three nodes read-only, and files unreadable](bugs/core-lost-exit-notice.md)
 - [Two pauses and a crash silently turned synced files into zeros](bugs/core-merge-drops-local-overlay.md)
+- [A merge in a full store waits for space that its own later pages would free](bugs/core-merge-keeps-superseded-data.md)
 - [`F_OFD_SETLKW` failed with `EDEADLK` without a deadlock](bugs/core-ofd-lock-false-deadlock.md)
+- [A session whose lock was revoked can open a file until its node learns of the eviction](bugs/core-open-escapes-fence.md)
+- [A read of a hole in an unlinked file waits for slow writes again and again](bugs/core-orphan-poll-repeats-wait-of-read.md)
+- [An overwrite got `ENOSPC` when re-protection ended](bugs/core-overwrite-fails-at-end-of-reprotection.md)
 - [Small files with patched headers grew when they were copied, so re-protection never ended](bugs/core-patched-files-not-reprotected.md)
 - [A corrupt block was lost for good although its other holder was only paused](bugs/core-paused-holder-loses-intact-block.md)
 - [A pending close dropped a later lock on the last node](bugs/core-pending-close-drops-local-lock.md)
@@ -311,20 +345,27 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Read-only opens depended on the replication between the last two members](bugs/core-reader-waits-for-replication.md)
 - [A size that was rebuilt during a sole survival omitted an acknowledged write](bugs/core-rebuilt-size-omits-pending-write.md)
 - [After a hang of all disks, the last two storage members were retired although their disks had recovered](bugs/core-recovered-disks-are-retired-in-turn.md)
+- [A node with thousands of open, unlinked files is evicted again at every rejoin](bugs/core-rejoin-with-many-orphans-repeats-eviction.md)
 - [An unlink right after a node's rejoin could free a file that it had open](bugs/core-rejoined-user-loses-open-file.md)
 - [Renames to longer names took a daemon beyond `--memory`](bugs/core-renames-exceed-memory.md)
+- [A replaced daemon that returns gets its successor evicted again and again](bugs/core-replaced-daemon-evicts-successor.md)
 - [A restart of one of the last two members can leave the store read-only](bugs/core-restart-with-stale-node-table.md)
+- [A retired node serves nothing if the other member dies silently while a third joins](bugs/core-retired-survivor-during-join.md)
 - [After a rolling restart, the store gave `ENOSPC` at 62% full](bugs/core-rolling-restart-halves-capacity.md)
+- [In a full store an append stored more than its count, so the program's loop duplicated bytes](bugs/core-short-append-stores-beyond-count.md)
+- [A file that is opened during a very short sole survival is never recorded as open](bugs/core-short-survival-leaves-reader-unlisted.md)
 - [Four of 95,000 simulator seeds failed](bugs/core-simulator-seeds-undiagnosed.md)
 - [Two of 30,000 simulator seeds failed](bugs/core-simulator-seeds-unexplained.md)
 - [With small files, a pass of the scrubber took far longer than 10 minutes](bugs/core-slow-scrub-of-small-files.md)
 - [A nearly full store stayed degraded although a node had space](bugs/core-stalled-reprotection-blocks-migrations.md)
+- [With `--write-behind`, writes to an unavailable shard block those to intact files](bugs/core-stalled-write-behind-blocks-other-files.md)
 - [Writes that wait for an unavailable shard block their node's other writes](bugs/core-stalled-writes-hold-memory.md)
 - [A throttled node stayed out for good after a short partition](bugs/core-starved-node-never-rejoins.md)
 - [A shared checkpoint with power-of-two slots got `ENOSPC` at 26% full](bugs/core-strided-checkpoint-enospc.md)
 - [Spilling small strided writes stopped daemons for seconds, and got them evicted](bugs/core-strided-writes-stall-spill.md)
 - [A node read as a sole survivor while its peer still changed files](bugs/core-survivor-beside-writable-peer.md)
 - [A file that a sole survivor had opened was freed when its peer returned and unlinked it](bugs/core-survivor-open-file-is-freed.md)
+- [A read that ends on a sole survivor returns zeros for data that was truncated meanwhile](bugs/core-survivor-reads-zeros-of-truncated-file.md)
 - [A sole survivor showed changes that were later reverted](bugs/core-survivor-shows-uncommitted-changes.md)
 - [The data of a node with a larger disk could not be re-protected](bugs/core-unequal-nodes-not-reprotected.md)
 - [The pause of an unrelated node stalled reads of a closed file for 8 s](bugs/core-unrelated-pause-stalls-read.md)
@@ -341,24 +382,32 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A successful `chown` does not change the ctime](bugs/mount-chown-keeps-ctime.md)
 - [`chown` gives `ESTALE` while `rename` replaces its path](bugs/mount-chown-of-replaced-path-is-stale.md)
 - [A `close` moves the mtime back, or replaces one that another node has set](bugs/mount-close-reverts-mtime.md)
+- [After a crash of its node, a refused mapping that is read and removed does not fail the job](bugs/mount-crash-forgets-refused-stores.md)
 - [`open` gives `EIO` with more files open for both writing and reading than the daemon may have descriptors](bugs/mount-descriptor-limit-gives-eio.md)
 - [A new `open` on the writer's node reads old bytes after `write`, `fsync` and `close`](bugs/mount-eviction-hides-own-write.md)
 - [A write beyond the end turns another node's closed bytes into zeros](bugs/mount-extending-write-zeroes-remote-bytes.md)
+- [`msync` dropped stores into a range that another node had added with a truncate or an `fsync`](bugs/mount-extension-drops-mapped-stores.md)
 - [One failed writeback makes a whole file unreadable, with its closed data](bugs/mount-failed-writeback-makes-file-unreadable.md)
 - [A store under a revoked lock file lands after the unlock](bugs/mount-fence-ends-before-writeback.md)
 - [The holder of a revoked lock overwrites acknowledged updates through a mapping](bugs/mount-fence-misses-writeback.md)
 - [A follower of a log reads zeros while its node calls `utime`](bugs/mount-follower-reads-zeros-during-touch.md)
 - [The close of a forked mapper, or of a killed writer after its `fsync`, leaves other nodes' mappings stale](bugs/mount-forked-mapper-updates-no-mount.md)
 - [A truncate that looked like the rollback of a write gave `EINTR` at every attempt](bugs/mount-genuine-truncate-is-refused.md)
+- [A job fails although it has handled a writeback's error from `close` and removed the file](bugs/mount-handled-close-error-fails-job.md)
+- [Outside the daemon's PID namespace, a path that another node replaces can give `ENOENT`](bugs/mount-hidden-open-fails-during-replace.md)
+- [Where `/proc` hides the call, a direct `read` did not revalidate mappings](bugs/mount-hidden-read-leaves-mapping-stale.md)
 - [A reader outside the daemon's PID namespace is not registered](bugs/mount-hidden-reader-is-not-registered.md)
 - [The low 32 bits of inode numbers collide, so `cpio` gives linked files wrong contents](bugs/mount-inode-numbers-collide-in-cpio.md)
 - [An `io_uring` read at the end of a file returns repeated bytes](bugs/mount-io-uring-repeats-short-read.md)
+- [A cut-off node's mappings and `sendfile` returned old bytes after another node's `close`](bugs/mount-isolated-node-maps-stale-bytes.md)
 - [`link` of an existing file gives `ENOENT`](bugs/mount-link-gives-enoent.md)
 - [A store into a mapped header overwrites another node's append with zeros after a truncate](bugs/mount-lower-size-leaves-zeroed-page.md)
+- [A directory was listed as empty after another node had moved it during a local `rename` or `rmdir`](bugs/mount-moved-directory-is-listed-as-empty.md)
 - [A renamed file gives `ESTALE` after a lookup of its old name](bugs/mount-new-name-gives-estale.md)
 - [`open` gives `EAGAIN` just as a restarted daemon mounts](bugs/mount-open-gives-eagain-during-restart.md)
 - [After `ftruncate`, a node reads zeros for its own synced write](bugs/mount-own-write-reads-as-zeros.md)
 - [In the cached mode, a page fault during truncates of two nodes can raise `SIGBUS`](bugs/mount-page-fault-during-resize-raises-sigbus.md)
+- [A partition beyond `--io-timeout` damaged a mapped file whose program made no call](bugs/mount-partition-damages-idle-mapping.md)
 - [An acknowledged `pwrite` is replaced by the bytes that another node wrote before it](bugs/mount-patch-reverts-later-write.md)
 - [After a pause of the daemon, `RWF_APPEND` overwrote another node's appends](bugs/mount-pause-ends-write-inspection.md)
 - [One pause lost an open file that another node unlinked meanwhile, or a temporary file in a full store](bugs/mount-pause-loses-unlinked-file.md)
@@ -380,6 +429,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`sendfile` returns old bytes after a `read` has returned the new ones](bugs/mount-sendfile-stale-after-read.md)
 - [A new directory lacked its parent's setgid bit](bugs/mount-setgid-not-inherited.md)
 - [After a short `writev` on `O_APPEND`, the thread's next writes were dropped](bugs/mount-short-append-drops-next-writes.md)
+- [The short count of a large write hid the error of a request that had stored bytes](bugs/mount-short-count-hides-error.md)
 - [After `O_TRUNC` raced with a write, a node reads the file as empty](bugs/mount-short-read-after-truncating-open.md)
 - [An `O_RDWR` open gets a short file after a collision in the table of replied sizes](bugs/mount-size-table-collision.md)
 - [`link` gives `ENOENT` while another node appends to the file](bugs/mount-size-update-lowers-link-count.md)
@@ -394,6 +444,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [`ftruncate` and the readers of a file block each other for 10 s or more](bugs/mount-truncate-stalls-readers.md)
 - [Continuous truncates on one node starved a writer on another until its I/O timeout](bugs/mount-truncates-starve-remote-writer.md)
 - [`open` with `O_TRUNC` succeeds, but the file keeps its length and contents](bugs/mount-truncating-open-restores-stores.md)
+- [With two members, a mapping never showed a write whose `close` had returned during its node's pause](bugs/mount-two-members-keep-stale-mapping.md)
 - [A `pwrite` at the end of a shortened file is stored as zeros](bugs/mount-write-stored-as-zeros.md)
 - [A writeback extends a file again after `O_TRUNC`](bugs/mount-writeback-extends-truncated-file.md)
 - [The writeback of an earlier store replaces the mtime that `futimens` has set](bugs/mount-writeback-replaces-mtime.md)
@@ -407,6 +458,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 
 - [`ulimit -v` below `--memory` aborted a daemon](bugs/operation-address-space-limit-aborts-daemons.md)
 - [With `--launcher mpi` under Slurm's `proctrack/cgroup`, a cancellation ended the daemons at once](bugs/operation-cancellation-ends-mpi-step.md)
+- [With Open MPI 5 or a launch agent of the user, a cancellation ended the daemons at once](bugs/operation-cancellation-ends-step-of-other-mpi-agents.md)
 - [A closed pipe for the output of `mayfly run` killed COMMAND inside its grace period](bugs/operation-closed-output-kills-job.md)
 - [The check of the mount ended a container that had the store at another path](bugs/operation-container-is-refused.md)
 - [The control ports never timed out a handshake](bugs/operation-control-handshake-timeout.md)
@@ -428,6 +480,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A killed job with `--launcher mpi` left `/tmp/ompi.*` behind](bugs/operation-killed-open-mpi-leaves-session.md)
 - [After one of two nodes lost power, the other never cleaned up at the job's cancellation](bugs/operation-last-node-never-cleans-up.md)
 - [The task that blocked a mount path removed it under the job's next store](bugs/operation-late-block-task-unblocks-next-store.md)
+- [`ulimit -d` just above `--memory` killed all daemons after bring-up](bugs/operation-limit-above-memory-aborts-daemons.md)
 - [In a shared `--log-dir`, the daemons appended to files that another user had planted](bugs/operation-log-of-another-user.md)
 - [Bring-up failed on a login host that could not create the nodes' `--mount`](bugs/operation-login-host-cannot-create-mount.md)
 - [One job's teardown on a login host exposed the local disk to another job with the same `--mount`](bugs/operation-login-jobs-share-blocked-path.md)
@@ -454,6 +507,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The daemons ended a job whose launching host was silent for `--silence-timeout` while its workers computed](bugs/operation-silent-host-ends-computing-job.md)
 - [Two jobs that started at once with one `--mount` wrote into one store](bugs/operation-simultaneous-jobs-share-mount.md)
 - [Tasks that `srun` should start in the store ran in `/tmp`, and the job succeeded](bugs/operation-srun-tasks-run-in-tmp.md)
+- [Bring-up refused `ulimit -v` and `-d` under which the job had worked](bugs/operation-stack-limit-refuses-working-job.md)
 - [The check of the mount ended a job that COMMAND had submitted](bugs/operation-submitted-job-is-refused.md)
 - [A worker on a rebooted node wrote to the local disk if `--mount` was a symlink](bugs/operation-symlinked-mount-defeats-check.md)
 - [Teardown left a dead mount if `--mount` was a link to another file system](bugs/operation-symlinked-mount-stays.md)
@@ -501,10 +555,12 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [An absolute symlink through the store's mount dangled after the job](bugs/staging-absolute-symlink-dangles.md)
 - [Two stage-outs with different spellings of one directory lost a result](bugs/staging-aliased-destinations-lose-file.md)
 - [A hung archive client on the coordinator stopped a stage-out that other nodes could finish](bugs/staging-archive-hangs-on-coordinator.md)
+- [Some hangs of one node's archive client stopped a stage-out or a commit](bugs/staging-archive-hangs-on-drain-leader.md)
 - [One node's hung archive client cost most results](bugs/staging-archive-hangs-on-one-node.md)
 - [An interrupted stage-in deleted files that the job wrote after its exit](bugs/staging-cancelled-stage-in-deletes-file.md)
 - [An archive that ignores case merged two results](bugs/staging-case-insensitive-archive-merges-files.md)
 - [`sha256sum -c` passed after exit code 122 or 123](bugs/staging-checksum-list-hides-failures.md)
+- [A job's checksum list lacked what COMMAND had staged out and removed](bugs/staging-checksum-list-lacks-command-result.md)
 - [An archive error that only `close` reports was ignored](bugs/staging-close-error-is-ignored.md)
 - [A local mount that the archive covers on other nodes was taken for the archive](bugs/staging-covered-mount-is-taken-for-archive.md)
 - [After a daemon's crash, write-protected archive directories stayed writable](bugs/staging-crash-leaves-directory-writable.md)
@@ -516,13 +572,16 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [A directory rename that took effect but returned an error made recovery drop all results](bugs/staging-failed-rename-drops-recovery.md)
 - [One failed `msync` made teardown discard the whole file](bugs/staging-failed-writeback-discards-file.md)
 - [`--files-from` selected other paths than rsync](bugs/staging-file-list-differs-from-rsync.md)
+- [A report carries a finished job that left an empty directory in its checkpoint](bugs/staging-finished-job-with-empty-directory-is-carried.md)
 - [A commit before the leader's first pass named a pass that does not exist](bugs/staging-first-pass-is-not-committed.md)
 - [Recovery failed in an archive that its own uncommitted files filled](bugs/staging-full-archive-blocks-recovery.md)
+- [A resumed job's report lacked the results of an attempt that had ended in a full archive](bugs/staging-full-archive-drops-results-from-report.md)
 - [A retry with a full `$TMPDIR` forgot earlier failures](bugs/staging-full-tmpdir-forgets-failures.md)
 - [With a full `$TMPDIR`, a failed stage-out named no file](bugs/staging-full-tmpdir-hides-failures.md)
 - [The failures of an overlapped stage-in were appended to the report without `fsync`](bugs/staging-import-failures-are-not-synced.md)
 - [Overlapped stage-in brought back data that `fallocate` had erased](bugs/staging-import-refills-punched-hole.md)
 - [A job that staged one directory in and out, with its report in there, never verified](bugs/staging-in-place-report-never-verifies.md)
+- [An idle resumed job read the archive without end, beyond `--archive-bandwidth`](bugs/staging-input-comparison-ignores-bandwidth.md)
 - [One node without the input's mount gave COMMAND an empty input](bugs/staging-input-mount-is-missing.md)
 - [`SIGINT` during the final stage-out named none of the discarded files](bugs/staging-interruption-names-no-file.md)
 - [A kill left the temporary files of a report and a checksum list for good](bugs/staging-kill-leaves-temporary-reports.md)
@@ -539,17 +598,21 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The first user's `.mayfly-partial` kept other users from saving partial files](bugs/staging-partial-directory-of-other-user.md)
 - [A stage-out published a file without the part of a paused writer](bugs/staging-paused-writer-is-left-out.md)
 - [A precopied symlink gets a wrong target when its directory is renamed](bugs/staging-precopied-symlink-has-wrong-target.md)
+- [Under a bandwidth limit, reading a large file back is taken for a hung archive](bugs/staging-read-back-is-taken-for-hang.md)
 - [One node's read-only archive mount cost its share of the results](bugs/staging-read-only-archive-on-one-node.md)
 - [Recovery deleted the committed checkpoint through a symlink](bugs/staging-recovery-deletes-through-symlink.md)
 - [A recovery kept the mode and mtime of an older file with equal contents](bugs/staging-recovery-keeps-old-mode.md)
 - [`recover --replace` put a stale precopy over the version that the final stage-out had published](bugs/staging-recovery-reverts-published-result.md)
 - [A staging command that failed early left the previous night's report](bugs/staging-refused-command-keeps-old-report.md)
+- [A removed read-only result directory fails every restart and recovery](bugs/staging-removed-read-only-directory-blocks-recovery.md)
 - [A directory that was renamed during a stage-out ended it without the second walk](bugs/staging-renamed-directory-is-not-walked-again.md)
 - [Repeating a stage-in in a nearly full store failed, and removed complete files](bugs/staging-repeated-stage-in-fills-store.md)
 - [A stage-in that was repeated after an interruption exited with 0 and lacked files](bugs/staging-repeated-stage-in-loses-files.md)
 - [`recover`, and then the `--replace` that it advised, put an older job's result over the newer one](bugs/staging-replace-restores-older-job.md)
 - [A result that was replaced during its copy lost its earlier precopy](bugs/staging-replaced-result-loses-precopy.md)
+- [A resumed job's report carries the lines of a failed job with another checkpoint](bugs/staging-report-carries-unfinished-job.md)
 - [A resumed job's report carried the lines of an unrelated job](bugs/staging-report-carries-unrelated-job.md)
+- [A resumed job's report omits results that COMMAND staged out and removed](bugs/staging-report-omits-staged-out-and-removed-files.md)
 - [The report or the checksum list replaced a result with the same path](bugs/staging-report-replaces-result.md)
 - [The final stage-out replaced the checkpoint of its own job](bugs/staging-result-replaces-checkpoint.md)
 - [A retry removed the warning that a result's earlier contents were moved](bugs/staging-retry-drops-append-warning.md)
@@ -570,6 +633,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [The survivor of two nodes could not stage out after the death of a coordinator](bugs/staging-survivor-keeps-orphaned-copies.md)
 - [The last node refused a stage-out into the input's directory](bugs/staging-survivor-refuses-stage-out-beside-input.md)
 - [An unreadable result counted as overwritten by one in another case](bugs/staging-unreadable-result-counts-as-conflict.md)
+- [An NFS export that is withdrawn for 20 s makes the final stage-out give up all files](bugs/staging-withdrawn-export-discards-results.md)
 
 ### Tests
 
@@ -596,6 +660,7 @@ record design decisions and checks as they were at their time; [the manual](../d
 - [Second review of changed tests](changed-tests-second-review.md)
 - [Third review of changed tests](changed-tests-third-review.md)
 - [Fourth review of changed tests](changed-tests-fourth-review.md)
+- [Fifth review of changed tests](changed-tests-fifth-review.md)
 - [The allowances of the simulator's checker](checker-allowances.md)
 - [Checkpoints are cut at the marker's own call](checkpoint-cuts.md)
 - [Checkpoints: which state, and how to commit it](checkpoints.md)
