@@ -9,8 +9,8 @@
 
 namespace mayfly {
 
-/// The directory entries that a cache outside the daemon may still use. That cache cannot be
-/// invalidated, so the node delays giving back their delegations. Methods run on the executor.
+/// The directory entries on which requests in flight depend. The node delays giving back their
+/// delegations. Methods run on the executor.
 class EntryLeases {
  public:
   struct Delegation {

@@ -175,12 +175,11 @@ void FileCache::withdraw_attributes(FileState& file) {
   }
 }
 
-std::optional<EntryLease> FileCache::begin_entry_lease(const EntryName& name, FileId id,
-                                                       Duration duration) {
+std::optional<EntryLease> FileCache::begin_entry_lease(const EntryName& name, FileId id) {
   FileRef file = find_name(name);
   FileRef parent = get_file(name.directory);
   if (!file || file->get_id() != id || !has_hold(*parent, Hold::kDelegated) ||
-      context_.membership.get_lease_expiry() < context_.executor.get_time() + duration) {
+      context_.membership.get_lease_expiry() < context_.executor.get_time()) {
     return std::nullopt;
   }
   const uint64_t serial = entry_leases_.add_lease({get_entry_shard(context_.layout, name), id},

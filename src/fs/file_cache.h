@@ -91,9 +91,9 @@ class FileCache {
   std::vector<FileRef> get_files_in_use();
 
   /// Keeps every node, this one included, from changing the entry `name` of file `id` and the mode
-  /// of its directory until `end_entry_lease`, provided that this is within `duration`. Returns
-  /// nothing unless both are delegated and the node's lease lasts that long.
-  std::optional<EntryLease> begin_entry_lease(const EntryName& name, FileId id, Duration duration);
+  /// of its directory until `end_entry_lease`, or until the node's lease expires. Returns nothing
+  /// unless both are delegated.
+  std::optional<EntryLease> begin_entry_lease(const EntryName& name, FileId id);
   void end_entry_lease(const EntryLease& lease) { entry_leases_.remove_lease(lease.serial); }
 
   /// There is at most one observer. Null removes it.

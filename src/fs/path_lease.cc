@@ -35,7 +35,7 @@ bool PathLease::try_begin_lease() {
   if (entries_.empty()) return true;
   state_ = std::make_shared<State>();
   for (const auto& [entry, file] : entries_) {
-    std::optional<EntryLease> lease = client_.cache.begin_entry_lease(entry, file->get_id(), 0s);
+    std::optional<EntryLease> lease = client_.cache.begin_entry_lease(entry, file->get_id());
     if (!lease) {
       end_leases(client_, *state_);
       return false;

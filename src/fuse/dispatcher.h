@@ -16,7 +16,6 @@ namespace mayfly {
 struct Dispatcher {
   Executor& executor;
   FuseChannel& channel;
-  EntryCache& entry_cache;
   DirectoryNodes& nodes;
   ClientMemory& client_memory;
   const Notifier& notifier;

@@ -39,9 +39,7 @@ Task<Result<EntryReply>> NamespaceOperations::look_up(Caller caller, FileId dire
       const Attributes attributes,
       translate_removed_directory(co_await resolver_.look_up(caller, directory, name)));
   CO_RETURN_IF_ERROR(co_await resolver_.check_moved_file(caller, directory, name, attributes));
-  if (attributes.type != FileType::kDirectory) co_return EntryReply{attributes};
-  co_return EntryReply{
-      attributes, entry_cache_.grant_timeout(caller, {directory, std::move(name)}, attributes.id)};
+  co_return EntryReply{attributes};
 }
 
 Task<Result<SymlinkReply>> NamespaceOperations::read_symlink(Caller caller, FileId file) {

@@ -5,7 +5,6 @@
 #include <absl/container/node_hash_map.h>
 
 #include "fuse/directory_stream.h"
-#include "fuse/entry_cache.h"
 #include "fuse/page_cache.h"
 #include "fuse/path_resolver.h"
 #include "fuse/reply.h"
@@ -17,11 +16,10 @@ namespace mayfly {
 class NamespaceOperations {
  public:
   NamespaceOperations(Executor& executor, FileSystem& file_system, PathResolver& resolver,
-                      EntryCache& entry_cache, PageCache& page_cache, ClientMemory& client_memory)
+                      PageCache& page_cache, ClientMemory& client_memory)
       : executor_(executor),
         file_system_(file_system),
         resolver_(resolver),
-        entry_cache_(entry_cache),
         page_cache_(page_cache),
         client_memory_(client_memory) {}
 
@@ -64,7 +62,6 @@ class NamespaceOperations {
   Executor& executor_;
   FileSystem& file_system_;
   PathResolver& resolver_;
-  EntryCache& entry_cache_;
   PageCache& page_cache_;
   ClientMemory& client_memory_;
   absl::node_hash_map<uint64_t, DirectoryStream> streams_;

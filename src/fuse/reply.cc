@@ -22,11 +22,10 @@ struct stat make_stat(const Attributes& attributes) {
   return make_stat(attributes, owner);
 }
 
-/// The attribute timeout stays 0: the kernel would serve stale attributes until it expires.
+/// Both timeouts stay 0: the kernel would serve a stale name or stale attributes until they expire,
+/// and it starts them only when the calling thread runs again.
 fuse_entry_param make_entry(const EntryReply& reply) {
-  return {.ino = reply.node,
-          .attr = make_stat(reply.attributes),
-          .entry_timeout = std::chrono::duration<double>(reply.entry_timeout).count()};
+  return {.ino = reply.node, .attr = make_stat(reply.attributes)};
 }
 
 std::vector<iovec> make_io_vector(const ReadReply& reply) {

@@ -14,7 +14,6 @@ namespace mayfly {
 
 struct EntryReply {
   Attributes attributes;
-  Duration entry_timeout{};
   uint64_t node = 0;  ///< See `DirectoryNodes`.
 };
 

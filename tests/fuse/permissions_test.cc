@@ -22,10 +22,8 @@ class PermissionsTest : public SimulatedStoreTest {
   PathResolver resolver{local.get_executor(), local_files};
   FakeKernel kernel;
   PageCache page_cache{local.get_executor(), local_files, kernel, kernel, kMiB};
-  EntryCache entry_cache{local.get_executor(), local.get_stack().get_file_cache()};
-  NamespaceOperations names{
-      local.get_executor(), local_files, resolver,
-      entry_cache,          page_cache,  local.get_stack().get_client_memory()};
+  NamespaceOperations names{local.get_executor(), local_files, resolver, page_cache,
+                            local.get_stack().get_client_memory()};
   FileOperations files{local_files, resolver, page_cache};
 };
 
