@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "file_system_fixture.h"
 #include "metadata/eviction_log.h"
 #include "metadata/messages.h"
@@ -187,19 +189,26 @@ TEST(OrphansTest, SoleSurvivorOpensNoOrphanThatOnlyItsPeerHasOpen) {
   EXPECT_EQ(run_with_bug("survivor_opens_orphan", open_orphan), 0);
 }
 
-TEST(OrphansTest, FormerSurvivorIsAskedUntilItHasRestoredItsHolds) {
-  TestCluster cluster({.node_count = 3, .shard_count = 6});
+/// Opens `file` on `kObserver` while that is a sole survivor, and resumes the other two nodes.
+/// `kObserver` cannot record the open until the filters are cleared.
+FileHandle open_as_survivor_before_join(TestCluster& cluster, const TestFile& file) {
   const NodeId third_node{2};
-  const TestFile opened = cluster.add_file("data", kOtherShard);
-  const TestFile closed = cluster.add_file("data", kOtherShard);
   cluster.pause_and_evict(third_node);
   cluster.run_for(1s);
   cluster.pause_node(kSpare);
   cluster.run_for(3s);
-  const FileHandle handle = cluster.observer.open_file(opened.id).get();
+  const FileHandle handle = cluster.observer.open_file(file.id).get();
   cluster.filter_requests<GetInode>(kObserver, FrameAction::kDrop);
   cluster.resume_node(kSpare);
   cluster.resume_node(third_node);
+  return handle;
+}
+
+TEST(OrphansTest, FormerSurvivorIsAskedUntilItHasRestoredItsHolds) {
+  TestCluster cluster({.node_count = 3, .shard_count = 6});
+  const TestFile opened = cluster.add_file("data", kOtherShard);
+  const TestFile closed = cluster.add_file("data", kOtherShard);
+  const FileHandle handle = open_as_survivor_before_join(cluster, opened);
   ASSERT_TRUE(cluster.wait_until_protected());
   const TestClient peer = cluster.get_client(kSpare);
   peer.unlink_file(opened.name).get();
@@ -209,6 +218,20 @@ TEST(OrphansTest, FormerSurvivorIsAskedUntilItHasRestoredItsHolds) {
   cluster.pause_node(kObserver);
   peer.unlink_file(closed.name).get();
   EXPECT_EQ(peer.call(&FileSystem::get_attributes, closed.id).get_code(), ESTALE);
+}
+
+TEST(ExpectedFailureTest, FileThatAnEvictedFormerSurvivorOpenedOutlastsAnUnlink) {
+  TestCluster cluster({.node_count = 3, .shard_count = 6});
+  const TestFile file = cluster.add_file("data", kOtherShard);
+  const FileHandle handle = open_as_survivor_before_join(cluster, file);
+  ASSERT_TRUE(cluster.wait_until_protected());
+  cluster.pause_and_evict(kObserver);
+  cluster.get_client(kSpare).unlink_file(file.name).get();
+  cluster.run_for(5s);
+  cluster.clear_filters();
+  cluster.rejoin_node(kObserver);
+  const int read_code = cluster.observer.read_file(handle).get_code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_code, 0), "read_code");
 }
 
 TEST(OrphansTest, SilentlyDeadNodeDoesNotKeepAFileThatItClosedDuringAnEviction) {
