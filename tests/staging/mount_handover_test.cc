@@ -1,7 +1,6 @@
 // The drain's leader lacks the archive's mount, which other holders of the plan have.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/planted_bug.h"
 #include "staging/drain_cluster.h"
@@ -111,18 +110,49 @@ TEST(MountHandoverTest, DrainContinuesIfTheArchiveHangsOnOneNode) {
   }
 }
 
-TEST(ExpectedFailureTest, DrainContinuesIfOnlyFsyncHangsOnOneNode) {
+TEST(MountHandoverTest, DrainContinuesIfOnlyFsyncHangsOnOneNode) {
+  for (const uint32_t hung_node : {0, 3}) {
+    SCOPED_TRACE(hung_node);
+    UnmountedCluster cluster;
+    ASSERT_TRUE(check_success(cluster.start_job({results_transfer, checkpoint_transfer})));
+    cluster.get_archive().set_faults({.before_operation = [&](const auto& operation) {
+      if (cluster.get_calling_node() == NodeId{hung_node} && operation.name == "fsync")
+        cluster.hang_current_call();
+      return Status();
+    }});
+    Contents expected;
+    for (int index = 0; index < 12; ++index) {
+      const std::string name = fmt::format("part{}", index);
+      for (const char* directory : {"/results/", "/state/"})
+        ASSERT_TRUE(cluster.write_file(directory + name, expected[name] = name));
+    }
+    cluster.get_simulation().run_for(2min);
+    EXPECT_EQ(get_contents(cluster.get_archive().get_tree("/saved")), expected);
+    EXPECT_EQ(get_contents(cluster.recover_copy("/output").get_tree("/output")), expected);
+    EXPECT_TRUE(check_success(cluster.finish_job()));
+  }
+}
+
+TEST(MountHandoverTest, FsyncThatIsSlowBehindEachNodesOwnWritebackEndsAfterFewCopies) {
   UnmountedCluster cluster;
-  ASSERT_TRUE(check_success(cluster.start_job({results_transfer, checkpoint_transfer})));
+  ASSERT_TRUE(cluster.write_file("/results/volume", "1"));
+  std::map<NodeId, TimePoint> writeback_end_times;
+  int copy_count = 0;
   cluster.get_archive().set_faults({.before_operation = [&](const auto& operation) {
-    if (cluster.get_calling_node() == NodeId{0} && operation.name == "fsync")
-      cluster.hang_current_call();
+    if (operation.name != "fsync" || operation.path.find(".mayfly-") == std::string::npos)
+      return Status();
+    const TimePoint now = cluster.get_simulation().get_time();
+    TimePoint& end_time = writeback_end_times[cluster.get_calling_node()];
+    if (operation.path.ends_with(".tmp")) {
+      end_time = now + 200s;
+      ++copy_count;
+    }
+    if (end_time > now) cluster.hang_current_call(end_time - now);
     return Status();
   }});
-  ASSERT_TRUE(cluster.write_file("/state/rank0", "1"));
-  cluster.get_simulation().run_for(2min);
-  const bool is_committed = cluster.get_archive().get_tree("/saved").contains("rank0");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
+  EXPECT_TRUE(check_success(cluster.run_transfer(results_transfer)));
+  EXPECT_EQ(get_contents(cluster.get_output()), (Contents{{"volume", "1"}}));
+  EXPECT_LE(copy_count, 3);
 }
 
 }  // namespace

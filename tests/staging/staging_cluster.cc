@@ -33,7 +33,8 @@ class StagingCluster::Runner final : public BlockingRunner {
     co_await sleep_for(cluster_.simulation_.get_random_duration(100us, 5ms));
     cluster_.calling_node_ = node_;
     function();
-    if (std::exchange(cluster_.is_call_hung_, false)) co_await sleep_for(1000h);
+    if (const auto duration = std::exchange(cluster_.hang_duration_, std::nullopt))
+      co_await sleep_for(*duration);
     co_await sleep_for(cluster_.simulation_.get_random_duration(100us, 5ms));
   }
 

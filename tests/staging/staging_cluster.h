@@ -34,8 +34,8 @@ class StagingCluster {
   /// Pauses `node` once it has decided on its next blocking call, which it makes when it resumes.
   void pause_before_next_archive_call(NodeId node) { node_to_pause_ = node; }
 
-  /// Makes the current operation of the archive never return.
-  void hang_current_call() { is_call_hung_ = true; }
+  /// Makes the current operation of the archive return only after `duration`.
+  void hang_current_call(Duration duration = 1000h) { hang_duration_ = duration; }
 
   /// `check_mount` decides for a node whether it has the mount of a transfer.
   void set_mount_check(std::function<Status(NodeId)> check_mount) {
@@ -100,7 +100,7 @@ class StagingCluster {
   ReportFiles files_;
   NodeId calling_node_;
   std::optional<NodeId> node_to_pause_;
-  bool is_call_hung_ = false;
+  std::optional<Duration> hang_duration_;
   std::function<Status(NodeId)> check_mount_ = [](NodeId) { return Status(); };
   std::set<NodeId> finished_nodes_;
   std::vector<SupervisorNotice> notices_;
