@@ -15,7 +15,7 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | Killed jobs leave report files in `TMPDIR` | Read, not run: the file has no name, or is unlinked at once where `O_TMPFILE` fails |
 | `recover` cannot work in a full archive; import failures are not synced | Fixed: [the first](bugs/staging-full-archive-blocks-recovery.md), [the second](bugs/staging-import-failures-are-not-synced.md) |
 | The preload library misses direct system calls, and blocks signals | Fixed: [the first](bugs/client-direct-system-calls.md), [the second](bugs/client-signal-blocked-during-wait.md) |
-| An archive hangs on one node | [Fixed](bugs/staging-archive-hangs-on-drain-leader.md), except for [a hung `fsync`](bugs/staging-hung-fsync-is-awaited.md) |
+| An archive hangs on one node | [Fixed](bugs/staging-archive-hangs-on-drain-leader.md), also for [a hung `fsync`](bugs/staging-hung-fsync-is-awaited.md) |
 | False holes from `SEEK_DATA` | No failure with `lseek`, `cp` or `tar --sparse` after another node's unclosed writes (`tests/cluster/test_posix_sizes.py`). The mount has no LSEEK, so `fuse_lseek` (`fs/fuse/file.c`) requests the size and counts every byte before it as data. `st_blocks` covers the size |
 | Concurrent jobs in one `ARCHIVE_DIR` | No failure in 27 rounds of three jobs |
 | A restart during staging | No failure in 9 jobs with 17 restarts |
@@ -30,6 +30,7 @@ Independent testers (models) had seen these once, or only reasoned about them.
 | The report of a job with only a checkpoint fails `verify` | Reproduced, and as documented: checkpoint files are not in the report, and an empty report fails. `mayfly recover` checks a checkpoint |
 | `umask 277` fails the bring-up | Only without root, where no program can write into a directory that it creates. It left a directory, which is [fixed](bugs/operation-umask-leaves-state-directory.md) |
 | Checkpoints on real NFS | No failure in 8 random jobs. One of 4 server faults showed [a bug, now fixed](bugs/staging-withdrawn-export-discards-results.md) |
+| A copy within the archive ignores `--archive-bandwidth` | [Fixed](bugs/staging-duplicate-ignores-bandwidth.md) |
 
 ## Not yet settled
 
@@ -40,7 +41,6 @@ Independent testers (models) saw these once, or read them in the source. None ha
 - A lock's fence outlasted its owner's `close` by 2.5 s during a second fault, and gave `EIO`.
 - A restart that was killed while it removed a recovered journal made the next attempt fail, on an overloaded machine.
   196 repetitions passed.
-- The copy of a renamed open file within an archive without hard links ignored `--archive-bandwidth`.
 - `mayfly down` leaves a daemon running that was replaced on another host. Its own `status` can say `ready` while its
   calls give `EIO`.
 - A stage-out found a damaged file after faults in a store that was 90% full. The cause was not traced.

@@ -43,10 +43,19 @@ std::vector<ArchiveStep> plan_duplicate(const std::string& source,
     RETURN_IF_ERROR(file->set_size(attributes.size));
     return file->close_file();
   };
+  const auto get_piece = [=](size_t index) {
+    return ByteRange{index * kPieceSize, std::min((index + 1) * kPieceSize, attributes.size)};
+  };
   const auto copy_piece = [=](Archive& archive, size_t index) {
-    const uint64_t offset = index * kPieceSize;
-    return duplicate_range(archive, source, target,
-                           {offset, std::min(offset + kPieceSize, attributes.size)});
+    return duplicate_range(archive, source, target, get_piece(index));
+  };
+  // A piece is read, written and read back. A sparse file counts by its allocated bytes.
+  const double data_ratio =
+      std::min(1.0, static_cast<double>(attributes.allocated_bytes) /
+                        static_cast<double>(std::max<uint64_t>(attributes.size, 1)));
+  const auto count_bytes = [=](size_t index) {
+    return static_cast<uint64_t>(3 * data_ratio *
+                                 static_cast<double>(get_piece(index).get_length()));
   };
   const auto set_attributes = [=](Archive& archive, size_t) -> Status {
     ASSIGN_OR_RETURN(const auto file, archive.open_file(target, OpenMode::kUpdate));
@@ -56,7 +65,7 @@ std::vector<ArchiveStep> plan_duplicate(const std::string& source,
     return file->close_file();
   };
   return {{1, create_target},
-          {divide_rounding_up(attributes.size, kPieceSize), copy_piece},
+          {divide_rounding_up(attributes.size, kPieceSize), copy_piece, count_bytes},
           {1, set_attributes}};
 }
 

@@ -15,6 +15,8 @@ namespace mayfly::staging {
 struct ArchiveStep {
   size_t operation_count = 0;
   std::function<Status(Archive&, size_t index)> run_operation;
+  /// The bytes that an operation reads and writes, for `ArchiveLimits`. None if it is empty.
+  std::function<uint64_t(size_t index)> count_bytes;
 };
 
 Status ignore_error(const Status& status, int code);

@@ -103,7 +103,8 @@ Task<Status> WorkerContext::run_archive_step(const Attempt& attempt, ArchiveStep
         CO_RETURN_IF_ERROR(co_await attempt.confirm_lease());
         publisher.add_progress(attempt, {.finished_file_count = 1});
         co_return co_await attempt.call_archive(
-            [&](Archive& archive) { return step.run_operation(archive, index); });
+            [&](Archive& archive) { return step.run_operation(archive, index); },
+            step.count_bytes ? step.count_bytes(index) : 0);
       });
 }
 
