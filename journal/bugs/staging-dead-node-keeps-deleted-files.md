@@ -10,7 +10,7 @@ State: fixed
 - **Test:** `tests/staging/committed_results_test.cc`, `ItsDeletedResultsStayOnlyUntilTheNextCommit` and
   `EvictedWritersPrecopyOfAFileThatIsBeingRewrittenStays`;
   `tests/cluster/test_staging_known_bugs.py::test_recovery_omits_files_deleted_after_the_death_of_their_node`.
-- **Cost:** A node that rejoins copies its files again. No takeover happens while a result is open again, or cannot be
-  saved.
+- **Cost:** A node that rejoins copies its files again. No takeover happens while a result
+  [is open again](staging-open-result-keeps-deleted-files.md), or cannot be saved.
 - **Failed attempts:** Exempting the names of open files lost the only copy of one that had also been renamed. An
   independent tester (a model) found that.

@@ -8,6 +8,7 @@
 #include "staging/archive_writer.h"
 #include "staging/checkpoint_scan.h"
 #include "staging/equivalent_names.h"
+#include "staging/evicted_precopies.h"
 #include "staging/held_files.h"
 #include "staging/hidden_names.h"
 #include "staging/input_comparison.h"
@@ -182,7 +183,7 @@ class Precopier final : public Copier {
     if (!published || get_parent_path(path) != location)
       co_return co_await update_precopy(*source, batch, entry.name, old);
     // A restart learns the results of a commit from the journal. This record needs no precopy.
-    const uint64_t id = environment_.executor.get_random();
+    const uint64_t id = make_precopy_id(file, environment_.executor.get_random());
     updates_.push_back({*source,
                         entry.name,
                         *published,
@@ -348,7 +349,7 @@ class Precopier final : public Copier {
       co_return FileRecord{.method = CopyMethod::kSkipped};
     const uint64_t old_id = old != nullptr ? old->precopy.id : 0;
     CO_RETURN_IF_ERROR(table_.reserve_entries());
-    const uint64_t id = environment_.executor.get_random();
+    const uint64_t id = make_precopy_id(source.id, environment_.executor.get_random());
     const std::string path = get_path(batch.precopy_location, id);
     source.version = UINT64_MAX;  // Only `contents` tell whether the file has changed.
     Result<VerifiedCopy> copy = co_await writer_.write_copy(source, path);
@@ -379,7 +380,7 @@ class Precopier final : public Copier {
       }
     }
     if (!old) CO_RETURN_IF_ERROR(table_.reserve_entries());
-    const uint64_t id = environment_.executor.get_random();
+    const uint64_t id = make_precopy_id(source.id, environment_.executor.get_random());
     const auto write = table_.needs_clone(source.id) ? &Precopier::write_precopy_from_clone
                                                      : &Precopier::write_precopy;
     const Result<VerifiedCopy> copy =

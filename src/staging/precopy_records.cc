@@ -113,21 +113,31 @@ Status parse_record(const Json& object, ModeRecord& record) {
   return read_integer(object, "mode", record.mode);
 }
 
-/// Returns the records of all files in `directory` whose names start with `prefix`.
+/// Calls `on_record` for the records of all files in `directory` whose names start with `prefix`.
 template <typename Record>
-Result<std::vector<Record>> read_records(Archive& archive, const std::string& directory,
-                                         std::string_view prefix) {
-  std::vector<Record> records;
+Status visit_records(Archive& archive, const std::string& directory, std::string_view prefix,
+                     absl::FunctionRef<void(Record)> on_record) {
   const auto add_record = [&](std::string_view line) -> Status {
     // After a power failure, an append that was not synced can have zeros in place of some pages.
     if (line.find('\0') != std::string_view::npos) return {};
     ASSIGN_OR_RETURN(const Json object, parse_object(line, kFormatVersion));
-    return parse_record(object, records.emplace_back());
+    Record record;
+    RETURN_IF_ERROR(parse_record(object, record));
+    on_record(std::move(record));
+    return {};
   };
-  RETURN_IF_ERROR(visit_entries(archive, directory, [&](const ListedEntry& entry) {
+  return visit_entries(archive, directory, [&](const ListedEntry& entry) {
     if (!entry.name.starts_with(prefix)) return Status();
     return read_lines(archive, join_path(directory, entry.name), add_record);
-  }));
+  });
+}
+
+template <typename Record>
+Result<std::vector<Record>> read_records(Archive& archive, const std::string& directory,
+                                         std::string_view prefix) {
+  std::vector<Record> records;
+  RETURN_IF_ERROR(visit_records<Record>(
+      archive, directory, prefix, [&](Record record) { records.push_back(std::move(record)); }));
   return records;
 }
 
@@ -301,6 +311,11 @@ Result<std::vector<DirectoryRecord>> read_directory_records(Archive& archive,
 Result<std::vector<PrecopyRecord>> read_precopy_records(Archive& archive,
                                                         const std::string& precopy_directory) {
   return read_records<PrecopyRecord>(archive, precopy_directory, kFileJournalPrefix);
+}
+
+Status visit_precopy_records(Archive& archive, const std::string& precopy_directory,
+                             absl::FunctionRef<void(PrecopyRecord)> on_record) {
+  return visit_records(archive, precopy_directory, kFileJournalPrefix, on_record);
 }
 
 }  // namespace mayfly::staging

@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/ids.h"
 #include "staging/archive.h"
 
@@ -153,5 +155,7 @@ Result<std::vector<DirectoryRecord>> read_directory_records(Archive& archive,
                                                             const std::string& precopy_directory);
 Result<std::vector<PrecopyRecord>> read_precopy_records(Archive& archive,
                                                         const std::string& precopy_directory);
+Status visit_precopy_records(Archive& archive, const std::string& precopy_directory,
+                             absl::FunctionRef<void(PrecopyRecord)> on_record);
 
 }  // namespace mayfly::staging

@@ -229,9 +229,10 @@ Task<> ResultDrain::record_failure(FileRecord failure) {
 }
 
 /// Writes a `TakeoverRecord` once enough passes with the same members have followed an eviction.
+/// While open files prevent that, it removes the evicted writers' other precopies.
 Task<> ResultDrain::track_takeover(std::set<uint64_t> writer_ids, const Totals& totals) {
   if (context_.environment.membership.get_view().get_eviction_count() == 0 ||
-      totals.failure_count != 0 || totals.unlisted_directory_count != 0) {
+      totals.first_failure || totals.unlisted_directory_count != 0) {
     co_return;
   }
   if (writer_ids != takeover_.writer_ids) {
@@ -239,6 +240,14 @@ Task<> ResultDrain::track_takeover(std::set<uint64_t> writer_ids, const Totals& 
     takeover_pass_count_ = 0;
   }
   if (takeover_.last_pass != 0) co_return;
+  if (totals.failure_count != 0) {
+    evicted_precopies_.add_pass(last_pass_, takeover_.writer_ids, totals.open_files);
+    // A restart publishes the successors only if their pass is confirmed.
+    const uint64_t first_needed_pass =
+        has_checkpoints() ? std::min(get_first_committed_pass(), confirmed_pass_ + 1) : UINT64_MAX;
+    co_return co_await evicted_precopies_.unlink_outdated_precopies(
+        first_needed_pass, std::bind_front(&ResultDrain::call_archive, this));
+  }
   if (++takeover_pass_count_ < kMaxMissedPassCount) co_return;
   takeover_.last_pass = last_pass_;
   const Status status = co_await call_archive([this](Archive& archive) {

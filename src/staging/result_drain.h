@@ -1,6 +1,7 @@
 #pragma once
 
 #include "staging/drain_context.h"
+#include "staging/evicted_precopies.h"
 #include "staging/precopy_records.h"
 
 namespace mayfly::staging {
@@ -11,7 +12,9 @@ class ResultDrain {
  public:
   /// The arguments must outlive the object.
   ResultDrain(DrainContext& context, const Transfer& transfer)
-      : context_(context), transfer_(transfer) {}
+      : context_(context),
+        transfer_(transfer),
+        evicted_precopies_(context.environment, transfer.precopy_directory) {}
 
   /// Returns after COMMAND has ended, or when the context is no longer active.
   Task<Status> run_passes();
@@ -81,6 +84,7 @@ class ResultDrain {
   std::map<std::string, uint64_t> first_committed_passes_;  ///< By the checkpoint's store path.
   TakeoverRecord takeover_;  ///< Its `last_pass` is 0 until it has been written.
   uint32_t takeover_pass_count_ = 0;
+  EvictedPrecopies evicted_precopies_;
   std::optional<TimePoint> pass_start_time_;
   Progress pass_progress_;
   std::optional<UnsavedRecord> unsaved_record_;  ///< What the archive is known to have.

@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "staging/directory_walk.h"
+#include "staging/evicted_precopies.h"
 #include "staging/precopy.h"
 #include "staging/snapshot_copier.h"
 #include "staging/stage_in.h"
@@ -110,7 +111,14 @@ Task<Totals> Worker::precopy_batch(Attempt& attempt, FileSystem& file_system, Co
     const std::unique_ptr<Copier> part_copier = create_copier(attempt, file_system);
     const std::vector<FileRecord> records =
         co_await copy_batch(attempt, *part_copier, parts[index]);
-    for (const FileRecord& record : records) totals.add_record(record, attempt.get_job());
+    for (const FileRecord& record : records) {
+      totals.add_record(record, attempt.get_job());
+      if (record.error_code != kFileNotClosed) continue;
+      const ListedEntry& entry = *std::ranges::find(
+          parts[index].entries, get_last_component(record.path), &ListedEntry::name);
+      add_open_file_keys(totals.open_files, {entry.inode}, entry.name,
+                         attempt.get_job().pass.number);
+    }
     co_return attempt.check_active();
   });
   co_return totals;
