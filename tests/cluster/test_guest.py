@@ -2,6 +2,7 @@
 
 import pytest
 
+from support import guest
 from support.guest import GUEST_TESTS_DIRECTORY, run_in_guest, run_pytest_in_guest
 
 
@@ -23,6 +24,18 @@ def test_guest_survives_patching_of_running_kernel_code():
             echo $((iteration % 2)) > /proc/sys/kernel/sched_schedstats || exit
         done"""
     assert run_in_guest(["sh", "-c", script]).returncode == 0
+
+
+def test_failed_boot_is_repeated(monkeypatch):
+    run_emulator = guest.run_emulator
+
+    def run_paused_emulator(qemu, output_path, _, deadline):
+        monkeypatch.undo()
+        run_emulator([*qemu, "-S"], output_path, 1, deadline)
+
+    monkeypatch.setattr(guest, "run_emulator", run_paused_emulator)
+    with pytest.warns(UserWarning, match="did not boot"):
+        assert run_in_guest(["echo", "booted"]).stdout == "booted\n"
 
 
 def test_guest_has_cgroups_and_nfs():

@@ -9,6 +9,8 @@ import pytest
 from support.guest import run_in_guest, run_pytest_in_guest
 from support.system import BIN_DIRECTORY
 
+GUEST_TIMEOUT_SECONDS = 1200  # A guest takes up to 333 s beside the other tests.
+
 PAGE_CACHE_TESTS = {
     "test_posix_locks.py": ["locked_counter_in_a_mapping and whole_file"],
     "test_posix_mixed_access.py": ["mixed_access and page_cache-0"],
@@ -38,10 +40,12 @@ VISIBILITY_TESTS = {
 @pytest.mark.parametrize("kernel", ["5.10", "6.1"])
 @pytest.mark.parametrize("tests", [PAGE_CACHE_TESTS, VISIBILITY_TESTS],
                          ids=["page_cache", "visibility"])
+@pytest.mark.timeout(GUEST_TIMEOUT_SECONDS + 100)
 def test_mount_on_an_old_kernel(kernel, tests):
     selection = " or ".join(f"({name})" for names in tests.values() for name in names)
     modules = [f"tests/cluster/{module}" for module in tests]
-    run_pytest_in_guest(*modules, "-k", f"not direct_reads and ({selection})", kernel=kernel)
+    run_pytest_in_guest(*modules, "-k", f"not direct_reads and ({selection})", kernel=kernel,
+                        timeout_seconds=GUEST_TIMEOUT_SECONDS)
 
 
 # Its daemon is stopped until the mapper has been reaped, as if it had no processor.

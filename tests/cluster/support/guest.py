@@ -8,11 +8,15 @@ Usage, from tests/cluster: python3 -m support.guest [--kernel VERSION] COMMAND..
 """
 
 import argparse
+import contextlib
+import math
 import os
 import shlex
 import subprocess
 import sys
 import tempfile
+import time
+import warnings
 from pathlib import Path
 
 from .guest_image import KERNEL_SUITES, prepare_emulator, prepare_kernel, run_tool, write_initramfs
@@ -20,6 +24,8 @@ from .system import BIN_DIRECTORY, REPOSITORY_DIRECTORY
 
 DEFAULT_KERNEL = "6.1"
 GUEST_TESTS_DIRECTORY = REPOSITORY_DIRECTORY / "tests/cluster/guest"
+BOOT_TIMEOUT_SECONDS = 90  # A boot takes about 20 s on a machine with 4 runnable threads per core.
+MAX_BOOT_COUNT = 3
 
 
 def write_command_script(path, command):
@@ -57,9 +63,30 @@ def read_if_present(path):
     return path.read_text(errors="backslashreplace") if path.exists() else ""
 
 
+def create_disk(path):
+    path.write_bytes(b"")
+    os.truncate(path, 8 << 30)
+    run_tool("/sbin/mkfs.ext4", "-q", "-O", "^has_journal", path)
+
+
+def run_emulator(qemu, output_path, boot_timeout_seconds, deadline):
+    """Returns when the guest stops, at `deadline`, or if `output_path` does not appear in time."""
+    # With autogroup scheduling, a session of its own gives it the same CPU share as each store.
+    with subprocess.Popen(qemu, stdin=subprocess.DEVNULL, start_new_session=True) as process:
+        try:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(min(boot_timeout_seconds, deadline - time.monotonic()))
+            if output_path.exists():
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    process.wait(deadline - time.monotonic())
+        finally:
+            process.kill()
+
+
 def run_in_guest(command, kernel=DEFAULT_KERNEL, cpu_count=4, memory_mib=3072, timeout_seconds=500):
     """Boots a guest, and runs `command` in the repository's root.
 
+    A boot that hangs or fails before `command` has started is repeated, with a warning.
     Returns a CompletedProcess, whose `stdout` includes the standard error.
     """
     kernel_directory = prepare_kernel(kernel)
@@ -69,17 +96,19 @@ def run_in_guest(command, kernel=DEFAULT_KERNEL, cpu_count=4, memory_mib=3072, t
         exchange.mkdir()
         write_command_script(exchange / "command", command)
         write_initramfs(directory / "initramfs", kernel_directory)
-        (directory / "disk").touch()
-        os.truncate(directory / "disk", 8 << 30)
-        run_tool("/sbin/mkfs.ext4", "-q", "-O", "^has_journal", directory / "disk")
         qemu = build_qemu_command(directory, kernel_directory, cpu_count, memory_mib)
-        try:
-            subprocess.run(qemu, stdin=subprocess.DEVNULL, check=True, timeout=timeout_seconds)
-            failure = "the guest stopped before its command had ended"
-        except subprocess.TimeoutExpired:
-            failure = f"the guest still ran after {timeout_seconds} s"
+        deadline = time.monotonic() + timeout_seconds
+        for boot_timeout_seconds in [BOOT_TIMEOUT_SECONDS] * (MAX_BOOT_COUNT - 1) + [math.inf]:
+            create_disk(directory / "disk")
+            run_emulator(qemu, exchange / "output", boot_timeout_seconds, deadline)
+            console = read_if_present(directory / "console")
+            if (exchange / "output").exists():  # The guest creates it before it runs `command`.
+                break
+            warnings.warn(f"the guest did not boot:\n{console}")
         output, exit_code = (read_if_present(exchange / name) for name in ["output", "exit_code"])
-        assert exit_code, f"{failure}:\n{output}\n{read_if_present(directory / 'console')}"
+        failure = ("the guest stopped before its command had ended" if time.monotonic() < deadline
+                   else f"the guest still ran after {timeout_seconds} s")
+        assert exit_code, f"{failure}:\n{output}\n{console}"
         return subprocess.CompletedProcess(command, int(exit_code), output)
 
 
