@@ -12,19 +12,34 @@ from benchmarks.node_limit.workloads import WORKLOADS, FileSet, Load
 from support.system import BIN_DIRECTORY
 from tools.fault_cluster.cluster import REPOSITORY_ROOT
 
+SHARDS_PER_NODE = 64
+
 
 def run_benchmark(name, *arguments):
     command = [sys.executable, "-m", f"benchmarks.{name}", *arguments]
     return json.loads(subprocess.check_output(command, cwd=REPOSITORY_ROOT, timeout=400))
 
 
+def get_max_user_removals_per_file(phase, file_count, node_count):
+    """Each node leaves the lists of users once a second, and after 1,024 closes.
+
+    Such a batch sends at most one request to each shard, and to none without a closed file.
+    """
+    seconds = phase["wall_us"] * file_count / 1e6
+    batch_count = node_count * (seconds + 1) + file_count / 1024
+    return min(batch_count * SHARDS_PER_NODE * node_count / file_count, 1)
+
+
 def test_small_file_costs_bounded_memory_and_requests(tmp_path):
-    report = run_benchmark("small_files", "--files=20000", "--nodes=3", "--memory=512MiB",
-                           "--processes=4", f"--archive-parent={tmp_path}")
+    file_count, node_count = 20000, 3
+    report = run_benchmark("small_files", f"--files={file_count}", f"--nodes={node_count}",
+                           "--memory=512MiB", "--processes=4", f"--archive-parent={tmp_path}")
     assert report["metadata_per_copy"]["stored_bytes"] <= 400
     assert -report["remove"]["stored_bytes"] > 0.95 * report["stage-in"]["stored_bytes"]
-    # The kernel looks a name up before it removes it. A reader also registers as a user.
-    for phase, max_request_count in {"stage-in": 1.1, "list": 0.2, "read": 3.1,
+    # A reader looks the name up, registers as a user, and reads, unless its node is the backup.
+    max_read_count = 2.75 + get_max_user_removals_per_file(report["read"], file_count, node_count)
+    # The kernel looks a name up before it removes it.
+    for phase, max_request_count in {"stage-in": 1.1, "list": 0.2, "read": max_read_count,
                                      "remove": 2.2}.items():
         assert report[phase]["requests"] <= max_request_count, phase
 
